@@ -25,7 +25,8 @@ Or the other backup kept the chain busy for it. Hanging up after each claim gave
 
 **What stays beyond 12 s, and why.** In each of these an honest backup under a captured primary sends the same messages as a liar, until its time would be up. Cutting it short there would allow a wrong `complete`.
 - Logs of over 1,024 tips. A page takes 2 s on the slowest link, and a primary can make any number of tips.
-- The 12 s after the log has moved on more than two chains at once, or on a forked one. An honest primary does that only after several starts in one outage.
+- One listing for each three changes of chain, or write to a forked one, that the backup has yet to copy. That many can make its reply too short to name them. This replaces the 12 s after each stir, which was too long for an honest primary, and too short for a captured one:
+  a backup that took a minute to copy 600 chains was disbelieved for 36 s.
 - Once, a log that grows by a portion in 20 s: see [the outrun backup](x-primary-outruns-its-backup.md).
 
-**Test.** `TestNoTimingGivesALyingBackupMoreThanItsPatience` holds each way to 12 s, and to no less than 11.
+**Test.** `TestNoTimingGivesALyingBackupMoreThanItsPatience` holds each way to 12 s, and to no less than 11. `TestABackupIsBelievedWhileItListsChainsThatItsPrimaryMovedLongBefore` and `TestTwoNewChainsGiveALyingBackupNoMoreTime` cover the listings.

@@ -246,3 +246,59 @@ func TestRepeatingWhatThePrimaryHasJustSentIsNoDelivery(t *testing.T) {
 		}
 	}
 }
+
+// The process reads hundreds of chains at once. The backup copies ten a second, which its replies tell by a digest alone.
+func TestABackupIsBelievedWhileItListsChainsThatItsPrimaryMovedLongBefore(t *testing.T) {
+	r := newRig(t)
+	h, held := r.sub.holders[1], r.backupsCopy()
+	r.follower.countStall(h)
+	var lacking []*signedlog.Batch
+	for chain := range signedlog.Incarnation(600) {
+		lacking = append(lacking, r.sub.data.Append(r.signers[2].Signer, chain, nil))
+	}
+	r.holderSays(2, message.Holding{Log: held.Log, Digest: new(r.sub.data.Vector().Digest())})
+	var page *message.Batches
+	var lagged, disbelieved time.Duration
+	r.heldUpFor(70*time.Second, func(beat int) {
+		if len(lacking) > 0 {
+			held.Add(lacking[0])
+			lacking = lacking[1:]
+		}
+		if beat == 0 && page != nil {
+			r.tell(1, message.Message{Batches: page})
+		}
+		r.holderSays(1, message.Holding{Log: held.Log, Digest: new(held.Vector().Digest())})
+		if fetch := r.takeFetch(1, held.Log); fetch != nil {
+			page = catchup.Serve(held, *fetch)
+		}
+		if h.lagging {
+			if lagged += heartbeat / beats; !r.follower.holdsMore(h) {
+				disbelieved += heartbeat / beats
+			}
+		}
+	})
+	if lagged < 50*time.Second || disbelieved > 0 {
+		t.Errorf("it listed its tips for %v, and was disbelieved for %v", lagged, disbelieved)
+	}
+	lie := func(int) { r.holderSays(1, message.Holding{Log: held.Log, Digest: &signedlog.Hash{1}}) }
+	if got := r.heldUpFor(2*time.Minute, lie); got > stallPatience || got < stallPatience-heartbeat {
+		t.Errorf("once it had caught up, a lie held the subregion up for %v", got)
+	}
+}
+
+func TestTwoNewChainsGiveALyingBackupNoMoreTime(t *testing.T) {
+	r, chains := newRig(t), signedlog.Incarnation(0)
+	got := r.heldUpFor(2*time.Minute, func(beat int) {
+		if beat == 1 {
+			chains = min(chains+1, 2)
+			for chain := range chains {
+				r.sub.data.Append(r.signers[2].Signer, chain, nil)
+			}
+			r.holderSays(2, catchup.Holding(r.sub.data))
+		}
+		r.holderSays(1, message.Holding{Log: r.sub.data.Log, Digest: &signedlog.Hash{1}})
+	})
+	if got > stallPatience || got < stallPatience-heartbeat {
+		t.Errorf("the subregion was unavailable for %v", got)
+	}
+}

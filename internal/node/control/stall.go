@@ -18,35 +18,55 @@ const (
 	stallPatience = 12 * time.Second
 	pagePatience  = 2 * time.Second
 	stallMemory   = time.Hour
-	// calmTips is how many of its tips an honest primary moves in a heartbeat: those of its chain and of a backlog.
-	calmTips = 2
+	// An honest primary writes to calmChains at a time: its own and a backlog's. A reply names the tips of twice as
+	// many, so it takes stirsPerListing others to make a backup list its tips.
+	calmChains      = 2
+	stirsPerListing = 3
 )
 
 // stall is how long a backup's word has been taken.
 type stall struct {
-	// stalled is how long the holder's unproven claim alone has kept the subregion unavailable. It last grew at stalledAt.
-	stalled   time.Duration
-	stalledAt steady.Time
-	// stallingSince is when the time that has yet to be added began, or 0 while none counts.
+	// stalled is how long the holder's unproven claim alone has kept the subregion unavailable,
+	// and listed how much of that it spent listing its tips. It last grew at stalledAt.
+	stalled, listed time.Duration
+	stalledAt       steady.Time
+	// stallingSince is when the time that has yet to be added began, or 0 while none counts. listing is set if that goes on listing.
 	stallingSince steady.Time
-	// seen is the data log's position a heartbeat ago, and stirredAt when it last moved as no honest primary's does.
-	seen      signedlog.Vector
-	stirredAt steady.Time
-	// watched is set if the process had caught up by the time of seen.
+	listing       bool
+
+	// seen is the data log's position a heartbeat ago, and watched is set if the process had caught up by then.
+	seen    signedlog.Vector
 	watched bool
+	// stirs counts the moves of chains other than the calm ones, since the holder last had the whole log.
+	stirs int
+	calm  []signedlog.Incarnation
 }
 
-// patience allows for listing the log's tips, whose number the primary chooses.
-func (h *holder) patience() time.Duration {
-	return stallPatience + pagePatience*time.Duration((len(h.sub.data.Vector())+len(h.sub.office.Vector()))/message.PageSize)
+// pagesTime is how long it may take to list the logs' tips, whose number the primary chooses, but for the last page.
+func (h *holder) pagesTime() time.Duration {
+	return pagePatience * time.Duration((len(h.sub.data.Vector())+len(h.sub.office.Vector()))/message.PageSize)
 }
 
-// stalledBy leaves out most of any time for which this process has been held up.
-func (st *stall) stalledBy(now steady.Time) time.Duration {
+// forgiven returns how much of some listing the primary may have caused. The backup may get round to that much later.
+func (h *holder) forgiven(listed time.Duration) time.Duration {
+	return min(listed, time.Duration(h.stirs/stirsPerListing)*(h.pagesTime()+pagePatience))
+}
+
+// spentBy returns stalled and listed as of now. It leaves out most of any time for which this process has been held up.
+func (st *stall) spentBy(now steady.Time) (stalled, listed time.Duration) {
 	if st.stallingSince == 0 {
-		return st.stalled
+		return st.stalled, st.listed
 	}
-	return st.stalled + min(now.Sub(st.stallingSince), 2*heartbeat)
+	more := min(now.Sub(st.stallingSince), 2*heartbeat)
+	if st.listing {
+		return st.stalled + more, st.listed + more
+	}
+	return st.stalled + more, st.listed
+}
+
+func (h *holder) hasTimeLeft(now steady.Time) bool {
+	stalled, listed := h.spentBy(now)
+	return stalled-h.forgiven(listed) < stallPatience+h.pagesTime()
 }
 
 // holdsMore reports whether a holder that queries no longer wait for is believed
@@ -55,7 +75,7 @@ func (f *follower) holdsMore(h *holder) bool {
 	if !h.lagging && !h.node.down || h.reading.BehindSince() == 0 {
 		return false
 	}
-	return f.delivering(h) || h.stalledBy(f.clock.Steady()) < h.patience() && (h.data.Credible() || h.office.Credible())
+	return f.delivering(h) || h.hasTimeLeft(f.clock.Steady()) && (h.data.Credible() || h.office.Credible())
 }
 
 // holdsUp reports whether a subregion is unavailable for a backup's claim alone. While the
@@ -66,11 +86,10 @@ func (f *follower) holdsUp(h *holder) bool {
 	return h != primary && !primary.node.down && !primary.lagging && f.holdsMore(h) && !slices.ContainsFunc(h.sub.holders[1:], brings)
 }
 
-// atFault reports whether time counts against a backup. It does not while that waits
-// to be asked, nor after the primary has stirred its log, which can keep an honest backup listing its tips.
+// atFault reports whether time counts against a backup. It does not while that waits to be asked.
 func (f *follower) atFault(h *holder) bool {
 	waits := h.queuedAt() != 0 && !h.node.down
-	return f.holdsUp(h) && !f.delivering(h) && !waits && f.clock.Steady().Sub(h.stirredAt) >= h.patience()
+	return f.holdsUp(h) && !f.delivering(h) && !waits
 }
 
 // reckon must be called whenever a holder may have begun or ceased to hold its subregion up. A
@@ -81,36 +100,43 @@ func (f *follower) reckon(h *holder) {
 	}
 	now := f.clock.Steady()
 	if h.stallingSince != 0 {
-		h.stalled, h.stalledAt, h.stallingSince = h.stalledBy(now), now, 0
+		h.stalled, h.listed = h.spentBy(now)
+		h.stalledAt, h.stallingSince = now, 0
 	}
 	if now.Sub(h.stalledAt) > stallMemory || f.delivering(h) {
-		h.stalled = 0
+		h.stalled, h.listed = 0, 0
 	}
 	if f.atFault(h) {
-		h.stallingSince = now
+		h.stallingSince, h.listing = now, h.data.Listing()
 	}
 }
 
 // countStall must be called once a heartbeat. What a process reads as it starts is no stirring: the backups had that already.
 func (f *follower) countStall(h *holder) {
-	tips := h.sub.data.Vector()
-	if h.watched && stirred(h.seen, tips) {
-		h.stirredAt = f.clock.Steady()
-	}
-	h.seen, h.watched = tips, f.startup.ready.Load()
 	f.reckon(h)
+	before := h.seen
+	switch stirs := h.look(); {
+	case stirs > 0 && h.watched:
+		h.stirs += stirs
+	case h.stirs > 0 && h.data.Matched() && !h.data.Lacks(before):
+		h.stalled, h.listed, h.stirs = h.stalled-h.forgiven(h.listed), 0, 0
+	}
+	h.watched = f.startup.ready.Load()
 }
 
-// stirred reports whether many chains have moved between two positions, or one that has rival branches.
-func stirred(before, now signedlog.Vector) bool {
-	moved := 0
-	for _, tip := range now {
-		if before.Contains(tip) {
-			continue
-		}
-		if moved++; moved > calmTips || now.Forked(tip.Incarnation) {
-			return true
+// look returns how many stirs there have been since it was last called. A reply may be too short for a forked chain's tips.
+func (h *holder) look() (stirs int) {
+	tips := h.sub.data.Vector()
+	for _, tip := range tips {
+		switch {
+		case h.seen.Contains(tip):
+		case tips.Forked(tip.Incarnation):
+			stirs += stirsPerListing
+		case !slices.Contains(h.calm, tip.Incarnation):
+			stirs++
+			h.calm = append(h.calm[max(0, len(h.calm)+1-calmChains):], tip.Incarnation)
 		}
 	}
-	return false
+	h.seen = tips
+	return stirs
 }
