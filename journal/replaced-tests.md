@@ -216,3 +216,20 @@ A fifth model, which wrote none of them, read these at `acc98f5`. The first form
 | `orders` kills the sensor again, and the first enrolment counts (`ee10a06`) | It is stricter. An enrolment can now only end an excuse, and no longer excuses the past of a sensor that was never retired |
 | `theft` pauses two replicas and kills the others | It is stricter, since the earlier scripts never split the network. The rule on withdrawal was checked 63 times in that run |
 | Checker: a spare that was revoked before its first report is never heard (`11ce5bc`) | It is looser, and stands. The old rule was wrong, since a revoked sensor's claims are ignored and a spare owes nothing. A later revocation excuses nothing, as its test shows. A spare that was enrolled and then revoked before any report also need not be counted in `retired`, which is more leave than it needs |
+
+## Rules, asking again and the webhook
+
+A model that wrote none of them read these.
+
+| Change | Verdict |
+|---|---|
+| Checker: a silence alarm may say that the storage node is out, if it has been for two periods | **Tightened.** That passed the alarm however well the detour worked. A quarter of the subregion's readings must now have found no witness. It stays looser for a node that is only cut off, whose witnesses nobody hears of |
+| Checker: `standing` and `lateIsDated` go by `during`; a silence is owed after a clear; an ask is owed after a calm | As strict, and stricter. `during` is set for just the alarms that were `late` before |
+| Checker: `rulesIn` reads patterns | Stricter. It would have demanded nothing of such a rule |
+| The campaign's `checkDefaultRules` passes over a rule that a later one replaces | As strict. Every rule in force has the same bound, in every subregion |
+| `TestTheDefaultsFitEachSubregion` | As exact. It pins the new form of the list, and each subregion's counts are the same |
+| `TestARefusedEventLetsLaterOnesPass…` | Stricter. The old test demanded the loss. The 30 more attempts are one for each 2 minutes of its hour |
+| `TestAStoreKeepsItsWebhook…` asks `Active` | As strict. The sender's loop goes by the same address |
+| `TestSensorsThatDrownBehind…`; `TestCutOffControlsAlarm…` | Stricter. Both easings that are listed above are undone |
+| `TestAProcessJustBackFromAPause…` wants 5 s, not 15 | As exact, and now the manual's figure. It also shows that the pause itself does not count |
+| `TestACopyMarkedAsDelivered…` | Stricter. It wants the original by its deliveries, where it counted one wagon |

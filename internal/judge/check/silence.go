@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/truth"
 )
 
 // A silence alarm says that sensors have stopped. Storage nodes that are out, and
@@ -81,12 +82,22 @@ func (j *judge) realSilence(a *api.Alarm, at api.Time) {
 	}
 }
 
-// crowdedOut reports whether an alarm says only that sensors cannot get round their dead node, and that node had been out for two slots.
-// The truth does not record which reports took a detour.
+// crowdedOut reports whether an alarm says only that sensors cannot get round their dead node, and is right. That node must have been
+// out for two slots, and a quarter of their readings must have found no witness. One that is only cut off takes witnesses of which nobody hears.
 func (h *history) crowdedOut(a *api.Alarm, s int) bool {
-	return strings.Contains(a.Reason, "storage node is out") && h.subregions[s].nodeFault(interval{a.Opened, a.Raised}, func(f *fault) bool {
-		return f.disables() && f.from <= a.Raised-2*h.period
-	})
+	out := func(cut bool) bool {
+		return h.subregions[s].nodeFault(interval{a.Opened, a.Raised}, func(f *fault) bool {
+			return f.disables() && f.from <= a.Raised-2*h.period && (f.what == truth.Cut) == cut
+		})
+	}
+	taken, unheard, from := 0, 0, a.Raised-h.twoSlots()
+	for kind := range h.subregions[s].series {
+		all := &h.subregions[s].series[kind]
+		for _, r := range all.readings[all.after(from):all.after(from+2*h.period)] {
+			taken, unheard = taken+1, unheard+count(!before(r.witnessed[0], from+2*h.period))
+		}
+	}
+	return strings.Contains(a.Reason, "storage node is out") && (out(true) || out(false) && 4*unheard >= taken)
 }
 
 // realStop checks, once, that an alarm which says that sensors have stopped does not mean ones that merely could not get through.

@@ -120,3 +120,16 @@ func TestAnAlarmMayBlameADetourOnlyIfTheNodeHasBeenOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAlarmMayNotBlameADetourThatWorks(t *testing.T) {
+	const opened = start + 8*minute
+	w := new(world)
+	w.storageFault(truth.PowerLoss, 3, 3, start+minute)
+	for t := start; t < opened; t += 30 * second {
+		w.add(produce(1, t, 50, 3), witness(1, t, 2))
+	}
+	w.observe(opened+second, []api.Alarm{{ID: "silence-3-1", Kind: api.Silence, Opened: opened, Raised: opened, Affected: []int{3}, Reason: "Their storage node is out."}})
+	if r := w.checker(Options{}).Result(); r.Broken[silenceIsReal] != 1 {
+		t.Error(r.Details())
+	}
+}
