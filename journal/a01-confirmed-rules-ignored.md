@@ -11,3 +11,7 @@ A replica whose plan was behind a growth dropped a list that named an added subr
 **Cost.** A name in the API can be longer than 100 bytes. `/v1/rules` has a new field, `unreadable`.
 
 **Tests.** `TestRulesThatPassTheCheckAreReadBackTheSame`, `TestWhatIsConfirmedOfRulesIsWhatEveryProcessHas`, `TestAProcessWhosePlanIsBehindKeepsTheRulesForWhatItHas` and `TestAListThatAnEarlierReleasePassedOverIsInForceAndItsTimeIsRetried`.
+
+**An independent try** read the path from the file to each process's book, and found another confirmed rule that was not in force: `{name: wet, above: 80}` followed by `{name: wet, above: 100, level: action}` left no warning anywhere.
+`apply` now refuses a rule that is replaced everywhere by one of another level, kind or direction. To give a rule other figures by its name still works. A scenario is not held to this, since a network that has one must start.
+`TestARuleIsNotLostToAnotherSortOfItsName` shows it.

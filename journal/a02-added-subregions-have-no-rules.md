@@ -12,3 +12,5 @@ That errs towards an alarm. A scenario's list has no mark, and is read in this w
 **Cost.** A new optional field in a revision. A rule's `subregions` in the API can be a pattern. `/v1/rules` has a new field, `unwatched`.
 
 **Tests.** `TestRulesFollowGrowthAsTheyWereMeant`, `TestTheDefaultRulesFitSubregionsThatAreAdded` and `TestPatternsInRulesAreNotExpanded`.
+
+**An independent try** read how defaults, `all` and patterns are stored and read under growth, and found nothing new. A pattern that an earlier release expanded cannot be mended, since its text was never stored: `TestKnownIssueAPatternThatWasStoredAsAListSkipsAddedSubregions`.

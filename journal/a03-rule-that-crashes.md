@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestALengthOfAnySizeIsJudged`.
+
+**An independent try** read the checks on each field of a rule for another crash, and found none.

@@ -10,3 +10,5 @@ A `danger:` with nothing under it, as in a file that was cut short, brought back
 **Cost.** A rules file with keys of its owner's own is refused.
 
 **Test.** `TestARulesFileWithAStrayKeyIsRefusedAtItsLine`.
+
+**An independent try** found that an unindented `name:` was still dropped, as the scenario's name. Straight after a rule it is now refused, in the same test. A whole scenario that has its name there must move it.

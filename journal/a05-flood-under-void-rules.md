@@ -10,3 +10,5 @@ The editions are written after the dockets, so neither a crash nor a revision th
 **Cost.** One new key, and a checkpoint at each change of rules. Ten minutes of a subregion's readings are retried each second, so a change that dates from a day ago takes under three minutes.
 
 **Test.** `TestReadingsAreRetriedWhenTheirRulesTurnOutToHaveBeenOthers`.
+
+**An independent try** read the retrial for void, late and reordered revisions, and found nothing. It did not measure a retrial of weeks.

@@ -57,6 +57,22 @@ func (b *Book) Unwatched() (subregions []int) {
 	return subregions
 }
 
+// CheckNames refuses a rule that is in force nowhere because another sort of rule has its name. To give a rule
+// other figures in that way is what names are for, but a warning and an action that share one are a mistake.
+func (b *Book) CheckNames(plan *roster.Plan) error {
+	for i, r := range b.rules {
+		_, subregions, _ := place(plan, r.Subregions) // it has been read before
+		if !slices.ContainsFunc(subregions, func(s int) bool {
+			return slices.ContainsFunc(b.in[s], func(o *Rule) bool {
+				return o.Name == r.Name && o.Level == r.Level && o.Kind == r.Kind && (o.Above == nil) == (r.Above == nil) && (o.Below == nil) == (r.Below == nil)
+			})
+		}) {
+			return fmt.Errorf("danger rule %d would be in force nowhere, since a later one of another level, kind or direction is also named %q: rename one, or leave it out", i+1, r.Name)
+		}
+	}
+	return nil
+}
+
 func (b *Book) add(plan *roster.Plan, given api.Rule, strict bool) error {
 	r, err := newRule(plan, given)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -161,4 +162,14 @@ func TestALevelAndAKindMayBeInAnyCase(t *testing.T) {
 	if r := rule(t, api.Threshold{Kind: "Moisture", Level: "ACTION", Above: new(80.0)}); r.Level != api.LevelAction || r.Kind != "moisture" || r.Measures != roster.Moisture {
 		t.Errorf("%+v", r.Rule)
 	}
+}
+
+// An earlier release stored `every 2` as the list that it came to, which an operator may also have written.
+func TestKnownIssueAPatternThatWasStoredAsAListSkipsAddedSubregions(t *testing.T) {
+	_, grown := beforeAndAfterGrowth(t, 200, 200, 200, 200)
+	found := ""
+	if book := readBack(t, grown, &revision.Rules{List: []api.Rule{above("wet", "0,2", 80)}}); len(book.In(4)) == 0 {
+		found = "subregion 4 has no rule"
+	}
+	known.Issue(t, found)
 }

@@ -29,6 +29,9 @@ func (s *Server) applyRules(c *call) error {
 		return problem(http.StatusBadRequest, "rules is missing: give the whole list, or [] for the default rules")
 	}
 	book, err := danger.NewBook(s.Plan, change.Rules)
+	if err == nil {
+		err = book.CheckNames(s.Plan)
+	}
 	if err != nil {
 		return badRequest(err)
 	}

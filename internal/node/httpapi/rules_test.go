@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,29 @@ func TestWhatIsConfirmedOfRulesIsWhatEveryProcessHas(t *testing.T) {
 			if action == *applied.Applied && (len(stored.List) != len(list) || len(applied.Unwatched) != len(list)*w.servers[0].Plan.Subregions()/2) {
 				t.Errorf("%+v is stored as %+v, and leaves out %v", list, stored, applied.Unwatched)
 			}
+		}
+	}
+}
+
+func TestARuleIsNotLostToAnotherSortOfItsName(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	first := api.Rule{Name: "wet", Threshold: api.Threshold{Above: new(80.0)}}
+	for _, tc := range []struct {
+		where   string
+		second  api.Threshold
+		refused bool
+	}{
+		{"", api.Threshold{Above: new(100.0), Level: api.LevelAction}, true},
+		{"", api.Threshold{Above: new(60.0), Kind: "moisture"}, true},
+		{"", api.Threshold{Below: new(5.0)}, true},
+		{"", api.Threshold{Rise: new(5.0)}, true},
+		{"", api.Threshold{Above: new(90.0)}, false},
+		{"1", api.Threshold{Above: new(100.0), Level: api.LevelAction}, false},
+	} {
+		_, err := w.client(0).ApplyRules(t.Context(), []api.Rule{first, {Name: "wet", Subregions: tc.where, Threshold: tc.second}}, api.Note{})
+		if (err != nil) != tc.refused || err != nil && !strings.Contains(err.Error(), "rule 1 would be in force nowhere") {
+			t.Errorf("followed by %+v: %v", tc.second, err)
 		}
 	}
 }

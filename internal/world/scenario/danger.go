@@ -89,6 +89,7 @@ func ParseRules(name string, text []byte, network *api.Status) ([]api.Rule, erro
 // onlyRules returns the settings of the danger list, if all others are a scenario's.
 func onlyRules(settings []setting) (rules []setting, _ error) {
 	var others []setting
+	afterRule := false
 	for _, s := range settings {
 		key := ""
 		if len(s.path) > 0 {
@@ -100,12 +101,16 @@ func onlyRules(settings []setting) (rules []setting, _ error) {
 			return nil, s.fail(errors.New("the list is missing: for the default rules, write []"))
 		case key == "danger":
 			rules = append(rules, s)
+		case ofRule && ofScenario && afterRule:
+			s.path = nil
+			return nil, s.fail(fmt.Errorf("%q follows a rule: indent it like that rule's other keys, or if it is the scenario's, put it before the danger list", key))
 		case ofRule && !ofScenario:
 			s.path = nil
 			return nil, s.fail(fmt.Errorf("unknown key %q: it belongs to a rule, so indent it like that rule's other keys", key))
 		default:
 			others = append(others, s)
 		}
+		afterRule = key == "danger" && s.adds
 	}
 	_, err := apply(others)
 	return rules, err

@@ -12,6 +12,7 @@ func TestARulesFileWithAStrayKeyIsRefusedAtItsLine(t *testing.T) {
 	for text, cause := range map[string]string{
 		"# Spring tide\n\ndanger:\n# - above: 100\n":                      "the list is missing",
 		"danger:\n- above: 100\nlevel: action\n":                          "indent it",
+		"danger:\n- above: 100\nname: wet\n":                              "indent it",
 		"danger:\n- above: 100\nsubregions: 3\n":                          "indent it",
 		"danger:\n- above: 100\nDanger:\n- above: 120\n":                  `unknown key "Danger"`,
 		"danger: [{above: 100}]\nlayout:\n  danger: [{above: 120}]\n":     `unknown key "danger"`,
