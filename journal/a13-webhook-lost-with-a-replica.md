@@ -11,3 +11,6 @@ A network that has its URL in files alone shares it at its first start.
 **Cost.** A new kind of revision, and a file `webhook-order.json`. Replicas can no longer post to different URLs. A captured control process can redirect the webhook, unless that is a setting; it could already apply rules that no flood meets.
 
 **Test.** `TestAWebhookThatOneProcessIsGivenIsTheNetworks`.
+
+**An independent try** found that a new URL was told nothing of the alarms that were open, since the old one had taken their events. Each word now has a checksum of its URL, and an open alarm is told to a new one as `opened`.
+A receiver that only changes its address gets those a second time. `TestANewReceiverHearsOnceOfEachAlarmThatIsOpen` shows it.

@@ -15,3 +15,5 @@ therefore salts that alarm's ids with what it has said, so that the notice after
 **Left.** A replica that says something false and then loses its disk cannot correct it, and nor can a restored network what was said after its backup.
 
 **Tests.** `TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne`, `TestWhatLateRecordsUndoIsCorrectedOnce` and `TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore`.
+
+**An independent try** read the corrections against restarts, refusals and merges, and found no false last word but the one that is left above. Nothing that survives knows what was said, and a receiver cannot be asked.

@@ -14,3 +14,5 @@ An episode that was opened under two numbers has the second in `includes`, and a
 **Left.** A replica that is cut off counts on for 30 s. If it opens an episode in that time, and the other opens a separate one of that kind and subregion before they meet, the later is renamed. The webhook is then corrected.
 
 **Tests.** `TestWhatLateRecordsUndoIsCorrectedOnce`, `TestAReplicaThatCannotReadTheRecordsReusesNoID` and those in `alarm/number_test.go`.
+
+**An independent try** read the numbering, and found nothing new. Replicas that cannot reach each other can avoid one number only if every id names its writer or its time, which would change all ids.

@@ -9,3 +9,5 @@
 **Cost.** Such an event comes out of order, and the last one twice.
 
 **Test.** `TestARefusedEventLetsLaterOnesPassAndIsNeverDropped`, which replaces the test that pinned the loss.
+
+**An independent try** read the retry across restarts and changes of URL, and found nothing.

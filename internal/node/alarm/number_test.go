@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -95,8 +96,9 @@ func TestKnownIssueReplicasGiveTwoAlarmsOneID(t *testing.T) {
 	one, other := scribe{NewLog(2), true}, scribe{NewLog(2), true}
 	one.outage(0)
 	other.outage(10)
+	found := ""
 	if one.Episodes()[0].ID() == other.Episodes()[0].ID() {
-		t.Skipf("known issue: they become %s", shownIDs(one.Events(), other.Events()))
+		found = "they have one id, and become " + shownIDs(one.Events(), other.Events())
 	}
-	t.Error("this is fixed, so it is no longer a known issue")
+	known.Issue(t, found)
 }

@@ -6,6 +6,7 @@ package webhook
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -76,6 +77,8 @@ type Sender struct {
 	// busy has the ids of the alarms that have notices on their way.
 	busy    map[string]bool
 	failure string
+	// to is a checksum of the URL.
+	to string
 }
 
 // run is items to be sent in order, and the ids of all the alarms that they may be about.
@@ -138,6 +141,7 @@ func (s *Sender) Run(ctx context.Context) {
 func (s *Sender) runAt(ctx context.Context, address string) {
 	const looksPerHold = 6
 	s.poster.url, s.poster.notBefore = address, time.Time{}
+	s.to = fmt.Sprintf("%.8x", sha256.Sum256([]byte(address)))
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -190,7 +194,7 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 			exists[id] = true
 		}
 		unsent, overtaken := s.unsent(story)
-		offer(run{s.words.corrected(o, unsent), o.alarms})
+		offer(run{s.words.corrected(o, unsent, s.to), o.alarms})
 		offer(run{overtaken, o.alarms})
 	}
 	for id, w := range s.words {
@@ -210,7 +214,7 @@ func (s *Sender) unsent(story []api.Notice) (unsent, overtaken []item) {
 		case s.delivered[n.ID] || s.options.Record.Delivered(n.ID):
 			s.delivered[n.ID], told[id] = true, true
 			if _, found := s.words[id]; !found { // it was delivered by a release that kept no words
-				s.words[id] = word{Notice: n, Of: n.ID, Merged: mergedIn(story, id)}
+				s.words[id] = word{Notice: n, Of: n.ID, Merged: mergedIn(story, id), To: s.to}
 				s.keep(id)
 			}
 		case told[id]:
@@ -270,7 +274,7 @@ func (s *Sender) tried(it *item, outcome Outcome, before words) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if outcome == Delivered {
-		s.keep(s.words.take(it)...)
+		s.keep(s.words.take(it, s.to)...)
 		if !it.restates {
 			s.options.Record.SetDelivered(it.of)
 		}

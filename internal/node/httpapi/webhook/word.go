@@ -28,6 +28,8 @@ type word struct {
 	Merged bool `cbor:",omitempty"`
 	// Salt is in the ids of all that follows a correction, so that none of it can be dropped as a repeat of something earlier.
 	Salt string `cbor:",omitempty"`
+	// To is a checksum of the URL that took it, if that is known.
+	To string `cbor:",omitempty"`
 }
 
 // ended reports whether the receiver is known to have heard that the alarm is over.
@@ -83,14 +85,14 @@ func (ws words) of(alarm string, it *item) word {
 }
 
 // take notes that the receiver has an item, and returns the ids of the words that have changed.
-func (ws words) take(it *item) []string {
+func (ws words) take(it *item, to string) []string {
 	alarms := ws.about(it)
 	for _, id := range alarms {
 		w := ws.of(id, it)
 		w.Merged, w.Tried = true, ""
 		ws[id] = w
 	}
-	ws[it.Alarm.ID] = word{Notice: it.Notice, Of: it.of, Salt: it.salt}
+	ws[it.Alarm.ID] = word{Notice: it.Notice, Of: it.of, Salt: it.salt, To: to}
 	return alarms
 }
 
@@ -121,8 +123,8 @@ func outlineOf(story []api.Notice) outline {
 }
 
 // corrected returns the items of a story that are still to be sent, and after them whatever
-// the receiver would then need for its last word about each of the story's alarms to be true.
-func (ws words) corrected(o outline, run []item) []item {
+// the receiver would then need for its last word about each of the story's alarms to be true. to is as in word.
+func (ws words) corrected(o outline, run []item, to string) []item {
 	var salt string
 	then, astray := words{}, false
 	for _, id := range o.alarms {
@@ -133,7 +135,7 @@ func (ws words) corrected(o outline, run []item) []item {
 	}
 	opens, asks := map[string]bool{}, map[string]bool{}
 	for i := range run {
-		then.take(&run[i])
+		then.take(&run[i], to)
 		switch id := run[i].Alarm.ID; run[i].Event {
 		case api.Opened:
 			opens[id], asks[id] = true, true
@@ -156,6 +158,8 @@ func (ws words) corrected(o outline, run []item) []item {
 			run = append(run, restated(n, api.Opened, "is open again"))
 		case undone && was.Notice.Alarm.Acknowledged != nil && n.Alarm.Acknowledged == nil && !asks[id]:
 			run = append(run, restated(n, api.Opened, "is no longer acknowledged"))
+		case n.Alarm.Closed == nil && cmp.Or(was.To, to) != to && !opens[id]:
+			run = append(run, restated(n, api.Opened, "is still open"))
 		case will.Of != n.ID || will.Merged || will.Tried != "":
 			run = append(run, item{Notice: n, of: n.ID})
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 )
 
 // duty is a receiver that drops repeats by id, and keeps its last word about each alarm.
@@ -28,6 +29,8 @@ type duty struct {
 	last   map[string]string
 	// mute takes each notice, and never says so.
 	mute bool
+	// path is in its URL.
+	path string
 }
 
 func (d *duty) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -116,7 +119,7 @@ func storiesOf(text string) (stories [][]api.Notice) {
 // hear has a process run for a minute with these stories.
 func (d *duty) hear(p *replica, text string) {
 	stories := storiesOf(text)
-	s, err := New(Options{URL: "http://127.0.0.1/hook", Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
+	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
 		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true }})
 	if err != nil {
 		d.Fatal(err)
@@ -153,6 +156,28 @@ func TestWhatLateRecordsUndoIsCorrectedOnce(t *testing.T) {
 	}
 }
 
+func TestANewReceiverHearsOnceOfEachAlarmThatIsOpen(t *testing.T) {
+	onDuty(t, func(first *duty, replicas [2]*replica) {
+		second := &duty{T: first.T, bodies: map[string]string{}, last: map[string]string{}, path: "/new"}
+		for _, step := range []struct {
+			receiver      *duty
+			stories, want string
+		}{
+			{first, "a:opened; b:opened b:closed", ""},
+			{second, "a:opened; b:opened b:closed", "a opened"},
+			{second, "a:opened a:closed; b:opened b:closed", "a closed"},
+		} {
+			step.receiver.events = nil
+			for _, p := range append(replicas[:], replicas[:]...) {
+				step.receiver.hear(p, step.stories)
+			}
+			if got := strings.Join(second.events, ", "); got != step.want {
+				first.Errorf("of %q, the new receiver hears %q", step.stories, got)
+			}
+		}
+	})
+}
+
 func TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore(t *testing.T) {
 	beliefs := []string{"", "a:opened", "a:opened a:closed", "a:opened a:acknowledged", "a:opened a:spread a:closed", "b:opened", "a:opened; b:opened",
 		"a:opened a:closed; b:opened b:closed", "a:opened+b", "a:opened+b a:closed", "a:opened b:opened a:merged+b", "a:opened b:opened b:grew a:merged+b a:closed", "b:opened+a"}
@@ -183,14 +208,13 @@ func TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore(t *testing.T) {
 
 // This is expected to fail. Only the disk that is lost knew what the receiver had been told.
 func TestKnownIssueAWordIsNotCorrectedOnceItsDiskIsLost(t *testing.T) {
-	corrected := false
+	found := ""
 	onDuty(t, func(d *duty, replicas [2]*replica) {
 		d.hear(replicas[0], "a:opened")
 		d.hear(replicas[1], "")
-		corrected = len(d.last) == 0
+		if len(d.last) > 0 {
+			found = "the receiver takes an alarm for open that the network does not have"
+		}
 	})
-	if !corrected {
-		t.Skip("known issue: the receiver takes an alarm for open that the network does not have")
-	}
-	t.Error("this is fixed, so it is no longer a known issue")
+	known.Issue(t, found)
 }
