@@ -12,3 +12,6 @@ the log and the ledger, so it survives a restart. Behind a failing path the livi
 **Tests.** `TestSensorsThatDrownAfterAnAnswerAskAgain`, `TestTroubleThatComesBackIsNotCoveredByTheLastTime`.
 
 **Failed try.** Counting from the last ask made the stragglers of one drowning a second cluster.
+
+**An independent try** traced the run of `levee study drowning` ("storm, 150 m", seed 2) whose ask had gone from 50 s to 245 s. The early ask had been chance, as living sensors next door fell silent. Before and after the fix, 35 deaths behind a failing path asked only when the count next rose, which it need never do.
+A cluster that has been lost since the last ask now asks there too, once it has been unheard for 5 minutes. That can be one more ask in 5 minutes. `TestSensorsThatDrownBehindAFailingPathAskAgain` shows it.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestAnOutageOfMostNodesHidesNothingWhereTheyWork`.
+
+**An independent try** read both times and their users, and found nothing.

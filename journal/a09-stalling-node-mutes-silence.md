@@ -10,3 +10,5 @@ Spells of catching up add up too. A minute out of ten opens `node-down`, which t
 **Cost.** An honest link that falls behind again and again now raises `node-down`. Behind a node that plays dead, a small cluster takes about 11 minutes of listening.
 
 **Tests.** `TestANodeThatFailsInSpellsMutesNoSilence`, `TestANodeThatKeepsStallingRaisesOneAlarm`.
+
+**An independent try** read how spells add up, and found no schedule that mutes an alarm for good. It ran none of its own.

@@ -10,3 +10,5 @@ That limit was against junk, and is older than the stamps that now stop junk wit
 **Cost.** Relays between the first two connected nodes carry more during an outage. In `levee study sight --seed 82 --apart 10`, the transmit time went from 0.75% to 0.80% with the power out, and stayed at 0.78% with the links cut. As many readings came out.
 
 **Tests.** `TestATiredRelayCarriesOnToTheSecondNodeAllButStandbys`. `TestACopyMarkedAsDeliveredCannotStopItsOriginal` had relied on the limit, and now looks for the original itself.
+
+**An independent try** read the change and its two tests, and found nothing.

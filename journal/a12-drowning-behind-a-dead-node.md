@@ -14,3 +14,5 @@ The checker allows that alarm only in those words, and only while the node is ou
 **Tests.** `TestSensorsThatDrownBehindAnOverloadedDetourAlarm`, `TestCutOffControlsAlarmClosesAndHidesNoOutage`. `TestADetourDrownsNobody` is unchanged.
 
 **Failed try.** At first those unheard sensors made a cluster with one straggler next door, and the alarm spread there at the repair. `TestACrowdedDetoursSilenceDoesNotSpreadAtTheRepair` shows it.
+
+**An independent try** traced the run that no longer alarmed to [an older bug](x-patch-with-guessed-places.md). It also tightened the checker, which let such an alarm pass though every reading had found a witness.

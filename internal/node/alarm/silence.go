@@ -51,8 +51,11 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 	}
 	around := slices.Concat(silent, beside)
 	return crowded(around, s, burstSensors, burstTime) || slices.ContainsFunc(around, func(west api.Sensor) bool {
-		inRange := slices.DeleteFunc(slices.Clone(around), func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+plan.Range })
-		return crowded(inRange, s, patchSensors, patchTime)
+		apart := func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+plan.Range }
+		// The place of one that was last heard by a digest is a guess. It is taken to be with any that fell silent with it.
+		knownApart := func(o api.Sensor) bool { return apart(o) && (o.Placed || o.Subregion != west.Subregion) }
+		return crowded(slices.DeleteFunc(slices.Clone(around), apart), s, patchSensors, patchTime) ||
+			west.Placed && crowded(slices.DeleteFunc(slices.Clone(around), knownApart), s, patchSensors, burstTime)
 	})
 }
 

@@ -20,6 +20,9 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 	}
 	const now = roster.Time(5 * time.Minute)
 	never, gone := api.Sensor{Subregion: 1}, api.Sensor{Subregion: 1, LastHeard: new(now.Add(-driftTime).Stamp())}
+	placed, guessed := api.Sensor{Subregion: 1, X: 600, Placed: true, LastHeard: new(now.Stamp())}, api.Sensor{Subregion: 1, X: 750, LastHeard: new(now.Stamp())}
+	further, longBefore := placed, guessed
+	further.X, longBefore.LastHeard = 900, gone.LastHeard
 	for _, tc := range []struct {
 		name       string
 		population int
@@ -46,6 +49,10 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 		{"three at one spot, just within the time", 200, row(3, 600, 5, patchTime/2), true},
 		{"three over days, the latest first", 200, row(3, 600, 20, -24*time.Hour), false},
 		{"one, and a cluster next door", 200, append(row(1, 900, 0, time.Second), row(3, 100, 5, time.Second)...), false},
+		{"three at once, two of them last heard by digests", 200, []api.Sensor{placed, guessed, guessed}, true},
+		{"three at once, one of them so", 200, []api.Sensor{placed, placed, guessed}, true},
+		{"two, and one that was so heard long before", 200, []api.Sensor{placed, placed, longBefore}, false},
+		{"two far apart, and one that was so heard", 200, []api.Sensor{placed, further, guessed}, false},
 		{"one of two", 2, row(1, 600, 0, 0), false},
 		{"both of two", 2, row(2, 600, 200, time.Hour), true},
 		{"the only one", 1, row(1, 600, 0, 0), true},

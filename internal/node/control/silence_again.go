@@ -14,16 +14,22 @@ import (
 const unansweredRest = 5 * time.Minute
 
 // newlyLost returns the sensors that have been lost since a subregion's alarm last asked for attention, if they would
-// open an alarm by themselves. Behind a failing path the living come and go all the time, so there an open alarm goes by their number alone.
+// open an alarm by themselves. Behind a failing path the living come and go all the time, so there an open alarm counts only those that stay unheard for longer than relays take to recover.
 func (w *watcher) newlyLost(sub *subregion, path *passages) []api.Sensor {
 	date, last := w.clock.Date(), sub.alarms.Latest(api.Silence)
-	if last == nil || last.Open() && (!path.ownClear || !last.Answered() && date.Sub(last.AskedAt()).Abs() < unansweredRest) {
+	if last == nil || last.Open() && !last.Answered() && date.Sub(last.AskedAt()).Abs() < unansweredRest {
 		return nil
 	}
 	// A finding counts those that have missed one slot. Sensors report in turn, so the last of one drowning may be counted a period after the ask.
 	counted := w.twoSlotsAgo(min(last.ShownAt(), last.AskedAt().Add(w.plan.Period), date))
+	until := roster.Never
+	if last.Open() && !path.ownClear {
+		until = watermarkAt(w.plan, date).Add(-relayRecovery)
+	}
 	since := func(s *silence) []api.Sensor {
-		return slices.DeleteFunc(slices.Clone(s.lost), func(o api.Sensor) bool { return o.LastHeard == nil || roster.TimeOf(o.LastHeard.UTC()) <= counted })
+		return slices.DeleteFunc(slices.Clone(s.lost), func(o api.Sensor) bool {
+			return o.LastHeard == nil || roster.TimeOf(o.LastHeard.UTC()) <= counted || roster.TimeOf(o.LastHeard.UTC()) > until
+		})
 	}
 	lost := since(&sub.silence)
 	if len(lost) == 0 || !alarm.Clustered(w.plan, date, sub.index, lost, w.beside(sub.index, func(s int) []api.Sensor { return since(w.silenceBeside(sub, s, path)) })) {
