@@ -9,3 +9,5 @@
 **Cost.** A stored action that had gone astray now reaches its episode, so such an alarm closes at the upgrade.
 
 **Test.** `TestLateEpisodesThatHaveGrownTogetherCanBeAnswered`.
+
+**An independent try** read how actions reach late episodes, and acknowledged late alarms in four new stories. It found nothing.

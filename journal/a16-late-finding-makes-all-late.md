@@ -9,3 +9,5 @@
 **Cost.** A program that wants every alarm with a late part must look for `during`, not `late`.
 
 **Test.** `TestAnAlarmOnTimeIsNotMadeLateByALaterFinding`.
+
+**An independent try** read the alarm's description and the checker's rules for it, and found nothing.

@@ -11,3 +11,5 @@ starting too: with the network, or under a new plan. A process that also lacks m
 
 **Tests.** `TestADeadReplicaAlarmsWhateverElseHasHappened`, `TestTwoShardsWordsOfOneDeadProcessAreOneAlarm`, `TestOnlyItsOwnAnswerEndsAnotherShardsControlAlarm`.
 `TestAProcessJustBackFromAPauseAccusesNobody` had pinned the 15 s, and now pins the 5 s that the manual gives.
+
+**An independent try** checked the replaced test against the manual, and did not attack the fix.

@@ -10,3 +10,5 @@ A story is replayed once. Each notice still reads its alarm's events so far, but
 **Cost.** After many relapses, a `disk` alarm can outlast its trouble by an hour.
 
 **Test.** `TestVitalsThatFlapGetFewRecordsAndTheirAlarmStillEnds`.
+
+**An independent try** read the notices, and did not attack the hold.

@@ -87,25 +87,6 @@ func (ev *Event) shows(level int, like *api.Peak) bool {
 	return like == nil || m == nil || m.Peak == nil || m.Peak.Kind == like.Kind && m.Peak.Low == like.Low
 }
 
-// PlacesTold returns where the episodes of some time have shown such a danger. If a late one is among
-// them, round is the Round with which a late finding asks again.
-func (l *Log) PlacesTold(level int, like *api.Peak, during Span) (places []api.KMRange, round int) {
-	for _, e := range l.Episodes() {
-		if shownAs(e.Kind) != api.Danger || !e.Lasted().overlaps(during.widen(hindsight)) {
-			continue
-		}
-		if e.Kind == LateDanger && e.Lasted().overlaps(during) {
-			round = e.NextRound()
-		}
-		for i := range e.Events {
-			if ev := &e.Events[i]; ev.shows(level, like) {
-				places = append(places, ev.KM)
-			}
-		}
-	}
-	return places, round
-}
-
 // Lapsed reports whether a rule has lapsed or ended since it was last met.
 func (e *Episode) Lapsed(rule string) bool {
 	present := live{}
@@ -113,25 +94,4 @@ func (e *Episode) Lapsed(rule string) bool {
 		present.follow(&e.Events[i])
 	}
 	return present[rule] == nil
-}
-
-// Showing returns the places for which the episode has asked for attention to a danger that is still present. Only one
-// counts that is of at least a level, and of the same measure and direction as a peak. Without such a danger, there are none.
-func (e *Episode) Showing(level int, like *api.Peak) (places []api.KMRange) {
-	present := live{}
-	for i := range e.Events {
-		ev := &e.Events[i]
-		present.follow(ev)
-		remains := false
-		for _, met := range present {
-			remains = remains || met.shows(level, like)
-		}
-		switch {
-		case !remains:
-			places = nil
-		case present[ev.Cause] == ev && ev.shows(level, like) && (places == nil || ev.Round > 0 || slices.Contains(e.Asks, ev.ask())):
-			places = append(places, ev.KM)
-		}
-	}
-	return places
 }

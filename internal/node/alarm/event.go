@@ -84,6 +84,8 @@ const (
 	Withdraw
 	// Lapse says that a danger's rule stands only because too little is known to end it. It changes nothing that is shown.
 	Lapse
+	// Recede says that the danger of its Level and Like is left only in its Places. It too changes nothing that is shown.
+	Recede
 )
 
 // Event is one thing that happened to a subregion's alarm of one kind. It is a
@@ -110,6 +112,10 @@ type Event struct {
 	Stretches []string `cbor:",omitempty"`
 	Measure   *Measure `cbor:",omitempty"`
 	During    Span     `cbor:",omitzero"`
+	// Places has the lengths within KM where the danger lies, if it is not all of that.
+	Places []api.KMRange `cbor:",omitempty"`
+	// Like is a peak of the measure and direction that a Recede is about.
+	Like *api.Peak `cbor:",omitempty"`
 
 	// Of is when the episode that an operator acts on was opened, and Shown is
 	// what it had asked by then. Without Shown, the action covers every earlier ask.

@@ -39,6 +39,9 @@ type dangerMonitor struct {
 	calmSince map[standingRule]calm
 	// lapsing is the same by the readings that are known, whatever the silent slots may hide.
 	lapsing map[standingRule]calm
+	// quiet is when each looked so, however few readings were known.
+	quiet      map[standingRule]alarm.Span
+	recessions map[class]recession
 	// reviews has one entry for each owned subregion.
 	reviews []review
 	// heard is scratch space, good until the next read. reviewed is the same for looking back.
@@ -177,11 +180,13 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	if open == nil {
 		delete(o.calmSince, key)
 		delete(o.lapsing, key)
+		delete(o.quiet, key)
 		if met && !l.checking {
-			o.raise(l, r, o.finding(l, r), alarm.NotHeld)
+			o.raise(l, r)
 		}
 		return
 	}
+	defer o.watchQuiet(l, r, met)
 	last := open.LastRaise(r.Name)
 	// Slots are silent only up to the watermark, so the window that must be calm ends there.
 	watermark := watermarkAt(o.plan, l.present)
@@ -197,13 +202,14 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	o.watchLapse(l, r, open, met)
 	if met && !l.checking {
 		if news, _ := o.newsOf(l, r, open); news || open.Lapsed(r.Name) {
-			o.raise(l, r, o.finding(l, r), alarm.NotHeld)
+			o.raise(l, r)
 			return
 		}
+		o.watchRecession(l, r, open)
 	}
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
 	if hold, news := o.holdOf(l, r, open, silent); (met || l.clear) && (news || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
-		f := o.finding(l, r)
+		f, _ := o.finding(l, r)
 		if !met {
 			f.KM = last.KM
 		}
@@ -265,21 +271,27 @@ func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
 	return r.Peak(o.plan, l.subregion, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
 }
 
-func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) alarm.Finding {
+// finding also returns the places of which its KM is made up.
+func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) (alarm.Finding, []api.KMRange) {
 	heard := o.read(l.subregion, r, r.Window(), l.present)
-	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: o.extent(l.subregion, r, heard)}
+	places := o.places(l.subregion, r, heard)
+	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: hull(places)}, places
 }
 
 // raise records a rule that is met. It asks for attention unless an open episode is showing that danger.
-func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) {
-	ev := o.raising(l, r, f, hold)
+func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
+	f, places := o.finding(l, r)
+	ev := o.raising(l, r, f, alarm.NotHeld)
 	if open := o.logOf(l.subregion).Latest(api.Danger); open != nil && open.Open() {
 		if news, spread := o.newsOf(l, r, open); news {
 			ev.Round, ev.KM = open.NextRound(), ev.KM.Join(spread)
 			if spread != (api.KMRange{}) {
-				ev.Reason += newAt(spread)
+				ev.Reason, places = ev.Reason+newAt(spread), append(places, spread)
 			}
 		}
+	}
+	if len(places) > 1 {
+		ev.Places = places
 	}
 	o.record(l.subregion, ev)
 }

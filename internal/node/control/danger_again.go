@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -12,6 +14,13 @@ import (
 
 // An alarm can stay open long after its water has gone, and one rule can be met in two places.
 // So an open alarm asks again for any danger that is not the one which it has been showing.
+
+const (
+	// quietFor is longer than the gaps between the trains of one flood.
+	quietFor = 3 * time.Minute
+	// A calm that is found in a backlog must be longer than one that is seen in time, so that the two cannot differ on the same readings.
+	calmInHindsight, calmStep = 3 * calmFor, 10 * time.Second
+)
 
 // watchLapse records that a standing rule's danger has gone, as far as the readings that are known can show.
 // A captured node can keep the view from ever being clear for long, so enough calm readings will do instead.
@@ -32,40 +41,111 @@ func (o *dangerMonitor) watchLapse(l evaluation, r *danger.Rule, open *alarm.Epi
 
 func (o *dangerMonitor) looksCalm(l evaluation, r *danger.Rule) bool {
 	heard := o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present))
-	return r.Ceased(heard, 0) && (l.clear || l.awake && float64(len(heard)) >= danger.Usual(o.plan, l.subregion, r.Measures, r.Window())/3)
+	return r.Ceased(heard, 0) && (l.clear || l.awake && !o.thin(l.subregion, r, heard))
+}
+
+// thin reports whether a rule's window has too few readings to show a calm.
+func (o *dangerMonitor) thin(s int, r *danger.Rule, heard []danger.Reading) bool {
+	return float64(len(heard)) < danger.Usual(o.plan, s, r.Measures, r.Window())/3
 }
 
 // likeOf returns a peak of the measure and direction that a rule is about.
 func likeOf(r *danger.Rule) *api.Peak { return &api.Peak{Kind: r.Kind, Low: r.Below != nil} }
 
+// class is the dangers in a subregion that one acknowledgement can cover: those of one measure and direction, up to a level.
+type class struct {
+	subregion, level int
+	like             api.Peak
+}
+
+func classOf(s int, r *danger.Rule) class { return class{s, levelOf(r), *likeOf(r)} }
+
+// rulesLike returns the rules of an edition whose dangers cover that of one of them.
+func rulesLike(e *edition, s int, r *danger.Rule) []*danger.Rule {
+	return slices.DeleteFunc(slices.Clone(e.In(s)), func(o *danger.Rule) bool { return levelOf(o) < levelOf(r) || *likeOf(o) != *likeOf(r) })
+}
+
 // newsOf says whether a rule that is met shows a danger which an open episode is not showing. If the episode
 // is showing one like it, that takes readings which meet the rule by themselves in another place, which is spread.
 func (o *dangerMonitor) newsOf(l evaluation, r *danger.Rule, open *alarm.Episode) (news bool, spread api.KMRange) {
-	shown := open.Showing(levelOf(r), likeOf(r))
-	if len(shown) == 0 {
+	s, shown := l.subregion, open.Showing(levelOf(r), likeOf(r))
+	if len(shown) == 0 || o.returnsUnseen(l, r, open) {
 		return true, api.KMRange{}
 	}
-	away := o.read(l.subregion, r, r.Window(), l.present)
-	if !o.discount(l.subregion, r, away, shown) || !r.MetWith(away, o.neighbour(l.subregion, r, l.present)) {
+	away := o.read(s, r, r.Window(), l.present)
+	// A rise has no place, and nor has a carried reading. What they newly show may be anywhere.
+	if (r.Rise != nil || slices.ContainsFunc(away, isCarried)) && open.Lapsed(r.Name) && !o.coverHalf(s, shown) {
+		return true, api.KMRange{}
+	} else if r.Rise != nil {
 		return false, api.KMRange{}
 	}
-	return true, r.Where(o.plan, l.subregion, away)
+	if r.Discount(away, o.near(s, r, shown...)); !r.MetWith(away, o.neighbour(s, r, l.present)) {
+		return false, api.KMRange{}
+	}
+	return true, r.Where(o.plan, s, away)
 }
 
-// tellSpread records each part of a backlog's spell in which the rule was met away from the places that have been told of.
+// watchQuiet notes for how long nothing that is known has come near to a standing rule, however little that is. A long quiet is kept until the rule is met.
+func (o *dangerMonitor) watchQuiet(l evaluation, r *danger.Rule, met bool) {
+	key := standingRule{l.subregion, r.Name}
+	switch quiet := o.quiet[key]; {
+	case met || !l.awake:
+		delete(o.quiet, key)
+	case r.Rise != nil || !r.HalfMet(o.read(l.subregion, r, r.Window(), l.present)):
+		o.quiet[key] = alarm.Span{From: cmp.Or(quiet.From, l.present), To: l.present}
+	case quiet.To.Sub(quiet.From) < quietFor:
+		delete(o.quiet, key)
+	}
+}
+
+// returnsUnseen reports whether readings are being carried out of an outage again, after none had been for long.
+// Calm ones are never carried, so that is all that can be seen of one flood's end and the next one's beginning.
+func (o *dangerMonitor) returnsUnseen(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
+	all := alarm.Span{To: roster.Never}
+	for _, other := range rulesLike(o.rules.current(), l.subregion, r) {
+		if quiet, found := o.quiet[standingRule{l.subregion, other.Name}]; found {
+			all = alarm.Span{From: max(all.From, quiet.From), To: min(all.To, quiet.To)}
+		} else if !open.Lapsed(other.Name) {
+			return false
+		}
+	}
+	return all.From != 0 && all.To.Sub(all.From) >= quietFor && o.logOf(l.subregion).LastAskedAbout(levelOf(r), likeOf(r), l.present) < all.From &&
+		slices.ContainsFunc(o.read(l.subregion, r, r.Window(), l.present), isCarried)
+}
+
+func isCarried(h danger.Reading) bool { return h.Carried }
+
+// followsCalm reports whether a backlog shows a calm before a spell, since which nobody has been asked about
+// such a danger. If not, unsure says that too few of that time's readings have come.
+func (o *dangerMonitor) followsCalm(s int, e *edition, r *danger.Rule, spell *danger.Spell) (follows, unsure bool) {
+	asked, rules, calmTo := o.logOf(s).LastAskedAbout(levelOf(r), likeOf(r), spell.Last), rulesLike(e, s, r), spell.First
+	for t := spell.First.Add(-calmStep); t > max(asked, spell.First.Add(-reviewAtOnce)); t = t.Add(-calmStep) {
+		if o.met(s, r, o.read(s, r, r.Window(), t), t) {
+			break // this is an earlier spell, or more of the same
+		}
+		for _, other := range rules {
+			heard := o.read(s, other, other.Window(), t)
+			if thin := o.thin(s, other, heard); thin || !other.Ceased(heard, 0) {
+				calmTo, unsure = t, unsure || thin
+				break
+			}
+		}
+		if calmTo.Sub(t) >= calmInHindsight {
+			return true, false
+		}
+	}
+	return false, unsure
+}
+
+// tellSpread records each part of a backlog's spell in which the rule was met away from the places that were being shown.
 func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) {
 	s, log := l.subregion, o.logOf(l.subregion)
 	if l.present.Sub(spell.First) <= o.lateAfter()+o.plan.Period {
 		return // it was judged as it came
 	}
 	shown, _ := log.PlacesTold(levelOf(r), likeOf(r), alarm.Span{From: spell.First, To: spell.Last})
-	away := slices.Clone(spell.All)
-	if len(shown) == 0 || !o.discount(s, r, away, shown) {
-		return
-	}
-	others, _ := r.Spells(away, spell.First-1, spell.Last, 0, func(end roster.Time) danger.Neighbour { return o.neighbour(s, r, end) })
-	for _, other := range others {
-		during, km := alarm.Span{From: other.First, To: other.Last}, o.extent(s, r, other.Worst)
+	for _, other := range o.spellsAway(s, r, spell, shown) {
+		during, km := alarm.Span{From: other.First, To: other.Last}, hull(o.places(s, r, other.Worst))
 		_, round := log.PlacesTold(levelOf(r), likeOf(r), during)
 		m := &alarm.Measure{Peak: r.Peak(o.plan, s, other.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
@@ -73,32 +153,26 @@ func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spe
 	}
 }
 
+// spellsAway returns those that are left of one, without the readings of the places that were being shown.
+func (o *dangerMonitor) spellsAway(s int, r *danger.Rule, spell *danger.Spell, shown []alarm.Place) []danger.Spell {
+	var lengths []api.KMRange
+	for _, p := range shown {
+		lengths = append(lengths, p.KM)
+	}
+	switch {
+	case len(shown) == 0 || r.Rise != nil && o.coverHalf(s, lengths):
+		return nil
+	case r.Rise != nil:
+		return []danger.Spell{*spell}
+	}
+	away := slices.Clone(spell.All)
+	r.Discount(away, func(h danger.Reading) bool {
+		return slices.ContainsFunc(shown, func(p alarm.Place) bool {
+			return p.From.Add(-r.Window()) <= h.Taken && h.Taken <= p.To && o.near(s, r, p.KM)(h)
+		})
+	})
+	spells, _ := r.Spells(away, spell.First-1, spell.Last, 0, func(end roster.Time) danger.Neighbour { return o.neighbour(s, r, end) })
+	return spells
+}
+
 func newAt(km api.KMRange) string { return fmt.Sprintf(" The danger at km %v is new.", &km) }
-
-// discount makes the readings near some places calm. It reports false for a rule that has no place, but is of the whole subregion.
-func (o *dangerMonitor) discount(s int, r *danger.Rule, readings []danger.Reading, places []api.KMRange) bool {
-	r.Discount(readings, o.near(s, r, places...))
-	return r.Rise == nil
-}
-
-// extent returns the place that stands out most in a window. It widens that for
-// as long as the readings away from it are, among themselves, half way to meeting the rule.
-func (o *dangerMonitor) extent(s int, r *danger.Rule, window []danger.Reading) api.KMRange {
-	km := r.Where(o.plan, s, window)
-	for before := (api.KMRange{}); km != before && r.Rise == nil; {
-		before = km
-		if away := slices.DeleteFunc(slices.Clone(window), o.near(s, r, km)); r.HalfMet(away) {
-			km = km.Join(r.Where(o.plan, s, away))
-		}
-	}
-	return km
-}
-
-// near returns a test for the readings that may belong to the danger in some places.
-func (o *dangerMonitor) near(s int, r *danger.Rule, places ...api.KMRange) func(danger.Reading) bool {
-	margin := max(r.Within, o.plan.Range) / 1000
-	return func(h danger.Reading) bool {
-		km := o.plan.KM(s, h.X)
-		return !h.Placed || slices.ContainsFunc(places, func(p api.KMRange) bool { return p.From-margin <= km && km <= p.To+margin })
-	}
-}

@@ -136,28 +136,33 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, r *danger.Rule, en
 	spells, unsure := r.Spells(o.reviewed, from, ends.To, atLeast, func(end roster.Time) danger.Neighbour { return o.neighbour(l.subregion, r, end) })
 	for i := range spells {
 		if spells[i].Last > ends.From {
-			o.tell(l, e, r, &spells[i])
+			unsure = o.tell(l, e, r, &spells[i]) && atLeast > 0 || unsure
 			o.tellSpread(l, e, r, &spells[i])
 		}
 	}
 	return unsure
 }
 
-// tell records what a spell adds to the subregion's alarms.
-func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) {
+// tell records what a spell adds to the subregion's alarms. It reports whether readings that are still to come may show it to be a new danger.
+func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) (unsure bool) {
 	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
 	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() && log.ToldOf(r.Level, likeOf(r), alarm.Span{From: spell.Last, To: spell.Last}) == nil {
 		then := l
 		then.present = spell.Last
-		o.raise(then, r, o.finding(then, r), alarm.NotHeld) // it is recent enough to stand
+		o.raise(then, r) // it is recent enough to stand
 	}
 	m := &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
 	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.ToldOf(r.Level, likeOf(r), during)
+	// An alarm that has stood throughout may be that of an earlier flood, whose end nobody saw.
+	anew := false
+	if told != nil {
+		anew, unsure = o.followsCalm(s, e, r, spell)
+	}
 	switch known := told.Peak(); {
-	case told == nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
-		km := o.extent(s, r, spell.Worst)
+	case told == nil || anew || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
+		km := hull(o.places(s, r, spell.Worst))
 		shown, round := log.PlacesTold(levelOf(r), likeOf(r), during)
-		if len(shown) > 0 {
+		if len(shown) > 0 && !anew {
 			round = 0 // it asks only if it is graver
 		}
 		m.Rise = danger.RiseAt(o.plan, s, km, spell.Worst)
@@ -166,4 +171,5 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	case m.Peak.Beats(known):
 		o.record(s, told[0].Amendment(l.date, m))
 	}
+	return unsure
 }
