@@ -10,7 +10,7 @@ A `Standing` query now outlasts its streams, and the label has a timer of its ow
 ## `missed` left out old gaps, and began before the network did
 
 A gap may be filled during a break, after the window has passed it. So after a break the notice begins at the oldest gap, as in the Go client. A hidden tab counts as a break, and so does each poll.
-A part that was unavailable in the first answer was missed from the window's start, even before the network's. `api.Lapses` did that too.
+A part that was unavailable in the first answer was missed from the window's start, even before the network's. `api.Lapses` did that too. The page also leaves out the time before it saw a subregion added.
 Tests: *a break is missed from the oldest gap*, *an outage is not the present*, `TestNothingIsMissedFromBeforeTheNetworkBegan`.
 
 ## The map's highest value seemed to fall in an outage, and the age did not grow

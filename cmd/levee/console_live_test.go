@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
@@ -161,17 +162,26 @@ func (r running) streams() (sum int) {
 // sevenTabsAreLive is about plain HTTP, where the browser has six connections for them all.
 func sevenTabsAreLive(p page, r running) {
 	const query = "?kind=pressure&above=80&subregions=8&last=4s&live=on"
+	// A slow machine must not make a tab give up on its server. One that gets no connection then waits for ever.
+	const patient = "window.timeout = AbortSignal.timeout, AbortSignal.timeout = () => new AbortController().signal"
+	p.eval(patient)
+	defer p.eval("AbortSignal.timeout = timeout")
 	p.visit(query)
 	tabs := []page{p}
 	for range 6 {
 		ctx, closeTab := chromedp.NewContext(p.ctx)
 		defer closeTab()
 		tab := page{p.T, ctx}
+		tab.do() // opens it
+		if _, err := chromedp.Call(ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: patient}); err != nil {
+			p.Fatal(err)
+		}
 		tab.do(chromedp.Navigate(r.info().Control[0] + "/" + query + "#token=" + r.info().ViewerToken))
 		tabs = append(tabs, tab)
 	}
 	for _, tab := range tabs {
 		tab.see("#verdict", "in subregion 8.")
+		tab.require("!!window.timeout")
 		tab.setHidden(false)
 	}
 	for _, tab := range tabs {
@@ -180,6 +190,7 @@ func sevenTabsAreLive(p page, r running) {
 			p.Errorf("a tab says %q", link)
 		}
 	}
+	eventually(p.T, "two streams for all the tabs", func() bool { return r.streams() == 2 })
 	for _, tab := range tabs {
 		tab.setHidden(true)
 	}

@@ -129,6 +129,10 @@ func breakIsMissedFromTheOldestGap(p page, _ running) {
 		told.push('available');
 		standing.take('label', label(38));
 		standing.take('label', label(39));
+		// An added subregion is unavailable at first, and has missed nothing.
+		const grown = (data, label) => ({...data, subregions: [...data.subregions, {subregion: 3, label}]});
+		standing.take('answer', grown({...answer(39), from: at(27)}, 'unavailable'));
+		for (let s = 40; s <= 43; s++) standing.take('label', grown({...label(s), from: at(s - 13)}, s < 43 ? 'unavailable' : 'complete'));
 		return told;`)
 	if got != "break,available,2 24999 28000" {
 		p.Errorf("missed: %s", got)

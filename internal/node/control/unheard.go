@@ -19,12 +19,16 @@ func (n *Node) markUnheard(s int, sensors []api.Sensor) []api.Sensor {
 		if sensor.State != api.SensorSilent {
 			continue
 		}
-		judged := new(silence)
-		if n.layout.owned.Contains(sensor.Subregion) {
-			judged = &n.layout.subregion(sensor.Subregion).silence
-		}
-		c := hearing.judge(sensor)
-		sensors[i].Unheard = c == unheard && !listed(sensor, judged.stopped) || c == doubtful && !listed(sensor, judged.lost)
+		sensors[i].Unheard = hearing.judge(sensor) != certain && !n.watcher.hasJudged(sensor)
 	}
 	return sensors
+}
+
+// hasJudged reports whether no outage accounted for a sensor's silence. On a crowded detour the living count as lost too.
+func (w *watcher) hasJudged(sensor api.Sensor) bool {
+	if !w.layout.owned.Contains(sensor.Subregion) {
+		return false
+	}
+	sub := w.layout.subregion(sensor.Subregion)
+	return listed(sensor, sub.silence.stopped) || listed(sensor, sub.silence.lost) && !w.crowdedOut(sub)
 }

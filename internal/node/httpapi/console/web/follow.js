@@ -49,8 +49,9 @@ export function trackOf(query) {
 }
 
 /** How a sensor stands in the roster. @param {Sensor} sensor */
-export const stateText = ({ kind, state, unheard, last_heard: heard, subregion, x }) => [`It is a ${kind} sensor, ${unheard ? 'unheard, perhaps only because of an outage' : state}. `,
-  ...(heard ? ['It was last heard ', age(heard), ` ago, at ${whereText({ subregion, km: x / 1000 })}.`] : ['It has never been heard.'])];
+export const stateText = ({ kind, state, unheard, last_heard: heard, subregion, x }) => [`It is a ${kind} sensor, ${state}. `,
+  ...(heard ? ['It was last heard ', age(heard), ` ago, at ${whereText({ subregion, km: x / 1000 })}.`] : ['It has never been heard.']),
+  unheard && ' It may well be working, and unheard because of an outage.'];
 
 /** @param {Reading} latest @param {Reading | undefined} before @param {string} unit */
 function changeText(latest, before, unit) {
