@@ -46,8 +46,7 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 			news = append(news, d)
 		}
 	}
-	// A replica that misses a digest has its slot as silent. If that were not owed, it would have nothing in its place.
-	t.ledger.EnterCarried(slices.DeleteFunc(slices.Clone(news), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) }))
+	t.enter(news)
 	for _, p := range t.peers.all {
 		var onward []report.Carried
 		for _, d := range news {
@@ -59,6 +58,11 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 			t.peers.out.Send(p.addr, &message.Message{Carried: some})
 		}
 	}
+}
+
+func (t *terminus) enter(vouched []report.Digest) {
+	// A replica that misses a digest has its slot as silent. If that were not owed, it would have nothing in its place.
+	t.ledger.EnterCarried(slices.DeleteFunc(slices.Clone(vouched), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) }))
 }
 
 // goesTo reports whether a peer is to be sent a digest from subregion s: if it has a use for it, or is nearer to there.

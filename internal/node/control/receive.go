@@ -80,6 +80,8 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 		n.auditor.takeAudited(m.Audited)
 	case m.Carried != nil:
 		n.terminus.take(p, m.Carried)
+	case m.Recall != nil:
+		n.terminus.takeRecall(p, m.Recall)
 	case m.Denied != nil:
 		n.auditor.takePeersDenied(m.Denied)
 	}
@@ -168,6 +170,7 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 			n.Out.Send(who, &message.Message{Edition: edition})
 		}
 		n.sharer.connected(p)
+		p.unrecalled = true
 		n.watcher.shareVitals(n.Out, p)
 	}
 }

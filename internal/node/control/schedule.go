@@ -114,6 +114,7 @@ func (n *Node) everyHeartbeat() {
 	}
 	if n.Ready() {
 		n.watcher.watchLosses()
+		n.terminus.recall()
 	}
 	if n.clock.Steady() >= n.schedule.checkpointAt {
 		n.schedule.checkpointAt = n.clock.Steady().Add(checkpointEvery)

@@ -250,6 +250,23 @@ func (l *Ledger) CarriedFor(q query.Query, span roster.Span) (all []report.Diges
 	return all
 }
 
+// CarriedFrom returns about so many of the carried digests of some subregions, from a period of
+// the first on, and says likewise what is left. It must not overlap a call that changes the ledger.
+func (l *Ledger) CarriedFrom(span roster.Span, from roster.Period, about int) (some []report.Digest, left roster.Span, next roster.Period) {
+	for ; span.First <= span.Last; span.First, from = span.First+1, 0 {
+		if !l.paged.Contains(span.First) {
+			continue
+		}
+		for _, p := range l.subregion(span.First).carriedIn(run{from, roster.MaxPeriods}) {
+			if len(some) >= about {
+				return some, span, p.period
+			}
+			some = append(some, p.digests...)
+		}
+	}
+	return some, span, 0
+}
+
 // dropCarried forgets a carried digest, now that a log has told the same.
 func (l *Ledger) dropCarried(c report.Claim) {
 	pages := l.subregion(c.Subregion).carriedIn(run{c.Period, c.Period})

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -74,9 +75,20 @@ type Message struct {
 	Leading *Leading `cbor:"50,keyasint,omitempty"`
 	Audited *Audited `cbor:"51,keyasint,omitempty"`
 	Denied  *Denied  `cbor:"52,keyasint,omitempty"`
+	Recall  *Recall  `cbor:"53,keyasint,omitempty"`
 	// Edition is that of the sender's plan. It is sent when a link comes up, once there is an amendment.
 	Edition int     `cbor:"58,keyasint,omitempty"`
 	Copies  *Copies `cbor:"59,keyasint,omitempty"`
+}
+
+// Recall asks a peer for the carried digests that it has of some subregions, and brings them back a page at a time.
+type Recall struct {
+	_ struct{} `cbor:",toarray"`
+	// Left is the subregions still to come, and From the next period in the first of them.
+	Left    roster.Span
+	From    roster.Period
+	Reply   bool
+	Digests []report.Digest
 }
 
 // Class is a message's rank on a backhaul.

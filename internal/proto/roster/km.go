@@ -15,5 +15,10 @@ func (p *Plan) KM(s int, x uint8) float64 {
 
 // Cell returns the cell of subregion s that is nearest to a distance along the levee.
 func (p *Plan) Cell(s int, km float64) uint8 {
-	return uint8(max(0, min(255, (km*1000/p.Length-float64(s))*256)))
+	x := uint8(max(0, min(255, (km*1000/p.Length-float64(s))*256)))
+	// Where a cell is just as long as KM rounds to, the middle of one is rounded to its end.
+	if x > 0 && p.KM(s, x-1) == km {
+		return x - 1
+	}
+	return x
 }
