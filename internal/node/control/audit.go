@@ -36,6 +36,8 @@ const (
 	// One challenge names at most maxChallenged slots, within challengePeriods.
 	maxChallenged    = 256
 	challengePeriods = 240
+	// Every other challenge is about the latestPeriods, if they have a missing reading.
+	latestPeriods = 30
 	// denialsSaved is how much of the ration for replies is saved up: those to one challenge of the largest size.
 	denialsSaved = 5 * time.Minute
 )
@@ -68,6 +70,8 @@ type auditState struct {
 	// late is the oldest reading logged since the last audit was sent, or 0.
 	late                  roster.Time
 	auditing, challenging bool
+	// challengedOld is set if the last challenge began before the latestPeriods.
+	challengedOld bool
 	// brokenOff is set if the last audit failed part way, and late then covers all that it left. The
 	// next goes on from there: over a backhaul, one of an hour might never get through in one go.
 	brokenOff            bool
@@ -185,7 +189,7 @@ func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
 	if sub.holders[0].node.leader != nil {
 		lead = -challengeEvery
 	}
-	slots := a.ledger.UnexplainedBut(sub.index, watermark.Add(lead), maxChallenged, challengePeriods, a.history.unseen(sub))
+	slots := a.toChallenge(sub, watermark.Add(lead))
 	if len(slots) == 0 {
 		return
 	}
@@ -203,6 +207,20 @@ func (a *auditor) challenge(sub *subregion, watermark roster.Time) {
 		h.node.challenged++
 		a.inquiries.inquire(&inquiry{holder: h, ask: ask, reply: func(signed codec.Signed) { a.takeDenial(c, h, ask, signed) }}, challengeEvery)
 	}
+}
+
+// toChallenge returns the oldest missing readings. A captured sensor can always
+// list more of those, so after a challenge about old ones the latest go first.
+func (a *auditor) toChallenge(sub *subregion, by roster.Time) (slots []roster.Slot) {
+	unseen, latest := a.history.unseen(sub), a.plan.PeriodAt(by)-latestPeriods
+	if sub.audit.challengedOld {
+		slots = a.ledger.UnexplainedBut(sub.index, by, maxChallenged, challengePeriods, func(p roster.Period) bool { return p < latest || unseen(p) })
+	}
+	if len(slots) == 0 {
+		slots = a.ledger.UnexplainedBut(sub.index, by, maxChallenged, challengePeriods, unseen)
+	}
+	sub.audit.challengedOld = len(slots) > 0 && slots[0].Period < latest
+	return slots
 }
 
 // unseen returns a test of whether a period may have had readings that are in no log any more, and that the ledger
