@@ -11,8 +11,9 @@ A ledger that was saved by an earlier release may have such bands, which no batc
 
 **Tests.** `TestABandFarAheadOfItsReportIsDroppedAndTheReportKept`, `TestPagesThatAreDatedAheadAreNotReadForChallenges`.
 
-**Other tries, and what is left.** A bound of two periods was rejected: a sensor that wakes late makes a report whose witness records are later than its slot. Purging old ledgers was rejected too, since it would have to go by a clock.
-A captured storage node can still log a captured sensor's reports with any date of their own. Each costs a page, and about 50 bytes in every later checkpoint, within the node's ration: `TestKnownIssueReportsLoggedYearsAheadSwellEveryCheckpoint`.
-To drop them takes a clock, and a slow one would then lose true readings. A revocation's date could serve, but that needs a purge of pages and tracks that proofs agree with, which has not been tried.
+**Other tries.** A bound of two periods was rejected: a sensor that wakes late makes a report whose witness records are later than its slot. Purging by a control clock was rejected too.
+
+**Reports with any date of their own.** A captured storage node can log those for a captured sensor. Each cost a page that never expired, and about 50 bytes in every later checkpoint. So before a checkpoint the ledger forgets the slots that are 30 days ahead of both the time on which deleting rests and most of the roster's reports.
+A slow clock alone cannot do that to a true reading. What is nearer stays, and costs no more than a cheat can list of the past. While no time is agreed, nothing is forgotten. `TestSlotsDatedYearsAheadAreForgottenAndNoOthers` shows it.
 
 **An independent try** went through bands dated back, carried digests and the dockets, saw both tests fail without the fix, and found nothing new.
