@@ -28,7 +28,10 @@ const (
 type Token struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
-	// Duty puts its queries first under overload.
+	// Duty puts its queries first under overload. In a crowd of 2,000, sending their probes first took
+	// the median wait from 34 ms to 2.8 ms; the whole gain was not measured. It is off because going
+	// first is worth nothing if all do. Turn it on for the engineer on duty.
+	// See journal/fair-admission.md and journal/replicas-add-up.md.
 	Duty    bool `json:"duty"`
 	BuiltIn bool `json:"built_in,omitempty"`
 	// Added and By are from the operator log. A built-in token has neither.

@@ -38,7 +38,10 @@ type Config struct {
 	// its first subregion, which saves a hop.
 	ShardSize int `json:"shard_size,omitempty"`
 	Replicas  int `json:"replicas,omitempty"`
-	// Spread sends requests to a shard's replicas in turn, not all to one.
+	// Spread sends requests to a shard's replicas in turn, not all to one. Eight replicas that
+	// share a load serve about 5.5 times as many queries as one. It is off because replicas may be a
+	// moment apart, so successive answers can seem to step back. Turn it on for a load that one replica
+	// cannot carry. See journal/replicas-add-up.md.
 	Spread bool `json:"-"`
 	// Patience is how long a server may send nothing before the next is asked as well. The default is just
 	// over the servers' 400 ms wait for a storage node. Across a backhaul, one and a half times RoundTrip

@@ -87,6 +87,8 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	note := noteFlags(cmd)
+	// This lets a script shorten the retention, which has no gain to measure. It is off because that
+	// deletes readings for good. Turn it on where nobody is there to answer. See journal/growth.md.
 	yes := cmd.Flags().Bool("yes", false, "shorten the retention without asking")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flag("server").Changed {

@@ -27,7 +27,9 @@ type Options struct {
 	// The load runs for Warmup and then For. Promises are checked throughout,
 	// and all else is measured during For.
 	Warmup, For time.Duration
-	// Acknowledge has an operator acknowledge every alarm.
+	// Acknowledge has an operator acknowledge every alarm, so that a drill has acknowledgements to lose.
+	// That has no gain to measure. It is off because it changes how alarms close and ask again. Turn it
+	// on for a drill that strikes disks. See journal/checking-rules.md.
 	Acknowledge bool
 	// Executable is the levee binary. The default is this one.
 	Executable string

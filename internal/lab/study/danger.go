@@ -19,6 +19,8 @@ type Danger struct {
 	// Share is the part of a flood's readings that is above 80 kPa.
 	Share float64
 	// Real runs processes and waits for the webhook. Otherwise time is virtual, and ends when the alarm opens.
+	// The figure then includes the delivery: a median of 11.9 s, against 9.6 s. It is off because the
+	// floods then take real time. Turn it on to time the whole path. See journal/danger-alarms.md.
 	Real bool
 }
 

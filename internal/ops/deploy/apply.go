@@ -32,7 +32,10 @@ type HostChange struct {
 	Dir    string
 	Wanted []Host
 	Field  FieldReader
-	// Force moves a storage node without its store even if that may lose readings.
+	// Force moves a storage node without its store even if that may lose readings. It gets a
+	// subregion back without waiting for a silent machine; the time saved was not measured. It is off
+	// because that store may have the only copy of a reading. Turn it on once the disk is known to be
+	// gone for good. See journal/storage-rules.md and journal/l16-restore-to-new-control-machines.md.
 	Force bool
 	// Action makes an entry for the operator log.
 	Action func(what, subject string) *api.Action

@@ -129,7 +129,9 @@ type Network struct {
 type Options struct {
 	// Hosts is empty for one machine.
 	Hosts []Host
-	// Record keeps a truth log. For that, radio processes get the Authority's secret.
+	// Record keeps a truth log, against which every answer can be checked. That gain has no figure,
+	// and its cost was not measured. It is off because radio processes then get the Authority's
+	// secret. Turn it on for a drill or a trial, never for a network in service. See journal/checker.md.
 	Record bool
 	// Start is when the first period begins. The default is soon.
 	Start time.Time

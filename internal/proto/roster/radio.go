@@ -16,19 +16,27 @@ const MaxReach = 30
 
 // How witness records are carried.
 const (
-	// EncodingPlain gives every record its origin's tag.
+	// EncodingPlain gives every record its origin's tag, so a false one spoils no other. That gain
+	// was not measured. It is off because eight witnesses then cost 28% of the battery, against 8%.
+	// Turn it on to compare encodings. See journal/radio-cost.md.
 	EncodingPlain = "plain"
 	// EncodingBitmap names the origins in a bitmap over the roster, and XORs
 	// their tags into one.
 	EncodingBitmap = "bitmap"
 	// EncodingException is EncodingBitmap with only a few carriers, unless the
-	// reading is alarming or gets no receipt.
+	// reading is alarming or gets no receipt. In a storm the busiest sensor then sends 1.11 times
+	// the bytes that it would with no witnesses, against 1.14, and its battery lasts 503 days, against
+	// 501. It is off because the further records depend on the origin living to plead. Turn it on
+	// where relays are at their transmit budget. See journal/radio-cost.md.
 	EncodingException = "exception"
 )
 
 // How the next hop is chosen.
 const (
-	// RoutingTree takes the neighbour nearest to storage.
+	// RoutingTree takes the neighbour nearest to storage. In a storm the first battery then lasts
+	// 516 days, against 501. It is off because the busiest sensor transmits 0.43% of the time, against
+	// 0.36%, which leaves less for a flood. Turn it on where batteries matter more than that room.
+	// See journal/radio-cost.md.
 	RoutingTree = "tree"
 	// RoutingSpread weighs progress against each neighbour's load.
 	RoutingSpread = "spread"
@@ -48,7 +56,9 @@ const (
 	// LowPower receivers sample the channel for an instant, and a sender wakes
 	// one with a signal that covers the error of both their clocks.
 	LowPower MAC = "low-power"
-	// AlwaysOn receivers never sleep, and share one channel.
+	// AlwaysOn receivers never sleep, and share one channel. In a storm an alarming reading then
+	// surfaces in 171 ms (p99), against 684 ms. It is off because the first battery lasts 6 days,
+	// against 490. Turn it on for sensors with mains power. See journal/radio-cost.md.
 	AlwaysOn MAC = "always-on"
 )
 

@@ -41,14 +41,18 @@ type Options struct {
 	Certificate *transport.Identity
 	// Webhook replaces the network's, for later starts too. webhook.None ends it.
 	Webhook string
-	Record  bool
+	// Record keeps a truth log. deploy.Options.Record says when to.
+	Record bool
 
 	// Executable is the levee binary. The default is this one.
 	Executable string
 	// Notify, if set, is told of each fault and unexpected exit.
 	Notify func(message string)
 	// StopOnDeath makes Start fail if any process does. Later, one that dies is started again,
-	// and Deaths tells of one for which that does not help.
+	// and Deaths tells of one for which that does not help. A crash then needs no operator; the time
+	// that this saves was not measured. It is off because a repeated death ends the machine's whole
+	// share, and only a service manager would start that again. Turn it on under one.
+	// See journal/supervisor.md.
 	StopOnDeath bool
 }
 

@@ -46,12 +46,19 @@ type Options struct {
 	For time.Duration
 	// WarmUp is left out of the figures, though not out of the promises.
 	WarmUp time.Duration
-	// Encode passes the messages between control processes through the wire format too. It
-	// is slower, since each receiver then checks signatures for itself.
+	// Encode passes the messages between control processes through the wire format too, which shows
+	// a field that the format drops. It is off because it is slower: each receiver then checks
+	// signatures for itself. Turn it on after changing a message. The campaign does in one seed of
+	// eight. Neither its gain nor its cost was measured. See journal/checking-rules.md.
 	Encode bool
 	// Stragglers delays a few messages, as retransmissions do, so that links overtake each other.
+	// That shows code which relies on their order; how many bugs it finds was not measured. It is off
+	// because its delays of up to 200 ms would enter the figures. Turn it on to search for faults, as the
+	// campaign does in one seed of three. See journal/checking-rules.md.
 	Stragglers bool
-	// RememberAll lets the checker judge longer windows than the scenario's queries have.
+	// RememberAll lets the checker judge longer windows than the scenario's queries have. It is off
+	// because the checker's memory then grows with the run, by how much was not measured. Turn it on
+	// to ask about the whole run, as the campaign does. See journal/checking-rules.md.
 	RememberAll bool
 
 	// Progress is called every ten virtual seconds, with the time covered since its last call.

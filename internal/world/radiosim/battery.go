@@ -15,7 +15,9 @@ type Battery struct {
 	Sleep   float64 `yaml:"sleep_ma" json:"sleep_ma"`
 	// Other is drawn all the time, by GNSS and the processor.
 	Other float64 `yaml:"other" json:"other"`
-	// Mains says that sensors have mains power, and never run out.
+	// Mains says that sensors have mains power, and never run out. It keeps radios that are always
+	// on from dying within six days, and has no other gain to measure. It is off because the sensors
+	// roam on batteries. Turn it on with roster.AlwaysOn. See journal/radio-rules.md.
 	Mains bool `yaml:"mains" json:"mains"`
 	// Listen has no effect. Stored scenarios hold it.
 	Listen float64 `yaml:"listen,omitempty" json:"listen,omitempty"`

@@ -13,7 +13,10 @@ type Config struct {
 	// Loss is the mean share of attempts lost on a link, link acks included.
 	Loss float64 `yaml:"loss" json:"loss"`
 	// Fringe is a further loss of single attempts, which rises evenly from 0 at
-	// half the range to this share at its edge.
+	// half the range to this share at its edge. It brings the model nearer to real links, by how much
+	// was not measured. It is off because the share depends on the site, and most published figures
+	// are without it. Turn it on to plan a real levee: at 0.5 the first battery in a storm lasts 415 days,
+	// against 500. See journal/fringe.md and docs/figures.md.
 	Fringe float64 `yaml:"fringe" json:"fringe"`
 	// ReportLoss is the share of reports that vanish on the way, whatever the
 	// link retries achieve and whatever their values.

@@ -130,6 +130,9 @@ type Fault struct {
 	// Share is the part of a Subregion's sensors that is struck. Zero means all.
 	Share float64 `yaml:"share,omitempty" json:"share,omitempty"`
 	// OrderOnly leaves the sensors of a Retire or Enroll as they are: only the operator acts.
+	// It lets a scenario test an order that is wrong about its sensor, which has no gain to measure.
+	// It is off because an order usually goes with the work in the field. Turn it on to retire a
+	// working sensor or enroll a dead one, as in journal/independent-check.md.
 	OrderOnly bool `yaml:"order_only,omitempty" json:"order_only,omitempty"`
 }
 

@@ -94,7 +94,10 @@ type Deployment struct {
 	// ShardSize is the subregions of one control shard, Replicas its processes.
 	ShardSize int `yaml:"shard_size"`
 	Replicas  int `yaml:"replicas"`
-	// SensorsPerProcess is 1 for a process each, or 0 to let them share.
+	// SensorsPerProcess is 1 for a process each, or 0 to let them share. A process each lets a sensor
+	// crash alone, as a real one does. It is off because the default network would need over 40,000
+	// processes. Turn it on to strike single sensors of a small one. Neither its gain nor its cost
+	// was measured, and it has no entry of its own; journal/supervisor.md has how processes are run.
 	SensorsPerProcess int      `yaml:"sensors_per_process"`
 	Backhaul          Backhaul `yaml:"backhaul"`
 	// Webhook is the URL that alarms are posted to, if any.

@@ -30,6 +30,8 @@ type Options struct {
 	Dir string
 	Age time.Duration
 	// Unsealed gives the cluster only original reports, as an upgrade does, and has it seal them all.
+	// That times the sealing too, and has no other gain to measure. It is off because it takes 200 MB
+	// for each day and subregion. Turn it on to rehearse an upgrade from 0.1.0. See journal/sealing.md.
 	Unsealed bool
 	// Samples is how many cold queries of each kind to make.
 	Samples int
