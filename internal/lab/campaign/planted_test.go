@@ -121,7 +121,7 @@ var narrowPlants = []plant{
 		{"node/control/fresh/probes.go", "return answered.round,", "for _, a := range p.asks {\nif a.Who >= 0 {\nserved = append(served, a.Ask)\n}\n}\nreturn answered.round,"},
 	}},
 	{"link/receipt-before-naming", "node/storage TestABatchIsNamedOnceABackupConfirmsItOrAfterThreeSeconds", []edit{
-		{"node/storage/receipts.go", "n.now.Add(secondShareWait), 0\n\t\t\tn.name(n.flights[:i+1])", "n.now.Add(secondShareWait), 0\n_ = i"},
+		{"node/storage/receipts.go", "\t\t\t}\n\t\t\tn.name(n.flights[:i+1])", "}\n_ = i"},
 	}},
 }
 
