@@ -17,6 +17,9 @@ import (
 // the store so that it outlasts that, and in the directory that has the root.
 const revisionsFile = "revisions.json"
 
+// RevisionsOf returns the file in which a process keeps the revisions that it has learnt.
+func (d *Directory) RevisionsOf(who message.Addr) string { return d.FileOf(who, revisionsFile) }
+
 // openBook reads the revisions kept at path, and has later ones saved there. If the file is damaged or
 // cannot be written, it calls trouble and the book still works: lost revisions are learnt again from
 // peers, and unsaved ones are not confirmed.

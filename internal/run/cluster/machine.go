@@ -49,7 +49,29 @@ func (m machine) Settle(ctx context.Context) error {
 	return m.member.give(ctx, order{})
 }
 
-func (m machine) Snapshot(ctx context.Context) error { return m.copyStore(ctx, deploy.SnapshotDir) }
+// snapshotRevisions is the copy of a process's revisions that goes with that of its store.
+const snapshotRevisions = deploy.SnapshotDir + "-revisions.json"
+
+func (m machine) revisions() string { return m.cluster.Directory().RevisionsOf(m.member.who) }
+
+func (m machine) Snapshot(ctx context.Context) error {
+	if err := m.copyStore(ctx, deploy.SnapshotDir); err != nil {
+		return err
+	}
+	return mirror(m.path(snapshotRevisions), m.revisions())
+}
+
+// mirror makes one file a copy of another, or removes it if that one does not exist.
+func mirror(to, from string) error {
+	text, err := os.ReadFile(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(to)
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, text, 0o600)
+}
 
 func (m machine) copyStore(ctx context.Context, name string) error {
 	dir, err := filepath.Abs(m.path(name))
@@ -71,13 +93,16 @@ func (m machine) HasSnapshot() bool {
 	return err == nil
 }
 
-func (m machine) Wipe() error { return os.RemoveAll(m.path(deploy.StoreDir)) }
+// Wipe takes all that the process has written for itself, as a lost disk would. It keeps what its share gave it.
+func (m machine) Wipe() error {
+	return errors.Join(os.RemoveAll(m.path(deploy.StoreDir)), os.RemoveAll(m.revisions()))
+}
 
 func (m machine) Rollback() error {
 	if err := m.Wipe(); err != nil {
 		return err
 	}
-	return os.CopyFS(m.path(deploy.StoreDir), os.DirFS(m.path(deploy.SnapshotDir)))
+	return errors.Join(os.CopyFS(m.path(deploy.StoreDir), os.DirFS(m.path(deploy.SnapshotDir))), mirror(m.revisions(), m.path(snapshotRevisions)))
 }
 
 func (m machine) Corrupt(f scenario.Fault) error {
