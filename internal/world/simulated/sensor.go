@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/chance"
@@ -21,20 +22,38 @@ func (w *World) sensor(id roster.SensorID, own keys.Sensor, port transceiver.Por
 	})
 }
 
-// instruments writes produced for each reading that the sensor takes.
+// unmeasured is the fault of a sensor whose probe gives no value, as in a hole of a replayed file.
+const unmeasured = "unmeasured"
+
+// instruments writes produced for each reading that the sensor takes, and a fault while it can take none.
 type instruments struct {
 	*field.Sensor
 	world    *World
 	id       roster.SensorID
 	recorded roster.Period
+	// blank says that the probe gave no value for that period.
+	blank bool
 }
 
 func (in *instruments) Measure(p roster.Period) (roster.Value, bool) {
 	v, ok := in.Sensor.Measure(p)
-	if w := in.world; ok && w.truth != nil && p != in.recorded {
-		in.recorded = p
-		taken := w.Plan.TimeOf(roster.Slot{Sensor: in.id, Period: p})
-		x := in.Locate(taken).X
+	w := in.world
+	if w.truth == nil || p == in.recorded {
+		return v, ok
+	}
+	taken := w.Plan.TimeOf(roster.Slot{Sensor: in.id, Period: p})
+	x := in.Locate(taken).X
+	change := truth.Event{What: unmeasured, Who: message.SensorName(in.id), Subregion: w.Plan.SubregionAt(x), At: taken.Stamp()}
+	switch {
+	case !ok && !in.blank:
+		change.Event = truth.Fault
+	case ok && (in.blank || in.recorded < 0 && w.replays): // an earlier life may have ended in a hole
+		change.Event = truth.Repair
+	}
+	if in.recorded, in.blank = p, !ok; change.Event != "" {
+		w.truth.Record(change)
+	}
+	if ok {
 		w.truth.Record(truth.Event{
 			Event: truth.Produced, Sensor: int(in.id), Time: taken.Stamp(), Kind: w.Plan.Kind(in.id).String(),
 			Value: v.Float(), Subregion: w.Plan.SubregionAt(x), KM: math.Round(x*10) / 1e4,

@@ -28,6 +28,8 @@ type World struct {
 	adversary *attack.Adversary
 	// timeline is the scenario's faults as single steps.
 	timeline []scenario.Fault
+	// replays says that some values come from logger files, which may have holes.
+	replays bool
 }
 
 // New prepares a scenario's world. With a nil sink no truth is written.
@@ -36,7 +38,7 @@ func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, err
 	if err != nil {
 		return nil, err
 	}
-	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan)}
+	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan), replays: len(sc.Values.Replays) > 0}
 	w.adversary = attack.New(attack.World{
 		Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, ReportLoss: sc.Radio.ReportLoss, Truth: sink,
 		Measure: func(s roster.Slot) (roster.Value, bool) { return f.Sensor(s.Sensor).Measure(s.Period) },
