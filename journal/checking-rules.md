@@ -21,7 +21,7 @@ is held against every rule too, as the answer to a query sent at `asked`. Rows a
 | Every slot is accounted for | Any produced in-range reading up to the watermark is neither a row nor a gap where it was taken, even one that nobody heard, however far its sensor has walked. |
 | Silence | A slot that a dead sensor owes is not a gap in the subregion where it died. |
 | Excuses are counted | A part leaves out a retired sensor's slot, and its `retired` is 0. |
-| Nothing expires early | A window inside the retention is called expired. Or an `unavailable` part lacks a reading that was acknowledged over a minute ago, although its holders and the control processes have had no fault for a minute (with one shard only). |
+| Nothing expires early | A window inside the retention is called expired. Or an `unavailable` part lacks a reading that was acknowledged over a minute ago, although its holders and the control processes have had no fault for a minute, unless its shard did not answer. |
 | A query can be met | A part is not `unavailable` although its window ends before the network began, or no tenth of a unit lies within its bounds. |
 | The answer fits the query | Its parts or window are not those asked for, a `last` window does not end while the query was under way, or a row is out of range, out of order or repeated. |
 | Bands are true | An honest sensor's gap or `pending` entry has a band that does not hold the true value. |
@@ -31,7 +31,7 @@ is held against every rule too, as the answer to a query sent at `asked`. Rows a
 | Alarms make parts suspect | 15 s after a subregion's first misbehaviour alarm, a part whose window holds that moment is `complete` or `gaps-explained`. |
 | Places are true | An honest sensor's row is more than half a cell and a metre from where it was taken, or a gap's `km` is nowhere that its sensor had taken a reading. Filtered answers keep every other rule, and may leave out only subregions with no reading that passes. |
 | Danger is real | A danger alarm covers a subregion whose readings met no rule, has a peak that was never read, or is late and dates its danger to when no rule was met. |
-| Danger is shown | Readings with receipts have met a rule for 5 s and four round trips, in a sound subregion, and no alarm of its level is open. Or the alarm closes or falls while the truth still meets the rule. A wrong clock excuses only its own process, for 5 s. Rules with `rise` or `within` demand no alarm. |
+| Danger is shown | Readings with receipts have met a rule for 5 s and four round trips, in a sound subregion, and no alarm of its level is open. Or the alarm closes or falls while the truth still meets the rule. A wrong clock excuses only its own process, for 5 s. A rule with `within` demands one if some length inside the subregion meets it, whatever the error of the positions. A rule with `rise` demands one in hindsight, if every reading is stored and the slope is four standard errors above it. |
 | Danger is judged | A past window's readings with receipts meet a rule, and no alarm has that level at that time, though the subregion has been up and without a backlog for 75 s. Under the default rules, half of a subregion's usual pressures must also raise one, whatever its size. |
 | Alarming readings come out | A node has been out for two minutes, and under half of 12 or more alarming readings from the first of them have been shown. It applies where sensors are dense, a sound node is within five subregions, and nothing else is wrong on the way. |
 | Silence is real | A silence alarm covers a subregion near which no sensor or radio had a fault or an attacker, and where no sensor missed two receipts from a working node. In a sparse subregion, a node that is out alone counts as working. |
@@ -49,7 +49,7 @@ The checker makes only these.
 | An acknowledged reading may become a gap | If its primary had lost its disk or was captured *while* a backup was captured or failed, after the reading was taken. A fault lasts until a minute after its repair. A capture lasts until the attack is over and the node has been wiped. A wrong clock or a radio cut is no failure of a backup. A stored reading may still not be missing from `complete`. |
 | Silence need not be a gap | For the slots from a sensor's retirement to its next enrolment, and for none of them once one has been returned. A confirmed enrolment always counts. One that is unconfirmed need not, if all three holders have been stopped until 15 s ago, if a control process was out within a second of the order, or if one has been out since and so has every holder. For a spare that was never heard. Where a sensor died, for slots so late that it must have left to be where it came back. |
 | A revoked sensor's reading need not be a row | If it was not acknowledged before the revocation. Its slot must still be a gap or, from the revocation on, be counted in `retired`. |
-| An `unavailable` part need not list gaps, or hold new rows | What it does hold must be true. |
+| An `unavailable` part need not list new gaps, or hold new rows | What it does hold must be true. A reading that any answer showed over 15 s ago must still be a row or an entry, unless a control process has had a fault since it was taken. |
 | A captured sensor may sign any band and keep a reading to itself | Its readings are owed once acknowledged or returned. |
 | A window or watermark may be 3 s off | While a control process has a wrong clock. One that started with it, and answers every part `unavailable`, may be off by any amount. So may one whose clock creeps, in an answer with an `unavailable` part. An order given meanwhile may begin 3 s before its time. |
 | A record need not spread in 15 s | While a control process is cut off or slowed, or two of the subregion's three storage nodes are failed or captured. For an action on an alarm, that is any of the alarm's subregions. |

@@ -58,11 +58,13 @@ func (w *world) expiredAt(now time.Time) (before time.Time) {
 	return before
 }
 
-// mayOmit reports whether an answer may leave out an added subregion: it had not begun, or had
-// taken no reading, by the window's end or the query. A query that names it gets no such leave.
+// mayOmit reports whether an answer may leave out an added subregion: it had not begun by the window's
+// end or the query, or has yet to take a reading while the answer vouches for nothing. A query that names it gets no such leave.
 func (t *trial) mayOmit(subregion int) bool {
 	first, taken := t.firstTaken[subregion]
-	return !t.added[subregion].IsZero() && t.subregions == unbounded && (!taken || first.After(t.To) || first.After(t.during.from))
+	began, vouches := t.added[subregion], slices.ContainsFunc(t.Subregions, func(p part) bool { return p.Label != unavailable })
+	ahead := func(at time.Time) bool { return at.After(t.To) || at.After(t.during.from) }
+	return !began.IsZero() && t.subregions == unbounded && (!taken || ahead(first)) && (ahead(began.Add(t.slack())) || !vouches)
 }
 
 // judgeAdded keeps the time before a subregion began from passing for one in which nothing was expected.

@@ -144,8 +144,7 @@ func (j *judge) envelope(a *asked) bool {
 	want := []int(q.Subregions)
 	if len(want) == 0 {
 		want = api.Span(0, j.history.existing(min(answer.To, now.to))-1)
-		// An added subregion may be left out until its first reading: its sensors wait for every control process to know of it.
-		for last := len(want) - 1; last >= max(len(answer.Subregions), j.history.existing(0)) && !a.filtered() && !j.history.measuredBy(last, a.flight.from); last-- {
+		for last := len(want) - 1; last >= len(answer.Subregions) && !a.filtered() && j.mayLeaveOut(a, last, now); last-- {
 			want = want[:last]
 		}
 	}
@@ -174,4 +173,15 @@ func (j *judge) envelope(a *asked) bool {
 		j.breach(oneLabel, a.received, "labelled %q, but its worst part is %s: %v", answer.Label, labels[worst], a)
 	}
 	return true
+}
+
+// mayLeaveOut reports whether an answer about the whole levee needs no part for an added subregion: that began
+// only while the query was under way, or it has yet to take a reading and the answer vouches for nothing.
+func (j *judge) mayLeaveOut(a *asked, s int, now interval) bool {
+	h := j.history
+	return s >= h.existing(0) && !h.measuredBy(s, a.flight.from) && (s >= h.existing(min(a.answer.To, now.from)) || !a.vouches())
+}
+
+func (a *asked) vouches() bool {
+	return slices.ContainsFunc(a.answer.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable })
 }

@@ -37,6 +37,8 @@ type Options struct {
 	// Covers, if set, tells which sensors' truth the Checker is given. What
 	// answers say about the others is left to another Checker.
 	Covers func(sensor int) bool
+	// Merges, if set, tells whether the observations that name one control process take in another's own lists.
+	Merges func(named, other int) bool
 }
 
 // Checker takes a run's truth, exchanges and observations in order of time.
@@ -82,6 +84,7 @@ func (c *Checker) Observe(o loadgen.Observation) {
 	for _, action := range o.Actions {
 		c.Action(action)
 	}
+	c.history.noteRetentions(&o)
 	c.judge.observe(&o)
 	c.figures.observe(&o)
 }
@@ -109,6 +112,16 @@ func (c *Checker) Tolerated(subregion int, since api.Time) bool {
 // can be confirmed while the primary is out, and then rests on the backups.
 func (c *Checker) RecordTolerated(subregion int, given api.Time) bool {
 	return c.Tolerated(subregion, given) && !c.history.lostWithoutPrimary(subregion, given)
+}
+
+// CutOff reports whether every holder of a subregion was down, or cut off from the control center, from one moment to another.
+func (c *Checker) CutOff(subregion int, from, to api.Time) bool {
+	for n := range c.history.holders(subregion).All {
+		if !c.history.subregions[n].nodeFault(interval{from, from}, func(f *fault) bool { return f.down() && !f.onRadio() && to <= f.to }) {
+			return false
+		}
+	}
+	return true
 }
 
 // Intact reports whether a storage node has kept its disk, and not been captured, since a moment.

@@ -13,14 +13,14 @@ const clockError = 3 * second
 // controlClock returns what the clock may have read of the process that made an answer.
 func (h *history) controlClock(a *asked) interval {
 	reads := a.flight
-	vouches := slices.ContainsFunc(a.answer.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable })
+	vouches := a.vouches()
 	for _, f := range h.controls {
 		switch {
 		case f.what == truth.CreepClock && f.overlaps(a.flight) && !vouches:
 			// One whose clock creeps while it hears from no storage node has no way to know.
 			return interval{-forever, forever}
 		case f.what != truth.SkewClock || !f.overlaps(a.flight):
-		case !vouches && h.restarted(f.control, f.interval):
+		case !vouches && h.restartedInAnswer(f.control, f.interval):
 			// One that starts with a wrong clock, and reaches no storage node, has no way to know.
 			return interval{-forever, forever}
 		default:
@@ -28,6 +28,11 @@ func (h *history) controlClock(a *asked) interval {
 		}
 	}
 	return reads
+}
+
+// restartedInAnswer is restarted for a process's answers, to which every shard adds.
+func (h *history) restartedInAnswer(control int, during interval) bool {
+	return h.restarted(control, during) || h.options.Sharded && slices.ContainsFunc(h.controls, func(f *fault) bool { return h.restarted(f.control, during) })
 }
 
 // earliestStart returns the earliest time at which an order with a given date may take effect.

@@ -12,8 +12,7 @@ import (
 )
 
 // Danger alarms are held against the rules that the control center says are in
-// force. A rule for a rise excuses any alarm, and neither it nor one with
-// `within` demands one: their margins cannot be told from the truth alone.
+// force. A rule for a rise excuses any alarm, and demands one only in hindsight.
 
 // dangerGrace is how long after a receipt a reading must count, on a LAN.
 const dangerGrace = 5 * second
@@ -117,7 +116,7 @@ func standing(a *api.Alarm) ([]int, api.Level) {
 // then on for as long as the truth does, whatever goes missing.
 func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up bool, shown api.Level) {
 	h, s := j.history, due.subregion
-	if r.Rise != nil || r.Within > 0 {
+	if r.Rise != nil {
 		return
 	}
 	grace, over := dangerGrace+4*millis(h.options.RoundTrip)+h.skew, millis(time.Duration(r.Over))
@@ -126,13 +125,14 @@ func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up boo
 	since, owed := j.dangers.owed[due]
 	if owed {
 		during := interval{since - spreadTime, at}
-		owed = acted < since-spreadTime && meets(r, h.beyond(r, h.taken(s, r, interval{at - over, at}), forever), len(all)) &&
+		owed = acted < since-spreadTime && h.mustMeet(s, r, h.taken(s, r, interval{at - over, at}), all, (*reading).honest) &&
 			!h.restarted(due.control, during) &&
 			!(h.options.Sharded && slices.ContainsFunc(h.controls, func(f *fault) bool { return f.overlaps(during) }))
 	}
 	if !owed {
 		delete(j.dangers.owed, due)
-		if !up || acted >= at-spreadTime || !meets(r, h.beyond(r, h.taken(s, r, lasting), lasting.to), len(all)) || !h.judging(due.control, s, interval{lasting.from, at}) {
+		stored := func(x *reading) bool { return x.honest() && h.counts(x, lasting.to) }
+		if !up || acted >= at-spreadTime || !h.mustMeet(s, r, h.taken(s, r, lasting), all, stored) || !h.judging(due.control, s, interval{lasting.from, at}) {
 			return
 		}
 		since, j.dangers.owed[due] = at, at
@@ -155,10 +155,10 @@ func isBeyond(r *api.Rule, value float64) bool {
 	return r.Above != nil && value > *r.Above || r.Below != nil && value < *r.Below
 }
 
-// beyond counts honest readings past the limit that had a receipt by a deadline, or all of them if that is forever.
-func (h *history) beyond(r *api.Rule, readings []*reading, deadline api.Time) (n int) {
+// countBeyond counts the readings past the limit, among those that pass a test.
+func countBeyond(r *api.Rule, readings []*reading, such func(*reading) bool) (n int) {
 	for _, x := range readings {
-		n += count(isBeyond(r, x.value) && x.sensor.captured == 0 && (deadline == forever || h.counts(x, deadline)))
+		n += count(isBeyond(r, x.value) && such(x))
 	}
 	return n
 }
@@ -214,9 +214,9 @@ func (h *history) beyondOnBorder(s int, r *api.Rule, during interval) (most int)
 	// A band is placed where its sensor last was, which can be a period's walk away.
 	reach := r.Within + h.options.Length*between(0, h.period).Seconds()/max(1, h.options.Crossing.Seconds())
 	near := func(side, border int) int {
-		return h.beyond(r, slices.DeleteFunc(slices.Clone(h.taken(side, r, during)), func(x *reading) bool {
+		return countBeyond(r, slices.DeleteFunc(slices.Clone(h.taken(side, r, during)), func(x *reading) bool {
 			return math.Abs(1000*x.km-float64(border)*h.options.Length) > reach && h.options.Length > 0
-		}), forever)
+		}), (*reading).honest)
 	}
 	for next, border := range map[int]int{s - 1: s, s + 1: s + 1} {
 		if next >= 0 && next < len(h.subregions) {
@@ -241,7 +241,7 @@ func (h *history) mayHaveMet(s int, r *api.Rule, during interval) bool {
 				heard += count(h.counts(x, t-spreadTime))
 			}
 		}
-		beyond := h.beyond(r, h.taken(s, r, interval{t - over, t + second}), forever)
+		beyond := countBeyond(r, h.taken(s, r, interval{t - over, t + second}), (*reading).honest)
 		if r.Within > 0 {
 			beyond = max(beyond, h.beyondOnBorder(s, r, interval{t - over, t + second}))
 		}

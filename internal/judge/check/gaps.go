@@ -85,8 +85,11 @@ func (j *judge) pendingEntry(p *part, e *api.Pending) {
 	if e.Time <= p.answer.Watermark && p.Label != api.Unavailable || !p.inWindow(e.Time) || !p.mayWant(&e.Band) {
 		j.broke(gapsBelong, p, "the pending entry of sensor %d at %v is too old, or was not asked for", e.Sensor, e.Time)
 	}
-	if j.knows(e.Sensor, e.Time) {
-		j.banded(p, j.history.sensor(e.Sensor), e.Time, &e.Band)
+	if !j.knows(e.Sensor, e.Time) {
+		return
+	}
+	if r := j.banded(p, j.history.sensor(e.Sensor), e.Time, &e.Band); r != nil && p.Label == api.Unavailable {
+		r.gap = j.stamp // such a part may list it so at any age
 	}
 }
 

@@ -85,14 +85,12 @@ func (h *history) surelyMet(s int, r *api.Rule, end api.Time, kept interval) boo
 	// A rule over a long time is tried less often.
 	step := second * max(1, over/(2*minute))
 	from := end - over - step
-	if r.Rise != nil || r.Within > 0 || from <= h.forgotten || h.options.Retention > 0 && from < kept.to-millis(h.options.Retention) {
+	if from <= h.forgotten || h.options.Retention > 0 && from < h.expiredBy(kept.to) {
 		return false
 	}
-	beyond := 0
-	for _, x := range h.taken(s, r, interval{end - over, end - step}) {
-		beyond += count(isBeyond(r, x.value) && x.sensor.captured == 0 && before(x.acknowledged, kept.from) && !h.ignored(x, kept))
-	}
-	return meets(r, beyond, len(h.taken(s, r, interval{from, end}))) && !h.beyondTolerance(s, interval{from, kept.to})
+	stored := func(x *reading) bool { return x.honest() && before(x.acknowledged, kept.from) && !h.ignored(x, kept) }
+	return h.mustMeet(s, r, h.taken(s, r, interval{end - over, end - step}), h.taken(s, r, interval{from, end}), stored) &&
+		!h.beyondTolerance(s, interval{from, kept.to})
 }
 
 // tellsOf reports whether an alarm has a subregion at a rule's level, or graver, in the window that ended at a time.

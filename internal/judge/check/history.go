@@ -29,6 +29,8 @@ type history struct {
 	captured map[message.Name]api.Time
 	// seats has the latest truth.Event.Seat of each process.
 	seats map[message.Name]int
+	// amended has when each edition of the plan that changes the retention was first seen among the operators' actions.
+	amended map[int]api.Time
 	// cleared is when an operator first cleared an alarm, and lastCleared when one last did.
 	cleared, lastCleared api.Time
 	// first and latest are the times of the oldest and newest reading.
@@ -58,7 +60,7 @@ func newHistory(o Options) *history {
 		options: o, scope: roster.Span{Last: o.Subregions - 1},
 		period: millis(cmp.Or(o.Period, 30*time.Second)), skew: millis(o.Skew),
 		sensors: map[int]*sensor{}, subregions: make([]subregionHistory, o.Subregions),
-		open: map[message.Name][]*fault{}, captured: map[message.Name]api.Time{}, seats: map[message.Name]int{},
+		open: map[message.Name][]*fault{}, captured: map[message.Name]api.Time{}, seats: map[message.Name]int{}, amended: map[int]api.Time{},
 	}
 	if o.Scope != nil {
 		h.scope = *o.Scope

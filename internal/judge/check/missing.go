@@ -25,7 +25,7 @@ func (j *judge) missing(p *part) {
 			}
 		case stored && p.Label == api.Complete:
 			j.broke(completeIsWhole, p, "%v is missing", lazyText(what))
-		case before(r.acknowledged, sent) && !j.history.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}):
+		case before(r.acknowledged, sent) && !j.history.mayBeLost(r, p.flight):
 			j.broke(storedSurvives, p, "%v is missing", lazyText(what))
 		case r.gap == j.stamp:
 		case !stored && j.mayGoUnnoticed(r, p):
@@ -37,26 +37,30 @@ func (j *judge) missing(p *part) {
 	}
 }
 
-// retained checks that being unavailable does not cover a loss. Nothing is
-// called expired early; and once the network has had time to recover, the part
+// retained checks that being unavailable does not cover a loss. Nothing is called expired early; what
+// the control center has shown is still listed; and once the network has had time to recover, the part
 // still holds the readings that have long been acknowledged.
 func (j *judge) retained(p *part) {
 	h := j.history
 	if h.options.Retention == 0 {
 		return
 	}
-	expired := p.flight.to - millis(h.options.Retention) + clockError
+	expired := h.expiredBy(p.flight.to) + clockError
 	if p.own && strings.Contains(p.Reason, "expired") && p.answer.To > h.first && max(p.answer.From, h.first-h.period) > expired {
 		j.broke(nothingExpires, p, "%s", p.Reason)
 	}
 	// Another shard's part comes empty if that shard is too busy to answer.
-	if h.options.Sharded || !h.recovered(p.Subregion, p.flight) {
+	if h.options.Sharded && strings.HasPrefix(p.Reason, "no control process of shard") {
 		return
 	}
+	recovered := h.recovered(p.Subregion, p.flight)
 	for _, r := range p.wanted {
-		if r.row != j.stamp && !j.history.ignored(r, p.flight) && r.time > expired && before(r.acknowledged, p.flight.from-recovery) &&
-			j.owed(r, p.flight.from) && !h.beyondTolerance(p.Subregion, interval{r.time, p.flight.to}) {
+		switch {
+		case r.row == j.stamp || r.time <= expired || h.ignored(r, p.flight) || !j.owed(r, p.flight.from):
+		case recovered && before(r.acknowledged, p.flight.from-recovery) && !h.mayBeLost(r, p.flight):
 			j.broke(nothingExpires, p, "%v is missing", lazyText(r.describe))
+		case r.gap != j.stamp && r.time <= p.answer.Watermark && h.controlsHave(r, r.shown, p.flight):
+			j.broke(witnessedListed, p, "%v was shown at %v, and is now neither a row nor a gap", lazyText(r.describe), r.shown)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,8 +24,9 @@ type Network struct {
 	Sensors []int
 	// Lag is how old a watermark may be.
 	Lag time.Duration
-	// Retention is how long readings are kept: the shortest, if that has changed.
-	Retention time.Duration
+	// Retention is how long readings were kept at first, and Retentions has its changes, in order.
+	Retention  time.Duration
+	Retentions []RetentionChange
 	// RoundTrip is the backhaul's longest.
 	RoundTrip time.Duration
 	// RadioCutShows is how soon a cut from the radio must show, by subregion.
@@ -92,10 +92,7 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 			next += g.Subregions
 		}
 	}
-	n.Retention = first.Retention
-	for _, a := range plan.Amendments() {
-		n.Retention = min(n.Retention, cmp.Or(a.Retention, n.Retention))
-	}
+	n.Retention, n.Retentions = first.Retention, retentionChanges(sc, plan)
 	return n
 }
 

@@ -55,6 +55,8 @@ func (r *reading) stored(deadline api.Time) bool {
 	return before(r.acknowledged, deadline) && before(r.witnessed[1], deadline)
 }
 
+func (r *reading) honest() bool { return r.sensor.captured == 0 }
+
 func (r *reading) alarming() bool {
 	return r.produced && r.sensor.kind == roster.Pressure && r.value > loadgen.AlarmLimit
 }

@@ -151,7 +151,8 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observa
 // interval. A full disk stops one too.
 func (h *history) restarted(control int, during interval) bool {
 	return slices.ContainsFunc(h.controls, func(f *fault) bool {
-		return (f.control == control || f.control < 0 || h.options.Sharded) && f.overlaps(during) && (f.stops() || f.what == "fill-disk")
+		own := f.control == control || f.control < 0 || h.options.Merges != nil && h.options.Merges(control, f.control)
+		return own && f.overlaps(during) && (f.stops() || f.what == "fill-disk")
 	})
 }
 

@@ -86,6 +86,36 @@ func (h *history) beyondTolerance(s int, during interval) bool {
 	return false
 }
 
+// mayBeLost reports whether an answer may lack an acknowledged reading. That takes faults beyond the
+// promises, which have also destroyed, or put out of reach, every disk that is known to have had it.
+func (h *history) mayBeLost(r *reading, flight interval) bool {
+	s, since := int(r.subregion), interval{r.time, flight.to}
+	if !h.beyondTolerance(s, since) || h.controlsHave(r, r.returned, flight) {
+		return false
+	}
+	gone, left := 0, 0
+	for b := range h.holders(s).All {
+		switch {
+		case b == s:
+		case slices.ContainsFunc(h.subregions[b].node, func(f *fault) bool {
+			return f.destroys() && f.overlaps(since) || f.disables() && f.unrecovered().overlaps(flight)
+		}):
+			gone++
+		default:
+			left++
+		}
+	}
+	// A receipt needs only one backup. The other has the reading too, if nothing kept it from that.
+	return left == 0 || gone > 0 && !h.recovered(s, interval{r.time, r.acknowledged + recovery})
+}
+
+// controlsHave reports whether every control process knows what an answer showed of an honest reading at
+// some time: that has had the time to spread, and none has had a fault since the reading was taken.
+func (h *history) controlsHave(r *reading, shown api.Time, flight interval) bool {
+	return r.honest() && before(shown, flight.from-spreadTime) &&
+		!slices.ContainsFunc(h.controls, func(f *fault) bool { return f.unrecovered().overlaps(interval{r.time, flight.to}) })
+}
+
 // lostWithoutPrimary reports whether primary s was out at a moment, and each
 // backup was then out too, or lost its disk before the primary had recovered.
 // At least one must have lost it.

@@ -86,6 +86,10 @@ func (s *Simulation) seat() {
 			p.absent = true
 			p.stop(0)
 			s.mustSuffer(machine{p}.Wipe())
+			// Its absence is no fault, but if it is added again it has lost its disk.
+			for _, event := range []string{truth.Fault, truth.Repair} {
+				recorder{s}.Record(truth.Event{Event: event, What: truth.Wipe, Who: p.addr.Name(), Subregion: p.faults.Serves.First, At: s.now.Stamp()})
+			}
 		}
 	}
 }

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -95,6 +97,11 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 	return o, true
 }
 
+// observedAs reports whether a control process is one of those that Observe asks for a replica.
+func (s *Simulation) observedAs(replica, control int) bool {
+	return slices.Index(s.signed.ReplicasOf(s.Plan.Serves(control)), control) == replica || !s.signed.HasControl(control)
+}
+
 // ActOnSensor has an operator "retire" or "enroll" a sensor.
 func (s *Simulation) ActOnSensor(id roster.SensorID, what string) {
 	home, _ := s.Plan.Home(id)
@@ -138,15 +145,20 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 		}
 		h.do(func() {
 			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: operatorName}
+			// If every server's clock is wrong alike, the action has their date. The checker needs the true one.
+			given := a
+			if h.time().Sub(s.now).Abs() > 2*clock.Tolerance {
+				given.At = s.now.Stamp()
+			}
 			err := call(h, a, func() {
 				settled = true
-				s.checker.Confirmed(a, s.now.Stamp())
+				s.checker.Confirmed(given, s.now.Stamp())
 				if s.options.Confirmed != nil {
 					s.options.Confirmed(subregion, a)
 				}
 			})
 			if err == nil {
-				s.checker.Taken(a)
+				s.checker.Taken(given)
 			} else if !errors.Is(err, control.ErrNoTime) {
 				settled = true
 			}

@@ -143,11 +143,11 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(),
-		checker: check.New(check.Options{
-			Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
-			Network: check.NetworkOf(sc, plan), Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
-		}),
 	}
+	s.checker = check.New(check.Options{
+		Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
+		Network: check.NetworkOf(sc, plan), Merges: s.observedAs, Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
+	})
 	s.root, err = newRoot(s.authority)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,196 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/truth"
+)
+
+func expectOnly(t *testing.T, name string, r *Result, rule Rule) {
+	t.Helper()
+	got := slices.Collect(maps.Keys(r.Broken))
+	if rule == allowed && len(got) > 0 || rule != allowed && !slices.Equal(got, []Rule{rule}) {
+		t.Errorf("%s: want %q, got:\n%s", name, rule, r.Details())
+	}
+}
+
+// later asks the same of the same window, some minutes on.
+func (w *world) later(by api.Time) {
+	w.Query.Last, w.Query.From, w.Query.To = 0, w.Answer.From, w.Answer.To
+	w.Sent, w.Received = nanos(w.Sent.Stamp()+by), nanos(w.Received.Stamp()+by)
+	w.Answer.Watermark += by
+}
+
+func TestAnAddedSubregionHasItsPartThoughItsSensorsAreSilent(t *testing.T) {
+	for name, tc := range map[string]struct {
+		began api.Time
+		label api.Label
+		rule  Rule
+	}{
+		"it has begun":                   {start, api.Complete, answersTheQuery},
+		"it has not":                     {start + 2*minute, api.Complete, allowed},
+		"the answer vouches for nothing": {start, api.Unavailable, allowed},
+	} {
+		w := newWorld()
+		w.completed()
+		w.Query.Subregions = nil
+		if w.label(tc.label); tc.label == api.Unavailable {
+			w.Answer.Subregions[0].Label, w.Answer.Subregions[0].Reason, w.Answer.Subregions[1].Reason = tc.label, "down", "down"
+		}
+		added := []Addition{{roster.Span{First: 2, Last: subregions - 1}, tc.began}}
+		expectOnly(t, name, w.check(Options{Network: Network{Added: added}}), tc.rule)
+	}
+}
+
+func TestOnlyAShardThatDidNotAnswerMayGiveAnEmptyPart(t *testing.T) {
+	for reason, rule := range map[string]Rule{"the audit is behind": nothingExpires, "no control process of shard 1 answered": allowed} {
+		w := newWorld()
+		w.hideOld()
+		w.Answer.Subregions[1].Reason = reason
+		expectOnly(t, reason, w.check(Options{Network: Network{Sharded: true}}), rule)
+	}
+}
+
+func TestAnUnavailablePartStillListsWhatWasShown(t *testing.T) {
+	for name, tc := range map[string]struct {
+		plant func(*world)
+		rule  Rule
+	}{
+		"all is there":  {func(*world) {}, allowed},
+		"a gap is gone": {func(w *world) { w.Answer.Gaps = w.Answer.Gaps[1:] }, witnessedListed},
+		"a row is gone": {func(w *world) { w.Answer.Readings = nil }, witnessedListed},
+		"a gap is pending": {func(w *world) {
+			w.Answer.Gaps, w.Answer.Pending = nil, []api.Pending{{Sensor: witnessed, Subregion: 1, Time: timeOf(witnessed), Band: *band(85, 90)}}
+		}, allowed},
+		"a control process has lost its disk": {func(w *world) { w.Answer.Gaps = nil; w.fault(truth.Wipe, "control 0", 0, timeOf(70)) }, allowed},
+	} {
+		first, w := newWorld(), newWorld()
+		w.fault(truth.Kill, "storage 1", 1, timeOf(65))
+		w.later(minute)
+		w.label(api.Unavailable)
+		tc.plant(w)
+		c := w.checker(Options{})
+		c.Exchange(&first.Exchange)
+		c.Exchange(&w.Exchange)
+		expectOnly(t, name, c.Result(), tc.rule)
+	}
+}
+
+func TestAReadingIsLostOnlyWithEveryDiskThatHadIt(t *testing.T) {
+	const struck = start + 2*minute
+	for name, tc := range map[string]struct {
+		plant func(*world)
+		shown bool
+		rule  Rule
+	}{
+		"a backup paused for a moment": {plant: func(w *world) {
+			w.fault(truth.Pause, "storage 2", 2, timeOf(20))
+			w.repair("storage 2", 2, timeOf(20)+1)
+			w.wipe(1, timeOf(30))
+		}, rule: storedSurvives},
+		"a backup that is still out":             {plant: func(w *world) { w.fault(truth.Kill, "storage 2", 2, timeOf(20)); w.wipe(1, timeOf(30)) }},
+		"two disks, soon after the receipt":      {plant: func(w *world) { w.wipe(1, timeOf(20)); w.wipe(2, timeOf(20)) }},
+		"two disks, long after it":               {plant: func(w *world) { w.wipe(1, struck); w.wipe(2, struck) }, rule: storedSurvives},
+		"three disks":                            {plant: func(w *world) { w.wipe(0, struck); w.wipe(1, struck); w.wipe(2, struck) }},
+		"three disks, after it was in an answer": {plant: func(w *world) { w.wipe(0, struck); w.wipe(1, struck); w.wipe(2, struck) }, shown: true, rule: storedSurvives},
+	} {
+		w := newWorld()
+		w.later(5 * minute)
+		w.storedAsGap()
+		tc.plant(w)
+		c := w.checker(Options{})
+		if tc.shown {
+			c.history.sensor(stored).at(timeOf(stored)).returned = start + minute
+		}
+		c.Exchange(&w.Exchange)
+		expectOnly(t, name, c.Result(), tc.rule)
+	}
+}
+
+func TestEachRetentionCountsOnlyWhileItIsInForce(t *testing.T) {
+	const short = 30 * time.Second
+	edition := func(n string) api.Action { return api.Action{What: api.VerbGrow, Subject: "edition " + n} }
+	command := func(at api.Time) api.Action {
+		return api.Action{At: at, What: api.VerbSettings, Subject: "retention from 30s to 1h"}
+	}
+	undone := []RetentionChange{{Edition: 1, Retention: short}, {Edition: 2, Retention: time.Hour}}
+	for name, tc := range map[string]struct {
+		changes []RetentionChange
+		shown   []api.Action
+		rule    Rule
+	}{
+		"shortened":             {changes: []RetentionChange{{Edition: 1, Retention: short, NotBefore: start}}},
+		"to be shortened later": {changes: []RetentionChange{{Edition: 1, Retention: short, NotBefore: start + 5*minute}}, rule: nothingExpires},
+		"lengthened unseen":     {changes: undone, shown: []api.Action{edition("1")}},
+		"lengthened long ago":   {changes: undone, shown: []api.Action{edition("1"), edition("2")}, rule: nothingExpires},
+		"the same by a command": {changes: undone, shown: []api.Action{command(1), command(2)}, rule: nothingExpires},
+	} {
+		w := newWorld()
+		w.label(api.Unavailable)
+		w.Answer.Subregions[1].Reason = "the window reaches into expired data"
+		w.observe(start-5*minute, nil, tc.shown...)
+		expectOnly(t, name, w.check(Options{Network: Network{Retentions: tc.changes}}), tc.rule)
+	}
+}
+
+func TestAnotherShardsRestartExcusesNoForgottenRecord(t *testing.T) {
+	for merged, rule := range map[bool]Rule{false: recordsAreKept, true: allowed} {
+		w := newWorld()
+		w.observe(timeOf(10), nil, api.Action{At: start, What: "ack", Subject: "a"})
+		w.fault(truth.Wipe, "control 2", 4, timeOf(11))
+		w.observe(timeOf(12), nil)
+		expectOnly(t, "a wipe", w.check(Options{Network: Network{Sharded: true}, Merges: func(int, int) bool { return merged }}), rule)
+	}
+}
+
+// watched has 50 sensors report for four minutes, one in each 10 m of subregion 1, under one rule and with no alarm.
+func watched(rule api.Threshold, value func(sensor int, t api.Time) float64) *Result {
+	w := new(world)
+	rule.Kind, rule.Level, rule.Over = "pressure", api.LevelWarning, api.Duration(2*time.Minute)
+	for t := start; t < start+4*minute; t += 30 * second {
+		for id := range 50 {
+			taken := t + api.Time(id)*500
+			events := store(id, taken, value(id, taken), 1)
+			events[0].KM = 0.505 + float64(id)/100
+			w.add(events...)
+		}
+	}
+	for at := start; at < start+6*minute; at += 2 * second {
+		w.observations = append(w.observations, loadgen.Observation{
+			At: nanos(at), Rules: []api.Rule{{Name: "only", Threshold: rule}}, Nodes: []api.Node{{Subregion: 1, State: api.StateUp}},
+		})
+	}
+	return w.checker(Options{Network: Network{Length: 500}}).Result()
+}
+
+func TestABoilMustAlarm(t *testing.T) {
+	for name, tc := range map[string]struct {
+		high []int
+		due  bool
+	}{
+		"three sensors side by side": {[]int{20, 21, 22}, true},
+		"the same at the border":     {[]int{47, 48, 49}, true},
+		"three far apart":            {[]int{5, 21, 40}, false},
+	} {
+		r := watched(api.Threshold{Above: new(80.0), Share: 0.25, Count: 9, Within: 50}, func(sensor int, _ api.Time) float64 {
+			return 50 + 60*float64(count(slices.Contains(tc.high, sensor)))
+		})
+		if (r.Broken[dangerIsShown] > 0) != tc.due || (r.Broken[dangerIsJudged] > 0) != tc.due {
+			t.Errorf("%s: %s", name, r.Details())
+		}
+	}
+}
+
+func TestAPlainRiseMustAlarm(t *testing.T) {
+	for slope, rule := range map[float64]Rule{8: dangerIsJudged, 5: allowed} {
+		expectOnly(t, "a rise", watched(api.Threshold{Rise: new(5.0), Count: 20}, func(sensor int, t api.Time) float64 {
+			return float64(40+sensor%5) + slope*between(start, t).Minutes()
+		}), rule)
+	}
+}
