@@ -10,16 +10,16 @@ import (
 	"example.com/levee/internal/world/field"
 )
 
-// apart reports whether a sensor had no chain of sensors in range to any storage
-// node, in any second of the lag after a time. No protocol can deliver then.
-// Dead sensors count as links, which only makes it rarer.
-func apart(f *field.Field, id roster.SensorID, from roster.Time) bool {
+// wayToStorage reports whether a sensor had a chain of sensors in range to a storage node in
+// any second of the lag after a time, and in every one. Without one no protocol can deliver.
+// Dead sensors count as links, which only makes a break rarer.
+func wayToStorage(f *field.Field, id roster.SensorID, from roster.Time) (ever, always bool) {
+	always = true
 	for t := from; t <= from.Add(f.Plan().Lag); t = t.Add(time.Second) {
-		if connected(f, id, t) {
-			return false
-		}
+		now := connected(f, id, t)
+		ever, always = ever || now, always && now
 	}
-	return true
+	return ever, always
 }
 
 func connected(f *field.Field, id roster.SensorID, t roster.Time) bool {

@@ -124,7 +124,7 @@ func (t *trial) checkAdopted(rows []api.Reading) {
 
 // checkCopies counts copies by their content. Each reading that has a receipt
 // must reach every holder's disk. Faults beyond the promises may have destroyed
-// it, but if it is left on one, the others must have it too.
+// it with a backup's disk, but if it is left on one, the others must have it too.
 func (t *trial) checkCopies(ctx context.Context) error {
 	stored := t.stored
 	if err := t.RunUntil(ctx, t.Elapsed()+adoptWithin); err != nil {
@@ -141,8 +141,9 @@ func (t *trial) checkCopies(ctx context.Context) error {
 				continue
 			}
 			taken := t.Plan.TimeOf(slot)
+			lost := func(n int) bool { return !t.Checker().Intact(n, taken.Stamp()) }
 			on := slices.DeleteFunc(slices.Clone(holders), func(n int) bool { return !t.keeps(logs[n], slot) })
-			if len(on) < len(holders) && (len(on) > 0 || t.Checker().Tolerated(s, taken.Stamp())) {
+			if len(on) < len(holders) && (len(on) > 0 || t.Checker().Tolerated(s, taken.Stamp()) || !slices.ContainsFunc(t.Plan.Backups(s), lost)) {
 				t.breach(CopiesReturn, "subregion %d: sensor %d's reading at %v is on storage %v", s, slot.Sensor, taken, on)
 			}
 		}

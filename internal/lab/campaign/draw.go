@@ -86,6 +86,10 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d.blackout()
 	d.changesOfLeader()
 	d.growth()
+	d.manyRestarts()
+	d.stoppedClock()
+	d.slowBoot()
+	d.localWater()
 	if l := d.Layout; l.Subregions*l.Sensors < 200 && d.oneIn(12) {
 		d.age()
 	}

@@ -70,12 +70,32 @@ func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 			if last != recent {
 				continue
 			}
-			if missing, cutOff := t.missing(answer); float64(missing) > mostMissing*float64(expected-cutOff) {
-				t.breach(SensorsReturn, "%d of the last %d %s slots are missing", missing, expected-cutOff, q.Kind)
+			if err := t.checkArrivals(ctx, q, answer, expected); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// checkArrivals holds a recent answer to mostMissing. Readings whose way to storage was broken for a part
+// of the lag may have missed their chance, and count only if they are still missing a minute later.
+func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answer, expected int) error {
+	missing, interrupted, cutOff := t.missing(answer)
+	most := mostMissing * float64(expected-cutOff)
+	if float64(missing) > most && float64(missing-interrupted) <= most {
+		if err := t.RunUntil(ctx, t.Elapsed()+time.Minute); err != nil {
+			return err
+		}
+		q.Last, q.From, q.To = 0, answer.From, answer.Watermark
+		if later, err := t.Ask(ctx, q); err == nil && later.Label != api.Unavailable {
+			missing, _, _ = t.missing(later)
+		}
+	}
+	if float64(missing) > most {
+		t.breach(SensorsReturn, "%d of the last %d %s slots are missing", missing, expected-cutOff, q.Kind)
+	}
+	return ctx.Err()
 }
 
 // clearsAgain reports whether a part is suspect for an attack of the storm's that came to light only after the operator had
@@ -107,37 +127,54 @@ func (t *trial) clearAgain(ctx context.Context, sc *scenario.Scenario) error {
 	return t.checkLabels(ctx, sc)
 }
 
-// missing counts the slots that honest sensors lack, and apart from them those
-// whose sensors had no way to storage. One that was captured may
+// missing counts the slots that honest sensors lack; among them those whose way to storage was
+// broken for a while; and apart from them those whose sensors had no way at all. One that was captured may
 // have spent its own radio budget for minutes to come.
-func (t *trial) missing(a *api.Answer) (slots, cutOff int) {
+func (t *trial) missing(a *api.Answer) (slots, interrupted, cutOff int) {
 	for _, g := range a.Gaps {
 		if t.capturedSensors[message.SensorName(roster.SensorID(g.Sensor))] {
 			continue
 		}
 		for at := g.From.UTC(); !at.After(g.To.UTC()); at = at.Add(t.Plan.Period) {
-			if apart(t.field, roster.SensorID(g.Sensor), roster.TimeOf(at)) {
+			switch ever, always := wayToStorage(t.field, roster.SensorID(g.Sensor), roster.TimeOf(at)); {
+			case !ever:
 				cutOff++
-			} else {
+			case !always:
+				slots, interrupted = slots+1, interrupted+1
+			default:
 				slots++
 			}
 		}
 	}
-	return slots, cutOff
+	return slots, interrupted, cutOff
 }
 
-// checkActions excuses only a control disk that was lost on top of faults beyond the promises.
+// checkActions excuses only a control disk that was lost on top of faults beyond the promises, or the loss of every copy.
 func (t *trial) checkActions() {
 	for replica := range t.Plan.Replicas {
 		o, serving := t.Observe(replica)
 		for s := range t.Plan.Subregions() {
 			for _, a := range t.confirmed[s] {
-				if serving && !slices.Contains(o.Actions, a) && (!t.controlLost || t.Checker().RecordTolerated(s, a.At)) {
+				if serving && !slices.Contains(o.Actions, a) && (len(t.controlLost) == 0 || t.Checker().RecordTolerated(s, a.At)) && !t.lostBeforeStorage(s, a.At) {
 					t.breach(ActionsSurvive, "replica %d lacks the %s of %s at %v", replica, a.What, a.Subject, a.At)
 				}
 			}
 		}
 	}
+}
+
+// lostBeforeStorage reports whether an action was on control disks alone, since no holder
+// of its subregion could be reached, until every replica of its shard had lost its disk.
+func (t *trial) lostBeforeStorage(s int, given api.Time) bool {
+	var last api.Time
+	for _, c := range t.Plan.ReplicasOf(t.Plan.ShardOf(s)) {
+		i, _ := slices.BinarySearch(t.controlLost[c], given)
+		if i == len(t.controlLost[c]) {
+			return false
+		}
+		last = max(last, t.controlLost[c][i])
+	}
+	return t.Checker().CutOff(s, given, last)
 }
 
 // adoptWithin allows for two batches, and for an offer if a push was lost.

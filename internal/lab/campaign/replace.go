@@ -43,11 +43,12 @@ func isReplacement(sc *scenario.Scenario, step scenario.Fault) bool {
 
 // awaitRecovery has the operator do as the runbook says before the next disks are replaced: wait
 // until status shows every node up with all its copies. The rest of the run is put off by as long.
-// From the last fault, the network has no longer for that than it has at the end of a run.
+// From the last fault, the network has no longer for that than it has at the end of a run, unless a link is too narrow.
 func (t *trial) awaitRecovery(ctx context.Context, lastFault time.Duration) error {
 	const lookEvery = time.Second
+	began, before := t.Elapsed(), t.fetched()
 	for t.unrecovered() != "" {
-		if t.Elapsed() >= lastFault+end-stormUntil {
+		if late := t.Elapsed() - lastFault - (end - stormUntil); late >= 0 && (late >= clearBefore || !t.linkFull(began, before)) {
 			t.breach(LabelsReturn, "the next disk cannot be replaced: %s", t.unrecovered())
 			return nil
 		}
@@ -57,4 +58,22 @@ func (t *trial) awaitRecovery(ctx context.Context, lastFault time.Duration) erro
 		}
 	}
 	return nil
+}
+
+func (t *trial) fetched() (busy []time.Duration) {
+	for n := range t.Plan.Subregions() {
+		busy = append(busy, t.Fetched(n))
+	}
+	return busy
+}
+
+// linkFull reports whether the link to some storage node has been full since a time, so that it could not have been refilled sooner.
+func (t *trial) linkFull(since time.Duration, before []time.Duration) bool {
+	const full = 0.75
+	for n, busy := range t.fetched() {
+		if float64(busy-before[n]) > full*float64(t.Elapsed()-since) {
+			return true
+		}
+	}
+	return false
 }

@@ -61,9 +61,9 @@ type trial struct {
 	// storedEarly counts those that had their receipt before any fault.
 	storedEarly     int
 	capturedSensors map[message.Name]bool
-	// confirmed has the operator's actions by subregion. controlLost is set once a control process has lost its disk.
+	// confirmed has the operator's actions by subregion. controlLost has when each control process lost its disk.
 	confirmed   map[int][]api.Action
-	controlLost bool
+	controlLost map[int][]api.Time
 	// mustReport is set once a segment has been altered that the control center has to find.
 	mustReport bool
 	// mustClearAgain is set if an attack came to light after the operator had cleared the alarms.
@@ -77,7 +77,7 @@ type trial struct {
 func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	t := &trial{
 		Outcome: Outcome{Seed: sc.Seed}, produced: map[roster.Slot]int{}, values: map[roster.Slot][]roster.Value{},
-		capturedSensors: map[message.Name]bool{}, confirmed: map[int][]api.Action{},
+		capturedSensors: map[message.Name]bool{}, confirmed: map[int][]api.Action{}, controlLost: map[int][]api.Time{},
 	}
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
@@ -184,7 +184,7 @@ func (t *trial) Record(e truth.Event) {
 	case e.Event == truth.Captured && who.Role == scenario.Sensor:
 		t.capturedSensors[e.Who] = true
 	case e.Event == truth.Fault && who.Role == scenario.Control && truth.LosesDisk(e.What):
-		t.controlLost = true
+		t.controlLost[who.Index] = append(t.controlLost[who.Index], e.At)
 	}
 }
 

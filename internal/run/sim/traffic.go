@@ -27,6 +27,15 @@ func (s *Simulation) traffic() (t Traffic) {
 	return t
 }
 
+// Fetched returns for how long in all a storage node's backhaul has been busy bringing it bytes, or 0 if that has no limit.
+func (s *Simulation) Fetched(n int) time.Duration {
+	line := s.storage[n].backhaul
+	if line == nil || line.Mbits == 0 {
+		return 0
+	}
+	return time.Duration(float64(line.Bytes[backhaul.Down]) * 8 / (line.Mbits * 1e6) * float64(time.Second))
+}
+
 // add counts one node's traffic into the mean over a given number of nodes.
 func (t *Traffic) add(one Traffic, of int) {
 	t.Sent += one.Sent / float64(of)

@@ -1,0 +1,62 @@
+package campaign
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
+)
+
+func TestAnActionMayGoOnlyWithEveryDiskThatCanHaveHadIt(t *testing.T) {
+	t.Parallel()
+	const (
+		cut   = "{what: cut, who: storage 0-2, from: backhaul, at: 10s, for: 30s}, "
+		first = "{what: wipe, who: control 0, at: 30s, for: 1s}, "
+	)
+	for faults, lost := range map[string]bool{
+		cut + first + "{what: wipe, who: control 1, at: 35s, for: 1s}":                                                                  true,
+		cut + first + "{what: wipe, who: control 1, at: 45s, for: 1s}":                                                                  false,
+		cut + first + "{what: kill, who: control 1, at: 35s, for: 1s}":                                                                  false,
+		"{what: cut, who: storage 0-1, from: backhaul, at: 10s, for: 30s}, " + first + "{what: wipe, who: control 1, at: 35s, for: 1s}": false,
+	} {
+		sc, err := scenario.Parse(t.Name(), []byte("version: 1\nlayout: {subregions: 3, sensors: 20, length: 100}\nfaults: ["+faults+"]"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		run := &trial{controlLost: map[int][]api.Time{}}
+		run.Simulation, err = sim.New(sc, sim.Options{Truth: faultsOnly{run}})
+		if err == nil {
+			err = run.RunUntil(t.Context(), time.Minute)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := run.lostBeforeStorage(1, sim.Start.Add(20*time.Second).Stamp()); got != lost {
+			t.Errorf("%s: it may be lost is %v", faults, got)
+		}
+		run.Close()
+	}
+}
+
+type faultsOnly struct{ *trial }
+
+func (f faultsOnly) Record(e truth.Event) {
+	if e.Event == truth.Fault {
+		f.trial.Record(e)
+	}
+}
+
+func TestAReplicaThatIsRemovedAndAddedAgainMustLearnItsRecordsAnew(t *testing.T) {
+	t.Parallel()
+	o := tried(t, `layout: {subregions: 3, sensors: 30, length: 150, spares: 2}
+mobility: {roam: 45}
+queries: {rate: 0.2, max_window: 9m}
+faults: [{what: enroll, who: sensor 90, at: 30s}]
+changes: [{at: 60s, replicas: 1}, {at: 2m, replicas: 2}]`)
+	if len(o.Violations) > 0 {
+		t.Error(o)
+	}
+}
