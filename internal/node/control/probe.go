@@ -113,12 +113,17 @@ func (p *prober) dueAt(node *storageNode) steady.Time {
 		// The way to a leader is free and loses nothing, and the leader repeats its own.
 		spacing, repeat, most = spacing/probeBurst, lost, most*probeBurst
 	}
+	// Once a reply is late, few more tries fit before the node is given up, so they go twice as often.
+	hasty := steady.Never
+	if node.leader == nil && probing.trip != 0 {
+		hasty = max(p.expected(node), probing.sentAt.Add(max(repeat/2, leastRepeat)))
+	}
 	switch {
 	case node.down:
 	case probing.Wanted() && (spacing > 0 || probing.Awaited() < most): // beyond that, only repeats are sent
-		return probing.sentAt.Add(spacing)
+		return min(probing.sentAt.Add(spacing), hasty)
 	case probing.Wanted(), probing.WaitingSince() != 0:
-		return probing.sentAt.Add(repeat)
+		return min(probing.sentAt.Add(repeat), hasty)
 	case probing.Awaited() > 0 && node.leader == nil:
 		return probing.sentAt.Add(lost) // nobody waits for this one, so there is time to see whether it is lost
 	}

@@ -16,7 +16,10 @@ func (w *world) statusInEra(era string) int {
 	req := must(http.NewRequestWithContext(w.Context(), http.MethodGet, w.web[0].URL+"/v1/settings", http.NoBody))
 	req.Header.Set("Authorization", "Bearer "+operatorToken)
 	req.Header.Set(api.EraHeader, era)
-	resp := must(w.web[0].Client().Do(req))
+	resp, err := w.web[0].Client().Do(req)
+	if err != nil {
+		w.Fatal(err)
+	}
 	defer resp.Body.Close()
 	return resp.StatusCode
 }

@@ -119,7 +119,8 @@ func TestABatchIsPreparedALittleAtATimeAndNotForForgeries(t *testing.T) {
 	}
 	b := h.batch(0, 500, 400, h.own())
 	for ready := false; !ready; {
-		before, done := h.decoded, 0
+		var done int
+		before := h.decoded
 		if done, ready = h.Prepare(b, 32); done == 0 || done > 32 || h.decoded-before != done {
 			t.Fatalf("one call did %d steps, and decoded %d segments", done, h.decoded-before)
 		}
