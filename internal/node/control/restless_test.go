@@ -7,9 +7,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // raisesFloodAlone reports whether the one replica that is left, with two nodes of five, raises an alarm for a
@@ -51,11 +52,22 @@ func TestAClockThatKeepsJumpingInAnOutageHoldsNoAlarmBack(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAProcessWhoseClockStandsStillJudgesNothing(t *testing.T) {
-	t.Parallel()
-	found := ""
-	if !raisesFloodAlone(t, func(since time.Duration) time.Duration { return -since }) {
-		found = "the flood has no alarm"
+func TestAProcessWhoseClockStandsStillJudges(t *testing.T) {
+	for name, shows := range map[string]func(time.Duration) time.Duration{
+		"stands": func(time.Duration) time.Duration { return 0 },
+		"crawls": func(d time.Duration) time.Duration { return d / 100 },
+		"loops":  func(d time.Duration) time.Duration { return d % time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var elapsed time.Duration
+			read := clock.KeepGoing(func() roster.Time { return roster.Time(shows(elapsed)) }, func() steady.Time { return steady.Start.Add(elapsed) })
+			if !raisesFloodAlone(t, func(since time.Duration) time.Duration {
+				elapsed = since
+				return time.Duration(read()) - since
+			}) {
+				t.Error("the flood has no alarm")
+			}
+		})
 	}
-	known.Issue(t, found)
 }

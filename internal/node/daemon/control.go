@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/httpapi"
 	"example.com/levee/internal/node/httpapi/console"
 	"example.com/levee/internal/node/transport"
@@ -48,7 +49,7 @@ const enoughReleased = 32
 
 // OpenControl opens the store and reads it. The caller then calls API and Start.
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
-	d := &Control{process: o.Process, authority: o.Authority, now: o.Now, opened: make(chan struct{})}
+	d := &Control{process: o.Process, authority: o.Authority, now: clock.KeepGoing(o.Now, steadyNow), opened: make(chan struct{})}
 	d.timer = NewTimer(d.now, d.tick)
 	d.board = newSwitchboard(d.peers())
 	d.links, err = o.Links(transport.Handler{Accept: d.accept, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down})

@@ -37,11 +37,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// This is all that a program needs to run the nodes on a real levee, but for a radio.
-func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	const subregions = 3
+const subregions = 3
+
+// runDaemons is all that a program needs to run the nodes on a real levee, but for a radio. now is the control process's clock.
+func runDaemons(ctx context.Context, t *testing.T, now func() roster.Time) *client.Client {
 	plan := must(roster.NewPlan(roster.DefaultConfig(roster.TimeOf(time.Now().Truncate(time.Second)), subregions)))
 	authority, ca, log := keys.Authority{}, must(transport.NewCA()), slog.New(slog.DiscardHandler)
 	listener, datagrams, err := transport.ListenOnLoopback()
@@ -79,13 +78,38 @@ func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
 		}))
 		go func() { _ = d.Run(ctx) }()
 	}
-	d := must(OpenControl(ctx, ControlOptions{Process: process(message.Addr{Role: message.Control}), Authority: authority, Now: Now}))
+	d := must(OpenControl(ctx, ControlOptions{Process: process(message.Addr{Role: message.Control}), Authority: authority, Now: now}))
 	server := httptest.NewServer(must(d.API(httpapi.Options{Token: "token"})))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	d.Start(ctx)
 
 	c := must(client.New(client.Config{Servers: []string{server.URL}, Token: "token"}))
-	defer c.Close()
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestAControlProcessWhoseClockStandsStillWorksOnAndFindsOut(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	stopped := Now()
+	c := runDaemons(ctx, t, func() roster.Time { return stopped })
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		status, err := c.Status(ctx)
+		if ctx.Err() != nil {
+			t.Fatal(status, err)
+		}
+		if err == nil && status.Clock.State == "slow" {
+			return
+		}
+	}
+}
+
+func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := runDaemons(ctx, t, Now)
 	for linked := 0; linked < subregions; time.Sleep(50 * time.Millisecond) {
 		status, err := c.Status(ctx)
 		if ctx.Err() != nil {

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // controlHost runs a control node on the process's own clock. It is the
@@ -16,6 +17,8 @@ import (
 type controlHost struct {
 	*process
 	control *control.Node
+	// going is its clock, as the daemon has it.
+	going func() roster.Time
 	// waiting is the queries that it has been given and has not answered.
 	waiting []*request
 }
@@ -25,6 +28,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	if h.sim.options.Log != nil {
 		log = h.sim.options.Log.With("control", h.addr.Index)
 	}
+	h.going = clock.KeepGoing(h.wall, func() steady.Time { return steady.Start.Add(h.sim.Elapsed()) })
 	h.control, err = control.Open(h.time(), control.Options{
 		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
 		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
@@ -61,6 +65,13 @@ func (h *controlHost) serving() bool {
 
 // time reads the process's clock.
 func (h *controlHost) time() roster.Time {
+	if !h.running || h.faults.Paused() {
+		return h.wall()
+	}
+	return h.going()
+}
+
+func (h *controlHost) wall() roster.Time {
 	return h.sim.now.Add(h.faults.Troubles().ClockOffset(h.sim.now))
 }
 
@@ -79,7 +90,7 @@ func (h *controlHost) Due() roster.Time {
 		return h.sim.now
 	}
 	if h.faults.Troubles().ClockStands(h.sim.now) {
-		wait = max(wait, 10*time.Millisecond) // it gets no nearer
+		wait = max(wait, 10*time.Millisecond) // it may get no nearer
 	}
 	return h.sim.now.Add(max(wait, time.Microsecond))
 }

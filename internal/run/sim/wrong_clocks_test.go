@@ -211,3 +211,19 @@ faults:
 		t.Errorf("%d of 200 answers had rows", got)
 	}
 }
+
+func TestTheOnlyReplicaRaisesAFloodsAlarmWhileItsClockStandsStill(t *testing.T) {
+	t.Parallel()
+	s := calmStory(t, "layout: {subregions: 3, sensors: 60, length: 200}\nqueries: {rate: 0, watch: 0, census: 0}\n"+
+		"values: {floods: [{subregions: 1, at: 3m, share: 0.9}]}\nfaults:\n"+
+		"  - {what: kill, who: control 1, at: 50s}\n  - {what: skew-clock, who: control 0, at: 1m, stop: 10m}\n  - {what: heal, who: control 0, at: 5m}")
+	s.runUntil(4 * time.Minute)
+	soon := s.Now().Stamp()
+	s.runUntil(5*time.Minute + 45*time.Second)
+	o, _ := s.Observe(0)
+	for _, kind := range []api.AlarmKind{api.Danger, api.Clock} {
+		if !slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == kind && a.Opened < soon }) {
+			t.Errorf("there was no %s alarm in time: %+v", kind, o.Alarms)
+		}
+	}
+}
