@@ -128,19 +128,30 @@ func (n *Node) MayAnswer(wall roster.Time) bool {
 // CheckClock has other servers asked the time. What it returns reports whether, by their
 // replies, a change may be dated by the wall clock.
 func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool) {
-	return n.checkClock(wall, (*clock.Keeper).MayDate)
+	since := n.askTime(wall)
+	return func(wall roster.Time) bool {
+		n.lock(wall)
+		defer n.mu.Unlock()
+		return n.clock.MayDate(since)
+	}
 }
 
-// CheckClockRoughly is CheckClock for an acknowledgement or a note, whose date decides nothing.
-func (n *Node) CheckClockRoughly(wall roster.Time) (mayDate func(wall roster.Time) bool) {
-	return n.checkClock(wall, (*clock.Keeper).MayDateRoughly)
+// CheckClockRoughly is CheckClock for an acknowledgement or a note. Its date is lead ahead of the wall clock.
+func (n *Node) CheckClockRoughly(wall roster.Time) func(wall roster.Time) (lead time.Duration, mayDate bool) {
+	since := n.askTime(wall)
+	return func(wall roster.Time) (time.Duration, bool) {
+		n.lock(wall)
+		defer n.mu.Unlock()
+		return n.clock.RoughLead(since)
+	}
 }
 
-func (n *Node) checkClock(wall roster.Time, mayDate func(k *clock.Keeper, since roster.Time) bool) func(wall roster.Time) bool {
+// askTime has a few storage nodes asked, and returns the keeper's Now.
+func (n *Node) askTime(wall roster.Time) roster.Time {
 	const enough = 3
 	n.lock(wall)
 	defer n.mu.Unlock()
-	since, asked := n.clock.Now(), 0
+	asked := 0
 	for _, node := range n.layout.holding() {
 		if !node.down && asked < enough {
 			n.probes.want(node)
@@ -148,10 +159,21 @@ func (n *Node) checkClock(wall roster.Time, mayDate func(k *clock.Keeper, since 
 		}
 	}
 	n.probes.sendQueued()
-	return func(wall roster.Time) bool {
+	return n.clock.Now()
+}
+
+// CheckAwake finds out whether the process has just woken with a clock that slept too, which shows no jump. It asks nobody, since
+// peers and storage nodes tell the time unasked. What it returns reports whether they have shown that it has not, and whether to wait for more.
+func (n *Node) CheckAwake(wall roster.Time) func(wall roster.Time) (awake, settled bool) {
+	n.lock(wall)
+	defer n.mu.Unlock()
+	since := n.clock.Now() + 1 // a clock that stood has read the same before
+	return func(wall roster.Time) (awake, settled bool) {
 		n.lock(wall)
 		defer n.mu.Unlock()
-		return mayDate(n.clock.Keeper, since)
+		answered, agreed := n.clock.RepliesSince(since)
+		wrong := n.clock.Verdict().Wrong()
+		return agreed && !wrong, agreed || wrong || answered && n.Isolated()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 )
 
 // outageWithClocksApart has control 1's clock come to be so far ahead of control 0's while all storage is out.
@@ -34,37 +33,35 @@ func outageWithClocksApart(t *testing.T, by time.Duration, restart bool) (*bench
 	return b, [2]*skewed{{b.control(0), 0}, s}
 }
 
-// mayDate returns whether a process would date an acknowledgement, and any other change.
-func (s *skewed) mayDate(b *bench) (ack, other bool) {
+// mayDate returns whether a process would date an acknowledgement, and how far ahead of the true time, and whether it would date any other change.
+func (s *skewed) mayDate(b *bench) (ack bool, ahead time.Duration, other bool) {
 	roughly, exactly := s.CheckClockRoughly(b.now.Add(s.by)), s.CheckClock(b.now.Add(s.by))
 	b.run(time.Second)
-	return s.MayAnswer(b.now.Add(s.by)) && roughly(b.now.Add(s.by)), exactly(b.now.Add(s.by))
+	lead, ack := roughly(b.now.Add(s.by))
+	return ack, s.by + lead, exactly(b.now.Add(s.by))
 }
 
-func TestClocksThatPartByAMinuteWhileStorageIsOutStopNoAcknowledgement(t *testing.T) {
-	for _, by := range []time.Duration{5 * time.Second, -5 * time.Second, 50 * time.Second, 70 * time.Second, -70 * time.Second} {
+func TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement(t *testing.T) {
+	for _, by := range []time.Duration{5 * time.Second, -5 * time.Second, 50 * time.Second, 70 * time.Second, -70 * time.Second, time.Hour, -time.Hour, 40 * day, -40 * day} {
 		for _, restart := range []bool{false, true} {
+			if !restart && by.Abs() >= time.Hour {
+				continue
+			}
 			t.Run(fmt.Sprint(by, restart), func(t *testing.T) {
 				t.Parallel()
 				b, both := outageWithClocksApart(t, by, restart)
-				near := by.Abs() < time.Minute
-				if ack, _ := both[0].mayDate(b); near && !ack {
-					t.Error("the right clock dates no acknowledgement")
-				}
-				if ack, other := both[1].mayDate(b); ack != near || other {
-					t.Errorf("the wrong clock dates an acknowledgement: %v, and any change: %v", ack, other)
+				// A slow clock gives the date only if that is not before the network began.
+				earliest := min(0, max(by, b.plan.Start.Sub(b.now))) - time.Second
+				for i, s := range both {
+					ack, ahead, other := s.mayDate(b)
+					if !ack || ahead > time.Second || ahead < earliest || by <= -time.Hour && ahead < -time.Second {
+						t.Errorf("control %d dates an acknowledgement: %v, and %v ahead", i, ack, ahead)
+					}
+					if other && s.by != 0 {
+						t.Error("the wrong clock dates any change")
+					}
 				}
 			})
 		}
 	}
-}
-
-func TestKnownIssueClocksFarApartWhileStorageIsOutStopEveryChange(t *testing.T) {
-	t.Parallel()
-	b, both := outageWithClocksApart(t, time.Hour, true)
-	found := ""
-	if ack, _ := both[0].mayDate(b); !ack {
-		found = "the right clock dates no acknowledgement"
-	}
-	known.Issue(t, found)
 }

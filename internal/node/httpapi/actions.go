@@ -63,7 +63,7 @@ func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, er
 	if err := s.authorize(c); err != nil {
 		return 0, err
 	}
-	return taken, s.checkDate(c, taken, began)
+	return s.checkDate(c, taken, began)
 }
 
 // newAction returns the entry for the operator log.
@@ -191,7 +191,7 @@ type sensorAction struct {
 var shardSensorAction = shardCall[sensorAction, struct{}]{"sensor-action", func(s *Server, c *call, in sensorAction) (struct{}, error) {
 	// An order begins by this process's clock, for which the one that passed it on cannot vouch.
 	if strings.HasPrefix(c.Pattern, shardPrefix) {
-		if err := s.checkDate(c, s.Now(), time.Now()); err != nil {
+		if _, err := s.checkDate(c, s.Now(), time.Now()); err != nil {
 			return struct{}{}, err
 		}
 	}

@@ -17,8 +17,14 @@ var servedOnWrongClock = map[string]bool{"/v1/status": true, "/v1/alarms": true,
 // client asks another replica.
 func (s *Server) refuseOnWrongClock(c *call, path string) error {
 	_, err := s.checkedNow()
-	if err != nil && servedOnWrongClock[path] {
+	if err == nil {
+		return nil
+	}
+	if servedOnWrongClock[path] {
 		c.header().Set(api.DegradedHeader, "true")
+		return nil
+	}
+	if verdict, _ := s.Node.Clock(s.Now()); datedRoughly[path] && !verdict.Wrong() {
 		return nil
 	}
 	return err
@@ -42,30 +48,47 @@ func (s *Server) checkedNow() (roster.Time, error) {
 	}
 }
 
-// datedRoughly are the changes that go on when two replicas' clocks have drifted apart while storage is out.
-var datedRoughly = map[string]bool{"/v1/alarms/{id}/ack": true, "/v1/notes": true}
+// datedRoughly are the changes that go on while storage is out and nothing shows which replica's clock is right.
+var datedRoughly = map[string]bool{"/v1/alarms/{id}/ack": true, "/v1/notes": true, shardPrefix + "alarm-action": true, shardPrefix + "note": true}
 
-// checkDate refuses a change unless another server, asked now, vouches for the clock that dated it.
-// The date was taken at began, by the monotonic clock.
-func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) error {
-	check := s.Node.CheckClock
+// checkDate returns the date for a change, and refuses it unless another server, asked now, vouches for that.
+// The clock was read as taken at began, by the monotonic clock.
+func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) (roster.Time, error) {
+	var check func(roster.Time) (time.Duration, bool)
 	if datedRoughly[c.Pattern] {
-		check = s.Node.CheckClockRoughly
+		check = s.Node.CheckClockRoughly(s.Now())
+	} else {
+		mayDate := s.Node.CheckClock(s.Now())
+		check = func(now roster.Time) (time.Duration, bool) { return 0, mayDate(now) }
 	}
-	mayDate := check(s.Now())
 	s.Wake()
-	vouched := false
+	lead, vouched := time.Duration(0), false
 	c.await(confirmPatience, func() bool {
 		verdict, _ := s.Node.Clock(s.Now())
-		vouched = mayDate(s.Now())
+		lead, vouched = check(s.Now())
 		return vouched || verdict.Wrong()
 	})
 	// The clock may have been put right since.
 	if vouched && !s.setSince(taken, began) {
-		return nil
+		return taken.Add(lead), nil
 	}
-	return problem(http.StatusServiceUnavailable,
+	return 0, problem(http.StatusServiceUnavailable,
 		"no other server vouches for the clock of control %d, so it cannot date the change: nothing was done, so ask again, or ask another", s.Index)
+}
+
+// mayHaveSlept waits for another server to show that the process has not just woken, and reports whether none has.
+// A process with no replica has missed no records.
+func (s *Server) mayHaveSlept(c *call) bool {
+	if s.Plan.Replicas == 1 {
+		return false
+	}
+	check, awake := s.Node.CheckAwake(s.Now()), false
+	s.Wake()
+	c.await(s.Plan.Deadline+s.Node.RoundTrip(), func() (settled bool) {
+		awake, settled = check(s.Now())
+		return settled
+	})
+	return !awake
 }
 
 // setSince reports whether the clock has been set since a reading, which was taken at began by the monotonic clock.

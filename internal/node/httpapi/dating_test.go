@@ -1,10 +1,15 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 )
 
 // For all that it knows, the process has been suspended since it was last in step.
@@ -36,5 +41,43 @@ func TestAnotherShardRefusesAWindowFromAClockThatHasStopped(t *testing.T) {
 		if err := w.servers[2].checkOwned(&part); (err != nil) != refused {
 			t.Errorf("%v behind: %v", behind, err)
 		}
+	}
+}
+
+// Every control clock jumps, so none has a claim to be right.
+func TestAnAlarmIsAcknowledgedWhileStorageIsOutAndTheClocksAreFarApart(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	run := func(d time.Duration) {
+		for range d / (100 * time.Millisecond) {
+			w.step(100 * time.Millisecond)
+		}
+	}
+	run(settled)
+	for s := range subregions {
+		w.dead[s].Store(true)
+	}
+	run(time.Minute)
+	w.skew[0].Store(int64(40 * 24 * time.Hour))
+	for i := 1; i < len(w.skew); i++ {
+		w.skew[i].Store(int64(i) * int64(5*time.Second))
+	}
+	run(20 * time.Second)
+	w.keepRunning()
+	episodes := w.controls[0].Episodes()
+	i := slices.IndexFunc(episodes, func(e alarm.Episode) bool { return e.Open() && e.Kind == alarm.Isolation })
+	if i < 0 {
+		t.Fatalf("the outage has no alarm: %+v", episodes)
+	}
+	id := alarm.Members(episodes, episodes[i].ID()).Alarm().ID
+	for _, path := range []string{"/v1/alarms/" + id + "/ack", "/v1/notes"} {
+		var a api.Action
+		resp, body := w.request("POST", path, operatorToken, `{"by": "dana", "comment": "seen"}`)
+		if resp.StatusCode != http.StatusOK || json.Unmarshal([]byte(body), &a) != nil || a.At > w.clockOf(1).Add(time.Second).Stamp() {
+			t.Errorf("%s: %s %s", path, resp.Status, body)
+		}
+	}
+	if resp, body := w.request("POST", "/v1/alarms/"+id+"/clear", operatorToken, `{"by": "dana"}`); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("a clear: %s %s", resp.Status, body)
 	}
 }

@@ -20,11 +20,15 @@ var shardLists = []string{"nodes", "sensors", "maintenance", "alarm-events", "al
 // markDoubtful has the client try another replica, and keep this reply if none does better.
 func (c *call) markDoubtful() { c.header().Set(api.DegradedHeader, "true") }
 
-// markIfBehind marks any reply without a label that comes from a process which is cut off.
+// markIfBehind marks any reply without a label that comes from a process which is cut off, or may have just woken.
 func (s *Server) markIfBehind(c *call, r route) {
 	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
 	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path)
-	if (public || betweenShards && slices.Contains(shardLists, name)) && s.Node.MayBeBehind() {
+	if !public && (!betweenShards || !slices.Contains(shardLists, name)) {
+		return
+	}
+	// News is asked for again and again, so what one reply lacks comes with the next.
+	if s.Node.MayBeBehind() || name != "alarm-news" && s.mayHaveSlept(c) {
 		c.markDoubtful()
 	}
 }

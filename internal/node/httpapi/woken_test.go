@@ -12,7 +12,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -101,19 +100,30 @@ func TestAWokenReplicaThatFindsOutDuringAQuerySendsItsClientOn(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAWokenReplicaListsTheAlarmsFromBeforeItsSleep(t *testing.T) {
-	t.Parallel()
-	w := wokenWorld(t, 0, func(o *Options) { o.Wake = func() {} })
-	found := ""
-	if resp, _ := w.request("GET", "/v1/alarms", viewerToken, ""); resp.StatusCode == http.StatusOK && resp.Header.Get(api.DegradedHeader) == "" {
-		found = "it has heard nobody for a minute, and its list has no mark"
+func TestAWokenReplicaMarksTheListsFromBeforeItsSleep(t *testing.T) {
+	for name, adjust := range map[string]func(*Options){"heard by nobody": func(o *Options) { o.Wake = func() {} }, "answered": func(*Options) {}} {
+		for _, path := range []string{"/v1/alarms", "/v1/actions", "/v1/rules", "/v1/status"} {
+			t.Run(name+path, func(t *testing.T) {
+				t.Parallel()
+				w := wokenWorld(t, 0, adjust)
+				unmarked := func() bool {
+					resp, _ := w.request("GET", path, viewerToken, "")
+					return resp.StatusCode == http.StatusOK && resp.Header.Get(api.DegradedHeader) == ""
+				}
+				if unmarked() {
+					t.Error("it has heard nobody for a minute, and its list has no mark")
+				}
+				if w.skew[0].Store(0); name == "answered" {
+					w.eventually("its lists have no mark", unmarked)
+				}
+			})
+		}
 	}
-	known.Issue(t, found)
 }
 
 func TestTheChangesThatAreDatedRoughlyAreRoutes(t *testing.T) {
 	for path := range datedRoughly {
-		if !slices.ContainsFunc(routes, func(r route) bool { return r.path == path }) {
+		if !slices.ContainsFunc(slices.Concat(routes, privateRoutes), func(r route) bool { return r.path == path }) {
 			t.Errorf("there is no route %s", path)
 		}
 	}

@@ -10,9 +10,6 @@ import (
 // leapRation is how often one server's leap can make the others be asked again. It may be captured.
 const leapRation = 10 * time.Minute
 
-// roughTolerance is what an ordinary clock drifts in about two weeks.
-const roughTolerance = time.Minute
-
 // opinion is what another server's clock says of the wall clock.
 type opinion struct {
 	// verdict is Unchecked once the opinion has been taken back. The rest stays, to show what has changed by the next.
@@ -234,15 +231,21 @@ func (k *Keeper) askAgain(since roster.Time) {
 // AskedAgain returns the Now at which opinions were last taken back. Every node should then be asked for a new one.
 func (k *Keeper) AskedAgain() roster.Time { return k.askedAgain }
 
+// RepliesSince reports whether a server that was asked at a time or later has answered, and whether one has agreed with the wall clock.
+func (k *Keeper) RepliesSince(since roster.Time) (answered, agreed bool) {
+	for o := range k.opinions {
+		if o.sent >= since {
+			answered, agreed = true, agreed || o.verdict == InStep
+		}
+	}
+	return answered, agreed
+}
+
 // MayDate reports whether a change may be dated by the wall clock. That takes the word of a server that was asked
 // at a time or later, since the machine may just have woken. A process that has started
 // while storage is out has no verdict, but a peer can check it.
 func (k *Keeper) MayDate(since roster.Time) bool {
-	answered := false
-	for o := range k.opinions {
-		answered = answered || o.sent >= since
-	}
-	if agreed := k.inStepSince(since) > 0; k.verdict == InStep {
+	if answered, agreed := k.RepliesSince(since); k.verdict == InStep {
 		return agreed || answered && k.inStepSince(0) == 0
 	} else if k.verdict.Wrong() || !agreed {
 		return false
@@ -251,12 +254,30 @@ func (k *Keeper) MayDate(since roster.Time) bool {
 	return !k.jumped && k.votes[Slow]+k.votes[Fast] == 0 && (peers.sure || peers.agree && !k.Checking() && k.wall.Add(Tolerance) >= k.passed)
 }
 
-// MayDateRoughly is MayDate for a change that an error of roughTolerance cannot harm. When the clocks of two control processes
-// have drifted apart, or start apart, and there is no third, neither can be shown right. But one is, so their difference bounds the error of both.
-func (k *Keeper) MayDateRoughly(since roster.Time) bool {
-	near := func(p peer) bool { return p.verdict.Wrong() && p.sent >= since && p.lead.Abs() <= roughTolerance }
-	return k.MayDate(since) ||
-		k.verdict == Unchecked && k.Uncontested() && k.wall.Add(roughTolerance) >= k.passed && slices.ContainsFunc(k.peers, near)
+// RoughLead is MayDate for a change that must go on while nothing can show which clock is right. It returns how far
+// the date for that is ahead of the wall clock. A peer that is in step gives it. Otherwise it is the earliest by the clocks of the control
+// processes, but for those that are before what is known to have passed. So while one is right, no date is in the future.
+func (k *Keeper) RoughLead(since roster.Time) (_ time.Duration, ok bool) {
+	if k.MayDate(since) {
+		return 0, true
+	}
+	leads := []time.Duration{0}
+	for _, p := range k.peers {
+		if p.verdict != Unchecked && p.sent >= since {
+			leads = append(leads, p.lead)
+		}
+	}
+	if k.verdict != Unchecked || len(leads) == 1 {
+		return 0, false
+	}
+	if lead, sure := k.peersLead(); sure {
+		return lead, true
+	}
+	slices.Sort(leads)
+	if i := slices.IndexFunc(leads, func(lead time.Duration) bool { return k.wall.Add(lead+Tolerance) >= k.passed }); i >= 0 {
+		return leads[i], true
+	}
+	return k.passed.Sub(k.wall), true
 }
 
 func (k *Keeper) peersSay() (v voice) {
