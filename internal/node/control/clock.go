@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -128,7 +129,9 @@ func (n *Node) MayAnswer(wall roster.Time) bool {
 // CheckClock has other servers asked the time. What it returns reports whether, by their
 // replies, a change may be dated by the wall clock.
 func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool) {
-	since := n.askTime(wall)
+	n.lock(wall)
+	defer n.mu.Unlock()
+	since := n.askTime()
 	return func(wall roster.Time) bool {
 		n.lock(wall)
 		defer n.mu.Unlock()
@@ -138,7 +141,9 @@ func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool
 
 // CheckClockRoughly is CheckClock for an acknowledgement or a note. Its date is lead ahead of the wall clock.
 func (n *Node) CheckClockRoughly(wall roster.Time) func(wall roster.Time) (lead time.Duration, mayDate bool) {
-	since := n.askTime(wall)
+	n.lock(wall)
+	defer n.mu.Unlock()
+	since := n.askTime()
 	return func(wall roster.Time) (time.Duration, bool) {
 		n.lock(wall)
 		defer n.mu.Unlock()
@@ -147,10 +152,8 @@ func (n *Node) CheckClockRoughly(wall roster.Time) func(wall roster.Time) (lead 
 }
 
 // askTime has a few storage nodes asked, and returns the keeper's Now.
-func (n *Node) askTime(wall roster.Time) roster.Time {
+func (n *Node) askTime() roster.Time {
 	const enough = 3
-	n.lock(wall)
-	defer n.mu.Unlock()
 	asked := 0
 	for _, node := range n.layout.holding() {
 		if !node.down && asked < enough {
@@ -162,15 +165,19 @@ func (n *Node) askTime(wall roster.Time) roster.Time {
 	return n.clock.Now()
 }
 
-// CheckAwake finds out whether the process has just woken with a clock that slept too, which shows no jump. It asks nobody, since
-// peers and storage nodes tell the time unasked. What it returns reports whether they have shown that it has not, and whether to wait for more.
+// CheckAwake finds out whether the process has just woken with a clock that slept too, which shows no jump. Storage is asked only if
+// no peer is telling the time. What it returns reports whether the replies have shown that it has not, and whether to wait for more.
 func (n *Node) CheckAwake(wall roster.Time) func(wall roster.Time) (awake, settled bool) {
 	n.lock(wall)
 	defer n.mu.Unlock()
-	since := n.clock.Now() + 1 // a clock that stood has read the same before
+	since, asked := n.clock.Now()+1, false // a clock that stood has read the same before
 	return func(wall roster.Time) (awake, settled bool) {
 		n.lock(wall)
 		defer n.mu.Unlock()
+		if !asked && n.clock.Now() >= since && !slices.ContainsFunc(n.peers.all, func(p *peer) bool { return p.echo != 0 }) {
+			n.askTime()
+			asked = true
+		}
 		answered, agreed := n.clock.RepliesSince(since)
 		wrong := n.clock.Verdict().Wrong()
 		return agreed && !wrong, agreed || wrong || answered && n.Isolated()

@@ -49,3 +49,25 @@ func TestWhileStorageIsOutOnlyAClockThatAPeerHasCheckedDatesChanges(t *testing.T
 		})
 	}
 }
+
+func TestAReplicaFindsAtOnceThatItIsAwakeWithItsPeerOrWithout(t *testing.T) {
+	b := running(t)
+	for range 2 {
+		for range 10 {
+			check := b.control(0).CheckAwake(b.now)
+			awake, _ := check(b.now)
+			if awake {
+				t.Fatal("nobody has been heard since")
+			}
+			for range 3 {
+				b.run(step)
+				awake, _ = check(b.now)
+			}
+			if !awake {
+				t.Fatalf("at %v it is still in doubt", b.now)
+			}
+		}
+		b.kill(center(1))
+		b.run(time.Second)
+	}
+}

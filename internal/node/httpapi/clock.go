@@ -83,9 +83,9 @@ func (s *Server) mayHaveSlept(c *call) bool {
 		return false
 	}
 	check, awake := s.Node.CheckAwake(s.Now()), false
-	s.Wake()
 	c.await(s.Plan.Deadline+s.Node.RoundTrip(), func() (settled bool) {
 		awake, settled = check(s.Now())
+		s.Wake()
 		return settled
 	})
 	return !awake
