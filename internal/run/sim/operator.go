@@ -99,7 +99,7 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 
 // observedAs reports whether a control process is one of those that Observe asks for a replica.
 func (s *Simulation) observedAs(replica, control int) bool {
-	return slices.Index(s.signed.ReplicasOf(s.Plan.Serves(control)), control) == replica || !s.signed.HasControl(control)
+	return !s.signed.HasControl(control) || slices.Index(s.signed.ReplicasOf(s.signed.Serves(control)), control) == replica
 }
 
 // ActOnSensor has an operator "retire" or "enroll" a sensor.
