@@ -9,7 +9,9 @@ What comes unasked can cause a minute's debt for each other replica.
 
 **Cost.** A control store has one new key, `Rations`. A process that starts with a slow clock reads a primary's backlog no faster than the ration. With more than two replicas, a cheat's debt can outlast it by a minute for each other replica.
 
-**Limit.** A process with an empty disk starts with half an hour's savings. A node near a shard's border also has the other shard's replicas to turn to, and can gain up to one more ration. `TestKnownIssueAnEmptyControlDiskGivesACheatFullSavings` shows the first.
+**Two more gains** were found by reading that fix. A process with an empty disk started with half an hour's savings, and now starts with a minute's: `TestAnEmptyControlDiskGivesACheatOnlyAMinutesSavings`.
+A node near a shard's border also had the other shard's replicas to turn to. Its debt can now be a minute for each other process that follows its log: `TestACheatGainsNoRationAtAShardsBorder`.
+The cost is that a process with an empty disk reads what only a primary has no faster than the ration, and that a cheat's debt lasts longer at a border.
 
 **Tests.** `TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn`, `TestACheatGainsNoRationFromMoreReplicas` and `TestARestartAddsToARationOnlyTheTimeThatHasPassed`.
 

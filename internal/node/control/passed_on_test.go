@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -51,8 +50,18 @@ func TestALeaderPassesOnOnlyTheBatchesThatItHasLetIn(t *testing.T) {
 // The cheat saves up, and then spends that at every replica before any has heard from another.
 func TestACheatGainsNoRationFromMoreReplicas(t *testing.T) {
 	t.Parallel()
-	const replicas, price, lasts = 5, 6400 * time.Millisecond, 10 * time.Minute
-	b := running(t, func(c *roster.Config) { c.Replicas = replicas })
+	requireOneRation(running(t, func(c *roster.Config) { c.Replicas = 5 }), 10*time.Minute)
+}
+
+// Subregion 2 is the last of its shard, so the next shard's replicas follow its log too.
+func TestACheatGainsNoRationAtAShardsBorder(t *testing.T) {
+	t.Parallel()
+	requireOneRation(running(t, func(c *roster.Config) { c.ShardSize = 3 }), 12*time.Minute)
+}
+
+func requireOneRation(b *bench, lasts time.Duration) {
+	const price = 6400 * time.Millisecond
+	t, replicas := b.t, b.plan.Controls()
 	var chain signedlog.Incarnation
 	for range lasts / (2 * time.Minute) {
 		for c := range replicas {
@@ -63,12 +72,12 @@ func TestACheatGainsNoRationFromMoreReplicas(t *testing.T) {
 		}
 		b.run(2 * time.Minute)
 	}
-	if taken, most := len(b.logOn(center(0), 2).Vector()), int((lasts+replicas*time.Minute)/price); taken > most || taken < most/4 {
+	if taken, most := len(b.logOn(center(0), 2).Vector()), int((lasts+time.Duration(replicas)*time.Minute)/price); taken > most || taken < most/4 {
 		t.Errorf("it began %d chains, and the ration has room for %d", taken, most)
 	}
 }
 
-func TestKnownIssueAnEmptyControlDiskGivesACheatFullSavings(t *testing.T) {
+func TestAnEmptyControlDiskGivesACheatOnlyAMinutesSavings(t *testing.T) {
 	t.Parallel()
 	b := running(t)
 	b.run(5 * time.Minute)
@@ -76,10 +85,8 @@ func TestKnownIssueAnEmptyControlDiskGivesACheatFullSavings(t *testing.T) {
 	for i := range 100 {
 		b.control(1).Receive(b.now, store(2), &message.Message{Push: b.signedBy2(signedlog.Head{Incarnation: signedlog.Incarnation(i + 1)})})
 	}
-	found := ""
 	// A minute's savings pay for ten chains.
-	if len(b.logOn(center(1), 2).Vector()) > 20 {
-		found = "a process with an empty disk lets in more than a minute's junk at once"
+	if held := len(b.logOn(center(1), 2).Vector()); held > 20 || held < 10 {
+		t.Errorf("a process with an empty disk lets in %d chains at once", held)
 	}
-	known.Issue(t, found)
 }

@@ -45,7 +45,11 @@ func (sv *savings) resume(wall roster.Time) error {
 		}
 	}
 	for _, sub := range sv.layout.subregions {
-		sub.holders[0].data.Ration.Resume(sv.clock.Steady(), wall.Sub(max(since[sub.index], sv.plan.StartOf(sub.index))))
+		from, known := since[sub.index]
+		if !known {
+			from = wall // another process may have let the primary spend them
+		}
+		sub.holders[0].data.Ration.Resume(sv.clock.Steady(), wall.Sub(max(from, sv.plan.StartOf(sub.index))))
 	}
 	return nil
 }

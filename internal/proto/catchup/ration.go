@@ -90,9 +90,15 @@ func WriteRation(plan *roster.Plan, subregion int) *Ration {
 	for s := range plan.Around(subregion).All {
 		sensors += plan.Sensors[s] + plan.Spares
 	}
+	followers := 0
+	for _, c := range plan.ActiveControls() {
+		if plan.Followed(c).Contains(subregion) {
+			followers++
+		}
+	}
 	return &Ration{PerSecond: max(least, int(float64(sensors*report.MaxSize)/plan.Period.Seconds())), Saved: saved,
-		// A cheat can spend a minute's savings at every replica before any has heard of the others'.
-		Owed: time.Duration(plan.Replicas-1) * steady.Seldom}
+		// A cheat can spend a minute's savings at every process that follows its log, of any shard, before any has heard of the others'.
+		Owed: time.Duration(followers-1) * steady.Seldom}
 }
 
 // ServeCost returns what a reply takes of a ration. Each tip that it lists costs as much as an empty batch, and so does the reply itself.
