@@ -9,8 +9,10 @@ Until then the subregion is `unavailable` if another holder cannot be read. Afte
 
 **Cost.** A subregion is `unavailable` while one holder is freshly wiped, another is down and so is a control process. A control store has one new key, `Holders`, and proofs can give one new reason.
 
-**Limit.** A disk that goes back to a time after this process last saved its record looks like a restart: the replica is sent just the same in both histories.
-To distrust every restart would make a dead node's neighbours `unavailable` after any power cut that one replica does not come back from. `TestKnownIssueAShortRollbackHidesAnEnrolment` shows it.
+**A short rollback**, found by reading that fix, still gave a wrong `complete`. A disk that goes back to a time after this process last saved its record looks like a restart: the replica is sent just the same in both histories.
+To distrust every restart would make a dead node's neighbours `unavailable` after any power cut that one replica does not come back from. So the fix is in the confirming. An enrolment now needs all three holders, or two of them and every replica that answers for the subregion.
+Whichever replica answers then meets two disks that had it, so one that goes back unnoticed hides nothing. A replica's word ends with its link, and it is asked again.
+The cost is that an enrolment gets 503 while a holder and a replica are both out. Tests: `TestAShortRollbackHidesNoConfirmedEnrolment`, `TestAnEnrolmentNeedsEveryHolderOrEveryReplica` and `TestAReplicasWordThatItHasAnEnrolmentEndsWithItsDisk`.
 
 **Tests.** `TestAWipedHolderDoesNotStandInForOneThatHasAnEnrolment` and `TestAHoldersWordThatItHasAnEnrolmentEndsWithItsDisk`.
 

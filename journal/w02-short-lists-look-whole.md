@@ -17,4 +17,15 @@ The doubt travels with a relayed list, which marks the reply as degraded so that
 **An independent try** at partitions found a short list that claimed to be whole. One replica and one holder confirmed an action, and the other replica took the two other holders for enough. Most of the holders now do only while every replica is heard: `TestAReplicaDoubtsItsRecordsWhileItsTwinMayBeWithAHolder`.
 So lists name a subregion in `unreachable` while a replica and one of its holders are both down. `TestAReplicaThatIsCutOffDoubtsRecordsThatItHadRead` had demanded no doubt in that very state. It now demands doubt there, and none with all the holders, or with the twin and most of them.
 
-**Limit.** Two control processes that are cut off from storage can confirm an action that a third, which reads all the holders, does not doubt: `TestKnownIssueTwoReplicasAwayFromStorageConfirmWhatAThirdDoesNotDoubt`. They look like two that are down, and doubting then would mark every list for as long as any two are.
+**Two control disks.** Reading that fix showed that two control processes which are cut off from storage can confirm an action that a third, with all the holders, did not doubt. There were three more ways to the same list.
+
+| The two disks | Now |
+|---|---|
+| Two replicas of three or more | The holders stand in for only one replica that cannot be compared |
+| Two replicas, of which one then lost its disk | They stand in for none while a replica that started empty has yet to be compared with all the others |
+| A replica and a process of the next shard | Only a replica's disk confirms a record |
+| Processes of two shards, for a revision | The operator log names both shards' subregions while a process of each is down |
+
+Two that are cut off look like two that are down, so that is the cost: lists name a shard's subregions while two of its replicas are down, or one is down and another's disk has been replaced since. `levee backup` then exits with 3.
+Answers are not affected. A control store has the key `Refilled`, and a replica's sign of life one more field. A replica whose disk goes back to an earlier copy does not know it, and counts as having kept it.
+Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway`, `TestAnotherShardsDiskDoesNotConfirmARecord` and `TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAreSilent`.

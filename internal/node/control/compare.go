@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
@@ -16,12 +17,14 @@ import (
 
 // comparer knows of which subregions the process has every record that has been confirmed.
 type comparer struct {
-	out    message.Sender
-	clock  *timekeeping
-	layout *layout
-	peers  *peers
-	wipes  *wipes
-	gossip *catchup.Gossip
+	out     message.Sender
+	clock   *timekeeping
+	layout  *layout
+	peers   *peers
+	wipes   *wipes
+	gossip  *catchup.Gossip
+	disk    disk.Disk
+	startup *startup
 
 	// of covers the followed subregions.
 	of []comparison
@@ -30,6 +33,8 @@ type comparer struct {
 	// awayIn and awayAt are when the process last found that it may have been paused.
 	awayIn fresh.Round
 	awayAt steady.Time
+	// refilled is set from a start with an empty disk until every replica has been compared.
+	refilled bool
 }
 
 type comparison struct {
@@ -37,6 +42,8 @@ type comparison struct {
 	wholeAt steady.Time
 	// stocked is set unless the process started with none of the subregion's logs, and has never had them whole.
 	stocked bool
+	// met is set once every replica has been level at one time since the start.
+	met bool
 	// level has each peer's word from when its office log was last the same.
 	level map[*peer]levelWord
 }
@@ -48,13 +55,14 @@ type levelWord struct {
 
 // assembleComparison makes the parts that know what has been read, and gives them to those that ask.
 func (n *Node) assembleComparison() error {
-	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip}
+	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip, disk: n.Disk, startup: &n.startup}
 	for _, sub := range n.layout.subregions {
 		n.comparer.of = append(n.comparer.of, comparison{stocked: len(sub.data.Vector()) > 0, level: map[*peer]levelWord{}})
 	}
 	n.wipes = wipes{plan: n.Plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, probes: &n.probes, peers: &n.peers, office: &n.office, comparer: &n.comparer}
 	n.peers.comparer, n.intake.wipes, n.assessor.wipes = &n.comparer, &n.wipes, &n.wipes
 	n.follower.startup = &n.startup
+	n.comparer.loadRefilled()
 	return n.wipes.load()
 }
 
@@ -67,6 +75,7 @@ func (c *comparer) tick() {
 	for _, sub := range c.layout.subregions {
 		c.whole(sub)
 	}
+	c.reviewRefilled()
 	c.wipes.saveIfDue()
 }
 
@@ -125,7 +134,7 @@ func (c *comparer) recordsRead(h *holder) bool {
 	return !h.node.down && h.node.replied > max(h.debt.awayIn, c.awayIn) && h.office.Matched() && !c.gossip.MayHaveMore(sender(h.node.leader, h.node))
 }
 
-// whole reports whether the process has a subregion's records.
+// whole reports whether the process has a subregion's records, but for any that only replicas have: see mayBeAmongReplicas.
 //
 // A record can be confirmed by one holder, or by two replicas, so it takes all the holders or all the replicas.
 // Replicas that have all just started may all be behind. Most of the holders will do only for a process that has not been
@@ -150,6 +159,7 @@ func (c *comparer) whole(sub *subregion) bool {
 			replicas, compared = replicas && level && !c.gossip.MayHaveMore(p.addr), compared || level && word.Compared
 		}
 	}
+	state.met = state.met || replicas
 	unborn := c.clock.Verdict() == clock.InStep && c.clock.Now() < sub.holders[0].node.added
 	whole := read == len(sub.holders) || replicas && (compared || most) || most && present || unborn
 	if whole {
@@ -164,7 +174,7 @@ func (n *Node) RecordsInDoubt(subregions []int) []int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
-		return !n.layout.owned.Contains(s) || n.comparer.whole(n.layout.subregion(s))
+		return !n.layout.owned.Contains(s) || n.comparer.whole(n.layout.subregion(s)) && !n.comparer.mayBeAmongReplicas(n.layout.subregion(s))
 	})
 }
 

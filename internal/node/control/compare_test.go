@@ -31,7 +31,7 @@ func TestRecordsAreInDoubtUntilTheyHaveBeenRead(t *testing.T) {
 	b := retired21(t)
 	b.kill(center(1))
 	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
-		if m.Batches != nil && m.Batches.Fetch.Log.Office {
+		if log, brings := logIn(m); brings && log.Office {
 			return nil
 		}
 		return m
@@ -39,7 +39,14 @@ func TestRecordsAreInDoubtUntilTheyHaveBeenRead(t *testing.T) {
 	b.start(center(0), disk.NewMemory())
 	b.run(5 * time.Second)
 	b.requireDoubt("with replies but no records", 0, true)
+	b.start(center(1), b.afterPowerCut(center(1)))
+	b.run(5 * time.Second)
+	b.requireDoubt("with its twin's word too", 0, true)
+	b.kill(center(1))
 	b.heal()
+	b.run(5 * time.Second)
+	b.requireDoubt("with the holders' records, and its twin down", 0, true)
+	b.start(center(1), b.afterPowerCut(center(1)))
 	b.run(5 * time.Second)
 	b.requireDoubt("with the records", 0, false)
 }

@@ -79,8 +79,8 @@ type pendingRecord struct {
 	storedBy []*storageNode
 	// starts has the start of each of those that was known when it said so.
 	starts map[*storageNode]signedlog.Incarnation
-	// byPeer is set once another control process has it on its disk.
-	byPeer bool
+	// replicas are the other control processes that answer for the subregion, and keptBy those that have it on their disks.
+	replicas, keptBy []*peer
 	// enrols is set if the record is an enrolment.
 	enrols    bool
 	confirmed func()
@@ -136,7 +136,7 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 	}
 	if confirmed != nil {
 		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed,
-			starts: map[*storageNode]signedlog.Incarnation{}})
+			replicas: o.peers.answeringFor(sub), starts: map[*storageNode]signedlog.Incarnation{}})
 	}
 	if enrols {
 		o.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
@@ -156,18 +156,40 @@ func (o *office) file(sub *subregion, b *signedlog.Batch) {
 // written returns the last record that this start of the process has written about a subregion.
 func (o *office) written(sub *subregion) signedlog.Head { return sub.office.Vector().Of(o.incarnation) }
 
-// stored takes the word of a storage node, or of a peer if that is nil, that it has the records up to one.
+// within reports whether a word that the records up to one are stored covers this one.
+func (f *pendingRecord) within(s *message.Stored) bool {
+	head := f.batch.Head
+	return f.batch.Log == s.Log && head.Incarnation == s.Head.Incarnation && head.Seq <= s.Head.Seq && f.sub.office.Has(s.Head)
+}
+
+// stored takes the word of a storage node.
 func (o *office) stored(node *storageNode, s *message.Stored) {
 	for _, f := range o.unconfirmed {
-		switch head := f.batch.Head; {
-		case f.batch.Log != s.Log || head.Incarnation != s.Head.Incarnation || head.Seq > s.Head.Seq || !f.sub.office.Has(s.Head):
-		case node == nil:
-			f.byPeer = true
-		case slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return h.node == node }) && !slices.Contains(f.storedBy, node):
+		if f.within(s) && slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return h.node == node }) && !slices.Contains(f.storedBy, node) {
 			f.storedBy, f.starts[node] = append(f.storedBy, node), node.incarnation
 		}
 	}
 	o.confirm()
+}
+
+// kept takes the word of a peer. Another shard's does not count, since no replica compares its records with that.
+func (o *office) kept(p *peer, s *message.Stored) {
+	for _, f := range o.unconfirmed {
+		if f.within(s) && slices.Contains(f.replicas, p) && !slices.Contains(f.keptBy, p) {
+			f.keptBy = append(f.keptBy, p)
+		}
+	}
+	o.confirm()
+}
+
+// askAgain voids the word of a peer that has a new link, and perhaps another disk. It returns the records to push to it.
+func (o *office) askAgain(p *peer) (records []*signedlog.Batch) {
+	for _, f := range o.unconfirmed {
+		if slices.Contains(f.replicas, p) {
+			f.keptBy, records = slices.DeleteFunc(f.keptBy, func(other *peer) bool { return other == p }), append(records, f.batch)
+		}
+	}
+	return records
 }
 
 // confirm waits for every holder that is up, since any one of them may be
@@ -198,15 +220,17 @@ func (f *pendingRecord) recount() {
 	}
 }
 
-// safe reports whether enough other disks have the record. One holder will do, or a peer if no holder is awaited.
+// safe reports whether enough other disks have the record. One holder will do, or a replica if no holder is awaited.
 //
 // An enrolment needs most of the holders, because a replica that does not know of it goes on excusing the sensor,
 // and may call a part complete. Every available answer has read the primary and a backup, so it meets any majority.
+// But the one holder in which they meet may have gone back to an earlier disk, which can look just like a restart.
+// So unless every holder has it, every replica must have it too.
 func (f *pendingRecord) safe(awaited bool) bool {
 	if f.enrols {
-		return 2*len(f.storedBy) > len(f.sub.holders)
+		return len(f.storedBy) == len(f.sub.holders) || 2*len(f.storedBy) > len(f.sub.holders) && len(f.keptBy) == len(f.replicas)
 	}
-	return len(f.storedBy) > 0 || f.byPeer && !awaited
+	return len(f.storedBy) > 0 || len(f.keptBy) > 0 && !awaited
 }
 
 func recordsOf(b *signedlog.Batch) []record {

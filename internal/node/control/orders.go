@@ -32,7 +32,7 @@ var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll
 var ErrNoTime = errors.New("this control process cannot tell the time, so it takes no order: ask again, or ask another")
 
 // ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks,
-// and an enrolment on most holders of every subregion where the sensor can be.
+// and an enrolment on enough of those of every subregion where the sensor can be: see pendingRecord.safe.
 func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, by *revision.Bearer, confirmed func()) error {
 	verb, known := verbs[a.What]
 	if !known {

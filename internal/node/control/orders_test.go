@@ -155,8 +155,7 @@ func TestAConfirmedEnrolmentIsMetByEveryAvailableAnswer(t *testing.T) {
 			disks[s] = b.afterPowerCut(store(s))
 			b.kill(store(s))
 		}
-		missed := b.afterPowerCut(center(0))
-		b.kill(center(0))
+		missed := b.afterPowerCut(center(0)) // it goes back to this disk
 		b.run(5 * time.Second)
 		confirmed, since := false, b.above80(2)
 		since.From, since.To = b.now, b.now.Add(time.Minute)

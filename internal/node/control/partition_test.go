@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -35,14 +35,47 @@ func TestAReplicaDoubtsItsRecordsWhileItsTwinMayBeWithAHolder(t *testing.T) {
 	b.requireDoubt("after the heal", 1, false)
 }
 
-func TestKnownIssueTwoReplicasAwayFromStorageConfirmWhatAThirdDoesNotDoubt(t *testing.T) {
-	b := newBench(t, func(c *roster.Config) { c.Replicas = 3 })
-	b.run(time.Minute)
+func TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether(t *testing.T) {
+	b := running(t, func(c *roster.Config) { c.Replicas = 3 })
 	b.split(center(0), center(1))
 	b.confirmedOrder(21, api.VerbRetire)
-	found := ""
-	if len(b.control(2).Actions()) == 0 && len(b.control(2).RecordsInDoubt([]int{2})) == 0 {
-		found = "the third replica lacks a confirmed action, and calls its list whole"
+	b.requireDoubt("in the partition", 2, true)
+	b.split(center(0))
+	b.connect(center(1))
+	b.run(5 * time.Second)
+	b.requireDoubt("with one of the two", 2, false)
+}
+
+func TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway(t *testing.T) {
+	for _, replicas := range []int{2, 3} {
+		b := running(t, func(c *roster.Config) { c.Replicas = replicas })
+		b.split(center(0), center(1))
+		b.confirmedOrder(21, api.VerbRetire)
+		b.kill(center(0))
+		b.start(center(1), disk.NewMemory())
+		b.heal()
+		b.run(20 * time.Second)
+		b.requireDoubt("after the wipe", replicas-1, true)
+		b.start(center(1), b.afterPowerCut(center(1)))
+		b.run(20 * time.Second)
+		b.requireDoubt("after a restart", replicas-1, true)
+		b.start(center(0), b.afterPowerCut(center(0)))
+		b.run(10 * time.Second)
+		b.kill(center(0))
+		b.run(10 * time.Second)
+		b.requireDoubt("once the other has been back", replicas-1, false)
 	}
-	known.Issue(t, found)
+}
+
+func TestAnotherShardsDiskDoesNotConfirmARecord(t *testing.T) {
+	b := running(t, func(c *roster.Config) { c.ShardSize = 3 })
+	b.split(center(0), center(b.plan.ReplicasOf(1)[0]))
+	confirmed := b.giveOrder(0, 21, api.VerbRetire)
+	if b.run(5 * time.Second); *confirmed {
+		t.Fatal("it is confirmed, though neither a holder nor the other replica has it")
+	}
+	b.heal()
+	if b.run(5 * time.Second); !*confirmed {
+		t.Error("it is not confirmed after the heal")
+	}
 }

@@ -42,6 +42,8 @@ type peer struct {
 	said message.Leading
 	// unrecalled is set until it has been asked, on its present link, for the digests that were carried.
 	unrecalled bool
+	// refilled is its comparer's, as it last said.
+	refilled bool
 	// sources are its claims to hold logs.
 	sources map[signedlog.Log]*catchup.Source
 }
@@ -95,6 +97,11 @@ func (ps *peers) alive(s int) (addrs []message.Addr) {
 	return addrs
 }
 
+// answeringFor returns the peers that own a subregion.
+func (ps *peers) answeringFor(sub *subregion) []*peer {
+	return slices.DeleteFunc(slices.Clone(ps.all), func(p *peer) bool { return !p.owned.Contains(sub.index) })
+}
+
 func (p *peer) leads(node *storageNode) bool {
 	bit := node.addr.Index - p.owned.First
 	return p.owned.Contains(node.addr.Index) && bit/8 < len(p.said.Nodes) && p.said.Nodes[bit/8]>>(bit%8)&1 != 0
@@ -113,6 +120,7 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 	if from != &ps.me {
 		ps.compareClock(from, said.Clock)
 		ps.comparer.hear(from, said.Records, said.Clock.Echo)
+		from.refilled = said.Refilled || from.refilled && said.Nodes == nil
 	}
 	if from.said.Ready == said.Ready && slices.Equal(from.said.Nodes, said.Nodes) {
 		return
@@ -192,7 +200,7 @@ func (ps *peers) announce() {
 		}
 	}
 	ps.hear(&ps.me, said)
-	said.Records = ps.comparer.tell()
+	said.Records, said.Refilled = ps.comparer.tell(), ps.comparer.refilled
 	for _, p := range ps.all {
 		said.Clock = ps.clock.toPeer(p)
 		ps.out.Send(p.addr, &message.Message{Leading: new(said)})

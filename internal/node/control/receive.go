@@ -67,7 +67,7 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	case m.Batches != nil:
 		n.sharer.takeBatches(p, m.Batches)
 	case m.Stored != nil && !n.LeavesWith(p.addr.Index):
-		n.office.stored(nil, m.Stored)
+		n.office.kept(p, m.Stored)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
 	case m.SegmentRequest != nil:

@@ -49,6 +49,9 @@ func (sh *sharer) connected(p *peer) {
 	if offer != nil {
 		sh.out.Send(p.addr, &message.Message{Offer: offer})
 	}
+	for _, b := range sh.office.askAgain(p) {
+		sh.out.Send(p.addr, &message.Message{Push: b})
+	}
 }
 
 func (sh *sharer) pull(p *peer, source *catchup.Source) {
@@ -88,6 +91,8 @@ func (sh *sharer) takePush(p *peer, b *signedlog.Batch) {
 		sh.replicator.push(sub, b)
 		sh.confirm(p, b)
 		sh.intake.grown(sub)
+	case outcome == signedlog.Known:
+		sh.confirm(p, b)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -67,6 +68,11 @@ func (su *startup) awake() bool {
 // age returns how long both the process and the network have been running.
 func (su *startup) age() time.Duration {
 	return min(su.clock.Steady().Sub(su.began), su.clock.Now().Sub(su.plan.Start))
+}
+
+// sawBeginning reports whether the process started no later than the network.
+func (su *startup) sawBeginning() bool {
+	return su.clock.Verdict() == clock.InStep && su.clock.Steady().Sub(su.began) >= su.clock.Now().Sub(su.plan.Start)
 }
 
 // watchIsolation keeps the process from calling clients back the moment that a cut

@@ -18,6 +18,7 @@ func TestAHoldersWordThatItHasAnEnrolmentEndsWithItsDisk(t *testing.T) {
 		r.office.takeSync(r.office.syncs)
 		stored := &message.Stored{Log: r.sub.office.Log, Head: r.office.written(r.sub)}
 		r.office.stored(r.primary, stored)
+		r.office.kept(r.peers.all[0], stored)
 		if r.primary.incarnation++; !wiped {
 			r.sub.holders[0].claim([]message.Holding{{Log: stored.Log, Vector: signedlog.Vector{stored.Head}}})
 		}
@@ -69,6 +70,7 @@ func TestNoChallengeIsAboutAPeriodThatHasExpired(t *testing.T) {
 
 func TestTheOperatorLogIsInDoubtWhileAHolderHasMoreRevisions(t *testing.T) {
 	r := newRevisedRig(t)
+	r.comparer.refilled = false // its twin is silent
 	r.agree(1, 3)
 	r.tell(2, message.Message{Revisions: &revision.Note{Count: 1}})
 	if len(r.RecordsInDoubt([]int{2})) == 0 {

@@ -38,7 +38,7 @@ func (s *Server) actions(c *call) error {
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
 	log := new(api.Actions)
 	log.Actions, log.Unreachable = s.relayedActions.collect(s, c, shardActions, subregions)
-	log.Unreachable = s.mayLack(c, log.Unreachable)
+	log.Unreachable = s.mayLack(c, s.withSilentShards(log.Unreachable, subregions))
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
 	})
@@ -46,6 +46,22 @@ func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Ac
 	log.Actions = api.WithoutRepeats(slices.Compact(log.Actions))
 	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	return log
+}
+
+// withSilentShards adds to a list's unreachable subregions. Any two control processes can confirm a revision while they are
+// away from storage, and it has an entry in the operator log. Two of one shard are noticed by that shard.
+func (s *Server) withSilentShards(unreachable, asked []int) []int {
+	silent := map[int]bool{}
+	for _, control := range s.peers.states.all() {
+		if control.State == api.ControlIsDown && s.Plan.HasControl(control.Control) {
+			silent[s.Plan.Serves(control.Control)] = true
+		}
+	}
+	if len(silent) < 2 {
+		return unreachable
+	}
+	doubted := slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return !silent[s.Plan.ShardOf(n)] })
+	return slices.Compact(slices.Sorted(slices.Values(append(doubted, unreachable...))))
 }
 
 // readNote dates an operator's request, reads its body, and makes sure that its token is still good and the date right.
@@ -88,7 +104,7 @@ func (s *Server) confirm(c *call, a api.Action) error {
 func unconfirmed(what string) error {
 	lacks := "no storage node there has confirmed the action, so it is on one disk only"
 	if what == api.VerbEnroll {
-		lacks = "an enrolment needs two of the three storage nodes of each subregion where the sensor can be, and they have not confirmed it"
+		lacks = "an enrolment needs all three storage nodes of each subregion where the sensor can be, or two of them and every control replica, and they have not confirmed it"
 	}
 	return problem(http.StatusServiceUnavailable, "%s; it may still take effect, and is safe to repeat", lacks)
 }

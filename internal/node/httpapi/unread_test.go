@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,5 +44,22 @@ func TestNoResponseWaitsForEverForACallerWithNoToken(t *testing.T) {
 		if r.Code != status || r.Body.Len() == 0 || !r.bounded || r.unbounded > 0 {
 			t.Errorf("%s gives %d with %d bytes; %d writes have no deadline, and the last has one: %v", path, r.Code, r.Body.Len(), r.unbounded, r.bounded)
 		}
+	}
+}
+
+func TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAreSilent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for _, step := range []struct {
+		killed []int
+		want   []int
+	}{{[]int{1}, nil}, {[]int{1, 3}, []int{3, 4}}, {nil, nil}} {
+		for control := 1; control < len(w.killed); control++ {
+			w.killed[control].Store(slices.Contains(step.killed, control))
+			w.servers[0].peers.check(t.Context(), control)
+		}
+		w.eventually(fmt.Sprint("the log may lack ", step.want), func() bool {
+			return slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, step.want)
+		})
 	}
 }
