@@ -1,6 +1,6 @@
 # The journal
 
-Each file records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. The files describe the code as it was
+Each file records one [bug](#bugs) or one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. The files describe the code as it was
 when they were written. The [manual](../README.md#documentation) describes it as it is.
 
 ## Ten to read first
@@ -15,6 +15,126 @@ when they were written. The [manual](../README.md#documentation) describes it as
 8. [One wrong control clock](wrong-clocks.md). Why no process trusts its own clock.
 9. [Sealing history](sealing.md). How history shrinks thirtyfold and stays verifiable.
 10. [A third search for wrong answers](third-search.md). Why directed reading finds the faults that random ones miss.
+
+## Bugs
+
+Each file says how its bug showed, the cause, the fix, its cost and its tests. The numbered ones were found in 0.3.0 by directed searches, which models made, unless the file says otherwise. What is left of a bug is among the [known issues](../README.md#known-issues).
+[The check of every promise](promise-check.md) has the runs on real processes.
+
+| Lost data, and a wrong `complete` | State |
+|---|---|
+| [L1: a restarted holder hid any log of over 16 chains](l01-restarted-holder-hides-log.md) | Fixed |
+| [L2: a holder that had just returned counted as a copy](l02-copies-counted-too-soon.md) | Fixed |
+| [L3: a late page of tips stood for a later listing](l03-stale-page-of-tips.md) | Fixed |
+| [L4: a replica from before a growth passed over an added spare's readings](l04-replica-from-before-a-growth.md) | Fixed |
+| [L5: a wiped holder stood in for one that had an enrolment](l05-enrolment-lost-with-a-wipe.md) | Fixed |
+| [L6: a replica expired readings by a retention that had been lengthened](l06-stale-retention-deletes.md) | Fixed |
+| [L7: ten seconds of slow clocks deleted batches that no segment stood for](l07-slow-boot-deletes-unsealed.md) | Fixed |
+| [L8: lowering the replicas discarded the only copies of an action](l08-fewer-replicas.md) | Fixed |
+| [L9: a copy restored for practice took over the real network](l09-practice-copy-takes-the-network.md) | Fixed |
+| [L10: a survivor's horizon deleted what had been restored](l10-lost-era-horizon.md) | Fixed |
+| [L11: the lost network's settings came back after a restore](l11-lost-networks-settings-come-back.md) | Fixed |
+| [L12: an honest survivor was proven a cheat](l12-survivor-framed-after-restore.md) | Fixed |
+| [L13: a backup lacked confirmed revocations and rules](l13-backup-misses-revocations.md) | Fixed |
+| [L14: a backup from an older copy of the authority lacked whole shards](l14-backup-misses-added-shard.md) | Fixed |
+| [L15: a restore that was killed could be started, with no readings](l15-broken-restore-starts-empty.md) | Fixed |
+| [L16: a restore onto new control machines was empty](l16-restore-to-new-control-machines.md) | Fixed |
+| [L17: two operators' changes of the plan displaced each other](l17-two-operators.md) | Fixed |
+| [L18: a killed `grow` changed past answers](l18-killed-growth.md) | Fixed |
+| [L19: readings that a cut-off primary had noted went to nobody else](l19-primarys-note-strands-readings.md) | Fixed |
+| [L20: a confirmed token was lost with the control disks](l20-revision-on-control-disks-only.md) | Fixed |
+
+| Clocks | State |
+|---|---|
+| [C1: a control machine that was suspended answered for an old window](c01-suspended-control.md) | Fixed |
+| [C2: in an outage, one node's wrong clock stopped every query and a flood's alarm](c02-lone-node-wrong-clock.md) | Fixed |
+| [C3: one node that shared its error kept a wrong control clock in step](c03-clock-tie.md) | Fixed |
+| [C4: reports that were sent again vouched for a slow clock](c04-resent-reports-look-prompt.md) | Fixed |
+| [C5: changes were dated by a clock that nobody had checked](c05-changes-dated-by-an-unchecked-clock.md) | Fixed |
+| [C6: a storage node's clock hid a pause, and so a cut from the radio](c06-pause-hidden-by-clock.md) | Fixed |
+
+| Missed floods and wrong alarms | State |
+|---|---|
+| [A1: rules were confirmed, and then ignored](a01-confirmed-rules-ignored.md) | Fixed |
+| [A2: added subregions had no rules](a02-added-subregions-have-no-rules.md) | Fixed |
+| [A3: a rule crashed every control process](a03-rule-that-crashes.md) | Fixed |
+| [A4: `rules apply` dropped unknown keys](a04-rules-file-drops-keys.md) | Fixed |
+| [A5: a flood under the wrong rules was never judged again](a05-flood-under-void-rules.md) | Fixed |
+| [A6: A new flood under an acknowledged alarm asked nobody](a06-new-danger-under-acknowledged-alarm.md) | Fixed |
+| [A7: Sensors drowned after a silence alarm was cleared, and none opened](a07-silence-after-a-clear.md) | Fixed |
+| [A8: No silence was judged while most of a shard's nodes were out](a08-silence-beside-a-large-outage.md) | Fixed |
+| [A9: A node that stalled for moments muted every silence alarm](a09-stalling-node-mutes-silence.md) | Fixed |
+| [A10: One captured node at an outage's edge stopped the carrying](a10-captured-node-ends-trains.md) | Fixed |
+| [A11: sensors that dated a report ahead made a live flood late](a11-sensors-dated-ahead.md) | Fixed |
+| [A12: Half of a subregion drowned behind a dead node, with no alarm](a12-drowning-behind-a-dead-node.md) | Fixed |
+| [A13: a replaced control machine had no webhook](a13-webhook-lost-with-a-replica.md) | Fixed |
+| [A14: after a withdrawn clear, the webhook's last word was `closed`](a14-webhook-after-withdrawal.md) | Fixed |
+| [A15: A late alarm for two crests could not be acknowledged or cleared](a15-late-alarm-never-closes.md) | Fixed |
+| [A16: One late finding made a whole alarm late](a16-late-finding-makes-all-late.md) | Fixed |
+| [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed |
+| [A18: `control-down` closed for a dead process, or opened late or never](a18-control-down.md) | Fixed |
+| [A19: an event that the receiver objected to was dropped](a19-refused-event-dropped.md) | Fixed |
+
+| Captured nodes, and strangers | State |
+|---|---|
+| [N1: bands dated years ahead stalled every replica](n01-bands-dated-ahead.md) | Fixed |
+| [N2: a revoked sensor kept its subregion from ever being complete](n02-revoked-sensor-dated-ahead.md) | Fixed |
+| [N3: one node's replies hung both replicas](n03-replies-that-name-many-logs.md) | Fixed |
+| [N4: unasked batches made distant nodes seem down](n04-unasked-batches.md) | Fixed |
+| [N5: tips took memory without bound](n05-tips-without-bound.md) | Fixed |
+| [N6: a backup kept its neighbours `unavailable` without end](n06-backup-holds-neighbours.md) | Fixed |
+| [N7: a primary made its honest backups seem down](n07-primary-drowns-backups.md) | Fixed |
+| [N8: padded replies to challenges filled honest disks](n08-padded-replies.md) | Fixed |
+| [N9: a captured primary escaped its ration](n09-ration-escaped.md) | Fixed |
+| [N10: a removed replica kept an operator's rights](n10-removed-replica.md) | Fixed |
+| [N11: callers with no token who never read locked the operator out](n11-unread-responses.md) | Fixed |
+| [N12: each report from a sealed hour had a whole segment decoded](n12-old-reports-decode-segments.md) | Fixed |
+| [N13: one captured backup kept receipts from its neighbour's sensors](n13-backup-stops-receipts.md) | Fixed |
+| [N14: a captured sensor spoiled honest proofs, and junk swelled them](n14-captured-sensor-spoils-proofs.md) | Fixed |
+| [N15: flapping vitals filled the office log](n15-flapping-vitals.md) | Fixed |
+| [N16: a rebooted sensor took a replaced key, and a node could aim its packets at a stranger](n16-old-keys-and-false-addresses.md) | Fixed |
+
+| Other wrong answers, and dead ends | State |
+|---|---|
+| [W1: a series ignored carried digests](w01-carried-in-series.md) | Fixed |
+| [W2: lists that lacked actions and alarms claimed to be whole](w02-short-lists-look-whole.md) | Fixed |
+| [W3: a cut-off replica gave its own blindness as the truth](w03-cut-off-replica-calls-all-silent.md) | Fixed |
+| [W4: stored readings were called lost in transit](w04-stored-reading-called-lost.md) | Fixed |
+| [W5: a stream missed late readings that came sealed, or during its break](w05-stream-misses-late-readings.md) | Fixed |
+| [W6: `km` left out withheld gaps](w06-km-leaves-out-withheld-gaps.md) | Fixed |
+| [W7: logger files were misread in silence](w07-logger-files-misread.md) | Fixed |
+| [W8: jitter starved a narrow link](w08-jitter-starves-the-link.md) | Fixed |
+| [W9: a run of revisions made the whole network unavailable](w09-run-of-revisions.md) | Fixed |
+| [W10: a replica that was cut from storage called healthy subregions `unavailable`](w10-replica-without-links.md) | Fixed |
+| [W11: a copy lost its turn in the round of checks](w11-review-skips-copy.md) | Fixed |
+| [W12: three dead ends after a change of the network](w12-dead-ends.md) | Fixed |
+| [W13: an added subregion had gaps from before it began](w13-gaps-before-a-subregion-began.md) | Fixed |
+| [W14: a replica on an empty disk called a good token wrong](w14-good-token-refused-after-a-start.md) | Fixed |
+| [W14: a stream over another shard's distant node was refused as overloaded](w14-stream-over-distant-shard.md) | Fixed |
+| [W15: `--watch` skipped a second silence, and `--to` could mean tomorrow](w15-watch-and-to.md) | Fixed |
+| [W16: the console showed old things as present, and went blind after growth](w16-console-shows-old-as-present.md) | Fixed |
+| [W17: carrying was measured only while the relays' budgets were fresh](w17-carrying-measured-too-briefly.md) | Fixed |
+| [W18: a replica never got the carried digests that it had missed](w18-carried-digests-missed.md) | Fixed |
+| [W18: a cell's distance could lie in the next cell](w18-cell-of-a-km.md) | Fixed |
+| [W19: many masking relays hide for longer among lost reports](w19-many-relays-among-lost-reports.md) | Open |
+| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Narrowed |
+
+| Tests and checks | State |
+|---|---|
+| [T1: `hosts apply` ended before the moved node had its copies](t01-machines-change-under-load.md) | Fixed |
+
+| Found while the others were fixed | State |
+|---|---|
+| [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
+| [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
+| [A survivor brought back the lost network's retirements and acknowledgements](x-lost-networks-actions.md) | Fixed |
+| [The lost network's moves bound the restored one](x-lost-networks-moves.md) | Fixed |
+| [Five lost packets called a healthy node down](x-lost-probes-call-a-node-down.md) | Fixed |
+| [Old bands kept new gaps from their challenge](x-old-bands-starve-challenges.md) | Fixed |
+| [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
+| [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
+| [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
+| [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
 
 ## The link and replication
 

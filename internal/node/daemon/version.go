@@ -6,9 +6,9 @@ import (
 )
 
 // release names the newest section of the changelog.
-const release = "0.3.0"
+const release = "0.4.0"
 
-// Version is the release, followed by the commit if Go recorded one: "0.3.0+0123456789ab".
+// Version is the release, followed by the commit if Go recorded one: "0.4.0+0123456789ab".
 // A build from an archive, or with -buildvcs=false, has no commit.
 func Version() string {
 	info, ok := debug.ReadBuildInfo()
