@@ -15,7 +15,7 @@ const (
 	cutShows = 3 * time.Second
 	// With fewer than denseNeighbours in a node's range on average, a radio cut
 	// may take the time in which sparseReports are due, and sparseLeast at least.
-	denseNeighbours = 16
+	denseNeighbours = 8
 	sparseReports   = 9
 	sparseLeast     = 9 * time.Second
 	sparseSlack     = 400 * time.Millisecond

@@ -400,13 +400,13 @@ func TestComingBackElsewhereExcusesOnlyTheLastOfASilence(t *testing.T) {
 
 func TestARadioCutShowsInThreeSecondsAtTheDefaultDensity(t *testing.T) {
 	config := roster.DefaultConfig(0, 2)
-	config.Sensors[1] = 70
+	config.Sensors[1] = 30
 	plan, err := roster.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if dense, sparse := radioCutShows(plan, 0), radioCutShows(plan, 1); dense != 3*time.Second || sparse != 9400*time.Millisecond {
-		t.Errorf("%v, and %v with 70 sensors", dense, sparse)
+	if dense, sparse := radioCutShows(plan, 0), radioCutShows(plan, 1); dense != 3*time.Second || sparse != 45400*time.Millisecond {
+		t.Errorf("%v, and %v with 30 sensors", dense, sparse)
 	}
 }
 

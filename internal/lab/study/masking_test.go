@@ -2,12 +2,15 @@ package study
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/levee/internal/platform/known"
 )
 
 func TestEveryMaskingJobHasAScenario(t *testing.T) {
@@ -73,4 +76,21 @@ func TestNoFalseAlarmStillLeavesAnInterval(t *testing.T) {
 	if low, high := (rate{days: 10}).interval(); low != 0 || math.Abs(high-0.3689) > 1e-4 {
 		t.Errorf("got %v to %v", low, high)
 	}
+}
+
+func TestKnownIssueManyRelaysHideForLongerAmongLostReports(t *testing.T) {
+	t.Parallel()
+	o, err := Job{Case{masking40, seepage, endToEnd}, 1}.run(t.Context(), 8*time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	alarmed, judged := Masking{o}.score(product).by(enoughDrops)
+	if judged != 1 || o.BrokenPromises > 0 {
+		t.Fatalf("got %+v", o)
+	}
+	var found string
+	if alarmed == 0 {
+		found = fmt.Sprintf("no alarm had opened by drop %d", enoughDrops)
+	}
+	known.Issue(t, found)
 }

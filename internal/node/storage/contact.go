@@ -14,9 +14,9 @@ import (
 // one when it has had none for a while.
 const (
 	// denseLimit, with queuedFor, is within the promised 3 s. It holds where a
-	// node has denseNeighbours in range on average, and so always some.
+	// node has denseNeighbours in range on average, and so nearly always some.
 	denseLimit      = 2500 * time.Millisecond
-	denseNeighbours = 16
+	denseNeighbours = 8
 	// Where sensors are sparser, the limit is the time in which quietReports reports are due,
 	// and quietLimit at least. That also bounds the wait for a report.
 	quietLimit   = 9 * time.Second

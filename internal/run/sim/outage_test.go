@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -100,6 +101,10 @@ func TestARestartedNodesAlarmDoesNotBlameTheRadio(t *testing.T) {
 
 // detour is a flooded levee whose relays have a third of the usual budget, so that short subregions overload them.
 func detour(t *testing.T, length int, faults string) story {
+	return tellWith(t, detourScenario(t, length, faults), sim.Options{})
+}
+
+func detourScenario(t *testing.T, length int, faults string) *scenario.Scenario {
 	sc, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `
 extends: storm
 layout: {subregions: 3, sensors: 90, length: %d}
@@ -111,7 +116,7 @@ faults: [`+faults+`]`, length))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return tellWith(t, sc, sim.Options{})
+	return sc
 }
 
 func TestADetourDrownsNobody(t *testing.T) {
@@ -159,14 +164,24 @@ func TestSensorsThatDrownBehindAnOverloadedDetourAlarm(t *testing.T) {
 	}
 }
 
-// The flood's own reports use up the relays' budget, with every node working.
+// The flood's own reports use up the relays' budget, with every node working. When they have done so is down to chance.
 func TestSensorsBehindAFullPathAreOnlyUnheard(t *testing.T) {
 	t.Parallel()
-	silence := detour(t, 600, "").alarmsAt(5*time.Minute, api.Silence)
-	if len(silence) == 0 || slices.ContainsFunc(silence, func(a api.Alarm) bool {
-		return !strings.Contains(a.Reason, "losing living sensors' reports too, so it is not known")
-	}) {
-		t.Errorf("got %+v", silence)
+	var opened []time.Duration
+	for seed := range uint64(3) {
+		sc := detourScenario(t, 600, "")
+		sc.Seed += seed
+		silence := tellWith(t, sc, sim.Options{}).alarmsAt(5*time.Minute+30*time.Second, api.Silence)
+		if len(silence) == 0 || slices.ContainsFunc(silence, func(a api.Alarm) bool {
+			return !strings.Contains(a.Reason, "losing living sensors' reports too, so it is not known")
+		}) {
+			t.Fatalf("seed %d: got %+v", sc.Seed, silence)
+		}
+		first := slices.MinFunc(silence, func(a, b api.Alarm) int { return cmp.Compare(a.Opened, b.Opened) })
+		opened = append(opened, time.Duration(first.Opened-sim.Start.Stamp())*time.Millisecond)
+	}
+	if slices.Sort(opened); opened[1] > 5*time.Minute {
+		t.Errorf("the alarms opened at %v", opened)
 	}
 }
 

@@ -1,0 +1,56 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/run/sim"
+)
+
+const radioCutAt = 2 * time.Minute
+
+// sparseCut cuts a node from its radio, among so many sensors in 500 m. It returns its subregion's label at a time after the cut.
+func sparseCut(t *testing.T, sensors int) func(after time.Duration) api.Label {
+	t.Helper()
+	sc := small(t, "faults: [{what: cut, who: storage 1, from: radio, at: "+radioCutAt.String()+"}]")
+	sc.Layout.Sensors, sc.Layout.Length, sc.Mobility.Roam = sensors, 500, 400
+	s, err := sim.New(sc, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return func(after time.Duration) api.Label {
+		if err := s.RunUntil(t.Context(), radioCutAt+after); err != nil {
+			t.Fatal(err)
+		}
+		a, err := s.Ask(t.Context(), api.Query{Kind: "pressure", Subregions: []int{1}, Last: time.Minute})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a.Label
+	}
+}
+
+func TestARadioCutShowsIn3SecondsAmongEightNeighbours(t *testing.T) {
+	t.Parallel()
+	label := sparseCut(t, 40)
+	if before, after := label(-time.Second), label(3*time.Second); before == api.Unavailable || after != api.Unavailable {
+		t.Errorf("the subregion is %v before the cut, and %v after it", before, after)
+	}
+}
+
+// Four neighbours often walk out of range together, which is just like a cut.
+func TestKnownIssueARadioCutShowsLateInASparseNetwork(t *testing.T) {
+	t.Parallel()
+	label := sparseCut(t, 20)
+	var found string
+	if l := label(3 * time.Second); l != api.Unavailable {
+		found = "3 s after the cut the subregion is " + string(l)
+	}
+	known.Issue(t, found)
+	if l := label(95 * time.Second); l != api.Unavailable {
+		t.Errorf("once the 90 s that the manual gives have passed, the subregion is %v", l)
+	}
+}
