@@ -4,9 +4,12 @@
 
 **Cause.** A control process whose machine is silent starts empty, and copies from storage. Just after a restore it is storage that is empty, and the only copies are in the restored shares.
 
-**Fix.** Such a process is given its shard's store from a restored share that has not run. So is a share that is made again with `levee init --host`, which had the same fault.
+**Fix.** Such a process is given its shard's store from a restored share that is not running. So is a share that is made again with `levee init --host`, which had the same fault.
 If there is no such store and no replica of the shard answers, a restored network refuses the move without `--force`.
 
 **Cost.** A network that was restored long ago, whose restored shares have been deleted, needs `--force` to replace all of a shard's control machines at once.
 
 **Tests.** `TestARestoreOntoNewControlMachinesHasItsReadings`, `TestAShareThatIsMadeAgainAfterARestoreHasItsStore`.
+
+**A model tester of the operator's tools** found that the first fix did not outlast one `levee hosts apply`. It took a share's lock file to mean that the share had run, and that command locks every share to bring it up to date.
+`levee init --host` then made empty shares, with status 0. Whether a share has run no longer matters, since an old store is as safe as any old disk. The second test has that case.

@@ -85,7 +85,7 @@ func (c *HostChange) checkControlLoss(w shareWriter, m Move) error {
 		return nil
 	}
 	return fmt.Errorf("%s does not answer, nor does another replica of %s. The network has been restored, so their stores may have the only copies, "+
-		"unless every node has had all its copies since. Put a restored share that has not run back in %s. Otherwise: %s", m.From, m.Who, w.SharePath(m.From), lossAdvice)
+		"unless every node has had all its copies since. Put a restored share back in %s. Otherwise: %s", m.From, m.Who, w.SharePath(m.From), lossAdvice)
 }
 
 // copyStores takes each store from the machine that has it or, if that is silent, as it was restored.

@@ -124,21 +124,28 @@ func contentsOf(path string) []os.DirEntry {
 	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" })
 }
 
-// restoredStore returns a store of a control process's shard, as a restore left it in a share that has
-// never run here, or "". Until storage has copied its logs back, such stores are the only copies.
-func (d *Directory) restoredStore(who message.Addr) string {
-	if who.Role != message.Control {
+// restoredStore returns a store of a control process's shard from a restored share that is not running, or "".
+// Until storage has copied its logs back, such stores are the only copies. Later they are as good as any old disk.
+func (w shareWriter) restoredStore(who message.Addr) string {
+	if who.Role != message.Control || w.issuer.book.State().Era == 0 {
 		return ""
 	}
-	for index := range d.Plan.Controls() {
-		stores, _ := filepath.Glob(filepath.Join(d.SharePath("*"), ProcessDir(message.ControlAddr(index)), StoreDir))
+	for index := range w.Plan.Controls() {
+		stores, _ := filepath.Glob(filepath.Join(w.SharePath("*"), ProcessDir(message.ControlAddr(index)), StoreDir))
 		for _, store := range stores {
-			share := filepath.Join(store, "..", "..", "..")
-			_, unused := os.Stat(filepath.Join(share, lockFile))
-			if _, err := Open(share); err == nil && unused != nil && d.Plan.Serves(index) == d.Plan.Serves(who.Index) {
+			if w.Plan.Serves(index) == w.Plan.Serves(who.Index) && idle(filepath.Join(store, "..", "..", "..")) {
 				return store
 			}
 		}
 	}
 	return ""
+}
+
+// idle reports whether a folder has a whole share, from which no supervisor runs.
+func idle(share string) bool {
+	if _, err := Open(share); err != nil {
+		return false
+	}
+	held, err := Lock(share)
+	return err == nil && held.Close() == nil
 }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -85,11 +86,22 @@ func TestAShareThatIsMadeAgainAfterARestoreHasItsStore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	who, share := message.ControlAddr(0), filepath.Join(t.TempDir(), "share")
-	if err := d.WriteShare(d.HostOf(who), share, ReadField); err != nil {
-		t.Fatal(err)
+	who := message.ControlAddr(0)
+	makeAgain := func(when string) {
+		share := filepath.Join(t.TempDir(), "share")
+		if err := d.WriteShare(d.HostOf(who), share, ReadField); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := os.Stat(filepath.Join(share, ProcessDir(who), StoreDir, storeFile)); err != nil {
+			t.Errorf("%s: %v", when, err)
+		}
 	}
-	if _, err := os.Stat(filepath.Join(share, ProcessDir(who), StoreDir, storeFile)); err != nil {
-		t.Error(err)
+	makeAgain("at once")
+	w, err := d.newShareWriter(ReadField)
+	for _, h := range d.Hosts() {
+		if err = errors.Join(err, w.refreshShare(h.Name)); err != nil {
+			t.Fatal(err)
+		}
 	}
+	makeAgain("once a command has brought the shares up to date")
 }
