@@ -56,6 +56,19 @@ func TestAnOrderPassedToAWokenReplicaExcusesNoPast(t *testing.T) {
 
 // A machine's clock is often put right within moments of its waking: here, at each of the first readings that a request takes.
 func TestAClockThatIsPutRightDuringAQueryLeavesNoOldWindow(t *testing.T) {
+	putRightDuringAQuery(t, func(*world, *Options) {})
+}
+
+// The clock is then in step when the answer is ready, so only its leap shows that the window is old.
+func TestAClockThatIsPutRightAndVouchedForDuringAQueryLeavesNoOldWindow(t *testing.T) {
+	putRightDuringAQuery(t, func(w *world, o *Options) {
+		o.Wake()
+		w.eventually("the clock is vouched for", func() bool { return w.controls[0].MayAnswer(w.clockOf(0)) })
+	})
+}
+
+// putRightDuringAQuery holds the request up, just after its clock is put right, until meanwhile returns.
+func putRightDuringAQuery(t *testing.T, meanwhile func(*world, *Options)) {
 	for _, path := range []string{"readings", "overview", "series", "proof"} {
 		for reading := int32(4); reading < 7; reading++ {
 			t.Run(fmt.Sprint(path, reading), func(t *testing.T) {
@@ -67,6 +80,7 @@ func TestAClockThatIsPutRightDuringAQueryLeavesNoOldWindow(t *testing.T) {
 					o.Now = func() roster.Time {
 						if w := woken.Load(); o.Index == 0 && w != nil && readings.Add(1) == reading {
 							w.skew[0].Store(0)
+							meanwhile(w, o)
 						}
 						return now()
 					}
