@@ -46,7 +46,8 @@ def answers(rec: Record) -> None:
             if true and true[2] != n and rec.touched("storage %d" % true[2], e["s"] - 60000, e["r"]) and rows == done[2]:
                 continue  # A replica that cannot read the log of the place where it was taken must count the slot next door too.
             if true and true[2] != n and rec.said["slow-refill"] and rec.touched("control %d" % e["c"], e["s"] - 60000, e["r"], ("wipe",)) and rows == done[2]:
-                continue  # So must one that has yet to read that log, over a narrow link.
+                if not vouches_for(e, true[2]):
+                    continue  # So must one that has yet to read that log, over a narrow link.
             if e["s"] > done[0]["r"] and p["label"] != "unavailable":
                 rec.must(
                     "P75" if rec.changes else "P35",
@@ -57,6 +58,12 @@ def answers(rec: Record) -> None:
                         % (rec.at(e), n, p["label"], len(rows), gap, done[0]["c"], len(done[2]), rec.clock(done[0]["r"]))
                     ),
                 )
+
+
+def vouches_for(e: Json, n: int) -> bool:
+    """Whether a reply has a part for a subregion that is not unavailable, so that its replica has read that log."""
+    a = from_csv(e["body"]) if Query(e["path"]).p.get("format") == "csv" else json.loads(e["body"])
+    return any(p["subregion"] == n and p["label"] != "unavailable" for p in a["subregions"])
 
 
 def only_before_growth(rec: Record, q: Query, e: Json) -> bool:

@@ -195,7 +195,8 @@ class Record:
     def excused(self, sensor: int, t: float, asked: float) -> str | None:
         state, orders = None, self.orders.get(sensor, ())
         if orders and orders[0][0] == "enroll" and self.forgotten(orders[0][1], asked) and self.truth.by_sensor[sensor][:1] > [orders[0][1]]:
-            return "spare"  # It first reported after an enrolment that the restore has undone.
+            if not any(u <= t and self.restored < self.truth.acked.get((sensor, u), INF) < asked for u in self.truth.by_sensor[sensor]):
+                return "spare"  # It first reported after an enrolment that the restore has undone, and has had no receipt since.
         for what, at, confirmed in orders:
             if what in ("retire", "revoke") and t >= at and state != "revoke":
                 state = what
