@@ -233,3 +233,27 @@ A model that wrote none of them read these.
 | `TestSensorsThatDrownBehind…`; `TestCutOffControlsAlarm…` | Stricter. Both easings that are listed above are undone |
 | `TestAProcessJustBackFromAPause…` wants 5 s, not 15 | As exact, and now the manual's figure. It also shows that the pause itself does not count |
 | `TestACopyMarkedAsDelivered…` | Stricter. It wants the original by its deliveries, where it counted one wagon |
+
+## The rest since `2a44dd6`, and the recorder
+
+Another model, which wrote none of them, read these. It also held the recorder against its first form, whose 25 drills and 88 promises are unchanged.
+
+| Change | Verdict |
+|---|---|
+| The simulator's client asks again, unjudged, if the clock was set ahead during a query | **Tightened.** A server refuses such a query, but its test passed with that refusal removed, since the clock was still unchecked. `TestAClockThatIsPutRightAndVouchedFor…` fails without it, on all four routes |
+| Recorder: a spare that was enrolled after the backup owes nothing | **Tightened.** It was excused for good. A receipt after the restore now ends that |
+| Recorder: a refilling replica may charge a slot next door | **Tightened.** Not in an answer that vouches for the subregion which has the reading. The rest is needed, in two runs of four |
+| Recorder: a series before an added subregion; the tokens and alarms of a replica that reaches nobody; `may_refuse`; `beyond` | They stand. The first two demanded a wrong answer, and only new drills use the others |
+| The seven tabs have no timeouts | As strict about connections, which it now counts. With seven streams allowed it hangs. With the timeouts put back it passed three runs of three |
+| `TestAConfirmedEnrolmentIsMet…` takes the replica back to an old disk, where it had been down | As strict. The old case is no longer confirmed, which `TestAnEnrolmentNeedsEveryHolder…` demands |
+| `TestClocksThatPart…` wants an acknowledgement where it wanted a refusal | **Looser, because the system allows more.** An acknowledgement or note may be dated early by a slow peer's error, 70 s in the test, but never ahead |
+| The manual gives a lying backup more than 12 s in three states | **A weaker promise** than P17 and P82. An honest backup looks the same there, so cutting it short would allow a wrong `complete` |
+| `TestSensorsBehindAFullPath…` looks after 5m30s on three seeds, and wants two alarms by 5m | **Looser in time for the old seed, and stands.** Its alarm now opens at 5m02s. No time is promised for an alarm about living sensors, and ten seeds averaged 248 s before and 244 s after. The wording, which is the test's point, is checked on three seeds |
+| The two tests of how soon a radio cut shows | Stricter. They follow the limit from 16 neighbours to 8, on both sides of it |
+| The flood in soaked soil covers 60%, not 95% | As strict. It passes with both |
+| Checker and second judge: boils, rises, added subregions, each retention, what was shown, lost disks, another shard's restart | Stricter. Each excuses only what was excused before |
+| Campaign: an action may go if every replica loses its disk while storage is cut off | **Tightened** by its author. It had excused wipes at any distance, though the action outlasted wipes 5, 20 and 60 s apart. Now not if the replicas had 15 calm seconds between |
+| Campaign: a minute more for readings whose way to storage was broken | Looser, and stands. The others keep their time and their 5%, and the late ones must still come. No other check gains the minute |
+| Campaign: two minutes more for a refill while a link is three quarters full | Looser, and stands, since the link bounds it. It must now be a holder's link |
+| `swamp`, `wipe` and `rollback`; the campaign's rarer faults | Harder. The new faults have dice of their own |
+| Proof versions, the plants' places, each process's copy of the plan, and known issues that became tests | As strict, or stricter |
