@@ -42,6 +42,7 @@ func (t *timekeeping) start(wall roster.Time, plan *roster.Plan, book *ledger.Le
 	}
 	t.steady, t.steadyAt = steady.Start, wall
 	t.Keeper = clock.NewKeeper(wall, passed, len(l.nodes), len(l.holding()))
+	t.Reached(book.Reported())
 }
 
 func (t *timekeeping) publish() {

@@ -24,6 +24,8 @@ type arrears struct {
 	// report is late if it is so by the leap, which makes it fit the time from before.
 	confirmed bool
 	leap      time.Duration
+	// back is set if the leap was backwards. Old reports then fit the wall clock, however wrong it is.
+	back bool
 	// contestedUntil is when, by the wall clock, the leap or the last live report that did not fit ceases to count.
 	contestedUntil roster.Time
 	// leads has, for each sensor with a live report in this round, the furthest that one was ahead of the wall clock.
@@ -32,10 +34,11 @@ type arrears struct {
 
 // afterJump begins again, with the wall clock so far from the time that was kept.
 func afterJump(wall roster.Time, leap time.Duration) arrears {
+	back := leap < 0
 	if leap = leap.Abs() - time.Second; leap < promptWithin {
 		return arrears{} // reports cannot tell the two times apart
 	}
-	return arrears{leap: leap, contestedUntil: wall.Add(promptWithin)}
+	return arrears{leap: leap, back: back, contestedUntil: wall.Add(promptWithin)}
 }
 
 func (a *arrears) late(lead time.Duration) bool {
@@ -46,8 +49,8 @@ func (a *arrears) late(lead time.Duration) bool {
 }
 
 // confirms takes the lead of any report, and reports whether it is the first to fit.
-func (a *arrears) confirms(lead time.Duration) bool {
-	first := !a.confirmed && !a.late(lead) && lead <= Tolerance
+func (a *arrears) confirms(lead time.Duration, direct bool) bool {
+	first := !a.confirmed && !a.late(lead) && lead <= Tolerance && (direct || !a.back)
 	a.confirmed = a.confirmed || first
 	return first
 }

@@ -106,3 +106,15 @@ func TestASlowRadioIsNoFastClock(t *testing.T) {
 		t.Errorf("it was in step for %d s", inStep)
 	}
 }
+
+func TestOnlyAFreshReportVouchesForClocksThatAllStepBack(t *testing.T) {
+	const by = -10 * time.Second
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	s.own, s.storage, s.silent = by, [3]time.Duration{by, by, by}, true
+	s.run(1, Unchecked)
+	s.HearDelayed(0, s.time.Add(by))
+	s.run(1, Unchecked)
+	s.Hear(1, s.time.Add(by))
+	s.run(1, InStep)
+}

@@ -48,6 +48,8 @@ type Keeper struct {
 	verdict  Verdict
 	// passed is the time that was known to have passed at the start.
 	passed roster.Time
+	// reached is the newest slot that most of the roster had reported, when that was last looked up.
+	reached roster.Time
 	// jumped is set from a jump until the clock is next found InStep, and checked from then until it jumps or is found Wrong.
 	jumped, checked bool
 
@@ -81,6 +83,9 @@ func NewKeeper(wall, passed roster.Time, nodes, voters int) *Keeper {
 	k.doubt()
 	return k
 }
+
+// Reached takes what Sensors.Reported returns at the start.
+func (k *Keeper) Reached(reported roster.Time) { k.reached = reported }
 
 // Now returns the time by which to measure waits.
 func (k *Keeper) Now() roster.Time { return k.now }
@@ -133,6 +138,9 @@ func (k *Keeper) Offset() time.Duration {
 		return -k.sensors.lead
 	}
 	lead, _ := k.othersLead()
+	if k.behindReports() {
+		lead = max(lead, k.reached.Sub(k.wall))
+	}
 	return -lead
 }
 
@@ -182,7 +190,7 @@ func (k *Keeper) hear(id roster.SensorID, taken roster.Time, direct bool) {
 		k.sensors.vote(id, lead)
 	}
 	k.heard.note(id, taken, k.wall, direct)
-	if k.arrears.confirms(lead) || k.heard.early() != early {
+	if k.arrears.confirms(lead, direct) || k.heard.early() != early {
 		k.decide()
 	}
 	if k.verdict == Unchecked && k.mostNodes() == InStep {
@@ -222,6 +230,9 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	lead, known := k.storageLead()
 	if k.creep.follow(k.wall, lead, known); k.creep.outdates(&k.sensors) {
 		k.sensors.verdict = Unchecked
+	}
+	if k.sensors.verdict != InStep || k.sensors.began == k.wall { // it sorts the roster
+		k.reached = s.Reported()
 	}
 	k.decide()
 	if k.reported = 0; k.now.Sub(k.vouched()) > Tolerance {

@@ -5,7 +5,7 @@ import "time"
 // The rule. A wall clock can step, creep, or stop with its machine, and only a step shows in its own
 // readings. Any other server's clock can do the same, and any storage node may lie. So:
 //
-//  1. Most of the roster, in one round, can find the clock wrong, whatever the servers say.
+//  1. Most of the roster, in one round, can find the clock wrong, whatever the servers say. So can what most of it has already reported.
 //  2. Otherwise most of all the storage nodes decide. Only most of the roster can overrule them
 //     in the clock's favour, and not against a peer that is in step.
 //  3. Without such a majority, the nodes that answer have a vote each, and the peers have one between them.
@@ -24,7 +24,10 @@ const quorumWait = 2 * time.Second
 const longestWait = 10 * time.Second
 
 func (k *Keeper) decide() {
-	switch k.verdict = k.weigh(); k.verdict {
+	if k.verdict = k.weigh(); k.verdict == InStep && k.behindReports() {
+		k.verdict = Slow
+	}
+	switch k.verdict {
 	case Slow:
 		k.checked, k.wasSlow = false, true
 	case InStep:
@@ -54,6 +57,12 @@ func (k *Keeper) weigh() Verdict {
 		return Unchecked // the next reports will tell
 	}
 	return most
+}
+
+// behindReports reports whether the wall clock is before a time that most of the roster has reached.
+// If they had dated their reports ahead, a round that is on time puts that right.
+func (k *Keeper) behindReports() bool {
+	return k.reached.Sub(k.wall) > Tolerance && k.sensors.verdict != InStep
 }
 
 // weighFew decides while no verdict has most of the storage nodes.
