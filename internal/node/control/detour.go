@@ -57,7 +57,8 @@ func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sens
 		return 3*long >= all+path.carried
 	}
 	thirds := 1
-	if sub.health.outFor(w.clock.Now(), wearTime) {
+	// A detour that is seen to lose reports loses more than is seen: a node that is only cut off keeps the witnesses.
+	if sub.health.outFor(w.clock.Now(), wearTime) || !path.ownClear {
 		thirds = 2
 	}
 	return 3*long >= all || listened >= h.twoSlots() && 3*len(silent) >= thirds*all

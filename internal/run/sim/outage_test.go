@@ -132,6 +132,27 @@ func TestADetourDrownsNobody(t *testing.T) {
 	}
 }
 
+// A node that is only cut off still takes its sensors' digests, so those whose reports miss the detour leave no trace.
+func TestALossyDetourRoundACutOffNodeDrownsNobody(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`version: 1
+seed: 8100303
+layout: {subregions: 4, sensors: 140, length: 500, spares: 2}
+mobility: {min_speed: 2, max_speed: 5, roam: 240}
+radio: {loss: 0.15, fringe: 0.4}
+protocol: {witnesses: 2, encoding: plain, routing: spread}
+deployment: {replicas: 1}
+queries: {rate: 0, watch: 0, census: 0}
+values: {floods: [{subregions: 2-3, share: 0.66}]}
+faults: [{what: cut, who: storage 1, from: control, at: 3m, for: 115s}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if silence := tellWith(t, sc, sim.Options{}).alarmsAt(5*time.Minute, api.Silence); len(silence) > 0 {
+		t.Errorf("got %+v", silence)
+	}
+}
+
 // The stranded sensors stand for those whose reports a detour sheds. They are heard again with their node.
 func TestADetourThatLosesAFewSensorsForLongDrownsNobody(t *testing.T) {
 	t.Parallel()
