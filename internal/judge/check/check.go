@@ -4,6 +4,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -122,6 +123,15 @@ func (c *Checker) CutOff(subregion int, from, to api.Time) bool {
 		}
 	}
 	return true
+}
+
+// ControlsMet reports whether, between two moments, the control processes have been free of faults for long enough to share their records.
+func (c *Checker) ControlsMet(from, to api.Time) bool {
+	calm := func(since api.Time) bool {
+		return from <= since && since < to-spreadTime &&
+			!slices.ContainsFunc(c.history.controls, func(f *fault) bool { return f.overlaps(interval{since + 1, since + spreadTime}) })
+	}
+	return calm(from) || slices.ContainsFunc(c.history.controls, func(f *fault) bool { return calm(f.to) })
 }
 
 // Intact reports whether a storage node has kept its disk, and not been captured, since a moment.

@@ -23,12 +23,16 @@ func (t *trial) unrecovered() string {
 			return fmt.Sprintf("a control process of replica %d is not ready", replica)
 		}
 		for _, n := range o.Nodes {
-			if n.State != api.StateUp || n.Copies < len(t.Plan.Holders(n.Subregion)) {
+			if !t.whole(n) {
 				return fmt.Sprintf("replica %d has storage %d %s, with %d copies: %s", replica, n.Subregion, n.State, n.Copies, n.Reason)
 			}
 		}
 	}
 	return ""
+}
+
+func (t *trial) whole(n api.Node) bool {
+	return n.State == api.StateUp && n.Copies >= len(t.Plan.Holders(n.Subregion))
 }
 
 func (t *trial) checkNodes() {
@@ -67,11 +71,8 @@ func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 					t.breach(LabelsReturn, "subregion %d is %s over the last %v: %s", p.Subregion, p.Label, last, p.Reason)
 				}
 			}
-			if last != recent {
-				continue
-			}
-			if err := t.checkArrivals(ctx, q, answer, expected); err != nil {
-				return err
+			if last == recent {
+				t.checkArrivals(ctx, q, answer, expected)
 			}
 		}
 	}
@@ -80,22 +81,43 @@ func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 
 // checkArrivals holds a recent answer to mostMissing. Readings whose way to storage was broken for a part
 // of the lag may have missed their chance, and count only if they are still missing a minute later.
-func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answer, expected int) error {
+func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answer, expected int) {
 	missing, interrupted, cutOff := t.missing(answer)
 	most := mostMissing * float64(expected-cutOff)
-	if float64(missing) > most && float64(missing-interrupted) <= most {
-		if err := t.RunUntil(ctx, t.Elapsed()+time.Minute); err != nil {
-			return err
+	judge := func() {
+		if float64(missing) > most {
+			t.breach(SensorsReturn, "%d of the last %d %s slots are missing", missing, expected-cutOff, q.Kind)
 		}
-		q.Last, q.From, q.To = 0, answer.From, answer.Watermark
+	}
+	if float64(missing) <= most || float64(missing-interrupted) > most {
+		judge()
+		return
+	}
+	q.Last, q.From, q.To = 0, answer.From, answer.Watermark
+	t.secondLooks = append(t.secondLooks, secondLook{t.Elapsed() + time.Minute, func() {
 		if later, err := t.Ask(ctx, q); err == nil && later.Label != api.Unavailable {
 			missing, _, _ = t.missing(later)
 		}
+		judge()
+	}})
+}
+
+// secondLook is a check that has been put off. It waits for the others, which would otherwise get the time too.
+type secondLook struct {
+	at    time.Duration
+	check func()
+}
+
+func (t *trial) lookAgain(ctx context.Context) error {
+	looks := t.secondLooks
+	t.secondLooks = nil
+	for _, look := range looks {
+		if err := t.RunUntil(ctx, look.at); err != nil {
+			return err
+		}
+		look.check()
 	}
-	if float64(missing) > most {
-		t.breach(SensorsReturn, "%d of the last %d %s slots are missing", missing, expected-cutOff, q.Kind)
-	}
-	return ctx.Err()
+	return nil
 }
 
 // clearsAgain reports whether a part is suspect for an attack of the storm's that came to light only after the operator had
@@ -164,17 +186,23 @@ func (t *trial) checkActions() {
 }
 
 // lostBeforeStorage reports whether an action was on control disks alone, since no holder
-// of its subregion could be reached, until every replica of its shard had lost its disk.
+// of its subregion could be reached, until every replica of its shard had lost its disk,
+// and none of them had had the chance to copy it from another.
 func (t *trial) lostBeforeStorage(s int, given api.Time) bool {
-	var last api.Time
-	for _, c := range t.Plan.ReplicasOf(t.Plan.ShardOf(s)) {
-		i, _ := slices.BinarySearch(t.controlLost[c], given)
-		if i == len(t.controlLost[c]) {
-			return false
+	replicas := t.Plan.ReplicasOf(t.Plan.ShardOf(s))
+	for _, c := range replicas {
+		for _, last := range t.controlLost[c] {
+			emptied := func(other int) bool {
+				return slices.ContainsFunc(t.controlLost[other], func(at api.Time) bool {
+					return given <= at && at <= last && !t.Checker().ControlsMet(at, last)
+				})
+			}
+			if !slices.ContainsFunc(replicas, func(other int) bool { return !emptied(other) }) && t.Checker().CutOff(s, given, last) {
+				return true
+			}
 		}
-		last = max(last, t.controlLost[c][i])
 	}
-	return t.Checker().CutOff(s, given, last)
+	return false
 }
 
 // adoptWithin allows for two batches, and for an offer if a push was lost.

@@ -14,11 +14,14 @@ func TestAnActionMayGoOnlyWithEveryDiskThatCanHaveHadIt(t *testing.T) {
 	t.Parallel()
 	const (
 		cut   = "{what: cut, who: storage 0-2, from: backhaul, at: 10s, for: 30s}, "
+		long  = "{what: cut, who: storage 0-2, from: backhaul, at: 10s, for: 45s}, "
 		first = "{what: wipe, who: control 0, at: 30s, for: 1s}, "
 	)
 	for faults, lost := range map[string]bool{
 		cut + first + "{what: wipe, who: control 1, at: 35s, for: 1s}":                                                                  true,
 		cut + first + "{what: wipe, who: control 1, at: 45s, for: 1s}":                                                                  false,
+		long + first + "{what: wipe, who: control 1, at: 50s, for: 1s}":                                                                 false,
+		long + first + "{what: wipe, who: control 1, at: 50s, for: 1s}, {what: pause, who: control 1, at: 32s, for: 10s}":               true,
 		cut + first + "{what: kill, who: control 1, at: 35s, for: 1s}":                                                                  false,
 		"{what: cut, who: storage 0-1, from: backhaul, at: 10s, for: 30s}, " + first + "{what: wipe, who: control 1, at: 35s, for: 1s}": false,
 	} {

@@ -2,8 +2,10 @@ package campaign
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -67,13 +69,15 @@ func (t *trial) fetched() (busy []time.Duration) {
 	return busy
 }
 
-// linkFull reports whether the link to some storage node has been full since a time, so that it could not have been refilled sooner.
+// linkFull reports whether each subregion that lacks copies has a holder whose link has been full since a time, so that it could not have been refilled sooner.
 func (t *trial) linkFull(since time.Duration, before []time.Duration) bool {
-	const full = 0.75
-	for n, busy := range t.fetched() {
-		if float64(busy-before[n]) > full*float64(t.Elapsed()-since) {
-			return true
+	busy := t.fetched()
+	full := func(n int) bool { return float64(busy[n]-before[n]) > 0.75*float64(t.Elapsed()-since) }
+	for replica := range t.Plan.Replicas {
+		o, serving := t.Observe(replica)
+		if !serving || slices.ContainsFunc(o.Nodes, func(n api.Node) bool { return !t.whole(n) && !slices.ContainsFunc(t.Plan.Holders(n.Subregion), full) }) {
+			return false
 		}
 	}
-	return false
+	return true
 }

@@ -69,7 +69,8 @@ type trial struct {
 	// mustClearAgain is set if an attack came to light after the operator had cleared the alarms.
 	mustClearAgain, clearedAgain bool
 	// settled is how far each subregion's log had got in time to be sealed by the end.
-	settled []signedlog.Vector
+	settled     []signedlog.Vector
+	secondLooks []secondLook
 }
 
 // Try runs a scenario that Draw made, and checks it.
@@ -148,7 +149,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.checkActions()
 	t.checkExpiry()
 	t.checkSealing()
-	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.clearAgain(ctx, sc)); err != nil {
+	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.lookAgain(ctx), t.clearAgain(ctx, sc), t.lookAgain(ctx)); err != nil {
 		return err
 	}
 	t.Verdict, t.Receipts = t.Result().Result, len(t.stored)
