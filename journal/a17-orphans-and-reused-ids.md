@@ -11,8 +11,12 @@ An episode that was opened under two numbers has the second in `includes`, and a
 
 **Cost.** A new optional field in a record. Some ids end in ten digits.
 
-**Left.** A replica that is cut off counts on for 30 s. If it opens an episode in that time, and the other opens a separate one of that kind and subregion before they meet, the later is renamed. The webhook is then corrected.
+**A second fix.** A replica that was cut off counted on for 30 s, and one on an old disk counted on from holders that were as old. A model tester saw `control-down-0-1` used twice in that way. Holders cannot show what a silent replica has written.
+So a process now counts on only while it hears every other replica, and has been level with it since its last silence. All ids that are given while a replica is down therefore end in ten digits.
+`TestReplicasThatCannotHearEachOtherGiveTwoAlarmsTwoIDs`, `TestAReplicaOnAnOldDiskReusesNoIDThoughItsHoldersAreAsOld`.
+
+**Left.** If every disk that had an alarm's record is lost or put back, the network cannot tell that from a history without the alarm, and counts on. `TestKnownIssueAnIDIsUsedAgainOnceEveryDiskIsPutBack`.
 
 **Tests.** `TestWhatLateRecordsUndoIsCorrectedOnce`, `TestAReplicaThatCannotReadTheRecordsReusesNoID` and those in `alarm/number_test.go`.
 
-**An independent try** read the numbering, and found nothing new. Replicas that cannot reach each other can avoid one number only if every id names its writer or its time, which would change all ids.
+**An independent try** read the numbering, and found nothing new. To end what is left, every id would have to name its time.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -89,16 +88,4 @@ func TestEpisodesThatWereStoredWithoutNumbersKeepTheirIDs(t *testing.T) {
 	if got := shownIDs(s.Events()); got != "[[node-down-2-1] [node-down-2-2] [node-down-2-3] [node-down-2-4]]" {
 		t.Error(got)
 	}
-}
-
-// This is expected to fail. Each replica still takes its records for current, as in the first seconds of a cut.
-func TestKnownIssueReplicasGiveTwoAlarmsOneID(t *testing.T) {
-	one, other := scribe{NewLog(2), true}, scribe{NewLog(2), true}
-	one.outage(0)
-	other.outage(10)
-	found := ""
-	if one.Episodes()[0].ID() == other.Episodes()[0].ID() {
-		found = "they have one id, and become " + shownIDs(one.Events(), other.Events())
-	}
-	known.Issue(t, found)
 }

@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/message"
 )
 
 func TestAReplicaThatCannotReadTheRecordsReusesNoID(t *testing.T) {
@@ -52,4 +56,76 @@ func TestAReplicaThatCannotReadTheRecordsReusesNoID(t *testing.T) {
 			t.Errorf("the first outage was %v and the second %v; in the end there are %v", first, second, kept)
 		}
 	}
+}
+
+// newestID returns the id of a replica's latest episode of a kind.
+func (b *bench) newestID(replica int, kind api.AlarmKind) string {
+	b.t.Helper()
+	for _, e := range slices.Backward(b.control(replica).Episodes()) {
+		if e.Kind == kind {
+			return e.ID()
+		}
+	}
+	b.t.Fatalf("control %d has no %s alarm", replica, kind)
+	return ""
+}
+
+// idsOfTwoOutages has storage 2 go down twice, with only some control processes running each time.
+// Between the two, every disk is put back as it was before the first.
+func idsOfTwoOutages(t *testing.T, replicas ...[]int) (ids []string) {
+	b, old := running(t), map[message.Addr]*disk.Memory{}
+	for _, who := range b.order {
+		old[who] = b.afterPowerCut(who)
+	}
+	for _, up := range replicas {
+		clear(b.nodes)
+		for _, who := range b.order {
+			if who.Role == message.Storage || slices.Contains(up, who.Index) {
+				b.start(who, old[who].Copy(0))
+			}
+		}
+		b.run(time.Minute)
+		b.kill(store(2))
+		b.run(30 * time.Second)
+		ids = append(ids, b.newestID(up[0], api.NodeDown))
+	}
+	return ids
+}
+
+func TestAReplicaOnAnOldDiskReusesNoIDThoughItsHoldersAreAsOld(t *testing.T) {
+	t.Parallel()
+	if ids := idsOfTwoOutages(t, []int{0, 1}, []int{1}); ids[0] != "node-down-2-1" || ids[1] == ids[0] {
+		t.Error(ids)
+	}
+}
+
+// The first replica's records reach nobody, and it stops before the other sees a second outage.
+func TestReplicasThatCannotHearEachOtherGiveTwoAlarmsTwoIDs(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(0) || to == center(0) {
+			return nil
+		}
+		return m
+	}
+	b.run(20 * time.Second)
+	first := b.newestID(0, alarm.Isolation)
+	b.kill(center(0))
+	b.run(time.Minute)
+	for s := range b.plan.Subregions() {
+		b.kill(store(s))
+	}
+	if b.run(20 * time.Second); b.newestID(1, alarm.Isolation) == first {
+		t.Errorf("both are %s", first)
+	}
+}
+
+func TestKnownIssueAnIDIsUsedAgainOnceEveryDiskIsPutBack(t *testing.T) {
+	t.Parallel()
+	found := ""
+	if ids := idsOfTwoOutages(t, []int{0, 1}, []int{0, 1}); ids[0] == ids[1] {
+		found = "both are " + ids[0]
+	}
+	known.Issue(t, found)
 }

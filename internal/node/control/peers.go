@@ -33,7 +33,8 @@ const (
 type peer struct {
 	addr            message.Addr
 	owned, followed roster.Span
-	heardAt         steady.Time
+	// backAt is when it was first heard after a silence.
+	heardAt, backAt steady.Time
 	// echo is the steady time of its latest word, by its own clock, or 0 if it is silent.
 	echo steady.Time
 	// edition is that of its plan.

@@ -28,7 +28,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	if p != nil {
-		p.heardAt = n.clock.Steady()
+		p.heard(n.clock.Steady())
 	}
 	if node != nil {
 		n.stranding.heardNode()
