@@ -7,10 +7,12 @@
 **Fix.** A revision holds what was meant: no list for the defaults, no subregions for all, and a pattern as it was written. The defaults list their commonest fit first and for all, so a copy of them covers added subregions too.
 
 A list without the new mark `Literal` may be an expansion. If it equals the defaults of its day, it is read as the defaults. If its rules of one name covered the whole levee, the first of them is read as for all.
-That errs towards an alarm. A scenario's list has no mark, and is read in this way too. An expanded pattern cannot be told from a list, so it stays one, and `levee rules` and `levee grow` name each subregion that no rule covers.
+That errs towards an alarm. A scenario's list has no mark, and is read in this way too. `levee rules` and `levee grow` name each subregion that no rule covers.
 
 **Cost.** A new optional field in a revision. A rule's `subregions` in the API can be a pattern. `/v1/rules` has a new field, `unwatched`.
 
 **Tests.** `TestRulesFollowGrowthAsTheyWereMeant`, `TestTheDefaultRulesFitSubregionsThatAreAdded` and `TestPatternsInRulesAreNotExpanded`.
 
-**An independent try** read how defaults, `all` and patterns are stored and read under growth, and found nothing new. A pattern that an earlier release expanded cannot be mended, since its text was never stored: `TestKnownIssueAPatternThatWasStoredAsAListSkipsAddedSubregions`.
+**An independent try** read how defaults, `all` and patterns are stored and read under growth, and found nothing new. It left a pattern that an earlier release had expanded, whose text was never stored.
+A list without the mark that is all that a pattern had in its day, such as `0,2` of four, now goes on into added subregions, under a name of its own so that it displaces no rule. If it was meant as a list, the cost is a rule too many.
+`TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions`. A single subregion shows no step, and a range to the end is taken for a range. Those stay lists, and what they leave uncovered is named.

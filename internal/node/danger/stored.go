@@ -3,6 +3,7 @@ package danger
 import (
 	"reflect"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/revision"
@@ -33,7 +34,7 @@ func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, err
 	had := plan.SubregionsAt(at)
 	meant, err := newBook(plan, nil, false)
 	if err != nil || !b.expands(meant, had) {
-		if meant, err = newBook(plan, b.generalized(had), false); err != nil {
+		if meant, err = newBook(plan, append(b.generalized(had), b.continued(plan, had)...), false); err != nil {
 			return nil, err
 		}
 	}
@@ -80,6 +81,26 @@ func (b *Book) generalized(had int) []api.Rule {
 	for i := range rules {
 		if r := &rules[i]; covered[r.Name] == had {
 			r.Subregions, covered[r.Name] = "", 0
+		}
+	}
+	return rules
+}
+
+// continued returns rules for the subregions that were added to the first so many. A list that is all that a pattern
+// such as "every 2" had in those may be that pattern. Each has a name of its own, so it takes the place of no other rule.
+func (b *Book) continued(plan *roster.Plan, had int) (rules []api.Rule) {
+	for _, r := range b.rules {
+		_, members, _ := place(plan, r.Subregions) // it has been read before
+		if len(members) < 2 || members[len(members)-1] >= had {
+			continue
+		}
+		pattern := roster.Pattern{Every: members[1] - members[0], First: members[0]}
+		next := roster.Pattern{Every: pattern.Every, First: members[len(members)-1] + pattern.Every}
+		if pattern.Every > 1 && slices.Equal(pattern.In(had), members) && next.First < plan.Subregions() {
+			r.Subregions = next.String()
+			suffix := " (" + r.Subregions + ")"
+			r.Name = strings.ToValidUTF8(r.Name[:min(len(r.Name), maxName-len(suffix))], "") + suffix
+			rules = append(rules, r)
 		}
 	}
 	return rules

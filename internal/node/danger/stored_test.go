@@ -11,7 +11,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -165,11 +164,27 @@ func TestALevelAndAKindMayBeInAnyCase(t *testing.T) {
 }
 
 // An earlier release stored `every 2` as the list that it came to, which an operator may also have written.
-func TestKnownIssueAPatternThatWasStoredAsAListSkipsAddedSubregions(t *testing.T) {
-	_, grown := beforeAndAfterGrowth(t, 200, 200, 200, 200)
-	found := ""
-	if book := readBack(t, grown, &revision.Rules{List: []api.Rule{above("wet", "0,2", 80)}}); len(book.In(4)) == 0 {
-		found = "subregion 4 has no rule"
+func TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions(t *testing.T) {
+	before, grown := beforeAndAfterGrowth(t, 200, 200, 200, 200)
+	long := longDescribed
+	long.Subregions = "1,3"
+	for want, list := range map[string][]api.Rule{
+		"[80][][80][][80][]":             {above("wet", "0,2", 80)},
+		"[][102.5][][102.5][][102.5]":    {long},
+		"[90][80][90][80][80 90][80]":    {above("wet", "all", 80), above("wet", "0,2", 90)},
+		"[80][60][80][60][80 80][80 60]": {above("wet", "0,2", 80), above("wet", "1,3", 60)},
+		"[1][1 2][2][][][]":              {above("a", "0-1", 1), above("b", "1-2", 2)},
+	} {
+		stored := checked(t, before, list...)
+		book := readBack(t, grown, &revision.Rules{List: stored.Rules()})
+		if got := limits(grown, book); got != want || limits(grown, checked(t, grown, book.Rules()...)) != want {
+			t.Errorf("%s, want %s", got, want)
+		}
+		if len(book.In(4))+len(book.In(5)) > 0 && !book.Mended(4) {
+			t.Errorf("%s: what was missed is not judged again", want)
+		}
+		if marked := readBack(t, grown, stored.Stored()); !reflect.DeepEqual(marked.Rules(), stored.Rules()) {
+			t.Errorf("%s: a list with the mark is read as %+v", want, marked.Rules())
+		}
 	}
-	known.Issue(t, found)
 }
