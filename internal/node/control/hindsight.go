@@ -100,7 +100,11 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 	s, from, until := l.subregion, o.plan.PeriodStart(first)-1, o.plan.PeriodStart(last+1)
 	o.ledger.Strike(d, s, first, last)
 	watermark := watermarkAt(o.plan, l.present)
-	o.rules.during(from, until.Add(danger.MaxOver), func(e *edition, from, to roster.Time) {
+	checked := roster.Never
+	if l.inStep {
+		checked = l.date
+	}
+	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
 		rules := slices.Clone(e.In(s))
 		// The gravest goes first, and speaks for the others.
 		slices.SortStableFunc(rules, func(a, b *danger.Rule) int { return cmp.Compare(levelOf(b), levelOf(a)) })
@@ -110,7 +114,7 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 				// The windows that have yet to end are judged with the next period, even if that stays empty.
 				o.ledger.List(ledger.Arrived, s, o.plan.PeriodAt(watermark), o.plan.PeriodAt(watermark))
 			}
-			if o.rejudgeRule(l, e, r, alarm.Span{From: from, To: min(to, watermark)}, d == ledger.Arrived) {
+			if o.rejudgeRule(l, e, began, r, alarm.Span{From: from, To: min(to, watermark)}, d == ledger.Arrived) {
 				o.ledger.List(ledger.Postponed, s, first, last)
 			}
 		}
@@ -120,13 +124,13 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 func levelOf(r *danger.Rule) int { return alarm.DangerExtent(r.Level, nil).Level }
 
 // rejudgeRule reports whether a window has been put off, which only a patient look does.
-func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, r *danger.Rule, ends alarm.Span, patient bool) (putOff bool) {
+func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time, r *danger.Rule, ends alarm.Span, patient bool) (putOff bool) {
 	if ends.From >= ends.To {
 		return false
 	}
 	from, atLeast := ends.From, 0
 	if l.present.Sub(ends.From) > o.lateAfter()+o.plan.Period {
-		from = max(from.Add(-reviewAtOnce), roster.TimeOf(e.applied.At.UTC()))
+		from = max(from.Add(-reviewAtOnce), began)
 		if patient {
 			atLeast = int(mostlyHeard * danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))
 		}

@@ -64,6 +64,28 @@ func TestALateReadingIsJudgedByTheRulesOfItsTime(t *testing.T) {
 	}
 }
 
+// Replicas that start from one wrong source of time, while storage is out, cannot know it.
+func TestRulesThatAreDatedAheadJudgeLateReadings(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		r := newFloodRig(t)
+		apply := func(at roster.Time, limit float64) {
+			rule := floodRule("changed", api.LevelAction)
+			rule.Above = &limit
+			if err := r.Revise(&api.Action{At: at.Stamp()}, revision.Change{Rules: &revision.Rules{List: []api.Rule{rule}}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if apply(r.now().Add(40*24*time.Hour), 85); replaced {
+			apply(r.Plan.PeriodStart(20), 200)
+		}
+		r.logReadings(10, 870, 21)
+		r.secondsUntilAlarmed(evaluation{inStep: !replaced}, func(int) {})
+		if r.sub.alarms.Latest(alarm.LateDanger) == nil {
+			t.Errorf("there is no alarm, with later rules: %v", replaced)
+		}
+	}
+}
+
 func TestAShareIsNotMetByTheAlarmingReadingsThatABacklogBringsFirst(t *testing.T) {
 	for _, othersCome := range []bool{true, false} {
 		r := newFloodRig(t)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
@@ -54,12 +55,24 @@ func (b *rulebook) current() *edition { return &b.editions[len(b.editions)-1] }
 // read returns the last revision of the rules that has been read, even if it is void.
 func (b *rulebook) read() uint64 { return b.state.LastRules.Revision }
 
-// during calls see with each edition that was in force in from < time <= to, and its share of that time.
-func (b *rulebook) during(from, to roster.Time, see func(e *edition, from, to roster.Time)) {
+// misdatedBy is how far an edition's date must be beyond a later one's, or the present, to have come from a wrong clock.
+const misdatedBy = time.Minute
+
+// during calls see with each edition that was in force in from < time <= to, with when it began and its share of that time.
+// One that is dated after the next, or after checked, began at an unknown time since the one before. Both then count.
+func (b *rulebook) during(from, to, checked roster.Time, see func(e *edition, began, from, to roster.Time)) {
+	dateOf := func(i int) roster.Time { return roster.TimeOf(b.editions[i].applied.At.UTC()) }
 	for i := len(b.editions) - 1; i >= 0 && from < to; i-- {
-		if since := max(from, roster.TimeOf(b.editions[i].applied.At.UTC())); since < to {
-			see(&b.editions[i], since, to)
-			to = since
+		first := i
+		for first > 0 && dateOf(first).Add(-misdatedBy) > checked {
+			first--
+		}
+		since := max(from, dateOf(first))
+		if since < to {
+			see(&b.editions[i], dateOf(first), since, to)
+		}
+		if first == i {
+			to, checked = min(to, since), min(checked, dateOf(i))
 		}
 	}
 }
