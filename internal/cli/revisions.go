@@ -44,7 +44,7 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		return err
 	}
 	if !checked && root.State().Len() > before {
-		fmt.Fprintf(cmd.ErrOrStderr(), "No control process could vouch for the time, so the change is dated by this machine's clock: %v.\n", api.TimeOf(time.Now()))
+		fmt.Fprintf(cmd.ErrOrStderr(), "No control process could vouch for the time, so the change is dated by this machine's clock, %v, or by the last action on record if that is later.\n", api.TimeOf(time.Now()))
 	}
 	if stopped != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "The network is not running. The change takes effect when it starts.")

@@ -20,7 +20,7 @@ import (
 
 // datedAtRoot rotates a token in a network's directory, on a machine whose clock is an hour behind the control
 // center's. It returns how much too early the command has dated its change, and what it printed.
-func datedAtRoot(t *testing.T, clock api.ClockStatus) (early time.Duration, printed string) {
+func datedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (early time.Duration, printed string) {
 	dir, out := t.TempDir(), new(strings.Builder)
 	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nlayout: {subregions: 2, sensors: 30}"))
 	if err == nil {
@@ -30,7 +30,14 @@ func datedAtRoot(t *testing.T, clock api.ClockStatus) (early time.Duration, prin
 		t.Fatal(err)
 	}
 	center := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		replying(http.StatusOK, api.Status{Now: api.TimeOf(time.Now().Add(time.Hour)), Clock: clock})(w, r)
+		switch now := api.TimeOf(time.Now().Add(time.Hour)); {
+		case !answers && !strings.HasPrefix(r.URL.Path, "/v1/revisions"):
+			http.NotFound(w, r)
+		case r.URL.Path == "/v1/actions":
+			replying(http.StatusOK, api.Actions{Actions: []api.Action{{At: now, What: api.VerbAck}}})(w, r)
+		default:
+			replying(http.StatusOK, api.Status{Now: now, Clock: clock})(w, r)
+		}
 	}))
 	defer center.Close()
 	config, _ := json.Marshal(client.Config{Servers: []string{center.URL}, Token: "token"})
@@ -55,13 +62,20 @@ func datedAtRoot(t *testing.T, clock api.ClockStatus) (early time.Duration, prin
 
 // What a token did after the date of its end is withdrawn.
 func TestTheRootDatesATokensEndByTheControlCentersClock(t *testing.T) {
-	if early, printed := datedAtRoot(t, api.ClockStatus{}); early > time.Second {
+	if early, printed := datedAtRoot(t, api.ClockStatus{}, true); early > time.Second {
 		t.Errorf("it is dated %v early: %s", early, printed)
 	}
 }
 
-func TestKnownIssueARootThatNoClockChecksDatesByItsOwn(t *testing.T) {
-	early, printed := datedAtRoot(t, api.ClockStatus{Reason: "it has just started"})
+func TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction(t *testing.T) {
+	early, printed := datedAtRoot(t, api.ClockStatus{Reason: "it has just started"}, true)
+	if early > time.Second || !strings.Contains(printed, "this machine's clock") {
+		t.Errorf("it is dated %v early: %s", early, printed)
+	}
+}
+
+func TestKnownIssueARootThatCanReadNothingDatesByItsOwnClock(t *testing.T) {
+	early, printed := datedAtRoot(t, api.ClockStatus{}, false)
 	if !strings.Contains(printed, "this machine's clock") {
 		t.Errorf("there is no warning in %s", printed)
 	}

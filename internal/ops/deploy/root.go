@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/client"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/keys"
@@ -31,7 +32,7 @@ type Root struct {
 	lock   *os.File
 	// unsaved is why the revisions on disk are behind.
 	unsaved error
-	// now is the control center's time, once CheckTime has learnt it.
+	// now dates changes, once CheckTime has been called.
 	now func() time.Time
 }
 
@@ -100,13 +101,32 @@ func (r *Root) Learn(revisions []revision.Signed) error {
 }
 
 // CheckTime has changes dated by the control center's checked clock. What a token did after the date
-// of its end is withdrawn, so a slow clock on this machine would undo confirmed actions.
+// of its end is withdrawn, so a slow clock on this machine would undo confirmed actions. If it fails, this
+// machine's clock gives the date, but that is no earlier than any action which the control center lists.
 func (r *Root) CheckTime(ctx context.Context) error {
 	told, err := checkedTime(ctx, r.Path)
-	if asked := time.Now(); err == nil {
-		r.now = func() time.Time { return told.Stamp().UTC().Add(time.Since(asked)) }
+	at := told.Stamp().UTC()
+	if err != nil {
+		at = max(api.TimeOf(time.Now()), newestAction(ctx, r.Path)).UTC()
 	}
+	asked := time.Now()
+	r.now = func() time.Time { return at.Add(time.Since(asked)) }
 	return err
+}
+
+// newestAction returns the latest date in the operator log, which is served under any clock, or 0 if that cannot be read.
+func newestAction(ctx context.Context, dir string) (newest api.Time) {
+	control, err := client.Open(dir)
+	if err != nil {
+		return 0
+	}
+	defer control.Close()
+	if log, err := control.Actions(ctx); err == nil {
+		for _, a := range log.Actions {
+			newest = max(newest, a.At)
+		}
+	}
+	return newest
 }
 
 // Revise signs a change with the root's key. It takes effect once it reaches any node.
