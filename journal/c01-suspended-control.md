@@ -23,4 +23,7 @@ replicas, nodes, outage, radio, and a clock that steps, stops, creeps or starts 
 - An order from another shard was [dated by the stopped clock](c05-changes-dated-by-an-unchecked-clock.md).
 
 Of 285 campaign seeds with a stop added to one clock, one failed, by the first of these. The simulator's client now asks again, as a real one does after that refusal.
-Until it hears another server, a woken process still gives its old lists of alarms without a mark. To prevent that, every list would have to wait for a round trip.
+
+**Its lists.** The model that made that try also found that a woken process gave its old lists of alarms without a mark, until it heard another server. Where there is a replica, every list now waits for the time of a server that was
+asked after the request came, and is marked `Levee-Degraded` unless that agrees. `TestAWokenReplicaMarksTheListsFromBeforeItsSleep`, `TestAReplicaFindsAtOnceThatItIsAwakeWithItsPeerOrWithout`.
+By the peers' pace that costs 50 to 100 ms for each list, and as much again across shards. With no peer it costs a backhaul round trip and three probes.

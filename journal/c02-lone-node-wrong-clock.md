@@ -22,4 +22,10 @@ But that let a clock that gains 0.5 s a second pass at 4 s, so a small drift ahe
 - Its own clock jumped every second. Reading and judging waited for a verdict after each jump, so a flood had no alarm. They now wait 10 s at most. `TestAClockThatKeepsJumpingInAnOutageHoldsNoAlarmBack`.
 - One of two nodes kept leaping ahead and back. Each leap voided the sensors' word, and half of the queries were refused. A node that does so alone is now passed over. `TestANodeWhoseClockKeepsLeapingStopsNoAnswersInAnOutage`.
 
-A process whose clock stands still while it runs does no timed work at all, so only another replica raises alarms. All its timers come from that clock, as a real machine's do.
+- Its own clock stood still while it ran. All its timers came from that clock, so it judged nothing. `clock.KeepGoing` now moves the readings on at half the monotonic clock's pace, once the wall clock has lost 2 s against that.
+  This covers a clock that crawls or loops too. The rule then sees a slow clock, and the operator gets its alarm. At the full pace the fault would stay hidden until the clock ran again.
+  Its cost is a lock around each reading. `TestAProcessWhoseClockStandsStillJudges`, `TestAControlProcessWhoseClockStandsStillWorksOnAndFindsOut`, `TestTheOnlyReplicaRaisesAFloodsAlarmWhileItsClockStandsStill`.
+
+**No fix is possible** for a lone replica with one node and no sensor heard, when that node's clock leaps ahead. In one history the node's clock steps an hour ahead. In the other the control machine sleeps for an hour with both its clocks.
+The replica reads the same times and gets the same replies, and in the second it must refuse. A monotonic time in the reply would not settle it, since the node may be captured.
+Only `unavailable` answers and changes are lost. `TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard`.

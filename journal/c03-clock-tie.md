@@ -12,7 +12,10 @@ A process without a verdict used to answer `unavailable` by its own clock whenev
 
 **Tests.** `TestOneNodeThatSharesItsErrorKeepsNoSlowClockInStep`, and the search in [C1](c01-suspended-control.md).
 
-**What is left.** In an outage a control clock and every node that answers may stop or creep together. If no other replica is in step to say so, it takes most of the sensors heard, and so up to a period.
-A quicker rule would let a few captured sensors stop every answer in an outage.
+**A clock that stops with every node that answers** used to pass in an outage until most of the sensors heard were early, for up to a period. A count of early reports alone would let a few captured sensors stop every answer.
+But those cannot silence the others. So the clock now loses its verdict once three sensors have come early, and none in time for 4 s and three of the others' turns. The cost: if the honest sensors fall silent in an outage,
+three captured ones stop the answers that much sooner. `TestAClockThatStopsWithTheOneNodeLeftIsFoundOutByTheNextReports`, `TestAFewSensorsThatAreDatedAheadPutNoClockOutOfStepInAnOutage`.
+
+**What is left.** Until those reports come, a sleep that all the servers share cannot be told from no sleep. Clocks that creep behind together still take up to a period to show.
 
 **An independent try** went through ties with two replicas that sleep together, and found no way to `complete`: that takes two fresh replies, which outvote the peer.

@@ -10,7 +10,10 @@ While storage is out the other replica is that server. A process that starts bes
 Two that have both just started may check each other, unless the time is before what their disks show to have passed.
 
 **Cost.** A change takes one more round trip. While storage is out, changes are refused if the replicas' clocks differ and neither has a claim to be right: both have restarted, or one has crept away.
-No rule can choose between two such clocks. Two replicas that start from one wrong source while storage is out still date changes by it.
+No rule can choose between two such clocks. 
+**No fix is possible** for two replicas that start from one wrong source while storage is out. In one history they start at once, 40 days fast. In the other they start 40 days later, with right clocks. Disks, readings and messages are the same.
+To refuse in both would keep a restored network from ending a token. `TestKnownIssueTwoReplicasThatStartFromOneWrongSourceDateChangesByIt`. The missed flood is mended, though: rules that are dated after the checked present, or after later rules,
+judge late readings beside those before them. `TestRulesThatAreDatedAheadJudgeLateReadings`.
 
 **Tests.** `TestWhileStorageIsOutOnlyAClockThatAPeerHasCheckedDatesChanges` and `TestAChangeIsRefusedUntilAnotherServerVouchesForItsDate`.
 
@@ -20,6 +23,8 @@ No rule can choose between two such clocks. Two replicas that start from one wro
 
 - A retirement that another shard passed to a woken replica began by the stopped clock, and a silence from before it was `complete`. That replica now has its own clock vouched for too, at one more round trip. `TestAnOrderPassedToAWokenReplicaExcusesNoPast`.
 - `levee tokens rotate` and `levee rekey` dated a token's end by the operator's machine, so a slow one withdrew confirmed actions. They now ask the control center. If it cannot tell, they go on and say so,
-  since a stolen token must be ended in any case. `TestTheRootDatesATokensEndByTheControlCentersClock`.
-- The fix itself stopped acknowledgements once the replicas had drifted 2 s apart with storage out. One of the two is right, so their difference bounds the error of both. Acknowledgements and notes now go on up to a minute apart,
-  and may be misdated by as much. `TestClocksThatPartByAMinuteWhileStorageIsOutStopNoAcknowledgement`.
+  since a stolen token must be ended in any case. The date is then no earlier than the last entry of the operator log, so nothing that is listed there is withdrawn. An unchecked control clock would not do, since a fast one lets a thief's actions stand.
+  `TestTheRootDatesATokensEndByTheControlCentersClock`, `TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction`. A root that can read no log cannot tell a slow clock from a right one an hour earlier: `TestKnownIssueARootThatCanReadNothingDatesByItsOwnClock`.
+- The fix itself stopped acknowledgements once the replicas had drifted 2 s apart with storage out. A first mend let them go on up to a minute apart. Now acknowledgements and notes go on at any distance, and after jumps too.
+  They get the earliest date by the control clocks that is not before what the disk shows to have passed. While one clock is right that is never in the future, where it would drag the alarm's later records along. It can be early by as long as storage has been out.
+  `TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement`, `TestAnAlarmIsAcknowledgedWhileStorageIsOutAndTheClocksAreFarApart`.

@@ -22,6 +22,9 @@ type heard struct {
 	latest roster.Time
 	// Of those reports, so many came before their dates by over Tolerance, and so many others were not overdue.
 	tooEarly, inTime int
+	// lastInTime is the wall clock's reading when the last of those others came. overtaken is set if only early ones have come since, for too long.
+	lastInTime roster.Time
+	overtaken  bool
 	// restarts counts the times that a server has begun to dissent. Reports from before the last say nothing for
 	// the clock, and nor do those that came before the wall clock read from.
 	restarts int
@@ -51,7 +54,9 @@ func (h *heard) note(id roster.SensorID, taken, wall roster.Time, direct bool) {
 	}
 	a := arrival{taken, wall, direct, h.restarts}
 	h.newest[id], h.latest = a, max(h.latest, min(taken, wall))
-	h.count(a, +1)
+	if h.count(a, +1); a.lead() <= Tolerance && a.lead() >= -overdueAfter {
+		h.lastInTime, h.overtaken = wall, false
+	}
 }
 
 func (h *heard) count(a arrival, by int) {
@@ -93,8 +98,21 @@ func (h *heard) review(within, early time.Duration) {
 	}
 }
 
-// early reports whether most of the sensors heard show the clock to be slow.
-func (h *heard) early() bool { return h.tooEarly > h.inTime }
+// reviewTurns finds whether the sensors that were in time have missed several turns, while others came early. That is how
+// a clock that has stopped first shows. A few captured sensors cannot feign it, since they cannot silence the others.
+func (h *heard) reviewTurns(wall roster.Time, period time.Duration) {
+	gap, since := wall.Sub(h.lastInTime), 0
+	for _, a := range h.newest {
+		if a.lead() > Tolerance && a.wall > h.lastInTime {
+			since++
+		}
+	}
+	missed := float64(h.inTime) * gap.Seconds() / period.Seconds()
+	h.overtaken = since >= enoughAlone && gap > roster.BatchWait+time.Second && missed >= enoughAlone
+}
+
+// early reports whether most of the sensors heard, or all of the latest, show the clock to be slow.
+func (h *heard) early() bool { return h.tooEarly > h.inTime || h.overtaken }
 
 // vouches reports whether the sensors heard show the clock to be right, with a server that agrees or without.
 func (h *heard) vouches(seconded bool) bool {

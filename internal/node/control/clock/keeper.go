@@ -253,7 +253,7 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 // reviewHeard counts the reports that came on time, unless storage has settled the matter. The less a server
 // says that the clock is off, the closer they must be to their dates to say otherwise.
 func (k *Keeper) reviewHeard(plan *roster.Plan) {
-	if k.heard.onTime = 0; k.Seconded() && !k.mayHaveStopped {
+	if k.heard.onTime, k.heard.overtaken = 0, false; k.Seconded() && !k.mayHaveStopped {
 		return
 	}
 	k.heard.forget(k.wall.Add(-plan.Period - timelyWithin))
@@ -269,5 +269,6 @@ func (k *Keeper) reviewHeard(plan *roster.Plan) {
 		}
 	}
 	k.heard.review(within, early)
+	k.heard.reviewTurns(k.wall, plan.Period)
 	k.mayHaveStopped = k.mayHaveStopped && k.heard.onTime == 0
 }

@@ -36,9 +36,23 @@ func TestKnownIssueTwoReplicasThatStartFromOneWrongSourceDateChangesByIt(t *test
 	known.Issue(t, foundIf(k.MayDate(k.Now()), "it dates a change 40 days ahead"))
 }
 
-func TestKnownIssueAClockThatStopsWithTheOneNodeLeftPassesForAWhile(t *testing.T) {
+func TestAClockThatStopsWithTheOneNodeLeftIsFoundOutByTheNextReports(t *testing.T) {
 	one := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, radio: true, control: true, followed: true, how: stopped, by: -10 * time.Minute}
-	known.Issue(t, foundIf(playedFor(one, -one.by+5*time.Second).keepers[0].Verdict() == InStep, "5 s after it woke it is still in step"))
+	if playedFor(one, -one.by+5*time.Second).keepers[0].Verdict() == InStep {
+		t.Error("5 s after it woke it is still in step")
+	}
+}
+
+func TestAFewSensorsThatAreDatedAheadPutNoClockOutOfStepInAnOutage(t *testing.T) {
+	m := playedFor(mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, radio: true, how: stepped}, time.Minute)
+	for k := m.keepers[0]; m.elapsed < 5*time.Minute; m.step() {
+		for id := range roster.SensorID(sensorsANode / 3) {
+			k.Hear(sensorsANode+id, m.time().Add(time.Hour))
+		}
+		if k.Verdict() != InStep {
+			t.Fatalf("at %v it is %v", m.elapsed, k.Verdict())
+		}
+	}
 }
 
 func TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard(t *testing.T) {

@@ -11,7 +11,7 @@ import "time"
 //  3. Without such a majority, the nodes that answer have a vote each, and the peers have one between them.
 //     A tie is no verdict, unless the peers agree with the clock. The sensors that are heard outweigh
 //     those votes: for the clock if their reports come on time and no peer finds it slow,
-//     and against it if most come early.
+//     and against it if most come early, or all that have come for some seconds.
 //  4. When another clock leaps ahead, this one may have stopped. What was said for it until then must be said again.
 //  5. When another clock falls behind by more than this one has advanced, or a peer's does so while it is silent, that is its own fault.
 //  6. With nobody to ask, the verdict stands.

@@ -206,7 +206,7 @@ func TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore(t *testing.T) {
 	}
 }
 
-// This is expected to fail. Only the disk that is lost knew what the receiver had been told.
+// Only the disk that is lost knew what the receiver had been told.
 func TestKnownIssueAWordIsNotCorrectedOnceItsDiskIsLost(t *testing.T) {
 	found := ""
 	onDuty(t, func(d *duty, replicas [2]*replica) {
