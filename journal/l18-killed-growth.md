@@ -19,14 +19,19 @@ Added processes now start after the control processes have the amendment, since 
 
 If the command dies once the growth is taken, the added sensors owe their slots and are off until it is given again. Meanwhile the added subregions are `unavailable`, and new windows next to them have gaps.
 
-## What is left
+## Growth that one process alone has taken
 
-If only one control process gets the amendment, and stops between saving it and passing it on, and the command dies too, the growth surfaces when that process returns. That can be after its first period.
-The amendment goes to all of them at once to make this rare. No reading is hidden, since those sensors had no keys, but windows that were `complete` gain gaps.
+Reading that fix showed one more way. Only one control process gets the amendment, and stops between saving it and passing it on, and the command dies too. The growth then surfaced when that process returned, perhaps after its first period, and windows that were `complete` gained gaps.
 
-More rounds do not help: whichever message decides can be the one that is lost. The others would have to withhold `complete` from the claimed date until that process returns. A dead command and a dead replica would then blind the network, which is worse.
-`TestKnownIssueGrowthThatOneProcessAloneHasTakenSurfacesLate` shows it, and is expected to fail.
+More rounds do not help: whichever message decides can be the one that is lost. To the others, a silent process that has the amendment looks like one that never got it. So they must not vouch for what it would change.
+The claim, which every control process has before the amendment is signed, now names the first period of the added subregions. From then on, the subregions that their sensors could reach are `unavailable` until the turn is decided.
+It is decided by the amendment, or by a *lapse*: a control process signs one once it is too late to take the growth, and it has asked every other and none has. That is 10 s before the first period, so with all of them up no answer is affected.
+
+The cost is that the last subregions of the levee are `unavailable` if a `grow` breaks off and a control process stays out of reach, until that returns or is replaced. The rest are answered as usual.
+A claim has one more field, there is one more kind of revision, and a proof can give one more reason.
+
+Letting a lapse void the amendment would need no waiting, but a process that has opened its store under the growth cannot go back. For the same reason the amendment still counts if it outlives its taker's disk, on a storage node that is cut off until after the lapse.
 
 ## Tests
 
-`TestGrowthThatIsKilledIsInForceOrNowhere`, on real processes, and `TestGrowthIsTakenOnlyFromTheRootInItsTurnAndInGoodTime`.
+`TestGrowthThatIsKilledIsInForceOrNowhere`, on real processes, `TestGrowthIsTakenOnlyFromTheRootInItsTurnAndInGoodTime` and `TestNoAnswerIsVouchedForThatGrowthWhichOneProcessAloneMayHaveTakenWouldChange`.

@@ -23,6 +23,8 @@ type Facts struct {
 	Audited roster.Time
 	// The sealed history of the times from UnreadFrom up to UnreadUntil has not all been read.
 	UnreadFrom, UnreadUntil roster.Time
+	// Undecided, unless it is 0, is the time from which sensors that the plan lacks may turn out to owe slots here.
+	Undecided roster.Time `cbor:",omitzero"`
 }
 
 // Sound returns the facts of a subregion against which nothing stands.
@@ -58,6 +60,8 @@ func Of(plan *roster.Plan, s int, f Facts, w Window) Reason {
 		return NoSlot
 	case min(w.To, w.Watermark) >= plan.PeriodStart(roster.MaxPeriods):
 		return AfterEnd
+	case f.Undecided != 0 && w.To >= f.Undecided:
+		return GrowthUndecided
 	}
 	return Available
 }

@@ -21,6 +21,8 @@ func TestOf(t *testing.T) {
 		"unread into the window":    {func(f *Facts, w *Window) { f.UnreadUntil = w.From + 1 }, HistoryUnread},
 		"unread from its last slot": {func(f *Facts, w *Window) { f.UnreadFrom, f.UnreadUntil = w.To, roster.Never }, HistoryUnread},
 		"unread after the window":   {func(f *Facts, w *Window) { f.UnreadFrom, f.UnreadUntil = w.To+1, roster.Never }, Available},
+		"growth within the window":  {func(f *Facts, w *Window) { f.Undecided = w.To }, GrowthUndecided},
+		"growth after the window":   {func(f *Facts, w *Window) { f.Undecided = w.To + 1 }, Available},
 		"node down":                 {func(f *Facts, _ *Window) { f.Storage = NodeDown }, NodeDown},
 		"expired up to the window":  {func(f *Facts, w *Window) { f.Expired = w.From }, Available},
 		"expired into the window":   {func(f *Facts, w *Window) { f.Expired = w.From + 1 }, Expired},

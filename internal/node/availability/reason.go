@@ -31,6 +31,8 @@ const (
 
 	// OrdersUnread is a condition of storage.
 	OrdersUnread
+	// GrowthUndecided stands in the way of one query.
+	GrowthUndecided
 )
 
 // State is how status shows a storage node.
@@ -68,6 +70,8 @@ var reasons = map[Reason]struct {
 	BeforeStart:   {Up, "the window ends before the network began: check its dates"},
 	BeforeAdded:   {Unknown, "subregion {n} was added to the network later, and had not begun by then"},
 	AfterEnd:      {Up, "the window reaches past the last period that this network can number"},
+
+	GrowthUndecided: {Impaired, "a 'levee grow' broke off, and a control process that is out of reach may have added subregions near subregion {n}: bring that process back, or replace it"},
 }
 
 // State returns the state of a storage node of which r is the worst that can be said.

@@ -50,7 +50,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker, withdrawer: &n.withdrawer}
 	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, repeats: report.Repeats{Size: 1 << 14}}
 
-	n.assessor = assessor{plan: plan, clock: &n.clock, follower: &n.follower, history: &n.history}
+	n.assessor = assessor{plan: plan, book: n.Revisions, clock: &n.clock, follower: &n.follower, history: &n.history}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}
 	n.auditor = auditor{history: &n.history, plan: plan, clock: &n.clock, inquiries: &n.inquiries, layout: &n.layout, startup: &n.startup, public: n.public,
 		ledger: n.ledger, disk: n.Disk, random: random, office: &n.office, peers: &n.peers}

@@ -9,12 +9,14 @@ import (
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
 // assessor says whether a subregion can be answered for, and releases the queries that wait for it.
 type assessor struct {
 	plan     *roster.Plan
+	book     *revision.Book
 	clock    *timekeeping
 	follower *follower
 	history  *history
@@ -53,7 +55,15 @@ func (a *assessor) facts(sub *subregion) availability.Facts {
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
 	return availability.Facts{Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
-		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil}
+		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub)}
+}
+
+// undecided returns when sensors that can come to a subregion would begin, if it is not known whether they have been added.
+func (a *assessor) undecided(sub *subregion) roster.Time {
+	if _, from := a.book.State().Undecided(); from != 0 && sub.index+a.plan.Reach >= a.plan.Subregions() {
+		return a.plan.PeriodStart(from)
+	}
+	return 0
 }
 
 // keptFor is how long readings are sure to be kept. A horizon spares a period

@@ -192,6 +192,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	background.Go(func() { s.webhookAddress.share(ctx) })
 	background.Go(func() { s.watchControls(ctx) })
 	background.Go(func() { s.attend(ctx) })
+	background.Go(func() { s.watchClaims(ctx) })
 	background.Go(func() {
 		<-ctx.Done()
 		s.feeds.close()

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -80,4 +81,36 @@ func (s *Server) checkNotice(a roster.Amendment) error {
 		return errors.New("the growth was held up until too near its first period")
 	}
 	return nil
+}
+
+// watchClaims ends the claims of growth that broke off, until ctx ends.
+func (s *Server) watchClaims(ctx context.Context) {
+	for {
+		s.lapseClaim(ctx)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(askReplicaEvery):
+		}
+	}
+}
+
+// lapseClaim asks every control process once none can take the growth any more, with room for their clocks to differ.
+// If none has taken it, it says so in a revision, so that they need not all be asked again after a restart.
+func (s *Server) lapseClaim(ctx context.Context) {
+	book := s.Node.Revisions
+	claim, from := book.State().Undecided()
+	if from == 0 || len(book.State().Amendments) != s.Plan.Edition() {
+		return
+	}
+	if now, err := s.checkedNow(); err != nil || s.Plan.PeriodStart(from).Sub(now) > leastNotice/2 || len(s.revisionSync.withAll(ctx)) > 0 {
+		return
+	}
+	book.SaveAgain() // it waits for an amendment that this process is taking
+	if still, _ := book.State().Undecided(); still == claim {
+		if err := s.Node.Revise(nil, revision.Change{Lapse: &claim}); err != nil {
+			s.Log.Error("cannot end the claim of a growth that broke off", "error", err)
+		}
+		s.Wake()
+	}
 }

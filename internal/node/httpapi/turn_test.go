@@ -5,8 +5,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
-	"example.com/levee/internal/platform/known"
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -34,7 +35,11 @@ func (w *world) canvass(root *revision.Book) (vote revision.Vote) {
 
 // proposeSpare claims a turn to add a spare from a period on.
 func (w *world) proposeSpare(root *revision.Book, from roster.Period) revision.Proposal {
-	a := roster.Amendment{Edition: 1, Growth: &roster.Growth{Spares: 1, From: from}}
+	return w.proposeGrowth(root, roster.Growth{Spares: 1, From: from})
+}
+
+func (w *world) proposeGrowth(root *revision.Book, g roster.Growth) revision.Proposal {
+	a := roster.Amendment{Edition: 1, Growth: &g}
 	if err := root.Revise(rootKey, nil, revision.NewClaim(must(w.plan.Amended(a)))); err != nil {
 		w.Fatal(err)
 	}
@@ -95,22 +100,72 @@ func TestAReplicasPassEndsWithItsRemoval(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGrowthThatOneProcessAloneHasTakenSurfacesLate(t *testing.T) {
+// claimSubregion has every control process take a claim to add a subregion. It returns the amendment, and its first time.
+func (w *world) claimSubregion() (revision.Proposal, roster.Time) {
+	root, from := newBook(), w.plan.PeriodAt(w.now())+4
+	proposal := w.proposeGrowth(root, roster.Growth{Subregions: 1, Sensors: 40, From: from})
+	for _, control := range w.controls {
+		if err := control.Revisions.Add(root.State().Signed()...); err != nil {
+			w.Fatal(err)
+		}
+	}
+	return proposal, w.plan.PeriodStart(from)
+}
+
+// runUntil is for a world that does not run by itself.
+func (w *world) runUntil(end roster.Time) {
+	for w.now() < end {
+		w.step(100 * time.Millisecond)
+	}
+}
+
+// labelsAt returns control 2's labels for the last two subregions that a sensor of an added one cannot and can reach.
+func (w *world) labelsAt(from, to roster.Time) []api.Label {
+	edge := subregions - w.plan.Reach
+	a := must(w.client(2).Query(w.Context(), api.Query{Kind: "moisture", Subregions: []int{edge - 1, edge}, From: from.Stamp(), To: to.Stamp()}))
+	return []api.Label{a.Subregions[0].Label, a.Subregions[1].Label}
+}
+
+func TestNoAnswerIsVouchedForThatGrowthWhichOneProcessAloneMayHaveTakenWouldChange(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, settled, certified)
-	from := w.plan.PeriodAt(w.now()) + 1000
-	proposal := w.proposeSpare(newBook(), from)
-	w.cut[0].Store(true)
-	if err := w.controls[0].Revisions.AddInTurn(proposal.Amendment, w.servers[0].checkNotice); err != nil {
-		t.Fatal(err)
+	for name, taken := range map[string]bool{"it has taken it": true, "it has not": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 0, certified)
+			w.runUntil(start.Add(time.Minute))
+			proposal, from := w.claimSubregion()
+			if w.servers[2].lapseClaim(t.Context()); w.controls[2].Revisions.State().Number > 1 {
+				t.Fatal("the claim lapses while its growth can still be taken")
+			}
+			w.cut[0].Store(true)
+			w.kill(0)
+			if taken {
+				if err := w.controls[0].Revisions.AddInTurn(proposal.Amendment, w.servers[0].checkNotice); err != nil {
+					t.Fatal(err)
+				}
+			}
+			w.runUntil(from.Add(time.Minute))
+			w.keepRunning()
+			w.servers[2].lapseClaim(t.Context())
+			if got := w.labelsAt(from.Add(-time.Minute), from.Add(-time.Second)); !slices.Equal(got, []api.Label{api.Complete, api.Complete}) {
+				t.Errorf("before the first period: %v", got)
+			}
+			if got := w.labelsAt(from, from.Add(30*time.Second)); !slices.Equal(got, []api.Label{api.Complete, api.Unavailable}) {
+				t.Errorf("from the first period on: %v", got)
+			}
+			w.killed[0].Store(false)
+			state := w.controls[2].Revisions.State
+			w.eventually("it is decided", func() bool {
+				w.servers[2].lapseClaim(t.Context())
+				_, undecided := state().Undecided()
+				return undecided == 0
+			})
+			if grown := len(state().Amendments) > 0; grown != taken {
+				t.Fatalf("the growth is in force: %v", grown)
+			}
+			if !taken {
+				w.eventually("it is complete", func() bool { return w.labelsAt(from, from.Add(30*time.Second))[1] == api.Complete })
+			}
+		})
 	}
-	w.skew[1].Store(int64(w.plan.PeriodStart(from + 1).Sub(w.now()))) // for control 1, its first period has passed
-	if err := w.controls[1].Revisions.Add(w.controls[0].Revisions.State().Signed()...); err != nil {
-		t.Fatal(err)
-	}
-	found := ""
-	if len(w.controls[1].Revisions.State().Amendments) > 0 {
-		found = "the growth comes into force after its first period"
-	}
-	known.Issue(t, found)
 }

@@ -23,6 +23,8 @@ type Change struct {
 	Claim  *Claim     `cbor:"6,keyasint,omitempty"`
 	Turn   *Turn      `cbor:"7,keyasint,omitempty"`
 	Settle Settlement `cbor:"8,keyasint,omitempty"`
+	// Lapse names a claim whose growth no control process has taken, or still can.
+	Lapse *ID `cbor:"14,keyasint,omitempty"`
 
 	Pin      *Pin   `cbor:"10,keyasint,omitempty"`
 	AddToken *Token `cbor:"11,keyasint,omitempty"`

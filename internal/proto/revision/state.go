@@ -42,6 +42,9 @@ type State struct {
 	known   map[ID]bool
 	// editions names the revisions that have the Amendments.
 	editions []ID
+	// undecided and undecidedFrom are what Undecided returns.
+	undecided     ID
+	undecidedFrom roster.Period
 	// standing has the revisions that are not void, and endings those that revoke or rotate each name.
 	standing map[ID]*entry
 	endings  map[string][]*entry
@@ -68,6 +71,7 @@ func newState(entries []entry) *State {
 		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
 	s.judge()
 	s.orderAmendments()
+	s.findUndecided()
 	digest := sha256.New()
 	var rekeys []*Rekey
 	for _, e := range entries {

@@ -18,6 +18,9 @@ import (
 //
 // An amendment that was taken by one process, whose disk was then lost, can come to light after
 // another of its edition. It was never settled, and so displaces none that was.
+//
+// Growth can likewise come to light after its first period. So its claim has that period, and no answer that the growth
+// would change is vouched for until the edition has been made, or every control process has been asked and the claim has lapsed.
 
 // Claim begins a turn, and ends all before it.
 type Claim struct {
@@ -25,11 +28,34 @@ type Claim struct {
 	Edition, Replicas int
 	// Nonce tells apart two claims that are otherwise the same.
 	Nonce string
+	// From is the first period of the subregions that it would add, or 0 if it adds none.
+	From roster.Period `cbor:",omitempty"`
 }
 
 // NewClaim returns the change that claims the turn to make a plan.
 func NewClaim(next *roster.Plan) Change {
-	return Change{Claim: &Claim{Edition: next.Edition(), Replicas: next.Replicas, Nonce: rand.Text()}}
+	claim := &Claim{Edition: next.Edition(), Replicas: next.Replicas, Nonce: rand.Text()}
+	if g := next.Amendments()[claim.Edition-1].Growth; g != nil && g.Subregions > 0 {
+		claim.From = g.From
+	}
+	return Change{Claim: claim}
+}
+
+// Undecided returns the claim to add subregions that would begin first, of those that have neither
+// lapsed nor had their edition made. A control process that is out of reach may have taken its amendment.
+func (s *State) Undecided() (claim ID, from roster.Period) { return s.undecided, s.undecidedFrom }
+
+func (s *State) findUndecided() {
+	lapsed := map[ID]bool{}
+	for _, e := range slices.Backward(s.entries) { // a lapse comes after its claim
+		switch c := e.Change.Claim; {
+		case s.standing[e.id] == nil:
+		case e.Change.Lapse != nil:
+			lapsed[*e.Change.Lapse] = true
+		case c != nil && c.From != 0 && c.Edition > len(s.editions) && !lapsed[e.id] && (s.undecidedFrom == 0 || c.From < s.undecidedFrom):
+			s.undecided, s.undecidedFrom = e.id, c.From
+		}
+	}
 }
 
 // Turn says where an amendment belongs.
