@@ -477,7 +477,7 @@ components:
     era:
       name: Levee-Era
       in: header
-      description: The `era` of the client's cluster.json. If that is of a restored copy of this network, the request is refused with 412.
+      description: The `era` of the client's cluster.json. If that is of a restored copy of this network, or of any restore that it does not descend from, the request is refused with 412.
       schema: {type: integer}
     alarm: {name: id, in: path, required: true, schema: {type: string}}
     sensor: {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}

@@ -24,5 +24,7 @@ New certificates at each restore would have shut out survivors, which may have t
 - The `cluster.json` that a supervisor writes had no era, on one machine or in a share. A copy's `levee sensors retire` was carried out by the real network. It has one now: `TestTheClusterFileOfARestoredMachineNamesItsEra`.
 - A copy's storage machine opened a line at the real switchboard, which displaced the real machine's. A line now names its era: `TestOnlyAMachineOfNoLaterEraGetsALine`.
 
-**What is left.** A copy that was restored before the real network was has the earlier era, and so passes for the lost network. Refusing every era that the backup does not descend from would shut out the survivors of
-a restored network that is lost again before its first backup. `TestKnownIssueACopyRestoredBeforeTheRealRestorePassesForTheLostNetwork` shows it.
+**A copy that was restored before the real network was** has the earlier era, and so passed for the lost network. Reading the fix showed that. Each restore is signed in the era of its backup, so a network knows which eras it descends from. Its API, links, radios and switchboard now refuse every other.
+Such a copy cannot be told from a restored network that is lost again before its first backup. So the operator decides: a survivor of that joins once its restored share has been copied over its directory, and its programs need the new `cluster.json`.
+`network.json` has the field `descent`, for radios and switchboards. In a network that was restored without it, those two still let in any earlier era.
+Tests: `TestACopyRestoredBeforeTheRealRestoreDoesNotPassForTheLostNetwork` and, on real processes, `TestAMachineOfAnotherRestoreJoinsOnlyWithItsRestoredShare`.

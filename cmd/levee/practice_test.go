@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -65,4 +66,37 @@ func TestTheClusterFileOfARestoredMachineNamesItsEra(t *testing.T) {
 		t.Errorf("it says: %s", said)
 	}
 	levee(t, 0, "sensors", "retire", "3", "--dir", realShares["hq"])
+}
+
+// The first restore may be a copy for practice, or a network that was lost again before its first backup.
+func TestAMachineOfAnotherRestoreJoinsOnlyWithItsRestoredShare(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list("hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage"))
+	startAll := func() {
+		s.start("hq", "a", "b", "c")
+		s.running = open(t, s.dir)
+	}
+	startAll()
+	s.awaitComplete()
+	saved := backUp(t, s.dir)
+	s.loseAndRestore(saved)
+	startAll()
+	s.awaitComplete(1)
+	other, survivor := s.dir, s.shares["b"]
+	s.loseAndRestore(saved)
+	s.shares["b"] = survivor
+	startAll()
+	s.awaitComplete(0)
+	levee(t, 1, "sensors", "retire", "3", "--dir", other)
+	if part := s.ask(recent(1)).Subregions[0]; !strings.Contains(part.Reason, "storage 1 is down") {
+		t.Errorf("with the other restore's machine running, its subregion is %+v", part)
+	}
+
+	s.ups["b"].end(syscall.SIGTERM)
+	if out, err := exec.CommandContext(t.Context(), "cp", "-a", filepath.Join(s.dir, "hosts", "b")+"/.", survivor).CombinedOutput(); err != nil {
+		t.Fatal(err, string(out))
+	}
+	s.start("b")
+	s.awaitComplete(1)
 }

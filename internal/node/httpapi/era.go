@@ -7,9 +7,9 @@ import (
 	"example.com/levee/api"
 )
 
-// refuseLaterEra keeps out a copy of this network that was restored for practice, which has its addresses and
-// tokens. A client from before a restore is served, so that programs need no new cluster.json.
-func (s *Server) refuseLaterEra(c *call) error {
+// refuseOtherEra keeps out a copy of this network that was restored for practice, which has its addresses and
+// tokens. A client of a network that this one descends from is served, so that programs need no new cluster.json.
+func (s *Server) refuseOtherEra(c *call) error {
 	named := c.Request.Header.Get(api.EraHeader)
 	if named == "" || c.role == anyone && !c.root {
 		return nil
@@ -20,6 +20,9 @@ func (s *Server) refuseLaterEra(c *call) error {
 	case era > int(s.Node.Revisions.State().Era):
 		return problem(http.StatusPreconditionFailed, "the request is for a restored copy, and this is the network that it was restored from: "+
 			"stop this one first, or run the copy where it cannot reach these machines")
+	case s.Node.Revisions.State().Descent().Excludes(era):
+		return problem(http.StatusPreconditionFailed, "the request is for another restore of this network, such as a copy for practice: "+
+			"to reach this one, use the cluster.json of the directory that it was restored into")
 	}
 	return nil
 }

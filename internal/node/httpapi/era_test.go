@@ -1,13 +1,11 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -41,15 +39,21 @@ func TestALaterEraIsRefusedAsOpenAPISays(t *testing.T) {
 	}
 }
 
-// Such a copy cannot be told from a network that was restored from the same backup, and then lost again.
-func TestKnownIssueACopyRestoredBeforeTheRealRestorePassesForTheLostNetwork(t *testing.T) {
+func TestACopyRestoredBeforeTheRealRestoreDoesNotPassForTheLostNetwork(t *testing.T) {
 	t.Parallel()
-	w, backup := newWorld(t, settled, certified), newBook().State()
-	practice := revision.NewRestore(backup, 5000)
-	w.reviseAsRoot(revision.NewRestore(backup, 9000))
-	found := ""
-	if status := w.statusInEra(strconv.Itoa(int(practice.Restore.Era))); status != http.StatusPreconditionFailed {
-		found = fmt.Sprint("the copy's client gets ", status)
+	w, copied := newWorld(t, settled, certified), newBook()
+	if err := copied.Revise(rootKey, nil, revision.NewRestore(copied.State(), 5000)); err != nil {
+		t.Fatal(err)
 	}
-	known.Issue(t, found)
+	book := w.controls[0].Revisions
+	w.reviseAsRoot(revision.NewRestore(book.State(), 3000))
+	w.reviseAsRoot(revision.NewRestore(book.State(), 9000))
+	if err := book.Add(copied.State().Signed()...); err != nil { // to know of it is not to descend from it
+		t.Fatal(err)
+	}
+	for era, want := range map[int]int{0: http.StatusOK, 3000: http.StatusOK, 5000: http.StatusPreconditionFailed, 9000: http.StatusOK} {
+		if got := w.statusInEra(strconv.Itoa(era)); got != want {
+			t.Errorf("era %d gets %d", era, got)
+		}
+	}
 }

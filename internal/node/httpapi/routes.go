@@ -154,7 +154,7 @@ func (s *Server) handler(r route) http.HandlerFunc {
 var noStore, noSniff = []string{"no-store"}, []string{"nosniff"}
 
 func (s *Server) dispatch(r route, c *call) (err error) {
-	if err := s.refuseLaterEra(c); err != nil {
+	if err := s.refuseOtherEra(c); err != nil {
 		return err
 	}
 	switch {

@@ -12,6 +12,7 @@ import (
 // A restored network has the certificates and the addresses of the one that it came from, which may still
 // be running. So a caller names its era in the handshake, as a protocol, and is refused before it can displace
 // anybody. One of an earlier era may have outlived its network, and is let in unless it could give orders.
+// An era that this network does not descend from may be a copy's, whose readings and lock-outs are not real.
 
 const eraProtocol = "era-"
 
@@ -50,6 +51,8 @@ func (l *Links) admittingEra(theirs *int) *tls.Config {
 		who, err := named(s.PeerCertificates[0])
 		if own := l.era(l.role); err == nil && (*theirs > own || *theirs < own && who.Role == message.Control && l.role == message.Control) {
 			err = fmt.Errorf("%s is of era %d, and this process of era %d: one is from a restore of the other's network", who, *theirs, own)
+		} else if err == nil && *theirs < own && l.options.Foreign != nil && l.options.Foreign(*theirs) {
+			err = fmt.Errorf("%s is of era %d, another restore of this network: stop it if it is a copy for practice, or else copy its restored share over its directory", who, *theirs)
 		}
 		return err
 	}

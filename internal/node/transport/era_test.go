@@ -6,8 +6,14 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
+// copied is an era that no network of these tests descends from.
+const copied = 3000
+
 func inEra(era int) func(*Options) {
-	return func(o *Options) { o.Era = func(message.Role) int { return era } }
+	return func(o *Options) {
+		o.Era = func(message.Role) int { return era }
+		o.Foreign = func(theirs int) bool { return theirs == copied }
+	}
 }
 
 func TestOnlyAStorageNodeOfAnEarlierEraIsLetInAcrossARestore(t *testing.T) {
@@ -16,7 +22,7 @@ func TestOnlyAStorageNodeOfAnEarlierEraIsLetInAcrossARestore(t *testing.T) {
 		who      message.Addr
 		era      int
 		admitted bool
-	}{{storage0, present, true}, {storage0, 0, true}, {storage0, present + 1, false}, {control1, present, true}, {control1, 0, false}, {control1, present + 1, false}} {
+	}{{storage0, present, true}, {storage0, 0, true}, {storage0, copied, false}, {storage0, present + 1, false}, {control1, present, true}, {control1, 0, false}, {control1, present + 1, false}} {
 		ca := must(NewCA())
 		callee := start(t, ca, control0, inEra(present))
 		callee.Start()

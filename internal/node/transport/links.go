@@ -60,7 +60,9 @@ type Options struct {
 	Detour Detour
 	// Era, if set, returns the process's era, for the links on which a process of that role is called.
 	Era func(called message.Role) int
-	Log *slog.Logger
+	// Foreign, if set, reports whether an earlier era is one that the process's network does not descend from.
+	Foreign func(era int) bool
+	Log     *slog.Logger
 }
 
 // Links is all of one process's connections. It is safe for concurrent use.

@@ -48,6 +48,8 @@ type manifest struct {
 	Keyed int `json:"keyed,omitempty"`
 	// Era is that of the restore which made the directory. Earlier releases left it out.
 	Era revision.Era `json:"era,omitempty"`
+	// Descent is that restore's, for those that keep no revisions. Earlier releases left it out.
+	Descent revision.Descent `json:"descent,omitempty"`
 }
 
 // Directory is a cluster's directory, or one machine's share of it.

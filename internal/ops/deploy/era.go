@@ -19,6 +19,9 @@ var ErrOtherEra = errors.New("this directory is not that of the network which ru
 // Era returns that of the restore which made the directory, or 0 if none did or an earlier release's did.
 func (d *Directory) Era() revision.Era { return d.manifest.Era }
 
+// Descent returns the eras through which the directory has come, or nil if it does not say.
+func (d *Directory) Descent() revision.Descent { return d.manifest.Descent }
+
 // joinedEra returns the era that a share's processes know of, if any of them keeps revisions. It is
 // later than the share's own if they outlived their network, and have joined the restored one.
 func (d *Directory) joinedEra() (_ revision.Era, known bool) {
@@ -71,6 +74,7 @@ func (d *Directory) entering(era revision.Era) *Directory {
 	}
 	entered := *d
 	entered.Plan, entered.manifest.Amendments, entered.manifest.Era = d.Plan.Origin(), nil, era
+	entered.manifest.Descent = nil
 	return &entered
 }
 

@@ -162,6 +162,7 @@ func (d *Directory) beginEra() error {
 	change := revision.NewRestore(r.State(), api.TimeOf(time.Now()))
 	d.manifest.Era = change.Restore.Era
 	err = r.Revise(nil, change)
+	d.manifest.Descent = r.State().Descent()
 	for i := 0; err == nil && i < d.Count(message.Control); i++ { // the root has all theirs: see CheckOwnStore
 		err = os.RemoveAll(d.FileOf(message.ControlAddr(i), revisionsFile))
 	}

@@ -50,6 +50,25 @@ func NewRestore(s *State, now api.Time) Change {
 	return Change{Restore: r}
 }
 
+// Descent is the eras through which a network has come, the latest first.
+type Descent []Era
+
+// Descent follows the restores back to era 0. Each was made in the era of its backup.
+func (s *State) Descent() Descent {
+	descent := Descent{s.Era}
+	for era := s.Era; era != 0; descent = append(descent, era) {
+		i := slices.IndexFunc(s.entries, func(e entry) bool { return e.Change.Restore != nil && e.Change.Restore.Era == era && e.Era < era })
+		if era = 0; i >= 0 {
+			era = s.entries[i].Era
+		}
+	}
+	return descent
+}
+
+// Excludes reports whether an era is that of another restore, of which this network's backup knew nothing.
+// It may be a copy that was restored for practice. An empty Descent is not known, and excludes none.
+func (d Descent) Excludes(era int) bool { return len(d) > 0 && !slices.Contains(d, Era(era)) }
+
 // Bearer is the token that asked for a change.
 type Bearer struct {
 	Name string
