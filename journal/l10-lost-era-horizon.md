@@ -6,7 +6,7 @@
 
 **Fix.** A horizon names its era, and `OpenHorizon` refuses any other. A restored control process signs the backup's horizons again when it opens,
 so it refuses to start in a folder that has the lost network's revisions. A restore says that its era's horizons are
-marked; in one that an earlier release made they are not, so those without an era stay valid there.
+marked; in one that an earlier release made they are not: see below.
 
 The survivor has really deleted batches, so its chains may begin after the backup's end. On learning of the era it is opened again, takes those chains out of its logs, and is refilled like an empty disk.
 Each batch that it took out goes back if its parent turns up. Otherwise the node logs its reports again, since they prove themselves. Its segments stay.
@@ -23,3 +23,12 @@ My first version left their entries unread if earlier ones had expired. The node
 **Tests.** `TestASurvivorBringsItsReadingsAndNotItsHorizons`, `TestASurvivorsSegmentsCountThoughTheLostNetworkExpiredTheEntriesBeforeTheirs`, `TestNoNodeObeysAHorizonOfTheLostNetwork`, `TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored`.
 
 **An independent try** restored backups of 0.2.0 and 0.3.0, and upgraded networks that those had restored, on real processes and with a survivor. Nothing was deleted. `TestBackupsAndRestoresOfEarlierReleasesOpenWhole` keeps such files.
+
+**After an earlier release's restore**, a lost network's horizon still bound, as reading the fix showed. By itself it cannot be told from the restored network's own. But who holds it can.
+
+- A control process that has the logs has obeyed its own network's. It signs those again when it opens, and obeys no other that names no era.
+- One with an empty disk must take them to begin its chains. It signs none and gives a holder none until most holders have expired just as much. If it has taken a lost one, that is never, and only its own copy is short.
+- A storage node notes the era in which it is first opened. If it then learns of a restore, it knows that all its horizons are the lost network's.
+
+The cost is the key `Filling` in a control store. A replica of such a network that had missed horizons at the upgrade needs its twin, or an empty disk, to catch up.
+Tests: `TestALostNetworksHorizonDoesNotBindAfterAnEarlierReleasesRestore`, `TestASurvivorBringsNoHorizonIntoANetworkThatAnEarlierReleaseRestored`, `TestAnEmptyReplicaPassesOnNoHorizonThatTheHoldersDoNotBearOut` and `TestOneHolderRefillsANetworkThatAnEarlierReleaseRestored`.

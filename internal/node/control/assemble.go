@@ -77,7 +77,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 		Stored: n.office.fileEntry, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
-		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening}
+		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening, marker: &n.marker}
 	n.history = history{plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
 		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer}
 	n.sealer = sealer{plan: plan, clock: &n.clock, ledger: n.ledger, catalog: segments, disk: n.Disk, signer: signer,
@@ -96,7 +96,9 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	}
 	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
-	n.public.PresentEra = n.Revisions.PresentEra
+	n.marker = marker{book: n.Revisions, disk: n.Disk, layout: &n.layout, signer: signer}
+	n.public.PresentEra = n.marker.presentEra
+	n.marker.open()
 	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
 		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{},
@@ -104,8 +106,6 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office, saved: map[savedLog][]signedlog.Vector{}}
 	n.ledger.TellBranches(n.revoker.leadsTo)
 	for _, sub := range n.layout.subregions {
-		sub.data.Reissue(signer)
-		sub.office.Reissue(signer)
 		for _, h := range sub.holders {
 			n.pinner.guard(h)
 		}

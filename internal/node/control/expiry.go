@@ -40,6 +40,7 @@ type expirer struct {
 	ledger  *ledger.Ledger
 	startup *startup
 	office  *office
+	marker  *marker
 	// reopening knows whether plan is the latest.
 	reopening *reopening
 

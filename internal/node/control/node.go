@@ -73,6 +73,7 @@ type Node struct {
 	reader   reader
 	terminus terminus
 	savings  savings
+	marker   marker
 
 	// Passing them on.
 	replicator replicator

@@ -145,7 +145,9 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 		reply = catchup.Serve(source.Archive, f)
 	}
 	if p == nil {
-		node.served.Spend(now, catchup.ServeCost(reply))
+		if node.served.Spend(now, catchup.ServeCost(reply)); reply.Horizon != nil && n.marker.filling.Load() {
+			reply = catchup.Decline(f, message.NotYet)
+		}
 		n.Out.Send(node.addr, &message.Message{Batches: reply})
 		return
 	}

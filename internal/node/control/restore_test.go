@@ -13,7 +13,6 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
@@ -164,6 +163,7 @@ func TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored(t 
 	want := earlier.askAt(0, q)
 	b := earlier.beginEra(earlier.plan, false)
 	for _, who := range b.order {
+		b.disks[who].Write(disk.Delete([]byte("Joined"))) // which that release did not write
 		b.startInEra(who, b.disks[who])
 	}
 	b.startInEra(store(2), disk.NewMemory())
@@ -278,16 +278,98 @@ func TestASurvivorsSegmentsCountThoughTheLostNetworkExpiredTheEntriesBeforeTheir
 	}
 }
 
-// Such a horizon cannot be told from the restored network's own.
-func TestKnownIssueALostNetworksHorizonBindsAfterAnEarlierReleasesRestore(t *testing.T) {
+// afterEarlierRestore returns a network that an earlier release restored, and a horizon of the lost one.
+func afterEarlierRestore(t *testing.T) (restoredBench, *message.Message) {
 	lost := running(t)
 	b := lost.beginEra(lost.plan, false)
 	b.restoreBut(message.Addr{}, lost.disks[center(0)])
 	log := b.logOn(center(0), 2)
-	b.nodes[center(0)].Receive(b.now, store(2), &message.Message{Horizon: signedlog.Horizon{Log: log.Log, Floor: log.Vector()}.Sign(b.authority.Signer())})
-	found := ""
-	if !b.original(center(0), 2, 0) {
-		found = "the restored batch is deleted"
+	return b, &message.Message{Horizon: signedlog.Horizon{Log: log.Log, Floor: log.Vector()}.Sign(b.authority.Signer())}
+}
+
+func TestALostNetworksHorizonDoesNotBindAfterAnEarlierReleasesRestore(t *testing.T) {
+	b, horizon := afterEarlierRestore(t)
+	b.startInEra(center(1), disk.NewMemory())
+	b.run(30 * time.Second)
+	for c := range 2 {
+		b.nodes[center(c)].Receive(b.now, store(2), horizon)
+		if b.run(time.Second); !b.original(center(c), 2, 0) || !b.original(store(1), 2, 0) {
+			t.Errorf("control %d has the restored batch deleted", c)
+		}
 	}
-	known.Issue(t, found)
+}
+
+func TestASurvivorBringsNoHorizonIntoANetworkThatAnEarlierReleaseRestored(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	kept := lost.skip(21)
+	lost.hear(2, kept)
+	lost.run(5 * time.Second)
+	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+	lost.restartUnder(roster.Amendment{Retention: 6 * time.Minute})
+	lost.run(9 * time.Minute)
+	flood := lost.skip(21)
+	lost.hear(2, flood)
+	lost.run(5 * time.Second)
+	if lost.original(store(2), 2, kept.Period) {
+		t.Fatal("the lost network has deleted nothing")
+	}
+
+	b := lost.beginEra(plan, false)
+	b.restoreBut(store(2), backup)
+	b.startInEra(store(2), b.disks[store(2)])
+	b.run(5 * time.Minute)
+	b.expectNoMisbehaviour()
+	if a := b.fromStorageAlone(b.above80(2)); len(a.Readings) != 2 || a.Label == api.Unavailable {
+		t.Errorf("it is %s, with %d rows", a.Label, len(a.Readings))
+	}
+}
+
+// To a process that has nothing, such a horizon is just like those of the restored network, which it needs.
+func TestAnEmptyReplicaPassesOnNoHorizonThatTheHoldersDoNotBearOut(t *testing.T) {
+	b, horizon := afterEarlierRestore(t)
+	b.kill(center(0))
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		if m.Batches != nil {
+			return nil
+		}
+		return m
+	}
+	b.startInEra(center(1), disk.NewMemory())
+	b.run(3 * time.Second)
+	b.nodes[center(1)].Receive(b.now, store(2), horizon)
+	if b.logOn(center(1), 2).Reminder(0) == nil {
+		t.Fatal("it has not taken the horizon")
+	}
+	b.heal()
+	b.run(30 * time.Second)
+	b.startInEra(center(1), b.afterPowerCut(center(1)))
+	b.startInEra(center(0), b.afterPowerCut(center(0)))
+	b.run(time.Minute)
+	for _, who := range []message.Addr{center(0), store(1), store(2), store(3)} {
+		if !b.original(who, 2, 0) {
+			t.Errorf("%v has deleted the restored batch", who)
+		}
+	}
+}
+
+func TestOneHolderRefillsANetworkThatAnEarlierReleaseRestored(t *testing.T) {
+	t.Parallel()
+	earlier := running(t, sealsSoon)
+	earlier.run(6 * time.Minute)
+	b := earlier.beginEra(earlier.plan, false)
+	for _, who := range b.order {
+		d := disk.NewMemory()
+		if who.Role == message.Storage && who != store(1) && who != store(3) {
+			d = b.disks[who]
+			d.Write(disk.Delete([]byte("Joined")))
+		}
+		b.startInEra(who, d)
+	}
+	b.run(2 * time.Minute)
+	for _, node := range b.control(0).Nodes(b.now) {
+		if node.Copies != 3 {
+			t.Errorf("there are %d copies of subregion %d", node.Copies, node.Subregion)
+		}
+	}
 }

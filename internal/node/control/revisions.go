@@ -49,6 +49,7 @@ func (n *Node) tickRevisions() {
 	n.withdrawer.review()
 	n.comparer.tick()
 	n.savings.tick()
+	n.marker.tick()
 	n.gossip.Tick(n.clock.Steady())
 }
 

@@ -15,7 +15,7 @@ import (
 // network's plan and horizons. What is left of a chain that those had cut may not fit on to what the backup
 // has. The reports in such stray batches prove themselves, so the node logs them again.
 
-// joinedKey holds the last era that the store has been fitted for.
+// joinedKey holds the last era that the store has been fitted for. Earlier releases left it out.
 var joinedKey = []byte("Joined")
 
 // straysDivisor is to strays as adoptionDivisor is to one neighbour.
@@ -34,19 +34,22 @@ type rejoining struct {
 func (n *Node) rejoin() (err error) {
 	n.era = n.Public.Era().Number
 	joined := 0
-	if blob := n.Disk.Get(joinedKey); blob != nil {
+	blob := n.Disk.Get(joinedKey)
+	if blob != nil {
 		err = codec.DecodeOwn(blob, &joined)
+	} else if n.era == 0 {
+		n.noteJoined()
 	}
 	if err == nil && joined < n.era {
 		for i, c := range n.copies {
-			a, err := c.Rejoin()
+			a, err := c.Rejoin(blob != nil)
 			if err != nil {
 				return err
 			}
 			n.copies[i] = n.newCopy(a)
 		}
-		n.Disk.Write(disk.Change{Key: adoptedKey, Value: codec.Encode(make([]signedlog.Vector, len(n.copies)))},
-			disk.Change{Key: joinedKey, Value: codec.Encode(n.era)})
+		n.Disk.Write(disk.Change{Key: adoptedKey, Value: codec.Encode(make([]signedlog.Vector, len(n.copies)))})
+		n.noteJoined()
 	}
 	n.relogged = catchup.WriteRation(n.Plan, n.Index)
 	n.relogged.PerSecond, n.relogged.Saved = n.relogged.PerSecond/straysDivisor, steady.Patience
@@ -60,6 +63,8 @@ func (n *Node) rejoin() (err error) {
 	}
 	return err
 }
+
+func (n *Node) noteJoined() { n.Disk.Write(disk.Change{Key: joinedKey, Value: codec.Encode(n.era)}) }
 
 // leftBehind reports whether the node has learnt of a restore, and must be opened again to be rid of the lost network's orders.
 func (n *Node) leftBehind() bool {

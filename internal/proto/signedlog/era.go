@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
 )
 
 // A restore begins an era, in which the lost network's horizons bind nobody: they may let go of what the
@@ -14,35 +15,39 @@ import (
 // the lost network goes back to before its horizons, and is refilled as an empty disk is.
 
 // earlierHorizons returns the stored horizons that no longer bind, each with its key.
-func (a *Archive) earlierHorizons() (keys [][]byte, horizons []Horizon) {
+func (a *Archive) earlierHorizons(present keys.Era) (at [][]byte, horizons []Horizon) {
 	a.disk.Scan(a.key(tableHorizon), disk.End(a.key(tableHorizon)), func(key, value []byte) bool {
 		var h Horizon
-		if codec.Signed(value).Peek(kindHorizon, &h) == nil && h.Era < a.public.Era().Number && !h.binds(a.public.Era()) {
-			keys, horizons = append(keys, slices.Clone(key)), append(horizons, h)
+		if codec.Signed(value).Peek(kindHorizon, &h) == nil && h.Era < present.Number && !h.binds(present) {
+			at, horizons = append(at, slices.Clone(key)), append(horizons, h)
 		}
 		return true
 	})
-	return keys, horizons
+	return at, horizons
 }
 
 // Reissue signs for the present era the horizons of a copy that has been restored from a backup.
 func (a *Archive) Reissue(key ed25519.PrivateKey) {
-	keys, horizons := a.earlierHorizons()
+	at, horizons := a.earlierHorizons(a.public.Era())
 	for i, h := range horizons {
 		h.Era = a.public.Era().Number
 		signed := h.Sign(key)
-		if slices.Equal(a.disk.Get(keys[i]), a.signedHorizon) {
+		if slices.Equal(a.disk.Get(at[i]), a.signedHorizon) {
 			a.signedHorizon = signed
 		}
-		a.disk.Write(disk.Change{Key: keys[i], Value: signed})
+		a.disk.Write(disk.Change{Key: at[i], Value: signed})
 	}
 }
 
 // Rejoin fits a copy for a later era than it was written in, and returns it in place of a. If it has
 // obeyed horizons that no longer bind, each chain that they cut is taken out, and its batches become strays.
 // The index is made again, since the lost network may have had other sensors. It can be repeated after a crash.
-func (a *Archive) Rejoin() (*Archive, error) {
-	if keys, _ := a.earlierHorizons(); keys != nil {
+//
+// outlived says that the copy is known to be from before the era, so that none of its horizons can be the era's own.
+func (a *Archive) Rejoin(outlived bool) (*Archive, error) {
+	present := a.public.Era()
+	present.Marked = present.Marked || outlived
+	if at, _ := a.earlierHorizons(present); at != nil {
 		for _, floor := range a.horizon.Floor {
 			inc := floor.Incarnation
 			for b := range a.After(Head{Incarnation: inc, Seq: floor.Seq + 1}) {
