@@ -73,6 +73,16 @@ func (b *Book) CheckNames(plan *roster.Plan) error {
 	return nil
 }
 
+// CheckLengths refuses a rule whose lengths could lie in three subregions, since only two are ever judged together.
+func (b *Book) CheckLengths(plan *roster.Plan) error {
+	for i, r := range b.rules {
+		if r.Within > plan.Length && !b.defaults {
+			return fmt.Errorf("danger rule %d: within %v is longer than a subregion: use %v at most, or leave it out to judge each subregion as a whole", i+1, r.Within, plan.Length)
+		}
+	}
+	return nil
+}
+
 func (b *Book) add(plan *roster.Plan, given api.Rule, strict bool) error {
 	r, err := newRule(plan, given)
 	if err != nil {

@@ -12,7 +12,7 @@ func (r *Rule) MetWith(readings []Reading, neighbour Neighbour) bool {
 	if r.Met(readings) {
 		return true
 	}
-	if r.cells == cells || !r.reachable(r.tally(readings).beyond) {
+	if r.span == 0 || !r.reachable(r.tally(readings).beyond) {
 		return false
 	}
 	return r.across(readings, neighbour, -1) || r.across(readings, neighbour, +1)
@@ -20,7 +20,7 @@ func (r *Rule) MetWith(readings []Reading, neighbour Neighbour) bool {
 
 // reachable reports whether so many of a subregion's own readings beyond the limit can meet the rule.
 func (r *Rule) reachable(beyond int32) bool {
-	if r.cells < cells {
+	if r.span > 0 {
 		beyond *= 2
 	}
 	return int(beyond) >= r.Count
@@ -28,12 +28,13 @@ func (r *Rule) reachable(beyond int32) bool {
 
 func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
 	own := r.fromBorder(readings, side)
-	if !r.reachable(own[r.cells-1].beyond) {
+	most := min(r.span-1, cells)
+	if !r.reachable(own[most].beyond) {
 		return false
 	}
 	other := r.fromBorder(neighbour(side), -side)
-	for n := range r.cells {
-		here, there := own[n], other[r.cells-n]
+	for n := r.span - r.cells; n <= most; n++ {
+		here, there := own[n], other[r.span-n]
 		if both := here.plus(there); here.beyond >= there.beyond && r.enough(both.beyond, both.all()) {
 			return true
 		}

@@ -102,6 +102,22 @@ func at(kPa float64, cells ...int) (readings []danger.Reading) {
 	return readings
 }
 
+func TestALengthOfASubregionOrMoreCrossesBordersToo(t *testing.T) {
+	for _, c := range []struct {
+		within    float64
+		own, east int
+		met       bool
+	}{
+		{500, 200, 199, true}, {500, 200, 200, false}, {750, 100, 227, true}, {750, 100, 228, false}, {1000, 0, 255, true}, {1e6, 0, 255, true},
+	} {
+		long := rule(t, api.Threshold{Above: new(80.0), Count: 4, Within: c.within})
+		neighbour := func(side int) []danger.Reading { return map[int][]danger.Reading{+1: at(90, c.east, c.east)}[side] }
+		if long.MetWith(at(90, c.own, c.own), neighbour) != c.met {
+			t.Errorf("%+v is wrong", c)
+		}
+	}
+}
+
 func TestALengthAcrossABorder(t *testing.T) {
 	// 19.5 m is 10 cells.
 	local := rule(t, api.Threshold{Above: new(80.0), Share: 0.5, Count: 4, Within: 19.5})

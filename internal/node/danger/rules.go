@@ -41,6 +41,8 @@ type Rule struct {
 	beyond roster.Range
 	// cells is how many of a subregion's cells are judged together.
 	cells int
+	// span is how many are judged together across a border, of two subregions at most. It is 0 without Within.
+	span int
 	// normal is the values that are not carried from an outage, and strays the share of readings that are beyond in calm weather.
 	normal roster.Range
 	strays float64
@@ -75,7 +77,8 @@ func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 	}
 	r.normal, r.strays = plan.Scales[r.Measures].Normal, strayShare(&plan.Scales[r.Measures], r.beyond)
 	if r.Within > 0 {
-		r.cells = int(max(1, min(cells, math.Ceil(r.Within/plan.Length*cells))))
+		r.span = int(max(1, min(2*cells, math.Ceil(r.Within/plan.Length*cells))))
+		r.cells = min(r.span, cells)
 	}
 	return r, nil
 }
