@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -140,6 +141,43 @@ func TestAQueryGoesToItsShardAndThenTheNext(t *testing.T) {
 	q.Subregions = api.Span(35, 39)
 	if _, err := c.Query(t.Context(), q); err == nil || len(asked) != 4 || [4]int{<-asked, <-asked, <-asked, <-asked} != [4]int{6, 7, 0, 1} {
 		t.Errorf("the wrong servers were asked: %v", err)
+	}
+}
+
+func TestFurtherShardsAreAskedOnceNoNearOneAnswers(t *testing.T) {
+	config := client.Config{ShardSize: 10, Replicas: 2, Patience: time.Hour}
+	dead := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	last := func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/stream") {
+			refuses(http.StatusForbidden)(w, r)
+		} else {
+			well(w, r)
+		}
+	}
+	for _, h := range []http.HandlerFunc{dead, dead, dead, dead, dead, last} {
+		server := httptest.NewServer(h)
+		defer server.Close()
+		config.Servers = append(config.Servers, server.URL)
+	}
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	q := question
+	q.Subregions = api.Span(0, 29)
+	if _, err := c.Query(t.Context(), q); err != nil {
+		t.Error(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	reached := false
+	for _, err := range c.Events(ctx, api.StreamQuery{Query: q}) {
+		p, refused := errors.AsType[*api.Problem](err)
+		reached = refused && p.Status == http.StatusForbidden
+	}
+	if !reached {
+		t.Error("a stream never reaches the last server")
 	}
 }
 

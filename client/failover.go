@@ -57,6 +57,7 @@ func (c *Client) shunned(s *server) bool {
 
 // order returns the servers to try for a request about the subregions: the
 // replicas of one shard, then two of the next, which can answer for the rest.
+// The others follow, for when none of those answers at all.
 func (c *Client) order(subregions []int) []*server {
 	f := c.fleet.Load()
 	shard, turn := f.home, 0
@@ -66,17 +67,23 @@ func (c *Client) order(subregions []int) []*server {
 	if c.spread {
 		turn = int(c.turn.Add(1) % uint64(f.replicas))
 	}
-	var well, shunned []*server
-	for i := range min(len(f.servers), f.replicas+2) {
+	var well, shunned, far []*server
+	for i := range f.servers {
 		index := (shard+i/f.replicas)*f.replicas + (turn+i)%f.replicas
-		if s := f.servers[index%len(f.servers)]; c.shunned(s) {
+		switch s := f.servers[index%len(f.servers)]; {
+		case i >= f.near():
+			far = append(far, s)
+		case c.shunned(s):
 			shunned = append(shunned, s)
-		} else {
+		default:
 			well = append(well, s)
 		}
 	}
-	return append(well, shunned...)
+	return slices.Concat(well, shunned, far)
 }
+
+// near is how many servers are tried even if one has answered. To ask every one would multiply an overload.
+func (f *fleet) near() int { return f.replicas + 2 }
 
 // Reply is the whole body of a response that is not a problem.
 type Reply struct {
@@ -118,7 +125,7 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 	patience += c.RoundTrip() * 3 / 2
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := race{waiting: servers, outcomes: make(chan outcome, len(servers)), progress: newProgress()}
+	r := race{waiting: servers, far: max(0, len(servers)-c.fleet.Load().near()), outcomes: make(chan outcome, len(servers)), progress: newProgress()}
 	r.ask = func(s *server) (*Reply, error) { return c.attempt(ctx, s, req, r.progress) }
 	r.askNext()
 	timer, stall := time.NewTimer(patience), time.NewTimer(stallAfter)
@@ -161,10 +168,13 @@ type race struct {
 	failures         []error
 	// fallback is a degraded server's answer, which stands if no better comes.
 	fallback *Reply
+	// The last far of those waiting are asked only while none has answered.
+	far      int
+	answered bool
 }
 
 func (r *race) askNext() {
-	if len(r.waiting) == 0 {
+	if len(r.waiting) == 0 || r.answered && len(r.waiting) <= r.far {
 		return
 	}
 	s := r.waiting[0]
@@ -179,6 +189,7 @@ func (r *race) askNext() {
 // settle reports whether an outcome ends the race. If not, it asks the next server.
 func (r *race) settle(o outcome) bool {
 	i := slices.Index(r.running, o.server)
+	r.answered = r.answered || o.err == nil || refused(o.err)
 	switch {
 	case o.err == nil && o.reply.Header.Get(api.DegradedHeader) != "":
 		r.fallback = o.reply
@@ -201,6 +212,11 @@ func (r *race) giveUp(why error) (*Reply, error) {
 		return r.fallback, nil
 	}
 	return nil, errors.Join(append(r.failures, why)...)
+}
+
+func refused(err error) bool {
+	_, is := errors.AsType[*api.Problem](err)
+	return is
 }
 
 // final reports whether another server would refuse the request too.

@@ -144,10 +144,14 @@ const (
 
 func (f *follower) run(ctx context.Context) {
 	for {
-		pause := retryPause
-		for _, s := range f.client.order(f.subregions) {
+		pause, answered := retryPause, false
+		for i, s := range f.client.order(f.subregions) {
+			if answered && i >= f.client.fleet.Load().near() {
+				break
+			}
 			f.failures++
 			err := f.follow(ctx, s)
+			answered = answered || f.failures == 0 || refused(err)
 			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
 				return
 			}

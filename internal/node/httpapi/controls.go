@@ -71,13 +71,12 @@ func (s *Server) watchControls(ctx context.Context) {
 }
 
 // watchControl has the node raise an alarm for a dead replica of its own shard.
-// The next shard's are its business only once none of them is left to raise it. Only a process's own answer ends its alarm.
+// A later shard's are its business only once none is left to raise it, there or in between. Only a process's own answer ends its alarm.
 func (s *Server) watchControl(ctx context.Context, index int) {
 	shard, every := s.Plan.Serves(index), askOtherEvery
 	if shard == s.shard {
 		every = askReplicaEvery
 	}
-	alive := func(c int) bool { return s.peers.states.all()[c].State != api.ControlIsDown }
 	var shared *revision.State
 	for {
 		answers := s.peers.check(ctx, index)
@@ -87,7 +86,7 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		switch {
 		case ctx.Err() != nil:
 			return
-		case answers, shard == s.shard, shard == (s.shard+1)%s.Plan.Shards() && !slices.ContainsFunc(s.Plan.ReplicasOf(shard), alive):
+		case answers, shard == s.shard, s.allDownUpTo(shard):
 			s.Node.SawControl(s.Now(), index, answers)
 		}
 		select {
@@ -95,6 +94,17 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		case <-time.After(every):
 		}
 	}
+}
+
+// allDownUpTo reports whether no process answers in the shards after this one's, round to another.
+func (s *Server) allDownUpTo(shard int) bool {
+	states := s.peers.states.all()
+	for n := shard; n != s.shard; n = (n + s.Plan.Shards() - 1) % s.Plan.Shards() {
+		if slices.ContainsFunc(s.Plan.ReplicasOf(n), func(c int) bool { return states[c].State != api.ControlIsDown }) {
+			return false
+		}
+	}
+	return true
 }
 
 // controlStates returns the state of every control process, this one included.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/proto/roster"
 )
 
 func TestOnlyItsOwnAnswerEndsAnotherShardsControlAlarm(t *testing.T) {
@@ -33,5 +34,17 @@ func TestOnlyItsOwnAnswerEndsAnotherShardsControlAlarm(t *testing.T) {
 		if !slices.Contains(down(), "control 2") {
 			t.Fatal("the alarm has ended for the one that is still dead")
 		}
+	}
+}
+
+func TestAShardWatchesThroughDeadOnesToTheNextThatLives(t *testing.T) {
+	config := roster.DefaultConfig(start, 8)
+	config.ShardSize = 2
+	s := &Server{Options: Options{Plan: must(roster.NewPlan(config))}, shard: 2, peers: &peers{states: newControlStates(8)}}
+	for _, c := range []int{6, 7, 0, 1, 2} {
+		s.peers.states.states[c].State = api.ControlIsDown
+	}
+	if got := [3]bool{s.allDownUpTo(3), s.allDownUpTo(0), s.allDownUpTo(1)}; got != [3]bool{true, true, false} {
+		t.Errorf("it answers for the next three shards: %v", got)
 	}
 }
