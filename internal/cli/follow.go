@@ -63,8 +63,7 @@ func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[cl
 			}
 		}
 		for tick := time.Tick(f.every); ctx.Err() == nil; {
-			a, err := c.Query(ctx, f.query)
-			if ctx.Err() != nil || !yield(client.Update{Answer: a, Event: api.Event{Label: new(api.Labeling)}}, err) {
+			if !f.poll(ctx, c, yield) {
 				return
 			}
 			select {
@@ -73,4 +72,28 @@ func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[cl
 			}
 		}
 	}
+}
+
+// poll asks once. If that takes as long as a stream's label lasts, it says so meanwhile.
+func (f *queryFlags) poll(ctx context.Context, c *client.Client, yield func(client.Update, error) bool) (more bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		a   *api.Answer
+		err error
+	)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		a, err = c.Query(ctx, f.query)
+	}()
+	select {
+	case <-done:
+	case <-time.After(api.LabelPatience + c.RoundTrip()):
+		if !yield(client.Update{}, client.ErrNoLabel) {
+			return false
+		}
+		<-done
+	}
+	return ctx.Err() == nil && yield(client.Update{Answer: a, Event: api.Event{Label: new(api.Labeling)}}, err)
 }
