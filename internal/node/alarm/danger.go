@@ -208,6 +208,14 @@ func (e *Episode) DangerLevel() int {
 	return slices.MaxFunc(e.Standing, byGravity).Level
 }
 
+// OpenLevel is DangerLevel for any open danger alarm. One that was found late stands until it is acknowledged.
+func (e *Episode) OpenLevel() int {
+	if shownAs(e.Kind) != api.Danger || !e.Open() || len(e.Standing) == 0 {
+		return 0
+	}
+	return slices.MaxFunc(e.Standing, byGravity).Level
+}
+
 // Newest returns the newest finding of the level that stands. One rule at a time is renewed, so the others' words grow old.
 func (e *Episode) Newest() (found Finding) {
 	for _, f := range e.Standing {

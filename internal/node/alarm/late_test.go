@@ -78,6 +78,15 @@ func TestALateAlarmClosesWhenAcknowledgedAndAsksAgainOnlyIfGraver(t *testing.T) 
 	}
 }
 
+func TestALateAlarmHasItsLevelUntilItIsAcknowledged(t *testing.T) {
+	events := []Event{found(900, 0, 60, 3, api.LevelAction, 100), found(910, 30, 90, 3, api.LevelWarning, 160)}
+	open := Episodes(3, events)[0]
+	closed := Episodes(3, append(events, *open.Answer(secondsIn(920), Acknowledge, api.Action{})))[0]
+	if open.OpenLevel() != 2 || closed.OpenLevel() != 0 {
+		t.Errorf("its level is %d, and then %d", open.OpenLevel(), closed.OpenLevel())
+	}
+}
+
 func TestALateFindingJoinsOnlyTheAlarmOfItsOwnFlood(t *testing.T) {
 	for ended, want := range map[int]int{539: 2, 540: 1} {
 		if alarms := Group(Episodes(3, []Event{met(600, 3, "a", api.LevelWarning, 100), found(610, 0, ended, 3, api.LevelAction, 100)})); len(alarms) != want {

@@ -77,9 +77,14 @@ var editionSeed = maphash.MakeSeed()
 func (in Incident) moments() (moments []roster.Time) {
 	var times []roster.Time
 	for i := range in {
+		levels := map[string]int{}
 		for _, ev := range in[i].Events {
-			// A danger's figures are often renewed, which is no news unless it asks.
-			if ev.Measure == nil || slices.ContainsFunc(in[i].Asks, func(a Ask) bool { return a.At == ev.At }) {
+			// A danger's figures are often renewed, which is no news unless it asks, or its rule has been given a lower level.
+			lowered := false
+			if ev.Step == Raise {
+				lowered, levels[ev.Cause] = ev.Level < levels[ev.Cause], ev.Level
+			}
+			if ev.Measure == nil || lowered || slices.ContainsFunc(in[i].Asks, func(a Ask) bool { return a.At == ev.At }) {
 				times = append(times, ev.At)
 			}
 		}

@@ -118,3 +118,10 @@ func TestANoticeGathersEventsUpToItsLastInstant(t *testing.T) {
 		t.Errorf("told %+v", told)
 	}
 }
+
+func TestADangerWhoseRuleIsLoweredHasEased(t *testing.T) {
+	events := []Event{met(0, 3, "wet", api.LevelAction, 100), met(30, 3, "wet", api.LevelAction, 101), met(60, 3, "wet", api.LevelWarning, 101)}
+	if told := eventsOf(Episodes(3, events)); !slices.Equal(told, []string{api.Opened, api.Eased}) {
+		t.Errorf("the webhook is told %q", told)
+	}
+}

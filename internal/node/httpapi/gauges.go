@@ -40,7 +40,7 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	levels := map[int]int{}
 	for _, e := range c.s.Node.Episodes() {
-		levels[e.Subregion] = max(levels[e.Subregion], e.DangerLevel())
+		levels[e.Subregion] = max(levels[e.Subregion], e.OpenLevel())
 	}
 	for _, trend := range c.s.latest() {
 		s, step := trend.Subregion, trend.Steps[0]
