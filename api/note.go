@@ -29,6 +29,12 @@ func (n Note) Action(at Time, what, subject string) Action {
 	return Action{At: at, What: what, Subject: subject, By: cmp.Or(n.By, "operator"), Comment: n.Comment, RequestID: n.RequestID}
 }
 
+// Repeats reports whether two actions are tries of one request.
+func (a Action) Repeats(earlier Action) bool {
+	a.At, a.Revision = earlier.At, earlier.Revision
+	return a.RequestID != "" && a == earlier
+}
+
 // WithoutRepeats keeps the first entry of each request in a log that is oldest first. A request that
 // was sent to a hung process and then to another may be recorded by both. A repeat is kept
 // if another sort of action on its subject came between, since it then changed something.

@@ -322,7 +322,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/era"}]
     get:
       operationId: actions
-      summary: The operator log of the shards that own the subregions, within the window if one is given
+      summary: The operator log of the shards that own the subregions, with every other shard's notes, within the window if one is given
       parameters:
         - {$ref: "#/components/parameters/subregions"}
         - {$ref: "#/components/parameters/last"}
@@ -867,7 +867,7 @@ components:
         backhaul_received_bytes: {type: integer, description: The same for what it has received.}
     # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.
     RequestID:
-      description: Any unique text. If a note or an action on an alarm or a sensor is sent again with the same one, to any control process, the operator log shows it once.
+      description: Any unique text. If a note or an action on an alarm or a sensor is sent again with the same one, to any control process, the operator log shows it once. A repeat covers no more of an alarm than the first try, and undoes no later rules.
       type: string
       maxLength: 64
     Action:

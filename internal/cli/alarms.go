@@ -59,7 +59,7 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 		// An acknowledgement covers what was shown, so show it. If it cannot be
 		// listed, the request says why.
 		if list, err := c.Alarms(cmd.Context()); err == nil && what == api.VerbAck && !*asJSON {
-			named := func(a api.Alarm) bool { return a.ID == args[0] }
+			named := func(a api.Alarm) bool { return a.ID == args[0] || slices.Contains(a.Includes, args[0]) }
 			if i := slices.IndexFunc(list.Alarms, named); i >= 0 {
 				printAlarm(cmd.OutOrStdout(), &list.Alarms[i])
 				act = func() (*api.Action, error) { return c.Acknowledge(cmd.Context(), list.Alarms[i], *note) }

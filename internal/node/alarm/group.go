@@ -149,6 +149,22 @@ func (in Incident) AsShown(shown api.Shown) Incident {
 	})
 }
 
+// AsFirstTried returns the incident as it was at the first try of a request, which is all that a repeat may cover.
+func (in Incident) AsFirstTried(a api.Action) Incident {
+	first := roster.Never
+	for i := range in {
+		for _, ev := range in[i].Events {
+			if ev.Action != nil && a.Repeats(*ev.Action) {
+				first = min(first, ev.At)
+			}
+		}
+	}
+	if first == roster.Never {
+		return in
+	}
+	return AsOf(in, first)
+}
+
 // Group returns one alarm for each incident, oldest first.
 func Group(episodes []Episode) []api.Alarm {
 	alarms := []api.Alarm{}

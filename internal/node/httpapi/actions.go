@@ -38,6 +38,10 @@ func (s *Server) actions(c *call) error {
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
 	log := new(api.Actions)
 	log.Actions, log.Unreachable = s.relayedActions.collect(s, c, shardActions, subregions)
+	// A note is kept by one shard, whichever others it is about.
+	notes, unreachable := s.relayedActions.collect(s, c, shardActions, s.ofOtherShards(subregions))
+	log.Actions = append(log.Actions, slices.DeleteFunc(notes, func(a api.Action) bool { return a.What != api.VerbNote })...)
+	log.Unreachable = slices.Sorted(slices.Values(append(log.Unreachable, unreachable...)))
 	log.Unreachable = s.mayLack(c, s.withSilentShards(log.Unreachable, subregions))
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
@@ -46,6 +50,15 @@ func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Ac
 	log.Actions = api.WithoutRepeats(slices.Compact(log.Actions))
 	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	return log
+}
+
+// ofOtherShards returns the subregions of the shards that own none of these.
+func (s *Server) ofOtherShards(subregions []int) []int {
+	owners := map[int]bool{}
+	for _, n := range subregions {
+		owners[s.Plan.ShardOf(n)] = true
+	}
+	return slices.DeleteFunc(api.Span(0, s.Plan.Subregions()-1), func(n int) bool { return owners[s.Plan.ShardOf(n)] })
 }
 
 // withSilentShards adds to a list's unreachable subregions. Any two control processes can confirm a revision while they are
@@ -155,7 +168,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		episodes, unreachable := s.episodesIn(c, roster.Span{Last: s.Plan.Subregions() - 1})
+		episodes, unreachable := s.allEpisodes(c)
 		members := alarm.Members(episodes, id)
 		switch {
 		case len(members) == 0 && len(unreachable) > 0:
@@ -163,7 +176,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		case len(members) == 0:
 			return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
 		}
-		if note.Shown != nil {
+		if members = members.AsFirstTried(action); note.Shown != nil {
 			if members, err = asShown(members, what, *note.Shown); err != nil {
 				return err
 			}

@@ -6,21 +6,16 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/proto/roster"
 )
 
 var shardAlarmEvents = newRecordCall("alarm-events", func(s *Server) []alarm.PlacedEvent { return s.Node.AlarmEvents() })
 
-// episodesIn returns the alarm history of the shards that own the subregions, and the subregions of which it may lack some.
-func (s *Server) episodesIn(c *call, subregions roster.Span) (episodes []alarm.Episode, unreachable []int) {
-	others := slices.DeleteFunc(slices.Collect(subregions.All), s.Plan.Owned(s.Index).Contains)
+// allEpisodes returns the alarm history of every shard, since an incident may reach any distance, and the subregions of which it may lack some.
+func (s *Server) allEpisodes(c *call) (episodes []alarm.Episode, unreachable []int) {
+	others := slices.DeleteFunc(api.Span(0, s.Plan.Subregions()-1), s.Plan.Owned(s.Index).Contains)
 	events, unreachable := s.relayedAlarms.collect(s, c, shardAlarmEvents, others)
-	episodes = alarm.Replay(events)
-	if len(others) < subregions.Len() {
-		unreachable = slices.Sorted(slices.Values(append(unreachable, s.Node.RecordsInDoubt(slices.Collect(subregions.All))...)))
-		episodes = append(episodes, s.Node.Episodes()...)
-	}
-	return episodes, unreachable
+	unreachable = slices.Sorted(slices.Values(append(unreachable, s.ownDoubts()...)))
+	return append(alarm.Replay(events), s.Node.Episodes()...), unreachable
 }
 
 func (s *Server) alarms(c *call) error {
@@ -32,9 +27,7 @@ func (s *Server) alarms(c *call) error {
 }
 
 func (s *Server) alarmsIn(c *call, subregions []int, window api.Window) *api.Alarms {
-	// An incident may have begun just across a shard's border.
-	near := s.Plan.Widen(roster.Span{First: subregions[0], Last: subregions[len(subregions)-1]}, alarm.Reach)
-	episodes, unreachable := s.episodesIn(c, near)
+	episodes, unreachable := s.allEpisodes(c)
 	asked := func(n int) bool {
 		_, found := slices.BinarySearch(subregions, n)
 		return found

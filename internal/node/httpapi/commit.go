@@ -104,12 +104,3 @@ func (s *Server) confirmRevision(c *call, a api.Action) (api.Reach, error) {
 	}
 	return reach, err
 }
-
-// revise commits a change and confirms it.
-func (s *Server) revise(c *call, a api.Action, change revision.Change) (api.Revised, error) {
-	if err := s.commit(c, &a, change); err != nil {
-		return api.Revised{}, err
-	}
-	reach, err := s.confirmRevision(c, a)
-	return api.Revised{Action: a, Reach: reach}, err
-}

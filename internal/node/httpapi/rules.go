@@ -1,8 +1,11 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
+	"reflect"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
@@ -30,7 +33,7 @@ func (s *Server) applyRules(c *call) error {
 	}
 	book, err := danger.NewBook(s.Plan, change.Rules)
 	if err == nil {
-		err = book.CheckNames(s.Plan)
+		err = cmp.Or(book.CheckNames(s.Plan), book.CheckLengths(s.Plan))
 	}
 	if err != nil {
 		return badRequest(err)
@@ -39,9 +42,26 @@ func (s *Server) applyRules(c *call) error {
 	if err != nil {
 		return err
 	}
-	revised, err := s.revise(c, action, revision.Change{Rules: book.Stored()})
+	if err := s.commitRules(c, &action, book); err != nil {
+		return err
+	}
+	reach, err := s.confirmRevision(c, action)
 	if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &api.Rules{Rules: book.Rules(), Applied: &revised.Action, Unwatched: book.Unwatched(), Reach: revised.Reach})
+	return c.writeJSON(http.StatusOK, &api.Rules{Rules: book.Rules(), Applied: &action, Unwatched: book.Unwatched(), Reach: reach})
+}
+
+// commitRules puts them in force, unless the request is a repeat: that must not undo what somebody has applied since.
+func (s *Server) commitRules(c *call, a *api.Action, book *danger.Book) error {
+	log := s.Node.Revisions.State().Actions
+	i := slices.IndexFunc(log, a.Repeats)
+	switch {
+	case i < 0:
+		return s.commit(c, a, revision.Change{Rules: book.Stored()})
+	case !reflect.DeepEqual(s.Node.Rules().Rules, book.Rules()):
+		return problem(http.StatusConflict, "this request_id was carried out at %v, and other rules than these are now in force: look at them, and give a new request_id to replace them", log[i].At)
+	}
+	*a = log[i]
+	return nil
 }

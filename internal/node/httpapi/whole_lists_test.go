@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+// above returns a rule that the world's usual readings meet in some subregions.
+func above(level api.Level, subregions string) api.Rule {
+	return api.Rule{Name: string(level), Subregions: subregions, Threshold: api.Threshold{Above: new(70.0), Level: level}}
+}
+
+// awaitDanger returns the one danger alarm that control 0 lists, once it is as wanted.
+func (w *world) awaitDanger(what string, wanted func(api.Alarm) bool) (a api.Alarm) {
+	w.Helper()
+	c := w.client(0)
+	w.eventually(what, func() bool {
+		list := slices.DeleteFunc(must(c.Alarms(w.Context())).Alarms, func(a api.Alarm) bool { return a.Kind != api.Danger })
+		if len(list) != 1 {
+			return false
+		}
+		a = list[0]
+		return wanted(a)
+	})
+	return a
+}
+
+func TestAnAlarmIsTheSameWhicheverOfItsSubregionsIsAskedAbout(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	must(w.client(0).ApplyRules(t.Context(), []api.Rule{above(api.LevelWarning, ""), above(api.LevelAction, "0")}, api.Note{}))
+	w.awaitDanger("it covers the levee", func(a api.Alarm) bool { return len(a.Affected) == subregions && a.Level == api.LevelAction })
+	for _, control := range []int{0, 2} {
+		c := w.client(control)
+		w.eventually("the last subregion's list has all of it", func() bool {
+			return slices.ContainsFunc(must(c.Alarms(t.Context(), subregions-1)).Alarms, func(a api.Alarm) bool {
+				return a.Level == api.LevelAction && len(a.Affected) == subregions
+			})
+		})
+	}
+}
+
+func TestAStretchsLogAndReportHaveTheNotesThatAnotherShardKeeps(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	c := w.client(0)
+	must(c.Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "sandbags"}, Subregions: "Pump house"}))
+	must(c.Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "night shift"}}))
+	if log := must(c.Actions(t.Context(), 4)); len(log.Actions) != 2 {
+		t.Errorf("the log is %+v", log)
+	}
+	if page := string(must(c.Report(t.Context(), api.Window{}, 4))); !strings.Contains(page, "sandbags") || !strings.Contains(page, "night shift") {
+		t.Error("the report lacks a note")
+	}
+	w.kill(2)
+	w.kill(3)
+	if log := must(c.Actions(t.Context(), 0)); !slices.Contains(log.Unreachable, 4) {
+		t.Errorf("with the other shard down, the log may lack %v", log.Unreachable)
+	}
+}
+
+func TestARepeatedAcknowledgementCoversNothingThatCameAfterItsFirstTry(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	c, note := w.client(0), api.Note{By: "ana", RequestID: "r1"}
+	must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelWarning, "0")}, api.Note{}))
+	warning := w.awaitDanger("it warns", func(api.Alarm) bool { return true })
+	must(c.ActOnAlarm(t.Context(), warning.ID, api.VerbAck, note))
+	must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelWarning, "0-1"), above(api.LevelAction, "0")}, api.Note{}))
+	w.awaitDanger("it has grown and spread", func(a api.Alarm) bool { return a.Level == api.LevelAction && len(a.Affected) == 2 })
+	must(c.ActOnAlarm(t.Context(), warning.ID, api.VerbAck, note))
+	if a := w.awaitDanger("it is listed", func(api.Alarm) bool { return true }); a.Acknowledged != nil {
+		t.Errorf("the repeat has acknowledged %+v", a)
+	}
+	note.RequestID = "r2"
+	w.awaitDanger("a new request covers it", func(a api.Alarm) bool {
+		note.RequestID += "+"
+		must(c.ActOnAlarm(t.Context(), warning.ID, api.VerbAck, note))
+		return a.Acknowledged != nil
+	})
+}
+
+func TestRulesThatAreSentAgainUndoNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	c, note, lax := w.client(0), api.Note{RequestID: "r1"}, []api.Rule{{Threshold: api.Threshold{Above: new(200.0)}}}
+	first := must(c.ApplyRules(t.Context(), lax, note))
+	if again := must(c.ApplyRules(t.Context(), lax, note)); *again.Applied != *first.Applied {
+		t.Errorf("%+v was applied again as %+v", first.Applied, again.Applied)
+	}
+	later := must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelAction, "")}, api.Note{}))
+	_, err := c.ApplyRules(t.Context(), lax, note)
+	if p := asProblem(err); p == nil || p.Status != http.StatusConflict || !reflect.DeepEqual(w.controls[0].Rules().Rules, later.Rules) {
+		t.Errorf("the repeat gives %v, and leaves %+v", err, w.controls[0].Rules().Rules)
+	}
+	must(c.ApplyRules(t.Context(), lax, api.Note{RequestID: "r2"}))
+}
+
+func TestALengthThatCouldLieInThreeSubregionsIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for more, refused := range map[float64]bool{0: false, 1: true} {
+		_, err := w.client(0).ApplyRules(t.Context(), []api.Rule{{Threshold: api.Threshold{Above: new(200.0), Within: w.plan.Length + more}}}, api.Note{})
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "longer than a subregion") {
+			t.Errorf("%v m more than a subregion: %v", more, err)
+		}
+	}
+}
