@@ -28,7 +28,7 @@ func (j *judge) carried(p *part) {
 		!h.wayOut(p.Subregion, -1, since) && !h.wayOut(p.Subregion, +1, since) {
 		return
 	}
-	if 2*shown.Count < shown.Of {
+	if 4*shown.Count < 3*shown.Of {
 		j.broke(alarmingComesOut, p, "only %d of the %d alarming readings from %v to %v have been shown", shown.Count, shown.Of, taken.from, taken.to)
 	}
 }

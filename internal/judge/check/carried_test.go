@@ -17,6 +17,7 @@ func TestAlarmingReadingsMustComeOutOfAnOutage(t *testing.T) {
 		broken bool
 	}{
 		"few are shown":    {shown: 5, broken: true},
+		"two thirds are":   {shown: 14, broken: true},
 		"most are shown":   {shown: 15},
 		"the radio is out": {also: func(w *world) { w.fault(truth.Kill, "radio 0", 3, start) }},
 	} {

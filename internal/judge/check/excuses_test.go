@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -192,5 +193,35 @@ func TestAPlainRiseMustAlarm(t *testing.T) {
 		expectOnly(t, "a rise", watched(api.Threshold{Rise: new(5.0), Count: 20}, func(sensor int, t api.Time) float64 {
 			return float64(40+sensor%5) + slope*between(start, t).Minutes()
 		}), rule)
+	}
+}
+
+func TestARevocationExcusesALaterSlotThatWasShownAsABandButNotAsARow(t *testing.T) {
+	for asRow, rule := range map[bool]Rule{false: allowed, true: slotsAccounted} {
+		w := newWorld()
+		w.Answer.Gaps, w.Answer.Subregions[1].Retired = w.Answer.Gaps[:1], 1
+		c := w.checker(Options{})
+		c.Action(api.Action{At: timeOf(unheard) - second, What: api.VerbRevoke, Subject: "sensor 14"})
+		r := c.history.sensor(unheard).at(timeOf(unheard))
+		if r.shown = timeOf(20); asRow {
+			r.returned = r.shown
+		}
+		c.Exchange(&w.Exchange)
+		expectOnly(t, fmt.Sprint("as a row: ", asRow), c.Result(), rule)
+	}
+}
+
+func TestAnEnrolledSpareThatIsRevokedUnheardIsCounted(t *testing.T) {
+	for retired, rule := range map[int]Rule{1: allowed, 0: excusesAreCounted} {
+		w := newWorld()
+		w.completed()
+		w.add(produce(700, timeOf(41), 90, 1))
+		w.Answer.Subregions[1].Expected, w.Answer.Subregions[1].WitnessedOnly = 3-retired, 2-retired
+		w.Answer.Subregions[1].Retired = retired
+		c := w.checker(Options{})
+		c.Confirmed(api.Action{At: timeOf(20), What: api.VerbEnroll, Subject: "sensor 700"}, timeOf(21))
+		c.Action(api.Action{At: timeOf(35), What: api.VerbRevoke, Subject: "sensor 700"})
+		c.Exchange(&w.Exchange)
+		expectOnly(t, fmt.Sprint(retired, " retired"), c.Result(), rule)
 	}
 }

@@ -77,13 +77,18 @@ func (j *judge) owed(r *reading, sent api.Time) bool {
 
 // mayGoUnnoticed reports whether the roster does not owe a slot of which no
 // answer has shown anything: its sensor is retired, or a spare that was never heard.
+// A band, which a replica may show before it hears of a revocation, does not make a later slot owed. A row does.
 func (j *judge) mayGoUnnoticed(r *reading, p *part) bool {
-	return !before(r.shown, p.flight.from) && (j.ofUnheardSpare(r, p) || j.excused(r.sensor, r.time, p))
+	shown := r.shown
+	if j.history.revokedBy(r.sensor, min(r.time, p.flight.to)) {
+		shown = r.returned
+	}
+	return !before(shown, p.flight.from) && (j.ofUnheardSpare(r, p) || j.excused(r.sensor, r.time, p))
 }
 
 func (j *judge) ofUnheardSpare(r *reading, p *part) bool {
 	s := r.sensor
-	if owes := j.history.options.Owes; owes != nil && owes(s.id) {
+	if owes := j.history.options.Owes; owes != nil && owes(s.id) || s.orders.enrolledFor(r.time, p.flight) {
 		return false
 	}
 	heard := s.heard != nil && s.heard.time < r.time && before(s.heard.acknowledged, p.flight.from) && !j.history.revokedUnheard(s)

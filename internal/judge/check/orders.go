@@ -103,6 +103,16 @@ func (h *history) mayHaveMissed(subregion int, since interval) bool {
 	return controlOut(since)
 }
 
+// enrolledFor reports whether an enrolment from before a slot, and before any revocation, had been confirmed when a query was sent.
+func (o *orders) enrolledFor(slot api.Time, flight interval) bool {
+	for given, confirmed := range o.confirmed {
+		if given+clockError < slot && confirmed <= flight.from && !before(o.revoked, given+clockError) {
+			return true
+		}
+	}
+	return false
+}
+
 // confirm notes when an action was confirmed. Until then that is forever.
 func (h *history) confirm(a api.Action, at api.Time) {
 	if role, id := message.Name(a.Subject).Split(); role == message.Sensor && a.What == api.VerbEnroll {

@@ -444,17 +444,21 @@ func TestAnEnrolmentHasTimeToSpreadOnlyAfterEveryHolderWasOut(t *testing.T) {
 	}
 }
 
-func TestAnActionOnAWideAlarmMustSpreadOnlyIfAllItsSubregionsCanPassItOn(t *testing.T) {
-	for down, broken := range []int{1, 1, 0} {
+func TestOnlyARepeatedActionOnAWideAlarmNeedsAllItsSubregionsToPassItOn(t *testing.T) {
+	acked := []api.Action{{At: start - minute, What: "ack", Subject: "a"}}
+	for _, tc := range []struct {
+		down, broken int
+		earlier      []api.Action
+	}{{0, 1, acked}, {1, 1, acked}, {2, 0, acked}, {2, 1, nil}} {
 		w, alarms := newWorld(), []api.Alarm{{ID: "a", Kind: api.NodeDown, Subregions: []int{0, subregions - 1}}}
-		for n := range down {
+		for n := range tc.down {
 			w.fault(truth.Kill, string(message.StorageName(n)), n, start)
 		}
-		w.observe(timeOf(20), alarms, api.Action{At: start, What: "ack", Subject: "a"})
-		w.observe(timeOf(50), alarms)
+		w.observe(timeOf(20), alarms, append(tc.earlier, api.Action{At: start, What: "ack", Subject: "a"})...)
+		w.observe(timeOf(50), alarms, tc.earlier...)
 		w.observations[1].Control = 1
-		if r := w.check(Options{}); r.Broken[recordsAreKept] != broken {
-			t.Errorf("with %d holders down: %s", down, r.Details())
+		if r := w.check(Options{}); r.Broken[recordsAreKept] != tc.broken {
+			t.Errorf("%+v: %s", tc, r.Details())
 		}
 	}
 }

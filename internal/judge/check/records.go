@@ -21,6 +21,8 @@ type record struct {
 	subregion int
 	// among is, for an action on an alarm, the alarm's subregions. Any one of them may be alone in keeping it.
 	among []int
+	// inAll is set for an alarm's first action in a network of one shard. Only a repeat can be for some of its subregions alone.
+	inAll bool
 	// shown holds when each control process last showed it.
 	shown map[int]api.Time
 	// owed is when it was first shown while it could spread, or zero.
@@ -29,6 +31,9 @@ type record struct {
 
 // spreads is history.spreads, wherever the record is kept.
 func (r *record) spreads(h *history, at api.Time, reading bool) bool {
+	if r.inAll {
+		return slices.ContainsFunc(r.among, func(s int) bool { return h.spreads(s, at, reading) })
+	}
 	return h.spreads(r.subregion, at, reading) && !slices.ContainsFunc(r.among, func(s int) bool { return !h.spreads(s, at, reading) })
 }
 
@@ -95,16 +100,18 @@ func actionText(a api.Action) string {
 	return fmt.Sprintf("the %s of %s at %v", a.What, a.Subject, a.At)
 }
 
-// among returns the subregions of the alarm that a record is an action on, if it is one.
-func (j *judge) among(o *loadgen.Observation, text string) []int {
+// among returns the subregions of the alarm that a record is an action on, if it is one, and whether it must be in all of them.
+func (j *judge) among(o *loadgen.Observation, text string) (subregions []int, inAll bool) {
 	if i := slices.IndexFunc(o.Actions, func(a api.Action) bool { return actionText(a) == text }); i >= 0 {
 		for _, alarm := range o.Alarms {
 			if alarm.ID == o.Actions[i].Subject {
-				return slices.DeleteFunc(covered(&alarm), func(s int) bool { return !j.history.scope.Contains(s) })
+				repeat := slices.ContainsFunc(o.Actions, func(a api.Action) bool { return a.Subject == alarm.ID && a.At < o.Actions[i].At })
+				subregions = slices.DeleteFunc(covered(&alarm), func(s int) bool { return !j.history.scope.Contains(s) })
+				return subregions, !repeat && !j.history.options.Sharded
 			}
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // kept checks that a control process shows every record that it showed before,
@@ -117,7 +124,7 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observa
 		if r == nil {
 			r = &record{subregion: s, shown: map[int]api.Time{}}
 			if s >= 0 {
-				r.among = j.among(o, text)
+				r.among, r.inAll = j.among(o, text)
 			}
 			records[text] = r
 		}

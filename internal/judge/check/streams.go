@@ -48,7 +48,9 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 func (j *judge) asked(e *loadgen.Streamed) roster.Time {
 	h, asked, received := j.history, e.Event.Label.Asked, e.Received.Stamp()
 	lately := interval{min(asked, received) - clockError, received}
-	troubled := slices.ContainsFunc(h.controls, func(f *fault) bool { return f.overlaps(lately) })
+	troubled := slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.overlaps(lately) && (e.Server == nil || f.control < 0 || f.control == *e.Server)
+	})
 	if oldest := received - millis(api.LabelPatience+4*h.options.RoundTrip) - h.skew; !troubled && (asked < oldest || asked > received+h.skew) {
 		j.breach(labelsAreFresh, received, "stream %s has a label for %v", e.Name, asked)
 	}

@@ -38,6 +38,16 @@ func TestAStreamIsHeldToThePromises(t *testing.T) {
 			w.Received = w.Received.Add(3 * time.Second)
 			return e
 		}},
+		"an old label, while another process is paused": {labelsAreFresh, func(w *world, e []api.Event) []api.Event {
+			w.fault(truth.Pause, "control 1", 0, start)
+			w.Received = w.Received.Add(3 * time.Second)
+			return e
+		}},
+		"an old label from a paused process": {"", func(w *world, e []api.Event) []api.Event {
+			w.fault(truth.Pause, "control 0", 0, start)
+			w.Received = w.Received.Add(3 * time.Second)
+			return e
+		}},
 		"a node that died before it asked": {downUnavailable, func(w *world, e []api.Event) []api.Event {
 			w.fault(truth.Kill, "storage 0", 0, w.Answer.To-second)
 			return e
@@ -47,7 +57,7 @@ func TestAStreamIsHeldToThePromises(t *testing.T) {
 		events := c.spoil(w, streamOf(w))
 		checker := w.checker(Options{})
 		for _, e := range events {
-			checker.Streamed(&loadgen.Streamed{Stream: loadgen.Stream{Query: w.Query}, Received: w.Received, Event: e})
+			checker.Streamed(&loadgen.Streamed{Stream: loadgen.Stream{Query: w.Query}, Received: w.Received, Event: e, Server: new(0)})
 		}
 		if r := checker.Result(); r.BrokenPromises != r.Broken[c.broken] || (r.BrokenPromises == 0) != (c.broken == "") {
 			t.Errorf("%s: want %q, got\n%s", name, c.broken, r.Details())

@@ -33,6 +33,8 @@ type Streamed struct {
 	Stream
 	Received roster.Time
 	Event    api.Event
+	// Server is the control process that sent it, if that is known.
+	Server *int
 	// Error says that the stream was refused, or has had no label for too long.
 	Error string
 }

@@ -136,6 +136,9 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 
 func (st *streamClient) receive(e loadgen.Streamed) {
 	e.Stream, e.Received = st.Stream, st.sim.now
+	if c := st.connection; c != nil {
+		e.Server = &c.entry.addr.Index
+	}
 	st.lapses.Note(e.Event)
 	if st.sim.options.Streamed != nil {
 		st.sim.options.Streamed(&e)
