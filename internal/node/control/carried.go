@@ -25,6 +25,7 @@ type terminus struct {
 	clock   *timekeeping
 	ledger  *ledger.Ledger
 	peers   *peers
+	reader  *reader
 	repeats report.Repeats
 }
 
@@ -62,8 +63,12 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 
 func (t *terminus) enter(vouched []report.Digest) {
 	// A replica that misses a digest has its slot as silent. If that were not owed, it would have nothing in its place.
-	t.ledger.EnterCarried(slices.DeleteFunc(slices.Clone(vouched), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) }))
+	t.ledger.EnterCarried(slices.DeleteFunc(slices.Clone(vouched), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) && !t.ledger.Retired(d.Slot) }))
+	t.voidRetirements()
 }
+
+// voidRetirements ends those whose sensors have been heard along the levee, so that their slots are owed at every replica.
+func (t *terminus) voidRetirements() { t.reader.recordReturns(t.ledger.CarriedReturns()) }
 
 // goesTo reports whether a peer is to be sent a digest from subregion s: if it has a use for it, or is nearer to there.
 // A replica of the sender's own shard has been told with all the others.

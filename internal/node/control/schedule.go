@@ -115,6 +115,7 @@ func (n *Node) everyHeartbeat() {
 	if n.Ready() {
 		n.watcher.watchLosses()
 		n.terminus.recall()
+		n.terminus.voidRetirements()
 	}
 	if n.clock.Steady() >= n.schedule.checkpointAt {
 		n.schedule.checkpointAt = n.clock.Steady().Add(checkpointEvery)

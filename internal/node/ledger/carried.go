@@ -64,6 +64,35 @@ func (l *Ledger) Owes(slot roster.Slot) (owed bool) {
 	return owed
 }
 
+// Retired reports whether the ledger accounts for a slot, and it lies in a retirement that is not void.
+func (l *Ledger) Retired(slot roster.Slot) bool {
+	if !l.concerns(slot) {
+		return false
+	}
+	home, _ := l.plan.Home(slot.Sensor)
+	book := l.subregion(home).orders[slot.Sensor]
+	return book != nil && slices.ContainsFunc(book.retirements, func(r retirement) bool { return r.First <= slot.Period && slot.Period <= r.Last })
+}
+
+// CarriedReturns returns, for Voids, the retired slots whose digests were carried, whichever was known first.
+// It returns none until there is another such digest, or another retirement.
+func (l *Ledger) CarriedReturns() (taken []Verified) {
+	if !l.carriedUnweighed {
+		return nil
+	}
+	l.carriedUnweighed = false
+	for s := range l.paged.All {
+		for _, p := range l.subregion(s).carried {
+			for _, d := range p.digests {
+				if l.Retired(d.Slot) && !l.Revoked(d.Sensor) {
+					taken = append(taken, Verified{Report: &report.Report{Header: report.Header{Slot: d.Slot, HasReading: true}}})
+				}
+			}
+		}
+	}
+	return taken
+}
+
 // EnterCarried records carried digests that are Vouched.
 func (l *Ledger) EnterCarried(all []report.Digest) {
 	l.mu.Lock()
@@ -85,6 +114,7 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
 		})
 		p.digests, p.dirty = slices.Insert(p.digests, i, d), true
+		l.carriedUnweighed = l.carriedUnweighed || l.Retired(d.Slot)
 		(&writer{ledger: l}).noteNews(d.Claim, nil)
 		l.arrived(d.Claim)
 	}
@@ -151,7 +181,7 @@ func (t *partBuilder) eachCarriedNear(from, to roster.Time, visit func(d report.
 			continue
 		}
 		l.eachCarried(near, t.Kind, from, to, func(d report.Digest, taken roster.Time) {
-			// A process that is catching up may take a digest before it reads the order that excuses its slot.
+			// An excused slot shows once its retirement is void, which every replica then learns.
 			if !t.Filter.Wants(d.Sensor) || l.concerns(d.Slot) && !l.Owes(d.Slot) {
 				return
 			}

@@ -79,8 +79,10 @@ type Ledger struct {
 	// heardStale lists the homes with heardStale set. It is empty between calls of Enter,
 	// unless an order or a load has changed a sensor's index.
 	heardStale []*subregionState
-	listener   listener
-	overrides  Overrides
+	// carriedUnweighed is set if a carried digest may contradict a retirement.
+	carriedUnweighed bool
+	listener         listener
+	overrides        Overrides
 }
 
 // subregionState is what the ledger knows of one subregion: the readings taken there, and the

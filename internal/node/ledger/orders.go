@@ -157,6 +157,7 @@ func (l *Ledger) Obey(o Order) {
 		sub.orders[o.Sensor] = &orderBook{member: member}
 	}
 	sub.orders[o.Sensor].add(o)
+	l.carriedUnweighed = l.carriedUnweighed || o.Verb == Retire
 	l.reindex(sub, o.Sensor, member)
 }
 
