@@ -109,7 +109,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	if last := log.Latest(api.Danger); last != nil {
 		for _, f := range last.Standing {
 			if !slices.ContainsFunc(rules, func(r *danger.Rule) bool { return r.Name == f.Cause }) {
-				o.end(l, last, f.Cause) // an operator has taken the rule away
+				o.endTakenAway(l, last, f.Cause, rules)
 			}
 		}
 	}
@@ -188,9 +188,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	}
 	defer o.watchQuiet(l, r, met)
 	last := open.LastRaise(r.Name)
-	// Slots are silent only up to the watermark, so the window that must be calm ends there.
-	watermark := watermarkAt(o.plan, l.present)
-	silent := o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-r.Window()), watermark)
+	silent := o.silentFor(l, r)
 	if !met && l.clear && o.ceased(l, r, last.KM, silent) {
 		o.end(l, open, r.Name)
 		if open = o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil {
@@ -220,16 +218,39 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	}
 }
 
-// ceased also asks that the place is still watched: retired sensors owe
-// nothing, so without them a flooded subregion would look calm.
-func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
+// silentFor counts a rule's silent slots. Slots are silent only up to the watermark, so the window that must be calm ends there.
+func (o *dangerMonitor) silentFor(l evaluation, r *danger.Rule) int {
 	watermark := watermarkAt(o.plan, l.present)
-	heard := o.read(l.subregion, r, r.Window(), watermark)
-	if !r.Ceased(heard, silent) {
-		return false
+	return o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-r.Window()), watermark)
+}
+
+func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
+	return r.Ceased(o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present)), silent) && o.watched(l, r, where)
+}
+
+// endTakenAway ends a rule that an operator has taken away, once each rule for its measure stands or is known not to be met.
+// One of them may be the same under another name, which missing data must not end.
+func (o *dangerMonitor) endTakenAway(l evaluation, open *alarm.Episode, name string, rules []*danger.Rule) {
+	last := open.LastRaise(name)
+	undecided := func(r *danger.Rule) bool {
+		if peak := last.Measure.Peak; peak != nil && peak.Kind != r.Kind || o.logOf(l.subregion).Standing(api.Danger, r.Name) != nil {
+			return false
+		}
+		heard := o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present))
+		return !l.clear || !r.RuledOut(heard, o.silentFor(l, r)) || !o.watched(l, r, last.KM)
 	}
+	if slices.ContainsFunc(rules, undecided) {
+		delete(o.calmSince, standingRule{l.subregion, name})
+	} else {
+		o.end(l, open, name)
+	}
+}
+
+// watched reports whether a place is still heard from: retired sensors owe
+// nothing, so without them a flooded subregion would look calm.
+func (o *dangerMonitor) watched(l evaluation, r *danger.Rule, where api.KMRange) bool {
 	window := max(r.Window(), o.plan.Period)
-	heard = o.read(l.subregion, r, window, watermark)
+	heard := o.read(l.subregion, r, window, watermarkAt(o.plan, l.present))
 	usual := danger.Usual(o.plan, l.subregion, r.Measures, window)
 	near := api.KMRange{From: where.From - o.plan.Range/1000, To: where.To + o.plan.Range/1000}
 	return float64(len(heard)) >= usual/3 &&

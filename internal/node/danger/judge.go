@@ -128,14 +128,20 @@ const riseBlindness = 0.05
 // the danger to be over. What is known must be under half the threshold, so
 // that an alarm does not chatter; and with every unknown reading counted
 // against it, the rule must still not be met.
-func (r *Rule) Ceased(readings []Reading, silent int) bool {
+func (r *Rule) Ceased(readings []Reading, silent int) bool { return r.below(readings, silent, 2) }
+
+// RuledOut is Ceased for a rule that is not standing, and so need only be under its whole threshold.
+func (r *Rule) RuledOut(readings []Reading, silent int) bool { return r.below(readings, silent, 1) }
+
+// below reports whether what is known is under one of so many parts of the threshold, and what is unknown could not meet it.
+func (r *Rule) below(readings []Reading, silent int, parts int32) bool {
 	if r.Rise != nil {
 		t := trendOf(readings)
-		return r.judgeable(t) && t.slope < *r.Rise/2 && float64(silent) <= riseBlindness*float64(len(readings))
+		return r.judgeable(t) && t.slope < *r.Rise/float64(parts) && float64(silent) <= riseBlindness*float64(len(readings))
 	}
 	return !r.anywhere(readings, func(here, unplaced tally) bool {
 		unknown := unplaced.maybe + int32(silent)
-		return r.enough(2*here.beyond, here.heard) || r.enough(here.maybe+unknown, here.heard+unknown)
+		return r.enough(parts*here.beyond, here.heard) || r.enough(here.maybe+unknown, here.heard+unknown)
 	})
 }
 

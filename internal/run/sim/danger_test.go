@@ -163,6 +163,31 @@ faults:
 	}
 }
 
+func TestChangingARuleEndsNoAlarmWhileItsReadingsAreMissing(t *testing.T) {
+	for name, fault := range map[string]string{
+		"the sensors drown": "{what: kill, who: subregion 1, at: 70s, for: 3m}",
+		"storage is out":    "{what: cut, who: storage 0-5, from: backhaul, at: 70s, for: 3m}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calmUntil(t, "values: {floods: [{subregions: 1, at: 20s, for: 2m, share: 0.8}]}\nfaults: ["+fault+"]")
+			apply := func(at time.Duration, count int) {
+				rule := api.Rule{Subregions: "1", Threshold: api.Threshold{Above: new(80.0), Share: 0.3, Count: count, Over: api.Duration(30 * time.Second)}}
+				if err := errors.Join(s.RunUntil(t.Context(), at), s.ApplyRules([]api.Rule{rule})); err != nil {
+					t.Fatal(err)
+				}
+			}
+			apply(10*time.Second, 10)
+			apply(3*time.Minute, 8)
+			if a := s.danger(4 * time.Minute); a.Closed != nil {
+				t.Errorf("with nothing known of the flood: %+v", a)
+			}
+			if o := s.alarmsAt(7*time.Minute, api.Danger); slices.ContainsFunc(o, func(a api.Alarm) bool { return a.Closed == nil && a.During == nil }) {
+				t.Errorf("once it is known to be over: %+v", o)
+			}
+		})
+	}
+}
+
 func TestAReplicaThatSleptThroughTheEndOfAFloodDoesNotReopenItsAlarm(t *testing.T) {
 	s := calmUntil(t, `
 values: {floods: [{subregions: 1, at: 10s, for: 60s, share: 0.6}]}

@@ -1,0 +1,11 @@
+# Making a rule stricter closed its alarm, with the sensors drowned
+
+**How it showed.** An unnamed rule held an `action` alarm open in a subregion whose sensors had drowned. An operator lowered its count, and within 50 s the alarm closed, while the flood went on. An outage did the same. A model tester of the clients found it, on real processes.
+
+**Cause.** An unnamed rule's name is its description, so any edit makes it another rule. One that had gone was ended whatever was known, and its successor had no readings to meet.
+
+**Fix.** A rule that has gone ends only once each remaining rule for its measure stands, or is known not to be met. That takes what ending any rule takes: a clear view, the place still heard, and too few silent slots to hide anything.
+
+**Cost.** After a change of rules, dead sensors can hold the old rule's alarm open until they are retired or it is cleared.
+
+**Tests.** `TestChangingARuleEndsNoAlarmWhileItsReadingsAreMissing`.
