@@ -66,7 +66,7 @@ func TestALateAlarmClosesWhenAcknowledgedAndAsksAgainOnlyIfGraver(t *testing.T) 
 	add(acknowledge(950), false)
 	add(found(960, 100, 130, 3, api.LevelWarning, 224), true)
 	in := Incident(Episodes(3, events)[:1])
-	if told := eventsOf(in); !slices.Equal(told, []string{"opened", "acknowledged", "closed", "grew", "acknowledged", "closed", "grew"}) {
+	if told := eventsOf(in); !slices.Equal(told, []string{"opened", "acknowledged", "closed", "opened", "acknowledged", "closed", "opened"}) {
 		t.Errorf("the webhook is told %q", told)
 	}
 	var levels []api.Level

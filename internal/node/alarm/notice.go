@@ -112,6 +112,8 @@ func changes(before map[string]api.Alarm, a *api.Alarm) (all []change) {
 	switch {
 	case !known:
 		all = append(all, change{api.Opened, "opened"})
+	case was.Closed != nil && a.Closed == nil:
+		all = append(all, change{api.Opened, "is open again"})
 	case gained:
 		all = append(all, change{api.Spread, "has spread"})
 	case a.Raised > was.Raised && len(proven) == 0:
