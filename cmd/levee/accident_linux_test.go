@@ -53,3 +53,21 @@ func TestACrowdOfIdleCallersAndARottenTableStopNothing(t *testing.T) {
 	})
 	r.requireRows(before)
 }
+
+func TestAStoreThatIsDamagedAgainIsRebuiltAgain(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small)
+	before, store := r.awaitComplete(), filepath.Join(r.dir, "storage/1/data")
+	for round := 1; round <= 2; round++ {
+		r.fault("restart storage 1") // which leaves its log in a table
+		tables, _ := filepath.Glob(filepath.Join(store, "*.sst"))
+		if err := (damage.Harm{File: filepath.Base(tables[0]), Kind: damage.Flip, At: 0.3}).Do(vfs.Default, store); err != nil {
+			t.Fatal(err)
+		}
+		eventually(t, "the rebuilt node", func() bool {
+			status, err := r.client.Status(t.Context())
+			return err == nil && status.Nodes[1].DamagedStores == round && status.Nodes[1].State == api.StateUp
+		})
+	}
+	r.requireRows(before)
+}

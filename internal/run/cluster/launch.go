@@ -14,10 +14,6 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// rebuildEvery is how often a member may be restarted for a damaged store. One
-// that finds damage again so soon has a failing disk, and would only fill it.
-const rebuildEvery = 10 * time.Minute
-
 // launch starts a member that is not running. The caller holds m.mu.
 func (c *Cluster) launch(ctx context.Context, m *member) error {
 	m.child, m.failure = nil, nil
@@ -26,15 +22,6 @@ func (c *Cluster) launch(ctx context.Context, m *member) error {
 		err = c.launchOnce(ctx, m)
 	}
 	return err
-}
-
-// grantRebuild reports whether to restart a member that has exited for a damaged store.
-func (c *Cluster) grantRebuild(m *member) bool {
-	if m.child == nil || m.child.running() || !m.child.exitReason.Damaged || time.Since(m.rebuilt) < rebuildEvery {
-		return false
-	}
-	m.rebuilt = time.Now()
-	return true
 }
 
 // reviveEvery is how often a service's member may be restarted for any other death.
@@ -134,8 +121,13 @@ func (c *Cluster) exited(m *member, gone *child) {
 		m.faults.Died()
 		err = m.faults.Revive(c.ctx)
 	}
-	if err != nil && c.ctx.Err() == nil {
-		c.mourn(m, err)
+	c.settle(m, err)
+}
+
+// settle publishes what has become of a member that had died, and mourns it if it is still down for a cause.
+func (c *Cluster) settle(m *member, cause error) {
+	if cause != nil && c.ctx.Err() == nil {
+		c.mourn(m, cause)
 	}
 	if err := c.publish(); err != nil {
 		c.notify("%v", err)

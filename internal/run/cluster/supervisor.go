@@ -106,8 +106,9 @@ type member struct {
 	faults fault.Process
 	// failure is why it is not running, unless a fault is.
 	failure error
-	// rebuilt is when it was last restarted for a damaged store, and revived for another death.
-	rebuilt, revived time.Time
+	// rebuilds is its restarts for a damaged store, and revived when it was last restarted for another death.
+	rebuilds rebuilds
+	revived  time.Time
 }
 
 // Start runs the processes and returns once they can answer. ctx bounds the
