@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -45,7 +46,7 @@ func (t *trial) logged(log *signedlog.Archive, asOf signedlog.Vector, slot roste
 
 // checkExpiry shows that no fault has stopped deletion for good. A reading
 // stays for as long as the newest in its batch, so it looks only at those that
-// were acknowledged before the storm.
+// were acknowledged before the storm, and not logged again with fresh ones.
 func (t *trial) checkExpiry() {
 	for _, slot := range t.stored[:t.storedEarly] {
 		s, taken := t.produced[slot], t.Plan.TimeOf(slot)
@@ -53,12 +54,29 @@ func (t *trial) checkExpiry() {
 			continue
 		}
 		for _, n := range t.Plan.Holders(s) {
-			if t.has(t.synced(n, s), slot) {
+			if h := t.synced(n, s); t.has(h, slot) && !t.onlyAmongFresh(h, slot) {
 				t.breach(ExpiryGoesOn, "storage %d still has sensor %d's reading at %v", n, slot.Sensor, taken)
 				return
 			}
 		}
 	}
+}
+
+// onlyAmongFresh reports whether a slot is in no segment, and each batch with it also has a reading that need not have gone yet.
+func (t *trial) onlyAmongFresh(h *holding, slot roster.Slot) bool {
+	for b := range h.log.Since(nil) {
+		has, fresh := false, false
+		for _, entry := range b.Entries {
+			if r, err := report.Parse(t.Plan, entry); err == nil {
+				age := t.Now().Sub(t.Plan.TimeOf(r.Slot))
+				has, fresh = has || r.HasReading && r.Slot == slot, fresh || 0 <= age && age < t.Plan.Retention+clearBefore
+			}
+		}
+		if has && !fresh {
+			return false
+		}
+	}
+	return !t.hasSealed(h, slot)
 }
 
 // checkReceipt looks at the disks at the instant that a receipt goes on the

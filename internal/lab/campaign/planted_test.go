@@ -4,6 +4,7 @@ package campaign
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -125,6 +126,27 @@ var narrowPlants = []plant{
 	}},
 }
 
+// smallLimits is no bug. It shrinks the sizes of pages and lists, so that a small network fills them within minutes.
+var smallLimits = plant{name: "small limits", edits: []edit{
+	{"proto/signedlog/tips.go", "MaxRecent    = 16", "MaxRecent = 2"},
+	{"proto/signedlog/scope.go", "maxChains        = 256", "maxChains = 4"},
+	{"proto/message/bounds.go", "PageSize = 1024", "PageSize = 3"},
+	{"proto/segment/message.go", "MaxListed = 64", "MaxListed = 4"},
+	{"node/storage/holdings.go", "maxAnnounced = 32", "maxAnnounced = 2"},
+	{"node/control/recall.go", "recallPage = 2048", "recallPage = 8"},
+	{"node/control/checkpoint.go", "maxUnsaved = 8192", "maxUnsaved = 8"},
+	{"node/control/pins.go", "maxPinned = 4096", "maxPinned = 3"},
+}}
+
+var firstSmall, smallSeeds = flag.Int("small.seed", 1, "the first seed with small limits"), flag.Int("small.seeds", 50, "how many")
+
+func TestSmallLimitsBreakNoRule(t *testing.T) {
+	binary := smallLimits.build(t, "../../../cmd/levee", "build")
+	if out, err := exec.CommandContext(t.Context(), binary, "campaign", "--seed", fmt.Sprint(*firstSmall), "--seeds", fmt.Sprint(*smallSeeds)).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 // TestPlantedBugsAreCaught runs the campaign on each bug, until a seed breaks
 // the expected rule that passes without the bug.
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -189,7 +211,7 @@ func (e edit) apply(t *testing.T) (string, []byte) {
 }
 
 func TestPlantsFitTheCode(t *testing.T) {
-	for _, p := range slices.Concat(plants, narrowPlants) {
+	for _, p := range slices.Concat(plants, narrowPlants, []plant{smallLimits}) {
 		for _, e := range p.edits {
 			e.apply(t)
 		}

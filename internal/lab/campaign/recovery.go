@@ -127,12 +127,15 @@ func (t *trial) clearsAgain(ctx context.Context, sc *scenario.Scenario, kind str
 	o, _ := t.Observe(0)
 	alarms := slices.DeleteFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind != api.Misbehaviour || !slices.Contains(a.Affected, p.Subregion) })
 	cleared := sim.Start.Add(t.When(endOf(sc) - clearBefore)).Stamp()
-	if t.clearedAgain || len(alarms) != 1 || alarms[0].Opened < cleared {
+	fresh := func(a api.Alarm) bool { return a.Opened >= cleared }
+	uncleared := func(a api.Alarm) bool { return !fresh(a) && a.Closed == nil }
+	if t.clearedAgain || !slices.ContainsFunc(alarms, fresh) || slices.ContainsFunc(alarms, uncleared) {
 		return false
 	}
 	calm := sim.Start.Add(stormEnd(sc))
 	storm, err := t.Ask(ctx, api.Query{Kind: kind, Subregions: []int{p.Subregion}, From: calm.Add(-t.Plan.Period).Stamp(), To: calm.Stamp()})
-	late := err == nil && storm.Label == api.Suspect && storm.Subregions[0].Reason == p.Reason
+	// An earlier alarm gives the storm its own reason.
+	late := err == nil && storm.Label == api.Suspect && (storm.Subregions[0].Reason == p.Reason || !fresh(alarms[0]))
 	t.mustClearAgain = t.mustClearAgain || late
 	return late
 }
