@@ -17,7 +17,7 @@ is held against every rule too, as the answer to a query sent at `asked`. Rows a
 | Promise 4, label | A part is not `unavailable` although its node was killed, paused, wiped, corrupted or cut off before the query was sent, and its repair began after the answer arrived. A cut from only the radio or only the backups, in either direction, and a stopped radio process, have 3 s and two backhaul round trips; a radio cut has [longer in a sparse network](../docs/storage.md#noticing-a-cut). |
 | Promise 5 | The watermark is absent or in the future, a gap is newer than it, or a window wholly after it is not `unavailable`. |
 | The watermark keeps up | It is older than `lag`, or a healthy part has a gap newer than `lag`. |
-| Streams add up | A change takes away an entry that did not stand or adds one that does, or a label is over 2 s old while no control process has a fault. |
+| Streams add up | A change takes away an entry that did not stand or adds one that does, or a label is over 2 s old while the control process that serves it has no fault. A recording of real processes does not say which that is, so any counts there. |
 | Every slot is accounted for | Any produced in-range reading up to the watermark is neither a row nor a gap where it was taken, even one that nobody heard, however far its sensor has walked. |
 | Silence | A slot that a dead sensor owes is not a gap in the subregion where it died. |
 | Excuses are counted | A part leaves out a retired sensor's slot, and its `retired` is 0. |
@@ -33,7 +33,7 @@ is held against every rule too, as the answer to a query sent at `asked`. Rows a
 | Danger is real | A danger alarm covers a subregion whose readings met no rule, has a peak that was never read, or is late and dates its danger to when no rule was met. |
 | Danger is shown | Readings with receipts have met a rule for 5 s and four round trips, in a sound subregion, and no alarm of its level is open. Or the alarm closes or falls while the truth still meets the rule. A wrong clock excuses only its own process, for 5 s. A rule with `within` demands one if some length inside the subregion meets it, whatever the error of the positions. A rule with `rise` demands one in hindsight, if every reading is stored and the slope is four standard errors above it. |
 | Danger is judged | A past window's readings with receipts meet a rule, and no alarm has that level at that time, though the subregion has been up and without a backlog for 75 s. Under the default rules, half of a subregion's usual pressures must also raise one, whatever its size. |
-| Alarming readings come out | A node has been out for two minutes, and under half of 12 or more alarming readings from the first of them have been shown. It applies where sensors are dense, a sound node is within five subregions, and nothing else is wrong on the way. |
+| Alarming readings come out | A node has been out for two minutes, and under three quarters of 12 or more alarming readings from the first of them have been shown. It applies where sensors are dense, a sound node is within five subregions, and nothing else is wrong on the way. |
 | Silence is real | A silence alarm covers a subregion near which no sensor or radio had a fault or an attacker, and where no sensor missed two receipts from a working node. In a sparse subregion, a node that is out alone counts as working. |
 | Silence is shown | Three tenths of a subregion's sensors have been dead for two periods, the `lag` and 15 s, with every node around in sight, and no silence alarm is open. After an outage nearby, 5 minutes take the place of the two periods. Sparse subregions, and runs in which an alarm was cleared, demand none. |
 | Nobody is framed | A gap is `withheld` although its primary has not been captured since the reading was taken, or an alarm calls a node `proven` that never was. |
@@ -47,12 +47,12 @@ The checker makes only these.
 | Exception | Holds only |
 |---|---|
 | An acknowledged reading may become a gap | If its primary had lost its disk or was captured *while* a backup was captured or failed, after the reading was taken. A fault lasts until a minute after its repair. A capture lasts until the attack is over and the node has been wiped. A wrong clock or a radio cut is no failure of a backup. A stored reading may still not be missing from `complete`. |
-| Silence need not be a gap | For the slots from a sensor's retirement to its next enrolment, and for none of them once one has been returned. A confirmed enrolment always counts. One that is unconfirmed need not, if all three holders have been stopped until 15 s ago, if a control process was out within a second of the order, or if one has been out since and so has every holder. For a spare that was never heard. Where a sensor died, for slots so late that it must have left to be where it came back. |
-| A revoked sensor's reading need not be a row | If it was not acknowledged before the revocation. Its slot must still be a gap or, from the revocation on, be counted in `retired`. |
+| Silence need not be a gap | For the slots from a sensor's retirement to its next enrolment, and for none of them once one has been returned. A confirmed enrolment always counts. One that is unconfirmed need not, if all three holders have been stopped until 15 s ago, if a control process was out within a second of the order, or if one has been out since and so has every holder. For a spare that was never heard, unless its enrolment was confirmed. Where a sensor died, for slots so late that it must have left to be where it came back. |
+| A revoked sensor's reading need not be a row | If it was not acknowledged before the revocation. Its slot must still be a gap or, from the revocation on, be counted in `retired`, even if it was shown as a band. A row that was shown stays. |
 | An `unavailable` part need not list new gaps, or hold new rows | What it does hold must be true. A reading that any answer showed over 15 s ago must still be a row or an entry, unless a control process has had a fault since it was taken. |
 | A captured sensor may sign any band and keep a reading to itself | Its readings are owed once acknowledged or returned. |
 | A window or watermark may be 3 s off | While a control process has a wrong clock. One that started with it, and answers every part `unavailable`, may be off by any amount. So may one whose clock creeps, in an answer with an `unavailable` part. An order given meanwhile may begin 3 s before its time. |
-| A record need not spread in 15 s | While a control process is cut off or slowed, or two of the subregion's three storage nodes are failed or captured. For an action on an alarm, that is any of the alarm's subregions. |
+| A record need not spread in 15 s | While a control process is cut off or slowed, or two of the subregion's three storage nodes are failed or captured. For an action on an alarm, that is any of the alarm's subregions; for its first, with one shard, all of them. |
 | A record may be lost | If all its holders have lost their disks, two of them at once, a control process has lost its own, and no other still shows it. |
 
 It does not check the wording of reasons, the number of witnesses in a gap, the challenges behind `lost-in-transit`, or that old data
@@ -270,6 +270,7 @@ levee campaign case.yaml                  # run what either of those printed
 | Changes | One seed in three has up to four: a sensor is revoked, or a process is rekeyed and gets its new keys up to 90 s later. A thief back-dates batches under the old key for the rest of the run, often while a backup is cut from the control center |
 | Moves | One seed in four moves up to three processes. Each starts again up to a minute later, from a copy of its store or from none |
 | Growth | One seed in six [changes the plan](../docs/runbooks.md#grow-the-network) up to three times during the storm: more subregions or spares, more or fewer replicas, or another retention. Added nodes then fail too, and an added spare is switched on |
+| Rare faults | One seed in eight restarts a process 18 to 27 times, one in eight stops a clock, one in sixteen boots every server with one slow clock, and one in five has a danger that only a rule with `within` or `rise` can catch |
 | Replaced disks | One seed in eight, and each with two histories, then wipes every process once. The holders of a log go 90 s apart. A short cut often decides whose copy an empty node meets first |
 | Queries | The usual mix, a census, filters, and [odd windows](../docs/scenarios.md#queries) |
 | Attackers | Up to 3 of every kind. A captured storage node is wiped after its attack; in odd seeds, only if the attack can fork its log |

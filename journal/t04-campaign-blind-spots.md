@@ -1,0 +1,25 @@
+# T4: the campaign could not see most of the known bugs
+
+**How it showed.** Of 3,000 fresh seeds only two failed, while models that read the code found about ninety bugs.
+
+**Cause.** It drew too few restarts to reach a limit such as 16 chains, no clock that stops, no slow boot and no lone boil. Its networks are too small to fill a page or a list.
+
+**Fix.** It draws those four, each from dice of its own. `TestSmallLimitsBreakNoRule` runs it with eight such sizes cut to a few entries. They are compiled in as planted bugs are, so the product has no switch.
+The attacker `swamp` also sends replies that are unasked, or beyond their bounds.
+
+**Still unseen.** The simulator cannot restore a backup, and no attacker in it dates reports ahead or pads a reply. Those have tests of their own, and restores have drills.
+
+**The two seeds.** 7102664 was [a bug](x-altered-copy-untold.md). In 7100460 a replica was removed and added again, with an empty disk. The simulator now records that loss, so the checker gives it the usual time to learn its records.
+
+**What it then found.**
+
+| Seeds | Cause |
+|---|---|
+| 9100105, 9100272, 9100384 | [Clocks that step back together](x-clocks-step-back-together.md) |
+| 9100630 | [Retired sensors' carried readings were dropped](x-retired-sensors-carried-readings.md) |
+| 9100195, 9100267 | The checker looked up a shard that was yet to be added, and panicked |
+| 9101049 | A cheat at a shard's border left three minutes of debt, which is [the ration's cost](n09-ration-escaped.md). Its subregion was whole again after 3½ minutes, but the alarm for so unsteady a node closed after the four allowed. This seed still fails |
+
+**Cost.** None in the product.
+
+**Tests.** `TestSmallLimitsBreakNoRule`, `TestAReplicaThatIsRemovedAndAddedAgainMustLearnItsRecordsAnew`.

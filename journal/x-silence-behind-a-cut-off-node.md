@@ -1,0 +1,11 @@
+# A node that was only cut off raised a silence alarm with nobody dead
+
+**How it showed.** The campaign found it, in seed 8100303. One node was cut off on a lossy radio, with a flood next door. After 85 s an alarm said that 75 living sensors were unheard.
+
+**Cause.** In an outage's first two minutes, a third that missed two slots was taken for more than the detour explains. A node that is only cut off still takes the digests, so a sensor whose report misses the detour leaves no trace.
+
+**Fix.** While the detour is seen to lose the subregion's reports, that takes two thirds, as it does after two minutes.
+
+**Cost.** If between a third and two thirds drown just as their node goes, behind such a detour, the alarm takes the 5 minutes that the manual gives, and not 79 s.
+
+**Test.** `TestALossyDetourRoundACutOffNodeDrownsNobody`.
