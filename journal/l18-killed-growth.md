@@ -30,7 +30,7 @@ It is decided by the amendment, or by a *lapse*: a control process signs one onc
 The cost is that the last subregions of the levee are `unavailable` if a `grow` breaks off and a control process stays out of reach, until that returns or is replaced. The rest are answered as usual.
 A claim has one more field, there is one more kind of revision, and a proof can give one more reason.
 
-Letting a lapse void the amendment would need no waiting, but a process that has opened its store under the growth cannot go back. For the same reason the amendment still counts if it outlives its taker's disk, on a storage node that is cut off until after the lapse.
+A lapse voids the amendment, should that outlive its taker's disk on a storage node that is cut off: `TestALapsedClaimsAmendmentCountsOnlyIfItWasSettled`. To sign one without asking every process would need no waiting, but one that has opened its store under the growth cannot go back.
 
 ## Tests
 

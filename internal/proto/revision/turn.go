@@ -21,6 +21,7 @@ import (
 //
 // Growth can likewise come to light after its first period. So its claim has that period, and no answer that the growth
 // would change is vouched for until the edition has been made, or every control process has been asked and the claim has lapsed.
+// Its amendment is then void, unless it has been settled.
 
 // Claim begins a turn, and ends all before it.
 type Claim struct {
@@ -46,16 +47,19 @@ func NewClaim(next *roster.Plan) Change {
 func (s *State) Undecided() (claim ID, from roster.Period) { return s.undecided, s.undecidedFrom }
 
 func (s *State) findUndecided() {
-	lapsed := map[ID]bool{}
-	for _, e := range slices.Backward(s.entries) { // a lapse comes after its claim
-		switch c := e.Change.Claim; {
-		case s.standing[e.id] == nil:
-		case e.Change.Lapse != nil:
-			lapsed[*e.Change.Lapse] = true
-		case c != nil && c.From != 0 && c.Edition > len(s.editions) && !lapsed[e.id] && (s.undecidedFrom == 0 || c.From < s.undecidedFrom):
+	for _, e := range s.entries {
+		c := e.Change.Claim
+		open := c != nil && s.standing[e.id] != nil && c.Edition > len(s.editions) && !s.lapsed(e.id)
+		if open && c.From != 0 && (s.undecidedFrom == 0 || c.From < s.undecidedFrom) {
 			s.undecided, s.undecidedFrom = e.id, c.From
 		}
 	}
+}
+
+func (s *State) lapsed(claim ID) bool {
+	return slices.ContainsFunc(s.entries, func(e entry) bool {
+		return e.Change.Lapse != nil && *e.Change.Lapse == claim && s.standing[e.id] != nil
+	})
 }
 
 // Turn says where an amendment belongs.
@@ -101,7 +105,7 @@ func (s *State) orderAmendments() {
 	}
 	settled := s.editions
 	for _, e := range s.entries {
-		if t := e.Change.Turn; t != nil && len(t.After)+1 >= len(s.editions) {
+		if t := e.Change.Turn; t != nil && len(t.After)+1 >= len(s.editions) && !s.lapsed(t.Claim) {
 			if run := append(slices.Clone(t.After), e.id); s.continues(run, settled) {
 				s.editions = run
 			}
@@ -149,7 +153,7 @@ func (b *Book) AddInTurn(s Signed, check func(roster.Amendment) error) error {
 	if c := e.Change; c.Amend == nil || c.Turn == nil || c.Amend.Edition != len(c.Turn.After)+1 {
 		return errors.New("the revision is not an amendment that fits its turn")
 	}
-	if last, open := state.OpenClaim(); open == nil || last != e.Change.Turn.Claim || !slices.Equal(e.Change.Turn.After, state.editions) {
+	if last, open := state.OpenClaim(); open == nil || state.lapsed(last) || last != e.Change.Turn.Claim || !slices.Equal(e.Change.Turn.After, state.editions) {
 		return ErrOutOfTurn
 	}
 	if err := check(*e.Change.Amend); err != nil {

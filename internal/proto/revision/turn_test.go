@@ -139,3 +139,23 @@ func TestOnlyTheRootTakesTurns(t *testing.T) {
 		}
 	}
 }
+
+// The amendment may have outlived its taker's disk, on a storage node that was cut off.
+func TestALapsedClaimsAmendmentCountsOnlyIfItWasSettled(t *testing.T) {
+	network, taker := NewBook(signers), NewBook(signers)
+	amendment := claimIn(t, taker, 1)
+	claim, _ := taker.State().OpenClaim()
+	if err := errors.Join(network.Add(taker.State().Signed()...), taker.AddInTurn(amendment, anyTime), network.Revise(authority.Signer(), nil, Change{Lapse: &claim})); err != nil {
+		t.Fatal(err)
+	}
+	if err := network.AddInTurn(amendment, anyTime); !errors.Is(err, ErrOutOfTurn) {
+		t.Errorf("after the lapse it gets %v", err)
+	}
+	if err := network.Add(amendment); err != nil || len(network.State().Amendments) > 0 {
+		t.Errorf("it comes into force late, with the error %v", err)
+	}
+	settleIn(t, taker)
+	if err := network.Add(taker.State().Signed()...); err != nil || len(network.State().Amendments) != 1 {
+		t.Errorf("a lapse undoes a settlement, with the error %v", err)
+	}
+}
