@@ -117,9 +117,9 @@ func (p port) Send(to message.Addr, m *message.Message) {
 
 func (w *world) reachable(a message.Addr) bool {
 	if a.Role == message.Control {
-		return !w.cut[a.Index].Load()
+		return a.Index < len(w.cut) && !w.cut[a.Index].Load() // nobody starts those that growth adds
 	}
-	return !w.dead[a.Index].Load()
+	return a.Index < len(w.dead) && !w.dead[a.Index].Load()
 }
 
 func (w *world) node(a message.Addr) message.Node {
