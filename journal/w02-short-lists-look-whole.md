@@ -22,10 +22,10 @@ So lists name a subregion in `unreachable` while a replica and one of its holder
 | The two disks | Now |
 |---|---|
 | Two replicas of three or more | The holders stand in for only one replica that cannot be compared |
-| Two replicas, of which one then lost its disk | They stand in for none while a replica that started empty has yet to be compared with all the others |
+| Two replicas, of which one then lost its disk, or went back to an earlier copy | They stand in for none while a replica has yet to be compared with all the others since its start |
 | A replica and a process of the next shard | Only a replica's disk confirms a record |
 | Processes of two shards, for a revision | The operator log names both shards' subregions while a process of each is down |
 
-Two that are cut off look like two that are down, so that is the cost: lists name a shard's subregions while two of its replicas are down, or one is down and another's disk has been replaced since. `levee backup` then exits with 3.
-Answers are not affected. A control store has the key `Refilled`, and a replica's sign of life one more field. A replica whose disk goes back to an earlier copy does not know it, and counts as having kept it.
+Two that are cut off look like two that are down, so that is the cost: lists name a shard's subregions while two of its replicas are down, or one is down and another has restarted since. That lasts until it returns, or is replaced or removed. `levee alarms` and `levee actions` then exit with 1, and `levee backup` with 3.
+Answers are not affected. A replica's sign of life has one more field. My first version marked only a disk that began empty, and so missed a rollback.
 Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway`, `TestAnotherShardsDiskDoesNotConfirmARecord` and `TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAreSilent`.

@@ -6,7 +6,6 @@ import (
 
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
-	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
@@ -23,7 +22,6 @@ type comparer struct {
 	peers   *peers
 	wipes   *wipes
 	gossip  *catchup.Gossip
-	disk    disk.Disk
 	startup *startup
 
 	// of covers the followed subregions.
@@ -33,8 +31,8 @@ type comparer struct {
 	// awayIn and awayAt are when the process last found that it may have been paused.
 	awayIn fresh.Round
 	awayAt steady.Time
-	// refilled is set from a start with an empty disk until every replica has been compared.
-	refilled bool
+	// meetUntil is a while after a replica's link last came up.
+	meetUntil steady.Time
 }
 
 type comparison struct {
@@ -55,14 +53,13 @@ type levelWord struct {
 
 // assembleComparison makes the parts that know what has been read, and gives them to those that ask.
 func (n *Node) assembleComparison() error {
-	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip, disk: n.Disk, startup: &n.startup}
+	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip, startup: &n.startup}
 	for _, sub := range n.layout.subregions {
 		n.comparer.of = append(n.comparer.of, comparison{stocked: len(sub.data.Vector()) > 0, level: map[*peer]levelWord{}})
 	}
 	n.wipes = wipes{plan: n.Plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, probes: &n.probes, peers: &n.peers, office: &n.office, comparer: &n.comparer}
 	n.peers.comparer, n.intake.wipes, n.assessor.wipes = &n.comparer, &n.wipes, &n.wipes
 	n.follower.startup = &n.startup
-	n.comparer.loadRefilled()
 	return n.wipes.load()
 }
 
@@ -75,7 +72,6 @@ func (c *comparer) tick() {
 	for _, sub := range c.layout.subregions {
 		c.whole(sub)
 	}
-	c.reviewRefilled()
 	c.wipes.saveIfDue()
 }
 
@@ -89,12 +85,14 @@ func recordsDigest(sub *subregion) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-// tell returns how the followed office logs stand, once a heartbeat, and otherwise nil.
+// tell returns how the followed office logs stand, at least once a heartbeat, and otherwise nil.
 func (c *comparer) tell() (all []message.OfficeState) {
 	if c.clock.Steady() < c.tellAt {
 		return nil
 	}
-	c.tellAt = c.clock.Steady().Add(heartbeat)
+	if c.tellAt = c.clock.Steady().Add(heartbeat); c.meeting() {
+		c.tellAt = c.clock.Steady().Add(2 * tellEvery)
+	}
 	for _, sub := range c.layout.subregions {
 		state := c.state(sub)
 		all = append(all, message.OfficeState{Digest: recordsDigest(sub), Compared: state.wholeAt != 0, Stocked: state.stocked})
@@ -160,12 +158,15 @@ func (c *comparer) whole(sub *subregion) bool {
 		}
 	}
 	state.met = state.met || replicas
-	unborn := c.clock.Verdict() == clock.InStep && c.clock.Now() < sub.holders[0].node.added
-	whole := read == len(sub.holders) || replicas && (compared || most) || most && present || unborn
+	whole := read == len(sub.holders) || replicas && (compared || most) || most && present || c.unborn(sub)
 	if whole {
 		state.wholeAt, state.stocked = now, true
 	}
 	return whole
+}
+
+func (c *comparer) unborn(sub *subregion) bool {
+	return c.clock.Verdict() == clock.InStep && c.clock.Now() < sub.holders[0].node.added
 }
 
 // RecordsInDoubt returns those of the subregions whose alarms and actions this process owns, and

@@ -49,6 +49,7 @@ func TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether(t *testing.T) {
 func TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway(t *testing.T) {
 	for _, replicas := range []int{2, 3} {
 		b := running(t, func(c *roster.Config) { c.Replicas = replicas })
+		earlier := b.afterPowerCut(center(1))
 		b.split(center(0), center(1))
 		b.confirmedOrder(21, api.VerbRetire)
 		b.kill(center(0))
@@ -56,9 +57,9 @@ func TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway(t *testing.T) {
 		b.heal()
 		b.run(20 * time.Second)
 		b.requireDoubt("after the wipe", replicas-1, true)
-		b.start(center(1), b.afterPowerCut(center(1)))
+		b.start(center(1), earlier)
 		b.run(20 * time.Second)
-		b.requireDoubt("after a restart", replicas-1, true)
+		b.requireDoubt("on an earlier disk", replicas-1, true)
 		b.start(center(0), b.afterPowerCut(center(0)))
 		b.run(10 * time.Second)
 		b.kill(center(0))
@@ -77,5 +78,15 @@ func TestAnotherShardsDiskDoesNotConfirmARecord(t *testing.T) {
 	b.heal()
 	if b.run(5 * time.Second); !*confirmed {
 		t.Error("it is not confirmed after the heal")
+	}
+}
+
+func TestAReplicaThatRestartsIsComparedWithinAFewWords(t *testing.T) {
+	b := retired21(t)
+	for range 4 { // whenever the next heartbeat is
+		b.start(center(0), b.afterPowerCut(center(0)))
+		b.run(250 * time.Millisecond)
+		b.requireDoubt("after a restart", 0, false)
+		b.run(5 * time.Second)
 	}
 }

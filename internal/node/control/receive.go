@@ -172,6 +172,7 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 			n.Out.Send(who, &message.Message{Edition: edition})
 		}
 		n.sharer.connected(p)
+		n.comparer.connected(p)
 		p.unrecalled = true
 		n.watcher.shareVitals(n.Out, p)
 	}

@@ -70,9 +70,9 @@ func (su *startup) age() time.Duration {
 	return min(su.clock.Steady().Sub(su.began), su.clock.Now().Sub(su.plan.Start))
 }
 
-// sawBeginning reports whether the process started no later than the network.
-func (su *startup) sawBeginning() bool {
-	return su.clock.Verdict() == clock.InStep && su.clock.Steady().Sub(su.began) >= su.clock.Now().Sub(su.plan.Start)
+// sawBeginning reports whether the process started no later than a subregion.
+func (su *startup) sawBeginning(sub *subregion) bool {
+	return su.clock.Verdict() == clock.InStep && su.clock.Steady().Sub(su.began) >= su.clock.Now().Sub(su.plan.StartOf(sub.index))
 }
 
 // watchIsolation keeps the process from calling clients back the moment that a cut

@@ -36,13 +36,13 @@ func (s *Server) actions(c *call) error {
 }
 
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
-	log := new(api.Actions)
+	log, doubted := new(api.Actions), s.inSilentShards(c, subregions)
 	log.Actions, log.Unreachable = s.relayedActions.collect(s, c, shardActions, subregions)
 	// A note is kept by one shard, whichever others it is about.
 	notes, unreachable := s.relayedActions.collect(s, c, shardActions, s.ofOtherShards(subregions))
 	log.Actions = append(log.Actions, slices.DeleteFunc(notes, func(a api.Action) bool { return a.What != api.VerbNote })...)
 	log.Unreachable = slices.Sorted(slices.Values(append(log.Unreachable, unreachable...)))
-	log.Unreachable = s.mayLack(c, s.withSilentShards(log.Unreachable, subregions))
+	log.Unreachable = s.mayLack(c, slices.Compact(slices.Sorted(slices.Values(append(doubted, log.Unreachable...)))))
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
 	})
@@ -61,20 +61,28 @@ func (s *Server) ofOtherShards(subregions []int) []int {
 	return slices.DeleteFunc(api.Span(0, s.Plan.Subregions()-1), func(n int) bool { return owners[s.Plan.ShardOf(n)] })
 }
 
-// withSilentShards adds to a list's unreachable subregions. Any two control processes can confirm a revision while they are
-// away from storage, and it has an entry in the operator log. Two of one shard are noticed by that shard.
-func (s *Server) withSilentShards(unreachable, asked []int) []int {
-	silent := map[int]bool{}
-	for _, control := range s.peers.states.all() {
-		if control.State == api.ControlIsDown && s.Plan.HasControl(control.Control) {
-			silent[s.Plan.Serves(control.Control)] = true
+// inSilentShards returns those of some subregions whose shards have a silent control process, if several shards do. Any two processes
+// can confirm a revision while they are away from storage, and it has an entry in the operator log. Two of one shard are noticed by that shard.
+func (s *Server) inSilentShards(c *call, asked []int) []int {
+	controls, begun := s.peers.states.all(), s.Plan.SubregionsAt(s.Now())
+	down := func(index int) bool {
+		return controls[index].State == api.ControlIsDown && s.Plan.Owned(index).First < begun
+	}
+	shardsOf := func(silent func(index int) bool) map[int]bool {
+		shards := map[int]bool{}
+		for _, index := range s.peers.others() {
+			if silent(index) {
+				shards[s.Plan.Serves(index)] = true
+			}
 		}
+		return shards
 	}
-	if len(silent) < 2 {
-		return unreachable
+	silent := shardsOf(down)
+	if len(silent) > 1 { // they may be back
+		ended := s.revisionSync.withEach(c.Context(), down)
+		silent = shardsOf(func(index int) bool { return ended[index] != nil })
 	}
-	doubted := slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return !silent[s.Plan.ShardOf(n)] })
-	return slices.Compact(slices.Sorted(slices.Values(append(doubted, unreachable...))))
+	return slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return len(silent) < 2 || !silent[s.Plan.ShardOf(n)] })
 }
 
 // readNote dates an operator's request, reads its body, and makes sure that its token is still good and the date right.

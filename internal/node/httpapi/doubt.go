@@ -47,7 +47,7 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 // knowsTokens reads the clock first, since that is how a process finds that it has been paused.
 func (s *Server) knowsTokens() bool {
 	s.Node.Clock(s.Now())
-	return s.Node.KnowsRevisions() && len(s.ownDoubts()) == 0
+	return s.Node.KnowsRevisions() && len(s.presentDoubts()) == 0
 }
 
 // refuseUnheardOf refuses for now a token that the process may have yet to learn of, or returns nil.

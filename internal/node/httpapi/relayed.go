@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/codec"
@@ -41,7 +42,19 @@ func newRecordCall[T any](name string, list func(*Server) []T) recordCall[T] {
 }
 
 // ownDoubts returns the owned subregions of which the process may lack records. It must be called before those are read.
+// It gives replicas that have just been linked a moment to compare theirs.
 func (s *Server) ownDoubts() []int {
+	const moment, poll = 500 * time.Millisecond, 10 * time.Millisecond
+	for waited := time.Duration(0); ; waited += poll {
+		doubted := s.presentDoubts()
+		if len(doubted) == 0 || waited >= moment || !s.Node.Meeting() {
+			return doubted
+		}
+		time.Sleep(poll)
+	}
+}
+
+func (s *Server) presentDoubts() []int {
 	return s.Node.RecordsInDoubt(slices.Collect(s.Plan.Owned(s.Index).All))
 }
 

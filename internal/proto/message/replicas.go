@@ -37,8 +37,8 @@ type Leading struct {
 	Clock PeerClock
 	// Records has an entry for each subregion that it follows, once a heartbeat.
 	Records []OfficeState
-	// Refilled is set from a start with an empty disk until it has compared its records with every replica's.
-	Refilled bool
+	// Unmet is set from its start until it has compared its records with every replica's.
+	Unmet bool
 }
 
 // PeerClock lets two control processes compare their clocks, as a probe and its reply do.
