@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -15,7 +14,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
-	"example.com/levee/internal/run/cluster"
 )
 
 // site is machines on loopback, each with a directory of its own.
@@ -206,24 +204,7 @@ func TestAMoveToAMachineThatHasJustFailedStopsNothing(t *testing.T) {
 	s.start("d")
 
 	// d takes the store, and fails once the move is signed.
-	change := deploy.HostChange{
-		Field:   cluster.ReadField,
-		Dir:     s.dir,
-		Action:  func(what, subject string) *api.Action { return &api.Action{What: what, Subject: subject, By: "dana"} },
-		Publish: func(context.Context, *deploy.Root) error { return nil },
-		Report: func(format string, _ ...any) {
-			if strings.Contains(format, "move") {
-				s.ups["d"].end(syscall.SIGTERM)
-			}
-		},
-	}
-	text, err := os.ReadFile(list)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if change.Wanted, err = deploy.ParseHosts(bytes.NewReader(text)); err != nil {
-		t.Fatal(err)
-	}
+	change := s.change(list, func() { s.ups["d"].end(syscall.SIGTERM) })
 	if change.Apply(t.Context()) == nil {
 		t.Fatal("a move to a machine that is down succeeded")
 	}

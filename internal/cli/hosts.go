@@ -80,12 +80,12 @@ It moves processes off machines that are no longer listed, and onto emptier ones
 For a new machine it first only writes the share. Start that, and give the command again.
 It is safe to interrupt and to repeat.
 
-Exit status: 0 done, 3 a listed machine does not answer yet, 1 error, 2 usage.`,
+Exit status: 0 done, 3 a listed machine does not answer yet or a subregion is not up again, 1 error, 2 usage.`,
 		Example: "  levee hosts apply hosts.txt --dir authority --comment 'east-2 is flooded'",
 		Args:    cobra.ExactArgs(1),
 	}
 	dirFlag(cmd, &change.Dir)
-	cmd.Flags().BoolVar(&change.Force, "force", false, "move a storage node whose store cannot be copied, even if that may hold the only copy of some readings")
+	cmd.Flags().BoolVar(&change.Force, "force", false, "move a storage node whose store cannot be copied, even if that may hold the only copy of some readings, and go on while a subregion is not up again")
 	note := noteFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if change.Wanted, err = readHosts(args[0]); err != nil {

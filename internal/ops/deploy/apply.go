@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,7 +26,7 @@ const applyLockDir = sharesDir + "/.apply"
 const machinesAtOnce = 64
 
 // HostChange takes a running network to another list of machines. It keeps no
-// record of its progress but the revisions, so after any failure it is simply
+// record of its progress but the revisions and disturbedFile, so after any failure it is simply
 // made again. It opens the root only step by step, so a rekey need not wait for it.
 type HostChange struct {
 	// Dir has the CA's key.
@@ -36,7 +37,10 @@ type HostChange struct {
 	// subregion back without waiting for a silent machine; the time saved was not measured. It is off
 	// because that store may have the only copy of a reading. Turn it on once the disk is known to be
 	// gone for good. See journal/storage-rules.md and journal/l16-restore-to-new-control-machines.md.
+	// It also goes on while a subregion that was up is not.
 	Force bool
+	// Patience, if not 0, replaces servePatience.
+	Patience time.Duration
 	// Action makes an entry for the operator log.
 	Action func(what, subject string) *api.Action
 	// Learn, if set, gives the root the network's revisions. Publish brings the two level.
@@ -48,6 +52,7 @@ type HostChange struct {
 	restarted []message.Addr
 	// switchboards put calls through to the machines that only dial.
 	switchboards []Host
+	serving      serving
 
 	mu sync.Mutex
 	// silent has why each machine did not take its share. left has what has moved off each that did.
@@ -66,7 +71,7 @@ func (d *Directory) CheckHosts(hosts []Host) error {
 	return errors.Join(d.checkRoles(hostsByRole(hosts)), checkPorts(hosts, d.PortCounts(hosts)))
 }
 
-// Apply returns once every process runs on a wanted machine, with all its copies.
+// Apply returns once every process runs on a wanted machine, with all its copies, and the subregions that were up are up again.
 func (c *HostChange) Apply(ctx context.Context) error {
 	held, err := Lock(filepath.Join(c.Dir, applyLockDir))
 	if err != nil {
@@ -77,19 +82,31 @@ func (c *HostChange) Apply(ctx context.Context) error {
 	if err := c.checkEra(ctx); err != nil {
 		return err
 	}
+	if err := c.noteServing(ctx); err != nil {
+		return err
+	}
 	w, err := c.revise(c.signLines)
 	if err != nil {
+		return err
+	}
+	if err := c.disturb(w, c.restarted); err != nil {
 		return err
 	}
 	c.switchboards = w.dialled()
 	if err := c.survey(ctx, w); err != nil {
 		return err
 	}
+	if len(c.restarted) > 0 {
+		c.serving.judgeAt = time.Now().Add(cutShows)
+	}
 	moves, err := w.replan(c.Wanted, c.answers)
 	if err != nil {
 		return errors.Join(err, c.silence())
 	}
 	for len(moves) > 0 {
+		if err := c.awaitServing(ctx, w, moves); err != nil {
+			return err
+		}
 		var round []Move
 		round, moves = w.nextRound(moves)
 		if w, err = c.move(ctx, w, round); err != nil {
@@ -273,6 +290,9 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err := c.awaitCopies(ctx, w, settled); err != nil {
 		return err
 	}
+	if err := c.awaitServing(ctx, w, nil); err != nil {
+		return err
+	}
 	hosts, kept := w.Hosts(), c.stillDialled()
 	w, err := c.revise(func(r *Root) error {
 		removed := map[string]revision.Machine{}
@@ -292,7 +312,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
-	if err = errors.Join(err, c.publish(ctx)); err != nil {
+	if err = errors.Join(err, c.publish(ctx), c.forgetDisturbed()); err != nil {
 		return err
 	}
 	if kept != nil {

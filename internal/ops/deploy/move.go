@@ -27,12 +27,11 @@ import (
 
 // move makes one round of moves, and returns the network as it then is.
 func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ shareWriter, err error) {
-	var moving, neighbours []message.Addr
+	moving, neighbours := movers(round), []message.Addr(nil)
 	for _, m := range round {
 		if err := c.checkLoss(ctx, w, m); err != nil {
 			return w, err
 		}
-		moving = append(moving, m.Who)
 		for _, i := range w.apartFrom(m.Who) {
 			if who := (message.Addr{Role: m.Who.Role, Index: i}); c.answers(m.From) && c.answers(w.HostOf(who)) {
 				neighbours = append(neighbours, who)
@@ -46,11 +45,17 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ s
 		return w, err
 	}
 	replaced := c.starts(ctx, moving)
+	if err := c.disturb(w, moving); err != nil {
+		return w, err
+	}
 	if w, err = c.revise(func(r *Root) error { return c.signMoves(r, round) }); err != nil {
 		return w, err
 	}
 	if err := c.cutOver(ctx, w, round); err != nil {
 		return w, err
+	}
+	if round[0].Who.Role != message.Storage {
+		c.serving.judgeAt = time.Now().Add(cutShows)
 	}
 	return w, c.awaitCopies(ctx, w, moving, replaced...)
 }

@@ -1,0 +1,137 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+)
+
+// A process can have all its copies on a machine from which it cannot work, such as one that does not reach the radio. So a
+// subregion that was up before a change disturbed it must be up again before the change goes on. One that was not, holds nothing up.
+
+const (
+	// disturbedFile lists those subregions. It outlasts the command, which would find them not up when it is given again.
+	disturbedFile = applyLockDir + "/disturbed.json"
+	// servePatience is how long they have.
+	servePatience = 30 * time.Second
+	// cutShows is how long a node that has not restarted may pass for up after it has lost its radio.
+	cutShows = 4 * time.Second
+)
+
+// serving is what a change knows of the subregions that it must leave up.
+type serving struct {
+	wereUp, disturbed []int
+	// judgeAt is when the last disturbance must have shown.
+	judgeAt time.Time
+}
+
+// affectedBy returns the subregions that cannot be up without some processes, in order.
+func (d *Directory) affectedBy(processes []message.Addr) (subregions []int) {
+	for s := range d.Plan.Subregions() {
+		if slices.ContainsFunc(processes, func(who message.Addr) bool {
+			return who.Role != message.Storage || slices.Contains(d.Plan.Holders(s), who.Index)
+		}) {
+			subregions = append(subregions, s)
+		}
+	}
+	return subregions
+}
+
+// noteServing must be called before anything is changed.
+func (c *HostChange) noteServing(ctx context.Context) error {
+	d, err := Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	c.serving = serving{}
+	if err := files.ReadJSON(filepath.Join(c.Dir, disturbedFile), &c.serving.disturbed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w. Delete it, and check 'levee status' yourself once the change is done", err)
+	}
+	seen, _ := c.sightings(ctx, d.affectedBy([]message.Addr{message.ControlAddr(0)})) // they may be the ones to move
+	for s, nodes := range seen {
+		if slices.ContainsFunc(nodes, func(n api.Node) bool { return n.State == api.StateUp }) {
+			c.serving.wereUp = append(c.serving.wereUp, s)
+		}
+	}
+	return nil
+}
+
+// disturb must be called before some processes are moved or restarted.
+func (c *HostChange) disturb(w shareWriter, processes []message.Addr) error {
+	before := len(c.serving.disturbed)
+	for _, s := range w.affectedBy(processes) {
+		if slices.Contains(c.serving.wereUp, s) && !slices.Contains(c.serving.disturbed, s) {
+			c.serving.disturbed = append(c.serving.disturbed, s)
+		}
+	}
+	if len(c.serving.disturbed) == before {
+		return nil
+	}
+	slices.Sort(c.serving.disturbed)
+	text, _ := json.Marshal(c.serving.disturbed) // numbers always encode
+	return files.WriteDurably(filepath.Join(c.Dir, disturbedFile), text)
+}
+
+// awaitServing waits for the disturbed subregions, except those that the moves still to come may be meant to repair.
+func (c *HostChange) awaitServing(ctx context.Context, w shareWriter, toCome []Move) error {
+	excused := w.affectedBy(movers(toCome))
+	awaited := slices.DeleteFunc(slices.Clone(c.serving.disturbed), func(s int) bool {
+		return s >= w.Plan.Subregions() || slices.Contains(excused, s) || !c.answers(w.HostOf(message.StorageAddr(s)))
+	})
+	if c.Force || len(awaited) == 0 {
+		return nil
+	}
+	for deadline := time.Now().Add(cmp.Or(c.Patience, servePatience)); ; {
+		shown := !time.Now().Before(c.serving.judgeAt)
+		err := c.checkServing(ctx, w, awaited)
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err == nil && shown:
+			return nil
+		case err != nil && time.Now().After(deadline):
+			return fmt.Errorf("%w\nIt was up before the change, which stops here and keeps the old stores. Check that the machines reach each other. "+
+				"If they are not the cause, add --force. Once it is up, or the list is as it was, %w", err, ErrUnfinished)
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+}
+
+func (c *HostChange) checkServing(ctx context.Context, w shareWriter, subregions []int) error {
+	seen, failure := c.sightings(ctx, subregions)
+	for _, s := range subregions {
+		if len(seen[s]) == 0 {
+			return errors.Join(fmt.Errorf("no control process tells of subregion %d", s), failure)
+		}
+		if i := slices.IndexFunc(seen[s], func(n api.Node) bool { return n.State != api.StateUp }); i >= 0 {
+			return fmt.Errorf("storage %d on %s is %s: %s", s, w.HostOf(message.StorageAddr(s)), seen[s][i].State, seen[s][i].Reason)
+		}
+	}
+	return nil
+}
+
+// forgetDisturbed is called once the change has nothing left to wait for.
+func (c *HostChange) forgetDisturbed() error {
+	if err := os.Remove(filepath.Join(c.Dir, disturbedFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func movers(moves []Move) (processes []message.Addr) {
+	for _, m := range moves {
+		processes = append(processes, m.Who)
+	}
+	return processes
+}
