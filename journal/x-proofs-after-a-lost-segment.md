@@ -11,3 +11,16 @@ It showed with each of the seeds 4460, 4462 and 4464, in two to four proofs.
 **Cost.** Such a proof rests on the Authority's segments alone for sealed time.
 
 **Tests.** `TestAProofHoldsThoughItsSegmentIsLostAndEvidenceOfItIsNot`, and `tools/recorder/run.py beyond` under P72.
+
+## Lost with its list
+
+**How it showed.** A model tester who checked the promises found that 11 of 12 proofs still failed after such a loss, and that no `disk` alarm opened.
+
+**Cause.** The fix and the alarm both went by the list of segments. That is in the subregion's office log, on the same three nodes, so it is as a rule lost with them.
+
+**Fix.** A kept batch goes into a proof only if the ledger has every version that it tells of. The alarm also opens for a subregion that has nothing of its oldest periods, while another has sealed those.
+One whose sensors were only unheard has an alarm from that time in its office log, and is passed over. Comparing kept batches would not do for the alarm, since a calm neighbour keeps none.
+
+**Cost.** A proof checks the tags of its kept batches. The alarm cannot name each lost hour, and needs one subregion in the process's view whose history is left.
+
+**Tests.** `TestAProofHoldsThoughItsSegmentIsLostWithItsList`, `TestHistoryThatIsLostWithItsListRaisesAnAlarm` and `TestASubregionThatWasNeverHeardHasLostNoHistory`.

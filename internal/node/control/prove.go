@@ -84,7 +84,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
 	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
-	// A kept batch also has readings that the ledger knows only from their segments, which may be unread or lost.
+	// A segment that is unread or lost may arrive before takeKept holds the batches against the ledger.
 	if slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) ||
 		slices.ContainsFunc(c.logs, func(s int) bool { return len(n.history.catalog.Lost(s)) > 0 }) {
 		kept = nil
@@ -106,7 +106,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	for _, log := range nearestFirst(c.logs, section.Span()) {
 		c.take(log, window.first, window.last+witnessPeriods, window.adds)
 	}
-	c.takeKept(kept, window.first, window.last)
+	c.takeKept(kept, window.first, window.last, n.knows)
 	c.follow(refs, latest)
 	section.Segments = append(section.Segments, n.vouch(drafts, c.batches)...)
 	section.Rivals = n.rivalsAmong(c.batches, section.Revocations)
@@ -151,8 +151,9 @@ func (c *collector) add(b *signedlog.Batch) {
 	}
 }
 
-// takeKept adds the originals, from segments of evidence, that tell of the periods first to last.
-func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period) {
+// takeKept adds the originals, from segments of evidence, that tell of the periods first to last. The ledger does not
+// read them, so it leaves out one that is not known: that says more than the answer, as after a loss of segments.
+func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period, known func(*signedlog.Batch) bool) {
 	within := func(slot roster.Slot) bool { return first <= slot.Period && slot.Period <= last }
 	for _, id := range evidence {
 		seg, err := segment.Decode(segment.Store{Disk: c.disk}.Get(id))
@@ -160,7 +161,7 @@ func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period) {
 			continue // it has expired since
 		}
 		for _, signed := range seg.Batches {
-			if b, err := signedlog.ParseBatch(signed); err == nil && slices.ContainsFunc(slotsIn(c.plan, b), within) {
+			if b, err := signedlog.ParseBatch(signed); err == nil && slices.ContainsFunc(slotsIn(c.plan, b), within) && known(b) {
 				c.add(b)
 			}
 		}
@@ -221,6 +222,13 @@ func (n *Node) verify(b *signedlog.Batch) []ledger.Verified {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.ledger.Verify(b)
+}
+
+// knows reports whether the ledger has all that a batch says. It takes the lock.
+func (n *Node) knows(b *signedlog.Batch) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.ledger.Knows(n.ledger.Verify(b))
 }
 
 func (n *Node) genuineClaims(b *signedlog.Batch) (claims []report.Claim) {

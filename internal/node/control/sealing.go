@@ -71,7 +71,8 @@ type sealState struct {
 	// entriesFrom is the period before which the entries of segments have been let go.
 	entriesFrom roster.Period
 	// lostAt is when a segment was last found to be lost.
-	lostAt steady.Time
+	lostAt   steady.Time
+	unlisted unlistedLoss
 }
 
 // deletion is the oldest batches of a log, while they are checked against the segments. They

@@ -66,6 +66,7 @@ func (hist *history) tend(sub *subregion) {
 		return
 	}
 	hist.watchSealing(sub)
+	hist.watchUnlisted(sub)
 	// Only what the horizon has let go of: this process's own floor may be ahead of the others'.
 	if first := segment.IntervalAt(hist.plan, sub.index, max(0, hist.plan.PeriodAt(horizon.Time))).First; first > sub.sealing.entriesFrom && hist.startup.ready.Load() {
 		sub.sealing.entriesFrom = first

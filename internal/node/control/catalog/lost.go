@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -40,4 +42,13 @@ func (c *Catalog) Lost(s int) (lost []Entry) {
 		}
 	}
 	return lost
+}
+
+// FirstMade returns when the first of an interval's segments was made, or roster.Never if it lists none.
+func (c *Catalog) FirstMade(interval segment.Interval) roster.Time {
+	made := roster.Never
+	for _, it := range c.list(interval.Subregion).in(interval) {
+		made = min(made, it.Made)
+	}
+	return made
 }

@@ -1,0 +1,73 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/steady"
+)
+
+// The list of a subregion's segments is on the same three nodes as they are, so one failure can take both. No
+// segment is then missed by name. What shows the loss is a subregion without a past, among others that have sealed theirs.
+
+// blankPeriods is how many of its oldest periods a subregion must lack, since it may begin a moment after the others.
+const blankPeriods = 4
+
+// unlistedLoss is what a process has seen of such a loss.
+type unlistedLoss struct {
+	// foundAt is when the past was found to be missing, and toldAt when the alarm was raised. Each is 0 until then.
+	foundAt, toldAt steady.Time
+}
+
+// pastMissing reports whether nothing is left of the oldest periods of a subregion that should still be kept, and when those begin.
+// Had its sensors only been unheard, its office log would have an alarm from that time.
+func (hist *history) pastMissing(sub *subregion) (from roster.Time, missing bool) {
+	plan := hist.plan
+	horizon, _ := sub.data.Horizon()
+	from = max(plan.StartOf(sub.index), horizon.Time, plan.PeriodStart(hist.ledger.Floor()), hist.clock.Date().Add(clock.Tolerance-plan.Retention))
+	first := plan.PeriodAt(from) + 1
+	last := first + blankPeriods - 1
+	sealed := roster.Never
+	for s := range hist.layout.followed.All {
+		sealed = min(sealed, hist.catalog.FirstMade(segment.IntervalAt(plan, s, last)))
+	}
+	if sealed == roster.Never {
+		return from, false
+	}
+	for period := first; period <= last; period++ {
+		if in := segment.IntervalAt(plan, sub.index, period); hist.catalog.FirstMade(in) != roster.Never || !hist.ledger.Blank(in) {
+			return from, false
+		}
+	}
+	return from, !slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool { return e.Opened <= sealed })
+}
+
+// watchUnlisted tells the operator of an owned subregion whose history was lost with its list. It
+// begins to suspect that only before the subregion has sealed again, and takes it back if the past turns up.
+func (hist *history) watchUnlisted(sub *subregion) {
+	now, state := hist.clock.Steady(), &sub.sealing.unlisted
+	cause := fmt.Sprintf("unlisted history at control %d", hist.index)
+	horizon, _ := sub.data.Horizon()
+	from, missing := roster.Time(0), false
+	if state.toldAt != 0 && now.Sub(state.toldAt) <= reportFor || state.toldAt == 0 && (state.foundAt != 0 || horizon.Sealed == 0 && allCopies(sub)) {
+		from, missing = hist.pastMissing(sub)
+	}
+	switch {
+	case !missing:
+		if state.foundAt = 0; hist.startup.settled() {
+			hist.office.end(sub, api.Disk, cause)
+		}
+	case state.foundAt == 0:
+		state.foundAt = now
+	case state.toldAt == 0 && now.Sub(state.foundAt) >= settleAfter && hist.startup.settled() && allCopies(sub):
+		state.toldAt = now
+		hist.office.raise(sub, alarm.Finding{Kind: api.Disk, Cause: cause, Reason: fmt.Sprintf(
+			"No storage node has subregion %d's sealed history from %v on, nor the list of it. It may all be lost, up to %v. Control %d lists the readings that it lacks as gaps.",
+			sub.index, from, min(hist.clock.Now(), hist.plan.PeriodStart(sub.data.FirstPeriod())), hist.index)})
+	}
+}

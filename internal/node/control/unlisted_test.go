@@ -1,0 +1,77 @@
+package control_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+)
+
+// loseSubregion2 wipes all that hold its segments, and the office log that lists them.
+func (b *bench) loseSubregion2() {
+	b.work = nil
+	for _, who := range []message.Addr{store(1), store(2), store(3), center(0)} {
+		b.start(who, disk.NewMemory())
+	}
+}
+
+// unlistedAlarms returns the alarms about history that was lost with its list.
+func (b *bench) unlistedAlarms() []api.Alarm {
+	return slices.DeleteFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind != api.Disk || !strings.Contains(a.Reason, "nor the list") })
+}
+
+func TestAProofHoldsThoughItsSegmentIsLostWithItsList(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica)
+	missing := b.skip(21)
+	carrier := b.reading(15, missing.Period, 0)
+	carrier.HasReading, carrier.Block.Plain = false, []report.Digest{missing.Claim(b.plan).Digest(b.ring.For(21))}
+	b.hear(1, carrier)
+	b.run(sealedWithin)
+	q := b.intervalOf(2, missing.Period)
+	if _, section := b.proven(q.From, q.To); len(section.Batches) == 0 {
+		t.Fatal("the neighbour's batch was not kept as evidence")
+	}
+	b.loseSubregion2()
+	b.run(75 * time.Second)
+	if a, _ := b.proven(q.From, q.To); a.Label != api.GapsExplained || a.Totals.Silent == 0 {
+		t.Errorf("it is %s, with %+v", a.Label, a.Totals)
+	}
+}
+
+func TestHistoryThatIsLostWithItsListRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica)
+	b.run(sealedWithin)
+	b.loseSubregion2()
+	b.run(time.Minute)
+	if all := b.unlistedAlarms(); len(all) != 1 || !slices.Equal(all[0].Subregions, []int{2}) || all[0].Closed != nil {
+		t.Fatalf("alarms: %+v", b.alarms(0))
+	}
+	b.run(sealedWithin)
+	if all := b.unlistedAlarms(); len(all) != 1 || all[0].Closed == nil {
+		t.Errorf("later: %+v", b.alarms(0))
+	}
+}
+
+func TestASubregionThatWasNeverHeardHasLostNoHistory(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, sealsSoon, oneReplica)
+	for _, id := range b.plan.Members(2) {
+		b.mute[id] = true
+	}
+	b.run(sealedWithin + time.Minute)
+	if len(b.segments(center(0), 1, 5)) == 0 || len(b.segments(center(0), 2, 1)) > 0 {
+		t.Fatal("the others alone should have been sealed")
+	}
+	b.start(center(0), disk.NewMemory())
+	b.run(2 * time.Minute)
+	if all := b.unlistedAlarms(); len(all) > 0 {
+		t.Errorf("alarms: %+v", all)
+	}
+}
