@@ -177,7 +177,8 @@ func (t *capturedStorage) Receive(now roster.Time, from message.Addr, m *message
 		t.leader = from
 	}
 	if m.Inquiry != nil {
-		t.expected, m = m.Inquiry.Expect, &message.Message{Inquiry: &message.Inquiry{Inquiry: m.Inquiry.Inquiry}}
+		inFull := *m.Inquiry
+		t.expected, inFull.Expect, m = m.Inquiry.Expect, 0, &message.Message{Inquiry: &inFull}
 	}
 	switch {
 	case m.Receipts != nil && len(m.Receipts.List) == 2 && m.Receipts.List[0] == report.Receipt{}:
