@@ -77,10 +77,18 @@ func (p *pinner) guardPeer(sub *subregion) func(*signedlog.Batch) bool {
 // certificate, and takes such batches only from the control center.
 func (p *pinner) admits(h *holder, b *signedlog.Batch) bool {
 	state, sub := p.gossip.Book().State(), h.sub
-	if h == sub.holders[0] || !state.Accounted(sub.index, generationOf(state, sub), h.node.addr.Index) {
+	if h == sub.holders[0] || !state.Accounted(sub.index, generationOf(state, sub), h.node.addr.Index) || p.survivorMayCome(sub) {
 		return true
 	}
 	return leadsToPin(state.Pinned(sub.index), sub.data, b.Head)
+}
+
+// survivorMayCome reports whether the network has been restored, and still keeps readings of the lost one's time. A backup that is
+// accounted for may then give way to its namesake of that network, which has confirmed other batches. Nothing tells the two apart.
+func (p *pinner) survivorMayCome(sub *subregion) bool {
+	horizon, _ := sub.data.Horizon()
+	restored := restoredAt(p.public)
+	return restored != 0 && horizon.Time < restored.Add(lostLingers)
 }
 
 // leadsToPin reports whether a batch may lie on the way to a pinned head that the copy lacks.
