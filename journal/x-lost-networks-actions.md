@@ -13,3 +13,13 @@ Dating the backup would have been simpler, but a wrong clock would then withdraw
 Networks that an earlier release restored have no such record, and the first release's actions name no era: those still come back.
 
 **Tests.** `TestASurvivorBringsNoActionThatHidesAnything`.
+
+## In a subregion that is added again
+
+**How it showed.** A model tester of the operator's tools grew the network after the backup, retired an added sensor, restored, and grew again. Once the survivor was back, the dead sensor's subregion was `complete`.
+
+**Cause.** Only the backup's subregions have a record of how far their logs went, and without one nothing was withdrawn.
+
+**Fix.** The revisions say which subregions the backup had. In any other, every such action of an earlier era is withdrawn.
+
+**Tests.** `TestASurvivorBringsNoRetirementToASubregionThatIsAddedAgain` and `TestOnlyGrowthFromBeforeARestoreWasInItsBackup`.

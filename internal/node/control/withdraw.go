@@ -66,11 +66,14 @@ func (w *withdrawer) note(sub *subregion, in signedlog.Head, r record) {
 	}
 }
 
-// lost reports whether an action was taken in a lost network, after its backup.
+// lost reports whether an action was taken in a lost network, after its backup. That had nothing of a subregion which has been added since.
 func (w *withdrawer) lost(a askedAction) bool {
 	words := w.saved[savedLog{a.sub.index, w.state.Era}]
+	if len(words) == 0 {
+		return a.Asker.Era < w.state.Era && a.sub.index >= w.state.SubregionsRestored(w.office.plan)
+	}
 	had := func(v signedlog.Vector) bool { return v.Covers(signedlog.Vector{a.in}) }
-	return len(words) > 0 && a.Asker.Era != w.state.Era && !slices.ContainsFunc(words, had)
+	return a.Asker.Era != w.state.Era && !slices.ContainsFunc(words, had)
 }
 
 // review judges what is new, or everything if the revisions have changed.

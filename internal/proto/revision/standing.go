@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
 )
 
 // A genuine revision can still be void, for one of two reasons: a restore left it
@@ -68,6 +69,17 @@ func (s *State) Descent() Descent {
 // Excludes reports whether an era is that of another restore, of which this network's backup knew nothing.
 // It may be a copy that was restored for practice. An empty Descent is not known, and excludes none.
 func (d Descent) Excludes(era int) bool { return len(d) > 0 && !slices.Contains(d, Era(era)) }
+
+// SubregionsRestored returns how many of a plan's subregions the backup had, from which the era began.
+func (s *State) SubregionsRestored(plan *roster.Plan) int {
+	count := plan.Origin().Subregions()
+	for _, id := range s.editions {
+		if e := s.standing[id]; e.Era != s.Era && e.Change.Amend.Growth != nil {
+			count += e.Change.Amend.Growth.Subregions
+		}
+	}
+	return count
+}
 
 // Bearer is the token that asked for a change.
 type Bearer struct {

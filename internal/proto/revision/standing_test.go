@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
 )
 
 // side is a book that hears of another's revisions only when the test says so.
@@ -279,5 +280,24 @@ func TestWhatIsReplacedAfterARestoreOutranksAllThatWasLost(t *testing.T) {
 			}
 			lost = restored
 		}
+	}
+}
+
+func TestOnlyGrowthFromBeforeARestoreWasInItsBackup(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(0, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	growth := func(edition, subregions int) Change {
+		return Change{Amend: &roster.Amendment{Edition: edition, Growth: &roster.Growth{Subregions: subregions, Sensors: 10, From: 10}}}
+	}
+	lost := newSide(t)
+	lost.do(minute, nil, growth(1, 1))
+	restored := lost.restored(2 * minute)
+	lost.do(3*minute, nil, growth(2, 2))
+	restored.do(4*minute, nil, growth(2, 4))
+	restored.hear(lost)
+	if s := restored.State(); s.SubregionsRestored(plan.Under(s.Amendments)) != 5 {
+		t.Errorf("the backup had %d subregions", s.SubregionsRestored(plan.Under(s.Amendments)))
 	}
 }
