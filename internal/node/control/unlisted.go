@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -15,8 +16,8 @@ import (
 // The list of a subregion's segments is on the same three nodes as they are, so one failure can take both. No
 // segment is then missed by name. What shows the loss is a subregion without a past, among others that have sealed theirs.
 
-// blankPeriods is how many of its oldest periods a subregion must lack, since it may begin a moment after the others.
-const blankPeriods = 4
+// blankFor is how much of its oldest time a subregion must lack. One that begins later than that has an alarm for it.
+const blankFor = 30 * time.Second
 
 // unlistedLoss is what a process has seen of such a loss.
 type unlistedLoss struct {
@@ -31,7 +32,7 @@ func (hist *history) pastMissing(sub *subregion) (from roster.Time, missing bool
 	horizon, _ := sub.data.Horizon()
 	from = max(plan.StartOf(sub.index), horizon.Time, plan.PeriodStart(hist.ledger.Floor()), hist.clock.Date().Add(clock.Tolerance-plan.Retention))
 	first := plan.PeriodAt(from) + 1
-	last := first + blankPeriods - 1
+	last := plan.PeriodAt(plan.PeriodStart(first).Add(blankFor) - 1)
 	sealed := roster.Never
 	for s := range hist.layout.followed.All {
 		sealed = min(sealed, hist.catalog.FirstMade(segment.IntervalAt(plan, s, last)))
