@@ -10,7 +10,7 @@ The record is in the log, so replicas that start empty know it too. Notes, enrol
 Dating the backup would have been simpler, but a wrong clock would then withdraw what the backup had.
 
 **Cost.** An office record has one more field, and a control store the key `Era`. The action counts for a moment before it is withdrawn, and withdrawing a retirement also ends an earlier one of that sensor.
-Networks that an earlier release restored have no such record, and the first release's actions name no era: those still come back.
+Networks that an earlier release restored have no such record, so there the actions still come back.
 
 **Tests.** `TestASurvivorBringsNoActionThatHidesAnything`.
 
@@ -23,3 +23,13 @@ Networks that an earlier release restored have no such record, and the first rel
 **Fix.** The revisions say which subregions the backup had. In any other, every such action of an earlier era is withdrawn.
 
 **Tests.** `TestASurvivorBringsNoRetirementToASubregionThatIsAddedAgain` and `TestOnlyGrowthFromBeforeARestoreWasInItsBackup`.
+
+## Of an earlier release
+
+**How it showed.** The same tester retired a sensor under 0.2.0 after a backup, upgraded, and restored that backup. The survivors brought the retirement back, and with it a `complete`.
+
+**Cause.** Only records that name who asked were judged, and 0.2.0 names nobody. A backup from before a process's first checkpoint also passed for an empty store, and got no record.
+
+**Fix.** An action that names no era is of the first. A store that has any batch is the backup's.
+
+**Test.** `TestASurvivorBringsNoActionOfAnEarlierRelease`.

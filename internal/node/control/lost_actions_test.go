@@ -168,3 +168,32 @@ func TestASurvivorBringsNoRetirementToASubregionThatIsAddedAgain(t *testing.T) {
 		t.Errorf("it is %+v, with %d withdrawals and %d gaps", a.Subregions, b.withdrawals(0), len(a.Gaps))
 	}
 }
+
+// Release 0.2.0 named no asker, as an action without a token still does not.
+func TestASurvivorBringsNoActionOfAnEarlierRelease(t *testing.T) {
+	for name, checkpoint := range map[string]bool{"from a whole backup": true, "from a backup with no checkpoint yet": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost := running(t)
+			lost.mute[21], lost.mute[23], lost.mute[25] = true, true, true
+			lost.confirmedOrder(23, api.VerbRetire)
+			backup := lost.saved()
+			if !checkpoint {
+				backup.Write(disk.Delete([]byte("Cursors")))
+			}
+			lost.confirmedOrder(21, api.VerbRetire)
+
+			b := lost.beginEra(lost.plan, true)
+			b.restoreBut(store(2), backup)
+			b.startInEra(store(2), b.disks[store(2)])
+			b.run(time.Minute)
+			b.confirmedOrder(25, api.VerbRetire)
+			since := b.above80(2)
+			since.From, since.To = b.now, b.now.Add(time.Minute)
+			b.run(90 * time.Second)
+			if a := b.askAt(0, since); len(a.Gaps) != 1 || a.Gaps[0].Sensor != 21 || a.Subregions[0].Retired != 2 || b.withdrawals(0) != 1 {
+				t.Errorf("it is %+v, with %d withdrawals and the gaps %+v", a.Subregions, b.withdrawals(0), a.Gaps)
+			}
+		})
+	}
+}

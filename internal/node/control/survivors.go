@@ -33,7 +33,7 @@ type saved struct {
 // eraKey holds the last era in which the store has been opened.
 var eraKey = []byte("Era")
 
-// recordSaved must be called before the logs are read. A store that has a checkpoint from before the era is the backup's.
+// recordSaved must be called before the logs are read. A store that has anything from before the era is the backup's.
 // It says so in the logs, since replicas that start empty must know it too when a survivor comes.
 func (n *Node) recordSaved() error {
 	era, opened := n.Revisions.State().MarkedEra, revision.Era(0)
@@ -45,7 +45,8 @@ func (n *Node) recordSaved() error {
 	if opened >= era {
 		return nil
 	}
-	if n.Disk.Get(cursorsKey) != nil {
+	used := func(sub *subregion) bool { return len(sub.data.Vector())+len(sub.office.Vector()) > 0 }
+	if n.Disk.Get(cursorsKey) != nil || slices.ContainsFunc(n.layout.subregions, used) {
 		for _, sub := range n.layout.ownedSubregions() {
 			r := record{Saved: &saved{era, sub.office.Vector()}}
 			sub.office.Append(n.office.signer, n.office.incarnation, [][]byte{codec.Encode(r)})

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -47,17 +48,26 @@ type savedLog struct {
 	era       revision.Era
 }
 
-// asker returns nil for an action that came with no token.
+// asker returns nil for an action that came with no token, before any restore.
 func (w *withdrawer) asker(by *revision.Bearer) *asker {
-	if by == nil {
-		return nil
+	switch era := w.book.State().Era; {
+	case by != nil:
+		return &asker{*by, era}
+	case era != 0:
+		return &asker{Era: era}
 	}
-	return &asker{*by, w.book.State().Era}
+	return nil
+}
+
+// hides reports whether a record is an acknowledgement, a clear or a retirement.
+func (r *record) hides() bool {
+	return r.Action != nil && (r.Event != nil && (r.Event.Step == alarm.Acknowledge || r.Event.Step == alarm.Clear) || r.Order != nil && r.Order.Verb == ledger.Retire)
 }
 
 // note takes every record of an owned subregion, with its batch.
 func (w *withdrawer) note(sub *subregion, in signedlog.Head, r record) {
-	if r.Asker != nil {
+	if r.hides() {
+		r.Asker = cmp.Or(r.Asker, new(asker)) // earlier releases named none, and had no eras
 		w.actions = append(w.actions, askedAction{sub, in, r})
 	}
 	if r.Saved != nil {
