@@ -45,7 +45,11 @@ func (d *Directory) AsKnownTo(processes ...message.Addr) *Directory {
 	_ = book.Adopt(byRoot...) // each is genuine
 	own := *d
 	own.changes = newChanges(d.changes.get())
-	return own.Under(book.State())
+	latest := own.Under(book.State())
+	if latest.Era() != d.Era() {
+		latest.manifest.Descent, latest.manifest.Keyed = book.State().Descent(), min(latest.manifest.Keyed, len(latest.Plan.Growth))
+	}
+	return latest
 }
 
 // CatchUp brings the manifest up to the revisions, if it would otherwise run an
@@ -54,8 +58,12 @@ func (d *Directory) CatchUp() (*Directory, error) {
 	left := d.LeftBehind()
 	latest := d.AsKnownTo(append(d.On(d.Share()), left...)...)
 	belongs := func(who message.Addr) bool { return latest.Has(who) && latest.HostOf(who) == d.Share() }
-	// A survivor's manifest has the lost network's moves, so only a restored share can take its place.
-	if latest.Era() != d.Era() || latest.Plan.Edition() <= d.Plan.Edition() && !slices.ContainsFunc(left, belongs) {
+	behind := latest.Plan.Edition() > d.Plan.Edition() || slices.ContainsFunc(left, belongs)
+	if latest.Era() != d.Era() {
+		// A survivor's manifest has the lost network's moves, so only a restored share can take its place. One machine has no moves.
+		behind = !d.Spread()
+	}
+	if !behind {
 		return d, nil
 	}
 	latest.manifest.Changes = latest.changes.get()

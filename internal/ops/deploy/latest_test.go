@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -54,5 +55,28 @@ func TestAnOldManifestCatchesUpWithTheRevisionsBesideIt(t *testing.T) {
 				t.Errorf("after %s, %s awaits keys: %v, and without its folder: %v", name, who, whole, share.AwaitsKeys(who))
 			}
 		}
+	}
+}
+
+func TestTheBackupsManifestCatchesUpInARestoredNetworkOnOneMachine(t *testing.T) {
+	lost, saved := newAuthority(t, planned(t, t.TempDir(), 4, nil).Path), t.TempDir()
+	lost.must(lost.now().SavePlan(saved))
+	backup, err := Open(saved)
+	lost.must(err)
+	old := backup.manifest
+	d, err := backup.Restore(t.Context(), t.TempDir(), ReadField, func(int, string) error { return nil })
+	lost.must(err)
+	a := newAuthority(t, d.Path)
+	a.sign(func(r *Root) error {
+		return r.Revise(nil, revision.Change{Amend: &roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 1, Sensors: 2, From: 9}}})
+	})
+	want := a.now()
+	a.must(files.RewriteChecked(d.File(ManifestFile), old))
+	d, err = Open(d.Path)
+	a.must(err)
+	_, err = d.CatchUp()
+	a.must(err)
+	if d, err = Open(d.Path); err != nil || d.Plan.Subregions() != 5 || d.Era() != want.Era() || !slices.Equal(d.Descent(), want.Descent()) {
+		t.Errorf("it has %d subregions, and the eras %d and %v (%v)", d.Plan.Subregions(), d.Era(), d.Descent(), err)
 	}
 }
