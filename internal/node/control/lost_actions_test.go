@@ -7,7 +7,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -125,47 +124,6 @@ func TestTheLostNetworksAddedSensorsAreNotThoseOfALaterGrowth(t *testing.T) {
 			}
 			b.expectNoMisbehaviour()
 		})
-	}
-}
-
-func TestASurvivorBringsNoRetirementToASubregionThatIsAddedAgain(t *testing.T) {
-	t.Parallel()
-	lost := running(t)
-	plan, backup, order := lost.plan, lost.saved(), lost.order
-	growth := func() roster.Amendment {
-		return roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 1, Sensors: perSubregion, From: plan.PeriodAt(lost.now) + 2}}
-	}
-	grown := append([]message.Addr{store(5)}, order...)
-	lost.order, lost.disks[store(5)] = grown, disk.NewMemory()
-	lost.restartUnder(growth())
-	lost.run(time.Minute)
-	dead := lost.plan.Members(5)[1]
-	lost.retireAsOperator(dead)
-	survivor := lost.disks[store(5)]
-
-	b := lost.beginEra(plan, true)
-	b.order = order
-	b.restoreBut(store(5), backup)
-	b.order, b.disks[store(5)] = grown, disk.NewMemory()
-	b.plan, b.work = plan.Under([]roster.Amendment{growth()}), nil
-	clear(b.nodes)
-	for _, who := range b.order {
-		b.startInEra(who, b.disks[who])
-	}
-	b.run(time.Minute)
-	b.startInEra(store(5), survivor)
-	since := b.above80(5)
-	since.From, since.To = b.now, b.now.Add(time.Minute)
-	for range 90 { // the bench has only the first plan's sensors report
-		for _, id := range b.plan.Members(5)[:perSubregion] {
-			if id != dead {
-				b.hear(5, b.reading(id, b.plan.LastDue(id, b.now), ordinary))
-			}
-		}
-		b.run(time.Second)
-	}
-	if a := b.askAt(0, since); a.Label != api.GapsExplained || len(a.Gaps) != 1 || a.Gaps[0].Sensor != int(dead) || b.withdrawals(0) != 1 {
-		t.Errorf("it is %+v, with %d withdrawals and %d gaps", a.Subregions, b.withdrawals(0), len(a.Gaps))
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 // network's plan and horizons. What is left of a chain that those had cut may not fit on to what the backup
 // has. The reports in such stray batches prove themselves, so the node logs them again.
 
-// joinedKey holds the last era that the store has been fitted for. Earlier releases left it out.
-var joinedKey = []byte("Joined")
+// joinedKey holds the last era that the store has been fitted for, and fittedKey the subregions whose copies were. Earlier releases left them out.
+var joinedKey, fittedKey = []byte("Joined"), []byte("Fitted")
 
 // straysDivisor is to strays as adoptionDivisor is to one neighbour.
 const straysDivisor = 4
@@ -31,25 +31,10 @@ type rejoining struct {
 }
 
 // rejoin must be called once the copies are open, and before anything reads them.
-func (n *Node) rejoin() (err error) {
+func (n *Node) rejoin() error {
 	n.era = n.Public.Era().Number
-	joined := 0
-	blob := n.Disk.Get(joinedKey)
-	if blob != nil {
-		err = codec.DecodeOwn(blob, &joined)
-	} else if n.era == 0 {
-		n.noteJoined()
-	}
-	if err == nil && joined < n.era {
-		for i, c := range n.copies {
-			a, err := c.Rejoin(blob != nil)
-			if err != nil {
-				return err
-			}
-			n.copies[i] = n.newCopy(a)
-		}
-		n.Disk.Write(disk.Change{Key: adoptedKey, Value: codec.Encode(make([]signedlog.Vector, len(n.copies)))})
-		n.noteJoined()
+	if err := n.fitCopies(); err != nil {
+		return err
 	}
 	n.relogged = catchup.WriteRation(n.Plan, n.Index)
 	n.relogged.PerSecond, n.relogged.Saved = n.relogged.PerSecond/straysDivisor, steady.Patience
@@ -61,10 +46,47 @@ func (n *Node) rejoin() (err error) {
 			break
 		}
 	}
-	return err
+	return nil
 }
 
-func (n *Node) noteJoined() { n.Disk.Write(disk.Change{Key: joinedKey, Value: codec.Encode(n.era)}) }
+// fitCopies fits those for the era that have not been. The disk may have logs of subregions that
+// the lost network had added, which are opened only once the restored one has grown as far.
+func (n *Node) fitCopies() error {
+	held := n.Plan.Held(n.Index)
+	joined, fitted := 0, held
+	era, list := n.Disk.Get(joinedKey), n.Disk.Get(fittedKey)
+	if era != nil {
+		if err := codec.DecodeOwn(era, &joined); err != nil || joined > n.era {
+			return err
+		}
+	}
+	if list != nil {
+		fitted = nil
+		if err := codec.DecodeOwn(list, &fitted); err != nil {
+			return err
+		}
+	}
+	for i, c := range n.copies {
+		if joined == n.era && (n.era == 0 || slices.Contains(fitted, c.Log.Subregion)) {
+			continue
+		}
+		a, err := c.Rejoin(era != nil)
+		if err != nil {
+			return err
+		}
+		n.copies[i] = n.newCopy(a)
+	}
+	if joined < n.era {
+		n.Disk.Write(disk.Change{Key: adoptedKey, Value: codec.Encode(make([]signedlog.Vector, len(n.copies)))})
+	}
+	if n.era != 0 {
+		n.Disk.Write(disk.Change{Key: fittedKey, Value: codec.Encode(held)})
+	}
+	if era == nil || joined < n.era {
+		n.Disk.Write(disk.Change{Key: joinedKey, Value: codec.Encode(n.era)})
+	}
+	return nil
+}
 
 // leftBehind reports whether the node has learnt of a restore, and must be opened again to be rid of the lost network's orders.
 func (n *Node) leftBehind() bool {
