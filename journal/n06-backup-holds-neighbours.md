@@ -30,3 +30,4 @@ Or the other backup kept the chain busy for it. Hanging up after each claim gave
 - Once, a log that grows by a portion in 20 s: see [the outrun backup](x-primary-outruns-its-backup.md).
 
 **Test.** `TestNoTimingGivesALyingBackupMoreThanItsPatience` holds each way to 12 s, and to no less than 11. `TestABackupIsBelievedWhileItListsChainsThatItsPrimaryMovedLongBefore` and `TestTwoNewChainsGiveALyingBackupNoMoreTime` cover the listings.
+`TestKnownIssueALyingBackupIsBelievedForLongerInThreeStates` shows 16, 18 and 15.5 s in those three states, and holds each to the manual's table.

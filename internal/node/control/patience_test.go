@@ -222,25 +222,29 @@ func TestABackupIsBelievedOnItsWayToADeepFork(t *testing.T) {
 	}
 }
 
-// The liar holds each fetch until the primary has logged more, and then gives that back.
+// repeatsThePrimary returns what a liar does that holds each fetch until the primary has logged more, and then gives that back.
+func (r *rig) repeatsThePrimary(batches int) func(beat int) {
+	tip := r.logIn(2).Head
+	return func(beat int) {
+		r.holderSays(1, message.Holding{Log: r.sub.data.Log, Vector: signedlog.Vector{{Incarnation: live, Seq: tip.Seq + 10*uint64(batches)}}})
+		if beat != 0 {
+			return
+		}
+		for _, b := range r.bulky(tip, batches, 0) {
+			r.sub.data.Add(b)
+			tip = b.Head
+		}
+		r.holderSays(2, catchup.Holding(r.sub.data))
+		if fetch := r.takeFetch(1, r.sub.data.Log); fetch != nil {
+			r.tell(1, message.Message{Batches: catchup.Serve(r.sub.data, *fetch)})
+		}
+	}
+}
+
 func TestRepeatingWhatThePrimaryHasJustSentIsNoDelivery(t *testing.T) {
 	for batches, most := range map[int]time.Duration{1: stallPatience, 6: 2*stallPatience + steady.Patience} {
 		r := newRig(t)
-		tip := r.logIn(2).Head
-		got := r.heldUpFor(2*time.Minute, func(beat int) {
-			r.holderSays(1, message.Holding{Log: r.sub.data.Log, Vector: signedlog.Vector{{Incarnation: live, Seq: tip.Seq + 10*uint64(batches)}}})
-			if beat != 0 {
-				return
-			}
-			for _, b := range r.bulky(tip, batches, 0) {
-				r.sub.data.Add(b)
-				tip = b.Head
-			}
-			r.holderSays(2, catchup.Holding(r.sub.data))
-			if fetch := r.takeFetch(1, r.sub.data.Log); fetch != nil {
-				r.tell(1, message.Message{Batches: catchup.Serve(r.sub.data, *fetch)})
-			}
-		})
+		got := r.heldUpFor(2*time.Minute, r.repeatsThePrimary(batches))
 		if got > most || got < stallPatience-heartbeat {
 			t.Errorf("with %d batches a second, the subregion was unavailable for %v", batches, got)
 		}
