@@ -59,3 +59,23 @@ func TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard(t *te
 	one := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, how: stepped, by: time.Hour}
 	known.Issue(t, foundIf(playedFor(one, time.Minute).keepers[0].Verdict() != InStep, "its right clock is not in step"))
 }
+
+func TestARoughDateIsTheSameWhicheverPeerAnswersFirst(t *testing.T) {
+	const passed = roster.Time(1.8e18)
+	for first := range 2 {
+		wall := passed.Add(time.Hour)
+		k := NewKeeper(wall, passed, 3, 3)
+		hear := func(peer int) { k.ComparePeer(peer, k.Now(), wall.Add(-time.Duration(peer+1)*time.Minute), Standing{}) }
+		hear(0)
+		hear(1)
+		wall = wall.Add(time.Second)
+		k.Read(wall)
+		if _, ok := k.RoughLead(k.Now()); ok {
+			t.Error("no peer has answered since")
+		}
+		hear(first)
+		if lead, ok := k.RoughLead(k.Now()); !ok || lead != -2*time.Minute {
+			t.Errorf("after peer %d: %v, %v", first, lead, ok)
+		}
+	}
+}

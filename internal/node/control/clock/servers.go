@@ -261,13 +261,13 @@ func (k *Keeper) RoughLead(since roster.Time) (_ time.Duration, ok bool) {
 	if k.MayDate(since) {
 		return 0, true
 	}
-	leads := []time.Duration{0}
+	leads, answered := []time.Duration{0}, false
 	for _, p := range k.peers {
-		if p.verdict != Unchecked && p.sent >= since {
-			leads = append(leads, p.lead)
+		if p.verdict != Unchecked {
+			leads, answered = append(leads, p.lead), answered || p.sent >= since
 		}
 	}
-	if k.verdict != Unchecked || len(leads) == 1 {
+	if k.verdict != Unchecked || !answered {
 		return 0, false
 	}
 	if lead, sure := k.peersLead(); sure {
