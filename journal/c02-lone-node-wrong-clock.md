@@ -22,7 +22,7 @@ But that let a clock that gains 0.5 s a second pass at 4 s, so a small drift ahe
 - Its own clock jumped every second. Reading and judging waited for a verdict after each jump, so a flood had no alarm. They now wait 10 s at most. `TestAClockThatKeepsJumpingInAnOutageHoldsNoAlarmBack`.
 - One of two nodes kept leaping ahead and back. Each leap voided the sensors' word, and half of the queries were refused. A node that does so alone is now passed over. `TestANodeWhoseClockKeepsLeapingStopsNoAnswersInAnOutage`.
 
-- Its own clock stood still while it ran. All its timers came from that clock, so it judged nothing. `clock.KeepGoing` now moves the readings on at half the monotonic clock's pace, once the wall clock has lost 2 s against that.
+- Its own clock stood still while it ran. All its timers came from that clock, so it judged nothing. `clock.KeepGoing` now moves the readings on at half the monotonic clock's pace. A first version waited 4 s. In campaign seed 733 old opinions then bore the same time as fresh ones, and a window that was 3.5 s old was `complete`.
   This covers a clock that crawls or loops too. The rule then sees a slow clock, and the operator gets its alarm. At the full pace the fault would stay hidden until the clock ran again.
   Its cost is a lock around each reading. `TestAProcessWhoseClockStandsStillJudges`, `TestAControlProcessWhoseClockStandsStillWorksOnAndFindsOut`, `TestTheOnlyReplicaRaisesAFloodsAlarmWhileItsClockStandsStill`.
 

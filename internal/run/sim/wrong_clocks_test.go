@@ -227,3 +227,13 @@ func TestTheOnlyReplicaRaisesAFloodsAlarmWhileItsClockStandsStill(t *testing.T) 
 		}
 	}
 }
+
+func TestAReplicaWhoseClockStandsStillAnswersForNoOldWindow(t *testing.T) {
+	t.Parallel()
+	s := calmStory(t, "layout: {subregions: 12, sensors: 30, length: 100}\nqueries: {rate: 0, watch: 0, census: 0}\nfaults:\n"+
+		"  - {what: skew-clock, who: control 0, at: 105s, stop: 1m}")
+	s.presentAnswers(105*time.Second, 105500*time.Millisecond, 5)
+	if got := s.presentAnswers(108200*time.Millisecond, 128200*time.Millisecond, 1); got < 200 {
+		t.Errorf("%d of 400 answers had rows", got)
+	}
+}

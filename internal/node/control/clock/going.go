@@ -12,12 +12,22 @@ import (
 // more often. What passed while it did not run is for the other servers to show.
 const longestGap = time.Second
 
+// standSlack is how much a clock that does not go back may lose before it is moved on. While it
+// stands, what other servers said of it earlier cannot be told from what they say now.
+const standSlack = 50 * time.Millisecond
+
 // KeepGoing returns a wall clock that cannot stand still while the process runs, since all timed work would stop with it.
-// Once the wall clock has lost Tolerance against half the monotonic clock's pace, the readings go on at that pace.
+// Once the wall clock has fallen behind half the monotonic clock's pace, the readings go on at that pace.
 // They are then those of a slow clock, which the Keeper finds out. The result is safe for concurrent use.
 func KeepGoing(wall func() roster.Time, monotonic func() steady.Time) func() roster.Time {
+	// One small step back is how a clock is put right, so only a run of them counts.
+	return paced(paced(wall, monotonic, standSlack, 0), monotonic, Tolerance, Tolerance)
+}
+
+// paced adds to a clock what it loses, beyond some slack. A step back of over stepBack sets it anew.
+func paced(wall func() roster.Time, monotonic func() steady.Time, slack, stepBack time.Duration) func() roster.Time {
 	var mu sync.Mutex
-	// lost is at most Tolerance, and added is what has been lost beyond that.
+	// lost is at most slack, and added is what has been lost beyond that.
 	var lost, added time.Duration
 	last, lastAt := wall(), monotonic()
 	return func() roster.Time {
@@ -27,10 +37,10 @@ func KeepGoing(wall func() roster.Time, monotonic func() steady.Time) func() ros
 		moved := now.Sub(last)
 		lost += min(at.Sub(lastAt), longestGap)/2 - moved
 		switch last, lastAt = now, at; {
-		case lost <= 0 || moved.Abs() > Tolerance: // it runs again, or has been set
+		case lost <= 0 || moved > Tolerance || moved < -stepBack: // it runs again, or has been set
 			lost, added = 0, 0
-		case lost > Tolerance:
-			lost, added = Tolerance, added+lost-Tolerance
+		case lost > slack:
+			lost, added = slack, added+lost-slack
 		}
 		return now.Add(added)
 	}

@@ -19,8 +19,8 @@ func TestOnlyAClockThatAllButStandsIsMovedOn(t *testing.T) {
 		"slow":        {func(d time.Duration) time.Duration { return d * 6 / 10 }, 0},
 		"small steps": {func(d time.Duration) time.Duration { return d - d/(10*time.Second)*Tolerance }, 0},
 		"large steps": {func(d time.Duration) time.Duration { return d - d/(10*time.Second)*time.Hour }, 0},
-		"stands":      {func(time.Duration) time.Duration { return 0 }, fault/2 - Tolerance},
-		"crawls":      {func(d time.Duration) time.Duration { return d / 10 }, fault/2 - fault/10 - Tolerance},
+		"stands":      {func(time.Duration) time.Duration { return 0 }, fault/2 - standSlack},
+		"crawls":      {func(d time.Duration) time.Duration { return d / 10 }, fault/2 - fault/10 - standSlack},
 		"loops":       {func(d time.Duration) time.Duration { return d % time.Second }, fault/2 - Tolerance},
 	} {
 		var elapsed time.Duration
