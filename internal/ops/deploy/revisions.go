@@ -38,7 +38,7 @@ func openBook(path string, id transport.Identity, authority ed25519.PublicKey, t
 	}
 	book.SaveBy(func(s *revision.State) error {
 		text, _ := json.Marshal(s.Signed()) // bytes cannot fail
-		err := errors.Join(files.WriteDurably(path, text), files.Sync(filepath.Dir(path)))
+		err := errors.Join(files.Write(path, text), files.Sync(filepath.Dir(path)))
 		if err != nil {
 			trouble(err)
 		}

@@ -56,7 +56,7 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		err = files.RewriteChecked(d.File(machineFile), u.Machine)
 	}
 	if text, _ := os.ReadFile(d.File(ScenarioFile)); rekeyed != nil && !bytes.Equal(text, u.Scenario) {
-		err = errors.Join(err, files.WriteDurably(d.File(ScenarioFile), u.Scenario))
+		err = errors.Join(err, files.Write(d.File(ScenarioFile), u.Scenario))
 	}
 	var held manifest
 	if u.Manifest.Era == d.manifest.Era { // or else those known here are the lost network's

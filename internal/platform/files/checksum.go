@@ -30,10 +30,10 @@ func RewriteChecked(path string, v any) error {
 	if err := errors.Join(os.MkdirAll(dir, 0o700), os.RemoveAll(path+ChecksumSuffix), Sync(dir)); err != nil {
 		return err
 	}
-	if err := errors.Join(WriteDurably(path, data), Sync(dir)); err != nil {
+	if err := errors.Join(Write(path, data), Sync(dir)); err != nil {
 		return err
 	}
-	return WriteDurably(path+ChecksumSuffix, checksum(path, data))
+	return Write(path+ChecksumSuffix, checksum(path, data))
 }
 
 // WriteChecked writes v as JSON, with its checksum, to a file that nothing reads yet.
@@ -73,6 +73,6 @@ func AddChecksum(path string) {
 		return
 	}
 	if data, err := os.ReadFile(path); err == nil && json.Valid(data) {
-		_ = WriteDurably(path+ChecksumSuffix, checksum(path, data))
+		_ = Write(path+ChecksumSuffix, checksum(path, data))
 	}
 }

@@ -35,19 +35,11 @@ func WriteJSON(path string, v any) error {
 	return Write(path, append(data, '\n'))
 }
 
-// Write replaces a file in one step, readable by its owner only.
+// Write replaces a file in one step, readable by its owner only. A power cut leaves the old one or the new.
 func Write(path string, data []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}
-
-// WriteDurably is Write for a file that a power cut must leave whole or absent.
-func WriteDurably(path string, data []byte) error {
 	if err := errors.Join(os.WriteFile(path+".new", data, 0o600), Sync(path+".new")); err != nil {
 		return err
 	}
