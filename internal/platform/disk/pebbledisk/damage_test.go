@@ -210,6 +210,24 @@ func TestTroubleWithTheMachineCondemnsNoStore(t *testing.T) {
 	}
 }
 
+func TestAStoreThatAFullDiskLeftUnmadeIsNotDamaged(t *testing.T) {
+	fs := vfs.NewMem()
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	manifest, err := fs.Create(fs.PathJoin(dir, "MANIFEST-000001"), vfs.WriteCategoryUnspecified)
+	if err != nil || manifest.Close() != nil {
+		t.Fatal(err)
+	}
+	written := live(t, fs, 0, 20)
+	if found, err := survivors(t, fs, (*Stepped).Scrub); found != written || err != nil {
+		t.Errorf("%d of %d writes are left: %v", found, written, err)
+	}
+	if _, err := fs.Stat(dir + asideSuffix + "1"); err == nil {
+		t.Error("it was set aside")
+	}
+}
+
 // Pebble takes the loss of unsynced data for what it is only by the rules that
 // also hide damage, so a power cut at each step must not look like damage.
 func TestAPowerCutAtAnyStepOfAnUpgradeLosesNothing(t *testing.T) {

@@ -19,8 +19,10 @@ func (s store) prepare() (lastWrite uint64, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	// All of Pebble's files but the lock have a number in their names.
-	if !slices.ContainsFunc(names, func(name string) bool { return strings.ContainsAny(name, "0123456789") || name == damageNote }) {
+	// All of Pebble's files but the lock have a number in their names. Its first manifest alone is a store that was never finished.
+	if !slices.ContainsFunc(names, func(name string) bool {
+		return strings.ContainsAny(name, "0123456789") && name != "MANIFEST-000001" || name == damageNote
+	}) {
 		return 0, nil
 	}
 	lastWrite, err = s.inspect()
