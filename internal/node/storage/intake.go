@@ -207,7 +207,7 @@ func (n *Node) flush() {
 		entries[i], e.encoded = e.encoded, nil
 	}
 	batch := n.own.Append(n.Keys.Signer, n.chain, entries)
-	n.ration.Spend(n.now, catchup.Cost(batch))
+	n.payFor(batch)
 	n.flushes.Take(n.now, 1)
 	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil, nil), due: n.now.Add(steady.Lapse)}
 	n.open, n.openBytes, n.lastFlush = nil, 0, n.now

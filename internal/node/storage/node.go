@@ -139,9 +139,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if err := n.rejoin(); err != nil {
 		return nil, err
 	}
-	// Saving up less than the control center allows, an honest node is never refused.
-	n.ration = catchup.WriteRation(o.Plan, o.Index)
-	n.ration.Saved = steady.Seldom * 3 / 4
+	if err := n.resumeRation(); err != nil {
+		return nil, err
+	}
 	n.flushes = catchup.Ration{PerSecond: flushesPerSecond, Saved: steady.Patience}
 	n.own = n.copyOf(signedlog.Log{Subregion: o.Index}).Archive
 	if err := n.resumeAdoption(); err != nil {

@@ -80,6 +80,14 @@ const (
 // Cost returns what a batch that extends a branch takes of a WriteRation.
 func Cost(b *signedlog.Batch) int { return len(b.Signed) + batchCost }
 
+// AuthorsCost is Cost, with the tip if the batch begins a chain. An honest primary's never begins a branch.
+func AuthorsCost(b *signedlog.Batch) int {
+	if b.Head.Seq == 1 {
+		return Cost(b) + tipCost
+	}
+	return Cost(b)
+}
+
 // WriteRation returns the bytes that a subregion's primary may have a copy of
 // its log write: the largest report, each period, from every sensor that can
 // come there. Storage cannot tell a forged report from a true one, so nothing

@@ -13,5 +13,10 @@ func (r *Ration) Savings(now steady.Time) time.Duration {
 
 // Resume gives a new ration only the savings that an earlier one would have by now, but a minute's worth at least.
 func (r *Ration) Resume(now steady.Time, savings time.Duration) {
-	r.paidAt = now.Add(-min(max(savings, steady.Seldom), r.Saved))
+	r.Restore(now, max(savings, steady.Seldom))
+}
+
+// Restore gives it what Savings returned.
+func (r *Ration) Restore(now steady.Time, savings time.Duration) {
+	r.paidAt = now.Add(-min(savings, r.Saved))
 }

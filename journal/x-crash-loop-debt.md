@@ -1,0 +1,13 @@
+# A node that had kept restarting stayed `unavailable` for minutes
+
+**How it showed.** An honest node was restarted 45 times, 2 s apart, in a flood. It was `unavailable` for 290 s more, and for longer after more restarts. A model tester of the core found it, on real processes.
+
+**Cause.** Each start begins a chain, for which the control center charges 6 s of the ration. The node's own ration left that out, and was full again at each start.
+
+**Fix.** The node pays for its chains too, and keeps its savings on its disk. After seven quick starts it logs nothing until it has paid for the last.
+
+**Cost.** Such a node acknowledges nothing in its first 6 s, so sensors send again, or to a backup. A storage store has one more key, written with each batch.
+
+**Tests.** `TestANodeThatHasKeptRestartingIsAvailableSoonAfterItStops`.
+
+**Not chosen.** To let the control center save up more chains would let a captured node make more tips, which every copy keeps for good.
