@@ -80,6 +80,13 @@ func (rd *reader) recordReturns(reports []ledger.Verified) {
 	}
 }
 
+// recordHeardSpares files that each spare which has been heard owes its slots.
+func (rd *reader) recordHeardSpares() {
+	for _, o := range rd.ledger.HeardSpares() {
+		rd.office.recordOrder(record{Order: &o}, nil)
+	}
+}
+
 // readRecords applies an office batch, whichever replica wrote it.
 func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 	for _, r := range recordsOf(b) {

@@ -119,6 +119,9 @@ func (n *Node) everyHeartbeat() {
 	}
 	if n.clock.Steady() >= n.schedule.checkpointAt {
 		n.schedule.checkpointAt = n.clock.Steady().Add(checkpointEvery)
+		if n.Ready() {
+			n.reader.recordHeardSpares()
+		}
 		if agreed := n.expirer.agreed(); agreed != 0 {
 			n.ledger.ForgetFarAhead(agreed)
 		}

@@ -260,7 +260,7 @@ func TestASpareHeardOnlyInUnreadHistoryBlocksComplete(t *testing.T) {
 	b.wipeControls()
 	recent := b.above80(2)
 	recent.Kind, recent.From = b.plan.Kind(spare), b.now.Add(-time.Minute)
-	b.expect(b.askAt(0, recent), api.Unavailable, 0, 0)
+	b.expect(b.askAt(0, recent), api.Unavailable, 0, 1)
 	b.tamper = nil
 	b.run(20 * time.Second)
 	b.expect(b.askAt(0, recent), api.GapsExplained, 0, 1)

@@ -21,7 +21,8 @@ const (
 	Enroll
 	// Void ends the retirements that stand at its time, as if they had never
 	// been ordered. The control center gives it when it hears the sensor, so that
-	// the excuse stays void once that report has expired.
+	// the excuse stays void once that report has expired. One at time 0 likewise
+	// ends a spare's excuse: see HeardSpares.
 	Void
 	// Revoke excuses every slot from its first, whatever is ordered or heard.
 	Revoke
@@ -45,6 +46,8 @@ type orderBook struct {
 	orders []Order
 	// enrolled is the first slot of the first enrolment, or MaxPeriods.
 	enrolled roster.Period
+	// heard is a slot in which a spare was heard before any enrolment, or MaxPeriods.
+	heard roster.Period
 	// revoked is the first slot of a revocation, or MaxPeriods.
 	revoked roster.Period
 	// retirements are those that no order has made void, earliest first.
@@ -71,10 +74,12 @@ func (b *orderBook) add(o Order) {
 	// seen before the retirement is.
 	b.retirements, b.enrolled = nil, roster.MaxPeriods
 	first, void := roster.Period(roster.MaxPeriods), false
-	b.revoked = roster.MaxPeriods
+	b.revoked, b.heard = roster.MaxPeriods, roster.MaxPeriods
 	for _, o := range b.orders {
 		if o.Verb == Revoke {
 			b.revoked = min(b.revoked, o.First)
+		} else if o.Verb == Void && o.At == 0 {
+			b.heard = min(b.heard, o.First)
 		}
 	}
 	for _, o := range slices.Backward(b.orders) {
@@ -202,7 +207,7 @@ func (l *Ledger) inService(book *orderBook, id roster.SensorID, quiet run) run {
 	if l.plan.Spare(id) && quiet.First == 0 {
 		quiet.First = roster.MaxPeriods
 		if book != nil {
-			quiet.First = book.enrolled
+			quiet.First = min(book.enrolled, book.heard)
 		}
 	}
 	quiet.First = max(quiet.First, l.plan.FirstPeriod(id))
