@@ -80,7 +80,7 @@ func (c *HostChange) disturb(w shareWriter, processes []message.Addr) error {
 	}
 	slices.Sort(c.serving.disturbed)
 	text, _ := json.Marshal(c.serving.disturbed) // numbers always encode
-	return files.WriteDurably(filepath.Join(c.Dir, disturbedFile), text)
+	return files.Write(filepath.Join(c.Dir, disturbedFile), text)
 }
 
 // awaitServing waits for the disturbed subregions, except those that the moves still to come may be meant to repair.
