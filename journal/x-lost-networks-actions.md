@@ -21,8 +21,9 @@ Networks that an earlier release restored have no such record, so there the acti
 **Cause.** Only the backup's subregions have a record of how far their logs went, and without one nothing was withdrawn.
 
 **Fix.** The revisions say which subregions the backup had. In any other, every such action of an earlier era is withdrawn.
+Reading the fix showed the same hole in a shard that the backup has no store for, so the revision of a restore names those subregions too.
 
-**Tests.** `TestASurvivorBringsNoRetirementToASubregionThatIsAddedAgain` and `TestOnlyGrowthFromBeforeARestoreWasInItsBackup`.
+**Tests.** `TestASurvivorBringsNoRetirementToASubregionThatIsAddedAgain`, `TestASurvivorBringsNoRetirementToAShardThatTheBackupLacks` and `TestOnlyGrowthFromBeforeARestoreWasInItsBackup`.
 
 ## Of an earlier release
 

@@ -155,3 +155,20 @@ func TestASurvivorBringsNoActionOfAnEarlierRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestASurvivorBringsNoRetirementToAShardThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	lost.retireAsOperator(21)
+	b := lost.beginEra(lost.plan, true, 0, 1, 2, 3, 4)
+	b.restoreBut(store(2), disk.NewMemory())
+	b.startInEra(store(2), b.disks[store(2)])
+	b.run(time.Minute)
+	b.retireAsOperator(25)
+	since := b.above80(2)
+	since.From, since.To = b.now, b.now.Add(time.Minute)
+	b.run(90 * time.Second)
+	if a := b.askAt(0, since); len(a.Gaps) != 1 || a.Gaps[0].Sensor != 21 || a.Subregions[0].Retired != 1 || b.withdrawals(0) != 1 {
+		t.Errorf("it is %+v, with %d withdrawals and the gaps %+v", a.Subregions, b.withdrawals(0), a.Gaps)
+	}
+}

@@ -27,11 +27,11 @@ type restoredBench struct {
 }
 
 // beginEra stops every process. An era that is not marked is one that an earlier release began.
-func (b *bench) beginEra(plan *roster.Plan, marked bool) restoredBench {
+func (b *bench) beginEra(plan *roster.Plan, marked bool, lacking ...int) restoredBench {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	era := revision.NewBook(revision.Signers{Root: &key.PublicKey, Authority: b.authority.Key()})
 	change := revision.NewRestore(era.State(), b.now.Stamp())
-	change.Restore.Marked = marked
+	change.Restore.Marked, change.Restore.Lacking = marked, lacking
 	if err := era.Revise(key, nil, change); err != nil {
 		b.t.Fatal(err)
 	}

@@ -76,11 +76,11 @@ func (w *withdrawer) note(sub *subregion, in signedlog.Head, r record) {
 	}
 }
 
-// lost reports whether an action was taken in a lost network, after its backup. That had nothing of a subregion which has been added since.
+// lost reports whether an action was taken in a lost network, after its backup. If that had nothing of its subregion, any may have been.
 func (w *withdrawer) lost(a askedAction) bool {
 	words := w.saved[savedLog{a.sub.index, w.state.Era}]
 	if len(words) == 0 {
-		return a.Asker.Era < w.state.Era && a.sub.index >= w.state.SubregionsRestored(w.office.plan)
+		return a.Asker.Era < w.state.Era && w.state.BackupLacks(w.office.plan, a.sub.index)
 	}
 	had := func(v signedlog.Vector) bool { return v.Covers(signedlog.Vector{a.in}) }
 	return a.Asker.Era != w.state.Era && !slices.ContainsFunc(words, had)

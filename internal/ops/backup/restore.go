@@ -37,7 +37,7 @@ func Restore(ctx context.Context, from, path string, field deploy.FieldReader) (
 			}
 		}
 		return nil
-	})
+	}, contents.Lacking...)
 	return contents, d, err
 }
 

@@ -97,4 +97,10 @@ func TestARestoreSaysWhichShardsItsBackupLacks(t *testing.T) {
 		t.Errorf("it lacks %v, want 3-5", contents.Lacking)
 	}
 	must(t, pebbledisk.Verify(restored.DataDir(message.ControlAddr(0))))
+	root, err := restored.OpenRoot()
+	must(t, err)
+	defer root.Close()
+	if state := root.State(); state.BackupLacks(restored.Plan, 2) || !state.BackupLacks(restored.Plan, 3) {
+		t.Error("the revisions do not say which")
+	}
 }

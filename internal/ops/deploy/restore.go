@@ -19,10 +19,10 @@ const restoringDir = "restoring"
 
 // Restore makes a network in an empty directory, from a plan that SavePlan
 // wrote. fill writes one shard's store into a folder. Every replica gets that
-// store, and the storage nodes copy their logs back from them once they run.
+// store, and the storage nodes copy their logs back from them once they run. lacking has the subregions of the shards that have none.
 //
 // A restore that breaks off cannot be started, and is finished by making it again.
-func (d *Directory) Restore(ctx context.Context, path string, field FieldReader, fill func(shard int, dir string) error) (_ *Directory, err error) {
+func (d *Directory) Restore(ctx context.Context, path string, field FieldReader, fill func(shard int, dir string) error, lacking ...int) (_ *Directory, err error) {
 	restored, err := d.manifest.at(path)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func (d *Directory) Restore(ctx context.Context, path string, field FieldReader,
 	if err := d.copyPlan(".", path, func(name string) bool { return !strings.HasPrefix(name, ManifestFile) }); err != nil {
 		return nil, err
 	}
-	if err := restored.beginEra(); err != nil {
+	if err := restored.beginEra(lacking); err != nil {
 		return nil, err
 	}
 	fillStores := func() error {

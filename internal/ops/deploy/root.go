@@ -154,13 +154,13 @@ func (r *Root) key() (crypto.Signer, error) {
 
 // beginEra marks a restored network as a new era, so that its revisions cannot be confused with those
 // that the lost network made after the backup.
-func (d *Directory) beginEra() error {
+func (d *Directory) beginEra(lacking []int) error {
 	r, err := d.OpenRoot()
 	if err != nil {
 		return err
 	}
 	change := revision.NewRestore(r.State(), api.TimeOf(time.Now()))
-	d.manifest.Era = change.Restore.Era
+	d.manifest.Era, change.Restore.Lacking = change.Restore.Era, lacking
 	err = r.Revise(nil, change)
 	d.manifest.Descent = r.State().Descent()
 	for i := 0; err == nil && i < d.Count(message.Control); i++ { // the root has all theirs: see CheckOwnStore

@@ -32,6 +32,8 @@ type Restore struct {
 	Kept []ID
 	// Marked says that all the era's horizons name it. Earlier releases began eras in which they did not.
 	Marked bool `cbor:",omitempty"`
+	// Lacking has the subregions that the backup had no store for.
+	Lacking []int `cbor:",omitempty"`
 }
 
 // PresentEra is for keys.Public.
@@ -70,15 +72,15 @@ func (s *State) Descent() Descent {
 // It may be a copy that was restored for practice. An empty Descent is not known, and excludes none.
 func (d Descent) Excludes(era int) bool { return len(d) > 0 && !slices.Contains(d, Era(era)) }
 
-// SubregionsRestored returns how many of a plan's subregions the backup had, from which the era began.
-func (s *State) SubregionsRestored(plan *roster.Plan) int {
+// BackupLacks reports whether the backup from which the era began had nothing of one of a plan's subregions.
+func (s *State) BackupLacks(plan *roster.Plan, subregion int) bool {
 	count := plan.Origin().Subregions()
 	for _, id := range s.editions {
 		if e := s.standing[id]; e.Era != s.Era && e.Change.Amend.Growth != nil {
 			count += e.Change.Amend.Growth.Subregions
 		}
 	}
-	return count
+	return subregion >= count || slices.Contains(s.lacking, subregion)
 }
 
 // Bearer is the token that asked for a change.
@@ -123,7 +125,7 @@ func (s *State) judge() {
 			s.endings[name] = append(s.endings[name], &s.entries[i])
 		}
 	}
-	if s.Era = restore.Era; restore.Marked {
+	if s.Era, s.lacking = restore.Era, restore.Lacking; restore.Marked {
 		s.MarkedEra = s.Era
 	}
 	kept := make(map[ID]bool, len(restore.Kept))

@@ -297,7 +297,10 @@ func TestOnlyGrowthFromBeforeARestoreWasInItsBackup(t *testing.T) {
 	lost.do(3*minute, nil, growth(2, 2))
 	restored.do(4*minute, nil, growth(2, 4))
 	restored.hear(lost)
-	if s := restored.State(); s.SubregionsRestored(plan.Under(s.Amendments)) != 5 {
-		t.Errorf("the backup had %d subregions", s.SubregionsRestored(plan.Under(s.Amendments)))
+	s := restored.State()
+	for subregion := range 9 {
+		if lacks := s.BackupLacks(plan.Under(s.Amendments), subregion); lacks != (subregion >= 5) {
+			t.Errorf("the backup lacks subregion %d: %v", subregion, lacks)
+		}
 	}
 }

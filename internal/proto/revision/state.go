@@ -54,6 +54,8 @@ type State struct {
 	// keys has what each rekeyed storage node has been given, oldest first.
 	keys map[int][]ed25519.PublicKey
 	pins map[int][]Pin
+	// lacking is that of the era's Restore.
+	lacking []int
 }
 
 // Grant is a named token, with the revision that added it.
