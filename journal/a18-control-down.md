@@ -13,3 +13,15 @@ starting too: with the network, or under a new plan. A process that also lacks m
 `TestAProcessJustBackFromAPauseAccusesNobody` had pinned the 15 s, and now pins the 5 s that the manual gives.
 
 **An independent try** checked the replaced test against the manual, and did not attack the fix.
+
+## While the twin restarts
+
+**How it showed.** A model tester who checked the promises saw the alarm open after 9 to 12 s, when the dead replica's twin was away for some seconds meanwhile.
+
+**Cause.** The shard before stopped watching as soon as the twin answered at all, and the twin counts its 5 s from its own start.
+
+**Fix.** That shard goes on until a replica has been ready for 7 s, and asks a silent process once a second.
+
+**Cost.** More requests to a process that is down. Another shard still needs up to 3 s to notice the silence, so the alarm can then take 9 s.
+
+**Test.** `TestAShardWatchesAnotherUntilAReplicaOfThatHasLongBeenReady`.

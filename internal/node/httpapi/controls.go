@@ -13,19 +13,23 @@ import (
 )
 
 const (
-	// A process asks its shard's other replicas how they are once a second, and the rest more rarely.
+	// A process asks its shard's other replicas and any that is silent how they are once a second, and the rest more rarely.
 	askReplicaEvery = time.Second
 	askOtherEvery   = 3 * time.Second
+	// watchesAfter is how long a process must have been ready before it is sure to have told of a dead replica.
+	watchesAfter = 7 * time.Second
 )
 
 // controlStates is the state of every control process, as this one last saw it.
 type controlStates struct {
 	mu     sync.Mutex
 	states []api.Control
+	// outAt is when each was last found down or not ready.
+	outAt map[int]time.Time
 }
 
 func newControlStates(controls int) *controlStates {
-	w := new(controlStates)
+	w := &controlStates{outAt: map[int]time.Time{}}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
@@ -49,10 +53,26 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 	} else if err != nil {
 		state.State, state.Reason = api.ControlIsDown, "it does not answer"
 	}
+	w.note(state, time.Now())
+	return state.State != api.ControlIsDown
+}
+
+func (w *controlStates) note(state api.Control, at time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.states[index] = state
-	return state.State != api.ControlIsDown
+	if was := w.states[state.Control]; isOut(was) || isOut(state) {
+		w.outAt[state.Control] = at
+	}
+	w.states[state.Control] = state
+}
+
+func isOut(c api.Control) bool { return c.State == api.ControlIsDown || c.State == api.ControlNotReady }
+
+// watches reports whether a process can be left to tell of a dead one. It counts the silence from its own start.
+func (w *controlStates) watches(index int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !isOut(w.states[index]) && time.Since(w.outAt[index]) >= watchesAfter
 }
 
 // watchControls keeps asking the other control processes, until ctx ends.
@@ -71,12 +91,9 @@ func (s *Server) watchControls(ctx context.Context) {
 }
 
 // watchControl has the node raise an alarm for a dead replica of its own shard.
-// A later shard's are its business only once none is left to raise it, there or in between. Only a process's own answer ends its alarm.
+// A later shard's are its business only while none is able to raise it, there or in between. Only a process's own answer ends its alarm.
 func (s *Server) watchControl(ctx context.Context, index int) {
-	shard, every := s.Plan.Serves(index), askOtherEvery
-	if shard == s.shard {
-		every = askReplicaEvery
-	}
+	shard := s.Plan.Serves(index)
 	var shared *revision.State
 	for {
 		answers := s.peers.check(ctx, index)
@@ -86,8 +103,12 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		switch {
 		case ctx.Err() != nil:
 			return
-		case answers, shard == s.shard, s.allDownUpTo(shard):
+		case answers, shard == s.shard, s.unwatchedUpTo(shard):
 			s.Node.SawControl(s.Now(), index, answers)
+		}
+		every := askOtherEvery
+		if shard == s.shard || !answers {
+			every = askReplicaEvery
 		}
 		select {
 		case <-ctx.Done():
@@ -96,11 +117,10 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 	}
 }
 
-// allDownUpTo reports whether no process answers in the shards after this one's, round to another.
-func (s *Server) allDownUpTo(shard int) bool {
-	states := s.peers.states.all()
+// unwatchedUpTo reports whether no process watches in the shards after this one's, round to another.
+func (s *Server) unwatchedUpTo(shard int) bool {
 	for n := shard; n != s.shard; n = (n + s.Plan.Shards() - 1) % s.Plan.Shards() {
-		if slices.ContainsFunc(s.Plan.ReplicasOf(n), func(c int) bool { return states[c].State != api.ControlIsDown }) {
+		if slices.ContainsFunc(s.Plan.ReplicasOf(n), s.peers.states.watches) {
 			return false
 		}
 	}

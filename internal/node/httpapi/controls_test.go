@@ -44,7 +44,30 @@ func TestAShardWatchesThroughDeadOnesToTheNextThatLives(t *testing.T) {
 	for _, c := range []int{6, 7, 0, 1, 2} {
 		s.peers.states.states[c].State = api.ControlIsDown
 	}
-	if got := [3]bool{s.allDownUpTo(3), s.allDownUpTo(0), s.allDownUpTo(1)}; got != [3]bool{true, true, false} {
+	if got := [3]bool{s.unwatchedUpTo(3), s.unwatchedUpTo(0), s.unwatchedUpTo(1)}; got != [3]bool{true, true, false} {
 		t.Errorf("it answers for the next three shards: %v", got)
+	}
+}
+
+func TestAShardWatchesAnotherUntilAReplicaOfThatHasLongBeenReady(t *testing.T) {
+	config := roster.DefaultConfig(start, 4)
+	config.ShardSize = 2
+	s := &Server{Options: Options{Plan: must(roster.NewPlan(config))}, peers: &peers{states: newControlStates(4)}}
+	longAgo, later := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	s.peers.states.note(api.Control{Control: 2, State: api.ControlIsDown}, longAgo)
+	for i, step := range []struct {
+		twin    api.ControlState
+		at      time.Time
+		watched bool
+	}{
+		{api.ControlUp, later, false},
+		{api.ControlNotReady, longAgo, true},
+		{api.ControlUp, longAgo, false},
+		{api.ControlIsDown, longAgo, true},
+		{api.ControlUp, later, true},
+	} {
+		if s.peers.states.note(api.Control{Control: 3, State: step.twin}, step.at); s.unwatchedUpTo(1) != step.watched {
+			t.Errorf("step %d: watched is not %v", i, step.watched)
+		}
 	}
 }
