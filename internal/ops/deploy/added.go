@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -44,4 +46,34 @@ func (d Directory) seatAdded(before Layout, state *revision.State, answers func(
 		}
 	}
 	return added, checkPorts(hosts, d.PortCounts(hosts))
+}
+
+// checkAdded reports an added process that has no machine fit for it. Changes of the plan take turns and changes of the
+// machines do not, so each may have chosen seats without knowing of the other. Both publish before they check, so one finds it.
+func (d *Directory) checkAdded(stays func(host string) bool) error {
+	origin := d.origin()
+	for _, role := range Roles {
+		for i := range d.Count(role) {
+			who := message.Addr{Role: role, Index: i}
+			if !d.Has(who) || origin.Has(who) {
+				continue
+			}
+			host := d.HostOf(who)
+			beside := func(j int) bool { return d.HostOf(message.Addr{Role: role, Index: j}) == host }
+			if d.Removed(host) || !stays(host) || slices.ContainsFunc(d.apartFrom(who), beside) {
+				return fmt.Errorf("%s cannot stay on %s: another operator may have changed the network meanwhile. "+
+					"Keep every machine running until 'levee hosts apply' with the present list has succeeded. If this was another command, %w", who, host, ErrUnfinished)
+			}
+		}
+	}
+	return nil
+}
+
+// checkSeats is checkAdded, once the root has learnt what the network knows.
+func (c *HostChange) checkSeats(ctx context.Context, stays func(host string) bool) error {
+	w, err := c.revise(func(r *Root) error { return c.Publish(ctx, r) })
+	if err != nil || !w.Spread() {
+		return err
+	}
+	return w.checkAdded(stays)
 }

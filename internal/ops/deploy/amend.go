@@ -146,6 +146,11 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 	if w, err = c.settle(ctx, w); err != nil {
 		return err
 	}
+	if w.Spread() { // settling has told the root all that the control processes know
+		if err := w.checkAdded(func(string) bool { return true }); err != nil {
+			return err
+		}
+	}
 	if err := c.awaitControls(ctx, w.Plan, onlyReady); err != nil {
 		return err
 	}

@@ -293,6 +293,9 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err := c.awaitServing(ctx, w, nil); err != nil {
 		return err
 	}
+	if err := c.checkSeats(ctx, c.wants); errors.Is(err, ErrUnfinished) { // any other failure shows below
+		return err
+	}
 	hosts, kept := w.Hosts(), c.stillDialled()
 	w, err := c.revise(func(r *Root) error {
 		removed := map[string]revision.Machine{}
@@ -312,7 +315,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
-	if err = errors.Join(err, c.publish(ctx), c.forgetDisturbed()); err != nil {
+	if err = errors.Join(err, c.checkSeats(ctx, c.wants), c.forgetDisturbed()); err != nil {
 		return err
 	}
 	if kept != nil {
