@@ -176,10 +176,10 @@ func (j *judge) envelope(a *asked) bool {
 }
 
 // mayLeaveOut reports whether an answer about the whole levee needs no part for an added subregion: that began
-// only while the query was under way, or it has yet to take a reading and the answer vouches for nothing.
+// only while the query was under way, or it has yet to take a reading, and the answer vouches for nothing or nobody took the growth.
 func (j *judge) mayLeaveOut(a *asked, s int, now interval) bool {
 	h := j.history
-	return s >= h.existing(0) && !h.measuredBy(s, a.flight.from) && (s >= h.existing(min(a.answer.To, now.from)) || !a.vouches())
+	return s >= h.existing(0) && !h.measuredBy(s, a.flight.from) && (s >= h.existing(min(a.answer.To, now.from)) || !a.vouches() || h.subregions[s].untaken)
 }
 
 func (a *asked) vouches() bool {

@@ -134,6 +134,10 @@ func (c *Checker) ControlsMet(from, to api.Time) bool {
 	return calm(from) || slices.ContainsFunc(c.history.controls, func(f *fault) bool { return calm(f.to) })
 }
 
+// Untaken says that an added subregion's first period has come before any control process took the growth.
+// The command would have failed then, but the simulator's dates are fixed.
+func (c *Checker) Untaken(subregion int) { c.history.subregions[subregion].untaken = true }
+
 // Intact reports whether a storage node has kept its disk, and not been captured, since a moment.
 func (c *Checker) Intact(node int, since api.Time) bool {
 	return !c.history.subregions[node].nodeFault(interval{since, forever}, (*fault).destroys)

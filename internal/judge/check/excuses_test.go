@@ -35,6 +35,7 @@ func TestAnAddedSubregionHasItsPartThoughItsSensorsAreSilent(t *testing.T) {
 		rule  Rule
 	}{
 		"it has begun":                   {start, api.Complete, answersTheQuery},
+		"nobody took the growth":         {start, api.Complete, allowed},
 		"it has not":                     {start + 2*minute, api.Complete, allowed},
 		"the answer vouches for nothing": {start, api.Unavailable, allowed},
 	} {
@@ -45,7 +46,12 @@ func TestAnAddedSubregionHasItsPartThoughItsSensorsAreSilent(t *testing.T) {
 			w.Answer.Subregions[0].Label, w.Answer.Subregions[0].Reason, w.Answer.Subregions[1].Reason = tc.label, "down", "down"
 		}
 		added := []Addition{{roster.Span{First: 2, Last: subregions - 1}, tc.began}}
-		expectOnly(t, name, w.check(Options{Network: Network{Added: added}}), tc.rule)
+		c := w.checker(Options{Network: Network{Added: added}})
+		for s := 2; s < subregions && name == "nobody took the growth"; s++ {
+			c.Untaken(s)
+		}
+		c.Exchange(&w.Exchange)
+		expectOnly(t, name, c.Result(), tc.rule)
 	}
 }
 

@@ -41,7 +41,9 @@ type history struct {
 
 // subregionHistory is what is known about one subregion.
 type subregionHistory struct {
-	series [roster.Kinds]series
+	// untaken is set by Checker.Untaken.
+	untaken bool
+	series  [roster.Kinds]series
 	// faults are those anywhere in the subregion, node those of its storage
 	// node, and dead those of its sensors that stopped.
 	faults, node, dead []*fault

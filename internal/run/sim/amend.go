@@ -26,6 +26,24 @@ func (s *Simulation) scheduleChanges() {
 	}
 	s.seat()
 	s.awaitChange()
+	for _, a := range s.Plan.Amendments() {
+		if a.Growth != nil {
+			s.at(s.Plan.PeriodStart(a.Growth.From), func() { s.noteUntaken(a.Edition) })
+		}
+	}
+}
+
+// noteUntaken tells the checker of the subregions that are due to begin now, if no control process has taken their edition.
+func (s *Simulation) noteUntaken(edition int) {
+	taken := func(c int) bool {
+		book := s.controls[c].credentials.book
+		return book != nil && len(book.State().Amendments) >= edition
+	}
+	if !slices.ContainsFunc(s.signed.ActiveControls(), taken) {
+		for n := s.Plan.SubregionsAt(s.now - 1); n < s.Plan.SubregionsAt(s.now); n++ {
+			s.checker.Untaken(n)
+		}
+	}
 }
 
 // awaitChange makes the next one at its time. Replicas are removed only once those that stay are ready, and storage has all that any has.
