@@ -40,6 +40,7 @@ func openPage(t *testing.T, browser string, more ...chromedp.ExecAllocatorOption
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // it will not start as root otherwise
 	}
+	t.TempDir() // so that the folders of downloads are removed only once the browser has stopped writing there
 	// The limit only keeps a broken test from hanging.
 	ctx, expire := context.WithTimeout(context.Background(), 6*time.Minute)
 	ctx, closeBrowser := chromedp.NewExecAllocator(ctx, options...)
