@@ -13,6 +13,8 @@ import (
 type comparison struct {
 	// claim and source finish the sentences "… has" about each side.
 	claim, source string
+	// ordered is set if lists must also be in the same order.
+	ordered bool
 }
 
 func (c comparison) answers(claimed, known *api.Answer) error {
@@ -44,7 +46,7 @@ func (c comparison) field(name string, claimed, known any) error {
 	return fmt.Errorf("the %s was changed: %s has %v, but %s has %v", name, c.claim, claimed, c.source, known)
 }
 
-// differ compares two lists, in any order. name says what an item is about.
+// differ compares two lists. name says what an item is about.
 func differ[T any](c comparison, noun string, claimed, known []T, name func(T) string) error {
 	if reflect.DeepEqual(claimed, known) {
 		return nil
@@ -59,6 +61,11 @@ func differ[T any](c comparison, noun string, claimed, known []T, name func(T) s
 	}
 	if len(added) > 0 {
 		return fmt.Errorf("a %s of %s was added (%d in all): %s has %s, but %s does not", noun, name(added[0]), len(added), c.claim, text(added[0]), c.source)
+	}
+	for i, item := range claimed {
+		if c.ordered && text(item) != text(known[i]) {
+			return fmt.Errorf("the order was changed: %s has the %s of %s where %s has that of %s", c.claim, noun, name(item), c.source, name(known[i]))
+		}
 	}
 	return nil
 }

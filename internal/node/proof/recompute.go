@@ -58,7 +58,7 @@ func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld
 		unbanded.Gaps = slices.DeleteFunc(slices.Clone(again.Gaps), func(g api.Gap) bool { return g.Band != nil })
 		again.Heading = query.Heading(v.plan, asked, &unbanded)
 	}
-	if err := (comparison{"the signed answer", "the sensors' own record"}).answers(essence(&v.Answer), essence(again)); err != nil {
+	if err := (comparison{claim: "the signed answer", source: "the sensors' own record"}).answers(essence(&v.Answer), essence(again)); err != nil {
 		return fmt.Errorf("the signature is good, but the evidence gives another answer: %w", err)
 	}
 	v.verdict.Recomputed = true

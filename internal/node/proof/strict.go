@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 )
@@ -17,6 +18,9 @@ var ErrTooLarge = fmt.Errorf("a proof may have %d MiB at most", MaxSize>>20)
 
 // maxDepth is that of the edge of a gap's band, the deepest value in a proof.
 const maxDepth = 4
+
+// finerThanMilliseconds matches a time with digits that decoding would drop.
+var finerThanMilliseconds = regexp.MustCompile(`^\d+-\d+-\d+T[\d:]+[.,]\d{3}0*[1-9]`)
 
 // checkText refuses what a reader would see in a file and decoding would pass
 // over, and what would cost the decoder too much.
@@ -47,6 +51,9 @@ func checkValue(d *json.Decoder, field string, depth int) error {
 	case json.Delim('['):
 		err = checkItems(d, field, depth+1)
 	default:
+		if text, _ := token.(string); finerThanMilliseconds.MatchString(text) {
+			return fmt.Errorf("the time %.40q was changed: a proof's are whole milliseconds", text)
+		}
 		return nil
 	}
 	if err == nil {

@@ -2,6 +2,8 @@ package proof_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,11 +20,28 @@ func TestTextThatDecodingWouldPassOverIsRefused(t *testing.T) {
 		"a band has 1 items": edit(`"band":[85,90]`, `"band":[85]`),
 		"a field twice":      edit(`"sensor":`, `"s\u0065nsor":0,"sensor":`),
 		"longer than any":    []byte("[" + strings.Repeat(`"",`, 2_000_000) + `""]`),
+		"whole milliseconds": edit(`Z"`, `9Z"`),
+		"are whole millisec": edit(`Z"`, `0000000001Z"`),
 		"not UTF-8":          edit("suspect", "susp\xffect"),
 		"more text after":    append(genuine[:len(genuine):len(genuine)], "{}"...),
 	} {
 		if _, err := verify(t, text); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("want %q, got %.200v", reason, err)
+		}
+	}
+}
+
+func TestAFilesListsMustKeepTheirOrder(t *testing.T) {
+	for _, list := range []string{"", "readings", "gaps", "subregions"} {
+		var file map[string]any
+		if err := json.Unmarshal(stored(t, "proof-all.json"), &file); err != nil {
+			t.Fatal(err)
+		}
+		items, _ := file[list].([]any)
+		slices.Reverse(items)
+		_, err := verify(t, must(json.MarshalIndent(file, "", " ")))
+		if list == "" && err != nil || list != "" && (err == nil || !strings.Contains(err.Error(), "the order was changed")) {
+			t.Errorf("with %d of %q reversed: %v", len(items), list, err)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := (comparison{"the file", "the signed answer"}).answers(shown, &s.Answer); err != nil {
+	if err := (comparison{claim: "the file", source: "the signed answer", ordered: true}).answers(shown, &s.Answer); err != nil {
 		return nil, err
 	}
 	a := &s.Answer
