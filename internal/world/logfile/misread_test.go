@@ -1,6 +1,7 @@
 package logfile
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -48,6 +49,22 @@ func TestAFileIsReadRightOrRefused(t *testing.T) {
 		got, err := read(t, c.text, spec)
 		if err != nil && !strings.Contains(err.Error(), c.want) || err == nil && got != c.want {
 			t.Errorf("%s: got %q, %v; want %q", name, got, err, c.want)
+		}
+	}
+}
+
+// In pascals, all of these are within what a sensor measures.
+func TestALoggersCodeIsAGapUnlessItsNeighboursBearItOut(t *testing.T) {
+	for cells, gaps := range map[string]int{
+		"50100 -9999.9 51200": 1, "50100 -9999.99 -99999.9": 2, "50100 9999 51200": 1, "9999 9999.00 51200": 2, "50100 99999 9999.9": 2, "50100 7999 999.9": 2,
+		"9950 9999 10020": 0, "99999 100010 100020": 0, "50100 9998 51200": 0,
+	} {
+		text := "time,P\n"
+		for i, cell := range strings.Fields(cells) {
+			text += fmt.Sprintf("2024-01-01 0%d:00,%s\n", i, cell)
+		}
+		if got, err := read(t, text, Spec{Column: "P", Unit: "Pa", Zone: "UTC"}); err != nil || strings.Count(got, "NaN") != gaps {
+			t.Errorf("%s: got %q, %v; want %d gaps", cells, got, err, gaps)
 		}
 	}
 }

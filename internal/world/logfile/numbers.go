@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"regexp"
 	"slices"
@@ -20,7 +21,8 @@ const digits = "0123456789"
 var (
 	// Loggers and spreadsheets write these words and codes for no measurement.
 	missingWords = []string{"nan", "na", "n/a", "#n/a", "null", "none", "-", "--", "---", "inf", "-inf", "+inf"}
-	missingCodes = []float64{-999, -999.9, -999.99, -6999, -7999, -9999, -99999, -999999}
+	// A positive code may also be a measurement, as 999.9 hPa is: see dropCodes.
+	missingCode = regexp.MustCompile(`^-?(9{3,}(\.9+)?|[67]999)$`)
 
 	signs   = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'")
 	numbers = map[string]*regexp.Regexp{
@@ -50,7 +52,7 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	codes := slices.Clone(missingCodes)
+	var codes []float64
 	for _, word := range spec.Missing {
 		// A code may be listed as the file writes it, or as the scenario writes its other numbers.
 		for _, its := range []string{mark, point} {
@@ -64,7 +66,7 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 		text := r.cells[valueCell]
 		x, ok := parseNumber(text, mark)
 		switch {
-		case ok && !slices.Contains(codes, x):
+		case ok && !slices.Contains(codes, x) && (x > 0 || !likeCode(x)):
 			values[i] = x
 		// RDB files give a reason, such as "Ice" or "Eqp", in place of the value.
 		case ok, index(missingWords, text) >= 0, text == "", index(spec.Missing, text) >= 0, t.rdb && !strings.ContainsAny(text, digits):
@@ -73,7 +75,32 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 			return nil, fmt.Errorf("line %d: %.40q is not a number with a decimal %s: correct it, or list it under missing", r.line, text, mark)
 		}
 	}
+	dropCodes(values)
 	return values, nil
+}
+
+func likeCode(x float64) bool { return missingCode.MatchString(strconv.FormatFloat(x, 'f', -1, 64)) }
+
+// dropCodes makes each value that is like a code missing, unless the measurement in a row before or after it is within a tenth of it.
+// A file's only row stays, since nothing speaks against it.
+func dropCodes(values []float64) {
+	const near = 0.1
+	fits := make([]bool, len(values))
+	for _, rows := range []iter.Seq2[int, float64]{slices.All(values), slices.Backward(values)} {
+		measured := math.NaN()
+		for i, x := range rows {
+			if likeCode(x) {
+				fits[i] = fits[i] || math.Abs(x-measured) <= near*x
+			} else if fits[i] = true; !math.IsNaN(x) {
+				measured = x
+			}
+		}
+	}
+	for i := range values {
+		if !fits[i] && len(values) > 1 {
+			values[i] = math.NaN()
+		}
+	}
 }
 
 // decimalMark goes by the first number that reads only one way. Where all read

@@ -1,0 +1,11 @@
+# A logger's -9999.9 and 9999 were read as measurements
+
+**How it showed.** In a small unit, such as Pa, those codes come to a pressure that a sensor can measure, so they were neither gaps nor refused. A model tester noticed it.
+
+**Cause.** The codes were a list of eight, all negative.
+
+**Fix.** A code is three or more nines, with or without nines after the point, or 6999 or 7999. A negative one is always a gap. A positive one may be true, as 999.9 hPa is, so it stays if the measurement before or after it is within a tenth of it.
+
+**Cost.** A true spike to exactly such a number becomes a gap. A positive code among true values that are near it cannot be told from them: list it under `missing`.
+
+**Test.** `TestALoggersCodeIsAGapUnlessItsNeighboursBearItOut`.
