@@ -42,7 +42,10 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 	for _, e := range c.s.Node.Episodes() {
 		levels[e.Subregion] = max(levels[e.Subregion], e.OpenLevel())
 	}
-	for _, trend := range c.s.latest() {
+	knewTime := c.s.Node.MayAnswer(c.s.Now())
+	trends := c.s.latest()
+	knowsTime := knewTime && c.s.Node.MayAnswer(c.s.Now())
+	for _, trend := range trends {
 		s, step := trend.Subregion, trend.Steps[0]
 		for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
 			gauge(labelDesc, map[bool]float64{true: 1}[step.Label == label], s, string(label))
@@ -55,6 +58,9 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 			continue
 		}
 		gauge(dangerDesc, float64(levels[s]), s)
+		if !knowsTime {
+			continue // the readings may be of any other two minutes
+		}
 		gauge(readingsDesc, float64(step.Count), s)
 		gauge(overDesc, float64(step.Over+step.OverByBand), s)
 		gauge(missingDesc, float64(step.Missing), s)

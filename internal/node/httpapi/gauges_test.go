@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestGaugesShowTheLevee(t *testing.T) {
@@ -24,6 +25,22 @@ func TestGaugesShowTheLevee(t *testing.T) {
 			t.Errorf("no line %s", line)
 		}
 	}
+}
+
+func TestGaugesGiveNoReadingsByAWrongClock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.skew[0].Store(int64(-time.Minute))
+	_, body := w.request("GET", "/metrics", viewerToken, "")
+	if strings.Contains(body, "\nlevee_pressure_") || !strings.Contains(body, `levee_danger_level{subregion="2"} 0`) ||
+		!strings.Contains(body, `levee_subregion_label{label="unavailable",subregion="2"} 1`) {
+		t.Errorf("a minute slow: %s", regexp.MustCompile(`(?m)^.*subregion="2".*$`).FindAllString(body, -1))
+	}
+	w.skew[0].Store(0)
+	w.eventually("the readings are back", func() bool {
+		_, body := w.request("GET", "/metrics", viewerToken, "")
+		return strings.Contains(body, `levee_pressure_kpa{stat="highest",subregion="2"}`)
+	})
 }
 
 func TestTheDashboardAsksOnlyForWhatIsExported(t *testing.T) {
