@@ -23,6 +23,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"the foot of the page stays still", footStaysStill},
 		{"two files are saved at once", twoFilesAreSavedAtOnce},
 		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
+		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"an outage is not the present", outageIsNotThePresent},
 		{"a label lapses in every tab", labelLapsesInEveryTab},
 		{"a process that is cut off says so", cutOffProcessSaysSo},
@@ -136,6 +137,26 @@ func breakIsMissedFromTheOldestGap(p page, _ running) {
 		return told;`)
 	if got != "break,available,2 24999 28000" {
 		p.Errorf("missed: %s", got)
+	}
+}
+
+// lateLabelIsNotBelieved gives a stream whose second label was asked for 5 s before its first, which is how a delay looks.
+func lateLabelIsNotBelieved(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), shown = [], end = new AbortController(), real = fetch;
+		const at = (s) => new Date(Date.UTC(2030, 0) + 1000 * s).toISOString();
+		const head = {label: 'complete', started: at(0), from: at(10), to: at(20), watermark: at(18), subregions: [{subregion: 1, label: 'complete'}], gaps: []};
+		const event = (name, data) => 'event: ' + name + '\ndata: ' + JSON.stringify(data) + '\n\n';
+		const text = event('answer', head) + [20, 15, 80].map((s) => event('label', {...head, asked: at(s)})).join('');
+		navigator.locks.request = (name, options, use) => use({});
+		fetch = (url, init) => url.includes('made=up') ? Promise.resolve(new Response(text)) : real(url, init);
+		await new Standing(new URLSearchParams('made=up'), () => {}).follow(end.signal, (answer) => {
+			shown.push(answer().label);
+			if (answer().asked === at(80)) end.abort();
+		}, () => {});
+		return shown.slice(-2);`)
+	if got != "unavailable,complete" {
+		p.Errorf("after a late label and a prompt one: %s", got)
 	}
 }
 

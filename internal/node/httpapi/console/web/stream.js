@@ -12,6 +12,31 @@ const labelPatience = 2000;
 /** @param {number} patience */
 const noLabel = (patience) => `No label has come for ${Math.round(patience / 1000)} s.`;
 
+/** A label that comes so much later than the promptest is not believed. Past mostLate, a new answer is the way to catch up. */
+const [lateLabel, mostLate] = [1500, 8000];
+
+const behind = 'The link is too slow: what it brings is no longer the present.';
+
+/** Tells how much later a stream's labels come than they could, whatever the server's clock says. The Go client has the same rule. */
+class Lateness {
+  /** When the response began. The first label had been made by then, so the wait for it counts as late. */
+  began = performance.now();
+  /** It has the difference between the two clocks in it. */
+  promptest = NaN;
+  /** That wait, while the events that queued behind the first answer are still coming. */
+  backlog = Infinity;
+
+  /** @param {string} [asked] of a label, and not given for the answer before it */
+  of(asked) {
+    const now = performance.now();
+    if (asked === undefined) return now - this.began;
+    const age = now - Date.parse(asked);
+    this.promptest = Number.isNaN(this.promptest) ? age - (now - this.began) : Math.min(this.promptest, age);
+    this.backlog = Math.min(this.backlog, age - this.promptest);
+    return age - this.promptest;
+  }
+}
+
 /** What tells the entries of each list apart. */
 const keys = {
   /** @param {Gap} g */
@@ -151,10 +176,17 @@ export class Standing {
     /** @param {AbortSignal} end @param {(patience: number) => void} expect gives the next label so long */
     const read = async (end, expect) => {
       expect(60000); // the first answer may be large
-      for await (const [name, data] of eventsOf(await send(`v1/readings/stream?${this.query}&parts=all`, { signal: end }))) {
+      const response = await send(`v1/readings/stream?${this.query}&parts=all`, { signal: end });
+      const lateness = new Lateness();
+      for await (const [name, data] of eventsOf(response)) {
         end.throwIfAborted();
         this.take(name, data);
-        if (name !== 'change') for (const wait of [expect, vouchFor]) wait(labelPatience);
+        if (name !== 'change') {
+          const late = lateness.of(data.asked);
+          if (late > mostLate + lateness.backlog) throw new Problem(0, behind);
+          if (late > lateLabel) this.sum?.lapse(behind);
+          for (const wait of [expect, vouchFor]) wait(labelPatience);
+        }
         tell();
       }
       throw new Problem(0, 'The stream has ended.');
