@@ -166,7 +166,7 @@ type race struct {
 	outcomes         chan outcome
 	progress         *progress
 	failures         []error
-	// fallback is a degraded server's answer, which stands if no better comes.
+	// fallback is a degraded server's answer, which stands if no better comes. One with the status 503 is the last resort.
 	fallback *Reply
 	// The last far of those waiting are asked only while none has answered.
 	far      int
@@ -192,7 +192,9 @@ func (r *race) settle(o outcome) bool {
 	r.answered = r.answered || o.err == nil || refused(o.err)
 	switch {
 	case o.err == nil && o.reply.Header.Get(api.DegradedHeader) != "":
-		r.fallback = o.reply
+		if r.fallback == nil || o.reply.Status != http.StatusServiceUnavailable {
+			r.fallback = o.reply
+		}
 	case o.err == nil || final(o.err):
 		for _, overtaken := range r.running[:i] {
 			overtaken.shun()

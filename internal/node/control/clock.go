@@ -117,14 +117,14 @@ func (n *Node) Clock(wall roster.Time) (_ clock.Verdict, by time.Duration) {
 
 // MayAnswer reports whether requests may be served by the wall clock, which
 // reads as given. A process that has reached too little storage since it started may be unable
-// to check it. It may then say that all is unavailable, if that is all that it can say.
+// to check it. Its own parts are then unavailable, and other shards check the clock before they give theirs: see Unchecked.
 func (n *Node) MayAnswer(wall roster.Time) bool {
 	if verdict, _ := n.Clock(wall); verdict != clock.Unchecked {
 		return verdict == clock.InStep
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.clock.Uncontested() && n.Isolated() && n.Plan.Shards() == 1
+	return n.clock.Uncontested() && n.Isolated()
 }
 
 // CheckClock has other servers asked the time. What it returns reports whether, by their

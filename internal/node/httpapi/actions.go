@@ -159,6 +159,9 @@ var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *
 	if err := s.owns(in.Episode.Subregion); err != nil {
 		return struct{}{}, err
 	}
+	if verdict, _ := s.Node.Clock(s.Now()); c.clockTrouble != nil && verdict.Wrong() && in.Action.What != api.VerbAck {
+		return struct{}{}, c.clockTrouble // a clear ends doubts, so its date matters
+	}
 	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnAlarm(now, in.Episode, in.Action, in.By, confirmed)
 	})

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"sync"
 
 	"example.com/levee/api"
@@ -21,15 +22,18 @@ type shardQuery struct {
 }
 
 // checkOwned refuses a query that another process should not have sent here.
-func (s *Server) checkOwned(q *query.Query) error {
-	if len(q.Subregions) == 0 || q.Kind >= roster.Kinds || q.From < 0 || q.From >= q.To || q.DatedWrongly(s.Now(), clock.Tolerance) {
+func (s *Server) checkOwned(q *query.Query) error { return s.checkShare(q, true) }
+
+// checkShare is checkOwned, and holds the query's dates against the clock only if that can be relied on.
+func (s *Server) checkShare(q *query.Query, knowsTime bool) error {
+	if len(q.Subregions) == 0 || q.Kind >= roster.Kinds || q.From < 0 || q.From >= q.To || knowsTime && q.DatedWrongly(s.Now(), clock.Tolerance) {
 		return problem(http.StatusUnprocessableEntity, "control %d cannot answer for this window and watermark; do the clocks agree?", s.Index)
 	}
 	return s.owns(q.Subregions...)
 }
 
 var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c *call, q shardQuery) (*api.Answer, error) {
-	if err := s.checkOwned(&q.Query); err != nil {
+	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
 		return nil, err
 	}
 	if _, err := s.expect(c, &q.Query); err != nil {
@@ -39,6 +43,9 @@ var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c
 	a, err := s.gather(c, q.Query, nil, min(q.MaxEntries, maxEntries))
 	if err != nil {
 		return nil, err
+	}
+	if c.clockTrouble != nil && slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable }) {
+		return nil, c.clockTrouble // it has been put right since, but nothing has checked the query's dates
 	}
 	c.header().Set(api.LabelHeader, string(a.Label))
 	s.markDegraded(c, a)

@@ -4,24 +4,33 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 )
 
-// servedOnWrongClock are the paths that a process still serves when its clock is wrong,
-// since they are how an operator finds out.
-var servedOnWrongClock = map[string]bool{"/v1/status": true, "/v1/alarms": true, "/v1/actions": true}
+// servedOnWrongClock are the paths that a process still serves when its clock is wrong or unchecked. The public ones
+// are how an operator finds out. By the others a flood reaches the other shards, which give the window or the date.
+var servedOnWrongClock = map[string]bool{
+	"/v1/status": true, "/v1/alarms": true, "/v1/actions": true,
+	shardPrefix + "alarm-events": true, shardPrefix + "alarm-news": true, shardPrefix + "alarm-history": true,
+	shardPrefix + "alarm-action": true, shardPrefix + "actions": true,
+	shardPrefix + "answer": true, shardPrefix + "trends": true,
+}
 
 // refuseOnWrongClock refuses a request that a wrong clock could spoil, so that the
 // client asks another replica.
 func (s *Server) refuseOnWrongClock(c *call, path string) error {
-	_, err := s.checkedNow()
+	patience := s.verdictPatience()
+	if servedOnWrongClock[path] && s.Node.Isolated() {
+		patience = 0 // storage will not tell it the time
+	}
+	_, err := s.checkedWithin(patience)
 	if err == nil {
 		return nil
 	}
 	if servedOnWrongClock[path] {
-		c.header().Set(api.DegradedHeader, "true")
+		c.clockTrouble = err
+		c.markDoubtful()
 		return nil
 	}
 	if verdict, _ := s.Node.Clock(s.Now()); datedRoughly[path] && !verdict.Wrong() {
@@ -32,7 +41,11 @@ func (s *Server) refuseOnWrongClock(c *call, path string) error {
 
 // checkedNow reads the clock, and fails unless it is in step. After a jump it
 // gives the storage nodes a deadline to say so.
-func (s *Server) checkedNow() (roster.Time, error) {
+func (s *Server) checkedNow() (roster.Time, error) { return s.checkedWithin(s.verdictPatience()) }
+
+func (s *Server) verdictPatience() time.Duration { return s.Plan.Deadline + s.Node.RoundTrip() }
+
+func (s *Server) checkedWithin(patience time.Duration) (roster.Time, error) {
 	const poll = 5 * time.Millisecond
 	for waited := time.Duration(0); ; waited += poll {
 		now := s.Now()
@@ -40,7 +53,7 @@ func (s *Server) checkedNow() (roster.Time, error) {
 			return now, nil
 		}
 		verdict, by := s.Node.Clock(now)
-		if verdict.Wrong() || verdict == clock.Unchecked && waited >= s.Plan.Deadline+s.Node.RoundTrip() {
+		if verdict.Wrong() || verdict == clock.Unchecked && waited >= patience {
 			return now, problem(http.StatusServiceUnavailable, "%s: ask another control process", s.Node.ClockTrouble(verdict, by))
 		}
 		s.Wake()
@@ -49,7 +62,7 @@ func (s *Server) checkedNow() (roster.Time, error) {
 }
 
 // datedRoughly are the changes that go on while storage is out and nothing shows which replica's clock is right.
-var datedRoughly = map[string]bool{"/v1/alarms/{id}/ack": true, "/v1/notes": true, shardPrefix + "alarm-action": true, shardPrefix + "note": true}
+var datedRoughly = map[string]bool{"/v1/alarms/{id}/ack": true, "/v1/notes": true, shardPrefix + "note": true}
 
 // checkDate returns the date for a change, and refuses it unless another server, asked now, vouches for that.
 // The clock was read as taken at began, by the monotonic clock.

@@ -64,9 +64,11 @@ type world struct {
 	ring     *keys.Ring
 	storage  []*storage.Node
 	controls []*control.Node
-	servers  []*Server
-	web      []*httptest.Server
-	killed   [4]atomic.Bool
+	// disks are the control processes'.
+	disks   []disk.Disk
+	servers []*Server
+	web     []*httptest.Server
+	killed  [4]atomic.Bool
 	// dead has the storage nodes that are cut off.
 	dead [subregions]atomic.Bool
 	// cut has the control processes that reach no storage node and no peer.
@@ -190,11 +192,8 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	}
 	var urls []string
 	for i := range w.plan.Controls() {
-		w.controls = append(w.controls, must(control.Open(start, control.Options{
-			Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1) << 40, Revisions: newBook(),
-			Disk: w.disk(func(pending uint64) { w.controls[i].Synced(w.clockOf(i), pending) }),
-			Out:  port{w, message.Addr{Role: message.Control, Index: i}},
-		})))
+		w.disks = append(w.disks, w.disk(func(pending uint64) { w.controls[i].Synced(w.clockOf(i), pending) }))
+		w.controls = append(w.controls, w.openControl(i, 0))
 		w.web = append(w.web, httptest.NewUnstartedServer(nil))
 		urls = append(urls, "http://"+w.web[i].Listener.Addr().String())
 	}
@@ -207,24 +206,31 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 	if age > 0 {
 		w.keepRunning()
 	}
+	w.servers = make([]*Server, len(w.web))
 	for i, web := range w.web {
 		o := Options{Plan: w.plan, Index: i, Node: w.controls[i], Authority: authority, Controls: urls, Token: operatorToken, ViewerToken: viewerToken,
 			Now: func() roster.Time { return w.clockOf(i) }}
 		for _, f := range adjust {
 			f(&o)
 		}
-		w.servers = append(w.servers, must(New(o)))
-		server := w.servers[i]
+		w.servers[i] = must(New(o))
 		web.Config.Handler = http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 			if w.killed[i].Load() {
 				panic(http.ErrAbortHandler)
 			}
-			server.ServeHTTP(rw, r)
+			w.servers[i].ServeHTTP(rw, r)
 		})
 		web.Start()
 		t.Cleanup(web.Close)
 	}
 	return w
+}
+
+func (w *world) openControl(i, restarts int) *control.Node {
+	return must(control.Open(w.now(), control.Options{
+		Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1)<<40 + signedlog.Incarnation(restarts), Revisions: newBook(),
+		Disk: w.disks[i], Out: port{w, message.ControlAddr(i)},
+	}))
 }
 
 // kill has a control process break every connection. It keeps its port, which another test's server could take.

@@ -31,6 +31,8 @@ type call struct {
 	// client and permit are set on routes that read the ledger.
 	client admit.Client
 	permit *admit.Permit
+	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
+	clockTrouble error
 	// status is zero until the response has begun.
 	status int
 	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.

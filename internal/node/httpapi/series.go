@@ -56,7 +56,7 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 }
 
 var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server, c *call, q query.Series) ([]api.Trend, error) {
-	if err := s.checkOwned(&q.Query); err != nil {
+	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
 		return nil, err
 	}
 	if q.Stepping.Periods < 1 || len(q.Subregions)*q.Stepping.Count(s.Plan, q.From, q.To) > query.MaxSteps {
@@ -71,8 +71,20 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 		return nil, err
 	}
 	trends, err := pending.Trends(q.Stepping, func() error { return c.permit.Yield(c.Context()) })
-	s.markDegraded(c, labelsOf(trends))
-	return trends, err
+	if err != nil {
+		return nil, err
+	}
+	vouches := func(t api.Trend) bool {
+		return slices.ContainsFunc(t.Steps, func(step api.Step) bool { return step.Label != api.Unavailable })
+	}
+	if c.clockTrouble != nil && slices.ContainsFunc(trends, vouches) {
+		return nil, c.clockTrouble // as in shardAnswer
+	}
+	labels := labelsOf(trends)
+	if s.markDegraded(c, labels); c.clockTrouble != nil {
+		c.header().Set(api.LabelHeader, string(labels.Label))
+	}
+	return trends, nil
 }}
 
 // labelsOf returns an answer with the labels of the trends' newest steps. An

@@ -38,8 +38,16 @@ func (op shardCall[In, Out]) route() route {
 			markRoundTrip(c, s.Node.RoundTrip())
 			return c.writeParts(a)
 		}
-		return c.writeJSON(http.StatusOK, out)
+		return c.writeJSON(c.shareStatus(), out)
 	}}
+}
+
+// shareStatus is 503 for parts that are unavailable by this process's clock, so that any other replica's are preferred.
+func (c *call) shareStatus() int {
+	if c.clockTrouble != nil && c.header().Get(api.LabelHeader) != "" {
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusOK
 }
 
 // writeParts sends an answer as Arrow, which the caller reads several times as fast as JSON. It is made in one
@@ -53,7 +61,7 @@ func (c *call) writeParts(a *api.Answer) error {
 	if err := c.permit.Hold(int64(cap(body))); err != nil {
 		return err
 	}
-	return c.writeWhole(http.StatusOK, export.ContentTypes["arrow"], body)
+	return c.writeWhole(c.shareStatus(), export.ContentTypes["arrow"], body)
 }
 
 func (op shardCall[In, Out]) path(who admit.Client) string {
