@@ -85,7 +85,7 @@ const stillHeardFor = 5 * time.Minute
 
 // stillHeard reports whether a subregion's alarming readings have lately come along the levee.
 func (w *watcher) stillHeard(sub *subregion) bool {
-	return w.clock.Now().Sub(w.ledger.LastCarried(sub.index)) < stillHeardFor
+	return w.clock.Date().Sub(w.ledger.LastCarried(sub.index)) < stillHeardFor
 }
 
 // restateHeard keeps that up to date in an outage's alarm, while the process reaches too few nodes to judge them.

@@ -76,7 +76,7 @@ func (hist *history) tend(sub *subregion) {
 
 // watchSealing raises an alarm while a subregion's originals pile up, whatever the cause.
 func (hist *history) watchSealing(sub *subregion) {
-	state, from := &sub.sealing, min(hist.clock.Now(), hist.plan.PeriodStart(sub.data.FirstPeriod()))
+	state, from := &sub.sealing, min(hist.clock.Date(), hist.plan.PeriodStart(sub.data.FirstPeriod()))
 	if from > state.originalsFrom {
 		state.deletedAt = hist.clock.Steady()
 	}
@@ -84,7 +84,7 @@ func (hist *history) watchSealing(sub *subregion) {
 	patience := stalledAges * hist.plan.SealAfter
 	switch {
 	case !hist.startup.settled() || patience >= hist.plan.Retention:
-	case hist.clock.Now().Sub(from) < patience:
+	case hist.clock.Date().Sub(from) < patience:
 		hist.office.end(sub, api.Disk, sealingCause)
 	case hist.clock.Steady().Sub(state.deletedAt) >= patience:
 		hist.office.raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(

@@ -161,6 +161,9 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 	case k.verdict == InStep && k.now > k.wall:
 		// The wall clock had crept ahead and was put right. Let it catch up.
 		k.wall, k.now = wall, max(wall, k.now.Add((passed+1)/2))
+	case k.verdict == Fast && k.now.Sub(k.vouched()) > Tolerance:
+		// It is creeping ahead. What Now gained with it would have to be lost again, by making waits longer.
+		k.wall, k.now = wall, k.now.Add((passed+1)/2)
 	default:
 		k.wall, k.now = wall, k.now.Add(passed)
 	}

@@ -1,0 +1,14 @@
+# Alarms were late after a clock that had crept ahead was put right
+
+**How it showed.** A model tester let a control clock creep 10 minutes ahead, and put it right. Alarms then opened and closed late, and a `disk` alarm opened for nothing. In a test, `node-down` took 14 s instead of 7.
+
+**Cause.** The time for waits followed the creeping clock. It never goes back, so it then ran at half speed until the wall clock had caught up. The sealing alarm held that time against the dates of readings.
+
+**Fix.** The half speed now applies as soon as the clock is found fast and that time is ahead of the other servers'. So it gains nothing on a clock that runs at up to twice the true pace. The sealing alarm, and the test of whether an outage's sensors are still heard, use the checked date.
+
+**Cost.** If the other servers' clocks fall behind and are believed, waits take twice as long until the sensors overrule them.
+
+**Still open.** A clock that runs at more than twice the pace, in steps of under 2 s, still takes the time for waits with it. They then take twice as long, for twice the gain. A restart of the process ends that.
+A lower speed would cure more, but would let wrong storage clocks hold alarms back by as much. `TestKnownIssueAlarmsAreLateAfterAClockThatRacedAheadIsPutRight`.
+
+**Tests.** `TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight`, `TestAClockThatRacedAheadRaisesNoDiskAlarm`.
