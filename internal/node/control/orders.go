@@ -34,6 +34,11 @@ var ErrNoTime = errors.New("this control process cannot tell the time, so it tak
 // ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks,
 // and an enrolment on enough of those of every subregion where the sensor can be: see pendingRecord.safe.
 func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, by *revision.Bearer, confirmed func()) error {
+	return n.ActOnSensorInTurn(now, id, &a, by, confirmed)
+}
+
+// ActOnSensorInTurn is ActOnSensor, and leaves the action with the date that it has in the log.
+func (n *Node) ActOnSensorInTurn(now roster.Time, id roster.SensorID, a *api.Action, by *revision.Bearer, confirmed func()) error {
 	verb, known := verbs[a.What]
 	if !known {
 		return fmt.Errorf("cannot %q a sensor: use retire or enroll", a.What)
@@ -53,16 +58,28 @@ func (n *Node) ActOnSensor(now roster.Time, id roster.SensorID, a api.Action, by
 	if n.clock.Verdict() != clock.InStep {
 		return ErrNoTime
 	}
-	order := n.ledger.NewOrder(n.clock.given(a), n.clock.Date(), id, verb)
+	order := n.ledger.NewOrder(n.clock.given(*a), n.clock.Date(), id, verb)
 	if n.ledger.Overtaken(order) {
 		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)
 	}
-	r := record{Action: &a, Order: &order}
+	a.At = dateInTurn(*a, n.layout.subregion(home).actions)
+	r := record{Action: new(*a), Order: &order}
 	if verb == ledger.Retire {
 		r.Asker = n.withdrawer.asker(by)
 	}
 	n.office.recordOrder(r, confirmed)
 	return nil
+}
+
+// dateInTurn dates an action after those that it countermands. Two clocks that are both in step may differ by more than the time between them.
+func dateInTurn(a api.Action, log []api.Action) api.Time {
+	at := a.At
+	for _, earlier := range log {
+		if earlier.Subject == a.Subject && earlier.What != a.What && earlier.At.UTC().Sub(a.At.UTC()) <= 2*clock.Tolerance {
+			at = max(at, earlier.At+1)
+		}
+	}
+	return at
 }
 
 // recordOrder files an order at its sensor's home. A query waits only for its own subregion's

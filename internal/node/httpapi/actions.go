@@ -228,16 +228,18 @@ type sensorAction struct {
 	By     *revision.Bearer
 }
 
-var shardSensorAction = shardCall[sensorAction, struct{}]{"sensor-action", func(s *Server, c *call, in sensorAction) (struct{}, error) {
+// shardSensorAction returns the action as it is logged.
+var shardSensorAction = shardCall[sensorAction, api.Action]{"sensor-action", func(s *Server, c *call, in sensorAction) (api.Action, error) {
 	// An order begins by this process's clock, for which the one that passed it on cannot vouch.
 	if strings.HasPrefix(c.Pattern, shardPrefix) {
 		if _, err := s.checkDate(c, s.Now(), time.Now()); err != nil {
-			return struct{}{}, err
+			return api.Action{}, err
 		}
 	}
-	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
-		return s.Node.ActOnSensor(now, in.Sensor, in.Action, in.By, confirmed)
+	_, err := s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
+		return s.Node.ActOnSensorInTurn(now, in.Sensor, &in.Action, in.By, confirmed)
 	})
+	return in.Action, err
 }}
 
 func actOnSensor(what string) func(*Server, *call) error {
@@ -248,9 +250,11 @@ func actOnSensor(what string) func(*Server, *call) error {
 		}
 		in.By = c.by
 		home, _ := s.Plan.Home(in.Sensor)
-		if _, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.peers.patience+confirmPatience, in); err != nil {
+		logged, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.peers.patience+confirmPatience, in)
+		if err != nil {
 			return err
 		}
-		return s.confirm(c, in.Action)
+		// A process of an earlier release returns nothing.
+		return s.confirm(c, cmp.Or(logged, in.Action))
 	}
 }

@@ -81,3 +81,15 @@ func TestAnAlarmIsAcknowledgedWhileStorageIsOutAndTheClocksAreFarApart(t *testin
 		t.Errorf("a clear: %s %s", resp.Status, body)
 	}
 }
+
+func TestTheLogHasASensorsOrdersInTurnThoughOneClockIsALittleFast(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.skew[0].Store(int64(1800 * time.Millisecond))
+	retired := must(w.client(0).ActOnSensor(t.Context(), 1, api.VerbRetire, api.Note{}))
+	w.eventually("control 1 has the retirement", func() bool { return len(w.controls[1].Actions()) == 1 })
+	enrolled := must(w.client(1).ActOnSensor(t.Context(), 1, api.VerbEnroll, api.Note{}))
+	if log := must(w.client(1).Actions(t.Context())).Actions; !slices.Equal(log, []api.Action{*retired, *enrolled}) {
+		t.Errorf("the log is %+v, after %+v and %+v", log, retired, enrolled)
+	}
+}
