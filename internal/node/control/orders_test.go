@@ -182,3 +182,29 @@ func TestAConfirmedEnrolmentIsMetByEveryAvailableAnswer(t *testing.T) {
 		}
 	}
 }
+
+// The sensor is heard in another shard, and that is sealed before its home shard is back.
+func TestAnExcuseThatOnlyASegmentContradictsStaysVoid(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, func(c *roster.Config) { c.ShardSize, c.Retention = 3, 12*time.Minute })
+	b.mute[21] = true
+	b.order21(0, "retire")
+	b.run(time.Minute)
+	b.kill(center(0))
+	b.kill(center(1))
+	r := b.reading(21, b.plan.LastDue(21, b.now), ordinary)
+	r.Subregion = 3
+	b.hear(3, r)
+	b.run(sealedWithin + time.Minute)
+	if b.original(store(3), 3, r.Period) {
+		t.Fatal("the report has not been sealed")
+	}
+	b.wipeControls()
+	b.run(b.plan.Retention)
+	b.wipeControls()
+	q := b.above80(2)
+	q.From, q.To = b.now.Add(-2*time.Minute), b.now
+	if a := b.askAt(0, q); a.Label != api.GapsExplained || a.Subregions[0].Retired != 0 {
+		t.Errorf("after the report has expired: %+v", a.Subregions)
+	}
+}

@@ -74,8 +74,10 @@ func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
 }
 
 // recordReturns files the end of each retirement whose sensor has been heard.
-func (rd *reader) recordReturns(reports []ledger.Verified) {
-	for _, o := range rd.ledger.Voids(reports) {
+func (rd *reader) recordReturns(reports []ledger.Verified) { rd.recordVoids(rd.ledger.Voids(reports)) }
+
+func (rd *reader) recordVoids(voids []ledger.Order) {
+	for _, o := range voids {
 		rd.office.recordOrder(record{Order: &o}, nil)
 	}
 }

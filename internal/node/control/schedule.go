@@ -116,6 +116,7 @@ func (n *Node) everyHeartbeat() {
 		n.watcher.watchLosses()
 		n.terminus.recall()
 		n.terminus.voidRetirements()
+		n.reader.recordVoids(n.ledger.UnfiledVoids())
 	}
 	if n.clock.Steady() >= n.schedule.checkpointAt {
 		n.schedule.checkpointAt = n.clock.Steady().Add(checkpointEvery)

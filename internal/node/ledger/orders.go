@@ -201,6 +201,23 @@ func (l *Ledger) Voids(all []Verified) (orders []Order) {
 	return orders
 }
 
+// UnfiledVoids is Voids for all that the tracks hold, however that came: in a sealed segment, or before the retirement was known.
+func (l *Ledger) UnfiledVoids() (orders []Order) {
+	for s := range l.owned.All {
+		sub := l.subregion(s)
+		for id, book := range sub.orders {
+			t := sub.Tracks[book.member]
+			for _, r := range book.retirements {
+				if t.heardIn(r.run) {
+					orders = append(orders, Order{Sensor: id, Verb: Void, At: r.ordered, First: max(r.First, t[t.from(r.First)].First.Period)})
+				}
+			}
+		}
+	}
+	slices.SortFunc(orders, func(a, b Order) int { return cmp.Or(cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.At, b.At)) })
+	return orders
+}
+
 // inService returns a whole run of silence without the time before the sensor was added,
 // or in which a spare had been neither enrolled nor heard.
 func (l *Ledger) inService(book *orderBook, id roster.SensorID, quiet run) run {
