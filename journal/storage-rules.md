@@ -162,7 +162,7 @@ is back with the next batch, or after 6 s if the radio is silent. After a start 
 |---|---|
 | `in-step` | Serves everything |
 | `slow`, `fast` | Stands aside. Queries, orders, calls from other shards and `/readyz` get 503 with the reason, so clients use its twin. Status, alarms and the operator log are still served, marked `Levee-Degraded`. It raises a `clock` alarm, goes on following and auditing, and expires nothing |
-| `unchecked` | Has just started or jumped, or no report has fitted its clock since. Requests wait up to the deadline for a verdict, and then get 503. In a network of one shard, a process that has reached no storage since it started answers that all is `unavailable`, and still refuses to retire or enrol |
+| `unchecked` | Has just started or jumped, or no report has fitted its clock since. Requests wait up to the deadline for a verdict, and then get 503. A process that has reached no storage since it started answers that its own shard is `unavailable`, and still refuses to retire or enrol |
 
 `levee status`, `clock` in `/v1/status` and the metric `levee_clock_offset_seconds` show the state. Put the clock right, by a step or
 by slewing. The process then returns by itself and ends the alarm; it needs no restart.

@@ -10,4 +10,5 @@ They come with the status 503, so that any other replica's are preferred. A proc
 
 **Cost.** A replica with a wrong clock now works on calls that it used to refuse. Asked directly, it still refuses queries and acknowledgements, and lists its alarms.
 
-**Tests.** `TestAFloodIsShownThoughItsShardCannotTellTheTime`, `TestAReplicaWithAWrongClockIsTheLastResort`.
+**Tests.** `TestAFloodIsShownThoughItsShardCannotTellTheTime`, `TestAReplicaWithAWrongClockIsTheLastResort`, `TestAProcessThatStartsCutOffGetsOtherShardsPartsOnlyByARightClock`.
+`TestAnUncheckedClockServesOnlyOnceCutOffAndHasOtherShardsCheckIt` replaces a test that required the refusal in a network of several shards.

@@ -77,8 +77,8 @@ func TestNoSensorIsRevokedByAWrongClock(t *testing.T) {
 	}
 }
 
-func TestAnUncheckedClockServesOnlyALoneShardThatIsCutOff(t *testing.T) {
-	for shardSize, alone := range map[int]bool{5: true, 3: false} {
+func TestAnUncheckedClockServesOnlyOnceCutOffAndHasOtherShardsCheckIt(t *testing.T) {
+	for _, shardSize := range []int{5, 3} {
 		b := running(t, func(c *roster.Config) { c.ShardSize = shardSize })
 		if !b.control(0).MayAnswer(b.now) || b.control(0).MayAnswer(b.now.Add(time.Hour)) {
 			t.Error("it may answer only by the time that was checked")
@@ -90,7 +90,7 @@ func TestAnUncheckedClockServesOnlyALoneShardThatIsCutOff(t *testing.T) {
 		b.start(center(0), disk.NewMemory())
 		early := b.control(0).MayAnswer(b.now)
 		b.run(20 * time.Second)
-		if early || b.control(0).MayAnswer(b.now) != alone || b.control(0).MayAnswer(b.now.Add(time.Hour)) {
+		if early || !b.control(0).MayAnswer(b.now) || b.control(0).Unchecked(b.now) != b.now || b.control(0).MayAnswer(b.now.Add(time.Hour)) {
 			t.Errorf("in shards of %d; at its start: %v", shardSize, early)
 		}
 	}

@@ -227,7 +227,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 }
 
 func (w *world) openControl(i, restarts int) *control.Node {
-	return must(control.Open(w.now(), control.Options{
+	return must(control.Open(w.clockOf(i), control.Options{
 		Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1)<<40 + signedlog.Incarnation(restarts), Revisions: newBook(),
 		Disk: w.disks[i], Out: port{w, message.ControlAddr(i)},
 	}))
@@ -342,10 +342,14 @@ type head struct {
 
 // request sends one to control 0.
 func (w *world) request(method, path, token, body string) (head, string) {
-	req := must(http.NewRequestWithContext(w.Context(), method, w.web[0].URL+path, strings.NewReader(body)))
+	return w.requestAt(0, method, path, token, body)
+}
+
+func (w *world) requestAt(control int, method, path, token, body string) (head, string) {
+	req := must(http.NewRequestWithContext(w.Context(), method, w.web[control].URL+path, strings.NewReader(body)))
 	req.Header.Set("Authorization", "Bearer "+token)
 	req.Header.Set("Content-Type", "application/json")
-	resp, err := w.web[0].Client().Do(req)
+	resp, err := w.web[control].Client().Do(req)
 	if err != nil {
 		w.Fatal(err)
 	}

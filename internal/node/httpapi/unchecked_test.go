@@ -29,7 +29,7 @@ func (w *world) restart(control int) {
 	for _, peer := range w.plan.PeersOf(control) {
 		w.controls[peer].Disconnected(w.now(), message.ControlAddr(control))
 		w.controls[peer].Connected(w.now(), message.ControlAddr(control))
-		o.Node.Connected(w.now(), message.ControlAddr(peer))
+		o.Node.Connected(w.clockOf(control), message.ControlAddr(peer))
 	}
 }
 
@@ -129,6 +129,26 @@ func TestAReplicaWithAWrongClockIsTheLastResort(t *testing.T) {
 	for _, control := range []int{0, 1} { // each asks another replica first
 		if a := must(w.client(control).Query(t.Context(), alarming(4, 7))); strings.Contains(a.Subregions[0].Reason, "clock") {
 			t.Errorf("through control %d: %+v", control, a.Subregions)
+		}
+	}
+}
+
+// It reaches the other shard by HTTP alone, so nothing has told it the time.
+func TestAProcessThatStartsCutOffGetsOtherShardsPartsOnlyByARightClock(t *testing.T) {
+	t.Parallel()
+	for skew, want := range map[time.Duration]api.Label{0: api.Complete, -5 * time.Second: api.Unavailable, 5 * time.Second: api.Unavailable} {
+		w := newWorld(t, 0)
+		w.runFor(settled)
+		w.cut[2].Store(true)
+		w.skew[2].Store(int64(skew))
+		w.restart(2)
+		w.runFor(20 * time.Second)
+		w.keepRunning()
+		q := api.Query{Kind: "pressure", Subregions: []int{0}, Last: time.Minute}
+		a, series := must(w.client(2).Query(t.Context(), q)), must(w.client(2).Series(t.Context(), api.SeriesQuery{Query: q}))
+		_, proven := w.requestAt(2, "GET", "/v1/proof?"+q.Values().Encode(), viewerToken, "")
+		if a.Label != want || series.Label != want || strings.Contains(proven, `"label":"complete"`) != (want == api.Complete) {
+			t.Errorf("%v ahead: the answer is %s, the series %s, and the proof %.200s", skew, a.Label, series.Label, proven)
 		}
 	}
 }
