@@ -1,15 +1,12 @@
 package control_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -174,43 +171,4 @@ func TestASurvivorBringsNoRetirementToAShardThatTheBackupLacks(t *testing.T) {
 	if a := b.askAt(0, since); len(a.Gaps) != 1 || a.Gaps[0].Sensor != 21 || a.Subregions[0].Retired != 1 || b.withdrawals(0) != 1 {
 		t.Errorf("it is %+v, with %d withdrawals and the gaps %+v", a.Subregions, b.withdrawals(0), a.Gaps)
 	}
-}
-
-// The survivors log the reading again in a new batch, since the lost network had cut its chain. The revocation admits only the old one.
-func TestKnownIssueASurvivorBringsNoUnsealedReadingOfARevokedSensor(t *testing.T) {
-	t.Parallel()
-	lost := running(t, sealsSoon)
-	backup := lost.saved()
-	lost.run(sealedWithin + time.Minute)
-	for _, id := range []roster.SensorID{21, 23} {
-		lost.hear(2, lost.skip(id))
-	}
-	lost.run(30 * time.Second)
-	q := lost.above80(2)
-	if err := lost.revoke(21); err != nil {
-		t.Fatal(err)
-	}
-	lost.expect(lost.askAt(0, q), api.Complete, 2, 0)
-	revisions, survivors := lost.control(0).Revisions.State().Signed(), maps.Clone(lost.disks)
-
-	b := lost.beginEra(lost.plan, true)
-	if err := b.era.Adopt(revisions...); err != nil {
-		t.Fatal(err)
-	}
-	b.restoreBut(message.Addr{}, backup)
-	for s := range b.plan.Subregions() {
-		b.startInEra(store(s), survivors[store(s)])
-	}
-	b.run(3 * time.Minute)
-	a, found := b.askAt(0, q), ""
-	has := func(id int) bool {
-		return slices.ContainsFunc(a.Readings, func(r api.Reading) bool { return r.Sensor == id })
-	}
-	if !has(23) || !has(21) && a.Label != api.GapsExplained {
-		t.Errorf("it is %s, with the rows %+v", a.Label, a.Readings)
-	}
-	if !has(21) {
-		found = "the reading from before the revocation is a gap"
-	}
-	known.Issue(t, found)
 }

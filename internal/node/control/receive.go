@@ -116,6 +116,8 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.history.takeReply(node, m.SegmentReply)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
+	case m.Stray != nil && !relayed && !m.Stray.Log.Office:
+		n.takeRevokedStray(node, m.Stray)
 	case m.Stray != nil && !relayed:
 		n.history.takeStray(n.Out, node, m.Stray)
 	case m.Carried != nil:

@@ -230,6 +230,8 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.takeShares(m.Stored)
 	case m.Receipts != nil:
 		n.airFor(m.Receipts)
+	case m.Stray != nil && !m.Stray.Log.Office:
+		n.takeShown(m.Stray)
 	case m.Stray != nil:
 		n.dropStrayRecord(m.Stray)
 	case m.Leave != nil:

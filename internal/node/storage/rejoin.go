@@ -28,6 +28,7 @@ type rejoining struct {
 	// strays are the copies of reports that have stray batches. relogged rations the bytes taken from those.
 	strays   []*logCopy
 	relogged *catchup.Ration
+	showing  showing
 }
 
 // rejoin must be called once the copies are open, and before anything reads them.
@@ -137,9 +138,14 @@ func (n *Node) takeStrays() {
 	}
 	c, budget, more := n.strays[0], catchup.Portion, false
 	var taken []signedlog.Head
+	revoked := n.revokedAt(c)
 	for b := range c.Strays() {
-		if more = budget <= 0 || !n.refit(c, b) && !n.relog(c, b); more {
+		fits := budget > 0 && n.refit(c, b)
+		if more = budget <= 0 || !fits && !n.relog(c, b); more {
 			break
+		}
+		if !fits {
+			c.keepIfRevoked(b, revoked)
 		}
 		taken, budget = append(taken, b.Head), budget-len(b.Signed)
 	}

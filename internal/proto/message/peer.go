@@ -58,7 +58,7 @@ type Message struct {
 	Remind   *Remind          `cbor:"19,keyasint,omitempty"`
 	// Leave asks a primary to begin a new chain, since this one has a backlog that fresh batches would wait behind.
 	Leave *signedlog.Incarnation `cbor:"12,keyasint,omitempty"`
-	// Stray is an office batch that a restore has cut off from its chain. It is sent back once the node need not keep it.
+	// Stray is a batch that a restore has cut off from its chain. It is sent back once the node need not keep it.
 	Stray *signedlog.Batch `cbor:"23,keyasint,omitempty"`
 	// Carried is digests that sensors have brought along the levee, from a node or from a peer.
 	Carried   []report.Carried `cbor:"17,keyasint,omitempty"`

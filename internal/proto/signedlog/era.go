@@ -85,3 +85,29 @@ func (a *Archive) Strays() iter.Seq[*Batch] {
 
 // DropStray deletes one, once all that it says has been written elsewhere.
 func (a *Archive) DropStray(h Head) { a.disk.Write(disk.Delete(a.strayKey(h))) }
+
+func (a *Archive) keptKey(h Head) []byte {
+	return append(a.position(tableKept, h.Incarnation, h.Seq), h.Hash[:]...)
+}
+
+// Keep sets a copy of a stray aside, until DropKept.
+func (a *Archive) Keep(b *Batch) { a.disk.Write(disk.Change{Key: a.keptKey(b.Head), Value: b.Signed}) }
+
+// Kept returns a batch that Keep was given, or nil.
+func (a *Archive) Kept(h Head) *Batch {
+	if signed := a.disk.Get(a.keptKey(h)); signed != nil {
+		return mustParse(signed)
+	}
+	return nil
+}
+
+// KeepsAny reports whether there is any such batch.
+func (a *Archive) KeepsAny() bool {
+	for range a.scanBatches(a.key(tableKept), disk.End(a.key(tableKept))) {
+		return true
+	}
+	return false
+}
+
+// DropKept deletes them all.
+func (a *Archive) DropKept() { a.disk.Write(a.clearing(tableKept)) }
