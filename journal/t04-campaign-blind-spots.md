@@ -11,7 +11,7 @@ The attacker `swamp` also sends replies that are unasked, or beyond their bounds
 
 **The two seeds.** 7102664 was [a bug](x-altered-copy-untold.md). In 7100460 a replica was removed and added again, with an empty disk. The simulator now records that loss, so the checker gives it the usual time to learn its records.
 
-**What it then found.** 300 seeds with small limits passed. Of the fresh seeds from 9100001, these failed:
+**What it then found.** 300 seeds with small limits passed. Of about 2,100 fresh seeds from 9100001, these failed:
 
 | Seeds | Cause |
 |---|---|
@@ -19,6 +19,7 @@ The attacker `swamp` also sends replies that are unasked, or beyond their bounds
 | 9100630 | [Retired sensors' carried readings were dropped](x-retired-sensors-carried-readings.md) |
 | 9100195, 9100267 | The checker looked up a shard that was yet to be added, and panicked |
 | 9101304 | Every control process was paused, so a growth was not even signed by its date, which the simulator fixes beforehand. An answer may lack only such subregions, until their first reading |
+| 9102087 | A control clock had run backwards for a minute. For about 4 s after it was put right, that process's windows were 0.8 s ahead. The manual allows 2 s, but the checker allows it only during the fault. This seed still fails |
 | 9101049 | A cheat at a shard's border left three minutes of debt, which is [the ration's cost](n09-ration-escaped.md). Its subregion was whole again after 3½ minutes, but the alarm for so unsteady a node closed after the four allowed. This seed still fails |
 
 **Cost.** None in the product.
