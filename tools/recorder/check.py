@@ -9,7 +9,7 @@ import json
 import os
 import sys
 
-from judging import actions, alarms, commands, danger, doctor, queries, readiness, streams, webhook
+from judging import actions, alarms, commands, console, danger, doctor, queries, readiness, streams, watches, webhook
 from judging.record import Record, load
 
 # Later rules use what earlier ones have noted in the record.
@@ -18,6 +18,9 @@ RULES = [
     queries.availability,
     streams.streams,
     streams.pace,
+    streams.fresh,
+    watches.watches,
+    console.console,
     actions.actions,
     actions.tokens,
     danger.danger,
@@ -32,6 +35,7 @@ RULES = [
     readiness.degraded,
     readiness.changes,
     readiness.overload,
+    readiness.slow_links,
     webhook.webhook,
     commands.commands,
 ]

@@ -3,7 +3,23 @@
 Unless a drill says so, no log ever loses two of its copies at once, so no acknowledged reading may be lost.
 """
 
-from drills import attacks, backups, changes, clocks, history, machines, orders, outages, processes, upgrade
+from drills import attacks, backups, changes, clocks, history, machines, orders, outages, processes, screens, signs, split, upgrade, upkeep
 from drills.kit import DRILLS
 
-__all__ = ["DRILLS", "attacks", "backups", "changes", "clocks", "history", "machines", "orders", "outages", "processes", "upgrade"]
+__all__ = [
+    "DRILLS",
+    "attacks",
+    "backups",
+    "changes",
+    "clocks",
+    "history",
+    "machines",
+    "orders",
+    "outages",
+    "processes",
+    "screens",
+    "signs",
+    "split",
+    "upgrade",
+    "upkeep",
+]

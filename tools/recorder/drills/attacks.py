@@ -3,7 +3,7 @@
 import collections
 
 from common import now
-from drills.kit import drill, scenario, strike, wipe_controls
+from drills.kit import drill, open_alarms, scenario, strike, wipe_controls
 from recording.run import Run
 
 
@@ -92,4 +92,5 @@ def beyond(r: Run) -> None:
     wipe_controls(r)
     r.fault("restart storage 1-3")
     r.sleep(20)
+    r.expect("P37", "lost history raises a disk alarm", r.until(lambda: open_alarms(r, "disk", 2), 90), "subregion 2")
     r.finish(limit=20)

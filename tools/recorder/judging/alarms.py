@@ -125,10 +125,16 @@ def processes(rec: Record) -> None:
                             or rec.changing(sent - 10000, e["r"])
                             or 2 * sum(rec.touched("storage %d" % m, sent - 25000, e["r"]) for m in subregions) > len(subregions)
                         )
+                        # Processes that fail within 5 s of each other are one alarm, which is a `node-down` if a storage node is among them.
+                        together = kind == "control-down" and any(
+                            other.startswith("storage") and g.what != "restart" and abs(g.given - f.given) <= 6000
+                            for other, struck in rec.faults.items()
+                            for g in struck
+                        )
                         rec.must(
                             "P49" if kind != "clock" else "P28",
                             kind + " opens" + " (just after its twin's own start or cut)" * fresh,
-                            any(a["kind"] == kind and who in a["processes"] for a in opened),
+                            any((a["kind"] == kind or together and a["kind"] == "node-down") and who in a["processes"] for a in opened),
                             lambda: "%s: %s" % (rec.at(e), who),
                         )
         for a in alarms:
@@ -150,7 +156,7 @@ def processes(rec: Record) -> None:
 
 
 def caused(rec: Record) -> None:
-    """Sensors that a drill has drowned, and segments that it has altered, have an alarm in the end."""
+    """Sensors that a drill has drowned, segments that it has altered, and nodes that have withheld a reading have an alarm in the end."""
     for e, body in rec.lists("/v1/alarms"):
         alarms = body["alarms"]
         if e["s"] > rec.settled:
@@ -167,6 +173,9 @@ def caused(rec: Record) -> None:
                     ),
                     rec.at(e),
                 )
+            for n in rec.withheld:
+                proven = any(a["kind"] == "misbehaviour" and "storage %d" % n in a["proven"] for a in alarms)
+                rec.must("P98", "a proven cheat has an alarm", proven, "%s: storage %d" % (rec.at(e), n))
             for said in rec.said["altered"]:
                 if said["segments"]:
                     rec.must(

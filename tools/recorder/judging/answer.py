@@ -110,6 +110,8 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
             rec.must("P5", "no gap after the watermark", last <= mark, lambda: here("%s, watermark %s" % (g, a["watermark"])))
             rec.must("P3", "a gap has a cause", g["cause"] in ("lost-in-transit", "withheld", "undetermined"), lambda: here(g))
             rec.must("P14", "only a captured node withholds", g["cause"] != "withheld" or "storage %d" % g["subregion"] in truth.captured, lambda: here(g))
+            if g["cause"] == "withheld" and got < rec.settled - 15000:
+                rec.withheld.add(g["subregion"])
             if g["cause"] == "lost-in-transit":
                 # A challenge comes after 12 s, so the cause may be out of date only for a reading that arrived later than that.
                 acked = truth.acked.get((g["sensor"], first), INF)

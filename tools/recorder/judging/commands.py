@@ -41,3 +41,5 @@ def commands(rec: Record) -> None:
     for e in rec.of("recorder-error"):
         rec.must("drill", "the recorder ran", False, e["error"])
     rec.must("drill", "the drill ended", rec.settled < INF)
+    if rec.settled < INF:  # A writer of the truth stops at its first failure, as on a full disk, and every rule about stored readings then holds idly.
+        rec.must("drill", "the truth has acknowledgements to the end", max(rec.truth.acked.values(), default=0) > rec.settled)

@@ -1,11 +1,12 @@
 """Shows that the checker can fail: each function spoils one true entry of a record, and names the promise that must then break."""
 
+import base64
 import json
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from common import INF, Json, millis, stamp
-from judging import actions, alarms, danger, queries, streams, webhook
+from judging import actions, alarms, console, danger, queries, streams, watches, webhook
 from judging.record import Record
 
 Spoiled = list[Json] | None
@@ -211,6 +212,31 @@ def an_event_is_altered(c: Record) -> Spoiled:
     for e in c.of("hook"):
         return [dict(e, body=e["body"].replace("Levee alarm", "Levee  alarm"))]
     return None
+
+
+@doctor("P20", queries.answers)
+def an_arrow_stream_is_cut_off(c: Record) -> Spoiled:
+    for e in reversed(c.of("arrow")):
+        if e.get("status") == 200:
+            return [dict(e, body=base64.b64encode(base64.b64decode(e["body"])[:-100]).decode())]
+    return None
+
+
+@doctor("P99", watches.watches)
+def a_watch_prints_no_readings(c: Record) -> Spoiled:
+    if c.applied["P99"] and c.settled < INF and sum(e["line"].startswith("reading") for e in c.of("printed")) > 500:
+        return c.of("watch") + c.of("watch-end") + [e for e in c.of("printed") if e["line"].startswith("label")]
+    return None
+
+
+@doctor("P100", console.console)
+def the_console_freezes(c: Record) -> Spoiled:
+    return [dict(e, shown=c.of("console")[0]["shown"]) for e in c.of("console")]
+
+
+@doctor("P103", streams.fresh)
+def fresh_readings_wait(c: Record) -> Spoiled:
+    return [dict(e, r=max(e["r"], said["s"]) + 5000) for said in c.said["backlog"] for e in c.of("event")]
 
 
 def unnoticed(c: Record, scenario: str) -> list[str]:

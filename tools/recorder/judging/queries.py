@@ -1,9 +1,12 @@
 """The rules for a drill's queries together: that they are answered, and that the past stays as it was."""
 
+import base64
 import json
+import struct
 
 from common import INF, Json
 from judging.answer import answer, summary
+from judging.arrow import from_arrow
 from judging.query import Query, from_csv
 from judging.record import Record
 from judging.truth import ms, within
@@ -11,7 +14,8 @@ from judging.truth import ms, within
 
 def answers(rec: Record) -> None:
     for e in sorted(
-        (e for e in rec.entries if e["t"] == "get" and e["path"].startswith(("/v1/readings", "/v1/proof", "/v1/overview", "/v1/series"))), key=lambda e: e["r"]
+        (e for e in rec.entries if e["t"] in ("get", "arrow") and e["path"].startswith(("/v1/readings", "/v1/proof", "/v1/overview", "/v1/series"))),
+        key=lambda e: e["r"],
     ):
         if "levee-label" not in e.get("head", {}):
             rec.counts["queries without an answer"] += 1
@@ -21,6 +25,8 @@ def answers(rec: Record) -> None:
         q = Query(e["path"])
         if q.route in ("/v1/overview", "/v1/series"):
             summary(rec, e, q, json.loads(e["body"]))
+        elif e["t"] == "arrow":
+            arrow(rec, e, q)
         elif q.p.get("format") == "csv":
             a = from_csv(e["body"])
             rec.must("P20", "CSV ends with `end`", a["ended"], rec.at(e))
@@ -72,6 +78,18 @@ def only_before_growth(rec: Record, q: Query, e: Json) -> bool:
         return False
     steps = [(p["subregion"], ms(step["to"])) for p in json.loads(e["body"])["subregions"] for step in p["steps"] if step["label"] == "unavailable"]
     return bool(steps) and all(n >= rec.first_subregions and not within(rec.truth.taken[q.kind, n], 0, end) for n, end in steps)
+
+
+def arrow(rec: Record, e: Json, q: Query) -> None:
+    rec.counts["answers in Arrow"] += 1
+    try:
+        a = from_arrow(base64.b64decode(e["body"]))
+    except (struct.error, ValueError, LookupError) as error:
+        rec.must("P20", "Arrow can be read", False, "%s: %r" % (rec.at(e), error))
+        return
+    rec.must("P20", "Arrow ends with `end`", a["ended"], rec.at(e))
+    rec.must("P20", "Arrow's columns say what its JSON says", not a["at_odds"], lambda: "%s: %s" % (rec.at(e), a["at_odds"][0]))
+    answer(rec, e, q, a)
 
 
 def unanswered(rec: Record, e: Json) -> None:

@@ -66,3 +66,13 @@ def overload(rec: Record) -> None:
                     e.get("status") not in (None, 429, 503),
                     "%s: %s" % (rec.at(e), (e.get("error") or e["body"])[:200]),
                 )
+
+
+def slow_links(rec: Record) -> None:
+    """A sound replica calls no node down that has had no fault of late, however full its link is."""
+    for e, status in rec.lists("/v1/status") if rec.trip or rec.said["backlog"] else ():
+        if e["s"] > rec.start + 30000 and not rec.any_touched("control", e["s"] - 30000, e["r"] + 500) and not rec.changing(e["s"] - 15000, e["r"]):
+            for x in status["nodes"]:
+                who = "storage %d" % x["subregion"]
+                if who not in rec.truth.captured and not rec.touched(who, e["s"] - 15000, e["r"] + 500):
+                    rec.must("P103", "a slow link is not a dead node", x["state"] != "down", lambda: "%s: %s" % (rec.at(e), x))

@@ -64,6 +64,7 @@ class Record:
         self.shown_at: dict[tuple[int, Slot], float] = {}
         self.pinned: dict[Any, list[Any]] = collections.defaultdict(list)
         self.stream_lives: list[tuple[Json, int]] = []
+        self.withheld: set[int] = set()
         self.final: list[Json] | None = None
 
     def of(self, t: str) -> list[Json]:

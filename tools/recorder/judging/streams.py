@@ -91,3 +91,18 @@ def pace(rec: Record) -> None:
         waits = sorted(b - a for a, b in zip(times, times[1:]) if not rec.any_touched(("control", "storage"), a - 5000, b))
         if len(waits) >= 40:
             rec.must("P44", "a label comes twice a second", waits[len(waits) // 2] <= 600, "%s: every %d ms" % (rec.at(s), waits[len(waits) // 2]))
+
+
+def fresh(rec: Record) -> None:
+    """While a backlog is read, half of the new alarming readings are shown within 3 s, and nine tenths within 10 s. The rest may be the radio's losses."""
+    for said in rec.said["backlog"]:
+        shown: dict[Any, int] = {}
+        for e in rec.of("event"):
+            body = json.loads(e["body"]) if e["r"] > said["since"] else {}
+            for x in body.get("readings", []) + body.get("pending", []):
+                shown.setdefault((x["sensor"], ms(x["time"])), e["r"])
+        taken = [x for n in said["subregions"] for x in within(rec.truth.taken["pressure", n], said["since"] + 5000, said["s"])]
+        waits = sorted(shown.get((sensor, t), INF) - t for t, sensor, value, _ in taken if value > 80)
+        if rec.must("drill", "the backlog lasts long enough to judge", len(waits) >= 20, "%d readings" % len(waits)):
+            half, most = waits[len(waits) // 2], waits[len(waits) * 9 // 10]
+            rec.must("P103", "a fresh alarming reading passes the backlog", half <= 3000 and most <= 10000, "half in %s ms, nine tenths in %s" % (half, most))

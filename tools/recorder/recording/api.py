@@ -1,5 +1,6 @@
 """Requests to the control processes."""
 
+import base64
 import http.client
 import http.server
 import json
@@ -39,7 +40,8 @@ class Api(Network):
                 headers if body is None else dict(headers, **{"Content-Type": "application/json"}),
             )
             response = connection.getresponse()
-            text = response.read().decode()
+            data = response.read()
+            text = (base64.b64encode(data) if "arrow" in response.getheader("Content-Type", "") else data).decode()
             entry.update(
                 status=response.status,
                 body=text,

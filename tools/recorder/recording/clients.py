@@ -6,7 +6,9 @@ import json
 import os
 import random
 import subprocess
+import threading
 import urllib.parse
+from typing import IO
 
 from common import Json, now, stamp
 from recording.api import Api
@@ -57,6 +59,9 @@ def asker(r: Api, n: int, which: int) -> None:
             r.get(n, "/v1/series", step=rng.choice(["30s", "45s", "2m"]), **q)
         else:
             r.get(n, "/v1/readings", **draw(r, rng))
+        if rng.random() < 0.08:
+            query = rng.choice(r.pins) if r.pins and rng.random() < 0.3 else draw(r, rng)
+            r.put("arrow", **r.call(n, "/v1/readings?format=arrow&" + urllib.parse.urlencode(query)))
 
 
 def lister(r: Api, n: int) -> None:
@@ -159,3 +164,24 @@ def verify(r: Api, file: str, text: str, key: str) -> tuple[int, str]:
         f.write(text)
     done = subprocess.run([r.binary, "verify", file, "--key", os.path.join(r.dir, key)], capture_output=True, text=True)
     return done.returncode, (done.stdout + done.stderr)[-300:] if done.returncode else ""
+
+
+def watcher(r: Api, last: int) -> None:
+    """Runs `levee query --watch`, and again whenever it ends or the network moves to another directory."""
+
+    def copy(watch: str, lines: IO[str]) -> None:
+        for line in lines:
+            r.put("printed", id=watch, r=now(), line=line.rstrip())
+
+    while not r.over.wait(1):
+        watch, dir = r.unique("w"), r.dir
+        command = [r.binary, "query", "pressure > 80", "--last", "%dms" % last, "--watch", "--dir", dir]
+        r.put("watch", id=watch, s=now(), last=last)
+        with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+            reader = threading.Thread(target=copy, args=(watch, process.stdout))
+            reader.start()
+            while process.poll() is None and (r.dir, r.binary) == (dir, command[0]) and not r.over.wait(0.1):
+                pass
+            r.put("watch-end", id=watch, r=now())
+            process.kill()
+            reader.join()

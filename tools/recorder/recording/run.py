@@ -37,6 +37,8 @@ class Run(Api):
         self.put("roster", **self.call(0, "/v1/sensors"))
         for client in (clients.follow_replicas, clients.operator, clients.prover):
             self.spawn(client, self)
+        for last in (45000, 8000):
+            self.spawn(clients.watcher, self, last)
 
     def stop(self) -> None:
         self.over.set()
