@@ -9,3 +9,5 @@
 **Cost.** After a change of rules, dead sensors can hold the old rule's alarm open until they are retired or it is cleared.
 
 **Tests.** `TestChangingARuleEndsNoAlarmWhileItsReadingsAreMissing`.
+
+**Another model tester** found that the alarm still closed for a boil on a border, whose other side had drowned. A rule with `within` must now be under half its threshold, as when it stands: `TestALengthIsNotRuledOutByOneSideOfABorder`.

@@ -131,7 +131,13 @@ const riseBlindness = 0.05
 func (r *Rule) Ceased(readings []Reading, silent int) bool { return r.below(readings, silent, 2) }
 
 // RuledOut is Ceased for a rule that is not standing, and so need only be under its whole threshold.
-func (r *Rule) RuledOut(readings []Reading, silent int) bool { return r.below(readings, silent, 1) }
+// But half of that meets a length across a border, whose other side may be unheard.
+func (r *Rule) RuledOut(readings []Reading, silent int) bool {
+	if r.span > 0 {
+		return r.Ceased(readings, silent)
+	}
+	return r.below(readings, silent, 1)
+}
 
 // below reports whether what is known is under one of so many parts of the threshold, and what is unknown could not meet it.
 func (r *Rule) below(readings []Reading, silent int, parts int32) bool {
