@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
@@ -64,6 +66,11 @@ func (h *holder) isCopy() bool {
 	return !h.debt.stale && !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.debt.judged[0]) && !h.office.Lacks(h.debt.judged[1])
 }
 
+// silentFor reports whether so long has passed since a reply.
+func (d *debt) silentFor(now steady.Time, long time.Duration) bool {
+	return d.repliedAt != 0 && now.Sub(d.repliedAt) >= long
+}
+
 // offer invites a holder to fetch what it has lacked for a Lapse, or else its leader, which may lack that too.
 // That is how a node gets what only the audit saw, such as a rival branch, and
 // how batches and records reach a node that was down when they were written.
@@ -76,7 +83,7 @@ func (f *follower) offer(h *holder) {
 		h.wasAway(h.reading.Round())
 	}
 	// While no query waits, a follower's asks have no deadline.
-	if d.repliedAt != 0 && now.Sub(d.repliedAt) >= steady.Lapse {
+	if d.silentFor(now, steady.Lapse) {
 		h.wasAway(h.node.replied)
 	}
 	var lacking []message.Holding

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // A missed slot says something about a sensor only if this process would have
@@ -63,13 +64,16 @@ func listens(r availability.Reason) bool {
 	return r == availability.Available || r == availability.RadioCut
 }
 
-// withinEarshot reports whether a followed subregion is, as of the latest replies.
-func (w *watcher) withinEarshot(sub *subregion) bool { return listens(w.assessor.condition(sub)) }
+// withinEarshot reports whether a followed subregion is, as of the latest replies. Those say nothing of
+// later slots, and an overloaded process may wait for the next for longer than two short periods.
+func (w *watcher) withinEarshot(sub *subregion) bool {
+	return listens(w.assessor.condition(sub)) && !sub.holders[0].debt.silentFor(w.clock.Steady(), max(steady.Lapse, w.plan.Lag))
+}
 
 // neighboursListen asks for all of them, since each is too far for half of a subregion's sensors.
 func (w *watcher) neighboursListen(sub *subregion) bool {
 	for s := range w.plan.Widen(roster.Span{First: sub.index, Last: sub.index}, 1).All {
-		if s != sub.index && w.layout.followed.Contains(s) && !listens(w.assessor.condition(w.layout.subregion(s))) {
+		if s != sub.index && w.layout.followed.Contains(s) && !w.withinEarshot(w.layout.subregion(s)) {
 			return false
 		}
 	}

@@ -111,3 +111,23 @@ func TestADeadReplicaAlarmsWhateverElseHasHappened(t *testing.T) {
 		})
 	}
 }
+
+// An overloaded process waits longer before it gives a node up. With short periods, two slots pass meanwhile.
+func TestSlotsAfterANodesLastReplyRaiseNoSilenceAlarm(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, func(c *roster.Config) { c.Period, c.Lag, c.Deadline = 2*time.Second, 2*time.Second, time.Second })
+	b.grace = func() time.Duration { return 4 * time.Second }
+	b.start(center(0), b.afterPowerCut(center(0)))
+	b.start(center(1), b.afterPowerCut(center(1)))
+	b.run(time.Minute)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if slices.ContainsFunc([]message.Addr{store(1), store(2), store(3)}, func(a message.Addr) bool { return a == from || a == to }) {
+			return nil
+		}
+		return m
+	}
+	b.run(20 * time.Second)
+	if alarms := b.alarmsOfKind(api.Silence); len(alarms) > 0 || len(b.alarmsOfKind(api.NodeDown)) == 0 {
+		t.Errorf("with three nodes cut off and nobody drowned: %+v", alarms)
+	}
+}
