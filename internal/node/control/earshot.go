@@ -67,8 +67,10 @@ func listens(r availability.Reason) bool {
 // withinEarshot reports whether a followed subregion is, as of the latest replies. Those say nothing of
 // later slots, and an overloaded process may wait for the next for longer than two short periods.
 func (w *watcher) withinEarshot(sub *subregion) bool {
-	return listens(w.assessor.condition(sub)) && !sub.holders[0].debt.silentFor(w.clock.Steady(), max(steady.Lapse, w.plan.Lag))
+	return listens(w.assessor.condition(sub)) && !sub.holders[0].debt.silentFor(w.clock.Steady(), w.replyLasts())
 }
+
+func (w *watcher) replyLasts() time.Duration { return max(steady.Lapse, w.plan.Lag) }
 
 // neighboursListen asks for all of them, since each is too far for half of a subregion's sensors.
 func (w *watcher) neighboursListen(sub *subregion) bool {

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // silence is what a process has made of a subregion's silent sensors.
@@ -159,8 +160,9 @@ func (w *watcher) lostAmong(sub *subregion, silent []api.Sensor, path *passages)
 }
 
 // twoSlotsAgo returns since when a sensor must have owed a slot to have missed two in a row: one may still be on its way.
+// With very short periods both may be, in the open batch of a node that has just been cut off.
 func (w *watcher) twoSlotsAgo(now roster.Time) roster.Time {
-	return watermarkAt(w.plan, now).Add(-w.plan.Period)
+	return min(watermarkAt(w.plan, now).Add(-w.plan.Period), now.Add(-w.replyLasts()-roster.BatchWait-2*steady.Moment))
 }
 
 // silentIn returns those that were last heard in an owned subregion.
