@@ -11,3 +11,4 @@
 **Tests.** `TestChangingARuleEndsNoAlarmWhileItsReadingsAreMissing`.
 
 **Another model tester** found that the alarm still closed for a boil on a border, whose other side had drowned. A rule with `within` must now be under half its threshold, as when it stands: `TestALengthIsNotRuledOutByOneSideOfABorder`.
+That tester also found a bug of the fix itself. The rule that was held never lapsed, so a second flood in its place stayed under the first one's acknowledgement. It now lapses when it would have ended before, and ends once its successor stands: `TestASecondFloodAsksThoughAChangedRuleHoldsTheAlarmOpen`.

@@ -30,12 +30,18 @@ func (o *dangerMonitor) watchLapse(l evaluation, r *danger.Rule, open *alarm.Epi
 		delete(o.lapsing, key)
 		return
 	}
+	o.lapse(l, open, r.Name)
+}
+
+// lapse records that once it has been asked to for calmFor.
+func (o *dangerMonitor) lapse(l evaluation, open *alarm.Episode, name string) {
+	key := standingRule{l.subregion, name}
 	began, found := o.lapsing[key]
-	switch last := open.LastRaise(r.Name); {
+	switch last := open.LastRaise(name); {
 	case !found || began.raised != last.At && !last.Measure.Unmet:
 		o.lapsing[key] = calm{since: l.now, raised: last.At}
 	case l.now.Sub(began.since) >= calmFor:
-		o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.Lapse, During: l.window(), Finding: alarm.Finding{Kind: api.Danger, Cause: r.Name}})
+		o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.Lapse, During: l.window(), Finding: alarm.Finding{Kind: api.Danger, Cause: name}})
 	}
 }
 

@@ -188,6 +188,32 @@ func TestChangingARuleEndsNoAlarmWhileItsReadingsAreMissing(t *testing.T) {
 	}
 }
 
+func TestASecondFloodAsksThoughAChangedRuleHoldsTheAlarmOpen(t *testing.T) {
+	for name, changed := range map[string]time.Duration{"in the first flood": 70 * time.Second, "just after it": 150 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := calmUntil(t, `
+values: {floods: [{subregions: 1, at: 20s, for: 100s, share: 0.8}, {subregions: 1, at: 240s, share: 0.8}]}
+faults: [{what: kill, who: subregion 1, share: 0.04, at: 5s}]`)
+			apply := func(at time.Duration, above float64) {
+				rules := []api.Rule{
+					{Subregions: "1", Threshold: api.Threshold{Above: &above, Count: 8, Over: api.Duration(30 * time.Second)}},
+					{Name: "spike", Threshold: api.Threshold{Above: new(300.0)}},
+				}
+				if err := errors.Join(s.RunUntil(t.Context(), at), s.ApplyRules(rules)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			apply(10*time.Second, 80)
+			apply(changed, 79)
+			s.answer(160*time.Second, api.Danger, api.VerbAck)
+			s.asksNothing(235*time.Second, api.Danger)
+			if len(s.asking(275*time.Second, api.Danger)) != 1 {
+				t.Errorf("the second flood asks nobody: %+v", s.alarmsAt(s.Elapsed(), api.Danger))
+			}
+		})
+	}
+}
+
 func TestAReplicaThatSleptThroughTheEndOfAFloodDoesNotReopenItsAlarm(t *testing.T) {
 	s := calmUntil(t, `
 values: {floods: [{subregions: 1, at: 10s, for: 60s, share: 0.6}]}
