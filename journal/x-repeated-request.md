@@ -10,4 +10,6 @@
 
 **Tests.** `TestARepeatedAcknowledgementCoversNothingThatCameAfterItsFirstTry`, `TestRulesThatAreSentAgainUndoNoLaterOnes`.
 
+**Another model tester** saw by reading that a repeated `retire` likewise undid a later `enroll`. That gets 409 too: `TestARetirementThatIsSentAgainUndoesNoLaterEnrolment`.
+
 **Limit.** A replica that has not heard of the first try cannot know a repeat. `shown` covers that, and the console and `levee alarms ack` send it.

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -62,6 +63,9 @@ func (n *Node) ActOnSensorInTurn(now roster.Time, id roster.SensorID, a *api.Act
 	if n.ledger.Overtaken(order) {
 		return fmt.Errorf("sensor %d has had another order while this one waited, so this one is dropped", id)
 	}
+	if undoneSince(*a, n.layout.subregion(home).actions) {
+		return fmt.Errorf("this request_id has been carried out, and sensor %d has had another order since: give a new one to undo that", id)
+	}
 	a.At = dateInTurn(*a, n.layout.subregion(home).actions)
 	r := record{Action: new(*a), Order: &order}
 	if verb == ledger.Retire {
@@ -105,4 +109,12 @@ func (o *office) recordOrder(r record, confirmed func()) {
 		}
 	}
 	o.record(o.layout.subregion(home), r, each)
+}
+
+// undoneSince reports whether an order repeats a request that an operator has since countermanded.
+func undoneSince(a api.Action, log []api.Action) bool {
+	i := slices.IndexFunc(log, a.Repeats)
+	return i >= 0 && slices.ContainsFunc(log, func(o api.Action) bool {
+		return o.Subject == a.Subject && o.What != a.What && verbs[o.What] != 0 && o.At >= log[i].At
+	})
 }

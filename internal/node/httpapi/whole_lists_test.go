@@ -111,3 +111,16 @@ func TestALengthThatCouldLieInThreeSubregionsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARetirementThatIsSentAgainUndoesNoLaterEnrolment(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for _, step := range []struct {
+		what, id string
+		status   int
+	}{{"retire", "a", http.StatusOK}, {"retire", "a", http.StatusOK}, {"enroll", "b", http.StatusOK}, {"retire", "a", http.StatusConflict}, {"retire", "c", http.StatusOK}} {
+		if resp, body := w.request("POST", "/v1/sensors/21/"+step.what, operatorToken, `{"request_id": "`+step.id+`"}`); resp.StatusCode != step.status {
+			t.Fatalf("%+v: %s", step, body)
+		}
+	}
+}
