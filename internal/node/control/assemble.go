@@ -48,7 +48,8 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker, withdrawer: &n.withdrawer}
-	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, reader: &n.reader, repeats: report.Repeats{Size: 1 << 14}}
+	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, reader: &n.reader,
+		transit: transit{plan: plan, disk: n.Disk}, repeats: report.Repeats{Size: 1 << 14}}
 
 	n.assessor = assessor{plan: plan, book: n.Revisions, clock: &n.clock, follower: &n.follower, history: &n.history}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}

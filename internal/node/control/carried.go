@@ -26,6 +26,7 @@ type terminus struct {
 	ledger  *ledger.Ledger
 	peers   *peers
 	reader  *reader
+	transit transit
 	repeats report.Repeats
 }
 
@@ -47,13 +48,12 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 			news = append(news, d)
 		}
 	}
+	t.transit.keep(news)
 	t.enter(news)
 	for _, p := range t.peers.all {
 		var onward []report.Carried
-		for _, d := range news {
-			if t.goesTo(p, from, d.Subregion) {
-				onward = append(onward, d.Carried(t.plan))
-			}
+		for _, d := range t.onward(p, from, news) {
+			onward = append(onward, d.Carried(t.plan))
 		}
 		for some := range slices.Chunk(onward, carriedPerSecond) {
 			t.peers.out.Send(p.addr, &message.Message{Carried: some})
@@ -70,14 +70,19 @@ func (t *terminus) enter(vouched []report.Digest) {
 // voidRetirements ends those whose sensors have been heard along the levee, so that their slots are owed at every replica.
 func (t *terminus) voidRetirements() { t.reader.recordReturns(t.ledger.CarriedReturns()) }
 
-// goesTo reports whether a peer is to be sent a digest from subregion s: if it has a use for it, or is nearer to there.
-// A replica of the sender's own shard has been told with all the others.
-func (t *terminus) goesTo(p, from *peer, s int) bool {
-	distance := func(p *peer) int { return max(0, p.owned.First-s, s-p.owned.Last) }
-	if from != nil && (p.owned == from.owned || p.owned == t.peers.me.owned) {
-		return false
+// onward returns the digests that a peer is to be sent. None goes back to the sender's shard. The process's
+// own replicas are sent them, since their links to that shard may be down.
+func (t *terminus) onward(p, from *peer, news []report.Digest) []report.Digest {
+	if from != nil && p.owned == from.owned {
+		return nil
 	}
-	return p.followed.Contains(s) || distance(p) < distance(&t.peers.me)
+	return slices.DeleteFunc(slices.Clone(news), func(d report.Digest) bool { return !t.goesTo(p, d.Subregion) })
+}
+
+// goesTo reports whether a peer has a use for the digests of subregion s, or is no further from there.
+func (t *terminus) goesTo(p *peer, s int) bool {
+	distance := func(p *peer) int { return max(0, p.owned.First-s, s-p.owned.Last) }
+	return p.followed.Contains(s) || distance(p) <= distance(&t.peers.me)
 }
 
 // stillHeardFor outlasts a digest's longest journey.

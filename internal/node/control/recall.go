@@ -5,9 +5,11 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 )
 
-// A carried digest is in no log. So each time that a link to a peer comes up, a process asks it for those that it may have missed.
+// A carried digest is in no log. So each time that a link to a peer comes up, a process asks it for those that it may have missed:
+// its own, and those that it would have passed on.
 
 // recallPage is about how many digests one reply brings.
 const recallPage = 2048
@@ -17,7 +19,7 @@ func (t *terminus) recall() {
 	for _, p := range t.peers.all {
 		if p.unrecalled {
 			p.unrecalled = false
-			t.peers.out.Send(p.addr, &message.Message{Recall: &message.Recall{Left: t.peers.me.followed}})
+			t.peers.out.Send(p.addr, &message.Message{Recall: &message.Recall{Left: roster.Span{Last: t.plan.Subregions() - 1}}})
 		}
 	}
 }
@@ -25,12 +27,42 @@ func (t *terminus) recall() {
 func (t *terminus) takeRecall(p *peer, m *message.Recall) {
 	next := message.Recall{Left: m.Left, From: m.From, Reply: !m.Reply}
 	if m.Reply {
-		t.enter(slices.DeleteFunc(slices.Clone(m.Digests), func(d report.Digest) bool { return !t.ledger.Vouched(d) }))
+		t.takeRecalled(p, slices.DeleteFunc(slices.Clone(m.Digests), func(d report.Digest) bool { return !t.ledger.Vouched(d) }))
 		if m.Left.First > m.Left.Last {
 			return
 		}
 	} else {
-		next.Digests, next.Left, next.From = t.ledger.CarriedFrom(m.Left, m.From, recallPage)
+		next.Digests, next.Left, next.From = t.page(p, m.Left, m.From)
 	}
 	t.peers.out.Send(p.addr, &message.Message{Recall: &next})
+}
+
+// takeRecalled passes on what is new, since the shards beyond this one may have missed it too. It goes as
+// the last page of a reply: a report.Carried could not be dated after so long.
+func (t *terminus) takeRecalled(from *peer, vouched []report.Digest) {
+	news := t.transit.keep(vouched)
+	t.enter(vouched)
+	for _, p := range t.peers.all {
+		if onward := t.onward(p, from, news); len(onward) > 0 {
+			t.peers.out.Send(p.addr, &message.Message{Recall: &message.Recall{Left: roster.Span{First: 1}, Reply: true, Digests: onward}})
+		}
+	}
+}
+
+// page returns a peer's next digests of some subregions, from a period of the first on, and says likewise what is left.
+// One that both the ledger and transit have comes twice.
+func (t *terminus) page(p *peer, span roster.Span, from roster.Period) (some []report.Digest, left roster.Span, next roster.Period) {
+	for span.Last = min(span.Last, t.plan.Subregions()-1); span.First <= span.Last && len(some) < recallPage; {
+		next = roster.MaxPeriods
+		if s := span.First; t.goesTo(p, s) {
+			own, until := t.ledger.CarriedFrom(s, from, recallPage)
+			var passed []report.Digest
+			passed, next = t.transit.between(s, from, until, recallPage)
+			some = slices.Concat(some, own, passed)
+		}
+		if from = next; next == roster.MaxPeriods {
+			span.First, from = span.First+1, 0
+		}
+	}
+	return some, span, from
 }

@@ -1,10 +1,13 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -35,16 +38,85 @@ func TestAReplicaGetsTheCarriedDigestsThatItMissed(t *testing.T) {
 			b.start(center(1), returnsWith(b))
 			b.run(b.plan.Lag + 10*time.Second)
 			for c := range 2 {
-				bands := 0
-				for _, gap := range b.askAt(c, b.above80(2)).Gaps {
-					if gap.Band != nil {
-						bands++
-					}
-				}
-				if bands != periods*len(flooded) {
+				if bands := bandsIn(b.askAt(c, b.above80(2))); bands != periods*len(flooded) {
 					t.Errorf("control %d lists %d of %d bands", c, bands, periods*len(flooded))
 				}
 			}
 		})
 	}
+}
+
+// floodFrom has a subregion's pressure sensors heard only along the levee, at a node of the first shard, and counts their readings.
+func (b *bench) floodFrom(s, periods int) (readings int) {
+	members := b.plan.Members(s)[:b.plan.Sensors[s]]
+	for _, id := range members {
+		b.mute[id] = true
+	}
+	for range periods {
+		b.run(b.plan.Period)
+		for _, id := range members {
+			if b.plan.Kind(id) == roster.Pressure {
+				b.carryTo(1, b.reading(id, b.plan.LastDue(id, b.now), alarming))
+				readings++
+			}
+		}
+	}
+	return readings
+}
+
+func TestAShardGetsTheCarriedDigestsThatCameOutInAnother(t *testing.T) {
+	apart := func(b *bench, one, other int) {
+		b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+			if from == center(one) && to == center(other) || from == center(other) && to == center(one) {
+				return nil
+			}
+			return m
+		}
+	}
+	restart := func(b *bench, c int) { b.start(center(c), b.afterPowerCut(center(c))) }
+	for name, tc := range map[string]struct {
+		shards, replicas, sensors int
+		fault, repair             func(*bench)
+	}{
+		"it was down, and missed more than a page": {2, 1, 400, func(b *bench) { b.kill(center(1)) }, func(b *bench) { restart(b, 1) }},
+		"it was cut off from that one":             {2, 1, 10, func(b *bench) { apart(b, 0, 1) }, (*bench).heal},
+		"it has lost its disk":                     {2, 1, 10, func(*bench) {}, func(b *bench) { b.start(center(1), disk.NewMemory()) }},
+		"that one has restarted too": {2, 1, 10, func(b *bench) { b.kill(center(1)) }, func(b *bench) {
+			b.run(40 * time.Second)
+			restart(b, 0)
+			restart(b, 1)
+		}},
+		"a shard between them was down": {3, 1, 10, func(b *bench) { b.kill(center(1)) }, func(b *bench) { restart(b, 1) }},
+		"one replica is still cut off":  {2, 2, 10, func(b *bench) { apart(b, 0, 3) }, func(*bench) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const shardSize = 12
+			flooded := tc.shards*shardSize - 2
+			b := running(t, func(c *roster.Config) {
+				c.Sensors = slices.Repeat([]int{perSubregion}, tc.shards*shardSize)
+				c.ShardSize, c.Replicas, c.Sensors[flooded] = shardSize, tc.replicas, tc.sensors
+			})
+			tc.fault(b)
+			want := b.floodFrom(flooded, 12)
+			tc.repair(b)
+			b.run(b.plan.Lag + 10*time.Second)
+			last := b.plan.Controls() - 1
+			if got := bandsIn(b.askAt(last, b.above80(flooded))); got != want || want == 0 {
+				t.Errorf("it lists %d of %d bands", got, want)
+			}
+			if !slices.ContainsFunc(b.alarms(last), func(a api.Alarm) bool { return a.Kind == api.Danger }) {
+				t.Error("it has raised no danger alarm")
+			}
+		})
+	}
+}
+
+func bandsIn(a *api.Answer) (bands int) {
+	for _, gap := range a.Gaps {
+		if gap.Band != nil {
+			bands++
+		}
+	}
+	return bands
 }

@@ -125,6 +125,7 @@ func (n *Node) everyHeartbeat() {
 		}
 		if agreed := n.expirer.agreed(); agreed != 0 {
 			n.ledger.ForgetFarAhead(agreed)
+			n.terminus.transit.expire(agreed)
 		}
 		n.reader.checkpoint()
 	}

@@ -19,8 +19,8 @@ import (
 // pages and tracks, and never accounts for a slot: where its band is in range it is a gap or a pending entry,
 // and anywhere else the slot stays silent. It is dropped once a log tells the same.
 
-// maxCarriedVersions is enough to show that a sensor gave two.
-const maxCarriedVersions = 2
+// MaxCarriedVersions is enough to show that a sensor gave two.
+const MaxCarriedVersions = 2
 
 const reasonCarried = "its digest was carried along the levee, and no storage node is known to hold the reading"
 
@@ -101,7 +101,7 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 		if !l.concerns(d.Slot) || l.logged(d.Claim) || l.Revoked(d.Sensor) {
 			continue
 		}
-		if versions := l.carriedVersions(d.Slot); len(versions) >= maxCarriedVersions || slices.Contains(versions, d) {
+		if versions := l.carriedVersions(d.Slot); len(versions) >= MaxCarriedVersions || slices.Contains(versions, d) {
 			continue
 		}
 		sub := l.subregion(d.Subregion)
@@ -280,21 +280,18 @@ func (l *Ledger) CarriedFor(q query.Query, span roster.Span) (all []report.Diges
 	return all
 }
 
-// CarriedFrom returns about so many of the carried digests of some subregions, from a period of
-// the first on, and says likewise what is left. It must not overlap a call that changes the ledger.
-func (l *Ledger) CarriedFrom(span roster.Span, from roster.Period, about int) (some []report.Digest, left roster.Span, next roster.Period) {
-	for ; span.First <= span.Last; span.First, from = span.First+1, 0 {
-		if !l.paged.Contains(span.First) {
-			continue
-		}
-		for _, p := range l.subregion(span.First).carriedIn(run{from, roster.MaxPeriods}) {
+// CarriedFrom returns about so many of a subregion's carried digests, from a period on, and the period before
+// which that is all. It must not overlap a call that changes the ledger.
+func (l *Ledger) CarriedFrom(s int, from roster.Period, about int) (some []report.Digest, next roster.Period) {
+	if l.paged.Contains(s) {
+		for _, p := range l.subregion(s).carriedIn(run{from, roster.MaxPeriods}) {
 			if len(some) >= about {
-				return some, span, p.period
+				return some, p.period
 			}
 			some = append(some, p.digests...)
 		}
 	}
-	return some, span, 0
+	return some, roster.MaxPeriods
 }
 
 // dropCarried forgets a carried digest, now that a log has told the same.

@@ -82,6 +82,7 @@ type Message struct {
 }
 
 // Recall asks a peer for the carried digests that it has of some subregions, and brings them back a page at a time.
+// A last page may come unasked.
 type Recall struct {
 	_ struct{} `cbor:",toarray"`
 	// Left is the subregions still to come, and From the next period in the first of them.
