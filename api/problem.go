@@ -21,7 +21,7 @@ const UnsureHeader = "Levee-Unsure"
 const BackupRevisions = "revisions.json"
 
 // DegradedHeader marks an unavailable answer from a control process that is cut off or cannot
-// vouch for most of its subregions, the alarms and actions of one that is cut off, and any reply
+// vouch for most of its subregions or may lack rows that a peer has, the alarms and actions of one that is cut off, and any reply
 // from one whose clock is wrong.
 // The fault may be its own, so another replica may have a better answer.
 const DegradedHeader = "Levee-Degraded"

@@ -9,6 +9,6 @@ The digests came out in the other shard. After the restart none of 17 alarming r
 in between may have been away too. A process also passes another shard's digests to its own replicas, whose links to that shard may be down.
 
 **Cost.** A new table, `Q`, which earlier releases ignore: one read and one small write for each carried digest. A link that comes up brings up to a day's digests again.
-While every process of a shard in between is down, digests wait for it.
+While every process of a shard in between is down, digests wait for it, since only neighbouring shards have links: `TestKnownIssueCarriedDigestsWaitForAShardInBetween`.
 
 **Test.** `TestAShardGetsTheCarriedDigestsThatCameOutInAnother`, `TestTransitKeepsTwoVersionsOfASlotForADay`.

@@ -28,7 +28,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	serial := uint64(n.Incarnation) >> 2
 	n.assembleRevisions(signer)
 	segments := n.assembleHistory(signer, random)
-	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, reopening: &n.reopening}
+	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, sharer: &n.sharer, reopening: &n.reopening}
 	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
@@ -43,7 +43,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.reopening = reopening{plan: plan, index: n.Index, clock: &n.clock, peers: &n.peers, startup: &n.startup, gossip: n.gossip,
 		newcomer: !plan.Origin().HasControl(n.Index) && len(n.layout.subregions[0].data.Vector()) == 0}
 	n.replicator = replicator{out: n.Out, clock: &n.clock, layout: &n.layout}
-	n.sharer = sharer{pinner: &n.pinner, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}
+	n.sharer = sharer{pinner: &n.pinner, peers: &n.peers, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}
 	n.intake = intake{clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,

@@ -1,12 +1,14 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -65,21 +67,13 @@ func (b *bench) floodFrom(s, periods int) (readings int) {
 }
 
 func TestAShardGetsTheCarriedDigestsThatCameOutInAnother(t *testing.T) {
-	apart := func(b *bench, one, other int) {
-		b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
-			if from == center(one) && to == center(other) || from == center(other) && to == center(one) {
-				return nil
-			}
-			return m
-		}
-	}
 	restart := func(b *bench, c int) { b.start(center(c), b.afterPowerCut(center(c))) }
 	for name, tc := range map[string]struct {
 		shards, replicas, sensors int
 		fault, repair             func(*bench)
 	}{
 		"it was down, and missed more than a page": {2, 1, 400, func(b *bench) { b.kill(center(1)) }, func(b *bench) { restart(b, 1) }},
-		"it was cut off from that one":             {2, 1, 10, func(b *bench) { apart(b, 0, 1) }, (*bench).heal},
+		"it was cut off from that one":             {2, 1, 10, func(b *bench) { b.tamper = apart(0, 1) }, (*bench).heal},
 		"it has lost its disk":                     {2, 1, 10, func(*bench) {}, func(b *bench) { b.start(center(1), disk.NewMemory()) }},
 		"that one has restarted too": {2, 1, 10, func(b *bench) { b.kill(center(1)) }, func(b *bench) {
 			b.run(40 * time.Second)
@@ -87,16 +81,11 @@ func TestAShardGetsTheCarriedDigestsThatCameOutInAnother(t *testing.T) {
 			restart(b, 1)
 		}},
 		"a shard between them was down": {3, 1, 10, func(b *bench) { b.kill(center(1)) }, func(b *bench) { restart(b, 1) }},
-		"one replica is still cut off":  {2, 2, 10, func(b *bench) { apart(b, 0, 3) }, func(*bench) {}},
+		"one replica is still cut off":  {2, 2, 10, func(b *bench) { b.tamper = apart(0, 3) }, func(*bench) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const shardSize = 12
-			flooded := tc.shards*shardSize - 2
-			b := running(t, func(c *roster.Config) {
-				c.Sensors = slices.Repeat([]int{perSubregion}, tc.shards*shardSize)
-				c.ShardSize, c.Replicas, c.Sensors[flooded] = shardSize, tc.replicas, tc.sensors
-			})
+			b, flooded := longLevee(t, tc.shards, tc.replicas, tc.sensors)
 			tc.fault(b)
 			want := b.floodFrom(flooded, 12)
 			tc.repair(b)
@@ -119,4 +108,35 @@ func bandsIn(a *api.Answer) (bands int) {
 		}
 	}
 	return bands
+}
+
+func TestKnownIssueCarriedDigestsWaitForAShardInBetween(t *testing.T) {
+	b, flooded := longLevee(t, 3, 1, perSubregion)
+	b.kill(center(1))
+	want, found := b.floodFrom(flooded, 3), ""
+	b.run(b.plan.Lag + 10*time.Second)
+	if got := bandsIn(b.askAt(2, b.above80(flooded))); got != want {
+		found = fmt.Sprintf("the last shard lists %d of %d bands", got, want)
+	}
+	known.Issue(t, found)
+}
+
+// longLevee has shards that are peers only of the next, and so many sensors in a subregion near the far end.
+func longLevee(t *testing.T, shards, replicas, sensors int) (b *bench, far int) {
+	const shardSize = 12
+	far = shards*shardSize - 2
+	return running(t, func(c *roster.Config) {
+		c.Sensors = slices.Repeat([]int{perSubregion}, shards*shardSize)
+		c.ShardSize, c.Replicas, c.Sensors[far] = shardSize, replicas, sensors
+	}), far
+}
+
+// apart returns a tampering that loses all messages between two control processes.
+func apart(one, other int) func(from, to message.Addr, m *message.Message) *message.Message {
+	return func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(one) && to == center(other) || from == center(other) && to == center(one) {
+			return nil
+		}
+		return m
+	}
 }

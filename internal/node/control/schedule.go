@@ -107,6 +107,7 @@ func (n *Node) everyHeartbeat() {
 	n.watcher.watchClock()
 	n.expirer.watchAgreement()
 	n.watcher.watchDisks()
+	n.sharer.offerOrphaned()
 	for shard := range n.Plan.Shards() {
 		for _, removed := range n.Plan.EverIn(shard)[n.Plan.Replicas:] {
 			n.watcher.watchControl(removed, false) // which ends its alarm

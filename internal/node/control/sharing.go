@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
@@ -8,9 +10,11 @@ import (
 
 // sharer follows the peers' logs. Their office logs are pushed, so that replicas show the same alarms,
 // and operators' actions reach two disks, while storage is out. Readings are offered only where a
-// holder lacks them, so that a batch that any one process has seen ends up on all three nodes.
+// holder lacks them, so that a batch that any one process has seen ends up on all three nodes,
+// or where their primary is out, so that every process has it meanwhile.
 type sharer struct {
 	out        message.Sender
+	peers      *peers
 	clock      *timekeeping
 	layout     *layout
 	intake     *intake
@@ -52,6 +56,50 @@ func (sh *sharer) connected(p *peer) {
 	for _, b := range sh.office.askAgain(p) {
 		sh.out.Send(p.addr, &message.Message{Push: b})
 	}
+}
+
+// offerOrphaned must be called once a heartbeat. It offers the peers the readings of each subregion
+// whose primary is out. Its backups may be out too, and a peer that has been away has then no other source.
+func (sh *sharer) offerOrphaned() {
+	for _, p := range sh.peers.all {
+		var offer []message.Holding
+		for _, sub := range sh.layout.subregions {
+			if sub.holders[0].node.down && p.followed.Contains(sub.index) && sh.hears(p) {
+				offer = append(offer, catchup.Holding(sub.data))
+			}
+		}
+		if offer != nil {
+			sh.out.Send(p.addr, &message.Message{Offer: offer})
+		}
+	}
+}
+
+func (sh *sharer) hears(p *peer) bool { return sh.clock.Steady().Sub(p.heardAt) < heartbeat }
+
+// fetching reports whether a subregion's primary is out, and a peer is still supplying its readings.
+func (sh *sharer) fetching(sub *subregion) bool {
+	return sub.holders[0].node.down && slices.ContainsFunc(sh.peers.all, func(p *peer) bool {
+		claim := p.sources[sub.data.Log]
+		return claim != nil && sh.hears(p) && claim.Credible()
+	})
+}
+
+// uncompared reports whether no holder of a subregion's readings has been read since the start, and some replica has not said what it has.
+func (sh *sharer) uncompared(sub *subregion) bool {
+	return !slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.reading.Round() != 0 }) &&
+		slices.ContainsFunc(sh.peers.answeringFor(sub), func(p *peer) bool { return p.sources[sub.data.Log] == nil })
+}
+
+// MayLackReadings returns the owned subregions whose primaries are out, and of which a peer may have more readings.
+func (n *Node) MayLackReadings() (subregions []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		if n.sharer.fetching(sub) || sub.holders[0].node.down && n.sharer.uncompared(sub) {
+			subregions = append(subregions, sub.index)
+		}
+	}
+	return subregions
 }
 
 func (sh *sharer) pull(p *peer, source *catchup.Source) {

@@ -32,6 +32,7 @@ type startup struct {
 	layout    *layout
 	probes    *prober
 	assessor  *assessor
+	sharer    *sharer
 	reopening *reopening
 
 	// ready is set once it has caught up. It is read without the lock.
@@ -104,7 +105,7 @@ func (su *startup) checkReady() {
 	}
 	behind := 0
 	for _, sub := range su.layout.subregions {
-		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && sub.audit.audited() == 0 || slices.ContainsFunc(sub.holders, su.unread) {
+		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && sub.audit.audited() == 0 || slices.ContainsFunc(sub.holders, su.unread) || su.sharer.fetching(sub) {
 			behind++
 		}
 	}

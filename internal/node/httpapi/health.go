@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,11 +35,12 @@ func (s *Server) readiness(c *call) error {
 	return c.text("text/plain", "ready\n")
 }
 
-// health caches for 20 ms whether fewer than half of the shard's storage nodes are up.
+// health caches for 20 ms whether fewer than half of the shard's storage nodes are up, and of which subregions a peer may have more.
 type health struct {
 	mu       sync.Mutex
 	checked  roster.Time
 	degraded bool
+	short    []int
 }
 
 // markDegraded tells the client if another replica may have a better answer, and how long to wait for one.
@@ -76,7 +78,7 @@ func (s *Server) degraded(a *api.Answer) bool {
 				up++
 			}
 		}
-		h.checked, h.degraded = now, 2*up < len(nodes)
+		h.checked, h.degraded, h.short = now, 2*up < len(nodes), s.Node.MayLackReadings()
 	}
-	return h.degraded
+	return h.degraded || slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return slices.Contains(h.short, p.Subregion) })
 }
