@@ -54,9 +54,22 @@ Each of the 41 drills also ran at least once on a commit with some of the fixes,
 Three rules were wrong about a correct system. A series that starts before an added subregion must be `unavailable` there. A backup cannot have an alarm that only a replica which reached nobody had raised.
 And a replica that is still refilling over a narrow link must charge a silent slot next door too. Each exception is as narrow as its case.
 
+## After the first fixes
+
+A model that had written none of the code played all 41 drills at 3015ca59 with seed 5101, eight at a time, and then added rules and nine drills. In all that was 87 runs: 1,659 faults, 368,042 answers and 313,992 stream labels.
+It saw no wrong `complete`, lost reading or missed flood.
+
+| Promise | Breach | Drill | Bug |
+|---|---|---|---|
+| P72, P37 | Proofs fail, and no alarm opens, once history is lost with its list | beyond | [Fixed](x-proofs-after-a-lost-segment.md) |
+| P77, P90 | `hosts apply` exits with 0 while moved nodes reach no radio | practice | Fixed |
+| P34 | A store that is damaged twice stays down | damage | [Fixed](x-second-damage.md) |
+| P49 | `control-down` takes 9 to 12 s if the twin restarts meanwhile | attacks | Narrowed to about 9 s |
+
+One rule was wrong: it did not allow `control-down` to be part of a `node-down`. The machine's disk was full for a second, through no fault of Levee's. That spoiled five runs, which were played again.
+
 ## What is still not checked
 
-- Each of the 17 promises that had no check now has a rule for at least a part, though most of those rules have yet to be seen to fail. P79 is checked from 2a44dd6 only, and P85 for scenarios but not logger files. P20's Arrow and P64 have none.
-- Of the added promises, P95, P96 and P98 to P104 have no rule. P93 and P97 show under P31, P57 and P48.
-- A real process's clock can be stepped but not stopped, so `suspended` is milder than a machine that sleeps.
+- P19, P29, P30, P32, P33, P34, P39, P40, P53, P66, P81, P93 and P97 have no rule of their own. Most would show under another number. Nor is P98's stalled sealing checked.
+- P79 is checked from 2a44dd6 only, and P85 for scenarios but not logger files.
 - No drill sends the messages of a captured node that the simulated attackers do not send.

@@ -257,3 +257,14 @@ Another model, which wrote none of them, read these. It also held the recorder a
 | Campaign: two minutes more for a refill while a link is three quarters full | Looser, and stands, since the link bounds it. It must now be a holder's link |
 | `swamp`, `wipe` and `rollback`; the campaign's rarer faults | Harder. The new faults have dice of their own |
 | Proof versions, the plants' places, each process's copy of the plan, and known issues that became tests | As strict, or stricter |
+
+## Checked by the testers of the fixes
+
+Each of these was read by a model that had written neither the fix nor the test.
+
+| Test | Verdict |
+|---|---|
+| `TestALateAlarmCloses…` expects `opened` where it had `grew` | As strict: it still compares the whole sequence |
+| `TestASpareHeardOnlyInUnreadHistory…` expects a gap | As strict, but the spare is now known from a record too |
+| The tests of enrolments that now need every replica's word | As strict. In `TestAWipedHolder…` the enrolment is rightly unconfirmed at first |
+| The clock tests that were expected failures | As strict or stricter |

@@ -16,3 +16,5 @@
 **Cost.** After a survivor has joined, `levee hosts apply` is one more step of the runbook.
 
 **Tests.** `TestASurvivorsCertificateOutranksTheRestoredNodesOnlyWhileItIsThere`, `TestARestoredNodeTakesOverFromTheSurvivorThatItHadMovedTo`, `TestASurvivorFindsTheControlProcessThatTheLostNetworkHadMoved`, `TestASurvivorThatRefusesTheLostNetworksOldControlCertificatesTakesTheRestoredOnes`.
+
+**Who found it.** A model that tried to break the fix of L11 found it.

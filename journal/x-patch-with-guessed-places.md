@@ -10,3 +10,5 @@ That run had alarmed before only because all three were put there.
 **Cost.** Three sensors that fall silent together by chance alarm a little more often, if one has no place.
 
 **Test.** `TestWhichSilenceIsACluster`.
+
+**Who found it.** A model that tried to break the fix of A12 found it.

@@ -12,3 +12,5 @@ After a reply of held batches it is asked for its tip itself. Two slow replies w
 **Cost.** One more fetch, of one batch, when two holders race on a chain. In a subregion that logs over 96 KiB in 20 s, a liar can use the credit once, for up to 16 s more. A default subregion logs about a sixth of that.
 
 **Tests.** `TestAPrimaryThatOutrunsItsBackupDoesNotGetItDisbelieved`, `TestABackupIsBelievedOnItsWayToADeepFork` and `TestRepeatingWhatThePrimaryHasJustSentIsNoDelivery`.
+
+**Who found it.** A model that tried to break the fix of L3 found it.

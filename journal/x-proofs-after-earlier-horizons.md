@@ -7,3 +7,5 @@
 **Cost.** The key `Ahead` in a control store. For some hours after an upgrade a proof checks each tag twice.
 
 **Test.** `TestAProofHoldsWithAReadingThatAnEarlierReleaseLetGoUnsealed`.
+
+**Who found it.** A model that audited the journal found it admitted there.

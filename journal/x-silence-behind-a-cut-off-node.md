@@ -9,3 +9,5 @@
 **Cost.** If between a third and two thirds drown just as their node goes, behind such a detour, the alarm takes the 5 minutes that the manual gives, and not 79 s.
 
 **Test.** `TestALossyDetourRoundACutOffNodeDrownsNobody`.
+
+**A model tester** measured that cost on real processes: with half of the sensors drowned, 308 s in place of 68 s. The fix stands, since `node-down` is open meanwhile and the manual gives that time.
