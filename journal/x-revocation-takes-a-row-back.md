@@ -1,13 +1,21 @@
-# A revocation that one replica alone knows can take a row back
-
-**Open.**
+# A revocation that one replica alone knew took a row back
 
 **How it showed.** The campaign found it [long ago](second-judge.md), and a model that audited the journal listed it again. One replica takes a revocation, and is cut off within a millisecond or so, before it has told anybody.
-The other shows the sensor's next readings. Once the first is back it leaves those out, and counts the sensor in `retired`, until the other has heard of the order and told it how far it had read. If that one is dead, this lasts until it returns.
+The other shows the sensor's next readings, and dies. Once the first was back it left those out under `complete`, and counted the sensor in `retired`.
 
-**Cause.** The order names positions in the logs. The replica that gave it cannot know that another has shown more.
+**Cause.** One revision both locked the sensor out and excused its slots. The replica that signed it could not know that another would read on.
 
-**Why it is not fixed.** The readings were taken after the order, by a sensor that the operator has called captured. Waiting for every replica would let a dead one keep that sensor's subregion from ever being `complete`.
-Taking the positions anew once storage has the order might do, but it changes what a stored revocation means, and was not tried. To repeat a revocation that was not confirmed, at the other replica, closes the hole.
+**Fix.** The order now only locks out. A second revocation excuses the slots from when nobody can read on unawares: every control process that follows the sensor's logs has the order, or every primary of those logs has.
+In the second case the taker first reads the logs again and adds what it finds, which keeps the row. It may do so for 5 s after the order has left it, and the order is not confirmed until then.
+A row that it misses, as after its own restart, is a gap until the other replica returns.
 
-**Test.** `TestKnownIssueARevocationThatOneReplicaAloneKnowsTakesARowBack`.
+Revocations of one sensor have always added up, with the earliest first slot. So the order is an ordinary one whose first slot is `MaxPeriods`, and there is no new field.
+
+**Cost.** A revocation takes two revisions, or more. With a replica out it is confirmed a few round trips later, and 5 s later if a nearby storage node is out too. In that case the sensor's slots are gaps until either is back, and stay gaps.
+A slot that falls due between the two revisions is a gap.
+
+**Not closed, by reading.** A reading that a captured sensor has dated ahead can be shown by the unaware replica, and fall among the excused slots. That needs the taker to miss its second reading of the logs as well.
+
+**Rejected.** Waiting for every replica would let a dead one keep the subregion from ever being `complete`. Reading again whenever a primary returns would let in hours of claims after a confirmed order.
+
+**Tests.** `TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack` and `TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares`.

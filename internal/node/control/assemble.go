@@ -102,7 +102,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.marker.open()
 	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
-		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{},
+		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}, lockouts: map[roster.SensorID]*lockout{},
 		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}
 	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office, saved: map[savedLog][]signedlog.Vector{}}
 	n.ledger.TellBranches(n.revoker.leadsTo)

@@ -48,10 +48,15 @@ func (n *Node) BeginHurried(now roster.Time, q query.Query, ready func()) *Pendi
 }
 
 func (n *Node) begin(now roster.Time, t *PendingQuery) *PendingQuery {
-	q := &t.query
-	t.node, t.arrived, t.parts, t.awaiting = n, now, make([]ledger.Standing, len(q.Subregions)), len(q.Subregions)+1
+	t.arrived = now
 	n.lock(now)
 	defer n.mu.Unlock()
+	return n.beginLocked(t)
+}
+
+func (n *Node) beginLocked(t *PendingQuery) *PendingQuery {
+	q := &t.query
+	t.node, t.parts, t.awaiting = n, make([]ledger.Standing, len(q.Subregions)), len(q.Subregions)+1
 	t.round = n.probes.nextRound()
 	var hurried []*storageNode
 	for i, s := range q.Subregions {

@@ -35,6 +35,8 @@ func (n *Node) StorageKeys(node int) []ed25519.PublicKey {
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
 		n.gossip.Take(n.clock.Steady(), from, m.Revisions)
+		n.revoker.follow()
+		n.excuseRevoked()
 		return false
 	}
 	n.gossip.Met(n.clock.Steady(), from)
@@ -45,6 +47,7 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 // tickRevisions passes on new revisions, and has the ledger obey them. The parts that keep their own pace take their turn too.
 func (n *Node) tickRevisions() {
 	n.revoker.follow()
+	n.excuseRevoked()
 	n.revoker.enterWidenings()
 	n.withdrawer.review()
 	n.comparer.tick()

@@ -43,9 +43,11 @@ type revoker struct {
 	// seen is the state last looked at, and obeyed the revocations given to the ledger.
 	seen   *revision.State
 	obeyed map[revision.ID]bool
-	// first has the first of each sensor. widenings are later ones, until what they add has been entered.
+	// first has the first of each sensor, with the earliest slot that any excuses. widenings are later ones, until what they add has been entered.
 	first     map[roster.SensorID]revision.Revocation
 	widenings []revision.Revocation
+	// lockouts has the sensors of owned homes whose slots are not excused yet: see excuse.
+	lockouts map[roster.SensorID]*lockout
 	// awaited has, by subregion, the positions that this process has yet to reach. ancestors is a cache for covers.
 	awaited   map[int]signedlog.Vector
 	ancestors map[ancestor]bool
@@ -86,21 +88,34 @@ func (r *revoker) follow() {
 func (r *revoker) obey(revocation revision.Revocation) {
 	r.ledger.Revoke(revocation)
 	r.await(revocation)
-	if _, later := r.first[revocation.Sensor]; later {
+	mark := binary.BigEndian.AppendUint32([]byte{tableRevoked}, uint32(revocation.Sensor))
+	if first, later := r.first[revocation.Sensor]; later {
 		r.widenings = append(r.widenings, revocation)
+		if revocation.First < first.First {
+			first.First = revocation.First
+			r.first[first.Sensor] = first
+			delete(r.lockouts, first.Sensor)
+			r.disk.Write(disk.Change{Key: mark, Value: codec.Encode(first)})
+		}
 		return
 	}
 	r.first[revocation.Sensor] = revocation
-	mark := binary.BigEndian.AppendUint32([]byte{tableRevoked}, uint32(revocation.Sensor))
-	if r.disk.Get(mark) != nil {
-		return
+	if home, _ := r.plan.Home(revocation.Sensor); !revocation.Excuses() && r.layout.owned.Contains(home) {
+		r.lockouts[revocation.Sensor] = &lockout{state: r.seen}
 	}
+	if r.disk.Get(mark) == nil {
+		r.keepRead(revocation)
+		r.disk.Write(disk.Change{Key: mark, Value: codec.Encode(revocation)})
+	}
+}
+
+// keepRead adds what this process has read to a revocation.
+func (r *revoker) keepRead(revocation revision.Revocation) {
 	for _, own := range inPieces(r.beyond(revocation)) {
 		if err := r.book.Revise(r.signer, nil, revision.Change{RevokeSensor: &own}); err != nil {
 			r.log.Error("cannot record what had been read of a revoked sensor", "sensor", own.Sensor, "error", err)
 		}
 	}
-	r.disk.Write(disk.Change{Key: mark, Value: codec.Encode(revocation)})
 }
 
 // beyond returns a revocation of the same sensor with this process's positions that the given one is not known to cover.
@@ -162,7 +177,7 @@ func (r *revoker) enterBetween(sub *subregion, from, to signedlog.Vector) {
 var ErrUnread = errors.New("this control process cannot read the log of every subregion where the sensor can be, so it cannot tell what has been logged: ask again, or ask another")
 
 // RevokeSensor revokes a sensor of an owned home, once all that has been logged
-// is read. It calls done with the entry in the operator log, when that is on this disk.
+// is read. It calls done with the entry in the operator log, when that is on this disk. See Revoking for when it may be confirmed.
 func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := n.Plan.Home(id)
 	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.layout.followed.Contains(s) })
@@ -193,7 +208,7 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 	case slices.ContainsFunc(near, func(s int) bool { return r.follower.mayHideReceipts(r.layout.subregion(s)) }):
 		return a, ErrUnread
 	}
-	revocation := revision.Revocation{Sensor: id, First: r.ledger.NewOrder(r.clock.Date(), r.clock.Date(), id, ledger.Revoke).First, Logged: map[int]signedlog.Vector{}}
+	revocation := revision.Revocation{Sensor: id, First: roster.MaxPeriods, Logged: map[int]signedlog.Vector{}}
 	room := maxPinned // obeying it adds the positions that do not fit
 	for _, s := range Sources(r.plan, slices.Collect(r.plan.Around(home).All)) {
 		if r.layout.followed.Contains(s) {
@@ -204,5 +219,8 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 	}
 	err := r.book.Revise(r.signer, &a, revision.Change{RevokeSensor: &revocation})
 	r.follow()
+	if l := r.lockouts[id]; l != nil && err == nil {
+		l.taken = true
+	}
 	return a, err
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/levee/internal/node/ledger"
@@ -26,7 +27,7 @@ func (n *Node) takeRevokedStray(node *storageNode, b *signedlog.Batch) {
 		return
 	}
 	counts := n.revoker.precedes(b)
-	if len(counts) == 0 {
+	if len(counts) == 0 || slices.Contains(slices.Collect(maps.Values(counts)), 0) {
 		return
 	}
 	near, settled := n.Plan.LogsOf(roster.Span{First: b.Log.Subregion, Last: b.Log.Subregion}), true
@@ -44,15 +45,21 @@ func (n *Node) takeRevokedStray(node *storageNode, b *signedlog.Batch) {
 	}
 }
 
-// precedes returns the sensors whose revocations a batch is known to lead to, each with its first excused period. It notes the same of its parent.
+// precedes returns the sensors whose revocations a batch is known to lead to, each with its first excused period,
+// or 0 if it has none yet. It notes the same of its parent.
 func (r *revoker) precedes(b *signedlog.Batch) map[roster.SensorID]roster.Period {
-	firsts := map[roster.SensorID]roster.Period{}
+	firsts, excused := map[roster.SensorID]roster.Period{}, map[roster.SensorID]roster.Period{}
+	for _, revocation := range r.book.State().Revocations() {
+		if revocation.Excuses() {
+			excused[revocation.Sensor] = max(excused[revocation.Sensor], revocation.First)
+		}
+	}
 	for _, revocation := range r.book.State().Revocations() {
 		if id := revocation.Sensor; r.strays[revokedBefore{id, b.Head}] || slices.Contains(revocation.Logged[b.Log.Subregion], b.Head) {
 			if r.strays == nil {
 				r.strays = map[revokedBefore]bool{}
 			}
-			firsts[id], r.strays[revokedBefore{id, b.Parent}] = max(firsts[id], revocation.First), true
+			firsts[id], r.strays[revokedBefore{id, b.Parent}] = excused[id], true
 		}
 	}
 	return firsts

@@ -49,7 +49,7 @@ func TestReplicasComeToKeepTheSameOfARevokedSensor(t *testing.T) {
 	for c := range 2 {
 		b.expect(b.askAt(c, b.above80(2)), api.Complete, 2, 0)
 	}
-	if n := len(b.control(0).Revisions.State().IDs()); n != 3 {
+	if n := len(b.control(0).Revisions.State().IDs()); n != 5 {
 		t.Errorf("it took %d revisions", n)
 	}
 }

@@ -32,8 +32,13 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 		}
 		revised.Action = o.action
 	}
-	revised.Reach, err = s.publish(c)
-	return revised, err
+	if revised.Reach, err = s.publish(c); err != nil {
+		return revised, err
+	}
+	if !c.await(2*confirmPatience, func() bool { return !s.Node.Revoking(in.Sensor) }) {
+		return revised, problem(http.StatusServiceUnavailable, "the sensor is locked out, but storage has not confirmed it to this control process; it is safe to repeat")
+	}
+	return revised, nil
 }}
 
 func (s *Server) revokeSensor(c *call) error {
@@ -42,7 +47,7 @@ func (s *Server) revokeSensor(c *call) error {
 		return err
 	}
 	home, _ := s.Plan.Home(in.Sensor)
-	revised, err := shardRevoke.on(s, c, s.Plan.ShardOf(home), 3*s.peers.patience+confirmPatience, in)
+	revised, err := shardRevoke.on(s, c, s.Plan.ShardOf(home), 3*s.peers.patience+3*confirmPatience, in)
 	if err != nil {
 		return err
 	}

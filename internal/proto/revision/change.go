@@ -116,12 +116,15 @@ func NewRotate(s *State, root keys.Root, name string) Rotate {
 // Revocation ends a sensor's service for good. Several of one sensor add up.
 type Revocation struct {
 	Sensor roster.SensorID
-	// First is the first slot that it excuses.
+	// First is the first slot that it excuses, or roster.MaxPeriods if it leaves that to a later one.
 	First roster.Period
 	// Logged is how far each log, by subregion, had been read. What the sensor
 	// claims in later batches is ignored.
 	Logged map[int]signedlog.Vector
 }
+
+// Excuses reports whether it excuses any slot.
+func (r Revocation) Excuses() bool { return r.First < roster.MaxPeriods }
 
 // Rules replaces all the danger rules. The last in the revisions' order counts.
 type Rules struct {

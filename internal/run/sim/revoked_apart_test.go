@@ -7,52 +7,105 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
 
 // One replica takes a revocation and is cut off before it has told anybody. The other shows the sensor's next
 // reading, and dies before the first is back. The cut must come within a millisecond or so, so this tries several.
-func TestKnownIssueARevocationThatOneReplicaAloneKnowsTakesARowBack(t *testing.T) {
+func TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack(t *testing.T) {
 	t.Parallel()
-	const sensor = 2 // it reports at 67.1 s
-	for try := range 24 {
-		taker, cutAt := try%2, 66500*time.Millisecond+time.Duration(try/2+1)*300*time.Microsecond
-		sc, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `extends: calm
+	for name, restarts := range map[string]bool{"the row stays": false, "after a restart it may be a gap": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			met := 0
+			for try := range 24 {
+				if revokeApart(t, try%2, 66500*time.Millisecond+time.Duration(try/2+1)*300*time.Microsecond, restarts) {
+					met++
+				}
+			}
+			if met == 0 {
+				t.Error("no cut fell between the order and its spreading")
+			}
+		})
+	}
+}
+
+// revokeApart reports whether the taker alone knew of the order while the row was shown.
+func revokeApart(t *testing.T, taker int, cutAt time.Duration, restarts bool) bool {
+	t.Helper()
+	const sensor = 2 // it reports at 67.1 s, and every 30 s
+	text := fmt.Appendf(nil, `extends: calm
 mobility: {roam: 60}
 layout: {subregions: 3, sensors: 30, length: 150}
 queries: {rate: 0, watch: 0, census: 0}
 faults:
   - {what: revoke, who: sensor %d, at: 66500ms}
   - {what: cut, who: control %d, at: %v, for: 6s}
-  - {what: kill, who: control %d, at: 71400ms}`, sensor, taker, cutAt, 1-taker))
-		if err != nil {
+  - {what: kill, who: control %d, at: 71400ms}`, sensor, taker, cutAt, 1-taker)
+	if restarts {
+		text = fmt.Appendf(text, "\n  - {what: restart, who: control %d, at: 71500ms}", taker)
+	}
+	sc, err := scenario.Parse(t.Name(), text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := sim.New(sc, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	// slot counts the sensor's rows and gaps in the 3 s up to a time, as shown at another.
+	slot := func(to, at time.Duration) (rows, gaps int, label api.Label) {
+		if err := s.RunUntil(t.Context(), at); err != nil {
 			t.Fatal(err)
 		}
-		s, err := sim.New(sc, sim.Options{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		rowsAt := func(at time.Duration) (most int) {
-			if err := s.RunUntil(t.Context(), at); err != nil {
-				t.Fatal(err)
+		q := api.Query{Kind: s.Plan.Kind(sensor).String(), From: sim.Start.Add(to - 3*time.Second).Stamp(), To: sim.Start.Add(to).Stamp(), AllGaps: true}
+		label = api.Unavailable
+		for range 2 {
+			if a, err := s.Ask(t.Context(), q); err == nil && a.Label != api.Unavailable {
+				rows = max(rows, len(slices.DeleteFunc(a.Readings, func(r api.Reading) bool { return r.Sensor != sensor })))
+				gaps, label = len(slices.DeleteFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor != sensor })), a.Label
 			}
-			q := api.Query{Kind: s.Plan.Kind(sensor).String(), From: sim.Start.Add(65 * time.Second).Stamp(), To: sim.Start.Add(68 * time.Second).Stamp()}
-			most = -1
-			for range 2 {
-				if a, err := s.Ask(t.Context(), q); err == nil && a.Label != api.Unavailable {
-					most = max(most, len(slices.DeleteFunc(a.Readings, func(r api.Reading) bool { return r.Sensor != sensor })))
-				}
-			}
-			return most
 		}
-		shown, later := rowsAt(70800*time.Millisecond), rowsAt(100*time.Second)
-		s.Close()
-		if shown == 1 && later == 0 {
-			known.Issue(t, fmt.Sprintf("with control %d cut off at %v, the row is gone", taker, cutAt))
-			return
+		return rows, gaps, label
+	}
+	locked := func(control int) bool {
+		o, _ := s.Observe(control)
+		return slices.ContainsFunc(o.Actions, func(a api.Action) bool { return a.What == api.VerbRevoke })
+	}
+	if err := s.RunUntil(t.Context(), 66900*time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	apart := locked(taker) && !locked(1-taker)
+	if shown, _, _ := slot(68*time.Second, 70800*time.Millisecond); shown == 0 {
+		return false
+	}
+	if rows, gaps, label := slot(68*time.Second, 100*time.Second); rows != 1 && (!restarts || gaps == 0 || label != api.GapsExplained) {
+		t.Errorf("with control %d cut off at %v, the slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
+	}
+	if rows, gaps, label := slot(128*time.Second, 160*time.Second); rows+gaps > 0 || label == api.Unavailable {
+		t.Errorf("with control %d cut off at %v, a later slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
+	}
+	return apart
+}
+
+// The dead replica may have read on from the dead node, so the slots are gaps until one of the two is back.
+func TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares(t *testing.T) {
+	t.Parallel()
+	const sensor = 2 // its home is subregion 0
+	for _, back := range []string{"storage 1", "control 1"} {
+		outage := map[string]string{back: ", for: 120s"}
+		s := tell(t, fmt.Sprintf(`faults:
+  - {what: kill, who: control 1, at: 50s%s}
+  - {what: kill, who: storage 1, at: 50s%s}
+  - {what: revoke, who: sensor %d, at: 66s}`, outage["control 1"], outage["storage 1"], sensor))
+		excused := func(at time.Duration) bool {
+			s.runUntil(at)
+			return slices.ContainsFunc(s.since(s.Plan.Kind(sensor).String(), at-time.Minute).Subregions, func(p api.Part) bool { return p.Retired > 0 })
+		}
+		if during, after := excused(160*time.Second), excused(260*time.Second); during || !after {
+			t.Errorf("it is excused during the outage: %v, and once %s is back: %v", during, back, after)
 		}
 	}
-	known.Issue(t, "")
 }
