@@ -197,6 +197,9 @@ func (a *access) dialer(base *tls.Config) func(ctx context.Context, network, add
 	}
 }
 
+// ErrOldCertificate means that a control process still runs with keys that have been replaced.
+var ErrOldCertificate = errors.New("shows a certificate from before its rekey")
+
 // check refuses a server's certificates from before its last move or rekey. One that the
 // network's own CA did not make has no generation, and is its owner's to revoke.
 func (a *access) check(first string, s *tls.ConnectionState) error {
@@ -205,7 +208,7 @@ func (a *access) check(first string, s *tls.ConnectionState) error {
 	}
 	subject := s.PeerCertificates[0].Subject
 	if generation, _ := strconv.Atoi(subject.SerialNumber); subject.CommonName == "Levee API" && generation < a.seats[first].oldest {
-		return fmt.Errorf("%s shows a certificate from before its rekey", a.seats[first].address)
+		return fmt.Errorf("%s %w", a.seats[first].address, ErrOldCertificate)
 	}
 	return nil
 }

@@ -127,3 +127,44 @@ func TestAStolenMachineIsLockedOut(t *testing.T) {
 	levee(t, 0, "verify", proof, "--dir", dir)
 	requirePromisesKept(t, load, truths...)
 }
+
+func TestAnOlderCopyOfTheAuthorityLocksOutAllThatAMachineRuns(t *testing.T) {
+	t.Parallel()
+	dir, older, port, hosts := t.TempDir(), t.TempDir(), freePorts(t, 40), filepath.Join(t.TempDir(), "hosts")
+	list := fmt.Appendf(nil, "hq 127.0.0.1:%d control,radio,sensors\na 127.0.0.1:%d storage,control\nb 127.0.0.1:%d storage\nc 127.0.0.1:%d storage\n", port, port+10, port+20, port+30)
+	if err := os.WriteFile(hosts, list, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 0, "init", small, "--hosts", hosts, "--dir", dir, "--start-in", "5s")
+	if err := os.CopyFS(older, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	first := levee(t, 0, "hosts", "--dir", older)
+	ups := map[string]*command{}
+	start := func(host string) {
+		share := filepath.Join(t.TempDir(), host)
+		levee(t, 0, "init", "--host", host, "--dir", dir, "--out", share)
+		ups[host] = begin(t, "up", "--host", host, "--dir", share)
+	}
+	for _, host := range []string{"hq", "a", "b", "c"} {
+		start(host)
+	}
+	open(t, dir).awaitComplete()
+	levee(t, 0, "grow", "--subregions", "6", "--dir", dir)
+	if got, want := levee(t, 0, "hosts", "--dir", older), levee(t, 0, "hosts", "--dir", dir); got != want || got == first {
+		t.Errorf("the older copy lists\n%s\nand the other\n%s", got, want)
+	}
+
+	// With every replica rekeyed, only a new share can bring the change in.
+	rekey := begin(t, "rekey", "control", "0", "1", "--dir", dir)
+	if <-rekey.exited; rekey.ProcessState.ExitCode() != 1 || !strings.Contains(rekey.output.String(), "Start one with its new share") {
+		t.Errorf("%v: %s", rekey.ProcessState, rekey.output.String())
+	}
+	ups["a"].end(syscall.SIGTERM)
+	start("a")
+	eventually(t, "the rekey confirmed", func() bool {
+		publish := begin(t, "revisions", "publish", "--dir", dir)
+		<-publish.exited
+		return publish.ProcessState.ExitCode() == 0
+	})
+}

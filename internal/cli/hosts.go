@@ -22,11 +22,29 @@ func hostsCommand() *cobra.Command {
 		Short:   "List the machines and what each runs, or change them",
 		Example: "  levee hosts --dir authority\n  levee hosts apply hosts.txt --dir authority",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return listHosts(cmd.OutOrStdout(), dir) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := catchUpHosts(cmd.Context(), dir); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The network's revisions could not be read, so this list lacks what has been added or moved from another copy of %s: %v\n", dir, plainLines(err.Error()))
+			}
+			return listHosts(cmd.OutOrStdout(), dir)
+		},
 	}
 	dirFlag(cmd, &dir)
 	cmd.AddCommand(applyHostsCommand())
 	return cmd
+}
+
+// catchUpHosts has a directory learn what other copies of it have changed. It leaves one that has no list to listHosts.
+func catchUpHosts(ctx context.Context, dir string) error {
+	d, err := deploy.Open(dir)
+	if err != nil || !d.Spread() {
+		return nil //nolint:nilerr // listHosts reports it
+	}
+	root, err := d.OpenRoot()
+	if err != nil {
+		return err
+	}
+	return errors.Join(learnRevisions(ctx, root), root.Close())
 }
 
 func listHosts(out io.Writer, dir string) error {

@@ -51,7 +51,10 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		return nil
 	}
 	reach, err := publishRevisions(ctx, root)
-	if err != nil {
+	if errors.Is(err, client.ErrOldCertificate) {
+		return fmt.Errorf("the change is signed and kept in %s, but is not in force: a control process with old keys is not trusted with it. "+
+			"Start one with its new share, which brings the change in, and then confirm that with 'levee revisions publish'\n%w", dir, err)
+	} else if err != nil {
 		return fmt.Errorf("the change is signed and kept in %s, but no control process has confirmed it: publish it with 'levee revisions publish'\n%w", dir, err)
 	}
 	warnUnreached(cmd, *reach)
