@@ -48,7 +48,7 @@ func (d Directory) seatAdded(before Layout, state *revision.State, answers func(
 	return added, checkPorts(hosts, d.PortCounts(hosts))
 }
 
-// checkAdded reports an added process that has no machine fit for it. Changes of the plan take turns and changes of the
+// checkAdded reports an added process that has no machine fit for it, or two processes at one port. Changes of the plan take turns and changes of the
 // machines do not, so each may have chosen seats without knowing of the other. Both publish before they check, so one finds it.
 func (d *Directory) checkAdded(stays func(host string) bool) error {
 	origin := d.origin()
@@ -61,12 +61,36 @@ func (d *Directory) checkAdded(stays func(host string) bool) error {
 			host := d.HostOf(who)
 			beside := func(j int) bool { return d.HostOf(message.Addr{Role: role, Index: j}) == host }
 			if d.Removed(host) || !stays(host) || slices.ContainsFunc(d.apartFrom(who), beside) {
-				return fmt.Errorf("%s cannot stay on %s: another operator may have changed the network meanwhile. "+
-					"Keep every machine running until 'levee hosts apply' with the present list has succeeded. If this was another command, %w", who, host, ErrUnfinished)
+				return fmt.Errorf("%s cannot stay on %s: %s, %w", who, host, raceAdvice, ErrUnfinished)
 			}
 		}
 	}
+	return d.checkPortsApart()
+}
+
+const raceAdvice = "another operator may have changed the network meanwhile. " +
+	"Keep every machine running until 'levee hosts apply' with the present list has succeeded. If this was another command"
+
+func (d *Directory) checkPortsApart() error {
+	if who, other, found := d.portClash(); found {
+		return fmt.Errorf("%s and %s have the same port on %s: %s, %w", who, other, d.HostOf(who), raceAdvice, ErrUnfinished)
+	}
 	return nil
+}
+
+// partPorts gives another port on the same machine to each process that shares one. Its store stays where it is.
+func (c *HostChange) partPorts(r *Root) error {
+	for {
+		who, _, found := r.portClash()
+		if !found {
+			return nil
+		}
+		host := r.HostOf(who)
+		if err := c.signMoves(r, []Move{{Who: who, From: host, To: host}}); err != nil {
+			return err
+		}
+		c.restarted = append(c.restarted, r.On(host)...)
+	}
 }
 
 // checkSeats is checkAdded, once the root has learnt what the network knows.

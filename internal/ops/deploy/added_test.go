@@ -50,3 +50,22 @@ func TestGrowthIsNotDoneWhileAnAddedProcessHasNoFitMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoProcessesAtOnePortAreReportedAndParted(t *testing.T) {
+	a := newAuthority(t, planned(t, t.TempDir(), 8, machines(4)).Path)
+	control, radio := message.ControlAddr(0), message.Addr{Role: message.Radio}
+	a.sign(func(r *Root) error {
+		h, offset := r.locate(control)
+		return r.Revise(nil, revision.NewMove(r.State(), radio.Process(), h.Name, r.changes.line(h, false), offset))
+	})
+	all := func(string) bool { return true }
+	if err := a.now().checkAdded(all); !errors.Is(err, ErrUnfinished) {
+		t.Errorf("at one port: %v", err)
+	}
+	a.Wanted = machines(4)
+	a.sign(a.signLines)
+	d := a.now()
+	if err := d.checkAdded(all); err != nil || d.HostOf(radio) != d.HostOf(control) {
+		t.Errorf("afterwards: %v, with %s on %s", err, radio, d.HostOf(radio))
+	}
+}

@@ -138,7 +138,7 @@ func (c *HostChange) publish(ctx context.Context) error {
 	return err
 }
 
-// signLines adds the new machines, and gives others their new addresses and roles.
+// signLines adds the new machines, and gives others their new addresses and roles, and processes ports of their own.
 func (c *HostChange) signLines(r *Root) error {
 	const mostEarlier = 3
 	present := map[string]Host{}
@@ -161,7 +161,10 @@ func (c *HostChange) signLines(r *Root) error {
 	if err := c.signMachines(r, api.VerbAddHost, added); err != nil {
 		return err
 	}
-	return c.signMachines(r, api.VerbChangeHost, changed)
+	if err := c.signMachines(r, api.VerbChangeHost, changed); err != nil {
+		return err
+	}
+	return c.partPorts(r)
 }
 
 func (c *HostChange) signMachines(r *Root, what string, machines map[string]revision.Machine) error {

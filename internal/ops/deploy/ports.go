@@ -46,6 +46,29 @@ func (p Placement) freeOffset(host string, role message.Role) (offset int) {
 	return offset
 }
 
+// portClash returns a process that has been seated at another's port, as two operators who act at once can do.
+func (p Placement) portClash() (who, other message.Addr, found bool) {
+	type port struct {
+		host   string
+		offset int
+	}
+	holders := map[port]message.Addr{}
+	for _, role := range []message.Role{message.Control, message.Radio} {
+		for i := range p.Count(role) {
+			who := message.Addr{Role: role, Index: i}
+			h, offset := p.locate(who)
+			if !p.Has(who) || h.Name == "" {
+				continue
+			}
+			if other, taken := holders[port{h.Name, offset}]; taken {
+				return who, other, true
+			}
+			holders[port{h.Name, offset}] = who
+		}
+	}
+	return who, other, false
+}
+
 // PortCounts returns how many consecutive ports each of the machines needs.
 func (p Placement) PortCounts(hosts []Host) map[string]int {
 	counts := map[string]int{}
