@@ -268,3 +268,22 @@ Each of these was read by a model that had written neither the fix nor the test.
 | `TestASpareHeardOnlyInUnreadHistory…` expects a gap | As strict, but the spare is now known from a record too |
 | The tests of enrolments that now need every replica's word | As strict. In `TestAWipedHolder…` the enrolment is rightly unconfirmed at first |
 | The clock tests that were expected failures | As strict or stricter |
+
+## The checkers' latest excuses
+
+A model that wrote none of them read these.
+
+| Change | Verdict |
+|---|---|
+| Checker: `mayGoUnnoticed` lets a revoked sensor's slot go that was shown only as a band | Stands. The manual says so. The slot must still be excused and counted, and a row still binds |
+| Checker: `Untaken` | Stands. It needs that no control process has the edition, and ends with the subregion's first reading |
+| Checker: `unmeasured` sensors | Stands. The world records it from the probe, whatever the system does. It ends with the hole, and excuses what any sensor's fault does |
+| Simulator: a removed replica counts as wiped | Stands. The simulator does wipe it, and the fault lasts no time |
+| Simulator: an action under a wrong clock is judged by its true time | Stands. It is wider than its case, since one wrong clock is enough, but a date that is too early would excuse more than the true one |
+| `TestOnlyARepeatedActionOnAWideAlarm…` | **Tightened.** Any earlier action made a repeat, even a note. It must now be of the same kind |
+| Campaign: `onlyAmongFresh` | Stands, and now has a test. One batch without a fresh reading, or a segment, ends the excuse |
+| Campaign: `clearsAgain` | **Tightened**, and now has a test. It also excused a false alarm in a run with no attacker |
+| Recorder: `together`, for P49 | **Tightened.** A storage node's wrong clock or slow link counted as its failure. It must now be stopped, paused or cut |
+
+That model also made three changes of its own, which nobody else has checked: the checker's `lead` and the campaign's `longInDebt`, both [for failing seeds](t04-campaign-blind-spots.md),
+and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now that each of its two revocations [takes two revisions](x-revocation-takes-a-row-back.md).

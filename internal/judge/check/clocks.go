@@ -12,7 +12,7 @@ const clockError = 3 * second
 
 // controlClock returns what the clock may have read of the process that made an answer.
 func (h *history) controlClock(a *asked) interval {
-	reads := a.flight
+	reads := interval{a.flight.from, a.flight.to + h.lead(a.flight)}
 	vouches := a.vouches()
 	for _, f := range h.controls {
 		switch {
@@ -28,6 +28,18 @@ func (h *history) controlClock(a *asked) interval {
 		}
 	}
 	return reads
+}
+
+// lead returns how far ahead a process may be whose clock was right during an interval. While a clock runs backwards
+// the process keeps its own time going, and the last step back looks like all the others until the clock has run again for a while.
+func (h *history) lead(during interval) api.Time {
+	const most, lasts = 2 * second, 4 * second
+	if slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.what == truth.CreepClock && during.from-lasts <= f.to && f.to <= during.to
+	}) {
+		return most
+	}
+	return 0
 }
 
 // restartedInAnswer is restarted for a process's answers, to which every shard adds.

@@ -446,10 +446,11 @@ func TestAnEnrolmentHasTimeToSpreadOnlyAfterEveryHolderWasOut(t *testing.T) {
 
 func TestOnlyARepeatedActionOnAWideAlarmNeedsAllItsSubregionsToPassItOn(t *testing.T) {
 	acked := []api.Action{{At: start - minute, What: "ack", Subject: "a"}}
+	noted := []api.Action{{At: start - minute, What: "note", Subject: "a"}}
 	for _, tc := range []struct {
 		down, broken int
 		earlier      []api.Action
-	}{{0, 1, acked}, {1, 1, acked}, {2, 0, acked}, {2, 1, nil}} {
+	}{{0, 1, acked}, {1, 1, acked}, {2, 0, acked}, {2, 1, nil}, {2, 1, noted}} {
 		w, alarms := newWorld(), []api.Alarm{{ID: "a", Kind: api.NodeDown, Subregions: []int{0, subregions - 1}}}
 		for n := range tc.down {
 			w.fault(truth.Kill, string(message.StorageName(n)), n, start)

@@ -105,7 +105,9 @@ func (j *judge) among(o *loadgen.Observation, text string) (subregions []int, in
 	if i := slices.IndexFunc(o.Actions, func(a api.Action) bool { return actionText(a) == text }); i >= 0 {
 		for _, alarm := range o.Alarms {
 			if alarm.ID == o.Actions[i].Subject {
-				repeat := slices.ContainsFunc(o.Actions, func(a api.Action) bool { return a.Subject == alarm.ID && a.At < o.Actions[i].At })
+				repeat := slices.ContainsFunc(o.Actions, func(a api.Action) bool {
+					return a.Subject == alarm.ID && a.What == o.Actions[i].What && a.At < o.Actions[i].At
+				})
 				subregions = slices.DeleteFunc(covered(&alarm), func(s int) bool { return !j.history.scope.Contains(s) })
 				return subregions, !repeat && !j.history.options.Sharded
 			}

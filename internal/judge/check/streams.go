@@ -51,11 +51,13 @@ func (j *judge) asked(e *loadgen.Streamed) roster.Time {
 	troubled := slices.ContainsFunc(h.controls, func(f *fault) bool {
 		return f.overlaps(lately) && (e.Server == nil || f.control < 0 || f.control == *e.Server)
 	})
-	if oldest := received - millis(api.LabelPatience+4*h.options.RoundTrip) - h.skew; !troubled && (asked < oldest || asked > received+h.skew) {
+	if oldest := received - millis(api.LabelPatience+4*h.options.RoundTrip) - h.skew; !troubled && (asked < oldest || asked > received+h.skew+h.lead(lately)) {
 		j.breach(labelsAreFresh, received, "stream %s has a label for %v", e.Name, asked)
 	}
 	if slices.ContainsFunc(h.controls, func(f *fault) bool { return f.what == truth.SkewClock && f.overlaps(lately) }) {
 		asked = lately.from
+	} else {
+		asked -= h.lead(lately)
 	}
 	return roster.TimeOf(asked.UTC())
 }

@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -12,6 +13,7 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -35,18 +37,42 @@ func (t *trial) whole(n api.Node) bool {
 	return n.State == api.StateUp && n.Copies >= len(t.Plan.Holders(n.Subregion))
 }
 
-func (t *trial) checkNodes() {
+// checkNodes wants every node whole, and its alarm closed. Where a cheat's debt can last for over a minute, the node must be whole
+// just as soon, but its alarm has as long again as the product waits for a node that was unavailable on and off.
+func (t *trial) checkNodes(sc *scenario.Scenario) {
+	const steadyFor = 2 * time.Minute
+	if t.checkOutages(func(a api.Alarm) bool { return longInDebt(sc, t.Plan, a.Affected) }) {
+		t.secondLooks = append(t.secondLooks, secondLook{t.Elapsed() + steadyFor, func() { t.checkOutages(func(api.Alarm) bool { return false }) }})
+	}
+}
+
+// longInDebt reports whether one of some subregions had a swamping primary, whose log more than two control processes follow.
+func longInDebt(sc *scenario.Scenario, plan *roster.Plan, subregions []int) bool {
+	return slices.ContainsFunc(sc.Attackers, func(a scenario.Attacker) bool {
+		return a.Kind == attack.Swamp && slices.ContainsFunc(subregions, func(s int) bool {
+			return slices.Contains(a.Subregions.In(plan.Subregions()), s) && len(plan.ControlsOf(s)) > 2
+		})
+	})
+}
+
+// checkOutages reports whether it has let an open alarm pass.
+func (t *trial) checkOutages(mayStay func(api.Alarm) bool) (passed bool) {
 	if amiss := t.unrecovered(); amiss != "" {
 		t.breach(LabelsReturn, "%s", amiss)
 	}
 	for replica := range t.Plan.Replicas {
 		o, _ := t.Observe(replica)
 		for _, a := range o.Alarms {
-			if a.Kind == api.NodeDown && a.Closed == nil {
+			switch {
+			case a.Kind != api.NodeDown || a.Closed != nil:
+			case mayStay(a):
+				passed = true
+			default:
 				t.breach(LabelsReturn, "replica %d has alarm %s still open: %s", replica, a.ID, a.Reason)
 			}
 		}
 	}
+	return passed
 }
 
 // mostMissing is the share of recent slots that a recovered network may
@@ -111,6 +137,7 @@ type secondLook struct {
 func (t *trial) lookAgain(ctx context.Context) error {
 	looks := t.secondLooks
 	t.secondLooks = nil
+	slices.SortStableFunc(looks, func(a, b secondLook) int { return cmp.Compare(a.at, b.at) })
 	for _, look := range looks {
 		if err := t.RunUntil(ctx, look.at); err != nil {
 			return err
@@ -127,17 +154,22 @@ func (t *trial) clearsAgain(ctx context.Context, sc *scenario.Scenario, kind str
 	o, _ := t.Observe(0)
 	alarms := slices.DeleteFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind != api.Misbehaviour || !slices.Contains(a.Affected, p.Subregion) })
 	cleared := sim.Start.Add(t.When(endOf(sc) - clearBefore)).Stamp()
-	fresh := func(a api.Alarm) bool { return a.Opened >= cleared }
-	uncleared := func(a api.Alarm) bool { return !fresh(a) && a.Closed == nil }
-	if t.clearedAgain || !slices.ContainsFunc(alarms, fresh) || slices.ContainsFunc(alarms, uncleared) {
+	if t.clearedAgain || !cameToLightLate(sc, alarms, cleared) {
 		return false
 	}
 	calm := sim.Start.Add(stormEnd(sc))
 	storm, err := t.Ask(ctx, api.Query{Kind: kind, Subregions: []int{p.Subregion}, From: calm.Add(-t.Plan.Period).Stamp(), To: calm.Stamp()})
 	// An earlier alarm gives the storm its own reason.
-	late := err == nil && storm.Label == api.Suspect && (storm.Subregions[0].Reason == p.Reason || !fresh(alarms[0]))
+	late := err == nil && storm.Label == api.Suspect && (storm.Subregions[0].Reason == p.Reason || alarms[0].Opened < cleared)
 	t.mustClearAgain = t.mustClearAgain || late
 	return late
+}
+
+// cameToLightLate reports whether there was an attack, and of some alarms one opened after the operator had cleared all the others.
+func cameToLightLate(sc *scenario.Scenario, alarms []api.Alarm, cleared api.Time) bool {
+	fresh := func(a api.Alarm) bool { return a.Opened >= cleared }
+	uncleared := func(a api.Alarm) bool { return !fresh(a) && a.Closed == nil }
+	return len(sc.Attackers) > 0 && slices.ContainsFunc(alarms, fresh) && !slices.ContainsFunc(alarms, uncleared)
 }
 
 func (t *trial) clearAgain(ctx context.Context, sc *scenario.Scenario) error {

@@ -144,7 +144,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	if err := t.RunUntil(ctx, t.When(endOf(sc))); err != nil {
 		return err
 	}
-	t.checkNodes()
+	t.checkNodes(sc)
 	t.checkDefaultRules(sc)
 	t.checkActions()
 	t.checkExpiry()

@@ -127,7 +127,7 @@ def processes(rec: Record) -> None:
                         )
                         # Processes that fail within 5 s of each other are one alarm, which is a `node-down` if a storage node is among them.
                         together = kind == "control-down" and any(
-                            other.startswith("storage") and g.what != "restart" and abs(g.given - f.given) <= 6000
+                            other.startswith("storage") and g.what in (*STOPS, "pause", "cut") and abs(g.given - f.given) <= 6000
                             for other, struck in rec.faults.items()
                             for g in struck
                         )
