@@ -12,4 +12,4 @@ Each row's cell in a column of units is held against the scenario. Gauge and abs
 **Tests.** `TestAFileIsReadRightOrRefused`.
 
 **Other tries, and what is left.** A row that is torn within its last column, and then ended, looks like any other number, and is still read.
-A first rule for last rows refused a file that ended in a typed `53` after `51.25`. It now applies only where the others have a fixed number of decimals.
+A first rule for last rows refused a file that ended in a typed `53` after `51.25`. Keeping it to files with a fixed number of decimals [let torn rows through](x-torn-rows-and-unknown-units.md).

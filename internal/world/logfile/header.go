@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,9 +17,6 @@ var (
 	delimiters = []rune{'\t', ';', ',', '|'}
 	// stampNames are the usual names of a column with both date and time.
 	stampNames = []string{"timestamp", "datetime", "date time", "date/time", "date_time", "time stamp", "tmstamp"}
-	// unitName matches the name of a column of units, after what they are the units of. Those are unitSubjects in any table.
-	unitName     = regexp.MustCompile(`(?i)^(.*?[ _./])?(?:units?(?:[ _]?(?:of[ _]?measure(?:ment)?|name|code|symbol))?|uom|eenheid|einheit)$`)
-	unitSubjects = []string{"value", "result", "measure", "measurement", "parameter", "ResultMeasure"}
 	// formatNames begin the first line of a Campbell file, which describes the logger.
 	formatNames = []string{"TOA5", "TOACI1"}
 )
@@ -28,6 +24,8 @@ var (
 // header says where each cell is in a record: -1 if the table has no such column.
 type header struct {
 	at [cellCount]int
+	// unitsAt has the columns that give each row's unit.
+	unitsAt []int
 	// named counts the columns up to the last that has a name, and width all of them.
 	named, width int
 	names        []string
@@ -174,33 +172,8 @@ func headerOf(r *record, spec *Spec) *header {
 		return nil
 	}
 	h.at[valueCell], h.at[zoneCell] = index(r.cells, spec.Column), index(r.cells, "tz_cd", "timezone", "time zone", "time_zone")
-	h.at[unitCell] = unitColumn(r.cells, h.at[valueCell])
+	h.unitsAt = h.unitColumns(r.cells)
 	return h
-}
-
-// unitColumn finds a column that gives each row's unit. It is named for the value's column, as in "Level unit",
-// or else is named for none, and is the only such or comes right after it.
-func unitColumn(names []string, value int) int {
-	if value < 0 {
-		return -1
-	}
-	var general []int
-	for i, name := range names {
-		switch m := unitName.FindStringSubmatch(name); {
-		case m == nil || i == value:
-		case m[1] != "" && strings.EqualFold(strings.Join(words(m[1]), " "), strings.Join(words(names[value]), " ")):
-			return i
-		case m[1] == "" || index(unitSubjects, strings.Trim(m[1], " _./")) >= 0:
-			general = append(general, i)
-		}
-	}
-	switch {
-	case slices.Contains(general, value+1):
-		return value + 1
-	case len(general) == 1:
-		return general[0]
-	}
-	return -1
 }
 
 // timeColumns finds the columns of date and time by their usual names, which
@@ -241,7 +214,7 @@ func words(name string) []string {
 
 // checkNames refuses a header that has a wanted name twice.
 func (h *header) checkNames(r *record) error {
-	for _, i := range h.at[:unitCell] {
+	for _, i := range h.at {
 		if i >= 0 && slices.Contains(r.cells[i+1:], r.cells[i]) {
 			return fmt.Errorf("two columns are named %q: rename one", r.cells[i])
 		}

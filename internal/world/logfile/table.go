@@ -15,7 +15,6 @@ const (
 	dateCell
 	timeCell
 	zoneCell
-	unitCell
 	cellCount
 )
 
@@ -78,7 +77,7 @@ func readTable(text string, spec *Spec) (*table, error) {
 		switch h := headerOf(r, spec); {
 		case describesLogger(r):
 		case named && h != nil && len(r.cells) > 1 && (f.commented || !r.comment):
-			if err := t.end(s); err != nil {
+			if err := t.end(s, spec); err != nil {
 				return nil, err
 			}
 			s, err = newSection(h, r, spec)
@@ -94,14 +93,14 @@ func readTable(text string, spec *Spec) (*table, error) {
 	if last := len(s.rows) - 1; last >= 0 {
 		s.rows[last].unended = s.rows[last].line > strings.Count(text, "\n")
 	}
-	return t, t.end(s)
+	return t, t.end(s, spec)
 }
 
 // end takes a section's rows.
-func (t *table) end(s *section) error {
+func (t *table) end(s *section, spec *Spec) error {
 	rows := ownRows(s.rows)
 	t.rows = append(t.rows, rows...)
-	return checkTorn(rows)
+	return checkTorn(rows, spec)
 }
 
 func newSection(h *header, r *record, spec *Spec) (*section, error) {
@@ -149,8 +148,8 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 			return err
 		}
 	}
-	if cell := taken.cells[unitCell]; value != "" && cell != "" {
-		if err := unitIn(cell, spec.Kind()).check(cell, spec); err != nil {
+	for _, i := range h.unitsAt {
+		if err := checkUnit(r.cell(i), spec); err != nil && value != "" {
 			return err
 		}
 	}

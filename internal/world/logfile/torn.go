@@ -1,39 +1,80 @@
 package logfile
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"strings"
 )
 
+// unseen is a difference, in kPa or percent, that is far finer than a sensor's tenths.
+const unseen = 0.011
+
 // checkTorn refuses a row that a power cut may have ended within its measurement: 85.1 would read as 8.
-// That is one which ends there although most rows go on, unless it has as many decimals as any. It is also
-// the file's last, if that has no line end, and fewer decimals than the fixed number of all the others.
-func checkTorn(rows []row) error {
+// That is one which ends there although most rows go on, unless it has as many decimals as any.
+// It is also the file's last, if that has no line end and is shorter than the others.
+func checkTorn(rows []row, spec *Spec) error {
 	var measured []*row
-	longer, most := 0, 0
+	var written shape
+	longer := 0
 	for i := range rows {
-		if r := &rows[i]; startsNumber(r.cells[valueCell]) {
-			measured, most = append(measured, r), max(most, decimals(r))
-			if !r.endsInValue() {
-				longer++
-			}
+		r := &rows[i]
+		if !startsNumber(r.cells[valueCell]) {
+			continue
+		}
+		if measured = append(measured, r); !r.endsInValue() {
+			longer++
+		}
+		if !r.unended {
+			written.note(r.cells[valueCell])
 		}
 	}
-	fixed := true
-	for i, r := range measured {
-		short := decimals(r) < most
-		if r.endsInValue() && (2*longer > len(measured) && (short || most == 0) || r.unended && i > 1 && fixed && short) {
-			return fmt.Errorf("line %d: the row seems cut short at %.40q: complete or remove it", r.line, r.cells[valueCell])
+	for _, r := range measured {
+		switch cell := r.cells[valueCell]; {
+		case !r.endsInValue():
+		case 2*longer > len(measured) && decimals(cell) < max(1, written.decimals):
+			return fmt.Errorf("line %d: the row seems cut short at %.40q: complete or remove it", r.line, cell)
+		case r.unended && written.exceeds(cell, spec):
+			return fmt.Errorf("line %d: the row seems cut short at %.40q: remove it or, if it is whole, add a line end", r.line, cell)
 		}
-		fixed = fixed && !short
 	}
 	return nil
 }
 
+// shape is how a column's measurements are written: their most decimals, how many have an exponent, and the latest.
+type shape struct {
+	decimals, exponents int
+	latest              string
+}
+
+// note passes over codes, which have a shape of their own.
+func (s *shape) note(cell string) {
+	if missingCode.MatchString(strings.Replace(cell, ",", ".", 1)) {
+		return
+	}
+	s.decimals, s.latest = max(s.decimals, decimals(cell)), cell
+	if strings.ContainsAny(cell, "eE") {
+		s.exponents++
+	}
+}
+
+// exceeds reports whether a cell lacks digits that the others have, and that would matter.
+func (s *shape) exceeds(cell string, spec *Spec) bool {
+	if s.decimals == 0 {
+		// A whole number that has lost a digit is a tenth of what it was. From 1010 to 990 is just a fall.
+		x, _ := parseNumber(cell, point)
+		before, _ := parseNumber(s.latest, point)
+		return len(cell) < len(s.latest) && 2*math.Abs(x) < math.Abs(before)
+	}
+	u, _ := unitOf(spec.Unit)
+	lastDigit := math.Abs(cmp.Or(spec.Scale, 1)) * u.size * math.Pow10(-decimals(cell))
+	// With no decimals, it may have lost whole digits too.
+	return decimals(cell) < s.decimals && (decimals(cell) == 0 || s.exponents > 1 || lastDigit > unseen)
+}
+
 func (r *row) endsInValue() bool { return r.width == r.header.at[valueCell]+1 }
 
-func decimals(r *row) int {
-	cell := r.cells[valueCell]
+func decimals(cell string) int {
 	if mark := strings.LastIndexAny(cell, ".,"); mark >= 0 {
 		return len(cell) - mark - 1
 	}
