@@ -1,6 +1,9 @@
 package api
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Missed tells a stream's reader that readings of some subregions, taken after From and up to To,
 // may have left the window unsent. An ordinary query has them, and its label says whether more are to come.
@@ -25,7 +28,11 @@ func (m *Missed) Join(o *Missed) *Missed {
 
 // Lapses follows a stream's events, across breaks too, and notices when the window has
 // passed over a time for which no label vouched. The zero value has seen no event.
-type Lapses struct{ parts []vouched }
+type Lapses struct {
+	parts []vouched
+	// present counts those that the latest answer had. A server that has yet to take up a growth has fewer.
+	present int
+}
 
 // vouched has the watermark and the time of the latest label in which a part was available.
 type vouched struct {
@@ -35,17 +42,15 @@ type vouched struct {
 
 // Note takes the next event. It adds to a label's Missed, once for each lapse, as soon as the part is available again.
 func (c *Lapses) Note(e Event) {
-	if a := e.Answer; a != nil {
-		for _, p := range a.Subregions[min(len(c.parts), len(a.Subregions)):] {
-			c.parts = append(c.parts, vouched{p.Subregion, max(a.From, a.Started-1), a.To})
-		}
+	if e.Answer != nil {
+		c.begin(e.Answer)
 	}
 	l := e.Label
 	if l == nil {
 		return
 	}
 	missed, listed := Missed{From: l.From, To: l.From}, l.Subregions
-	for i := range c.parts {
+	for i := range c.present {
 		p := &c.parts[i]
 		if len(listed) > 0 && listed[0].Subregion == p.subregion {
 			unavailable := listed[0].Label == Unavailable
@@ -62,6 +67,19 @@ func (c *Lapses) Note(e Event) {
 	if len(missed.Subregions) > 0 {
 		l.Missed = l.Missed.Join(&missed)
 	}
+}
+
+// begin takes the answer that opens a stream or follows a break. A part that is new after a break
+// may have begun at any time since the others were last vouched for, unless it says when.
+func (c *Lapses) begin(a *Answer) {
+	since, at := max(a.From, a.Started-1), a.To
+	if len(c.parts) > 0 {
+		since, at = slices.MinFunc(c.parts, func(p, q vouched) int { return cmp.Compare(p.watermark, q.watermark) }).watermark, 0
+	}
+	for _, p := range a.Subregions[min(len(c.parts), len(a.Subregions)):] {
+		c.parts = append(c.parts, vouched{p.Subregion, cmp.Or(max(0, p.Started-1), since), at})
+	}
+	c.present = len(a.Subregions)
 }
 
 // Unfilled remembers, by subregion, the earliest gap that a stream's reader has not been told to query.

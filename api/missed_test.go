@@ -55,3 +55,36 @@ func TestNothingIsMissedFromBeforeTheNetworkBegan(t *testing.T) {
 		}
 	}
 }
+
+func TestASubregionThatBeganDuringABreakIsMissed(t *testing.T) {
+	const second, window = Time(1000), Time(20_000)
+	old, grown := []Part{{Subregion: 0}}, []Part{{Subregion: 0}, {Subregion: 1}}
+	// Each stay is at one server, with a label every second.
+	type stay struct {
+		from, to Time
+		parts    []Part
+	}
+	for name, tc := range map[string]struct {
+		stays []stay
+		want  *Missed
+	}{
+		"before the new window":        {[]stay{{100, 110, old}, {200, 210, grown}}, &Missed{[]int{0, 1}, 105 * second, 180 * second}},
+		"within the new window":        {[]stay{{100, 110, old}, {200, 210, []Part{{Subregion: 0}, {Subregion: 1, Started: 190 * second}}}}, &Missed{[]int{0}, 105 * second, 180 * second}},
+		"in a short break":             {[]stay{{100, 110, old}, {115, 130, grown}}, nil},
+		"a server that lacks the part": {[]stay{{100, 110, grown}, {111, 199, old}, {200, 210, grown}}, &Missed{[]int{1}, 105 * second, 180 * second}},
+	} {
+		var c Lapses
+		var got *Missed
+		for _, s := range tc.stays {
+			c.Note(Event{Answer: &Answer{From: s.from*second - window, To: s.from * second, Subregions: s.parts}})
+			for at := s.from * second; at <= s.to*second; at += second {
+				l := &Labeling{Watermark: at - 5*second, From: at - window, Asked: at}
+				c.Note(Event{Label: l})
+				got = got.Join(l.Missed)
+			}
+		}
+		if !reflect.DeepEqual(got, tc.want) {
+			t.Errorf("%s: got %+v, want %+v", name, got, tc.want)
+		}
+	}
+}

@@ -23,6 +23,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"the foot of the page stays still", footStaysStill},
 		{"two files are saved at once", twoFilesAreSavedAtOnce},
 		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
+		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"an outage is not the present", outageIsNotThePresent},
 		{"a label lapses in every tab", labelLapsesInEveryTab},
@@ -136,6 +137,21 @@ func breakIsMissedFromTheOldestGap(p page, _ running) {
 		for (let s = 40; s <= 43; s++) standing.take('label', grown({...label(s), from: at(s - 13)}, s < 43 ? 'unavailable' : 'complete'));
 		return told;`)
 	if got != "break,available,2 24999 28000" {
+		p.Errorf("missed: %s", got)
+	}
+}
+
+// addedSubregionIsMissed has subregion 1 begin early in a break, and subregion 2 within the window that follows it.
+func addedSubregionIsMissed(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), told = [];
+		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
+		const standing = new Standing(new URLSearchParams(), (m) => told.push([m.subregions.join('+'), Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
+		const answer = (s, ...parts) => ({from: at(s - 10), to: at(s), watermark: at(s - 2), started: at(0), gaps: [], subregions: parts.map((p, subregion) => ({subregion, label: 'complete', ...p}))});
+		standing.take('answer', answer(30, {}));
+		standing.take('answer', answer(90, {}, {}, {started: at(85)}));
+		return told.at(-1);`)
+	if got != "0+1 28000 80000" {
 		p.Errorf("missed: %s", got)
 	}
 }

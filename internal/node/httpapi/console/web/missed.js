@@ -24,18 +24,15 @@ export class Lapses {
     this.unfilled = new Map();
     /** The subregions that have not been available since the latest break. @type {Set<number>} */
     this.resumed = new Set();
-    /** When the network began, and the time of the latest label. */
-    this.started = this.latest = '';
-    /** For each subregion that has been added meanwhile, a time at which it had not begun. @type {Map<number, string>} */
-    this.absent = new Map();
+    /** When the network began. */
+    this.started = '';
     /** @type {Missed | undefined} */
     this.all = undefined;
   }
 
-  /** Nothing was measured before the network or a subregion began. The API's times are in order as text. @param {Missed} more */
+  /** Nothing was measured before the network began. The API's times are in order as text. @param {Missed} more */
   add(more) {
-    more = { ...more, subregions: more.subregions.filter((s) => more.to >= (this.absent.get(s) ?? this.started)) };
-    if (more.subregions.length === 0) return;
+    if (more.to < this.started) return;
     if (more.from < this.started) more = { ...more, from: justBefore(this.started) };
     const { subregions, from, to } = this.all ?? more;
     this.all = { subregions: [...new Set([...subregions, ...more.subregions])].sort((a, b) => a - b), from: more.from < from ? more.from : from, to: more.to > to ? more.to : to };
@@ -52,7 +49,12 @@ export class Lapses {
   /** A whole answer follows a break. @param {Answer} answer */
   noteAnswer(answer) {
     [this.started, this.resumed] = [answer.started, new Set(answer.subregions.map((p) => p.subregion))];
-    for (const s of this.resumed) if (this.latest && !this.vouched.has(s)) this.absent.set(s, this.latest);
+    // A part that is new after a break may have begun at any time since the others were last vouched for, unless it says when.
+    const since = [...this.vouched.values()].map(([until]) => until).sort()[0] ?? answer.from;
+    const at = this.vouched.size > 0 ? answer.started : answer.to;
+    for (const { subregion, started } of answer.subregions) {
+      if (!this.vouched.has(subregion)) this.vouched.set(subregion, [started ? justBefore(started) : since, at]);
+    }
     this.noteGaps(answer.gaps);
     this.noteLabel(answer);
   }
@@ -65,7 +67,6 @@ export class Lapses {
 
   /** @param {Answer} answer @param {Missed} [said] by the server, which knows nothing of breaks */
   noteLabel({ subregions, watermark, from, to }, said) {
-    this.latest = to;
     if (said) this.add(said);
     for (const { subregion, label } of subregions) {
       const [until, at] = this.vouched.get(subregion) ?? [from, to];

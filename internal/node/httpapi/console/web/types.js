@@ -13,7 +13,7 @@
  */
 /**
  * @typedef {{subregion: number, label: Label, reason?: string, expected: number, delivered: number,
- *   witnessed_only: number, silent: number, out_of_range: number, retired: number}} Part
+ *   witnessed_only: number, silent: number, out_of_range: number, retired: number, started?: string}} Part
  */
 /** @typedef {Part & {readings: number, pending: number, banded_gaps: number, recovered: number, highest: number | null}} Summary */
 /** @typedef {{label: Label, watermark: string, from: string, to: string, subregions: Summary[]}} Overview */
@@ -25,7 +25,7 @@
 /** @typedef {{sensor: number, subregion: number, time: string, value: number, km?: number}} Reading */
 /** @typedef {{kind: string, unit: string, km?: string, sensors?: string}} Question */
 /** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null}} Step */
-/** @typedef {{label: Label, from: string, to: string, query: Question, subregions: {subregion: number, steps: Step[]}[]}} Series */
+/** @typedef {{label: Label, from: string, to: string, query: Question, subregions: {subregion: number, started?: string, steps: Step[]}[]}} Series */
 /** @typedef {{kind: string, value: number, low?: boolean, by_band?: boolean, sensor: number, subregion: number, time: string, km?: number}} Peak */
 /**
  * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, query: Question, totals: {silent: number}, subregions: Part[],
