@@ -145,7 +145,7 @@ func (s *Shift) Verdict() Verdict {
 	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0:
 		return Verdict{"unknown", "No danger alarm, but part of the levee was out of sight or suspect for some of the time."}
 	case len(s.unwatched()) > 0:
-		return Verdict{"unknown", "No danger alarm, but for some of the time nobody was watching."}
+		return Verdict{"unknown", "No danger alarm, but for some of the time nobody is known to have been watching."}
 	case trust.Missing > 0:
 		return Verdict{"calm", fmt.Sprintf("No danger alarm. Of the pressure readings, %d are missing.", trust.Missing)}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 )
@@ -12,6 +13,8 @@ import (
 type Watch struct {
 	Subregions api.Subregions
 	Replicas   []Attendance
+	// Removed are the shard's former processes, whose records have gone with them.
+	Removed []int
 }
 
 // Attendance is one process's own record.
@@ -27,6 +30,8 @@ type Break struct {
 	Subregions api.Subregions
 	// Unasked are the replicas that did not answer, and may have watched.
 	Unasked api.Subregions
+	// Unkept are those whose record begins later, as after the loss of a disk, or has gone. They may have watched too.
+	Unkept api.Subregions
 	// Unrecorded is set if it is before the earliest record, as after an upgrade or the loss of all their disks.
 	Unrecorded bool
 }
@@ -51,6 +56,7 @@ func (s *Shift) Breaks() (breaks []Break) {
 		b.From = s.Plan.StartOf(w.Subregions[0]).Stamp()
 		for _, spell := range append(spells, api.Interval{From: s.Written}) {
 			if b.To = min(spell.From, s.Written); b.To-b.From >= shortestBreak && b.To > s.Window.From && b.From < s.Window.To {
+				b.Unkept = w.unkeptAt(b.From)
 				breaks = append(breaks, b)
 			}
 			b.From, b.Unrecorded = max(b.From, spell.To), false
@@ -58,6 +64,17 @@ func (s *Shift) Breaks() (breaks []Break) {
 	}
 	slices.SortStableFunc(breaks, func(a, b Break) int { return cmp.Compare(a.From, b.From) })
 	return breaks
+}
+
+func (w *Watch) unkeptAt(t api.Time) []int {
+	unkept := slices.Clone(w.Removed)
+	for _, r := range w.Replicas {
+		if r.Answered && (len(r.Spells) == 0 || r.Spells[0].From > t) {
+			unkept = append(unkept, r.Control)
+		}
+	}
+	slices.Sort(unkept)
+	return unkept
 }
 
 // unwatched returns the breaks that are on record.
@@ -68,11 +85,19 @@ func (s *Shift) unwatched() []Break {
 // Tell puts a break into words.
 func (s *Shift) Tell(b Break) string {
 	place, when := s.Place(b.Subregions), fmt.Sprintf("from %s to %s", s.Clock(b.From), s.Clock(b.To))
-	switch {
-	case b.Unrecorded:
+	if b.Unrecorded {
 		return fmt.Sprintf("There is no record of whether a control process watched %s %s.", place, when)
-	case len(b.Unasked) > 0:
-		return fmt.Sprintf("Perhaps nobody could see %s %s: no control process was at work, unless control %v was, which does not answer now.", place, when, b.Unasked)
 	}
-	return fmt.Sprintf("Nobody could see %s %s: no control process was at work, so no alarm could be raised then.", place, when)
+	var unless []string
+	if len(b.Unasked) > 0 {
+		unless = append(unless, fmt.Sprintf("control %v was, which does not answer now", b.Unasked))
+	}
+	if len(b.Unkept) > 0 {
+		unless = append(unless, fmt.Sprintf("control %v was, of which there is no record from that time", b.Unkept))
+	}
+	if len(unless) > 0 {
+		return fmt.Sprintf("Perhaps nobody could see %s %s: no control process was at work, unless %s.", place, when, strings.Join(unless, ", or "))
+	}
+	// A disk that was put back lacks its later spells, and nothing on it shows that.
+	return fmt.Sprintf("Nobody could see %s %s: no control process was at work, so no alarm could be raised then, unless one has since been put back on an older copy of its disk.", place, when)
 }
