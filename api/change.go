@@ -43,9 +43,13 @@ func (a *Answer) relabel(l *Labeling) error {
 	listed := l.Subregions
 	for i := range a.Subregions {
 		p := &a.Subregions[i]
+		started := p.Started
 		*p = Part{Subregion: p.Subregion, Label: Complete, Retired: l.Retired[p.Subregion]}
 		if len(listed) > 0 && listed[0].Subregion == p.Subregion {
 			*p, listed = listed[0], listed[1:]
+		}
+		if started > l.From {
+			p.Started = started
 		}
 	}
 	if len(listed) > 0 {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/levee/api"
@@ -119,5 +120,17 @@ func TestOnlyItsOwnReadingReplacesAPendingEntry(t *testing.T) {
 		if (len(later.Gone.Pending) == 1) != tc.replaces || (len(earlier.Pending) == 0) != tc.replaces || (len(together.Pending) == 0) != tc.replaces {
 			t.Errorf("case %d: %+v, %+v and %+v", i, later, earlier, together)
 		}
+	}
+}
+
+func TestAStreamsAnswerSaysWhenASubregionBeganUntilItsWindowHasPassedThat(t *testing.T) {
+	var a api.Answer
+	for _, e := range []api.Event{{Answer: &api.Answer{From: 10, Subregions: []api.Part{{Subregion: 3, Started: 50}}}}, {Label: &api.Labeling{From: 20}}} {
+		if err := a.Apply(e); err != nil || !strings.HasPrefix(a.Caveat(), "subregion 3 began at") {
+			t.Errorf("%+v, %v", a, err)
+		}
+	}
+	if err := a.Apply(api.Event{Label: &api.Labeling{From: 50}}); err != nil || a.Caveat() != "" {
+		t.Errorf("%+v, %v", a, err)
 	}
 }

@@ -1055,8 +1055,9 @@ components:
       required: [subregion, label, retired, steps]
       properties:
         subregion: {type: integer}
-        label: {$ref: "#/components/schemas/Label"}
+        label: {allOf: [{$ref: "#/components/schemas/Label"}], description: "The worst of its steps since `started`. It is `unavailable` if there are none."}
         retired: {type: integer, description: Sensors with slots that are excused.}
+        started: {type: string, format: date-time, description: Present if the subregion was added after the series begins. Steps that end before then are `unavailable`.}
         steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
     Step:
       description: The readings after `from`, up to and including `to`. Its label is that of a query for all of them.

@@ -57,7 +57,7 @@ func ParseSeriesQuery(v url.Values) (q SeriesQuery, err error) {
 // Series is the reply of /v1/series. Its steps cover From < time <= To, which is
 // as much of the window as lies between the network's start and the watermark.
 type Series struct {
-	// Label is the worst of any step.
+	// Label is the worst of its trends'.
 	Label       Label   `json:"label"`
 	Watermark   Time    `json:"watermark"`
 	From        Time    `json:"from"`
@@ -70,12 +70,24 @@ type Series struct {
 	Subregions []Trend  `json:"subregions"`
 }
 
+// Caveat says in words that the series begins before some of its subregions were added, or is empty.
+func (s *Series) Caveat() string {
+	var a Answer
+	for _, t := range s.Subregions {
+		a.Subregions = append(a.Subregions, Part{Subregion: t.Subregion, Started: t.Started})
+	}
+	return a.Caveat()
+}
+
 // Trend is one subregion's share of a Series. All have the same steps.
 type Trend struct {
 	Subregion int `json:"subregion"`
-	// Label is the worst of its steps. Retired is as in a Part.
-	Label   Label  `json:"label"`
+	// Label is the worst of its steps since Started, and like a Part's says nothing of earlier times.
+	// Steps that end before then are Unavailable, and so is a trend that has no other.
+	Label Label `json:"label"`
+	// Retired and Started are as in a Part.
 	Retired int    `json:"retired"`
+	Started Time   `json:"started,omitempty"`
 	Steps   []Step `json:"steps"`
 }
 

@@ -88,6 +88,9 @@ func figure(x *float64, decimals int, none string) string {
 func printSeries(out io.Writer, s *api.Series) error {
 	fmt.Fprintf(out, "%s: %s in %s, in steps of %v up to %v\n", strings.ToUpper(string(s.Label)), s.Query.Kind, s.Query.Unit,
 		api.Duration(s.StepSeconds*float64(time.Second)), s.To)
+	if caveat := s.Caveat(); caveat != "" {
+		fmt.Fprintf(out, "Note that %s.\n", caveat)
+	}
 	fmt.Fprintf(out, "OVER is readings %s. RISE is the mean's gain in a minute since the step before.\n\n", s.Query.Limits())
 	t := newTable(out, "SUBREGION", "UP TO", "COUNT", "LOWEST", "MEAN", "HIGHEST", "RISE", "OVER", "MISSING", "LABEL")
 	for _, trend := range s.Subregions {
@@ -110,6 +113,9 @@ func printSeriesCSV(out io.Writer, s *api.Series) error {
 	records := [][]string{{"subregion", "from", "to", "kind", "unit", "count", "lowest", "mean", "highest", "over", "over_by_band", "missing", "label", "reason"}}
 	for _, trend := range s.Subregions {
 		for _, step := range trend.Steps {
+			if step.From+1 < trend.Started && trend.Started <= step.To {
+				step.From = trend.Started - 1 // a row has only its times to say what its label covers
+			}
 			records = append(records, []string{strconv.Itoa(trend.Subregion), step.From.String(), step.To.String(), s.Query.Kind, s.Query.Unit,
 				strconv.Itoa(step.Count), figure(step.Lowest, -1, ""), figure(step.Mean, -1, ""), figure(step.Highest, -1, ""),
 				strconv.Itoa(step.Over), strconv.Itoa(step.OverByBand), strconv.Itoa(step.Missing), string(step.Label), step.Reason})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -46,5 +47,21 @@ func TestAStepWithNoReadingHasNoFiguresAndNoRise(t *testing.T) {
 	}
 	if !strings.Contains(csv.String(), ",pressure,kPa,0,,,,0,0,0,unavailable,") {
 		t.Errorf("%s", &csv)
+	}
+}
+
+func TestEveryFormSaysWhenASubregionBegan(t *testing.T) {
+	const started, said = api.Time(30_000), "subregion 3 began at 1970-01-01T00:00:30.000Z"
+	series := &api.Series{Label: api.Complete, Subregions: []api.Trend{{Subregion: 3, Started: started, Steps: []api.Step{{To: 59_999, Label: api.Complete}}}}}
+	var text, csv, watch strings.Builder
+	if printSeries(&text, series) != nil || !strings.Contains(text.String(), said) {
+		t.Errorf("%s", &text)
+	}
+	if printSeriesCSV(&csv, series) != nil || !strings.Contains(csv.String(), "3,1970-01-01T00:00:29.999Z,") {
+		t.Errorf("%s", &csv)
+	}
+	w, a := watcher{out: &watch}, &api.Answer{Label: api.Complete, Subregions: []api.Part{{Subregion: 3, Label: api.Complete, Started: started}}}
+	if errors.Join(w.update(a), w.update(a)) != nil || strings.Count(watch.String(), said) != 1 {
+		t.Errorf("%s", &watch)
 	}
 }

@@ -43,6 +43,9 @@ func (w *watcher) update(a *api.Answer) error {
 		w.shown[key] = true
 		return !before[key]
 	}
+	if caveat := a.Caveat(); caveat != "" && isNew(caveat) {
+		fmt.Fprintf(out, "window   %s\n", caveat)
+	}
 	for _, p := range a.Subregions {
 		wasComplete := before == nil && p.Label == api.Complete
 		if isNew(api.Part{Subregion: p.Subregion, Label: p.Label}) && !wasComplete {

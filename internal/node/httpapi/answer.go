@@ -88,6 +88,10 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*a
 			return nil, err
 		}
 	}
+	// A shard that did not answer has not said this, and a stream's labels do not list a part once it is complete.
+	for i := range a.Subregions {
+		a.Subregions[i].Started = cmp.Or(a.Subregions[i].Started, query.StartedAfter(s.Plan, a.Subregions[i].Subregion, q.From))
+	}
 	return a, nil
 }
 

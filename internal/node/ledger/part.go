@@ -80,9 +80,7 @@ func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Que
 	}
 	t.part.Expected = t.part.Delivered + t.part.WitnessedOnly + t.part.Silent
 	t.part.Label, t.part.Reason = t.label()
-	if start := t.ledger.plan.StartOf(t.part.Subregion); start > max(t.From, t.ledger.plan.Start) {
-		t.part.Started = start.Stamp()
-	}
+	t.part.Started = query.StartedAfter(l.plan, s, t.From)
 	a.Subregions = append(a.Subregions, t.part)
 	a.Label = t.part.Label.Worse(a.Label)
 	return nil

@@ -165,6 +165,7 @@ func (tt *trendBuilder) addCarried(from, to roster.Time) {
 func (tt *trendBuilder) trend() api.Trend {
 	t := &tt.tally
 	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.ledger.plan, t.From, t.To)}
+	trend.Started = query.StartedAfter(t.ledger.plan, trend.Subregion, t.From)
 	figures := make([][3]float64, len(tt.steps))
 	for i, found := range tt.steps {
 		step := &trend.Steps[i]
@@ -176,7 +177,9 @@ func (tt *trendBuilder) trend() api.Trend {
 		t.From, t.To = roster.TimeOf(step.From.UTC()), roster.TimeOf(step.To.UTC())
 		t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
 		step.Label, step.Reason = t.label()
-		trend.Label = step.Label.Worse(trend.Label)
+		if step.To >= trend.Started || i == len(tt.steps)-1 {
+			trend.Label = step.Label.Worse(trend.Label)
+		}
 	}
 	return trend
 }

@@ -9,7 +9,9 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -89,5 +91,43 @@ func TestASealedSeriesNeedsOnlyTheTotals(t *testing.T) {
 	want, _ := pages.Trend(q, st, 0, standing, carryOn)
 	if got, _ := sealed.Trend(q, st, 0, standing, carryOn); want.Label != api.GapsExplained || !reflect.DeepEqual(got, want) {
 		t.Fatalf("the pages give %+v\nthe totals %+v", want, got)
+	}
+}
+
+func TestAnAddedSubregionsTrendSaysWhatItsPartSays(t *testing.T) {
+	const added, begins, ends = 2, 9, 20
+	first, _ := roster.NewPlan(roster.DefaultConfig(1e15, 2))
+	plan, err := first.Amended(roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 1, Sensors: 4, From: begins}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, err := ledger.Open(plan.PeriodStart(ends), plan, disk.NewMemory(), keys.Authority{}, roster.Span{Last: added})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for period := roster.Period(begins); period < 15; period++ {
+		for _, id := range plan.Members(added) {
+			l.Enter([]ledger.Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: period}, Subregion: added, HasReading: true}}}})
+		}
+	}
+	standing := ledger.Standing{Facts: availability.Sound()}
+	for _, tc := range []struct {
+		from, to roster.Period
+		want     api.Label
+	}{{1, 15, api.Complete}, {1, begins, api.Unavailable}, {1, ends, api.GapsExplained}, {10, 15, api.Complete}} {
+		for _, length := range []roster.Period{1, 2, 100} {
+			q := query.Query{Values: roster.AllValues, From: plan.PeriodStart(tc.from), To: plan.PeriodStart(tc.to) - 1e6, Watermark: plan.PeriodStart(ends)}
+			var a api.Answer
+			l.AppendPart(&a, q, added, standing)
+			trend, _ := l.Trend(q, query.Stepping{Periods: length}, added, standing, carryOn)
+			if part := a.Subregions[0]; part.Label != tc.want || trend.Label != tc.want || trend.Started != part.Started || (trend.Started != 0) != (tc.from < begins) {
+				t.Errorf("%+v in steps of %d: the part is %+v, and the trend %s since %v", tc, length, part, trend.Label, trend.Started)
+			}
+			for _, step := range trend.Steps {
+				if step.To < plan.StartOf(added).Stamp() && step.Label != api.Unavailable {
+					t.Errorf("before it began: %+v", step)
+				}
+			}
+		}
 	}
 }

@@ -1,6 +1,9 @@
 package query
 
-import "example.com/levee/api"
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
 
 // EmptyAnswer returns the answer to q before any part is appended.
 func (q *Query) EmptyAnswer() *api.Answer { return q.EmptyAnswerIn(new(api.Answer)) }
@@ -20,4 +23,12 @@ func emptied[T any](s []T) []T {
 		return []T{}
 	}
 	return s[:0]
+}
+
+// StartedAfter returns when a subregion began, if it was added to the network after from, or else 0.
+func StartedAfter(plan *roster.Plan, subregion int, from roster.Time) api.Time {
+	if start := plan.StartOf(subregion); start > max(from, plan.Start) {
+		return start.Stamp()
+	}
+	return 0
 }

@@ -67,7 +67,7 @@ func (s *Series) Unanswered(plan *roster.Plan, sh ShardSplit, detail string) (tr
 		steps[i].Label, steps[i].Reason = api.Unavailable, sh.unanswered(detail)
 	}
 	for _, n := range sh.Subregions {
-		trends = append(trends, api.Trend{Subregion: n, Label: api.Unavailable, Steps: steps})
+		trends = append(trends, api.Trend{Subregion: n, Label: api.Unavailable, Started: StartedAfter(plan, n, s.From), Steps: steps})
 	}
 	return trends
 }

@@ -46,6 +46,8 @@ function sentence(query, answer) {
     excusing.length && `Nothing was expected of retired sensors in ${places(excusing)}.`,
     answer.label === 'complete' && 'Nothing that belongs here is missing, up to the watermark.',
     answer.from < answer.started && `The network started at ${dated(answer.started)}; nothing is known of the time before.`,
+    ...[...new Set(answer.subregions.map((p) => p.started))].map((at) =>
+      at && `Nothing is known of ${places(answer.subregions.filter((p) => p.started === at).map((p) => p.subregion))} before the start there, at ${dated(at)}.`),
     answer.pending.length && `${number(answer.pending.length)} more on the way, known so far only by band.`,
   ].filter(Boolean).join(' ');
 }

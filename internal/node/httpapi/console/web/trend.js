@@ -30,7 +30,7 @@ function riseText(steps, unit) {
 
 /** @param {HTMLElement} element @param {Series} series */
 function draw(element, series) {
-  const [{ subregion, steps }, { unit, kind, km }] = [series.subregions[0], series.query];
+  const [{ subregion, started, steps }, { unit, kind, km }] = [series.subregions[0], series.query];
   const width = Math.max(300, element.clientWidth);
   const values = steps.flatMap((s) => (s.lowest === null || s.highest === null ? [] : [s.lowest, s.highest]));
   const { x, y, lane, grid, limitLines } = axes({ width, height, unit, values, from: series.from, to: series.to, limits: status.limits[kind] });
@@ -38,7 +38,7 @@ function draw(element, series) {
   const spread = steps.map((s) => (s.lowest === null || s.highest === null ? '' : `M${x(s.from)} ${y(s.lowest)}V${y(s.highest)}H${x(s.to)}V${y(s.lowest)}z`));
   const mean = steps.map((s, i) => (s.mean === null ? '' : `${(steps[i - 1]?.mean ?? null) === null ? 'M' : 'L'}${x(s.from)} ${y(s.mean)}H${x(s.to)}`));
   patch(element,
-    html('h3', {}, `Trend of all ${kind} readings in subregion ${subregion}${km ? `, at km ${km}` : ''}`, riseText(steps, unit)),
+    html('h3', {}, `Trend of all ${kind} readings in subregion ${subregion}${km ? `, at km ${km}` : ''}`, riseText(steps.filter((s) => s.to >= (started ?? '')), unit)),
     svg('svg', { width, height, role: 'img', 'aria-label': `The lowest, mean and highest ${kind} in subregion ${subregion}` },
       grid, svg('path', { class: 'spread', d: spread.join('') }), svg('path', { class: 'mean', d: mean.join('') }), limitLines,
       steps.map((s) => svg('rect', { class: `step ${s.label}`, x: x(s.from), y: lane - 4, width: x(s.to) - x(s.from), height: 8 },
@@ -46,7 +46,7 @@ function draw(element, series) {
     html('div', { class: 'key' },
       html('span', {}, keySymbol(svg('path', { class: 'mean', d: 'M0 7H14' })), 'mean'),
       html('span', {}, keySymbol(svg('path', { class: 'spread', d: 'M0 1H14V13H0z' })), 'lowest to highest'),
-      html('span', {}, keySymbol(svg('rect', { class: `step ${series.label}`, y: 3, width: 14, height: 8 })), `each step's label; the worst is ${series.label}`)));
+      html('span', {}, keySymbol(svg('rect', { class: `step ${series.label}`, y: 3, width: 14, height: 8 })), `each step's label; the worst${started ? ` since the subregion began, at ${dated(started)},` : ''} is ${series.label}`)));
 }
 
 /** A step of whole periods that cuts the network's part of a window into 60 at most. @param {string | number} from @param {string | number} to */
