@@ -22,10 +22,15 @@ So lists name a subregion in `unreachable` while a replica and one of its holder
 | The two disks | Now |
 |---|---|
 | Two replicas of three or more | The holders stand in for only one replica that cannot be compared |
-| Two replicas, of which one then lost its disk, or went back to an earlier copy | They stand in for none while a replica has yet to be compared with all the others since its start |
+| Two replicas, of which one then lost its disk, or went back to an earlier copy | Open: see below |
 | A replica and a process of the next shard | Only a replica's disk confirms a record |
 | Processes of two shards, for a revision | The operator log names both shards' subregions while a process of each is down |
 
-Two that are cut off look like two that are down, so that is the cost: lists name a shard's subregions while two of its replicas are down, or one is down and another has restarted since. That lasts until it returns, or is replaced or removed. `levee alarms` and `levee actions` then exit with 1, and `levee backup` with 3.
-Answers are not affected. A replica's sign of life has one more field. My first version marked only a disk that began empty, and so missed a rollback.
-Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway`, `TestAnotherShardsDiskDoesNotConfirmARecord` and `TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAreSilent`.
+Two that are cut off look like two that are down, so that is the cost: lists name a shard's subregions while two of its replicas are down. That lasts until one returns, or is replaced or removed. `levee alarms` and `levee actions` then exit with 1, and `levee backup` with 3.
+Answers are not affected.
+Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAnotherShardsDiskDoesNotConfirmARecord` and `TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAreSilent`.
+
+**A fix that was undone.** For the second row, a replica doubted its lists from its start until it had met every other. An older disk looks just like a restart, so after any power cut that one control machine did not come back from,
+`levee alarms` and `levee actions` exited with 1, and no backup could exit with 0. That breaks the promise that any one control process may fail, and it stopped the cases that had first shown this bug and L13.
+Doubting only an empty disk still stopped the first. The bug is the lesser: it takes all three holders out, and then both confirming disks gone. `TestKnownIssueAListLacksWhatOnlyAReplicaThatIsDownStillHas` shows it.
+A way that is left to try: have two replicas that confirm a record leave a mark on any storage node that they still reach.

@@ -40,8 +40,6 @@ type comparison struct {
 	wholeAt steady.Time
 	// stocked is set unless the process started with none of the subregion's logs, and has never had them whole.
 	stocked bool
-	// met is set once every replica has been level at one time since the start.
-	met bool
 	// level has each peer's word from when its office log was last the same.
 	level map[*peer]levelWord
 }
@@ -157,7 +155,6 @@ func (c *comparer) whole(sub *subregion) bool {
 			replicas, compared = replicas && level && !c.gossip.MayHaveMore(p.addr), compared || level && word.Compared
 		}
 	}
-	state.met = state.met || replicas
 	whole := read == len(sub.holders) || replicas && (compared || most) || most && present || c.unborn(sub)
 	if whole {
 		state.wholeAt, state.stocked = now, true

@@ -43,8 +43,6 @@ type peer struct {
 	said message.Leading
 	// unrecalled is set until it has been asked, on its present link, for the digests that were carried.
 	unrecalled bool
-	// unmet is as it last said: see comparer.unmet.
-	unmet bool
 	// sources are its claims to hold logs.
 	sources map[signedlog.Log]*catchup.Source
 }
@@ -121,7 +119,6 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 	if from != &ps.me {
 		ps.compareClock(from, said.Clock)
 		ps.comparer.hear(from, said.Records, said.Clock.Echo)
-		from.unmet = said.Unmet || from.unmet && said.Nodes == nil
 	}
 	if from.said.Ready == said.Ready && slices.Equal(from.said.Nodes, said.Nodes) {
 		return
@@ -201,7 +198,7 @@ func (ps *peers) announce() {
 		}
 	}
 	ps.hear(&ps.me, said)
-	said.Records, said.Unmet = ps.comparer.tell(), ps.comparer.anyUnmet()
+	said.Records = ps.comparer.tell()
 	for _, p := range ps.all {
 		said.Clock = ps.clock.toPeer(p)
 		ps.out.Send(p.addr, &message.Message{Leading: new(said)})

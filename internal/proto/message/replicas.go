@@ -37,8 +37,6 @@ type Leading struct {
 	Clock PeerClock
 	// Records has an entry for each subregion that it follows, once a heartbeat.
 	Records []OfficeState
-	// Unmet is set from its start until it has compared its records with every replica's.
-	Unmet bool
 }
 
 // PeerClock lets two control processes compare their clocks, as a probe and its reply do.
