@@ -109,6 +109,7 @@ paths:
             Levee-Label: {$ref: "#/components/headers/Label"}
             Levee-Watermark: {$ref: "#/components/headers/Watermark"}
             Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+            Levee-Doubts: {$ref: "#/components/headers/Doubts"}
             Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
           content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
         "503": {$ref: "#/components/responses/StrandedSeries"}
@@ -490,6 +491,9 @@ components:
     Degraded:
       description: Another replica may do better. An answer is then unavailable, and any other reply may be short or old, because this process is cut off or cannot vouch for its subregions.
       schema: {type: boolean}
+    Doubts:
+      description: "Why a list is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if the process is cut off. Of two degraded lists, keep the one with the lower number."
+      schema: {type: integer}
   requestBodies:
     AlarmNote:
       content:

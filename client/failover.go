@@ -94,6 +94,12 @@ type Reply struct {
 	Body   []byte
 }
 
+// replaces reports whether a degraded reply is to be kept instead of an earlier one. One with the status 503 is the last resort.
+func (r *Reply) replaces(earlier *Reply) bool {
+	return r.Status != http.StatusServiceUnavailable &&
+		(earlier.Status == http.StatusServiceUnavailable || api.DoubtsIn(r.Header) <= api.DoubtsIn(earlier.Header))
+}
+
 type outcome struct {
 	server *server
 	reply  *Reply
@@ -122,13 +128,13 @@ type request struct {
 // first returns the first whole reply of any of the servers.
 func (c *Client) first(ctx context.Context, servers []*server, patience time.Duration, req request) (*Reply, error) {
 	stallAfter, answers := c.stallAfter(req, patience), servers[0].answers.Load()
-	patience += c.RoundTrip() * 3 / 2
+	patient := func() time.Duration { return patience + c.RoundTrip()*3/2 } // a degraded reply may be the first to tell the round trip
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := race{waiting: servers, far: max(0, len(servers)-c.fleet.Load().near()), outcomes: make(chan outcome, len(servers)), progress: newProgress()}
 	r.ask = func(s *server) (*Reply, error) { return c.attempt(ctx, s, req, r.progress) }
 	r.askNext()
-	timer, stall := time.NewTimer(patience), time.NewTimer(stallAfter)
+	timer, stall := time.NewTimer(patient()), time.NewTimer(stallAfter)
 	defer timer.Stop()
 	defer stall.Stop()
 	for len(r.running) > 0 {
@@ -145,7 +151,7 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 				r.askNext()
 			}
 		case <-timer.C:
-			quiet := r.progress.quiet()
+			quiet, patience := r.progress.quiet(), patient()
 			if quiet >= giveUpAfter || quiet >= patience && r.fallback != nil {
 				return r.giveUp(fmt.Errorf("%s sent nothing for %v", r.running[0].base, giveUpAfter))
 			}
@@ -166,7 +172,7 @@ type race struct {
 	outcomes         chan outcome
 	progress         *progress
 	failures         []error
-	// fallback is a degraded server's answer, which stands if no better comes. One with the status 503 is the last resort.
+	// fallback is the best of the degraded replies, which stands if no better comes.
 	fallback *Reply
 	// The last far of those waiting are asked only while none has answered.
 	far      int
@@ -192,7 +198,7 @@ func (r *race) settle(o outcome) bool {
 	r.answered = r.answered || o.err == nil || refused(o.err)
 	switch {
 	case o.err == nil && o.reply.Header.Get(api.DegradedHeader) != "":
-		if r.fallback == nil || o.reply.Status != http.StatusServiceUnavailable {
+		if r.fallback == nil || o.reply.replaces(r.fallback) {
 			r.fallback = o.reply
 		}
 	case o.err == nil || final(o.err):

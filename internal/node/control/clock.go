@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -132,7 +131,8 @@ func (n *Node) MayAnswer(wall roster.Time) bool {
 func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool) {
 	n.lock(wall)
 	defer n.mu.Unlock()
-	since := n.askTime()
+	since := n.clock.Now()
+	n.askTime()
 	return func(wall roster.Time) bool {
 		n.lock(wall)
 		defer n.mu.Unlock()
@@ -144,7 +144,8 @@ func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool
 func (n *Node) CheckClockRoughly(wall roster.Time) func(wall roster.Time) (lead time.Duration, mayDate bool) {
 	n.lock(wall)
 	defer n.mu.Unlock()
-	since := n.askTime()
+	since := n.clock.Now()
+	n.askTime()
 	return func(wall roster.Time) (time.Duration, bool) {
 		n.lock(wall)
 		defer n.mu.Unlock()
@@ -152,36 +153,40 @@ func (n *Node) CheckClockRoughly(wall roster.Time) func(wall roster.Time) (lead 
 	}
 }
 
-// askTime has a few storage nodes asked, and returns the keeper's Now.
-func (n *Node) askTime() roster.Time {
+// askTime has a few storage nodes asked, and returns how many. Those that agreed last time come first, since the others will not vouch.
+func (n *Node) askTime() (asked int) {
 	const enough = 3
-	asked := 0
-	for _, node := range n.layout.holding() {
-		if !node.down && asked < enough {
-			n.probes.want(node)
-			asked++
+	for _, agreed := range []bool{true, false} {
+		for _, node := range n.layout.holding() {
+			if !node.down && asked < enough && n.clock.Agreed(node.addr.Index-n.layout.reached.First) == agreed {
+				n.probes.want(node)
+				asked++
+			}
 		}
 	}
 	n.probes.sendQueued()
-	return n.clock.Now()
+	return asked
 }
 
-// CheckAwake finds out whether the process has just woken with a clock that slept too, which shows no jump. Storage is asked only if
-// no peer is telling the time. What it returns reports whether the replies have shown that it has not, and whether to wait for more.
+// PeerWait is how long CheckAwake leaves it to the peers, whose word costs no backhaul.
+const PeerWait = 150 * time.Millisecond
+
+// CheckAwake finds out whether the process has just woken with a clock that slept too, which shows no jump. Storage is asked unless
+// a peer agrees within PeerWait. What it returns reports whether the replies have shown that it has not, and whether to wait for more.
 func (n *Node) CheckAwake(wall roster.Time) func(wall roster.Time) (awake, settled bool) {
 	n.lock(wall)
 	defer n.mu.Unlock()
-	since, asked := n.clock.Now()+1, false // a clock that stood has read the same before
+	since := n.clock.Now() + 1 // a clock that stood has read the same before
+	asked, nodes := false, 0
 	return func(wall roster.Time) (awake, settled bool) {
 		n.lock(wall)
 		defer n.mu.Unlock()
-		if !asked && n.clock.Now() >= since && !slices.ContainsFunc(n.peers.all, func(p *peer) bool { return p.echo != 0 }) {
-			n.askTime()
-			asked = true
-		}
 		answered, agreed := n.clock.RepliesSince(since)
+		if waited := n.clock.Now().Sub(since); !asked && !agreed && waited >= 0 && (waited >= PeerWait || !n.clock.PeerAgreed()) {
+			asked, nodes = true, n.askTime()
+		}
 		wrong := n.clock.Verdict().Wrong()
-		return agreed && !wrong, agreed || wrong || answered && n.Isolated()
+		return agreed && !wrong, agreed || wrong || answered && asked && nodes == 0
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
 )
 
 func TestWhileStorageIsOutOnlyAClockThatAPeerHasCheckedDatesChanges(t *testing.T) {
@@ -69,5 +71,37 @@ func TestAReplicaFindsAtOnceThatItIsAwakeWithItsPeerOrWithout(t *testing.T) {
 		}
 		b.kill(center(1))
 		b.run(time.Second)
+	}
+}
+
+func TestAPeerThatCannotVouchKeepsNoReplicaInDoubtThatItIsAwake(t *testing.T) {
+	deafen := func(b *bench) {
+		b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+			if to == center(1) {
+				return nil
+			}
+			return m
+		}
+	}
+	for name, fault := range map[string]func(*bench){
+		"deaf":          func(b *bench) { deafen(b); b.run(10 * time.Second) },
+		"just now deaf": func(b *bench) { b.run(step); deafen(b) },
+		"slow":          func(b *bench) { b.restartSkewed(disk.NewMemory(), -time.Hour); b.run(10 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t)
+			fault(b)
+			for range 10 {
+				check, awake := b.control(0).CheckAwake(b.now), false
+				for range control.PeerWait/step + 2 {
+					b.run(step)
+					awake, _ = check(b.now)
+				}
+				if !awake {
+					t.Fatalf("at %v it is still in doubt", b.now)
+				}
+			}
+		})
 	}
 }

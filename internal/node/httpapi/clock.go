@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 )
@@ -28,12 +30,15 @@ func (s *Server) refuseOnWrongClock(c *call, path string) error {
 	if err == nil {
 		return nil
 	}
+	verdict, _ := s.Node.Clock(s.Now())
 	if servedOnWrongClock[path] {
 		c.clockTrouble = err
-		c.markDoubtful()
+		if c.markDoubtful(api.ClockUnconfirmed); verdict.Wrong() {
+			c.markDoubtful(api.ClockWrong)
+		}
 		return nil
 	}
-	if verdict, _ := s.Node.Clock(s.Now()); datedRoughly[path] && !verdict.Wrong() {
+	if datedRoughly[path] && !verdict.Wrong() {
 		return nil
 	}
 	return err
@@ -96,7 +101,7 @@ func (s *Server) mayHaveSlept(c *call) bool {
 		return false
 	}
 	check, awake := s.Node.CheckAwake(s.Now()), false
-	c.await(s.Plan.Deadline+s.Node.RoundTrip(), func() (settled bool) {
+	c.await(control.PeerWait+s.Plan.Deadline+s.Node.RoundTrip()*3/2, func() (settled bool) {
 		awake, settled = check(s.Now())
 		s.Wake()
 		return settled

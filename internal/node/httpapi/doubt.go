@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/levee/api"
@@ -18,7 +19,10 @@ var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overvie
 var shardLists = []string{"nodes", "sensors", "maintenance", "alarm-events", "alarm-news", "actions", "evidence"}
 
 // markDoubtful has the client try another replica, and keep this reply if none does better.
-func (c *call) markDoubtful() { c.header().Set(api.DegradedHeader, "true") }
+func (c *call) markDoubtful(why api.Doubts) {
+	c.header().Set(api.DegradedHeader, "true")
+	c.header().Set(api.DoubtsHeader, strconv.Itoa(int(why|api.DoubtsIn(c.header()))))
+}
 
 // markIfBehind marks any reply without a label that comes from a process which is cut off, or may have just woken.
 func (s *Server) markIfBehind(c *call, r route) {
@@ -27,9 +31,15 @@ func (s *Server) markIfBehind(c *call, r route) {
 	if !public && (!betweenShards || !slices.Contains(shardLists, name)) {
 		return
 	}
-	// News is asked for again and again, so what one reply lacks comes with the next.
-	if s.Node.MayBeBehind() || name != "alarm-news" && s.mayHaveSlept(c) {
-		c.markDoubtful()
+	switch {
+	case s.Node.MayBeBehind():
+		c.markDoubtful(api.CutOff)
+	case name == "alarm-news": // it is asked for again and again, so what one reply lacks comes with the next
+	case s.mayHaveSlept(c):
+		c.markDoubtful(api.ClockUnconfirmed)
+	}
+	if c.header().Get(api.DegradedHeader) != "" {
+		markRoundTrip(c, s.Node.RoundTrip()) // the other replica's list may wait for storage
 	}
 }
 
@@ -39,7 +49,7 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 		return nil
 	}
 	if slices.ContainsFunc(unreachable, s.Plan.Owned(s.Index).Contains) {
-		c.markDoubtful()
+		c.markDoubtful(api.MayLackRecords)
 	}
 	return unreachable
 }

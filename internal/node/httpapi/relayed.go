@@ -35,7 +35,7 @@ func newRecordCall[T any](name string, list func(*Server) []T) recordCall[T] {
 	return recordCall[T]{name, func(s *Server, c *call, _ struct{}) (recordList[T], error) {
 		doubted := s.ownDoubts()
 		if len(doubted) > 0 && strings.HasPrefix(c.URL.Path, shardPrefix) {
-			c.markDoubtful()
+			c.markDoubtful(api.MayLackRecords)
 		}
 		return recordList[T]{Control: s.Index, Life: s.life, Records: list(s), Doubted: doubted}, nil
 	}}

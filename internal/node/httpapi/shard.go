@@ -149,7 +149,7 @@ func collectNoting[T any](s *Server, c *call, op shardCall[[]int, []T], subregio
 		}
 	}
 	if behind != nil {
-		c.markDoubtful()
+		c.markDoubtful(api.MayLackRecords)
 	}
 	return all, unreachable, behind
 }

@@ -36,6 +36,8 @@ func TestAStrandedReplicaGivesItsAnswerWith503(t *testing.T) {
 	}
 	if resp, _ := w.request("GET", "/v1/alarms", viewerToken, ""); resp.StatusCode != http.StatusOK || resp.Header.Get(api.DegradedHeader) == "" {
 		t.Errorf("its alarms pass for the latest: %s %v", resp.Status, resp.Header)
+	} else if api.DoubtsIn(resp.Header) < api.CutOff {
+		t.Errorf("its alarms may be preferred to those of a replica that is not cut off: %v", resp.Header)
 	}
 	if a := must(w.client(0, 1).Query(t.Context(), q)); a.Label != api.Complete {
 		t.Errorf("with a replica: %+v", a.Subregions)

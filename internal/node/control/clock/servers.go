@@ -241,6 +241,14 @@ func (k *Keeper) RepliesSince(since roster.Time) (answered, agreed bool) {
 	return answered, agreed
 }
 
+// Agreed reports whether a storage node's latest reply agreed with the wall clock.
+func (k *Keeper) Agreed(node int) bool { return k.storage[node].verdict == InStep }
+
+// PeerAgreed is Agreed for any peer.
+func (k *Keeper) PeerAgreed() bool {
+	return slices.ContainsFunc(k.peers, func(p peer) bool { return p.verdict == InStep })
+}
+
 // MayDate reports whether a change may be dated by the wall clock. That takes the word of a server that was asked
 // at a time or later, since the machine may just have woken. A process that has started
 // while storage is out has no verdict, but a peer can check it.

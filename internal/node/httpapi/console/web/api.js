@@ -93,7 +93,7 @@ export async function request(path, timeout, init = {}, received = () => {}, fro
       const response = await send(path, { ...init, signal }, from);
       const body = await bodyOf(response, received);
       // A process that is cut off gives its answer with 503. That stands unless the page finds a better process.
-      if (response.ok || !(await moves())) return { body, degraded: response.headers.has('Levee-Degraded') };
+      if (response.ok || !(await moves())) return { body, degraded: response.headers.has('Levee-Degraded'), doubts: Number(response.headers.get('Levee-Doubts')) };
     } catch (error) {
       if ((error instanceof Problem && error.final) || !(await moves())) throw error;
     }
@@ -101,15 +101,15 @@ export async function request(path, timeout, init = {}, received = () => {}, fro
 }
 
 /**
- * Returns a reply's JSON, with `degraded` set if the server has marked the reply so.
+ * Returns a reply's JSON, with `degraded` and `doubts` set if the server has marked the reply so.
  * @param {string} path @param {URLSearchParams | Record<string, string>} [params] @param {number} [timeout] @param {string} [from] @returns {Promise<any>}
  */
 export async function get(path, params = {}, timeout = 5000, from) {
-  const { body, degraded } = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, (size) => {
+  const { body, degraded, doubts } = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, (size) => {
     if (size > maxJSON) throw tooLarge();
   }, from);
   if (!body.type.includes('json')) throw new Problem(0, unexplained(200));
-  return Object.assign(JSON.parse(await body.text()), degraded && { degraded });
+  return Object.assign(JSON.parse(await body.text()), degraded && { degraded, doubts });
 }
 
 /** The body must have a request_id, since it may be sent to several processes. @param {string} path @param {unknown} body @param {AbortSignal} signal */

@@ -84,10 +84,23 @@ async function statusOf(from) {
   const found = await get('v1/status', { subregions: '0' }, patience, from);
   // A process that is cut off or has a wrong clock says so of itself.
   const { state, reason } = ownEntry(found);
-  return state === 'up' ? found : Promise.reject(Object.assign(new Problem(503, reason ?? state), { found }));
+  return state === 'up' ? found : Promise.reject(Object.assign(new Problem(503, reason ?? state), { found, from }));
 }
 
-/** Moves to another control process if the one in use fails or is unfit, and another is well. */
+/** @typedef {Status & {doubts?: number}} Doubted */
+/** @typedef {{found?: Doubted, from: string}} Unfit */
+
+/** Of processes that are all unfit, returns the one with the least doubts, and of equals the one in use. @param {Status} inUse @param {Unfit[]} others */
+function leastUnfit(inUse, others) {
+  /** @type {readonly [string, Doubted]} */
+  let best = [server, inUse];
+  for (const { found, from } of others) {
+    if (found?.doubts && found.doubts < (best[1].doubts ?? 0) && ownEntry(found).state !== 'removed') best = [from, found];
+  }
+  return best;
+}
+
+/** Moves to another control process if the one in use fails or is unfit, and another is better. */
 async function statusOfAny() {
   try {
     return await statusOf(server);
@@ -96,7 +109,7 @@ async function statusOfAny() {
     if (error instanceof Problem && error.final) throw error;
     const others = (unfit?.controls ?? controls).flatMap((c) => (c.url && c.control !== (unfit ?? status)?.control ? [c.url] : []));
     const [address, found] = await Promise.any(others.map(async (url) => /** @type {const} */ ([url, await statusOf(url)])))
-      .catch(() => (unfit ? /** @type {const} */ ([server, unfit]) : Promise.reject(error)));
+      .catch(({ errors }) => (unfit ? leastUnfit(unfit, errors) : Promise.reject(error)));
     if (address !== server) useServer(address);
     return found;
   }

@@ -1,0 +1,26 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+)
+
+// DoubtsHeader says why a list has the DegradedHeader, as the sum of its Doubts.
+const DoubtsHeader = "Levee-Doubts"
+
+// Doubts is a set of reasons to ask another replica. Of two replies, that with the lower number is the better.
+type Doubts int
+
+// Each reason is graver than all those before it together.
+const (
+	ClockUnconfirmed Doubts = 1 << iota
+	ClockWrong
+	MayLackRecords
+	CutOff
+)
+
+// DoubtsIn returns those that a reply's headers give, if any.
+func DoubtsIn(h http.Header) Doubts {
+	sum, _ := strconv.Atoi(h.Get(DoubtsHeader))
+	return Doubts(sum)
+}

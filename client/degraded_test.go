@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+)
+
+// doubting gives its doubts as its list.
+func doubting(doubts api.Doubts) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.DegradedHeader, "true")
+		w.Header().Set(api.DoubtsHeader, fmt.Sprint(doubts))
+		_, _ = fmt.Fprint(w, doubts)
+	}
+}
+
+func TestTheBestOfSeveralDegradedListsStands(t *testing.T) {
+	ranked := []api.Doubts{api.ClockUnconfirmed, api.ClockUnconfirmed | api.ClockWrong, api.MayLackRecords, api.CutOff}
+	for _, a := range ranked {
+		for _, b := range ranked {
+			reply, err := connect(t, time.Hour, doubting(a), doubting(b)).Do(t.Context(), http.MethodGet, "/v1/alarms", nil)
+			if err != nil || string(reply.Body) != fmt.Sprint(min(a, b)) {
+				t.Errorf("of %d and %d: %+v, %v", a, b, reply, err)
+			}
+		}
+	}
+}
+
+func TestADegradedListLeavesTheOtherReplicaTimeToAskStorage(t *testing.T) {
+	const patience = 100 * time.Millisecond
+	c := connect(t, patience, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.RoundTripHeader, "60000")
+		doubting(api.CutOff)(w, r)
+	}, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(3 * patience)
+		well(w, r)
+	})
+	if reply, err := c.Do(t.Context(), http.MethodGet, "/v1/alarms", nil); err != nil || string(reply.Body) != answer {
+		t.Errorf("got %+v, %v", reply, err)
+	}
+}
