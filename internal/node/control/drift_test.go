@@ -65,3 +65,21 @@ func TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	slow, right := b.restartSkewed(disk.NewMemory(), 0), &skewed{b.control(0), 0}
+	for b.run(10 * time.Second); slow.by > -30*time.Second; b.run(step) {
+		slow.by -= step / 5
+	}
+	for n := range b.plan.Subregions() {
+		b.kill(store(n))
+	}
+	for range 4 {
+		b.run(15 * time.Second)
+		if ack, ahead, other := right.mayDate(b); !ack || ahead != 0 || !other {
+			t.Errorf("the right clock dates an acknowledgement: %v, and %v ahead, and any change: %v", ack, ahead, other)
+		}
+	}
+}

@@ -4,17 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
 // ActOnAlarm acknowledges or clears one episode of an alarm, as it was shown. It calls
-// confirmed once the action is on two disks.
+// confirmed once the action is on two disks. An acknowledgement must have passed MayAcknowledge where it was taken.
 func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, by *revision.Bearer, confirmed func()) error {
 	step, known := map[string]alarm.Step{api.VerbAck: alarm.Acknowledge, api.VerbClear: alarm.Clear}[a.What]
 	if !known {
@@ -29,10 +31,31 @@ func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, by *re
 	n.lock(now)
 	defer n.mu.Unlock()
 	given := n.clock.given(a)
-	if given < n.clock.Date() && slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > given }) {
-		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
+	if step == alarm.Clear && given < n.clock.Date() {
+		if err := refuseAfterNews(e, given, roster.Never); err != nil {
+			return err
+		}
 	}
 	n.office.record(n.layout.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a), Asker: n.withdrawer.asker(by)}, confirmed)
+	return nil
+}
+
+// MayAcknowledge refuses an episode that has had news since its operator acted, which was so long ago.
+// The action's date cannot tell that, since it may be by another clock: see CheckClockRoughly.
+func (n *Node) MayAcknowledge(now roster.Time, e alarm.Episode, waited time.Duration) error {
+	if waited <= promptWithin {
+		return nil
+	}
+	n.lock(now)
+	defer n.mu.Unlock()
+	// News that is dated well ahead is by a faster clock, and would refuse every try until this one had reached it.
+	return refuseAfterNews(e, n.clock.Date().Add(-waited), n.clock.Date().Add(clock.Tolerance))
+}
+
+func refuseAfterNews(e alarm.Episode, after, until roster.Time) error {
+	if slices.ContainsFunc(e.Events, func(ev alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > after && ev.At <= until }) {
+		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
+	}
 	return nil
 }
 

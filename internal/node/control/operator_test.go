@@ -34,9 +34,11 @@ func TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee(t *testin
 		"another's ack meanwhile": {waited: 5 * time.Second, edit: func(e *alarm.Episode, _ *api.Action) {
 			e.Events = append(e.Events, alarm.Event{At: e.Opened.Add(8 * time.Second), Step: alarm.Acknowledge})
 		}},
-		"an unknown verb": {edit: func(_ *alarm.Episode, a *api.Action) { a.What = "mute" }, refusal: "use ack or clear"},
-		"no events":       {edit: func(e *alarm.Episode, _ *api.Action) { e.Events = nil }, refusal: "never raised"},
-		"another shard's": {edit: func(e *alarm.Episode, _ *api.Action) { e.Subregion = 9 }, refusal: "another control shard"},
+		"dated by a slower clock": {edit: func(_ *alarm.Episode, a *api.Action) { a.At -= 60_000 }},
+		"a clear that waited":     {edit: func(_ *alarm.Episode, a *api.Action) { a.What, a.At = api.VerbClear, a.At-11_000 }, refusal: "has had news"},
+		"an unknown verb":         {edit: func(_ *alarm.Episode, a *api.Action) { a.What = "mute" }, refusal: "use ack or clear"},
+		"no events":               {edit: func(e *alarm.Episode, _ *api.Action) { e.Events = nil }, refusal: "never raised"},
+		"another shard's":         {edit: func(e *alarm.Episode, _ *api.Action) { e.Subregion = 9 }, refusal: "another control shard"},
 	} {
 		r := newRig(t)
 		r.office.raise(r.sub, alarm.Finding{Kind: api.NodeDown})
@@ -45,7 +47,10 @@ func TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee(t *testin
 		if tc.edit != nil {
 			tc.edit(&e, &a)
 		}
-		err := r.ActOnAlarm(r.now(), e, a, nil, nil)
+		err := r.MayAcknowledge(r.now(), e, tc.waited)
+		if err == nil {
+			err = r.ActOnAlarm(r.now(), e, a, nil, nil)
+		}
 		r.Synced(r.now(), r.office.syncs)
 		switch {
 		case tc.refusal == "" && (err != nil || len(r.Actions()) != 1 || len(r.AlarmEvents()) != 2):

@@ -170,6 +170,7 @@ var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *
 func actOnAlarm(what string) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
 		var note api.AlarmNote
+		came := s.Now()
 		taken, err := s.readNote(c, maxAlarmNote, &note)
 		if err != nil {
 			return err
@@ -192,6 +193,11 @@ func actOnAlarm(what string) func(*Server, *call) error {
 				return err
 			}
 		}
+		if what == api.VerbAck {
+			if err := s.mayAcknowledge(members, came); err != nil {
+				return err
+			}
+		}
 		failures := make(chan error, len(members))
 		for _, e := range members {
 			go func() {
@@ -207,6 +213,17 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		}
 		return s.confirm(c, action)
 	}
+}
+
+// mayAcknowledge refuses an alarm that has had news since the request came.
+func (s *Server) mayAcknowledge(members alarm.Incident, came roster.Time) error {
+	for _, e := range members {
+		now := s.Now()
+		if err := s.Node.MayAcknowledge(now, e, now.Sub(came)); err != nil {
+			return problem(http.StatusConflict, "%v", err)
+		}
+	}
+	return nil
 }
 
 // asShown returns what an operator's action covers. Clearing ends every cause

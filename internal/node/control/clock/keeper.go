@@ -46,8 +46,8 @@ type Keeper struct {
 	// reported is a time that the sensors have reached. It is kept up only while other clocks are behind now.
 	reported roster.Time
 	verdict  Verdict
-	// passed is the time that was known to have passed at the start.
-	passed roster.Time
+	// passed is the time that was known to have passed at the start, and seconded the last reading that was Seconded.
+	passed, seconded roster.Time
 	// reached is the newest slot that most of the roster had reported, when that was last looked up.
 	reached roster.Time
 	// jumped is set from a jump until the clock is next found InStep, and checked from then until it jumps or is found Wrong.

@@ -70,12 +70,36 @@ func TestARoughDateIsTheSameWhicheverPeerAnswersFirst(t *testing.T) {
 		hear(1)
 		wall = wall.Add(time.Second)
 		k.Read(wall)
-		if _, ok := k.RoughLead(k.Now()); ok {
+		if _, ok := k.RoughLead(k.Now(), 0); ok {
 			t.Error("no peer has answered since")
 		}
 		hear(first)
-		if lead, ok := k.RoughLead(k.Now()); !ok || lead != -2*time.Minute {
+		if lead, ok := k.RoughLead(k.Now(), 0); !ok || lead != -2*time.Minute {
 			t.Errorf("after peer %d: %v, %v", first, lead, ok)
+		}
+	}
+}
+
+func TestARoughDateIsNeverByAClockThatIsKnownToBeBehind(t *testing.T) {
+	const passed = roster.Time(1.8e18)
+	wall := passed.Add(time.Hour)
+	for name, tc := range map[string]struct {
+		own              Verdict
+		seconded, logged roster.Time
+		want             time.Duration
+	}{
+		"nothing is known":           {want: -time.Minute},
+		"found slow":                 {own: Slow},
+		"before storage's last word": {seconded: wall.Add(-10 * time.Second)},
+		"before the last action":     {logged: wall.Add(-10 * time.Second)},
+		"just before it":             {logged: wall.Add(-59 * time.Second), want: -59*time.Second + 2*time.Millisecond},
+		"an action from the future":  {logged: wall.Add(time.Hour), want: -time.Minute},
+	} {
+		k := NewKeeper(wall, passed, 3, 3)
+		k.seconded = tc.seconded
+		k.ComparePeer(0, k.Now(), wall.Add(-time.Minute), Standing{Verdict: tc.own})
+		if lead, ok := k.RoughLead(k.Now(), tc.logged); !ok || lead != tc.want {
+			t.Errorf("%s: %v, %v", name, lead, ok)
 		}
 	}
 }

@@ -32,6 +32,9 @@ func (k *Keeper) decide() {
 		k.checked, k.wasSlow = false, true
 	case InStep:
 		k.now, k.jumped, k.checked = max(k.now, k.wall), false, true
+		if k.Seconded() {
+			k.seconded = k.wall
+		}
 		if k.wasSlow {
 			k.wasSlow, k.rationedFrom = false, k.now
 		}

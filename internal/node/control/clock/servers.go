@@ -31,7 +31,7 @@ type opinion struct {
 type peer struct {
 	opinion
 	own Standing
-	// drifted is set if the two clocks have parted little by little, so that either may be to blame.
+	// drifted is set if the two clocks have parted little by little, and nothing has shown which is to blame.
 	drifted bool
 }
 
@@ -79,7 +79,8 @@ func (k *Keeper) ComparePeer(index int, sent, theirs roster.Time, own Standing) 
 	}
 	before := p.opinion
 	gradual := (before.verdict == InStep || p.drifted) && (o.lead-before.lead).Abs() <= Tolerance
-	*p = peer{o, own, o.verdict.Wrong() && gradual && !own.Jumped}
+	blamed := own.Jumped || own.Verdict.Wrong() && k.Seconded()
+	*p = peer{o, own, o.verdict.Wrong() && gradual && !blamed}
 	if own.Verdict == InStep && (o.verdict == Slow || p.drifted) {
 		k.noteChange(before, &p.opinion)
 	}
@@ -264,15 +265,19 @@ func (k *Keeper) MayDate(since roster.Time) bool {
 
 // RoughLead is MayDate for a change that must go on while nothing can show which clock is right. It returns how far
 // the date for that is ahead of the wall clock. A peer that is in step gives it. Otherwise it is the earliest by the clocks of the control
-// processes, but for those that are before what is known to have passed. So while one is right, no date is in the future.
-func (k *Keeper) RoughLead(since roster.Time) (_ time.Duration, ok bool) {
+// processes, but for those that have been found slow, or are before what is known to have passed. So while one is right, no date is in the future.
+// The latest change, which was dated logged, counts as passed unless no clock has reached it.
+func (k *Keeper) RoughLead(since, logged roster.Time) (_ time.Duration, ok bool) {
 	if k.MayDate(since) {
 		return 0, true
 	}
 	leads, answered := []time.Duration{0}, false
 	for _, p := range k.peers {
-		if p.verdict != Unchecked {
-			leads, answered = append(leads, p.lead), answered || p.sent >= since
+		if p.verdict == Unchecked {
+			continue
+		}
+		if answered = answered || p.sent >= since; p.own.Verdict != Slow {
+			leads = append(leads, p.lead)
 		}
 	}
 	if k.verdict != Unchecked || !answered {
@@ -282,10 +287,14 @@ func (k *Keeper) RoughLead(since roster.Time) (_ time.Duration, ok bool) {
 		return lead, true
 	}
 	slices.Sort(leads)
-	if i := slices.IndexFunc(leads, func(lead time.Duration) bool { return k.wall.Add(lead+Tolerance) >= k.passed }); i >= 0 {
-		return leads[i], true
+	passed := max(k.passed, k.seconded)
+	for _, floor := range []roster.Time{max(passed, logged), passed} {
+		if i := slices.IndexFunc(leads, func(lead time.Duration) bool { return k.wall.Add(lead+Tolerance) >= floor }); i >= 0 {
+			// The date is taken when the change comes, and the log counts milliseconds.
+			return max(leads[i], floor.Sub(k.WallAt(since))+2*time.Millisecond), true
+		}
 	}
-	return k.passed.Sub(k.wall), true
+	return passed.Sub(k.wall), true
 }
 
 func (k *Keeper) peersSay() (v voice) {
