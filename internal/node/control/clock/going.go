@@ -16,6 +16,9 @@ const longestGap = time.Second
 // stands, what other servers said of it earlier cannot be told from what they say now.
 const standSlack = 50 * time.Millisecond
 
+// plainStep is a step back that the Keeper cannot fail to see as a jump, whatever has passed since its last reading.
+const plainStep = 2 * Tolerance
+
 // KeepGoing returns a wall clock that cannot stand still while the process runs, since all timed work would stop with it.
 // Once the wall clock has fallen behind half the monotonic clock's pace, the readings go on at that pace.
 // They are then those of a slow clock, which the Keeper finds out. The result is safe for concurrent use.
@@ -37,8 +40,10 @@ func paced(wall func() roster.Time, monotonic func() steady.Time, slack, stepBac
 		moved := now.Sub(last)
 		lost += min(at.Sub(lastAt), longestGap)/2 - moved
 		switch last, lastAt = now, at; {
-		case lost <= 0 || moved > Tolerance || moved < -stepBack: // it runs again, or has been set
+		case moved > Tolerance, moved < -stepBack, lost <= 0 && added > plainStep: // it has been set, or runs again after long
 			lost, added = 0, 0
+		case lost <= 0: // it runs again, and the readings keep their pace until it has caught up with them
+			lost, added = 0, max(0, added+lost)
 		case lost > slack:
 			lost, added = slack, added+lost-slack
 		}

@@ -39,3 +39,36 @@ func TestOnlyAClockThatAllButStandsIsMovedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatRunsAgainStepsBackOnlyByAJump(t *testing.T) {
+	for stop := beat; stop < 20*time.Second; stop += beat {
+		var elapsed time.Duration
+		wall := func() roster.Time { return roster.Time(1.8e18).Add(max(0, elapsed-stop)) }
+		read := KeepGoing(wall, func() steady.Time { return steady.Start.Add(elapsed) })
+		for last := read(); elapsed < stop+3*plainStep; elapsed += beat {
+			now := read()
+			if back := last.Sub(now); back > 0 && back <= Tolerance {
+				t.Errorf("after a stop of %v it steps back by %v", stop, back)
+			}
+			last = now
+		}
+		if added := read().Sub(wall()); added != 0 {
+			t.Errorf("after a stop of %v, %v stays added", stop, added)
+		}
+	}
+}
+
+func TestASmallStepBackAddsToASmallLag(t *testing.T) {
+	const wall, lag = roster.Time(1.8e18), Tolerance * 3 / 4
+	k := NewKeeper(wall, wall, 3, 3)
+	after := func(reading roster.Time) Verdict {
+		k.Read(reading)
+		for node := range 3 {
+			k.Compare(node, k.Now(), wall.Add(lag))
+		}
+		return k.Verdict()
+	}
+	if before, back, right := after(wall), after(wall.Add(-lag)), after(wall.Add(lag)); before != InStep || back != Slow || right != InStep {
+		t.Errorf("it is %v, then %v after the step, and %v once it is put right", before, back, right)
+	}
+}

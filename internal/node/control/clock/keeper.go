@@ -41,6 +41,8 @@ type Keeper struct {
 	// wall is the latest reading of the wall clock. doubted is what now was at the start, or
 	// at the last jump.
 	wall, doubted roster.Time
+	// setBack is how far the very last reading was before wall, after a step back that was too small to be a jump.
+	setBack time.Duration
 	// firstDoubted is the first of the latest doubts that followed each other with no verdict, and no rest, between.
 	firstDoubted roster.Time
 	// reported is a time that the sensors have reached. It is kept up only while other clocks are behind now.
@@ -151,8 +153,10 @@ func (k *Keeper) WallAt(t roster.Time) roster.Time { return k.wall.Add(t.Sub(k.n
 // Readings may come a little out of order.
 func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 	passed := wall.Sub(k.wall)
+	k.setBack = max(0, -passed)
 	switch {
 	case passed.Abs() > Tolerance:
+		k.setBack = 0
 		k.wall, k.jumped, k.arrears = wall, true, afterJump(wall, wall.Sub(k.now))
 		k.now++ // what is sent from here on can be told from what was sent before
 		k.doubt()

@@ -127,7 +127,7 @@ func (k *Keeper) follow(before opinion, sent, theirs roster.Time) (_ opinion, ok
 	o := before
 	o.verdict, o.lead, o.wall, o.sent = InStep, theirs.Sub(k.wall), k.wall, sent
 	switch {
-	case o.lead > Tolerance:
+	case o.lead > Tolerance-k.setBack: // windows are set by the last reading
 		o.verdict = Slow
 	case o.lead < -Tolerance-doubt:
 		o.verdict = Fast
