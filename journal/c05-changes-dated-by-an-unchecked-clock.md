@@ -23,7 +23,7 @@ judge late readings beside those before them. `TestRulesThatAreDatedAheadJudgeLa
 
 - A retirement that another shard passed to a woken replica began by the stopped clock, and a silence from before it was `complete`. That replica now has its own clock vouched for too, at one more round trip. `TestAnOrderPassedToAWokenReplicaExcusesNoPast`.
 - `levee tokens rotate` and `levee rekey` dated a token's end by the operator's machine, so a slow one withdrew confirmed actions. They now ask the control center. If it cannot tell, they go on and say so,
-  since a stolen token must be ended in any case. The date is then no earlier than the last entry of the operator log, so nothing that is listed there is withdrawn. An unchecked control clock would not do, since a fast one lets a thief's actions stand.
+  since a stolen token must be ended in any case. The date is then no earlier than the last entry of the operator log, so nothing that is listed there is withdrawn. An entry that is ahead of the control clock is passed over, as a model tester of this fix pointed out. An unchecked control clock would not do, since a fast one lets a thief's actions stand.
   `TestTheRootDatesATokensEndByTheControlCentersClock`, `TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction`. A root that can read no log cannot tell a slow clock from a right one an hour earlier: `TestKnownIssueARootThatCanReadNothingDatesByItsOwnClock`.
 - The fix itself stopped acknowledgements once the replicas had drifted 2 s apart with storage out. A first mend let them go on up to a minute apart. Now acknowledgements and notes go on at any distance, and after jumps too.
   They get the earliest date by the control clocks that is not before what the disk shows to have passed. While one clock is right that is never in the future, where it would drag the alarm's later records along. It can be early by as long as storage has been out.

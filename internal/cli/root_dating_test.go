@@ -29,12 +29,13 @@ func datedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (early time.
 	if err != nil {
 		t.Fatal(err)
 	}
+	byFastClock := api.TimeOf(time.Now().AddDate(0, 0, 40))
 	center := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch now := api.TimeOf(time.Now().Add(time.Hour)); {
 		case !answers && !strings.HasPrefix(r.URL.Path, "/v1/revisions"):
 			http.NotFound(w, r)
 		case r.URL.Path == "/v1/actions":
-			replying(http.StatusOK, api.Actions{Actions: []api.Action{{At: now, What: api.VerbAck}}})(w, r)
+			replying(http.StatusOK, api.Actions{Actions: []api.Action{{At: now, What: api.VerbAck}, {At: byFastClock, What: api.VerbAck}}})(w, r)
 		default:
 			replying(http.StatusOK, api.Status{Now: now, Clock: clock})(w, r)
 		}
@@ -69,7 +70,7 @@ func TestTheRootDatesATokensEndByTheControlCentersClock(t *testing.T) {
 
 func TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction(t *testing.T) {
 	early, printed := datedAtRoot(t, api.ClockStatus{Reason: "it has just started"}, true)
-	if early > time.Second || !strings.Contains(printed, "this machine's clock") {
+	if early > time.Second || early < -time.Hour || !strings.Contains(printed, "this machine's clock") {
 		t.Errorf("it is dated %v early: %s", early, printed)
 	}
 }

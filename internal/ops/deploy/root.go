@@ -13,6 +13,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/keys"
@@ -115,14 +116,20 @@ func (r *Root) CheckTime(ctx context.Context) error {
 }
 
 // newestAction returns the latest date in the operator log, which is served under any clock, or 0 if that cannot be read.
+// It passes over dates that the control center's clock has not reached, since a token's end in the future would let a thief's actions stand.
 func newestAction(ctx context.Context, dir string) (newest api.Time) {
 	control, err := client.Open(dir)
 	if err != nil {
 		return 0
 	}
 	defer control.Close()
-	if log, err := control.Actions(ctx); err == nil {
-		for _, a := range log.Actions {
+	log, err := control.Actions(ctx)
+	if err != nil {
+		return 0
+	}
+	status, err := control.Status(ctx, 0)
+	for _, a := range log.Actions {
+		if err != nil || a.At.UTC().Sub(status.Now.UTC()) <= clock.Tolerance {
 			newest = max(newest, a.At)
 		}
 	}
