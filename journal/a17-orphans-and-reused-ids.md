@@ -14,6 +14,7 @@ An episode that was opened under two numbers has the second in `includes`, and a
 **A second fix.** A replica that was cut off counted on for 30 s, and one on an old disk counted on from holders that were as old. A model tester saw `control-down-0-1` used twice in that way. Holders cannot show what a silent replica has written.
 So a process now counts on only while it hears every other replica, and has been level with it since its last silence. All ids that are given while a replica is down therefore end in ten digits.
 `TestReplicasThatCannotHearEachOtherGiveTwoAlarmsTwoIDs`, `TestAReplicaOnAnOldDiskReusesNoIDThoughItsHoldersAreAsOld`.
+A replica still counts on in a cut's first second. By the time of a separate episode the other has stopped counting: `TestAnAlarmRaisedAsACutBeginsKeepsItsID`.
 
 **Left.** If every disk that had an alarm's record is lost or put back, the network cannot tell that from a history without the alarm, and counts on. `TestKnownIssueAnIDIsUsedAgainOnceEveryDiskIsPutBack`.
 

@@ -15,6 +15,7 @@ The early date was taken for a long wait, in which the alarm had had news.
 **Cost.** If the right clock then goes wrong too, in the same outage, its verdict stands as a lone replica's does.
 
 **What stays.** If a clock falls behind only during the outage, nothing shows which is right. The date is then early by up to that lag. If the token was revoked within the lag, where neither replica could hear of it, its acknowledgement stands.
-The later date would have the opposite fault with a fast clock, and withdraw what was rightly confirmed.
+The later date would have the opposite fault with a fast clock, and withdraw what was rightly confirmed. The two histories have the same disks and messages, so no rule serves both.
+`TestKnownIssueARevokedTokensAcknowledgementStandsIfASlowClockDatesIt`.
 
-**Tests.** `TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne`, `TestARoughDateIsNeverByAClockThatIsKnownToBeBehind`, `TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee`.
+**Tests.** `TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement` now has each acknowledgement taken. `TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne`, `TestARoughDateIsNeverByAClockThatIsKnownToBeBehind`, `TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee`.

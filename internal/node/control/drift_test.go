@@ -1,11 +1,17 @@
 package control_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/revision"
 )
 
 // outageWithClocksApart has control 1's clock come to be so far ahead of control 0's while all storage is out.
@@ -41,6 +47,24 @@ func (s *skewed) mayDate(b *bench) (ack bool, ahead time.Duration, other bool) {
 	return ack, s.by + lead, exactly(b.now.Add(s.by))
 }
 
+// acknowledge has the outage's alarm acknowledged, with a date so far ahead of the true time, and expects that to be taken.
+func (s *skewed) acknowledge(b *bench, ahead time.Duration, by *revision.Bearer) {
+	b.t.Helper()
+	outage := func() alarm.Episode {
+		all := s.Episodes()
+		i := slices.IndexFunc(all, func(e alarm.Episode) bool { return e.Open() && e.Kind == alarm.Isolation })
+		if i < 0 {
+			b.t.Fatalf("the outage has no alarm: %+v", all)
+		}
+		return all[i]
+	}
+	now, a := b.now.Add(s.by), api.Action{At: b.now.Add(ahead).Stamp(), What: api.VerbAck, By: fmt.Sprint("dana at ", s.Index)}
+	err := cmp.Or(s.MayAcknowledge(now, outage(), 0), s.ActOnAlarm(now, outage(), a, by, func() {}))
+	if b.run(time.Second); err != nil || !slices.Contains(s.Actions(), a) || !new(outage()).Answered() {
+		b.t.Errorf("control %d did not take the acknowledgement: %v", s.Index, err)
+	}
+}
+
 func TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement(t *testing.T) {
 	for _, by := range []time.Duration{5 * time.Second, -5 * time.Second, 50 * time.Second, 70 * time.Second, -70 * time.Second, time.Hour, -time.Hour, 40 * day, -40 * day} {
 		for _, restart := range []bool{false, true} {
@@ -50,13 +74,20 @@ func TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement(t *testing.T) {
 			t.Run(fmt.Sprint(by, restart), func(t *testing.T) {
 				t.Parallel()
 				b, both := outageWithClocksApart(t, by, restart)
-				// A slow clock gives the date only if that is not before the network began.
-				earliest := min(0, max(by, b.plan.Start.Sub(b.now))) - time.Second
 				for i, s := range both {
-					ack, ahead, other := s.mayDate(b)
-					if !ack || ahead > time.Second || ahead < earliest || by <= -time.Hour && ahead < -time.Second {
-						t.Errorf("control %d dates an acknowledgement: %v, and %v ahead", i, ack, ahead)
+					// The date is that of a slow clock only if that is after the network began.
+					want := min(0, by)
+					if b.now.Add(by+time.Second) < b.plan.Start {
+						want = 0
 					}
+					ack, ahead, other := s.mayDate(b)
+					if !ack || (ahead-want).Abs() > time.Second {
+						t.Errorf("control %d dates an acknowledgement: %v, and %v ahead, not %v", i, ack, ahead, want)
+					}
+					if by.Abs() < time.Minute && !s.MayAnswer(b.now.Add(s.by)) {
+						t.Errorf("control %d may not answer", i)
+					}
+					s.acknowledge(b, ahead, nil)
 					if other && s.by != 0 {
 						t.Error("the wrong clock dates any change")
 					}
@@ -82,4 +113,27 @@ func TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne(t *testin
 			t.Errorf("the right clock dates an acknowledgement: %v, and %v ahead, and any change: %v", ack, ahead, other)
 		}
 	}
+}
+
+// Control 0 stands for whoever revokes the token, out of control 1's hearing.
+func TestKnownIssueARevokedTokensAcknowledgementStandsIfASlowClockDatesIt(t *testing.T) {
+	t.Parallel()
+	b, both := outageWithClocksApart(t, -50*time.Second, false)
+	revise := func(ago time.Duration, change revision.Change) {
+		if err := both[0].Revise(&api.Action{At: b.now.Add(-ago).Stamp()}, change); err != nil {
+			t.Fatal(err)
+		}
+	}
+	revise(time.Hour, revision.Change{AddToken: &revision.Token{Name: "dana"}})
+	dana := new(both[0].Revisions.State().Tokens[revision.TokenHash{}].Bearer)
+	revise(0, revision.Change{RevokeToken: "dana"})
+	b.run(20 * time.Second)
+	_, ahead, _ := both[1].mayDate(b)
+	both[1].acknowledge(b, ahead, dana)
+	b.run(5 * time.Second)
+	found := ""
+	if !slices.ContainsFunc(both[0].Actions(), func(a api.Action) bool { return a.What == api.VerbWithdraw }) {
+		found = fmt.Sprint("it came 20 s after the token's end, is dated ", -ahead, " early, and is not withdrawn")
+	}
+	known.Issue(t, found)
 }

@@ -129,3 +129,52 @@ func TestKnownIssueAnIDIsUsedAgainOnceEveryDiskIsPutBack(t *testing.T) {
 	}
 	known.Issue(t, found)
 }
+
+// For a heartbeat after it is cut off, a replica still counts on. The other then sees a second outage of the same node.
+func TestAnAlarmRaisedAsACutBeginsKeepsItsID(t *testing.T) {
+	for name, lost := range map[string]func(from, to message.Addr) bool{
+		"both": func(from, to message.Addr) bool { return from == center(0) || to == center(0) },
+		"in":   func(_, to message.Addr) bool { return to == center(0) },
+	} {
+		for _, after := range []time.Duration{5250 * time.Millisecond, 5750 * time.Millisecond} {
+			t.Run(name+"/"+after.String(), func(t *testing.T) {
+				t.Parallel()
+				b := running(t)
+				outage := func(meanwhile func()) {
+					d := b.afterPowerCut(store(2))
+					b.kill(store(2))
+					meanwhile()
+					b.start(store(2), d)
+					b.run(time.Minute)
+				}
+				var shown []alarm.Episode
+				outage(func() {
+					b.run(after)
+					b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+						if lost(from, to) {
+							return nil
+						}
+						return m
+					}
+					before := len(b.control(0).Episodes())
+					b.run(time.Second)
+					if shown = b.control(0).Episodes(); before > 0 || b.newestID(0, api.NodeDown) != "node-down-2-1" {
+						t.Fatalf("it did not count on in the cut's first second: %+v", shown)
+					}
+				})
+				outage(func() { b.run(10 * time.Second) })
+				shown = slices.Concat(shown, b.control(0).Episodes(), b.control(1).Episodes())
+				b.heal()
+				b.run(time.Minute)
+				for _, was := range shown {
+					same := func(e alarm.Episode) bool {
+						return slices.Contains(e.IDs(), was.ID()) && e.Opened <= was.Opened && was.Opened <= e.Closed
+					}
+					if !slices.ContainsFunc(b.control(1).Episodes(), same) {
+						t.Errorf("%s, opened at %v, has lost its id", was.ID(), was.Opened)
+					}
+				}
+			})
+		}
+	}
+}
