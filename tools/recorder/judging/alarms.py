@@ -131,6 +131,14 @@ def processes(rec: Record) -> None:
                             for other, struck in rec.faults.items()
                             for g in struck
                         )
+                        # A captured node fails when it likes, so there the alarm's own time must show that.
+                        together = together or (
+                            kind == "control-down"
+                            and any(
+                                who in a["processes"] and abs(ms(a["opened"]) - f.given - 5000) <= 6000 and any(map(rec.attacked, a["affected"]))
+                                for a in opened
+                            )
+                        )
                         rec.must(
                             "P49" if kind != "clock" else "P28",
                             kind + " opens" + " (just after its twin's own start or cut)" * fresh,

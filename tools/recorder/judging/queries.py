@@ -68,7 +68,10 @@ def answers(rec: Record) -> None:
 
 def vouches_for(e: Json, n: int) -> bool:
     """Whether a reply has a part for a subregion that is not unavailable, so that its replica has read that log."""
-    a = from_csv(e["body"]) if Query(e["path"]).p.get("format") == "csv" else json.loads(e["body"])
+    if e["t"] == "arrow":
+        a = from_arrow(base64.b64decode(e["body"]))
+    else:
+        a = from_csv(e["body"]) if Query(e["path"]).p.get("format") == "csv" else json.loads(e["body"])
     return any(p["subregion"] == n and p["label"] != "unavailable" for p in a["subregions"])
 
 
