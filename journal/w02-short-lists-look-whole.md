@@ -34,3 +34,9 @@ Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAnotherSh
 `levee alarms` and `levee actions` exited with 1, and no backup could exit with 0. That breaks the promise that any one control process may fail, and it stopped the cases that had first shown this bug and L13.
 Doubting only an empty disk still stopped the first. The bug is the lesser: it takes all three holders out, and then both confirming disks gone. `TestKnownIssueAListLacksWhatOnlyAReplicaThatIsDownStillHas` shows it.
 A way that is left to try: have two replicas that confirm a record leave a mark on any storage node that they still reach.
+
+**One control disk and one holder.** A model tester of the fixes confirmed an action on one replica and one holder, and then wiped the replica while that holder was down. The replicas and the two other holders were taken for enough. A twin that had been cut off vouched for the list too, on a comparison from before the cut.
+The replicas now stand in for a holder only if each has had the records whole since its start, or one had them whole within the last 3 s and has not been away.
+The cost is that lists name a holder's subregions while it is down, if a replica has started since it was last read. A restart of under 3 s beside a twin that has kept up does not count. Each word about an office log has one more byte.
+Refusing to confirm on one holder would also do, but then no alarm could be acknowledged in such an outage.
+Test: `TestAReplicaThatLostItsDiskDoesNotStandInForAHolderThatIsAway`.

@@ -38,6 +38,8 @@ type comparer struct {
 type comparison struct {
 	// wholeAt is when the records were last found whole, or 0 if they have not been since the start.
 	wholeAt steady.Time
+	// recovered is set once it has whatever an earlier start of the process may have confirmed.
+	recovered bool
 	// stocked is set unless the process started with none of the subregion's logs, and has never had them whole.
 	stocked bool
 	// level has each peer's word from when its office log was last the same.
@@ -93,7 +95,7 @@ func (c *comparer) tell() (all []message.OfficeState) {
 	}
 	for _, sub := range c.layout.subregions {
 		state := c.state(sub)
-		all = append(all, message.OfficeState{Digest: recordsDigest(sub), Compared: state.wholeAt != 0, Stocked: state.stocked})
+		all = append(all, message.OfficeState{Digest: recordsDigest(sub), Compared: state.recovered, Stocked: state.stocked, Unbroken: c.unbroken(state)})
 	}
 	return all
 }
@@ -133,8 +135,9 @@ func (c *comparer) recordsRead(h *holder) bool {
 // whole reports whether the process has a subregion's records, but for any that only replicas have: see mayBeAmongReplicas.
 //
 // A record can be confirmed by one holder, or by two replicas, so it takes all the holders or all the replicas.
-// Replicas that have all just started may all be behind. Most of the holders will do only for a process that has not been
-// away, and hears every replica, since each record goes to all that its writer reaches. A silent replica may be with the other holder.
+// A replica that has started since may have lost what it confirmed with a holder that is now away. So the replicas do only if each
+// has recovered, or one has kept up without a break. Most of the holders will do only for a process that has kept up,
+// and hears every replica, since each record goes to all that its writer reaches. A silent replica may be with the other holder.
 func (c *comparer) whole(sub *subregion) bool {
 	state, now := c.state(sub), c.clock.Steady()
 	c.wipes.review(sub)
@@ -146,20 +149,27 @@ func (c *comparer) whole(sub *subregion) bool {
 			}
 		}
 	}
-	most, replicas, compared := 2*trusted > len(sub.holders), true, state.wholeAt != 0
-	present := state.wholeAt > c.awayAt && now.Sub(state.wholeAt) < steady.Lapse
+	most, replicas, unbroken := 2*trusted > len(sub.holders), true, c.unbroken(state)
+	state.recovered = state.recovered || most && c.startup.sawBeginning(sub)
+	present, recovered := unbroken, state.recovered
 	for _, p := range c.peers.all {
 		if p.owned.Contains(sub.index) {
 			word, level := c.levelWith(p, sub)
 			present = present && now.Sub(p.heardAt) < steady.Lapse
-			replicas, compared = replicas && level && !c.gossip.MayHaveMore(p.addr), compared || level && word.Compared
+			replicas = replicas && level && !c.gossip.MayHaveMore(p.addr)
+			recovered, unbroken = recovered && word.Compared, unbroken || word.Unbroken
 		}
 	}
-	whole := read == len(sub.holders) || replicas && (compared || most) || most && present || c.unborn(sub)
+	whole := read == len(sub.holders) || replicas && (recovered || unbroken) || most && present || c.unborn(sub)
 	if whole {
-		state.wholeAt, state.stocked = now, true
+		state.wholeAt, state.recovered, state.stocked = now, true, true
 	}
 	return whole
+}
+
+// unbroken reports whether the records were whole a moment ago.
+func (c *comparer) unbroken(state *comparison) bool {
+	return state.wholeAt > c.awayAt && c.clock.Steady().Sub(state.wholeAt) < steady.Lapse
 }
 
 func (c *comparer) unborn(sub *subregion) bool {

@@ -118,3 +118,39 @@ func TestAReplicaThatResumesTakesNoOldWordForAComparison(t *testing.T) {
 	b.run(5 * time.Second)
 	b.requireDoubt("later", 1, false)
 }
+
+func TestAReplicaThatLostItsDiskDoesNotStandInForAHolderThatIsAway(t *testing.T) {
+	for name, twinRestarts := range map[string]bool{"its twin was down": true, "its twin was cut off": false} {
+		t.Run(name, func(t *testing.T) {
+			b := running(t)
+			apart := func(who message.Addr) bool { return who == center(0) || who == store(2) }
+			b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+				if apart(from) != apart(to) {
+					return nil
+				}
+				return m
+			}
+			b.run(10 * time.Second)
+			confirmed := false
+			if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() { confirmed = true }); err != nil {
+				t.Fatal(err)
+			}
+			if b.run(5 * time.Second); !confirmed {
+				t.Fatal("one holder does not confirm it")
+			}
+			b.kill(store(2))
+			b.start(center(0), disk.NewMemory())
+			if twinRestarts {
+				b.start(center(1), b.afterPowerCut(center(1)))
+			}
+			b.heal()
+			b.run(20 * time.Second)
+			b.requireDoubt("with its only holder down", 0, true)
+			b.requireDoubt("with its only holder down", 1, true)
+			b.start(store(2), b.afterPowerCut(store(2)))
+			b.run(10 * time.Second)
+			b.requireDoubt("with the holder back", 0, false)
+			b.requireDoubt("with the holder back", 1, false)
+		})
+	}
+}

@@ -56,6 +56,8 @@ type OfficeState struct {
 	Digest uint64
 	// Compared is set if it has found the copy whole since it started. Stocked is set then too, or if it started with a store.
 	Compared, Stocked bool
+	// Unbroken is set if it found the copy whole a moment ago.
+	Unbroken bool
 }
 
 // Audited says that a primary has signed for its rows, so that no other replica need ask.
