@@ -30,6 +30,7 @@ var drillFiles embed.FS
 //	thief                    adds an operator's token of that name
 //	thief CONTROL SENSOR     retires a sensor with it, which must be withdrawn after the next heal of a control process
 //	try COMMAND              gives a command that may fail
+//	refused COMMAND          gives a command that must fail
 //	meanwhile COMMAND, wait  begins such a command, and later waits for its end
 //	end                      does nothing
 //
@@ -123,6 +124,10 @@ func (d *drill) run(ctx context.Context, program, home string, firstPort int) (e
 		switch s.command[0] {
 		case "try":
 			_ = give(s.command[1:]) // the record has it
+		case "refused":
+			if give(s.command[1:]) == nil {
+				err = errors.Join(err, fmt.Errorf("%q was confirmed, and must be refused", strings.Join(s.command[1:], " ")))
+			}
 		case "meanwhile":
 			begun.Go(func() { _ = give(s.command[1:]) })
 		case "wait":
