@@ -30,7 +30,18 @@ It is decided by the amendment, or by a *lapse*: a control process signs one onc
 The cost is that the last subregions of the levee are `unavailable` if a `grow` breaks off and a control process stays out of reach, until that returns or is replaced. The rest are answered as usual.
 A claim has one more field, there is one more kind of revision, and a proof can give one more reason.
 
-A lapse voids the amendment, should that outlive its taker's disk on a storage node that is cut off: `TestALapsedClaimsAmendmentCountsOnlyIfItWasSettled`. To sign one without asking every process would need no waiting, but one that has opened its store under the growth cannot go back.
+A lapse voids the amendment, should that outlive its taker's disk on a storage node that is cut off: `TestALapsedClaimsAmendmentCountsOnlyIfItWasSettled`.
+
+## Going back from void growth
+
+A model tester of the fixes wiped the only taker after the command had kept the amendment. The claim lapsed, but the authority and that machine's share kept the growth, since a plan never went back to fewer amendments.
+So `grow` and `settings set` were refused for good, and one replica listed gaps for sensors that never had keys.
+
+Everything that follows the revisions now asks `State.Plan`, which drops growth whose claim has lapsed. A share catches up with a lapse as with the root's revisions. A control store may go back from that one step, since its sensors never had keys.
+For that, the store's mark of growth has four more bytes. Added processes that had been started stay until the next change of the plan, or their machine's next start if it has the lapse.
+Tests: `TestAProcessGoesBackFromGrowthWhoseClaimHasLapsed` and `TestTheAuthorityAndAShareGoBackFromGrowthWhoseClaimHasLapsed`.
+
+Growth of spares alone needs no lapse, since they owe no slot: `TestSparesThatOneProcessAloneHasTakenChangeNoAnswerWhenTheyComeToLight`.
 
 ## Tests
 

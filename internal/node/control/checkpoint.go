@@ -39,10 +39,11 @@ func (rd *reader) saveLedger(cursors []signedlog.Vector) {
 func (rd *reader) replay() error {
 	cursors := make([]signedlog.Vector, len(rd.layout.subregions))
 	if blob := rd.disk.Get(cursorsKey); blob != nil {
-		if err := codec.DecodeOwn(blob, &cursors); err != nil || len(cursors) > len(rd.layout.subregions) || len(cursors) < rd.plan.Origin().Widen(rd.layout.followed, 0).Len() {
+		if err := codec.DecodeOwn(blob, &cursors); err != nil || len(cursors) < rd.plan.Origin().Widen(rd.layout.followed, 0).Len() {
 			return fmt.Errorf("the ledger's checkpoint is damaged; empty this directory to rebuild it from storage: %w", err)
 		}
-		// The logs of subregions that have been added since come last, and are read from their start.
+		// The logs of subregions that have been added since come last, and are read from their start. Those of void growth are dropped.
+		cursors = cursors[:min(len(cursors), len(rd.layout.subregions))]
 		cursors = append(cursors, make([]signedlog.Vector, len(rd.layout.subregions)-len(cursors))...)
 	}
 	for _, sub := range rd.layout.subregions {

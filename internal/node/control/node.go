@@ -113,7 +113,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := markGrowth(o.Disk, plan); err != nil {
+	if err := markGrowth(o.Disk, plan, o.Revisions); err != nil {
 		return nil, err
 	}
 	n.public = o.firstKeys(n.layout.reached)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -47,7 +49,7 @@ type reopening struct {
 	leaving, saved bool
 }
 
-func (r *reopening) latest() *roster.Plan { return r.plan.Under(r.gossip.Book().State().Amendments) }
+func (r *reopening) latest() *roster.Plan { return r.gossip.Book().State().Plan(r.plan) }
 
 func (r *reopening) mayRead() bool {
 	r.upToDate = r.upToDate || r.gossip.Current() && r.latest() == r.plan
@@ -109,19 +111,29 @@ func (r *reopening) due() bool {
 	return covered
 }
 
-// growthKey holds the most steps of growth that the store has been opened under.
+// growthKey holds the most steps of growth that the store has been opened under, and the first period of the last.
+// Earlier releases left that out.
 var growthKey = []byte("Growth")
 
 // markGrowth refuses a plan that lacks sensors whose readings the store may have. They would be passed over for good.
-func markGrowth(d disk.Disk, plan *roster.Plan) error {
-	held := 0
-	if blob := d.Get(growthKey); blob != nil {
+// The sensors of void growth have never had keys, so a store can go back from that.
+func markGrowth(d disk.Disk, plan *roster.Plan, book *revision.Book) error {
+	steps, held, blob := len(plan.Growth), 0, d.Get(growthKey)
+	if blob != nil {
 		held = int(binary.BigEndian.Uint32(blob))
 	}
-	if len(plan.Growth) < held {
-		return errors.New("the store is of a network that has grown since its plan and keys were written: give this machine its share again")
-	} else if len(plan.Growth) > held {
-		d.Write(disk.Change{Key: growthKey, Value: binary.BigEndian.AppendUint32(nil, uint32(len(plan.Growth)))})
+	if steps < held {
+		if steps+1 < held || len(blob) < 8 || book == nil || !book.State().Voids(roster.Period(binary.BigEndian.Uint32(blob[4:]))) {
+			return errors.New("the store is of a network that has grown since its plan and keys were written: give this machine its share again")
+		}
+		d.Write(readUnder(min(steps, stepsRead(d))))
+	}
+	mark := binary.BigEndian.AppendUint32(nil, uint32(steps))
+	if steps > 0 {
+		mark = binary.BigEndian.AppendUint32(mark, uint32(plan.Growth[steps-1].From))
+	}
+	if max(steps, held) > 0 && !bytes.Equal(mark, blob) {
+		d.Write(disk.Change{Key: growthKey, Value: mark})
 	}
 	return nil
 }

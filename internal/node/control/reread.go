@@ -10,6 +10,17 @@ import (
 // readUnderKey holds how many steps of growth the plan had under which every held batch has been read.
 var readUnderKey = []byte("Read under")
 
+func stepsRead(d disk.Disk) int {
+	if blob := d.Get(readUnderKey); blob != nil {
+		return int(binary.BigEndian.Uint32(blob))
+	}
+	return 0
+}
+
+func readUnder(steps int) disk.Change {
+	return disk.Change{Key: readUnderKey, Value: binary.BigEndian.AppendUint32(nil, uint32(steps))}
+}
+
 // planMayBeBehind reports whether the process hears too few nodes to be sure of its plan.
 // Under one that lacks added sensors, honest witness blocks fail their tags.
 func (rd *reader) planMayBeBehind() bool {
@@ -20,10 +31,7 @@ func (rd *reader) planMayBeBehind() bool {
 // readAgain takes in what was passed over in the batches that were read under a plan with fewer sensors.
 // There are mostly none, since a process reopens before added sensors begin.
 func (rd *reader) readAgain() {
-	read := 0
-	if blob := rd.disk.Get(readUnderKey); blob != nil {
-		read = int(binary.BigEndian.Uint32(blob))
-	}
+	read := stepsRead(rd.disk)
 	if read >= len(rd.plan.Growth) {
 		return
 	}
@@ -37,5 +45,5 @@ func (rd *reader) readAgain() {
 		}
 	}
 	rd.checkpoint()
-	rd.disk.Write(disk.Change{Key: readUnderKey, Value: binary.BigEndian.AppendUint32(nil, uint32(len(rd.plan.Growth)))})
+	rd.disk.Write(readUnder(len(rd.plan.Growth)))
 }

@@ -102,7 +102,7 @@ func (d *Control) Start(ctx context.Context) {
 		for !d.node.MustReopen(d.now()) {
 			time.Sleep(100 * time.Millisecond)
 		}
-		d.process.Reopen(d.process.Plan.Under(d.process.Revisions.State().Amendments))
+		d.process.Reopen(d.process.Revisions.State().Plan(d.process.Plan))
 	})
 	d.followUp()
 }

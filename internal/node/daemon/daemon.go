@@ -52,7 +52,7 @@ func (p Process) followPlan(ctx context.Context, see func(next *roster.Plan)) {
 			case <-ctx.Done():
 				return
 			case s := <-latest:
-				if next := plan.Under(s.Amendments); next != plan {
+				if next := s.Plan(plan); next != plan {
 					plan = next
 					see(next)
 				}

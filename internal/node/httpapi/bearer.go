@@ -110,7 +110,7 @@ func peerTokenEpoch(state *revision.State) int { return state.Epoch(string(messa
 
 func (p *peerTokens) good(plan *roster.Plan, state *revision.State, token string) bool {
 	permit, found := p.open(token)
-	return found && permit.Who.Role == message.Control && !removed(plan.Under(state.Amendments), permit.Who.Index) &&
+	return found && permit.Who.Role == message.Control && !removed(state.Plan(plan), permit.Who.Index) &&
 		permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peerTokenEpoch(state)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -100,15 +101,19 @@ func TestAReplicasPassEndsWithItsRemoval(t *testing.T) {
 	}
 }
 
+func (w *world) giveAll(from *revision.Book) {
+	for _, control := range w.controls {
+		if err := control.Revisions.Add(from.State().Signed()...); err != nil {
+			w.Fatal(err)
+		}
+	}
+}
+
 // claimSubregion has every control process take a claim to add a subregion. It returns the amendment, and its first time.
 func (w *world) claimSubregion() (revision.Proposal, roster.Time) {
 	root, from := newBook(), w.plan.PeriodAt(w.now())+4
 	proposal := w.proposeGrowth(root, roster.Growth{Subregions: 1, Sensors: 40, From: from})
-	for _, control := range w.controls {
-		if err := control.Revisions.Add(root.State().Signed()...); err != nil {
-			w.Fatal(err)
-		}
-	}
+	w.giveAll(root)
 	return proposal, w.plan.PeriodStart(from)
 }
 
@@ -167,5 +172,50 @@ func TestNoAnswerIsVouchedForThatGrowthWhichOneProcessAloneMayHaveTakenWouldChan
 				w.eventually("it is complete", func() bool { return w.labelsAt(from, from.Add(30*time.Second))[1] == api.Complete })
 			}
 		})
+	}
+}
+
+// Spares owe no slot until they are enrolled or heard, and have no keys until the growth is settled. So no answer need wait for it.
+func TestSparesThatOneProcessAloneHasTakenChangeNoAnswerWhenTheyComeToLight(t *testing.T) {
+	t.Parallel()
+	w, root := newWorld(t, 0, certified), newBook()
+	w.runUntil(start.Add(time.Minute))
+	first := w.plan.PeriodAt(w.now()) + 4
+	proposal, from := w.proposeSpare(root, first), w.plan.PeriodStart(first)
+	w.giveAll(root)
+	w.cut[0].Store(true)
+	w.kill(0)
+	taker := w.controls[0].Revisions
+	if err := taker.AddInTurn(proposal.Amendment, w.servers[0].checkNotice); err != nil {
+		t.Fatal(err)
+	}
+	w.runUntil(from.Add(2 * time.Minute))
+	ask := func(control int) []api.Part {
+		owned := w.plan.Owned(control)
+		ready := false
+		node := w.controls[control]
+		ticket := node.Begin(w.now(), query.Query{Kind: roster.Moisture, Values: roster.Range{Max: roster.MaxValue}, Subregions: slices.Collect(owned.All),
+			From: from.Add(-time.Minute), To: from.Add(time.Minute), Watermark: node.Watermark(w.now())}, func() { ready = true })
+		if w.runUntil(w.now().Add(5 * time.Second)); !ready {
+			t.Fatalf("control %d does not answer", control)
+		}
+		return ticket.Answer().Subregions
+	}
+	before := ask(2)
+	if len(w.controls[2].Revisions.State().Amendments) > 0 || slices.ContainsFunc(before, func(p api.Part) bool { return p.Label != api.Complete }) {
+		t.Fatalf("while the growth is unknown: %+v", before)
+	}
+	w.cut[0].Store(false)
+	w.plan = taker.State().Plan(w.plan)
+	for i := range w.controls {
+		w.controls[i] = w.openControl(i, 1)
+	}
+	w.giveAll(taker)
+	for i := range w.controls {
+		w.connect(i)
+	}
+	w.runUntil(w.now().Add(30 * time.Second))
+	if after := ask(2); len(w.plan.Growth) != 1 || !slices.Equal(after, before) {
+		t.Errorf("under the growth %v, the answer %+v has become %+v", w.plan.Growth, before, after)
 	}
 }

@@ -46,15 +46,15 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 
 // MustReopen reports whether storage node n has other logs to keep under the next plan. It follows any other change as it runs.
 func MustReopen(n int, plan, next *roster.Plan) bool {
-	return !slices.Equal(plan.Held(n), next.Held(n))
+	return n >= next.Subregions() || !slices.Equal(plan.Held(n), next.Held(n))
 }
 
 // followPlan overwrites the plan, which the node shares with its gateway and its logs and nobody else.
 func (n *Node) followPlan() {
-	next := n.Plan.Under(n.Revisions.State().Amendments)
+	next := n.Revisions.State().Plan(n.Plan)
 	if n.outdated = n.leftBehind() || MustReopen(n.Index, n.Plan, next); next != n.Plan && !n.outdated {
 		grown := len(next.Growth) > len(n.Plan.Growth)
-		if *n.Plan = *next; grown {
+		if *n.Plan = *next.Copy(); grown {
 			n.indexAgain()
 		}
 		n.gossip.SetPeers(message.Controls(next.ControlsOf(n.Index)))

@@ -96,7 +96,8 @@ func (m manifest) at(path string) (*Directory, error) {
 
 // Under returns the directory with the plan that the revisions give, unless it knows a later one.
 func (d *Directory) Under(s *revision.State) *Directory {
-	return d.entering(s.MarkedEra).with(s.Placement, s.Amendments)
+	d = d.entering(s.MarkedEra)
+	return d.with(s.Placement, s.Plan(d.Plan))
 }
 
 // After is Under for an Update that has been installed.
@@ -104,13 +105,14 @@ func (d *Directory) After(u Update) *Directory {
 	if u.Manifest.Era > d.manifest.Era {
 		d.changes.known.Store(new(u.Manifest.Changes))
 	}
-	return d.entering(u.Manifest.Era).with(u.Manifest.Changes, u.Manifest.Amendments)
+	d = d.entering(u.Manifest.Era)
+	return d.with(u.Manifest.Changes, d.Plan.Under(u.Manifest.Amendments))
 }
 
-func (d *Directory) with(changes revision.Placement, amendments []roster.Amendment) *Directory {
+func (d *Directory) with(changes revision.Placement, plan *roster.Plan) *Directory {
 	d.changes.learn(changes)
 	amended := *d
-	if amended.Plan = d.Plan.Under(amendments); amended.Plan != d.Plan {
+	if amended.Plan = plan; plan != d.Plan {
 		amended.manifest.Format, amended.manifest.Amendments = amendedFormat, amended.Plan.Amendments()
 	}
 	return &amended

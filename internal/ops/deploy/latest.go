@@ -25,24 +25,25 @@ func (d *Directory) AsKnownTo(processes ...message.Addr) *Directory {
 		}
 		paths = append(paths, d.FileOf(who, revisionsFile))
 		if signers.Root == nil {
-			k, _ := d.ReadKeys(who)
-			signers.Root, _ = k.Identity.CAKey() // or else another's will do
+			if k, err := d.ReadKeys(who); err == nil { // or else another's will do
+				signers = k.emptyBook().Signers
+			}
 		}
 	}
-	var byRoot []revision.Signed
+	var genuine []revision.Signed
 	seen := map[string]bool{}
 	for _, path := range paths {
 		var kept []revision.Signed
 		_ = files.ReadJSON(path, &kept)
 		for _, s := range kept {
-			if !seen[string(s.Signature)] && signers.ByRoot(s) {
-				byRoot = append(byRoot, s)
+			if !seen[string(s.Signature)] && signers.Genuine(s) {
+				genuine = append(genuine, s)
 			}
 			seen[string(s.Signature)] = true
 		}
 	}
 	book := revision.NewBook(signers)
-	_ = book.Adopt(byRoot...) // each is genuine
+	_ = book.Adopt(genuine...) // each has been checked
 	own := *d
 	own.changes = newChanges(d.changes.get())
 	latest := own.Under(book.State())
@@ -52,13 +53,13 @@ func (d *Directory) AsKnownTo(processes ...message.Addr) *Directory {
 	return latest
 }
 
-// CatchUp brings the manifest up to the revisions, if it would otherwise run an
-// earlier plan or leave out a process that has moved here. The caller has the directory's lock.
+// CatchUp brings the manifest up to the revisions, if it would otherwise run
+// another plan or leave out a process that has moved here. The caller has the directory's lock.
 func (d *Directory) CatchUp() (*Directory, error) {
 	left := d.LeftBehind()
 	latest := d.AsKnownTo(append(d.On(d.Share()), left...)...)
 	belongs := func(who message.Addr) bool { return latest.Has(who) && latest.HostOf(who) == d.Share() }
-	behind := latest.Plan.Edition() > d.Plan.Edition() || slices.ContainsFunc(left, belongs)
+	behind := latest.Plan != d.Plan || slices.ContainsFunc(left, belongs)
 	if latest.Era() != d.Era() {
 		// A survivor's manifest has the lost network's moves, so only a restored share can take its place. One machine has no moves.
 		behind = !d.Spread()

@@ -80,3 +80,32 @@ func TestTheBackupsManifestCatchesUpInARestoredNetworkOnOneMachine(t *testing.T)
 		t.Errorf("it has %d subregions, and the eras %d and %v (%v)", d.Plan.Subregions(), d.Era(), d.Descent(), err)
 	}
 }
+
+func TestTheAuthorityAndAShareGoBackFromGrowthWhoseClaimHasLapsed(t *testing.T) {
+	a := newAuthority(t, planned(t, t.TempDir(), 8, machines(4)).Path)
+	growth := roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 2, Sensors: 2, From: 9}}
+	var claim revision.ID
+	a.sign(func(r *Root) error {
+		a.must(r.Revise(nil, revision.NewClaim(r.Plan.Under([]roster.Amendment{growth}))))
+		claim, _ = r.State().OpenClaim()
+		return r.Revise(nil, revision.Change{Amend: &growth, Turn: &revision.Turn{Claim: claim}})
+	})
+	share := a.share("m3")
+	w := a.sign(func(r *Root) error {
+		lapse, err := r.State().Sign(r.issuer.authority.Signer(), nil, revision.Change{Lapse: &claim})
+		a.must(err)
+		return r.Learn([]revision.Signed{lapse})
+	})
+	if d, err := Open(w.Path); err != nil || w.Plan.Edition() != 0 || d.Plan.Edition() != 0 {
+		t.Errorf("the authority stays on edition %d (%v)", w.Plan.Edition(), err)
+	}
+	a.must(files.WriteJSON(share.FileOf(storage(3), revisionsFile), w.issuer.book.State().Signed()))
+	_, err := share.CatchUp()
+	a.must(err)
+	if d, err := Open(share.Path); err != nil || share.Plan.Edition() != 1 || d.Plan.Edition() != 0 {
+		t.Errorf("the share stays on the void growth (%v)", err)
+	}
+	if next := a.amend(roster.Amendment{Replicas: 3}).Plan; next.Edition() != 1 || next.Subregions() != 8 || next.Replicas != 3 {
+		t.Errorf("the next change makes edition %d, with %d subregions", next.Edition(), next.Subregions())
+	}
+}

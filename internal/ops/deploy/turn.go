@@ -187,7 +187,7 @@ func (r *Root) propose(ctx context.Context, plan *roster.Plan, voted votes, sign
 // settle makes the amendments final, unless there are more than a plan has. That lets
 // their sensors have keys, so every control process must run under the plan.
 func (r *Root) settle(ctx context.Context, plan *roster.Plan) error {
-	if plan.Under(r.State().Amendments) != plan {
+	if r.State().Plan(plan) != plan {
 		return revision.ErrOutOfTurn
 	}
 	if _, err := r.canvass(ctx, quorum{plan: plan, next: plan, edition: plan.Edition() - 1}); err != nil {

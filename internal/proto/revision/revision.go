@@ -89,6 +89,12 @@ func (k Signers) ByRoot(s Signed) bool {
 	return k.Root != nil && ecdsa.VerifyASN1(k.Root, message(s.Body), s.Signature)
 }
 
+// Genuine reports whether the revision is signed by a key that may make its change.
+func (k Signers) Genuine(s Signed) bool {
+	_, err := k.open(s)
+	return err == nil
+}
+
 func (k Signers) open(s Signed) (e entry, err error) {
 	byAuthority := len(k.Authority) == ed25519.PublicKeySize && ed25519.Verify(k.Authority, message(s.Body), s.Signature)
 	if !byAuthority && !k.ByRoot(s) {

@@ -62,6 +62,23 @@ func (s *State) lapsed(claim ID) bool {
 	})
 }
 
+// Voids reports whether the claim to add subregions from a period on has lapsed, and they have not been added.
+func (s *State) Voids(from roster.Period) bool {
+	added := func(a roster.Amendment) bool { return a.Growth != nil && a.Growth.From == from }
+	return from != 0 && !slices.ContainsFunc(s.Amendments, added) && slices.ContainsFunc(s.entries, func(e entry) bool {
+		return e.Change.Claim != nil && e.Change.Claim.From == from && s.lapsed(e.id)
+	})
+}
+
+// Plan returns the plan that follows from the one that the caller holds, which is that itself if the revisions tell it nothing new.
+// The held plan may be ahead of them, since it also comes with a machine's share. It goes back only from growth that is void.
+func (s *State) Plan(held *roster.Plan) *roster.Plan {
+	if ahead := held.Amendments()[min(len(s.Amendments), held.Edition()):]; len(ahead) > 0 && ahead[0].Growth != nil && s.Voids(ahead[0].Growth.From) {
+		held = held.Origin()
+	}
+	return held.Under(s.Amendments)
+}
+
 // Turn says where an amendment belongs.
 type Turn struct {
 	Claim ID

@@ -173,13 +173,13 @@ func (s *Simulation) noteUnkeyed(event string, keyed int, plan *roster.Plan) {
 
 // notePlan has a process do what its daemon does when the revisions bring a later plan.
 func (p *process) notePlan(state *revision.State) {
-	if p.plan.Under(state.Amendments) != p.plan {
+	if state.Plan(p.plan) != p.plan {
 		p.later(0, p.life, func() { p.do(p.followPlan) })
 	}
 }
 
 func (p *process) followPlan() {
-	next := p.plan.Under(p.credentials.book.State().Amendments)
+	next := p.credentials.book.State().Plan(p.plan)
 	h, isControl := p.host.(*controlHost)
 	switch {
 	case next == p.plan:
