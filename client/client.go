@@ -85,6 +85,9 @@ func ReadConfig(dir string) (Config, error) {
 	if err := json.Unmarshal(text, &c); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
+	if c.Era == 0 {
+		c.Era = keptEra(dir)
+	}
 	c.source = source{dir, c.Token, c.CA, slices.Clone(c.Servers), c.Replicas}
 	return c, nil
 }

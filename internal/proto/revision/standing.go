@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 )
@@ -51,6 +52,17 @@ func NewRestore(s *State, now api.Time) Change {
 		}
 	}
 	return Change{Restore: r}
+}
+
+// LastEra returns the era of the revisions in the caller's own file. It checks no signature.
+func LastEra(kept []Signed) (era Era) {
+	for _, s := range kept {
+		var r Revision
+		if codec.Decode(s.Body, &r) == nil && r.Change.Restore != nil {
+			era = max(era, r.Change.Restore.Era)
+		}
+	}
+	return era
 }
 
 // Descent is the eras through which a network has come, the latest first.
