@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +29,18 @@ func TestACopyRestoredForPracticeCannotTouchTheRealNetwork(t *testing.T) {
 	for _, args := range [][]string{{"hosts", "apply", elsewhere}, {"rekey", "storage", "1"}, {"settings", "set", "retention=6h", "--yes"}, {"tokens", "add", "dana", "--role", "operator"}} {
 		if said := levee(t, 1, append(args, "--dir", practice)...); !strings.Contains(said, "restored") {
 			t.Errorf("%v says: %s", args, said)
+		}
+	}
+	info, err := deploy.ReadInfo(practice)
+	if err != nil {
+		t.Fatal(err)
+	}
+	info.Era = 0 // as an earlier release's restore left it
+	unmarked, _ := json.Marshal(info)
+	s.writeFile(filepath.Join(practice, deploy.InfoFile), unmarked)
+	for _, order := range []string{"retire", "revoke"} {
+		if said := levee(t, 1, "sensors", order, "3", "--dir", practice); !strings.Contains(said, "restored") {
+			t.Errorf("with no era in cluster.json, %s says: %s", order, said)
 		}
 	}
 	if after, _ := os.ReadFile(filepath.Join(practice, "revisions.json")); string(after) != string(signed) {
@@ -99,4 +112,36 @@ func TestAMachineOfAnotherRestoreJoinsOnlyWithItsRestoredShare(t *testing.T) {
 	}
 	s.start("b")
 	s.awaitComplete(1)
+}
+
+func TestAMachineThatAnotherRestoreAddedJoinsWithTheRestoredRevisions(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	first := []string{"hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage"}
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(first...))
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	saved := backUp(t, s.dir)
+	s.loseAndRestore(saved)
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	replaced := s.list(first[0], first[1], "d 4 storage", first[3])
+	s.apply(3, replaced)
+	s.start("d")
+	s.apply(0, replaced)
+	since := s.awaitComplete(1)
+
+	survivor := s.shares["d"]
+	s.loseAndRestore(saved)
+	revisions, err := os.ReadFile(filepath.Join(s.dir, "revisions.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.writeFile(filepath.Join(survivor, "revisions.json"), revisions)
+	s.shares["d"] = survivor
+	s.start("hq", "a", "d", "c")
+	s.running = open(t, s.dir)
+	s.requireRows(since)
 }

@@ -52,7 +52,7 @@ func (l *Links) admittingEra(theirs *int) *tls.Config {
 		if own := l.era(l.role); err == nil && (*theirs > own || *theirs < own && who.Role == message.Control && l.role == message.Control) {
 			err = fmt.Errorf("%s is of era %d, and this process of era %d: one is from a restore of the other's network", who, *theirs, own)
 		} else if err == nil && *theirs < own && l.options.Foreign != nil && l.options.Foreign(*theirs) {
-			err = fmt.Errorf("%s is of era %d, another restore of this network: stop it if it is a copy for practice, or else copy its restored share over its directory", who, *theirs)
+			err = fmt.Errorf("%s is of era %d, another restore of this network: stop it if it is a copy for practice, or else copy its restored share over its directory, or the restored revisions.json if it has no share", who, *theirs)
 		}
 		return err
 	}
