@@ -28,7 +28,7 @@ My first version left their entries unread if earlier ones had expired. The node
 
 - A control process that has the logs has obeyed its own network's. It signs those again when it opens, and obeys no other that names no era.
 - One with an empty disk must take them to begin its chains. It signs none and gives a holder none until most holders have expired just as much. If it has taken a lost one, that is never, and only its own copy is short.
-- A storage node notes the era in which it is first opened. If it then learns of a restore, it knows that all its horizons are the lost network's.
+- A storage node notes the era in which it is first opened. If it then learns of a restore, it knows that all its horizons are the lost network's. The first version of that note [did not reach the disk](x-survivor-first-era.md).
 
 The cost is the key `Filling` in a control store. A replica of such a network that had missed horizons at the upgrade needs its twin, or an empty disk, to catch up.
 Tests: `TestALostNetworksHorizonDoesNotBindAfterAnEarlierReleasesRestore`, `TestASurvivorBringsNoHorizonIntoANetworkThatAnEarlierReleaseRestored`, `TestAnEmptyReplicaPassesOnNoHorizonThatTheHoldersDoNotBearOut` and `TestOneHolderRefillsANetworkThatAnEarlierReleaseRestored`.

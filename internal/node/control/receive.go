@@ -116,6 +116,7 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.history.takeReply(node, m.SegmentReply)
 	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
+		n.expirer.voidIfLost(node, m.Horizon)
 	case m.Stray != nil && !relayed && !m.Stray.Log.Office:
 		n.takeRevokedStray(node, m.Stray)
 	case m.Stray != nil && !relayed:

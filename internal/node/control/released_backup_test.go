@@ -87,7 +87,7 @@ func resumeRestored(t *testing.T, dir *deploy.Directory, now roster.Time) restor
 	}
 	b.order = append(b.order, center(0), center(1))
 	for _, who := range b.order {
-		b.startInEra(who, inMemory(t, dir.DataDir(who)))
+		b.startInEra(who, inMemory(t, dir.DataDir(who)).Copy(0))
 	}
 	b.run(30 * time.Second)
 	return b

@@ -24,6 +24,8 @@ import (
 type restoredBench struct {
 	*bench
 	era *revision.Book
+	// firstEras has the nodes that an earlier release has run in this era.
+	firstEras map[message.Addr]revision.Era
 }
 
 // beginEra stops every process. An era that is not marked is one that an earlier release began.
@@ -37,10 +39,24 @@ func (b *bench) beginEra(plan *roster.Plan, marked bool, lacking ...int) restore
 	}
 	clear(b.nodes)
 	b.plan, b.work, b.unacknowledged = plan, nil, nil
-	return restoredBench{b, era}
+	return restoredBench{b, era, map[message.Addr]revision.Era{}}
 }
 
+// asEarlierRelease returns a disk without the keys that earlier releases did not write.
+func asEarlierRelease(d *disk.Memory) *disk.Memory {
+	d.Write(disk.Delete([]byte("Joined")), disk.Delete([]byte("Fitted")))
+	return d.Copy(0)
+}
+
+// upgrade starts a process that an earlier release has run in this era.
+func (b restoredBench) upgrade(who message.Addr) {
+	b.firstEras[who] = b.era.State().Era
+	b.startInEra(who, asEarlierRelease(b.disks[who]))
+}
+
+// startInEra starts a process with what has been synced of a disk.
 func (b restoredBench) startInEra(who message.Addr, d *disk.Memory) {
+	d = d.Copy(d.Unflushed())
 	book := revision.NewBook(b.era.Signers)
 	err := book.Adopt(b.era.State().Signed()...)
 	var node message.Node
@@ -63,6 +79,7 @@ func (b restoredBench) startInEra(who message.Addr, d *disk.Memory) {
 			own.Signer = signer
 		}
 		node, err = storage.Open(b.now, storage.Options{Plan: b.plan.Copy(), Index: who.Index, Keys: own, Public: b.public(), Revisions: book,
+			FirstEra: b.firstEras[who], Reopen: func() { b.work = append(b.work, func() { b.startInEra(who, d) }) },
 			Incarnation: b.starts, Disk: d, Out: outlet{b.bench, who}, Air: func(_ roster.Time, receipts []report.Receipt) {
 				for _, r := range receipts {
 					b.receipts[r.Report] = r
@@ -163,8 +180,7 @@ func TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored(t 
 	want := earlier.askAt(0, q)
 	b := earlier.beginEra(earlier.plan, false)
 	for _, who := range b.order {
-		b.disks[who].Write(disk.Delete([]byte("Joined"))) // which that release did not write
-		b.startInEra(who, b.disks[who])
+		b.upgrade(who)
 	}
 	b.startInEra(store(2), disk.NewMemory())
 	b.run(30 * time.Second)
@@ -301,6 +317,21 @@ func TestALostNetworksHorizonDoesNotBindAfterAnEarlierReleasesRestore(t *testing
 
 func TestASurvivorBringsNoHorizonIntoANetworkThatAnEarlierReleaseRestored(t *testing.T) {
 	t.Parallel()
+	expectNoHorizonFromSurvivor(t, func(b restoredBench) {
+		b.startInEra(store(2), asEarlierRelease(b.disks[store(2)]))
+		b.startInEra(store(2), b.disks[store(2)]) // it ends before its first sync
+		if b.logOn(store(2), 2).Reminder(0) != nil {
+			t.Error("it has opened with the lost network's horizon, which an empty replica would take")
+		}
+	})
+}
+
+func TestASurvivorThatAnEarlierReleaseLetInIsRidOfTheLostNetworksHorizons(t *testing.T) {
+	t.Parallel()
+	expectNoHorizonFromSurvivor(t, func(b restoredBench) { b.upgrade(store(2)) })
+}
+
+func expectNoHorizonFromSurvivor(t *testing.T, start func(restoredBench)) {
 	lost := running(t)
 	kept := lost.skip(21)
 	lost.hear(2, kept)
@@ -317,7 +348,7 @@ func TestASurvivorBringsNoHorizonIntoANetworkThatAnEarlierReleaseRestored(t *tes
 
 	b := lost.beginEra(plan, false)
 	b.restoreBut(store(2), backup)
-	b.startInEra(store(2), b.disks[store(2)])
+	start(b)
 	b.run(5 * time.Minute)
 	b.expectNoMisbehaviour()
 	if a := b.fromStorageAlone(b.above80(2)); len(a.Readings) != 2 || a.Label == api.Unavailable {
@@ -359,12 +390,11 @@ func TestOneHolderRefillsANetworkThatAnEarlierReleaseRestored(t *testing.T) {
 	earlier.run(6 * time.Minute)
 	b := earlier.beginEra(earlier.plan, false)
 	for _, who := range b.order {
-		d := disk.NewMemory()
 		if who.Role == message.Storage && who != store(1) && who != store(3) {
-			d = b.disks[who]
-			d.Write(disk.Delete([]byte("Joined")))
+			b.upgrade(who)
+		} else {
+			b.startInEra(who, disk.NewMemory())
 		}
-		b.startInEra(who, d)
 	}
 	b.run(2 * time.Minute)
 	for _, node := range b.control(0).Nodes(b.now) {

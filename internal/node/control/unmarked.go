@@ -2,11 +2,13 @@ package control
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"sync/atomic"
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -59,6 +61,26 @@ func (m *marker) tick() {
 		m.filling.Store(false)
 		m.reissue()
 		m.disk.Write(disk.Delete(fillingKey))
+	}
+}
+
+// voidIfLost tells a node that it has obeyed a lost network's horizon, if neither this process nor any other holder has
+// expired as much. An earlier release let such a node join as it was, so it cannot tell that by itself.
+func (x *expirer) voidIfLost(node *storageNode, signed codec.Signed) {
+	theirs, err := signedlog.OpenHorizon(signed, x.public)
+	if !errors.Is(err, signedlog.ErrOtherEra) || theirs.Era != 0 {
+		return
+	}
+	s, h := node.source(theirs.Log)
+	if s == nil || !x.reminds(h) {
+		return
+	}
+	differs := func(other *holder) bool {
+		level := !other.node.down && len(other.data.Claimed()) > 0 && other.data.expiredAlike() && other.office.expiredAlike()
+		return other != h && !level
+	}
+	if own, _ := s.Archive.Horizon(); !own.Covers(theirs) && len(h.sub.holders) > 1 && !slices.ContainsFunc(h.sub.holders, differs) {
+		x.out.Send(node.addr, &message.Message{Void: signed})
 	}
 }
 

@@ -30,6 +30,8 @@ type Radio interface {
 type StorageOptions struct {
 	Process
 	Keys keys.Storage
+	// FirstEra is as in storage.Options.
+	FirstEra revision.Era
 	// Radio returns the transceiver, which is given the Storage as its lock.
 	Radio func(links *transport.Links, lock sync.Locker) Radio
 	// Open, if set, stands in for storage.Open.
@@ -73,8 +75,8 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	d.radio = o.Radio(links, d)
 	d.Lock()
 	d.site, err = storage.OpenSite(Now(), storage.Options{
-		Plan: o.Plan, Index: o.Index, Keys: o.Keys, Public: o.Public, Revisions: o.Revisions,
-		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end,
+		Plan: o.Plan, Index: o.Index, Keys: o.Keys, FirstEra: o.FirstEra, Public: o.Public, Revisions: o.Revisions,
+		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end, Reopen: func() { go o.Reopen(o.Plan) },
 	}, d.radio.Port(), o.Open)
 	if err != nil {
 		return nil, err // still locked, so that the disk calls no site

@@ -36,6 +36,8 @@ type Options struct {
 	Public *keys.Public
 	// Revisions may be nil in a network that never changes.
 	Revisions *revision.Book
+	// FirstEra is the one that the node was in when this release first ran it. A store from an earlier release does not say.
+	FirstEra revision.Era
 	// Incarnation must be fresh and random at every start.
 	Incarnation signedlog.Incarnation
 	Disk        disk.Disk
@@ -45,6 +47,8 @@ type Options struct {
 	// Hail has the gateway send a frame for a sensor to acknowledge; see Reached.
 	// Without it, any report that the node hears passes for contact.
 	Hail func()
+	// Reopen, if set, has the host open the node again.
+	Reopen func()
 }
 
 // Node is one storage node. The host serialises calls.
@@ -214,6 +218,8 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.answerInquiry(from, m.Inquiry)
 	case m.Horizon != nil:
 		n.expire(m.Horizon)
+	case m.Void != nil:
+		n.takeVoid(m.Void)
 	case m.Remind != nil:
 		n.remind(from, m.Remind)
 	case m.SegmentRequest != nil:

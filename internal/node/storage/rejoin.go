@@ -71,7 +71,7 @@ func (n *Node) fitCopies() error {
 		if joined == n.era && (n.era == 0 || slices.Contains(fitted, c.Log.Subregion)) {
 			continue
 		}
-		a, err := c.Rejoin(era != nil)
+		a, err := c.Rejoin(era != nil || int(n.FirstEra) < n.era)
 		if err != nil {
 			return err
 		}
@@ -96,6 +96,20 @@ func (n *Node) leftBehind() bool {
 		n.era = era // it has had none
 	}
 	return era != n.era
+}
+
+// takeVoid has the node join the era again as a survivor, if it has obeyed a horizon that proves to be the lost network's.
+func (n *Node) takeVoid(signed codec.Signed) {
+	h, err := signedlog.OpenHorizon(signed, n.Public)
+	c := n.copyOf(h.Log)
+	if err != nil || c == nil || h.Era == n.era {
+		return
+	}
+	if obeyed, grant := c.Horizon(); grant != nil && obeyed.Covers(h) {
+		n.era, n.outdated = h.Era, true
+		n.Disk.Write(disk.Change{Key: joinedKey, Value: codec.Encode(n.era)})
+		n.sync(nil, n.Reopen)
+	}
 }
 
 // refit puts a stray back in its log if that has its parent by now, and reports whether it is needed no more.

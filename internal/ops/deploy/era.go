@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
@@ -37,6 +40,20 @@ func (d *Directory) joinedEra() (_ revision.Era, known bool) {
 		return book.State().Era, true
 	}
 	return 0, false
+}
+
+// NoteFirstEra returns the era that a storage node was in when this release first ran it. It must be called before the
+// node's book is opened, which may learn of a restore at once. Nothing else tells a survivor's store from one of a
+// network that an earlier release restored, and only the latter's horizons bind.
+func (d *Directory) NoteFirstEra(who message.Addr) (era revision.Era, _ error) {
+	path := d.FileOf(who, firstEraFile)
+	if err := files.ReadJSON(path, &era); !errors.Is(err, fs.ErrNotExist) {
+		return era, nil //nolint:nilerr // a damaged file gives 0, and a node that passes for a survivor deletes nothing
+	}
+	var kept []revision.Signed
+	_ = files.ReadJSON(d.FileOf(who, revisionsFile), &kept) // likewise
+	era = revision.LastEra(kept)
+	return era, errors.Join(files.Write(path, fmt.Appendln(nil, era)), files.Sync(filepath.Dir(path)))
 }
 
 // checkEra refuses an update from the other side of a restore.

@@ -51,6 +51,26 @@ func TestAMachineTakesAShareOnlyFromItsOwnEra(t *testing.T) {
 	}
 }
 
+func TestANodesFirstEraOutlastsItsLearningOfARestore(t *testing.T) {
+	lost, restored := acrossARestore(t)
+	state := restored.now().issuer.book.State()
+	for name, tc := range map[string]struct {
+		share *Directory
+		kept  *revision.State
+	}{
+		"a survivor":                     {lost.share("m3"), lost.now().issuer.book.State()},
+		"a node of the restored network": {restored.share("m3"), state},
+	} {
+		who := message.StorageAddr(0)
+		for _, kept := range []*revision.State{tc.kept, state} {
+			lost.must(files.WriteJSON(tc.share.FileOf(who, revisionsFile), kept.Signed()))
+			if era, err := tc.share.NoteFirstEra(who); err != nil || era != tc.kept.Era {
+				t.Errorf("%s with the revisions of era %d: its first is %d: %v", name, kept.Era, era, err)
+			}
+		}
+	}
+}
+
 func TestASurvivorThatHasJoinedLeavesTheLostNetworksPlanAndRootBehind(t *testing.T) {
 	lost, restored := acrossARestore(t)
 	share, state := lost.share("m3"), restored.now().issuer.book.State()

@@ -29,11 +29,12 @@ const (
 
 // Names in a process's directory.
 const (
-	keysFile    = "keys.json"
-	AddressFile = "address"
-	LogFile     = "log"
-	StoreDir    = "data"
-	SnapshotDir = "snapshot"
+	keysFile     = "keys.json"
+	AddressFile  = "address"
+	LogFile      = "log"
+	StoreDir     = "data"
+	SnapshotDir  = "snapshot"
+	firstEraFile = "first-era"
 )
 
 // ProcessDir returns a process's folder, relative to the cluster's directory.

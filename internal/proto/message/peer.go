@@ -60,6 +60,8 @@ type Message struct {
 	Leave *signedlog.Incarnation `cbor:"12,keyasint,omitempty"`
 	// Stray is a batch that a restore has cut off from its chain. It is sent back once the node need not keep it.
 	Stray *signedlog.Batch `cbor:"23,keyasint,omitempty"`
+	// Void sends a horizon back to the node that showed it, as one of a lost network.
+	Void codec.Signed `cbor:"29,keyasint,omitempty"`
 	// Carried is digests that sensors have brought along the levee, from a node or from a peer.
 	Carried   []report.Carried `cbor:"17,keyasint,omitempty"`
 	Vitals    *api.Vitals      `cbor:"22,keyasint,omitempty"`

@@ -19,6 +19,9 @@ func (p *Process) openRevisions() (err error) {
 	switch p.Self.Role {
 	case message.Storage:
 		authority = p.Keys.Public.Authority
+		if p.FirstEra, err = p.NoteFirstEra(p.Self); err != nil {
+			return err
+		}
 	case message.Control:
 		authority = p.Keys.Authority.Key()
 	default:

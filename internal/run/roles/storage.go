@@ -18,7 +18,7 @@ func runStorage(ctx context.Context, p *cluster.Process) error {
 	node := world.Storage()
 	var gateway *radiohost.Gateway
 	d, err := daemon.StartStorage(ctx, daemon.StorageOptions{
-		Process: forDaemon(p), Keys: *p.Keys.Storage, Open: node.Open,
+		Process: forDaemon(p), Keys: *p.Keys.Storage, FirstEra: p.FirstEra, Open: node.Open,
 		Radio: func(links *transport.Links, lock sync.Locker) daemon.Radio {
 			gateway = radiohost.NewGateway(radiohost.GatewayOptions{
 				Layout: p.Radios(), Subregion: p.Self.Index, Dial: cluster.RadioDialer(links), Lock: lock, Log: p.Log,
