@@ -5,10 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 )
 
@@ -132,6 +134,9 @@ func TestAMachineThatAnotherRestoreAddedJoinsWithTheRestoredRevisions(t *testing
 	s.start("d")
 	s.apply(0, replaced)
 	since := s.awaitComplete(1)
+	if len(since.Readings) == 0 {
+		t.Fatal("there are no readings to bring")
+	}
 
 	survivor := s.shares["d"]
 	s.loseAndRestore(saved)
@@ -143,5 +148,8 @@ func TestAMachineThatAnotherRestoreAddedJoinsWithTheRestoredRevisions(t *testing
 	s.shares["d"] = survivor
 	s.start("hq", "a", "d", "c")
 	s.running = open(t, s.dir)
-	s.requireRows(since)
+	eventually(t, "the survivor's readings", func() bool {
+		after, err := s.client.Query(t.Context(), api.Query{Kind: "pressure", Subregions: []int{1}, From: since.From, To: since.To})
+		return err == nil && !slices.ContainsFunc(since.Readings, func(row api.Reading) bool { return !slices.Contains(after.Readings, row) })
+	})
 }
