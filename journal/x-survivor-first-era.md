@@ -16,3 +16,6 @@ A wrong guess deletes nothing: the others have all that the node takes out of it
 **Tests.** `TestASurvivorBringsNoHorizonIntoANetworkThatAnEarlierReleaseRestored`, `TestASurvivorThatAnEarlierReleaseLetInIsRidOfTheLostNetworksHorizons`, `TestANodesFirstEraOutlastsItsLearningOfARestore`. Every start in the restore tests now loses what was not synced.
 
 **Not enough.** A sync of the store misses the node that is given its restored share.
+
+**What is left.** If every replica of the shard is empty when a survivor that the earlier release let in returns, they may take its horizon, and none can undo that. The other holders keep the readings.
+Refusing a horizon that one holder alone shows would stop one holder from refilling a network. `TestKnownIssueEmptyReplicasObeyASurvivorThatAnEarlierReleaseLetIn` shows it, and the way out.

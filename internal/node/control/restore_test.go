@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
@@ -402,4 +403,39 @@ func TestOneHolderRefillsANetworkThatAnEarlierReleaseRestored(t *testing.T) {
 			t.Errorf("there are %d copies of subregion %d", node.Copies, node.Subregion)
 		}
 	}
+}
+
+// No replica has the logs to tell the survivor's horizon from the network's own, and none can undo one that it has taken.
+func TestKnownIssueEmptyReplicasObeyASurvivorThatAnEarlierReleaseLetIn(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	lost.hear(2, lost.skip(21))
+	lost.run(5 * time.Second)
+	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+	lost.restartUnder(roster.Amendment{Retention: time.Minute})
+	lost.run(4 * time.Minute)
+	b := lost.beginEra(plan, false)
+	b.restoreBut(store(2), backup)
+	b.kill(store(1))
+	b.kill(store(3))
+	b.startInEra(center(0), disk.NewMemory())
+	b.startInEra(center(1), disk.NewMemory())
+	b.upgrade(store(2))
+	b.run(30 * time.Second)
+	b.startInEra(store(1), b.disks[store(1)])
+	b.startInEra(store(3), b.disks[store(3)])
+	b.run(time.Minute)
+	found := ""
+	if a := b.askAt(0, b.above80(2)); len(a.Readings) != 1 {
+		found = "the restored reading is missing"
+	}
+
+	b.kill(store(2))
+	b.fromStorageAlone(b.above80(2))
+	b.startInEra(store(2), b.disks[store(2)])
+	b.run(2 * time.Minute)
+	if a := b.askAt(0, b.above80(2)); len(a.Readings) != 1 || a.Label == api.Unavailable {
+		t.Fatalf("with the replicas filled before the survivor starts it is %s, with %d rows", a.Label, len(a.Readings))
+	}
+	known.Issue(t, found)
 }
