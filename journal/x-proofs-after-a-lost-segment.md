@@ -24,3 +24,15 @@ One whose sensors were only unheard has an alarm from that time in its office lo
 **Cost.** A proof checks the tags of its kept batches. The alarm cannot name each lost hour, and needs one subregion in the process's view whose history is left.
 
 **Tests.** `TestAProofHoldsThoughItsSegmentIsLostWithItsList`, `TestHistoryThatIsLostWithItsListRaisesAnAlarm` and `TestASubregionThatWasNeverHeardHasLostNoHistory`.
+
+## A false alarm after a growth
+
+**How it showed.** A model tester of the fixes stopped the network after `grow`, before the added subregion began. Once that time was sealed, the alarm said that the subregion's history was lost.
+
+**Cause.** The others had a segment of that interval, from before the stop, and nothing ran that could raise an alarm.
+
+**Fix.** A segment that began before the subregion did counts only if it has a reading from half a minute after that.
+
+**Cost.** No alarm opens for the real loss of an added subregion that began while the network was off.
+
+**Tests.** `TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory` and `TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm`.

@@ -33,19 +33,21 @@ func (hist *history) pastMissing(sub *subregion) (from roster.Time, missing bool
 	from = max(plan.StartOf(sub.index), horizon.Time, plan.PeriodStart(hist.ledger.Floor()), hist.clock.Date().Add(clock.Tolerance-plan.Retention))
 	first := plan.PeriodAt(from) + 1
 	last := plan.PeriodAt(plan.PeriodStart(first).Add(blankFor) - 1)
-	sealed := roster.Never
-	for s := range hist.layout.followed.All {
-		sealed = min(sealed, hist.catalog.FirstMade(segment.IntervalAt(plan, s, last)))
-	}
-	if sealed == roster.Never {
-		return from, false
-	}
 	for period := first; period <= last; period++ {
 		if in := segment.IntervalAt(plan, sub.index, period); hist.catalog.FirstMade(in) != roster.Never || !hist.ledger.Blank(in) {
 			return from, false
 		}
 	}
-	return from, !slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool { return e.Opened <= sealed })
+	sealed := roster.Never
+	for s := range hist.layout.followed.All {
+		in := segment.IntervalAt(plan, s, last)
+		// A segment that began before the subregion did may have only earlier readings, if the network was then stopped.
+		older := plan.StartOf(sub.index) > max(plan.PeriodStart(in.First), plan.StartOf(s))
+		if made := hist.catalog.FirstMade(in); made < sealed && (!older || hist.ledger.HasRows(s, last)) {
+			sealed = made
+		}
+	}
+	return from, sealed != roster.Never && !slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool { return e.Opened <= sealed })
 }
 
 // watchUnlisted tells the operator of an owned subregion whose history was lost with its list. It

@@ -10,6 +10,8 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 )
 
 // loseSubregion2 wipes all that hold its segments, and the office log that lists them.
@@ -73,5 +75,46 @@ func TestASubregionThatWasNeverHeardHasLostNoHistory(t *testing.T) {
 	b.run(2 * time.Minute)
 	if all := b.unlistedAlarms(); len(all) > 0 {
 		t.Errorf("alarms: %+v", all)
+	}
+}
+
+func TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica, longIntervals)
+	// The interval has readings from before the stop, and the subregion begins within it.
+	in := segment.IntervalAt(b.plan, 0, b.plan.PeriodAt(b.now)+b.plan.IntervalPeriods())
+	b.run(b.plan.PeriodStart(in.First + 1).Sub(b.now))
+	b.addSubregion5(b.start)
+	b.run(5 * time.Second)
+	clear(b.nodes)
+	b.work, b.unacknowledged = nil, nil
+	b.now = b.now.Add(2 * sealedWithin)
+	for _, who := range b.order {
+		b.start(who, b.disks[who])
+	}
+	b.runGrown(sealedWithin)
+	if len(b.segments(center(0), 1, in.First)) == 0 || len(b.segments(center(0), 5, in.First)) > 0 {
+		t.Fatal("the others alone should have sealed that interval")
+	}
+	if all := b.unlistedAlarms(); len(all) > 0 {
+		t.Errorf("alarms: %+v", all)
+	}
+}
+
+func longIntervals(c *roster.Config) { c.Interval = 12 }
+
+func TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica, longIntervals)
+	b.run(b.plan.PeriodStart(b.plan.IntervalPeriods() + 1).Sub(b.now))
+	b.addSubregion5(b.start)
+	b.runGrown(2 * sealedWithin)
+	b.work = nil
+	for _, who := range []message.Addr{store(3), store(4), store(5), center(0)} {
+		b.start(who, disk.NewMemory())
+	}
+	b.runGrown(time.Minute)
+	if !slices.ContainsFunc(b.unlistedAlarms(), func(a api.Alarm) bool { return slices.Contains(a.Subregions, 5) }) {
+		t.Errorf("alarms: %+v", b.alarms(0))
 	}
 }

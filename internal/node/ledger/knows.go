@@ -42,3 +42,18 @@ func (l *Ledger) Blank(interval segment.Interval) bool {
 	defer l.mu.RUnlock()
 	return len(l.history.segmentsIn(interval)) == 0 && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
 }
+
+// HasRows reports whether the ledger has a reading that was taken in a subregion in a period.
+func (l *Ledger) HasRows(subregion int, period roster.Period) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if !l.paged.Contains(subregion) {
+		return false
+	}
+	for _, rows := range l.read(subregion, period).Rows {
+		if len(rows) > 0 {
+			return true
+		}
+	}
+	return false
+}
