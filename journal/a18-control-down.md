@@ -25,3 +25,15 @@ starting too: with the network, or under a new plan. A process that also lacks m
 **Cost.** More requests to a process that is down. Another shard still needs up to 3 s to notice the silence, so the alarm can then take 9 s.
 
 **Test.** `TestAShardWatchesAnotherUntilAReplicaOfThatHasLongBeenReady`.
+
+## While the twin restarts quickly
+
+**How it showed.** A model tester of the fixes restarted the twin every 4 s, and the alarm took up to 19 s.
+
+**Cause.** A restart fell between two askings. And the shard before began to count the silence only once it took over.
+
+**Fix.** `/readyz` has a header, `Levee-Start`, that is new at each start, and a change of it counts as having been out. Every process counts another's silence from when it first noticed it.
+
+**Cost.** The header.
+
+**Tests.** `TestATwinThatRestartsBetweenTwoAskingsIsNotLeftToWatch` and `TestASilenceCountsFromItsStartThoughAnotherWasToTellOfIt`.

@@ -108,12 +108,23 @@ func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 	n.watcher.watchControl(index, answers || !n.reopening.latest().HasControl(index))
 }
 
-func (w *watcher) watchControl(index int, answers bool) {
+// MissedControl counts the silence of a process that another is to tell of, in case that one fails before it has.
+func (n *Node) MissedControl(now roster.Time, index int) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.watcher.observeControl(index, false)
+}
+
+func (w *watcher) observeControl(index int, answers bool) *health {
 	if w.controls[index] == nil {
 		w.controls[index] = new(health)
 	}
-	other, who := w.controls[index], message.Addr{Role: message.Control, Index: index}.String()
-	other.observe(w.clock.Now(), answers)
+	w.controls[index].observe(w.clock.Now(), answers)
+	return w.controls[index]
+}
+
+func (w *watcher) watchControl(index int, answers bool) {
+	other, who := w.observeControl(index, answers), message.Addr{Role: message.Control, Index: index}.String()
 	switch keeper := w.layout.keeper(); {
 	case !w.watchesControls():
 	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), upAfter):

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,18 +19,23 @@ const (
 	askOtherEvery   = 3 * time.Second
 	// watchesAfter is how long a process must have been ready before it is sure to have told of a dead replica.
 	watchesAfter = 7 * time.Second
+	// startHeader is new at each start of a process, which may restart between two askings.
+	startHeader = "Levee-Start"
 )
 
 // controlStates is the state of every control process, as this one last saw it.
 type controlStates struct {
 	mu     sync.Mutex
 	states []api.Control
-	// outAt is when each was last found down or not ready.
+	// outAt is when each was last found down, not ready or restarted.
 	outAt map[int]time.Time
+	// starts has each one's last startHeader, and ownStart is this one's.
+	starts   map[int]string
+	ownStart string
 }
 
 func newControlStates(controls int) *controlStates {
-	w := &controlStates{outAt: map[int]time.Time{}}
+	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text()}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
@@ -47,11 +53,13 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	state := api.Control{Control: index, State: api.ControlUp}
-	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil)
+	reply, err := c.Do(ctx, http.MethodGet, "/readyz", nil)
 	if p := asProblem(err); p != nil {
 		state.State, state.Reason = api.ControlNotReady, p.Detail
 	} else if err != nil {
 		state.State, state.Reason = api.ControlIsDown, "it does not answer"
+	} else {
+		w.noteStart(index, reply.Header.Get(startHeader), time.Now())
 	}
 	w.note(state, time.Now())
 	return state.State != api.ControlIsDown
@@ -64,6 +72,15 @@ func (w *controlStates) note(state api.Control, at time.Time) {
 		w.outAt[state.Control] = at
 	}
 	w.states[state.Control] = state
+}
+
+func (w *controlStates) noteStart(index int, start string, at time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if was, known := w.starts[index]; known && was != start {
+		w.outAt[index] = at
+	}
+	w.starts[index] = start
 }
 
 func isOut(c api.Control) bool { return c.State == api.ControlIsDown || c.State == api.ControlNotReady }
@@ -105,6 +122,8 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 			return
 		case answers, shard == s.shard, s.unwatchedUpTo(shard):
 			s.Node.SawControl(s.Now(), index, answers)
+		default:
+			s.Node.MissedControl(s.Now(), index)
 		}
 		every := askOtherEvery
 		if shard == s.shard || !answers {

@@ -71,3 +71,20 @@ func TestAShardWatchesAnotherUntilAReplicaOfThatHasLongBeenReady(t *testing.T) {
 		}
 	}
 }
+
+func TestATwinThatRestartsBetweenTwoAskingsIsNotLeftToWatch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	watcher := w.servers[0].peers
+	for range 2 {
+		if watcher.check(t.Context(), 3); !watcher.states.watches(3) {
+			t.Fatal("a steady twin does not watch")
+		}
+	}
+	w.restart(3)
+	w.eventually("it is ready", func() bool { return w.servers[3].unready() == nil })
+	since := time.Now()
+	if watcher.check(t.Context(), 3); watcher.states.outAt[3].Before(since) {
+		t.Error("the restart went unnoticed")
+	}
+}

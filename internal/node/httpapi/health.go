@@ -32,6 +32,7 @@ func (s *Server) readiness(c *call) error {
 	if err := s.unready(); err != nil {
 		return err
 	}
+	c.header().Set(startHeader, s.peers.states.ownStart)
 	return c.text("text/plain", "ready\n")
 }
 
