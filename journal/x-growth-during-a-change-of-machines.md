@@ -11,3 +11,15 @@
 **Cost.** One more exchange of revisions in `hosts apply`. Two processes that are given one port are not looked for: `grow` finds that only as a control process that does not get ready.
 
 **Tests.** `TestNoMachineIsRemovedUnderAProcessThatHasJustBeenAdded` and `TestGrowthIsNotDoneWhileAnAddedProcessHasNoFitMachine`.
+
+## The added replica stayed down
+
+**How it showed.** A model tester of the fixes gave `grow --replicas 3` and `hosts apply` at once, and then did as the messages said. `hosts apply` exited with 0, and the added replica never started.
+
+**Cause.** It had once found its port taken, and the supervisor did not try again when the other process had left.
+
+**Fix.** Each time that a supervisor has obeyed a share, it starts again any process that failed for a taken port.
+
+**Cost.** None measured.
+
+**Test.** `TestApplyStartsAProcessWhosePortWasTaken`.

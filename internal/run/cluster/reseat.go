@@ -6,6 +6,8 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,10 +72,30 @@ func (c *Cluster) obeyPlacement(u deploy.Update, rekeyed []message.Addr) error {
 		})
 	}
 	_ = group.Wait() // none fails
+	for i, m := range members {
+		if c.retryPort(ctx, m) {
+			failures[i] = nil
+		}
+	}
 	if d.Removed(host) && !wasRemoved {
 		c.notify("%s is no longer in the network, and can be switched off", host)
 	}
 	return errors.Join(failures...)
+}
+
+// retryPort starts a process that found its port taken, since the one that had it may have moved. It reports whether that has helped.
+func (c *Cluster) retryPort(ctx context.Context, m *member) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// A radio tells of it only in words.
+	if m.child.running() || m.failure == nil || !strings.Contains(m.failure.Error(), syscall.EADDRINUSE.Error()) {
+		return false
+	}
+	err := m.faults.Revive(ctx)
+	if err != nil {
+		c.mourn(m, err)
+	}
+	return err == nil
 }
 
 // hearsMore reports whether a process is a radio with more stations in earshot under the next plan.
