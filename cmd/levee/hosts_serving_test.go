@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,4 +86,72 @@ func TestAMoveIsNotDoneUntilItsSubregionIsUpAgain(t *testing.T) {
 	if out := s.apply(3, list); !strings.Contains(out, "The rest is done") {
 		t.Errorf("the command said %q", out)
 	}
+}
+
+func TestAChangeStopsAtTheFirstNodesThatCannotServeWhoeverGivesItAgain(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 90), map[string]string{}, map[string]*command{}}
+	kept := []string{"hq 0 control", "hq-2 1 control", "field 2 radio,sensors"}
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "2s", "--hosts", s.list(append(kept, "a 3 storage", "b 4 storage", "c 5 storage")...))
+	s.start("hq", "hq-2", "field", "a", "b", "c")
+	s.running = open(t, s.dir)
+	list := s.list(append(kept, "d 6 storage", "e 7 storage", "f 8 storage")...)
+	s.apply(3, list)
+	s.start("d", "e", "f")
+	before := s.awaitComplete()
+	second := filepath.Join(t.TempDir(), "second")
+	if err := os.CopyFS(second, os.DirFS(s.dir)); err != nil {
+		t.Fatal(err)
+	}
+
+	// The first nodes find no radio from their new machine.
+	for i, dir := range []string{s.dir, s.dir, second} {
+		change := s.change(list, func() { s.ups["field"].end(syscall.SIGTERM) })
+		change.Dir, change.Patience, change.Force = dir, time.Second, i == 1
+		levee(t, 0, "hosts", "--dir", dir) // it learns the revisions
+		if err := change.Apply(t.Context()); !errors.Is(err, deploy.ErrUnfinished) || !strings.Contains(err.Error(), "--ignore-down") {
+			t.Fatalf("try %d: %v", i, err)
+		}
+		d, err := deploy.Open(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if on := d.ByHost(); len(on["a"]) > 0 || len(on["b"]) == 0 || len(on["c"]) == 0 {
+			t.Fatalf("try %d: the first round alone should have moved: %v", i, on)
+		}
+	}
+	if out := levee(t, 3, "hosts", "apply", list, "--dir", second, "--by", "dana", "--ignore-down"); !strings.Contains(out, "The rest is done") {
+		t.Errorf("the command said %q", out)
+	}
+	s.start("field")
+	s.apply(0, list)
+	s.awaitComplete()
+	s.requireRows(before)
+	if record, err := deploy.ReadDisturbed(s.shares["hq"]); err != nil || record.Subregions != nil {
+		t.Errorf("a machine still has %v (%v)", record, err)
+	}
+}
+
+func TestApplyStartsAProcessWhosePortWasTaken(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 40), map[string]string{}, map[string]*command{}}
+	list := s.list("hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage")
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "2s", "--hosts", list)
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	levee(t, 0, "fault", "kill", "control", "1", "--dir", s.shares["a"])
+	taken, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", s.port+10))
+	if err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 1, "fault", "restart", "control", "1", "--dir", s.shares["a"])
+	if err := taken.Close(); err != nil {
+		t.Fatal(err)
+	}
+	s.apply(0, list)
+	eventually(t, "both replicas up", func() bool {
+		status, err := s.client.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Controls, func(c api.Control) bool { return c.State != api.ControlUp })
+	})
 }

@@ -26,7 +26,7 @@ const applyLockDir = sharesDir + "/.apply"
 const machinesAtOnce = 64
 
 // HostChange takes a running network to another list of machines. It keeps no
-// record of its progress but the revisions and disturbedFile, so after any failure it is simply
+// record of its progress but the revisions and Disturbed, so after any failure it is simply
 // made again. It opens the root only step by step, so a rekey need not wait for it.
 type HostChange struct {
 	// Dir has the CA's key.
@@ -37,8 +37,9 @@ type HostChange struct {
 	// subregion back without waiting for a silent machine; the time saved was not measured. It is off
 	// because that store may have the only copy of a reading. Turn it on once the disk is known to be
 	// gone for good. See journal/storage-rules.md and journal/l16-restore-to-new-control-machines.md.
-	// It also goes on while a subregion that was up is not.
 	Force bool
+	// IgnoreDown goes on while a subregion that was up is not. It loses no reading, but a new machine that cannot serve then goes unnoticed.
+	IgnoreDown bool
 	// Patience, if not 0, replaces servePatience.
 	Patience time.Duration
 	// Action makes an entry for the operator log.
@@ -193,6 +194,10 @@ func (c *HostChange) survey(ctx context.Context, w shareWriter) error {
 	if err := c.checkArrivals(ctx, w); err != nil {
 		return err
 	}
+	c.learnDisturbed(ctx, w)
+	if err := c.spreadDisturbed(ctx, w); err != nil {
+		return err
+	}
 	c.tell(ctx, w, c.answering(w.Hosts()), nil)
 	if err := c.publish(ctx); err != nil {
 		c.Report("No control process has confirmed the list: %v", err) // they may be the ones to move
@@ -299,6 +304,9 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err := c.checkSeats(ctx, c.wants); errors.Is(err, ErrUnfinished) { // any other failure shows below
 		return err
 	}
+	if err := c.forgetDisturbed(ctx, w); err != nil { // while those that are to go still take calls
+		return err
+	}
 	hosts, kept := w.Hosts(), c.stillDialled()
 	w, err := c.revise(func(r *Root) error {
 		removed := map[string]revision.Machine{}
@@ -318,7 +326,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
-	if err = errors.Join(err, c.checkSeats(ctx, c.wants), c.forgetDisturbed()); err != nil {
+	if err = errors.Join(err, c.checkSeats(ctx, c.wants)); err != nil {
 		return err
 	}
 	if kept != nil {

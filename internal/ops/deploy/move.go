@@ -45,7 +45,7 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ s
 		return w, err
 	}
 	replaced := c.starts(ctx, moving)
-	if err := c.disturb(w, moving); err != nil {
+	if err := errors.Join(c.disturb(w, moving), c.spreadDisturbed(ctx, w)); err != nil {
 		return w, err
 	}
 	if w, err = c.revise(func(r *Root) error { return c.signMoves(r, round) }); err != nil {
@@ -60,7 +60,7 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ s
 	return w, c.awaitCopies(ctx, w, moving, replaced...)
 }
 
-const lossAdvice = "Bring a machine back, or give --force to go on without the store"
+const lossAdvice = "Bring a machine back, or give --force to go on without the store, and lose whatever it alone has"
 
 // checkLoss refuses to leave a store behind if that may hold the only copy of a reading.
 func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error {

@@ -3,17 +3,13 @@ package deploy
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -21,8 +17,6 @@ import (
 // subregion that was up before a change disturbed it must be up again before the change goes on. One that was not, holds nothing up.
 
 const (
-	// disturbedFile lists those subregions. It outlasts the command, which would find them not up when it is given again.
-	disturbedFile = applyLockDir + "/disturbed.json"
 	// servePatience is how long they have.
 	servePatience = 30 * time.Second
 	// cutShows is how long a node that has not restarted may pass for up after it has lost its radio.
@@ -31,7 +25,8 @@ const (
 
 // serving is what a change knows of the subregions that it must leave up.
 type serving struct {
-	wereUp, disturbed []int
+	wereUp    []int
+	disturbed Disturbed
 	// judgeAt is when the last disturbance must have shown.
 	judgeAt time.Time
 }
@@ -55,8 +50,8 @@ func (c *HostChange) noteServing(ctx context.Context) error {
 		return err
 	}
 	c.serving = serving{}
-	if err := files.ReadJSON(filepath.Join(c.Dir, disturbedFile), &c.serving.disturbed); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w. Delete it, and check 'levee status' yourself once the change is done", err)
+	if c.serving.disturbed, err = ReadDisturbed(filepath.Join(c.Dir, applyLockDir)); err != nil {
+		return err
 	}
 	seen, _ := c.sightings(ctx, d.affectedBy([]message.Addr{message.ControlAddr(0)})) // they may be the ones to move
 	for s, nodes := range seen {
@@ -67,29 +62,35 @@ func (c *HostChange) noteServing(ctx context.Context) error {
 	return nil
 }
 
-// disturb must be called before some processes are moved or restarted.
+// disturb must be called before some processes are moved or restarted. The machines have yet to be told.
 func (c *HostChange) disturb(w shareWriter, processes []message.Addr) error {
-	before := len(c.serving.disturbed)
-	for _, s := range w.affectedBy(processes) {
-		if slices.Contains(c.serving.wereUp, s) && !slices.Contains(c.serving.disturbed, s) {
-			c.serving.disturbed = append(c.serving.disturbed, s)
-		}
-	}
-	if len(c.serving.disturbed) == before {
-		return nil
-	}
-	slices.Sort(c.serving.disturbed)
-	text, _ := json.Marshal(c.serving.disturbed) // numbers always encode
-	return files.Write(filepath.Join(c.Dir, disturbedFile), text)
+	wereUp := slices.DeleteFunc(w.affectedBy(processes), func(s int) bool { return !slices.Contains(c.serving.wereUp, s) })
+	c.serving.disturbed.add(Disturbed{Processes: processes, Subregions: wereUp})
+	return c.keepDisturbed()
 }
 
-// awaitServing waits for the disturbed subregions, except those that the moves still to come may be meant to repair.
+// mayRepair returns the subregions that a move may be needed to bring up again. Any other must be up before it is made,
+// or one bad machine after another would be given its processes.
+func (c *HostChange) mayRepair(w shareWriter, m Move) []int {
+	switch role := m.Who.Role; {
+	case slices.Contains(c.serving.disturbed.Processes, m.Who), role != message.Storage && !c.answers(m.From):
+		return w.affectedBy([]message.Addr{m.Who})
+	case role == message.Storage, role == message.Sensors: // they may have to follow their radio
+		return slices.Collect(w.Served(m.Who).All)
+	}
+	return nil
+}
+
+// awaitServing waits for the disturbed subregions, except those that the moves still to come may repair.
 func (c *HostChange) awaitServing(ctx context.Context, w shareWriter, toCome []Move) error {
-	excused := w.affectedBy(movers(toCome))
-	awaited := slices.DeleteFunc(slices.Clone(c.serving.disturbed), func(s int) bool {
+	var excused []int
+	for _, m := range toCome {
+		excused = append(excused, c.mayRepair(w, m)...)
+	}
+	awaited := slices.DeleteFunc(slices.Clone(c.serving.disturbed.Subregions), func(s int) bool {
 		return s >= w.Plan.Subregions() || slices.Contains(excused, s) || !c.answers(w.HostOf(message.StorageAddr(s)))
 	})
-	if c.Force || len(awaited) == 0 {
+	if c.IgnoreDown || len(awaited) == 0 {
 		return nil
 	}
 	for deadline := time.Now().Add(cmp.Or(c.Patience, servePatience)); ; {
@@ -102,7 +103,7 @@ func (c *HostChange) awaitServing(ctx context.Context, w shareWriter, toCome []M
 			return nil
 		case err != nil && time.Now().After(deadline):
 			return fmt.Errorf("%w\nIt was up before the change, which stops here and keeps the old stores. Check that the machines reach each other. "+
-				"If they are not the cause, add --force. Once it is up, or the list is as it was, %w", err, ErrUnfinished)
+				"If they are not the cause, add --ignore-down. Once it is up, or the list is as it was, %w", err, ErrUnfinished)
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
@@ -122,11 +123,9 @@ func (c *HostChange) checkServing(ctx context.Context, w shareWriter, subregions
 }
 
 // forgetDisturbed is called once the change has nothing left to wait for.
-func (c *HostChange) forgetDisturbed() error {
-	if err := os.Remove(filepath.Join(c.Dir, disturbedFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+func (c *HostChange) forgetDisturbed(ctx context.Context, w shareWriter) error {
+	c.serving.disturbed = Disturbed{}
+	return c.spreadDisturbed(ctx, w)
 }
 
 func movers(moves []Move) (processes []message.Addr) {

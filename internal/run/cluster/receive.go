@@ -59,6 +59,8 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /processes", c.answerRoot(c.listRunning))
 	mux.HandleFunc("PUT /share", c.answerRoot(c.takeUpdate))
+	mux.HandleFunc("GET /disturbed", c.answerRoot(c.giveDisturbed))
+	mux.HandleFunc("PUT /disturbed", c.answerRoot(c.takeDisturbed))
 	mux.HandleFunc("GET /stores/{role}/{index}", c.answerRoot(c.giveStore))
 	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
 	server := &http.Server{
@@ -83,6 +85,24 @@ func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) err
 
 func (c *Cluster) listRunning(w http.ResponseWriter, _ *http.Request) error {
 	return json.NewEncoder(w).Encode(c.runningProcesses())
+}
+
+func (c *Cluster) giveDisturbed(w http.ResponseWriter, _ *http.Request) error {
+	record, err := deploy.ReadDisturbed(c.Directory().Path)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(record)
+}
+
+func (c *Cluster) takeDisturbed(w http.ResponseWriter, r *http.Request) error {
+	var record deploy.Disturbed
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxUpdate)).Decode(&record); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return record.Write(c.Directory().Path)
 }
 
 func (c *Cluster) processIn(r *http.Request) (message.Addr, error) {
