@@ -17,6 +17,12 @@ func TestARestoredNetworkHasItsPastAndListsWhatItLacks(t *testing.T) {
 	saved, restored := filepath.Join(t.TempDir(), "saved"), t.TempDir()
 	first, r := up(t, t.TempDir(), small)
 	r.awaitComplete()
+	r.fault("kill storage 2")
+	if said := levee(t, 3, "backup", saved+"1", "--dir", r.dir); !strings.Contains(said, "2 were unavailable") {
+		t.Errorf("a backup without storage 2 said %q", said)
+	}
+	r.fault("restart storage 2")
+	r.awaitComplete()
 	levee(t, 0, "sensors", "retire", "3", "--by", "ana", "--comment", "washed away", "--dir", r.dir)
 	before := r.awaitComplete()
 	r.fault("kill control 0")
@@ -29,9 +35,7 @@ func TestARestoredNetworkHasItsPastAndListsWhatItLacks(t *testing.T) {
 	ended := api.TimeOf(time.Now())
 	levee(t, 1, "backup", saved, "--dir", r.dir)
 	r.fault("kill storage 2")
-	if said := levee(t, 3, "backup", saved+"2", "--dir", r.dir); !strings.Contains(said, "2 were unavailable") {
-		t.Errorf("a backup without storage 2 said %q", said)
-	}
+	levee(t, 3, "backup", saved+"2", "--dir", r.dir) // it names more subregions once control 0 is missed
 	eventually(t, "readings after the backup", func() bool {
 		return len(r.ask(api.Query{Kind: "pressure", From: ended + 4000, To: ended + 60_000}).Readings) > 0
 	})
