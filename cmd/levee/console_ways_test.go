@@ -97,12 +97,14 @@ func errorsAreInThePagesWords(p page) {
 	undo()
 
 	p.visit("?kind=pressure&subregions=4&last=2s")
+	var text string // read once, since the next answer may excuse none
 	eventually(p.T, "an answer that excuses retired sensors", func() bool {
 		p.click("#query button")
 		p.see("#verdict", "in subregion 4.")
-		return strings.Contains(p.text("#verdict"), "retired sensors")
+		text = p.text("#verdict")
+		return strings.Contains(text, "retired sensors")
 	})
-	if text := p.text("#verdict"); strings.Count(text, "retired sensors") != 1 {
+	if strings.Count(text, "retired sensors") != 1 {
 		p.Errorf("the answer says %s", text)
 	}
 }
