@@ -33,6 +33,6 @@ One whose sensors were only unheard has an alarm from that time in its office lo
 
 **Fix.** A segment that began before the subregion did counts only if it has a reading from half a minute after that.
 
-**Cost.** No alarm opens for the real loss of an added subregion that began while the network was off.
+**Cost.** No alarm opens for the real loss of an added subregion that began while the network was off: `TestKnownIssueNoAlarmForLostHistoryThatBeginsInAStop`.
 
 **Tests.** `TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory` and `TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm`.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -78,8 +79,9 @@ func TestASubregionThatWasNeverHeardHasLostNoHistory(t *testing.T) {
 	}
 }
 
-func TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory(t *testing.T) {
-	t.Parallel()
+// grownWhileOff returns a network whose subregion 5 began during a stop, once that time is sealed.
+func grownWhileOff(t *testing.T) *bench {
+	t.Helper()
 	b := running(t, sealsSoon, oneReplica, longIntervals)
 	// The interval has readings from before the stop, and the subregion begins within it.
 	in := segment.IntervalAt(b.plan, 0, b.plan.PeriodAt(b.now)+b.plan.IntervalPeriods())
@@ -96,9 +98,35 @@ func TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory(t *testing.T) 
 	if len(b.segments(center(0), 1, in.First)) == 0 || len(b.segments(center(0), 5, in.First)) > 0 {
 		t.Fatal("the others alone should have sealed that interval")
 	}
-	if all := b.unlistedAlarms(); len(all) > 0 {
+	return b
+}
+
+func TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory(t *testing.T) {
+	t.Parallel()
+	if all := grownWhileOff(t).unlistedAlarms(); len(all) > 0 {
 		t.Errorf("alarms: %+v", all)
 	}
+}
+
+// alarmsOnLosingSubregion5 wipes all that hold its segments and their list.
+func (b *bench) alarmsOnLosingSubregion5() bool {
+	b.work = nil
+	for _, who := range []message.Addr{store(3), store(4), store(5), center(0)} {
+		b.start(who, disk.NewMemory())
+	}
+	b.runGrown(time.Minute)
+	return slices.ContainsFunc(b.unlistedAlarms(), func(a api.Alarm) bool { return slices.Contains(a.Subregions, 5) })
+}
+
+func TestKnownIssueNoAlarmForLostHistoryThatBeginsInAStop(t *testing.T) {
+	t.Parallel()
+	b := grownWhileOff(t)
+	b.runGrown(2 * sealedWithin)
+	found := ""
+	if !b.alarmsOnLosingSubregion5() {
+		found = "subregion 5's history is lost with its list, and no disk alarm says so"
+	}
+	known.Issue(t, found)
 }
 
 func longIntervals(c *roster.Config) { c.Interval = 12 }
@@ -109,12 +137,7 @@ func TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm(t *testing.T
 	b.run(b.plan.PeriodStart(b.plan.IntervalPeriods() + 1).Sub(b.now))
 	b.addSubregion5(b.start)
 	b.runGrown(2 * sealedWithin)
-	b.work = nil
-	for _, who := range []message.Addr{store(3), store(4), store(5), center(0)} {
-		b.start(who, disk.NewMemory())
-	}
-	b.runGrown(time.Minute)
-	if !slices.ContainsFunc(b.unlistedAlarms(), func(a api.Alarm) bool { return slices.Contains(a.Subregions, 5) }) {
+	if !b.alarmsOnLosingSubregion5() {
 		t.Errorf("alarms: %+v", b.alarms(0))
 	}
 }
