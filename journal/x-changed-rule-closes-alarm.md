@@ -11,4 +11,6 @@
 **Tests.** `TestChangingARuleEndsNoAlarmWhileItsReadingsAreMissing`.
 
 **Another model tester** found that the alarm still closed for a boil on a border, whose other side had drowned. A rule with `within` must now be under half its threshold, as when it stands: `TestALengthIsNotRuledOutByOneSideOfABorder`.
-That tester also found a bug of the fix itself. The rule that was held never lapsed, so a second flood in its place stayed under the first one's acknowledgement. It now lapses when it would have ended before, and ends once its successor stands: `TestASecondFloodAsksThoughAChangedRuleHoldsTheAlarmOpen`.
+That tester also found a bug of the fix itself. The rule that was held never lapsed, so a second flood in its place stayed under the first one's acknowledgement. It now lapses when it would have ended before: `TestASecondFloodAsksThoughAChangedRuleHoldsTheAlarmOpen`.
+
+**A failed try.** That fix at first also ended the old rule once any as grave stood. A third model tester showed that a wider flood's rule then passed for its successor, and closed a drowned boil's alarm as it receded: `TestAnotherRuleThatStoodMeanwhileDoesNotEndAChangedOne`.

@@ -228,24 +228,20 @@ func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, 
 	return r.Ceased(o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present)), silent) && o.watched(l, r, where)
 }
 
-// endTakenAway ends a rule that an operator has taken away, once one as grave stands in its place, or each rule for its
+// endTakenAway ends a rule that an operator has taken away, once each rule for its
 // measure stands or is known not to be met. One of them may be the same under another name, which missing data must not end.
 // Meanwhile it lapses, since nothing watches its danger any more, and it must not pass for the next.
 func (o *dangerMonitor) endTakenAway(l evaluation, open *alarm.Episode, name string, rules []*danger.Rule) {
 	key, last := standingRule{l.subregion, name}, open.LastRaise(name)
 	peak := last.Measure.Peak
-	stands := func(r *danger.Rule) bool { return o.logOf(l.subregion).Standing(api.Danger, r.Name) != nil }
-	succeeds := func(r *danger.Rule) bool {
-		return stands(r) && levelOf(r) >= last.Level && peak != nil && *likeOf(r) == api.Peak{Kind: peak.Kind, Low: peak.Low}
-	}
 	undecided := func(r *danger.Rule) bool {
-		if peak != nil && peak.Kind != r.Kind || stands(r) {
+		if peak != nil && peak.Kind != r.Kind || o.logOf(l.subregion).Standing(api.Danger, r.Name) != nil {
 			return false
 		}
 		heard := o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present))
 		return !l.clear || !r.RuledOut(heard, o.silentFor(l, r)) || !o.watched(l, r, last.KM)
 	}
-	if slices.ContainsFunc(rules, succeeds) || !slices.ContainsFunc(rules, undecided) {
+	if !slices.ContainsFunc(rules, undecided) {
 		o.end(l, open, name)
 	} else {
 		delete(o.calmSince, key)

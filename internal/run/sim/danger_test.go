@@ -214,6 +214,26 @@ faults: [{what: kill, who: subregion 1, share: 0.04, at: 5s}]`)
 	}
 }
 
+func TestAnotherRuleThatStoodMeanwhileDoesNotEndAChangedOne(t *testing.T) {
+	s := calmUntil(t, `
+values: {spikes: [{sensor: 61, value: 245, at: 20s, for: 1h}], floods: [{subregions: 1, at: 20s, for: 3m, share: 0.95}]}
+faults: [{what: kill, who: sensor 61, at: 80s}]`)
+	apply := func(at time.Duration, above float64) {
+		rules := []api.Rule{
+			{Subregions: "1", Threshold: api.Threshold{Above: &above, Over: api.Duration(time.Minute)}},
+			{Name: "wide", Subregions: "1", Threshold: api.Threshold{Above: new(80.0), Count: 15, Over: api.Duration(30 * time.Second)}},
+		}
+		if err := errors.Join(s.RunUntil(t.Context(), at), s.ApplyRules(rules)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	apply(10*time.Second, 200)
+	apply(150*time.Second, 195)
+	if a := s.danger(6 * time.Minute); a.Closed != nil {
+		t.Errorf("with nothing heard of the boil since it read 245 kPa: %+v", a)
+	}
+}
+
 func TestAReplicaThatSleptThroughTheEndOfAFloodDoesNotReopenItsAlarm(t *testing.T) {
 	s := calmUntil(t, `
 values: {floods: [{subregions: 1, at: 10s, for: 60s, share: 0.6}]}
