@@ -17,6 +17,8 @@ const (
 	ClockWrong
 	MayLackRecords
 	CutOff
+	// Alone is for a process that hears no other at all. An answer can have this one too.
+	Alone
 )
 
 // DoubtsIn returns those that a reply's headers give, if any.

@@ -96,8 +96,10 @@ type Reply struct {
 
 // replaces reports whether a degraded reply is to be kept instead of an earlier one. One with the status 503 is the last resort.
 func (r *Reply) replaces(earlier *Reply) bool {
-	return r.Status != http.StatusServiceUnavailable &&
-		(earlier.Status == http.StatusServiceUnavailable || api.DoubtsIn(r.Header) <= api.DoubtsIn(earlier.Header))
+	if r.Status == http.StatusServiceUnavailable {
+		return earlier.Status == r.Status && api.DoubtsIn(r.Header) < api.DoubtsIn(earlier.Header)
+	}
+	return earlier.Status == http.StatusServiceUnavailable || api.DoubtsIn(r.Header) <= api.DoubtsIn(earlier.Header)
 }
 
 type outcome struct {

@@ -73,3 +73,11 @@ func (st *stranding) review() {
 
 // Stranded reports whether the process reaches no replica and no storage node, or has yet to catch up after that.
 func (n *Node) Stranded() bool { return n.stranding.stranded.Load() }
+
+// Alone reports whether it hears no storage node and no control process of any shard, so that not even carried readings reach it.
+func (n *Node) Alone() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !slices.ContainsFunc(n.layout.nodes, func(node *storageNode) bool { return len(node.holders) > 0 && !node.down }) &&
+		!slices.ContainsFunc(n.peers.all, func(p *peer) bool { return n.clock.Steady().Sub(p.heardAt) < heartbeat })
+}

@@ -34,12 +34,20 @@ func (s *Server) markIfBehind(c *call, r route) {
 	switch {
 	case s.Node.MayBeBehind():
 		c.markDoubtful(api.CutOff)
+		s.markIfAlone(c)
 	case name == "alarm-news": // it is asked for again and again, so what one reply lacks comes with the next
 	case s.mayHaveSlept(c):
 		c.markDoubtful(api.ClockUnconfirmed)
 	}
 	if c.header().Get(api.DegradedHeader) != "" {
 		markRoundTrip(c, s.Node.RoundTrip()) // the other replica's list may wait for storage
+	}
+}
+
+// markIfAlone tells apart two replicas that are both cut off from storage. One may still get a flood's carried readings from another shard.
+func (s *Server) markIfAlone(c *call) {
+	if s.Node.Alone() {
+		c.markDoubtful(api.Alone)
 	}
 }
 

@@ -49,6 +49,7 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 	markRoundTrip(c, s.Node.RoundTrip())
 	if s.degraded(a) {
 		c.header().Set(api.DegradedHeader, "true")
+		s.markIfAlone(c)
 	}
 }
 

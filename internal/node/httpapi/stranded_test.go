@@ -50,3 +50,21 @@ func TestAStrandedReplicaGivesItsAnswerWith503(t *testing.T) {
 		t.Errorf("a query that requires complete gives %v", err)
 	}
 }
+
+func TestAReplicaThatHearsNobodyIsTheLastResortInAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for s := range 6 {
+		w.dead[s].Store(true)
+	}
+	w.cut[0].Store(true)
+	for _, path := range []string{"/v1/alarms", "/v1/readings?" + alarming(0, 0).Values().Encode()} {
+		for _, order := range [][]int{{0, 1}, {1, 0}} {
+			w.eventually("both mark "+path+", and the twin's reply is kept", func() bool {
+				own, _ := w.request("GET", path, viewerToken, "")
+				kept, err := w.client(order...).Do(t.Context(), http.MethodGet, path, nil)
+				return api.DoubtsIn(own.Header) >= api.Alone && err == nil && kept.Header.Get(api.DegradedHeader) != "" && api.DoubtsIn(kept.Header) < api.Alone
+			})
+		}
+	}
+}

@@ -224,7 +224,8 @@ def an_arrow_stream_is_cut_off(c: Record) -> Spoiled:
 
 @doctor("P99", watches.watches)
 def a_watch_prints_no_readings(c: Record) -> Spoiled:
-    if c.applied["P99"] and c.settled < INF and sum(e["line"].startswith("reading") for e in c.of("printed")) > 500:
+    vouches = any(e["line"].startswith("label") and "unavailable" not in e["line"] and e["r"] > c.settled for e in c.of("printed"))
+    if c.applied["P99"] and vouches and sum(e["line"].startswith("reading") for e in c.of("printed")) > 500:
         return c.of("watch") + c.of("watch-end") + [e for e in c.of("printed") if e["line"].startswith("label")]
     return None
 
