@@ -21,6 +21,7 @@ func (c *Cluster) launch(ctx context.Context, m *member) error {
 	if err != nil && c.grantRebuild(m) {
 		err = c.launchOnce(ctx, m)
 	}
+	m.failure = err
 	return err
 }
 
