@@ -19,7 +19,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 ## Bugs
 
 Each file says how its bug showed, the cause, the fix, its cost and its tests. The numbered ones were found in 0.3.0 by directed searches, which models made, unless the file says otherwise. What is left of a bug is among the [known issues](../README.md#known-issues).
-[The check of every promise](promise-check.md) has the runs on real processes.
+[The check of every promise](promise-check.md) has the runs on real processes, and [the cost of the fixes](cost-of-the-fixes.md) has the figures before and after.
 
 | Lost data, and a wrong `complete` | State |
 |---|---|
@@ -47,10 +47,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | Clocks | State |
 |---|---|
 | [C1: a control machine that was suspended answered for an old window](c01-suspended-control.md) | Fixed |
-| [C2: in an outage, one node's wrong clock stopped every query and a flood's alarm](c02-lone-node-wrong-clock.md) | Fixed |
+| [C2: in an outage, one node's wrong clock stopped every query and a flood's alarm](c02-lone-node-wrong-clock.md) | Fixed in part |
 | [C3: one node that shared its error kept a wrong control clock in step](c03-clock-tie.md) | Fixed |
 | [C4: reports that were sent again vouched for a slow clock](c04-resent-reports-look-prompt.md) | Fixed |
-| [C5: changes were dated by a clock that nobody had checked](c05-changes-dated-by-an-unchecked-clock.md) | Fixed |
+| [C5: changes were dated by a clock that nobody had checked](c05-changes-dated-by-an-unchecked-clock.md) | Fixed in part |
 | [C6: a storage node's clock hid a pause, and so a cut from the radio](c06-pause-hidden-by-clock.md) | Fixed |
 
 | Missed floods and wrong alarms | State |
@@ -68,11 +68,12 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A11: sensors that dated a report ahead made a live flood late](a11-sensors-dated-ahead.md) | Fixed |
 | [A12: Half of a subregion drowned behind a dead node, with no alarm](a12-drowning-behind-a-dead-node.md) | Fixed |
 | [A13: a replaced control machine had no webhook](a13-webhook-lost-with-a-replica.md) | Fixed |
-| [A14: after a withdrawn clear, the webhook's last word was `closed`](a14-webhook-after-withdrawal.md) | Fixed |
+| [A14: after a withdrawn clear, the webhook's last word was `closed`](a14-webhook-after-withdrawal.md) | Fixed in part |
 | [A15: A late alarm for two crests could not be acknowledged or cleared](a15-late-alarm-never-closes.md) | Fixed |
 | [A16: One late finding made a whole alarm late](a16-late-finding-makes-all-late.md) | Fixed |
-| [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed |
-| [A18: `control-down` closed for a dead process, or opened late or never](a18-control-down.md) | Fixed |
+| [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed in part |
+| [A18: `control-down` closed for a dead process, or opened late or never](a18-control-down.md) | Fixed in part |
+| [A19: honest floods raise misbehaviour alarms](a19-honest-floods-accused.md) | Open |
 | [A19: an event that the receiver objected to was dropped](a19-refused-event-dropped.md) | Fixed |
 
 | Captured nodes, and strangers | State |
@@ -82,7 +83,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [N3: one node's replies hung both replicas](n03-replies-that-name-many-logs.md) | Fixed |
 | [N4: unasked batches made distant nodes seem down](n04-unasked-batches.md) | Fixed |
 | [N5: tips took memory without bound](n05-tips-without-bound.md) | Fixed |
-| [N6: a backup kept its neighbours `unavailable` without end](n06-backup-holds-neighbours.md) | Fixed |
+| [N6: a backup kept its neighbours `unavailable` without end](n06-backup-holds-neighbours.md) | Fixed in part |
 | [N7: a primary made its honest backups seem down](n07-primary-drowns-backups.md) | Fixed |
 | [N8: padded replies to challenges filled honest disks](n08-padded-replies.md) | Fixed |
 | [N9: a captured primary escaped its ration](n09-ration-escaped.md) | Fixed |
@@ -97,7 +98,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | Other wrong answers, and dead ends | State |
 |---|---|
 | [W1: a series ignored carried digests](w01-carried-in-series.md) | Fixed |
-| [W2: lists that lacked actions and alarms claimed to be whole](w02-short-lists-look-whole.md) | Fixed |
+| [W2: lists that lacked actions and alarms claimed to be whole](w02-short-lists-look-whole.md) | Fixed in part |
 | [W3: a cut-off replica gave its own blindness as the truth](w03-cut-off-replica-calls-all-silent.md) | Fixed |
 | [W4: stored readings were called lost in transit](w04-stored-reading-called-lost.md) | Fixed |
 | [W5: a stream missed late readings that came sealed, or during its break](w05-stream-misses-late-readings.md) | Fixed |
@@ -117,24 +118,80 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W18: a replica never got the carried digests that it had missed](w18-carried-digests-missed.md) | Fixed |
 | [W18: a cell's distance could lie in the next cell](w18-cell-of-a-km.md) | Fixed |
 | [W19: many masking relays hide for longer among lost reports](w19-many-relays-among-lost-reports.md) | Open |
-| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Narrowed |
+| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
 
 | Tests and checks | State |
 |---|---|
 | [T1: `hosts apply` ended before the moved node had its copies](t01-machines-change-under-load.md) | Fixed |
+| [T2: the checkers excused too much](t02-checkers-excuse-too-much.md) | Fixed in part |
+| [T3: `wipe` and `rollback` were kinder than a lost disk](t03-faults-kinder-than-disks.md) | Fixed |
+| [T4: the campaign could not see most of the known bugs](t04-campaign-blind-spots.md) | Fixed in part |
+| [T5: twelve older seeds still failed](t05-old-failing-seeds.md) | Fixed in part |
+| [T6: stale stream labels after a long power cut](t06-stale-labels-under-load.md) | Not a bug of Levee's |
+| [T7: a hole in a replayed file failed the check](t07-hole-in-a-logger-file.md) | Fixed |
 
 | Found while the others were fixed | State |
 |---|---|
+| [A surviving machine that an earlier restore had added could not join](x-added-survivor-refused.md) | Fixed |
+| [A stretch's list showed only a part of an alarm](x-alarm-cut-at-a-shard.md) | Fixed |
 | [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
+| [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
+| [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
+| [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed in part |
+| [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
+| [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed |
+| [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
+| [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
+| [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |
+| [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
+| [A shard that could not tell the time kept its flood to itself](x-flood-behind-an-unchecked-clock.md) | Fixed |
 | [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
+| [A disk that was full at a store's first start was taken for damage](x-full-disk-at-first-start.md) | Fixed |
+| [A replica with a slow clock exported old pressures](x-gauges-by-a-wrong-clock.md) | Fixed |
+| [A subregion that was added again after the survivors had joined never got its copies](x-growth-after-the-survivors.md) | Fixed |
+| [`grow` and `hosts apply` at once left a node on a removed machine](x-growth-during-a-change-of-machines.md) | Fixed |
+| [A healthy replica marked its lists, and the client kept the cut-off replica's](x-healthy-replica-marks-lists.md) | Fixed |
+| [A replica on a new disk forgot that a spare had been heard](x-heard-spare-forgotten.md) | Fixed |
+| [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
+| [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
+| [A logger's -9999.9 and 9999 were read as measurements](x-logger-codes.md) | Fixed |
+| [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
+| [A rule with a long `within` did not cross borders](x-long-within.md) | Fixed |
 | [A survivor brought back the lost network's retirements and acknowledgements](x-lost-networks-actions.md) | Fixed |
 | [The lost network's moves bound the restored one](x-lost-networks-moves.md) | Fixed |
 | [Five lost packets called a healthy node down](x-lost-probes-call-a-node-down.md) | Fixed |
+| [The webhook was not told that an alarm had eased](x-lowered-rule-untold.md) | Fixed |
+| [`hosts apply` succeeded though the moved nodes could not serve](x-move-to-a-machine-that-cannot-serve.md) | Fixed |
+| [A stretch's report lacked notes about it](x-notes-in-another-shard.md) | Fixed |
 | [Old bands kept new gaps from their challenge](x-old-bands-starve-challenges.md) | Fixed |
+| [An older copy of the authority listed too few nodes](x-older-copy-lists-too-few-nodes.md) | Fixed |
+| [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
+| [`--watch` left a label standing for 16 s](x-polling-watch.md) | Fixed |
 | [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
-| [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
+| [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed in part |
 | [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
+| [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
+| [An alarm that late readings opened again was not told as `opened`](x-reopened-alarm-untold.md) | Fixed |
+| [A proof verified after its rows were reordered](x-reordered-proof.md) | Fixed |
+| [A repeated request covered what had come since](x-repeated-request.md) | Fixed |
+| [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
+| [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
+| [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed |
+| [A survivor brought back no unsealed reading of a revoked sensor](x-revoked-sensor-and-survivors.md) | Fixed |
+| [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed in part |
+| [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
+| [After a growth a series was unavailable where the same query was complete](x-series-after-a-growth.md) | Fixed |
+| [A clock that stood for just under 4 s gave `complete` for an old window](x-short-stop-old-window.md) | Fixed |
+| [Nodes that had just been cut off raised a silence alarm](x-silence-after-the-last-reply.md) | Fixed |
+| [A node that was only cut off raised a silence alarm with nobody dead](x-silence-behind-a-cut-off-node.md) | Fixed |
+| [A power cut left small files empty](x-small-files-unsynced.md) | Fixed |
+| [Subregions that began during a stream's break were neither sent nor missed](x-subregions-that-begin-in-a-break.md) | Fixed |
+| [A survivor kept the lost horizons in a network that an earlier release had restored](x-survivor-first-era.md) | Fixed in part |
+| [Torn last rows and unknown units were still read](x-torn-rows-and-unknown-units.md) | Fixed in part |
+| [Two dead shards hid a live one](x-two-dead-shards.md) | Fixed |
+| [Two processes could be given one port](x-two-processes-at-one-port.md) | Fixed |
+| [A void excuse came back once its report had expired](x-void-from-a-segment.md) | Fixed |
 
 ## The link and replication
 
