@@ -27,6 +27,8 @@ type asked struct {
 	received api.Time
 	// label is set if the answer is what a stream adds up to.
 	label *api.Labeling
+	// server is the control process that took the query, if that is known.
+	server *int
 }
 
 func (a *asked) wants(value float64) bool { return a.least <= value && value <= a.most }
@@ -88,7 +90,7 @@ func (j *judge) parts(x *loadgen.Exchange) iter.Seq[*part] {
 // open returns the exchange in the checker's terms, or nil if its parts cannot be checked.
 func (j *judge) open(x *loadgen.Exchange) *asked {
 	a := &asked{
-		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(), label: x.Label,
+		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(), label: x.Label, server: x.Server,
 		flight: interval{x.Sent.Stamp() - j.history.skew, x.Received.Stamp() + j.history.skew},
 	}
 	var err error

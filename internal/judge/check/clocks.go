@@ -12,7 +12,7 @@ const clockError = 3 * second
 
 // controlClock returns what the clock may have read of the process that made an answer.
 func (h *history) controlClock(a *asked) interval {
-	reads := interval{a.flight.from, a.flight.to + h.lead(a.flight)}
+	reads := interval{a.flight.from, a.flight.to + h.lead(a.server, a.flight)}
 	vouches := a.vouches()
 	for _, f := range h.controls {
 		switch {
@@ -32,10 +32,11 @@ func (h *history) controlClock(a *asked) interval {
 
 // lead returns how far ahead a process may be whose clock was right during an interval. While a clock runs backwards
 // the process keeps its own time going, and the last step back looks like all the others until the clock has run again for a while.
-func (h *history) lead(during interval) api.Time {
+// The server is nil if the record does not say which process it was.
+func (h *history) lead(server *int, during interval) api.Time {
 	const most, lasts = 2 * second, 4 * second
 	if slices.ContainsFunc(h.controls, func(f *fault) bool {
-		return f.what == truth.CreepClock && during.from-lasts <= f.to && f.to <= during.to
+		return f.what == truth.CreepBack && f.mayBeOf(server) && during.from-lasts <= f.to && f.to <= during.to
 	}) {
 		return most
 	}
@@ -57,7 +58,14 @@ func (h *history) earliestStart(dated api.Time) api.Time {
 	return dated - h.skew
 }
 
-func (f *fault) skews() bool { return f.what == truth.SkewClock || f.what == truth.CreepClock }
+func (f *fault) skews() bool {
+	return f.what == truth.SkewClock || f.what == truth.CreepClock || f.what == truth.CreepBack
+}
+
+// mayBeOf reports whether a control process's fault may be that of a server, which is nil if unknown.
+func (f *fault) mayBeOf(server *int) bool {
+	return server == nil || f.control < 0 || f.control == *server
+}
 
 // judging reports whether a control process was bound to judge subregion s throughout an interval.
 // That is as for recovered, except that no wrong clock is an excuse but its own, for a moment.

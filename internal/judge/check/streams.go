@@ -37,7 +37,7 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 			j.pushed(e, sum, event.Change.Late)
 		}
 	default:
-		x := &loadgen.Exchange{Query: e.Query, Sent: j.asked(e), Received: e.Received, Answer: sum, Label: event.Label}
+		x := &loadgen.Exchange{Query: e.Query, Sent: j.asked(e), Received: e.Received, Answer: sum, Label: event.Label, Server: e.Server}
 		for p := range j.parts(x) {
 			j.part(p)
 		}
@@ -49,15 +49,15 @@ func (j *judge) asked(e *loadgen.Streamed) roster.Time {
 	h, asked, received := j.history, e.Event.Label.Asked, e.Received.Stamp()
 	lately := interval{min(asked, received) - clockError, received}
 	troubled := slices.ContainsFunc(h.controls, func(f *fault) bool {
-		return f.overlaps(lately) && (e.Server == nil || f.control < 0 || f.control == *e.Server)
+		return f.overlaps(lately) && f.mayBeOf(e.Server)
 	})
-	if oldest := received - millis(api.LabelPatience+4*h.options.RoundTrip) - h.skew; !troubled && (asked < oldest || asked > received+h.skew+h.lead(lately)) {
+	if oldest := received - millis(api.LabelPatience+4*h.options.RoundTrip) - h.skew; !troubled && (asked < oldest || asked > received+h.skew+h.lead(e.Server, lately)) {
 		j.breach(labelsAreFresh, received, "stream %s has a label for %v", e.Name, asked)
 	}
 	if slices.ContainsFunc(h.controls, func(f *fault) bool { return f.what == truth.SkewClock && f.overlaps(lately) }) {
 		asked = lately.from
 	} else {
-		asked -= h.lead(lately)
+		asked -= h.lead(e.Server, lately)
 	}
 	return roster.TimeOf(asked.UTC())
 }

@@ -37,6 +37,8 @@ type Exchange struct {
 	Headers *Headers
 	// Label is set if the Answer is what a stream's events add up to.
 	Label *api.Labeling
+	// Server is the control process that took the query, if that is known.
+	Server *int
 }
 
 // Headers are an answer's Levee-Label and Levee-Watermark, and its status.

@@ -132,6 +132,7 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 		x.finish()
 		return
 	}
+	x.Server = &entry.addr.Index
 	now := entry.time()
 	var err error
 	x.whole, err = query.Resolve(entry.plan, q.Query, now, entry.control.Watermark(now))

@@ -186,6 +186,9 @@ func (p *Process) settle(ctx context.Context) error {
 	}
 	if p.Who.Role == message.Control && p.troubles.creeps() {
 		p.recordOpen(truth.CreepClock, scenario.Heal)
+		if p.troubles.stepsBack() {
+			p.recordOpen(truth.CreepBack, scenario.Heal)
+		}
 	}
 	return nil
 }

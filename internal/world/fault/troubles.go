@@ -64,9 +64,20 @@ func (t Troubles) ClockStands(now roster.Time) bool {
 
 // creeps reports whether the clock has come to its last error by a stop, or from another error by a step of no more than 2 s.
 func (t Troubles) creeps() bool {
-	skews := slices.DeleteFunc(slices.Clone(t), func(f scenario.Fault) bool { return f.What != scenario.SkewClock })
+	skews := t.skews()
 	n := len(skews)
 	return n > 0 && skews[n-1].Stop > 0 || n > 1 && (skews[n-1].Offset-skews[n-2].Offset).Abs() <= 2*time.Second
+}
+
+// stepsBack reports whether the clock has come to its last error from another by a step backwards.
+func (t Troubles) stepsBack() bool {
+	skews := t.skews()
+	n := len(skews)
+	return n > 1 && skews[n-1].Offset < skews[n-2].Offset
+}
+
+func (t Troubles) skews() Troubles {
+	return slices.DeleteFunc(slices.Clone(t), func(f scenario.Fault) bool { return f.What != scenario.SkewClock })
 }
 
 // DiskFull reports whether every write fails.

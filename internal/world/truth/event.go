@@ -78,6 +78,9 @@ const SkewClock = "skew-clock"
 // CreepClock goes with SkewClock for a control process whose clock is moved by steps too small to be jumps.
 const CreepClock = "creep-clock"
 
+// CreepBack goes with CreepClock once such a step has been backwards.
+const CreepBack = "creep-back"
+
 // Dead is the fault of a sensor that has stopped for good, or until its repair.
 const Dead = "dead"
 
