@@ -15,6 +15,8 @@ type view struct {
 	records map[string]*record
 	// looked is the time of the latest Observation.
 	looked api.Time
+	// behind is set if the process that it was of had a fault that can keep records from it.
+	behind bool
 }
 
 func (j *judge) observe(o *loadgen.Observation) {
@@ -26,12 +28,19 @@ func (j *judge) observe(o *loadgen.Observation) {
 	}
 	at := o.At.Stamp()
 	for i := range o.Alarms {
-		j.alarm(interval{v.looked, at}, &o.Alarms[i])
+		looks := interval{v.looked, at}
+		if v.behind { // the alarm may be older than the look that missed it
+			looks.from = min(looks.from, o.Alarms[i].Raised)
+		}
+		j.alarm(looks, &o.Alarms[i])
 	}
 	j.danger(o, scope)
 	j.silenceAlarms(o, scope)
 	j.kept(v.records, at, o)
 	v.looked = at
+	v.behind = slices.ContainsFunc(j.history.controls, func(f *fault) bool {
+		return f.mayBeOf(&o.Control) && !f.skews() && f.overlaps(interval{at - spreadTime, at})
+	})
 }
 
 // alarm checks one that is listed at the end of an interval between two looks.

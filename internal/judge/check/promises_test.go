@@ -301,6 +301,27 @@ var plants = []struct {
 		w.observe(timeOf(20), nil)
 		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}}})
 	}},
+	{"an alarm from before the window that a cut-off replica missed", allowed, func(w *world) {
+		w.capture("sensor 7", 1)
+		w.fault(truth.Cut, "control 0", 0, timeOf(19))
+		w.repair("control 0", 0, timeOf(20))
+		w.observe(timeOf(20), nil)
+		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}, Raised: w.Answer.From - minute}})
+	}},
+	{"an alarm from within the window that a cut-off replica missed", alarmIsSuspect, func(w *world) {
+		w.capture("sensor 7", 1)
+		w.fault(truth.Cut, "control 0", 0, timeOf(19))
+		w.repair("control 0", 0, timeOf(20))
+		w.observe(timeOf(20), nil)
+		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}, Raised: timeOf(19)}})
+	}},
+	{"an alarm that a sound replica missed, dated before the window", alarmIsSuspect, func(w *world) {
+		w.capture("sensor 7", 1)
+		w.fault(truth.Cut, "control 1", 0, timeOf(19))
+		w.repair("control 1", 0, timeOf(20))
+		w.observe(timeOf(20), nil)
+		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}, Raised: w.Answer.From - minute}})
+	}},
 	{"an alarm about a process forgotten", recordsAreKept, func(w *world) {
 		w.observe(timeOf(10), []api.Alarm{{Kind: "control-down", Processes: []string{"control 1"}}})
 		w.observe(timeOf(50), nil)
