@@ -10,7 +10,7 @@
 | 9301875 | After control had been out for 4½ minutes, 37 of the last 699 slots were still missing. The seed passes with five times the transmit budget, with `roam` at 500 m in place of 120 m, or without its faults | Open. That fits [the thin place](t05-old-failing-seeds.md), but no single relay was traced |
 
 **Cause of the lead.** After two quick steps back, `KeepGoing` takes the clock for one that runs backwards, and adds to it. What it has added stays for 4 s, and then shrinks at half pace.
-From 4 s added, that takes 12 s in all. To drop it at once would be a step back too small for the keeper to see as a jump, so no fix was tried. The checker's 4 s stays as it was.
+From 4 s added, that takes 12 s in all. To drop it at once would be a step back too small for the keeper to see as a jump, so no fix was tried. The checker's 4 s stays as it was. Seed 9102087 still fails by it, with a lead of 0.6 s about 4.4 s after the last step.
 
 **Replaced rules.** Nobody else has checked these two.
 
