@@ -105,8 +105,8 @@ func (s *Simulation) observedAs(replica, control int) bool {
 // ActOnSensor has an operator "retire" or "enroll" a sensor.
 func (s *Simulation) ActOnSensor(id roster.SensorID, what string) {
 	home, _ := s.Plan.Home(id)
-	s.act(home, what, string(message.SensorName(id)), func(h *controlHost, a api.Action, confirmed func()) error {
-		return h.control.ActOnSensor(h.time(), id, a, nil, confirmed)
+	s.act(home, what, string(message.SensorName(id)), func(h *controlHost, a *api.Action, confirmed func()) error {
+		return h.control.ActOnSensorInTurn(h.time(), id, a, nil, confirmed)
 	})
 }
 
@@ -119,15 +119,15 @@ func (s *Simulation) ActOnAlarm(id, what string) {
 		}
 	}
 	for _, e := range alarm.Members(episodes, id) {
-		s.act(e.Subregion, what, id, func(h *controlHost, a api.Action, confirmed func()) error {
-			return h.control.ActOnAlarm(h.time(), e, a, nil, confirmed)
+		s.act(e.Subregion, what, id, func(h *controlHost, a *api.Action, confirmed func()) error {
+			return h.control.ActOnAlarm(h.time(), e, *a, nil, confirmed)
 		})
 	}
 }
 
 // act repeats an action until it is confirmed or refused, or a later one on
-// the same subject has taken its place.
-func (s *Simulation) act(subregion int, what, subject string, call func(*controlHost, api.Action, func()) error) {
+// the same subject has taken its place. Like the API's reply, call leaves the action with its date in the log.
+func (s *Simulation) act(subregion int, what, subject string, call func(*controlHost, *api.Action, func()) error) {
 	key := actionSubject{subject, subregion}
 	s.actionCounts[key]++
 	number, settled := s.actionCounts[key], false
@@ -150,7 +150,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 			if h.time().Sub(s.now).Abs() > 2*clock.Tolerance {
 				given.At = s.now.Stamp()
 			}
-			err := call(h, a, func() {
+			err := call(h, &a, func() {
 				settled = true
 				s.checker.Confirmed(given, s.now.Stamp())
 				if s.options.Confirmed != nil {
