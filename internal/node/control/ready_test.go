@@ -10,6 +10,30 @@ import (
 	"example.com/levee/internal/proto/segment"
 )
 
+func TestTheWaitForNodesToCallDoesNotShortenTheWaitForRecords(t *testing.T) {
+	b := running(t, oneReplica)
+	b.order21(0, "retire")
+	b.run(time.Second)
+	called := b.now.Add(8 * time.Second)
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if to == center(0) && (b.now < called || m.Batches != nil && m.Batches.Fetch.Log.Office) {
+			return nil
+		}
+		return m
+	}
+	b.start(center(0), disk.NewMemory())
+	if b.run(17 * time.Second); b.control(0).Ready() {
+		t.Fatal("it is ready without the records that its nodes have")
+	}
+	b.heal()
+	for limit := b.now.Add(2 * time.Minute); !b.control(0).Ready() && b.now < limit; {
+		b.run(step)
+	}
+	if actions := len(b.control(0).Actions()); !b.control(0).Ready() || actions != 1 {
+		t.Errorf("ready: %v, with %d actions", b.control(0).Ready(), actions)
+	}
+}
+
 func TestAnEmptyProcessIsNotReadyWhileRecordsAreStillComing(t *testing.T) {
 	b := running(t)
 	const orders = 12

@@ -121,9 +121,10 @@ func (su *startup) checkReady() {
 
 // recordsComing reports whether alarms and operators' actions are still being read. They bear no
 // label that could say so. Only the control center writes them, so no node can feed it those for ever.
+// The wait for the nodes to call does not count, since nothing can be fetched until then.
 func (su *startup) recordsComing() bool {
 	claimsMore := func(h *holder) bool { return h.office.Credible() }
-	return su.clock.Steady().Sub(max(su.began, su.recordsAt)) < stallPatience &&
+	return su.clock.Steady().Sub(max(su.began, su.calledAt, su.recordsAt)) < stallPatience &&
 		slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool { return slices.ContainsFunc(sub.holders, claimsMore) })
 }
 
