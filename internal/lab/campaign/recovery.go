@@ -212,7 +212,8 @@ func (t *trial) checkActions() {
 		o, serving := t.Observe(replica)
 		for s := range t.Plan.Subregions() {
 			for _, a := range t.confirmed[s] {
-				if serving && !slices.Contains(o.Actions, a) && (len(t.controlLost) == 0 || t.Checker().RecordTolerated(s, a.At)) && !t.lostBeforeStorage(s, a.At) {
+				if serving && !slices.Contains(o.Actions, a) && (len(t.controlLost) == 0 || t.Checker().RecordTolerated(s, a.At)) &&
+					!t.lostBeforeStorage(s, a.At) && !t.lostMarooned(s, a) {
 					t.breach(ActionsSurvive, "replica %d lacks the %s of %s at %v", replica, a.What, a.Subject, a.At)
 				}
 			}

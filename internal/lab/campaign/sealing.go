@@ -69,13 +69,17 @@ func (t *trial) alterSegment(sc *scenario.Scenario) {
 // filed reports whether a disk's office log names a segment. Until then it stands in for
 // nothing: it may be sent again unchecked, or be left by a control process that lost its disk.
 func (t *trial) filed(d disk.Disk, id segment.ID) bool {
-	office, err := signedlog.Open(t.Plan, new(keys.Public), d, signedlog.Log{Subregion: id.Subregion, Office: true})
+	return t.officeLogHas(d, id.Subregion, id.Hash[:])
+}
+
+func (t *trial) officeLogHas(d disk.Disk, subregion int, encoded []byte) bool {
+	office, err := signedlog.Open(t.Plan, new(keys.Public), d, signedlog.Log{Subregion: subregion, Office: true})
 	if err != nil {
 		t.breach(RunsOn, "an office log cannot be opened: %v", err)
 		return false
 	}
 	for b := range office.Since(nil) {
-		if bytes.Contains(b.Signed, id.Hash[:]) {
+		if bytes.Contains(b.Signed, encoded) {
 			return true
 		}
 	}

@@ -64,6 +64,7 @@ type trial struct {
 	// confirmed has the operator's actions by subregion. controlLost has when each control process lost its disk.
 	confirmed   map[int][]api.Action
 	controlLost map[int][]api.Time
+	marooned    []*marooned
 	// mustReport is set once a segment has been altered that the control center has to find.
 	mustReport bool
 	// mustClearAgain is set if an attack came to light after the operator had cleared the alarms.
@@ -83,7 +84,7 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
 		Truth: t, RememberAll: true, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0,
-		Confirmed: func(s int, a api.Action) { t.confirmed[s] = append(t.confirmed[s], a) },
+		Confirmed: t.confirm,
 	})
 	if err == nil {
 		defer t.Close()
@@ -186,6 +187,9 @@ func (t *trial) Record(e truth.Event) {
 		t.capturedSensors[e.Who] = true
 	case e.Event == truth.Fault && who.Role == scenario.Control && truth.LosesDisk(e.What):
 		t.controlLost[who.Index] = append(t.controlLost[who.Index], e.At)
+		t.loseMarooned(who.Index)
+	case e.Event == truth.Repair && who.Role == scenario.Control && (e.What == truth.Cut || e.What == ""):
+		t.rescueMarooned(who.Index)
 	}
 }
 

@@ -164,6 +164,9 @@ func (m *Memory) Flush(ticket uint64) {
 	}
 }
 
+// FlushAll makes every write so far durable, as a disk may do unasked.
+func (m *Memory) FlushAll() { m.flushed, m.undo, m.marks = m.flushed+len(m.undo), nil, nil }
+
 // Unflushed returns the number of writes that a power cut could lose.
 func (m *Memory) Unflushed() int { return len(m.undo) }
 

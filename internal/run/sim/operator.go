@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/simulated"
 )
 
@@ -178,6 +179,16 @@ func (s *Simulation) Disk(n int) disk.Disk {
 	return d.Copy(d.Unflushed())
 }
 
+// MuteReplicas returns the control processes that now answer for a subregion, and whether nothing that they send reaches any other process.
+func (s *Simulation) MuteReplicas(subregion int) (replicas []int, mute bool) {
+	replicas = slices.Clone(s.signed.ReplicasOf(s.signed.ShardOf(subregion)))
+	return replicas, !slices.ContainsFunc(replicas, func(c int) bool {
+		return !slices.ContainsFunc(s.controls[c].faults.Troubles(), func(f scenario.Fault) bool {
+			return f.From != scenario.BackhaulLinks && f.Blocks(scenario.ControlLinks, scenario.Outbound)
+		})
+	})
+}
+
 // RebuiltSince reports whether a storage node has thrown its store away since a time. That can be long after its files were harmed.
 func (s *Simulation) RebuiltSince(n int, since roster.Time) bool {
 	e := s.storage[n].engine
@@ -200,6 +211,7 @@ func (s *Simulation) Meddle(at time.Duration, n int, change func(disk.Disk)) {
 			p.guard(func() { change(mirrored{p.engine.store, p.disk}) })
 		default:
 			change(p.disk)
+			p.disk.FlushAll() // or a crash would undo the change
 		}
 	})
 }
