@@ -27,13 +27,19 @@ func smallNetwork(t *testing.T, faults string, o Options) *Simulation {
 func TestAnOrderIsConfirmedWithItsDateInTheLog(t *testing.T) {
 	t.Parallel()
 	var confirmed []api.Action
-	s := smallNetwork(t, "{what: skew-clock, who: control 1, at: 20s, offset: -400ms}, "+
-		"{what: retire, who: sensor 21, at: 30s, for: 50ms}, {what: retire, who: sensor 21, at: 30.1s, for: 50ms}",
+	s := smallNetwork(t, "{what: skew-clock, who: control 1, at: 20s, offset: -400ms}",
 		Options{Confirmed: func(_ int, a api.Action) { confirmed = append(confirmed, a) }})
+	for i, verb := range []string{api.VerbRetire, api.VerbEnroll} {
+		if err := s.RunUntil(t.Context(), 30*time.Second+time.Duration(i)*50*time.Millisecond); err != nil {
+			t.Fatal(err)
+		}
+		s.turn = i + 1 // so that control i takes it
+		s.ActOnSensor(21, verb)
+	}
 	if err := s.RunUntil(t.Context(), 40*time.Second); err != nil {
 		t.Fatal(err)
 	}
-	if o, _ := s.Observe(0); len(confirmed) < 2 || slices.ContainsFunc(confirmed, func(a api.Action) bool { return !slices.Contains(o.Actions, a) }) {
+	if o, _ := s.Observe(0); len(confirmed) != 2 || slices.ContainsFunc(confirmed, func(a api.Action) bool { return !slices.Contains(o.Actions, a) }) {
 		t.Errorf("confirmed %v, logged %v", confirmed, o.Actions)
 	}
 }
