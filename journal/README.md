@@ -136,10 +136,12 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A stretch's list showed only a part of an alarm](x-alarm-cut-at-a-shard.md) | Fixed |
 | [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
 | [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
+| [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
+| [Four seeds of a fresh campaign](x-campaign-windows.md) | Open |
 | [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
 | [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed in part |
 | [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
-| [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed |
+| [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed in part |
 | [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
 | [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |

@@ -25,6 +25,11 @@ The last checked 5.5 million answers. None had a wrong `complete`, a forged row 
 
 Of the run before, 1802737 refills a narrow link too slowly, and in 1803338 a stream's label was 2.7 s old. Both remain.
 
+## After the fixes of 0.4.0
+
+At `b7758cd`, 8 of 4,000 seeds from 9300001 failed, in 5.3 million answers. None broke the rules on a wrong `complete`, a forged row or a lost reading.
+Four were about [records](x-campaign-records.md) and four about [windows and recovery](x-campaign-windows.md).
+
 ## Old against new
 
 `99ce283` and `1ffe959` ran in turn, three times each, on a quiet machine. The commands are the methods Peak and Speed of the [figures](../docs/figures.md#methods). No promise broke and no guard was missed.

@@ -68,6 +68,17 @@ It saw no wrong `complete`, lost reading or missed flood.
 
 One rule was wrong: it did not allow `control-down` to be part of a `node-down`. The machine's disk was full for a second, through no fault of Levee's. That spoiled five runs, which were played again.
 
+## After most of the fixes
+
+All 50 drills ran together at d9b79596 with seed 5201, on a heavily loaded machine: 896 faults and 218,407 answers. Four failed.
+
+| Drill | Cause | Outcome |
+|---|---|---|
+| swamped | The recorder's test of itself, which doctors a watch's record, was wrong | Mended |
+| attacks | A rule was wrong about a captured node's own failures | The rule is replaced, and the same record passes |
+| revisions | The recorder could not read an Arrow reply | Mended, and the same record passes |
+| second-flood | P41 broke once, while the whole machine stalled | Nothing changed |
+
 ## What is still not checked
 
 - P19, P29, P30, P32, P33, P34, P39, P40, P53, P66, P81, P93 and P97 have no rule of their own. Most would show under another number. Nor is P98's stalled sealing checked.
