@@ -39,7 +39,7 @@ func (j *judge) observe(o *loadgen.Observation) {
 	j.kept(v.records, at, o)
 	v.looked = at
 	v.behind = slices.ContainsFunc(j.history.controls, func(f *fault) bool {
-		return f.mayBeOf(&o.Control) && !f.skews() && f.overlaps(interval{at - spreadTime, at})
+		return j.history.serves(f, o.Control) && !f.skews() && f.overlaps(interval{at - spreadTime, at})
 	})
 }
 

@@ -160,9 +160,13 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observa
 // interval. A full disk stops one too.
 func (h *history) restarted(control int, during interval) bool {
 	return slices.ContainsFunc(h.controls, func(f *fault) bool {
-		own := f.control == control || f.control < 0 || h.options.Merges != nil && h.options.Merges(control, f.control)
-		return own && f.overlaps(during) && (f.stops() || f.what == "fill-disk")
+		return h.serves(f, control) && f.overlaps(during) && (f.stops() || f.what == "fill-disk")
 	})
+}
+
+// serves reports whether a control fault is of a process that a look at control draws on.
+func (h *history) serves(f *fault, control int) bool {
+	return f.control == control || f.control < 0 || h.options.Merges != nil && h.options.Merges(control, f.control)
 }
 
 // spreads reports whether a record of subregion s could have passed between the

@@ -27,6 +27,9 @@ func (t *trial) loseMarooned(control int) {
 	for _, m := range t.marooned {
 		m.on = slices.DeleteFunc(m.on, func(c int) bool { return c == control })
 	}
+	t.marooned = slices.DeleteFunc(t.marooned, func(m *marooned) bool {
+		return slices.ContainsFunc(t.Plan.Holders(m.subregion), func(n int) bool { return t.officeLogHas(t.Disk(n), m.subregion, codec.Encode(m.action)) })
+	})
 }
 
 func (t *trial) rescueMarooned(control int) {

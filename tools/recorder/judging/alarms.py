@@ -135,7 +135,10 @@ def processes(rec: Record) -> None:
                         together = together or (
                             kind == "control-down"
                             and any(
-                                who in a["processes"] and abs(ms(a["opened"]) - f.given - 5000) <= 6000 and any(map(rec.attacked, a["affected"]))
+                                a["kind"] == "node-down"
+                                and who in a["processes"]
+                                and abs(ms(a["opened"]) - f.given - 5000) <= 6000
+                                and any(n in rec.truth.captured.values() for n in a["affected"])
                                 for a in opened
                             )
                         )
