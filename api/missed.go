@@ -82,19 +82,20 @@ func (c *Lapses) begin(a *Answer) {
 	c.present = len(a.Subregions)
 }
 
-// Unfilled remembers, by subregion, the earliest gap that a stream's reader has not been told to query.
-// Its reading may arrive during a break, once the window has passed it. The zero value has none.
-type Unfilled struct{ from map[int]Time }
+// Unfilled remembers, by subregion, the span of the gaps that a stream's reader has not been told to query.
+// Their readings may arrive during a break, once the window has passed them. The zero value has none.
+type Unfilled struct{ from, to map[int]Time }
 
 // Note takes gaps that the reader has been sent.
 func (u *Unfilled) Note(gaps ...Gap) {
 	for _, g := range gaps {
 		if u.from == nil {
-			u.from = map[int]Time{}
+			u.from, u.to = map[int]Time{}, map[int]Time{}
 		}
 		if from, noted := u.from[g.Subregion]; !noted || g.From < from {
 			u.from[g.Subregion] = g.From
 		}
+		u.to[g.Subregion] = max(u.to[g.Subregion], g.From, g.To)
 	}
 }
 
@@ -104,6 +105,10 @@ func (u *Unfilled) Take(subregion int, start Time) *Missed {
 	if !noted || from > start {
 		return nil
 	}
-	delete(u.from, subregion)
+	if u.to[subregion] > start { // gaps that are still in the window wait for the next break
+		u.from[subregion] = start + 1
+	} else {
+		delete(u.from, subregion)
+	}
 	return &Missed{Subregions: []int{subregion}, From: from - 1, To: start}
 }

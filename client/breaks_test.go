@@ -32,3 +32,23 @@ func TestAGapThatLeftTheWindowIsQueriedAgainAfterABreak(t *testing.T) {
 		t.Error("it is told of the same gap twice")
 	}
 }
+
+func TestAGapInTheWindowAtOneBreakIsQueriedAgainAfterTheNext(t *testing.T) {
+	var b breaks
+	resume := func(from api.Time, gaps ...api.Gap) *api.Missed {
+		b.note(api.Event{Answer: &api.Answer{Subregions: []api.Part{{Subregion: 2}}, Gaps: gaps}})
+		l := &api.Labeling{From: from}
+		b.note(api.Event{Label: l})
+		return l.Missed
+	}
+	resume(0, api.Gap{Subregion: 2, From: 50, To: 50})
+	if m := resume(100, api.Gap{Subregion: 2, From: 130, To: 130}); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 49, To: 100}) {
+		t.Errorf("after one break it has missed %+v", m)
+	}
+	if m := resume(200); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 100, To: 200}) {
+		t.Errorf("after the next it has missed %+v", m)
+	}
+	if m := resume(300); m != nil {
+		t.Errorf("with no gap left it has missed %+v", m)
+	}
+}

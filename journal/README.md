@@ -149,6 +149,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A shard that could not tell the time kept its flood to itself](x-flood-behind-an-unchecked-clock.md) | Fixed |
 | [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
 | [A disk that was full at a store's first start was taken for damage](x-full-disk-at-first-start.md) | Fixed |
+| [After two breaks, a watch neither printed a late reading nor said to ask for it](x-gap-forgotten-at-a-break.md) | Fixed |
 | [A replica with a slow clock exported old pressures](x-gauges-by-a-wrong-clock.md) | Fixed |
 | [A subregion that was added again after the survivors had joined never got its copies](x-growth-after-the-survivors.md) | Fixed |
 | [`grow` and `hosts apply` at once left a node on a removed machine](x-growth-during-a-change-of-machines.md) | Fixed |

@@ -79,6 +79,8 @@ All 50 drills ran together at d9b79596 with seed 5201, on a heavily loaded machi
 | revisions | The recorder could not read an Arrow reply | Mended, and the same record passes |
 | second-flood | P41 broke once, while the whole machine stalled | Nothing changed |
 
+They ran again at b18990da with seed 5301: 889 faults and 208,322 answers. One failed: `flapping` broke P99, which is [fixed](x-gap-forgotten-at-a-break.md).
+
 ## What is still not checked
 
 - P19, P29, P30, P32, P33, P34, P39, P40, P53, P66, P81, P93 and P97 have no rule of their own. Most would show under another number. Nor is P98's stalled sealing checked.

@@ -23,6 +23,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"the foot of the page stays still", footStaysStill},
 		{"two files are saved at once", twoFilesAreSavedAtOnce},
 		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
+		{"a gap outlasts a break", gapOutlastsABreak},
 		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"an outage is not the present", outageIsNotThePresent},
@@ -137,6 +138,25 @@ func breakIsMissedFromTheOldestGap(p page, _ running) {
 		for (let s = 40; s <= 43; s++) standing.take('label', grown({...label(s), from: at(s - 13)}, s < 43 ? 'unavailable' : 'complete'));
 		return told;`)
 	if got != "break,available,2 24999 28000" {
+		p.Errorf("missed: %s", got)
+	}
+}
+
+// gapOutlastsABreak has a gap that is still in the window after one break, and has left it by the next.
+func gapOutlastsABreak(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), told = [];
+		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
+		const standing = new Standing(new URLSearchParams(), (m) => told.push([Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
+		const label = (s) => ({from: at(s - 10), to: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'gaps-explained'}]});
+		const answer = (s, ...gaps) => ({...label(s), started: at(0), gaps: gaps.map((g) => ({subregion: 1, from: at(g), to: at(g)}))});
+		standing.take('answer', answer(30, 21, 24));
+		standing.take('answer', answer(32, 24));
+		for (let s = 33; s <= 36; s++) standing.take('label', label(s));
+		standing.take('answer', answer(37));
+		standing.take('answer', answer(38));
+		return told;`)
+	if got != "20999 22000,20999 27000" {
 		p.Errorf("missed: %s", got)
 	}
 }

@@ -22,6 +22,8 @@ export class Lapses {
     this.vouched = new Map();
     /** By subregion, when the oldest gap began that no notice covers. Its reading may arrive during a break, once the window has passed it. @type {Map<number, string>} */
     this.unfilled = new Map();
+    /** By subregion, when the latest gap ended. @type {Map<number, string>} */
+    this.latest = new Map();
     /** The subregions that have not been available since the latest break. @type {Set<number>} */
     this.resumed = new Set();
     /** When the network began. */
@@ -41,7 +43,8 @@ export class Lapses {
 
   /** @param {Gap[]} gaps */
   noteGaps(gaps) {
-    for (const { subregion, from } of gaps) {
+    for (const { subregion, from, to } of gaps) {
+      if (to >= (this.latest.get(subregion) ?? to)) this.latest.set(subregion, to);
       if (from <= (this.unfilled.get(subregion) ?? from)) this.unfilled.set(subregion, from);
     }
   }
@@ -75,7 +78,9 @@ export class Lapses {
       if (until < from && Date.parse(to) - Date.parse(at) > patience) this.add({ subregions: [subregion], from: until, to: from });
       const gap = this.unfilled.get(subregion);
       if (this.resumed.delete(subregion) && gap && gap <= from) {
-        this.unfilled.delete(subregion);
+        // Gaps that are still in the window wait for the next break.
+        if ((this.latest.get(subregion) ?? from) > from) this.unfilled.set(subregion, from);
+        else this.unfilled.delete(subregion);
         this.add({ subregions: [subregion], from: justBefore(gap), to: from });
       }
     }
