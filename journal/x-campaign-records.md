@@ -12,3 +12,6 @@
 **Cost.** If a node claims records and never sends them, a starting process serves up to 11 s later than before. A fetch that takes longer than the wait still leaves it serving lists that [say what they may lack](w02-short-lists-look-whole.md).
 
 **Tests.** In the table's order: `TestTheWaitForNodesToCallDoesNotShortenTheWaitForRecords`, `TestAnOrderIsConfirmedWithItsDateInTheLog`, `TestAnActionMayGoWithReplicasThatLoseTheirDisksBeforeTheirCutsHeal` and `TestMeddlingOutlastsAPowerCut`.
+
+**A second reading** found that the new excuse also covered an action that a holder synced just after it was confirmed. It no longer does.
+It also found that the campaign now takes any date that the log gives an order, so a date far ahead would pass that rule. That is still so.

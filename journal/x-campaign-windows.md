@@ -12,7 +12,7 @@
 **Cause of the lead.** After two quick steps back, `KeepGoing` takes the clock for one that runs backwards, and adds to it. What it has added stays for 4 s, and then shrinks at half pace.
 From 4 s added, that takes 12 s in all. To drop it at once would be a step back too small for the keeper to see as a jump, so no fix was tried. The checker's 4 s stays as it was. Seed 9102087 still fails by it, with a lead of 0.6 s about 4.4 s after the last step.
 
-**Replaced rules.** Nobody else has checked these two.
+**Replaced rules.** A second model read both. It found the second stricter than before, and the first too wide. A fault now counts only at a process that the look draws on, but even a mild one still does, and in any of those shards.
 
 - If the look before an alarm showed was at a process with a fault other than a wrong clock, the alarm may date from its own `raised`. After a look at a sound process the rule is as before.
 - A model that had not written the checker's `lead` found it wider than its case. It now needs a creep backwards, of the process that took the query. Where a recording does not name that process, any counts.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 )
@@ -83,6 +84,24 @@ func TestARepeatedAcknowledgementCoversNothingThatCameAfterItsFirstTry(t *testin
 		must(c.ActOnAlarm(t.Context(), warning.ID, api.VerbAck, note))
 		return a.Acknowledged != nil
 	})
+}
+
+func TestAnAcknowledgementThatWaitedIsRefusedIfNewsCameMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	c, token := w.client(0), w.operator("ana")
+	must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelWarning, "0")}, api.Note{}))
+	warning := w.awaitDanger("it warns", func(api.Alarm) bool { return true })
+	path := "/v1/alarms/" + warning.ID + "/ack"
+	status, reply := w.post(path, token, "{}", func() {
+		until := w.now().Add(1500 * time.Millisecond)
+		w.eventually("time passes", func() bool { return w.now() > until })
+		must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelAction, "0")}, api.Note{}))
+		w.awaitDanger("it has grown", func(a api.Alarm) bool { return a.Level == api.LevelAction })
+	})
+	if status != http.StatusConflict || !strings.Contains(reply, "has had news") {
+		t.Errorf("it gets %d: %s", status, reply)
+	}
 }
 
 func TestRulesThatAreSentAgainUndoNoLaterOnes(t *testing.T) {
