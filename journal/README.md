@@ -143,6 +143,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
 | [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed in part |
 | [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
+| [The console's test could follow a living sensor, and wait for it to be silent](x-console-test-follows-a-living-sensor.md) | Fixed |
 | [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |
 | [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |

@@ -45,8 +45,15 @@ func buttonsLeadToThePlace(p page) {
 	p.click(`.cell[data-subregion="4"]`)
 	p.see("#hushed", "silent sensors: ")
 	p.click("#hushed summary")
-	sensor := p.text("#hushed tbody tr:first-child [aria-label^=Follow]")
-	p.click("#hushed [aria-label^=Follow]")
+	// The scenario kills sensors 48 to 53. A living one that has walked out of contact is listed too, until it is back.
+	var buttons []string
+	for sensor := 48; sensor <= 53; sensor++ {
+		buttons = append(buttons, fmt.Sprintf(`#hushed [aria-label="Follow sensor %d"]`, sensor))
+	}
+	killed := strings.Join(buttons, ",")
+	p.require(fmt.Sprintf("!!document.querySelector(%q)?.checkVisibility()", killed))
+	sensor := p.eval(fmt.Sprintf("document.querySelector(%q).innerText", killed))
+	p.click(fmt.Sprintf(`#hushed [aria-label="Follow sensor %s"]`, sensor))
 	p.see("#map", "Following sensor "+sensor+": ", "silent. It was last heard")
 	p.see("#followed", "Sensor "+sensor, "silent. It was last heard")
 	p.click("#subregion .line button:last-child")
