@@ -38,7 +38,7 @@ func (s store) prepare() (lastWrite uint64, err error) {
 // inspect checks the store without changing it. Opened for writing, Pebble
 // would delete the tables that a damaged manifest has forgotten.
 func (s store) inspect() (_ uint64, err error) {
-	lock, err := pebble.LockDirectory(s.dir, s.fs)
+	lock, err := s.lock()
 	if err != nil {
 		return 0, err
 	}
