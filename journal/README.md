@@ -150,7 +150,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A shard that could not tell the time kept its flood to itself](x-flood-behind-an-unchecked-clock.md) | Fixed |
 | [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
 | [A disk that was full at a store's first start was taken for damage](x-full-disk-at-first-start.md) | Fixed |
-| [After two breaks, a watch neither printed a late reading nor said to ask for it](x-gap-forgotten-at-a-break.md) | Fixed |
+| [After two breaks, a watch neither printed a late reading nor said to ask for it](x-gap-forgotten-at-a-break.md) | Fixed in part |
 | [A replica with a slow clock exported old pressures](x-gauges-by-a-wrong-clock.md) | Fixed |
 | [A subregion that was added again after the survivors had joined never got its copies](x-growth-after-the-survivors.md) | Fixed |
 | [`grow` and `hosts apply` at once left a node on a removed machine](x-growth-during-a-change-of-machines.md) | Fixed |
@@ -158,6 +158,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A replica on a new disk forgot that a spare had been heard](x-heard-spare-forgotten.md) | Fixed |
 | [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
 | [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
+| [A storage node did not start while its killed predecessor still had the lock](x-lock-of-a-dying-process.md) | Fixed |
 | [A logger's -9999.9 and 9999 were read as measurements](x-logger-codes.md) | Fixed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
 | [A rule with a long `within` did not cross borders](x-long-within.md) | Fixed |

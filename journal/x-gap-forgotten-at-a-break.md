@@ -8,6 +8,9 @@ So it also forgot the gaps that were still in the window, and a second break did
 
 **Fix.** Both also remember when the latest gap ended. If that is within the window, the next break is missed from the window's start.
 
-**Cost.** A reader may be told to ask again about a time whose gaps have been filled. Nobody else has tried to break this fix.
+**Cost.** A reader may be told to ask again about a time whose gaps have been filled.
+
+**An independent try** could not break this, but found an older hole. A reader that joins gets nothing that is posted during its opening round. If a gap is filled then, and has left the window by the next round, nothing covers it.
+That is open, and no fix was tried. One way is to add the span of what was heard in that round to the opening label's `missed`. `TestKnownIssueAReadingThatComesAsAReaderRejoinsIsNotSent` shows it.
 
 **Tests.** `TestAGapInTheWindowAtOneBreakIsQueriedAgainAfterTheNext`, and the step *a gap outlasts a break* of `TestConsoleShowsNothingOldAsPresent`.
