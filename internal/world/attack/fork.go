@@ -30,6 +30,11 @@ type fork struct {
 	// judged is the last batch whose entries were decided on, and shown its twin.
 	judged signedlog.Head
 	shown  *signedlog.Batch
+	// tips is those of the first history, and asked the heads that the inquiry in hand names.
+	tips, asked signedlog.Vector
+	// stalled is set while no backup confirms the first history. A push that was lost, or
+	// put off, is made good only by a fetch, so fetches are then answered with the first.
+	stalled bool
 }
 
 type twin struct {
@@ -51,6 +56,11 @@ func newFork(t *capturedStorage) fork {
 func (f *fork) judge(b *signedlog.Batch) {
 	if b.Log != f.log || b.Head.Incarnation == f.judged.Incarnation && b.Head.Seq <= f.judged.Seq {
 		return
+	}
+	if !f.alone && b.Head.Incarnation != f.judged.Incarnation {
+		// Of an earlier chain it must copy back both histories, as after a restart.
+		clear(f.twins)
+		clear(f.firsts)
 	}
 	var cut []int
 	for i, encoded := range b.Entries {
@@ -136,6 +146,9 @@ func (f *fork) outward(m *message.Message) *message.Message {
 	if m.Push != nil {
 		f.judge(m.Push)
 	}
+	if m.Status != nil {
+		f.follow(m.Status)
+	}
 	switch {
 	case len(f.twins) == 0:
 	case m.Push != nil && f.alone:
@@ -143,13 +156,31 @@ func (f *fork) outward(m *message.Message) *message.Message {
 	case m.Status != nil:
 		status := *m.Status
 		status.Holdings = translate(status.Holdings, f.second)
+		for i, h := range status.Holdings {
+			if h.Log == f.log && h.Digest != nil && *h.Digest == f.tips.Digest() {
+				status.Holdings[i].Digest = new(signedlog.Ordered(mapped(f.tips, f.second)).Digest())
+			}
+		}
 		return &message.Message{Status: &status}
 	case m.Batches != nil:
 		reply := *m.Batches
-		reply.Batches = mapped(reply.Batches, f.batch)
+		if reply.Tips = mapped(reply.Tips, f.second); !f.stalled {
+			reply.Batches = mapped(reply.Batches, f.batch)
+		}
 		return &message.Message{Batches: &reply}
 	}
 	return m
+}
+
+// follow keeps up with the tips of the first history, of which a status may name only some.
+func (f *fork) follow(status *message.Status) {
+	f.stalled = !f.alone && status.Trouble == message.NoBackup
+	for _, h := range status.Holdings {
+		if h.Log == f.log {
+			moved := func(tip signedlog.Head) bool { return len(h.Vector.Tips(tip.Incarnation)) > 0 }
+			f.tips = signedlog.Ordered(append(slices.DeleteFunc(f.tips, moved), h.Vector...))
+		}
+	}
 }
 
 // inward translates a message for the honest node.
@@ -158,9 +189,13 @@ func (f *fork) inward(m *message.Message) *message.Message {
 	case len(f.twins) == 0:
 	case m.Offer != nil:
 		return &message.Message{Offer: translate(m.Offer, f.first)}
+	case m.Batches != nil:
+		reply := *m.Batches
+		reply.Tips = mapped(reply.Tips, f.first)
+		return &message.Message{Batches: &reply}
 	case m.Inquiry != nil:
 		q := *m.Inquiry
-		q.AsOf = mapped(q.AsOf, f.first)
+		f.asked, q.AsOf = q.AsOf, mapped(q.AsOf, f.first)
 		return &message.Message{Inquiry: &q}
 	case m.Stored != nil && f.alone:
 		stored := *m.Stored
@@ -173,10 +208,11 @@ func (f *fork) inward(m *message.Message) *message.Message {
 	return m
 }
 
-// restate makes a statement agree with the second history.
+// restate gives a statement the rows of the second history, whichever was named. One that
+// named other heads than its inquiry would be no answer at all.
 func (f *fork) restate(s *signedlog.Statement) {
-	if s.Inquiry.Subregion == f.t.index {
-		s.Inquiry.AsOf = mapped(s.Inquiry.AsOf, f.second)
+	if s.Inquiry.Subregion == f.t.index && len(f.twins) > 0 {
+		s.Inquiry.AsOf = f.asked
 		s.Rows = slices.DeleteFunc(s.Rows, func(r signedlog.Row) bool { return f.cutRows[r] })
 	}
 }
