@@ -287,3 +287,12 @@ A model that wrote none of them read these.
 
 That model also made three changes of its own, which nobody else has checked: the checker's `lead` and the campaign's `longInDebt`, both [for failing seeds](t04-campaign-blind-spots.md),
 and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now that each of its two revocations [takes two revisions](x-revocation-takes-a-row-back.md).
+
+## Excuses that were narrowed, and a drill that relied on luck
+
+| Change | Why |
+|---|---|
+| Checker: an alarm that a look missed may be older than that look only after an outage of its own shard | A slow process, or another shard's fault, had excused it too |
+| Campaign: an order may be dated later than its clock only by twice the tolerance | Any date had been accepted |
+| Audit: `refused` needs a 503 | Any failure had passed |
+| Audit: `growth-small` repeats its second `grow` while the exit status is 3, for up to 90 s | The first `grow` used to wait that long for the dead replica, so the second found it ready. The first is now refused for want of a quorum. The second must still succeed, within the same time |

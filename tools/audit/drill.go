@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"strings"
@@ -30,7 +31,8 @@ var drillFiles embed.FS
 //	thief                    adds an operator's token of that name
 //	thief CONTROL SENSOR     retires a sensor with it, which must be withdrawn after the next heal of a control process
 //	try COMMAND              gives a command that may fail
-//	refused COMMAND          gives a command that must fail
+//	refused COMMAND          gives a command that a control process must refuse for now, with 503
+//	again COMMAND            gives a command that must succeed, and repeats it while its exit status asks for that
 //	meanwhile COMMAND, wait  begins such a command, and later waits for its end
 //	end                      does nothing
 //
@@ -125,9 +127,11 @@ func (d *drill) run(ctx context.Context, program, home string, firstPort int) (e
 		case "try":
 			_ = give(s.command[1:]) // the record has it
 		case "refused":
-			if give(s.command[1:]) == nil {
-				err = errors.Join(err, fmt.Errorf("%q was confirmed, and must be refused", strings.Join(s.command[1:], " ")))
+			if failure := give(s.command[1:]); failure == nil || !strings.Contains(failure.Error(), "(HTTP 503)") {
+				err = errors.Join(err, fmt.Errorf("%q must be refused with 503", strings.Join(s.command[1:], " ")), failure)
 			}
+		case "again":
+			err = errors.Join(err, untilFinished(ctx, func() error { return give(s.command[1:]) }))
 		case "meanwhile":
 			begun.Go(func() { _ = give(s.command[1:]) })
 		case "wait":
@@ -137,6 +141,18 @@ func (d *drill) run(ctx context.Context, program, home string, firstPort int) (e
 		}
 	}
 	return err
+}
+
+// untilFinished repeats a command for as long as a change of the plan itself waits for a control process.
+func untilFinished(ctx context.Context, give func() error) error {
+	const exitUnfinished, patience = 3, 90 * time.Second
+	for began := time.Now(); ; {
+		failure := give()
+		exit, exited := errors.AsType[*exec.ExitError](failure)
+		if !exited || exit.ExitCode() != exitUnfinished || time.Since(began) > patience || !sleep(ctx, time.Second) {
+			return failure
+		}
+	}
 }
 
 // sleep reports whether it was allowed to finish.

@@ -15,8 +15,8 @@ type view struct {
 	records map[string]*record
 	// looked is the time of the latest Observation.
 	looked api.Time
-	// behind is set if the process that it was of had a fault that can keep records from it.
-	behind bool
+	// behind has the faults that can have kept records from the processes that it was of.
+	behind []*fault
 }
 
 func (j *judge) observe(o *loadgen.Observation) {
@@ -29,7 +29,7 @@ func (j *judge) observe(o *loadgen.Observation) {
 	at := o.At.Stamp()
 	for i := range o.Alarms {
 		looks := interval{v.looked, at}
-		if v.behind { // the alarm may be older than the look that missed it
+		if slices.ContainsFunc(v.behind, func(f *fault) bool { return j.history.keeps(f, &o.Alarms[i]) }) { // the alarm may be older than the look that missed it
 			looks.from = min(looks.from, o.Alarms[i].Raised)
 		}
 		j.alarm(looks, &o.Alarms[i])
@@ -38,9 +38,14 @@ func (j *judge) observe(o *loadgen.Observation) {
 	j.silenceAlarms(o, scope)
 	j.kept(v.records, at, o)
 	v.looked = at
-	v.behind = slices.ContainsFunc(j.history.controls, func(f *fault) bool {
-		return j.history.serves(f, o.Control) && !f.skews() && f.overlaps(interval{at - spreadTime, at})
+	v.behind = slices.DeleteFunc(slices.Clone(j.history.controls), func(f *fault) bool {
+		return !j.history.serves(f, o.Control) || f.skews() || f.what == slowFault || !f.overlaps(interval{at - spreadTime, at})
 	})
+}
+
+// keeps reports whether a control fault may be of a shard that has a part of an alarm.
+func (h *history) keeps(f *fault, alarm *api.Alarm) bool {
+	return f.control < 0 || h.options.Owns == nil || slices.ContainsFunc(covered(alarm), func(s int) bool { return h.options.Owns(f.control, s) })
 }
 
 // alarm checks one that is listed at the end of an interval between two looks.

@@ -40,6 +40,8 @@ type Options struct {
 	Covers func(sensor int) bool
 	// Merges, if set, tells whether the observations that name one control process take in another's own lists.
 	Merges func(named, other int) bool
+	// Owns, if set, tells whether a control process answers for a subregion.
+	Owns func(control, subregion int) bool
 }
 
 // Checker takes a run's truth, exchanges and observations in order of time.

@@ -156,6 +156,27 @@ func TestAnotherShardsRestartExcusesNoForgottenRecord(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOutageOfItsOwnShardExcusesAnAlarmThatALookMissed(t *testing.T) {
+	for name, tc := range map[string]struct {
+		what         string
+		merged, owns bool
+		rule         Rule
+	}{
+		"its own is cut off":         {truth.Cut, true, true, allowed},
+		"its own is only slow":       {slowFault, true, true, alarmIsSuspect},
+		"another shard is cut off":   {truth.Cut, true, false, alarmIsSuspect},
+		"another replica is cut off": {truth.Cut, false, true, alarmIsSuspect},
+	} {
+		w := newWorld()
+		w.capture("sensor 7", 1)
+		w.fault(tc.what, "control 2", 0, timeOf(19))
+		w.repair("control 2", 0, timeOf(20))
+		w.observe(timeOf(20), nil)
+		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}, Raised: w.Answer.From - minute}})
+		expectOnly(t, name, w.check(Options{Merges: func(int, int) bool { return tc.merged }, Owns: func(int, int) bool { return tc.owns }}), tc.rule)
+	}
+}
+
 // watched has 50 sensors report for four minutes, one in each 10 m of subregion 1, under one rule and with no alarm.
 func watched(rule api.Threshold, value func(sensor int, t api.Time) float64) *Result {
 	w := new(world)

@@ -103,6 +103,10 @@ func (s *Simulation) observedAs(replica, control int) bool {
 	return !s.signed.HasControl(control) || slices.Index(s.signed.ReplicasOf(s.signed.Serves(control)), control) == replica
 }
 
+func (s *Simulation) owns(control, subregion int) bool {
+	return !s.signed.HasControl(control) || s.signed.Owned(control).Contains(subregion)
+}
+
 // ActOnSensor has an operator "retire" or "enroll" a sensor.
 func (s *Simulation) ActOnSensor(id roster.SensorID, what string) {
 	home, _ := s.Plan.Home(id)
@@ -147,13 +151,17 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 		h.do(func() {
 			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: operatorName}
 			// If every server's clock is wrong alike, the action has their date. The checker needs the true one.
-			given := a
+			asked, given := a, a
 			if h.time().Sub(s.now).Abs() > 2*clock.Tolerance {
 				given.At = s.now.Stamp()
 			}
 			err := call(h, &a, func() {
 				settled = true
 				s.checker.Confirmed(given, s.now.Stamp())
+				// It may only be dated after an order that it countermands. Under any other date it counts as lost.
+				if later := a.At.UTC().Sub(asked.At.UTC()); later < 0 || later > 2*clock.Tolerance+time.Millisecond {
+					a = asked
+				}
 				if s.options.Confirmed != nil {
 					s.options.Confirmed(subregion, a)
 				}

@@ -146,7 +146,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 	}
 	s.checker = check.New(check.Options{
 		Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
-		Network: check.NetworkOf(sc, plan), Merges: s.observedAs, Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
+		Network: check.NetworkOf(sc, plan), Merges: s.observedAs, Owns: s.owns, Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
 	})
 	s.root, err = newRoot(s.authority)
 	if err != nil {
