@@ -108,6 +108,9 @@ func (s *Server) grant(c *call, token revision.Token, action api.Action) (revisi
 			return g, problem(http.StatusConflict, "there is already a token %q: revoke it first, or choose another name", g.Name)
 		}
 	}
+	if state.Revives(token, action) {
+		return revision.Grant{}, problem(http.StatusConflict, "token %q was added with this secret, and has been revoked since: make a new secret, or give a new request_id to bring this one back", token.Name)
+	}
 	if len(state.Tokens) >= maxTokens {
 		return revision.Grant{}, problem(http.StatusConflict, "there are %d tokens, which is the limit: revoke some", maxTokens)
 	}
@@ -126,10 +129,7 @@ func (s *Server) revokeToken(c *call) error {
 	if err = cmp.Or(checkTokenName(name), err); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(s.Node.Revisions.State().Actions, func(a api.Action) bool { return a.Subject == action.Subject }) {
-		return problem(http.StatusNotFound, "there is no token %q: /v1/tokens and `levee tokens list` list them", name)
-	}
-	if err := s.commit(c, &action, revision.Change{RevokeToken: name}); err != nil {
+	if err := s.commitRevocation(c, &action, name); err != nil {
 		return err
 	}
 	reach, err := s.publish(c) // a revocation counts, whatever has become of the caller's token
@@ -137,4 +137,23 @@ func (s *Server) revokeToken(c *call) error {
 		return err
 	}
 	return c.writeJSON(http.StatusOK, &api.Revised{Action: action, Reach: reach})
+}
+
+// commitRevocation ends the tokens of a name, unless the request is a repeat: that must not end one that has been added since.
+func (s *Server) commitRevocation(c *call, a *api.Action, name string) error {
+	state := s.Node.Revisions.State()
+	first := slices.IndexFunc(state.Actions, a.Repeats)
+	switch {
+	case !slices.ContainsFunc(state.Actions, func(earlier api.Action) bool { return earlier.Subject == a.Subject }):
+		return problem(http.StatusNotFound, "there is no token %q: /v1/tokens and `levee tokens list` list them", name)
+	case first < 0:
+		return s.commit(c, a, revision.Change{RevokeToken: name})
+	}
+	for _, g := range state.Tokens {
+		if g.Name == name {
+			return problem(http.StatusConflict, "this request_id was carried out at %v, and a token %q is good that it did not end: give a new request_id to revoke that one", state.Actions[first].At, name)
+		}
+	}
+	*a = state.Actions[first]
+	return nil
 }

@@ -90,3 +90,26 @@ func TestATokenPastTheLimitIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestARequestAboutATokenThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	const add, revoke = "/v1/tokens/add", "/v1/tokens/dana/revoke"
+	for i, step := range []struct {
+		path, id string
+		status   int
+		good     bool
+	}{
+		{add, "a", 200, true}, {revoke, "b", 200, false}, {revoke, "b", 200, false}, {add, "a", 409, false}, {add, "", 409, false},
+		{add, "c", 200, true}, {revoke, "b", 409, true}, {revoke, "d", 200, false},
+	} {
+		body := `{"request_id": "` + step.id + `"}`
+		if step.path == add {
+			body = fmt.Sprintf(`{"name": "dana", "role": "viewer", "sha256": "%x", "request_id": %q}`, revision.HashOf("secret"), step.id)
+		}
+		status, reply := w.post(step.path, operatorToken, body, nothing)
+		if used, _ := w.request(http.MethodGet, "/v1/rules", "secret", ""); status != step.status || (used.StatusCode == http.StatusOK) != step.good {
+			t.Fatalf("step %d, %+v, gives %s, and the token then gets %d", i, step, reply, used.StatusCode)
+		}
+	}
+}

@@ -304,3 +304,21 @@ func TestOnlyGrowthFromBeforeARestoreWasInItsBackup(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondTryThatASideTookUnawaresBringsNoTokenBack(t *testing.T) {
+	for id, tokens := range map[string][]string{"same": nil, "other": {"dana"}} {
+		add := func(s side, at api.Time, id string) {
+			if err := s.Revise(rootKey, &api.Action{At: at, RequestID: id}, Change{AddToken: &Token{Name: "dana", Hash: HashOf("dana")}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		a, b := newSide(t), newSide(t)
+		add(a, minute, "same")
+		a.do(2*minute, nil, Change{RevokeToken: "dana"})
+		b.do(minute, nil, rules("one"))
+		b.do(2*minute, nil, rules("two"))
+		add(b, 3*minute, id)
+		a.hear(b)
+		a.require("two", tokens...)
+	}
+}

@@ -56,6 +56,8 @@ type State struct {
 	pins map[int][]Pin
 	// lacking is that of the era's Restore.
 	lacking []int
+	// spent has the actions that added each token that has since been ended.
+	spent map[Token][]api.Action
 }
 
 // Grant is a named token, with the revision that added it.
@@ -69,7 +71,7 @@ type Grant struct {
 func newState(entries []entry) *State {
 	slices.SortFunc(entries, compareEntries)
 	s := &State{entries: entries, known: map[ID]bool{}, Tokens: map[TokenHash]Grant{}, Rotated: map[string]Rotate{},
-		standing: map[ID]*entry{}, endings: map[string][]*entry{},
+		standing: map[ID]*entry{}, endings: map[string][]*entry{}, spent: map[Token][]api.Action{},
 		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
 	s.judge()
 	s.orderAmendments()
@@ -120,10 +122,18 @@ func (s *State) apply(r entry) {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)
 	}
 	if t := c.AddToken; t != nil {
-		if bearer := (Bearer{Name: t.Name, Grant: r.id}); s.good(bearer) {
+		// A second try of one request may have been taken by a process that had not heard of the ending.
+		if bearer := (Bearer{Name: t.Name, Grant: r.id}); s.good(bearer) && !slices.ContainsFunc(s.spent[*t], r.action().Repeats) {
 			s.Tokens[t.Hash] = Grant{*t, r.action(), bearer}
+		} else {
+			s.spent[*t] = append(s.spent[*t], r.action())
 		}
 	}
+}
+
+// Revives reports whether adding a token would bring back one that has been ended, and may be a repeat of the request that added it.
+func (s *State) Revives(t Token, a api.Action) bool {
+	return slices.ContainsFunc(s.spent[t], func(added api.Action) bool { return a.RequestID == "" || a.RequestID == added.RequestID })
 }
 
 // applyRekeys goes by generation, since the numbers of two eras say nothing of each other.
