@@ -114,6 +114,13 @@ func (n *Node) Clock(wall roster.Time) (_ clock.Verdict, by time.Duration) {
 	return n.clock.Verdict(), n.clock.Offset()
 }
 
+// Date returns the time by which this process dates its records, when the wall clock reads as given.
+func (n *Node) Date(wall roster.Time) roster.Time {
+	n.lock(wall)
+	defer n.mu.Unlock()
+	return n.clock.Date()
+}
+
 // MayAnswer reports whether requests may be served by the wall clock, which
 // reads as given. A process that has reached too little storage since it started may be unable
 // to check it. Its own parts are then unavailable, and other shards check the clock before they give theirs: see Unchecked.

@@ -52,3 +52,16 @@ func TestAReplicaWithAWrongClockStandsAside(t *testing.T) {
 		return err == nil && a.Label == api.Complete && status == http.StatusOK
 	})
 }
+
+func TestAWrongClockMovesNoWindowOfAList(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	if status, reply := w.post("/v1/notes", operatorToken, `{"comment": "sandbags"}`, nothing); status != http.StatusOK {
+		t.Fatal(reply)
+	}
+	w.skew[0].Store(int64(2 * time.Hour))
+	w.eventually("it says so", func() bool { return must(w.client(0).Status(t.Context())).Clock.State == "fast" })
+	if _, reply := w.request("GET", "/v1/actions?last=1h", operatorToken, ""); !strings.Contains(reply, "sandbags") {
+		t.Errorf("the last hour's actions are %s", reply)
+	}
+}

@@ -52,5 +52,9 @@ func (s *Server) subregionsAndWindow(c *call) ([]int, api.Window, error) {
 		return nil, window, badRequest(err)
 	}
 	subregions, err := s.subregions(params)
-	return subregions, window.At(s.Now().Stamp()), err
+	now := s.Now()
+	if c.clockTrouble != nil {
+		now = s.Node.Date(now)
+	}
+	return subregions, window.At(now.Stamp()), err
 }
