@@ -9,6 +9,17 @@ The digests came out in the other shard. After the restart none of 17 alarming r
 in between may have been away too. A process also passes another shard's digests to its own replicas, whose links to that shard may be down.
 
 **Cost.** A new table, `Q`, which earlier releases ignore: one read and one small write for each carried digest. A link that comes up brings up to a day's digests again.
-While every process of a shard in between is down, digests wait for it, since only neighbouring shards have links: `TestKnownIssueCarriedDigestsWaitForAShardInBetween`.
 
 **Test.** `TestAShardGetsTheCarriedDigestsThatCameOutInAnother`, `TestTransitKeepsTwoVersionsOfASlotForADay`.
+
+## While a shard in between was down
+
+**How it showed.** Reading the fix showed it. On real processes, with three shards of 12 and the middle one dead, none of 16 alarming readings was shown and no alarm opened.
+
+**Cause.** Only control processes that share a storage node had links.
+
+**Fix.** Any two that are within a digest's journey have a link. If they are no peers it carries only the digests of subregions that the receiver follows, and the recall of those. The same run then shows 16 of 16 and the alarm, also if the flood's own shard comes back later.
+
+**Cost.** With shards of under about 40 subregions, more connections between control processes, on the ports that they use already. A digest may arrive several times.
+
+**Test.** The cases with a shard that is "still" down, in `TestAShardGetsTheCarriedDigestsThatCameOutInAnother`.

@@ -50,6 +50,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker, withdrawer: &n.withdrawer}
 	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, reader: &n.reader,
 		transit: transit{plan: plan, disk: n.Disk}, repeats: report.Repeats{Size: 1 << 14}}
+	n.terminus.link()
 
 	n.assessor = assessor{plan: plan, book: n.Revisions, clock: &n.clock, follower: &n.follower, history: &n.history}
 	n.inquiries = inquirer{out: n.Out, clock: &n.clock, public: n.public, serial: serial, open: map[uint64]*inquiry{}}

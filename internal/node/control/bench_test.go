@@ -159,7 +159,7 @@ func (b *bench) dials(from, to message.Addr) bool {
 	if from.Role == message.Storage {
 		return slices.Contains(message.Controls(b.plan.ControlsOf(from.Index)), to)
 	}
-	return slices.Contains(message.Controls(b.plan.PeersOf(from.Index)), to)
+	return slices.Contains(message.Controls(b.plan.LinkedTo(from.Index)), to)
 }
 
 // heal ends the tampering. A link that has lost more than probes has broken, so all are made anew.

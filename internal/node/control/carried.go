@@ -15,6 +15,7 @@ import (
 
 // A digest that has been carried along the levee may come out at any storage node, even in another shard. The first
 // process to see it checks its tag, so junk goes no further. It then goes from peer to peer towards its own shard.
+// A shard in between may be down, so it also goes straight there, over links that carry nothing else.
 
 // A node may have so many checked, which is more than an honest one sends.
 const carriedPerSecond, carriedSaved = 128, 10 * time.Second
@@ -28,6 +29,35 @@ type terminus struct {
 	reader  *reader
 	transit transit
 	repeats report.Repeats
+	// linked is the peers, and the distant processes: those that are no peers, but within a digest's journey. It is fixed.
+	linked []*peer
+}
+
+func (t *terminus) link() {
+	for _, c := range t.plan.LinkedTo(t.peers.me.addr.Index) {
+		t.linked = append(t.linked, cmp.Or(t.peers.find(message.ControlAddr(c)), newPeer(t.plan, c)))
+	}
+}
+
+// findDistant returns nil for any other process. It needs no lock.
+func (t *terminus) findDistant(addr message.Addr) *peer {
+	if addr.Role != message.Control || t.peers.find(addr) != nil {
+		return nil
+	}
+	if i := slices.IndexFunc(t.linked, func(p *peer) bool { return p.addr == addr }); i >= 0 {
+		return t.linked[i]
+	}
+	return nil
+}
+
+// receive ignores a message that is not about carried digests.
+func (t *terminus) receive(from *peer, m *message.Message) {
+	switch {
+	case m.Carried != nil:
+		t.take(from, m.Carried)
+	case m.Recall != nil:
+		t.takeRecall(from, m.Recall)
+	}
 }
 
 func (t *terminus) takeFromNode(node *storageNode, load []report.Carried) {
@@ -50,7 +80,7 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 	}
 	t.transit.keep(news)
 	t.enter(news)
-	for _, p := range t.peers.all {
+	for _, p := range t.linked {
 		var onward []report.Carried
 		for _, d := range t.onward(p, from, news) {
 			onward = append(onward, d.Carried(t.plan))
@@ -79,10 +109,10 @@ func (t *terminus) onward(p, from *peer, news []report.Digest) []report.Digest {
 	return slices.DeleteFunc(slices.Clone(news), func(d report.Digest) bool { return !t.goesTo(p, d.Subregion) })
 }
 
-// goesTo reports whether a peer has a use for the digests of subregion s, or is no further from there.
+// goesTo reports whether a process has a use for the digests of subregion s, or is a peer that is no further from there.
 func (t *terminus) goesTo(p *peer, s int) bool {
 	distance := func(p *peer) int { return max(0, p.owned.First-s, s-p.owned.Last) }
-	return p.followed.Contains(s) || distance(p) <= distance(&t.peers.me)
+	return p.followed.Contains(s) || distance(p) <= distance(&t.peers.me) && t.peers.find(p.addr) != nil
 }
 
 // stillHeardFor outlasts a digest's longest journey.

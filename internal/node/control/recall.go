@@ -8,7 +8,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A carried digest is in no log. So each time that a link to a peer comes up, a process asks it for those that it may have missed:
+// A carried digest is in no log. So each time that a link to another comes up, a process asks it for those that it may have missed:
 // its own, and those that it would have passed on.
 
 // recallPage is about how many digests one reply brings.
@@ -16,7 +16,7 @@ const recallPage = 2048
 
 // recall must wait until the process has read the orders, which say whether a slot is owed.
 func (t *terminus) recall() {
-	for _, p := range t.peers.all {
+	for _, p := range t.linked {
 		if p.unrecalled {
 			p.unrecalled = false
 			t.peers.out.Send(p.addr, &message.Message{Recall: &message.Recall{Left: roster.Span{Last: t.plan.Subregions() - 1}}})
@@ -42,7 +42,7 @@ func (t *terminus) takeRecall(p *peer, m *message.Recall) {
 func (t *terminus) takeRecalled(from *peer, vouched []report.Digest) {
 	news := t.transit.keep(vouched)
 	t.enter(vouched)
-	for _, p := range t.peers.all {
+	for _, p := range t.linked {
 		if onward := t.onward(p, from, news); len(onward) > 0 {
 			t.peers.out.Send(p.addr, &message.Message{Recall: &message.Recall{Left: roster.Span{First: 1}, Reply: true, Digests: onward}})
 		}

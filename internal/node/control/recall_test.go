@@ -1,14 +1,12 @@
 package control_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -80,8 +78,12 @@ func TestAShardGetsTheCarriedDigestsThatCameOutInAnother(t *testing.T) {
 			restart(b, 0)
 			restart(b, 1)
 		}},
-		"a shard between them was down": {3, 1, 10, func(b *bench) { b.kill(center(1)) }, func(b *bench) { restart(b, 1) }},
-		"one replica is still cut off":  {2, 2, 10, func(b *bench) { b.tamper = apart(0, 3) }, func(*bench) {}},
+		"a shard between them was down":                {3, 1, 10, func(b *bench) { b.kill(center(1)) }, func(b *bench) { restart(b, 1) }},
+		"a shard between them is still down":           {3, 1, 10, func(b *bench) { b.kill(center(1)) }, func(*bench) {}},
+		"both replicas between them are still down":    {3, 2, 10, func(b *bench) { b.kill(center(2)); b.kill(center(3)) }, func(*bench) {}},
+		"it was down, and the shard between still is":  {3, 1, 10, func(b *bench) { b.kill(center(1)); b.kill(center(2)) }, func(b *bench) { restart(b, 2) }},
+		"it is cut off from all but the shard between": {3, 1, 10, func(b *bench) { b.tamper = apart(0, 2) }, func(*bench) {}},
+		"one replica is still cut off":                 {2, 2, 10, func(b *bench) { b.tamper = apart(0, 3) }, func(*bench) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -108,17 +110,6 @@ func bandsIn(a *api.Answer) (bands int) {
 		}
 	}
 	return bands
-}
-
-func TestKnownIssueCarriedDigestsWaitForAShardInBetween(t *testing.T) {
-	b, flooded := longLevee(t, 3, 1, perSubregion)
-	b.kill(center(1))
-	want, found := b.floodFrom(flooded, 3), ""
-	b.run(b.plan.Lag + 10*time.Second)
-	if got := bandsIn(b.askAt(2, b.above80(flooded))); got != want {
-		found = fmt.Sprintf("the last shard lists %d of %d bands", got, want)
-	}
-	known.Issue(t, found)
 }
 
 // longLevee has shards that are peers only of the next, and so many sensors in a subregion near the far end.

@@ -12,6 +12,12 @@ import (
 
 // Receive handles a message from another control process, or from a storage node, which may be captured.
 func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
+	if distant := n.terminus.findDistant(from); distant != nil {
+		n.lock(now)
+		defer n.mu.Unlock()
+		n.terminus.receive(distant, m)
+		return
+	}
 	p, about := n.peers.find(from), from
 	if p != nil && m.Relay != nil {
 		about, m = message.StorageAddr(m.Relay.Node), m.Relay.Message
@@ -78,12 +84,10 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 		n.history.catalog.TakeCopies(n.clock.Steady(), p.addr, m.Copies)
 	case m.Audited != nil:
 		n.auditor.takeAudited(m.Audited)
-	case m.Carried != nil:
-		n.terminus.take(p, m.Carried)
-	case m.Recall != nil:
-		n.terminus.takeRecall(p, m.Recall)
 	case m.Denied != nil:
 		n.auditor.takePeersDenied(m.Denied)
+	default:
+		n.terminus.receive(p, m)
 	}
 }
 
@@ -178,6 +182,8 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 		n.comparer.connected(p)
 		p.unrecalled = true
 		n.watcher.shareVitals(n.Out, p)
+	} else if distant := n.terminus.findDistant(who); distant != nil {
+		distant.unrecalled = true
 	}
 }
 

@@ -116,10 +116,10 @@ func (d *Control) EnrolledSpares() []roster.SensorID { return d.node.EnrolledSpa
 // Snapshot copies the store into a new folder.
 func (d *Control) Snapshot(dir string) error { return d.disk.Snapshot(dir) }
 
-// peers returns the storage nodes that the process reaches, and its peers.
+// peers returns the storage nodes that the process reaches, and the control processes that it has links with.
 func (d *Control) peers() []message.Addr {
 	plan, self := d.process.Plan, d.process.Index
-	peers := message.Controls(plan.PeersOf(self))
+	peers := message.Controls(plan.LinkedTo(self))
 	for s := range plan.Widen(plan.Followed(self), roster.StorageReach).All {
 		if plan.Reaches(self, s) {
 			peers = append(peers, message.StorageAddr(s))

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 )
@@ -114,7 +113,7 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 	tired := !r.Affords(now, secondDelivery)
 	p.waiting = slices.DeleteFunc(p.waiting, func(x passenger) bool {
 		return x.Deliveries >= enoughDeliveries || x.Deliveries > 0 && tired && x.Standby() ||
-			x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > report.CarryReach
+			x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > roster.CarryReach
 	})
 }
 

@@ -7,9 +7,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// CarryReach is how many subregions an alarming reading's digest is carried along the levee.
-const CarryReach = 30
-
 // CarriedSize is the length of a Carried.
 const CarriedSize = 6 + keys.TagSize
 

@@ -26,12 +26,22 @@ func (p *Plan) ControlsOf(n int) (controls []int) {
 }
 
 // PeersOf returns the other control processes that may have a storage node in common with c.
-func (p *Plan) PeersOf(c int) (peers []int) {
-	near := p.Widen(p.Followed(c), 2*StorageReach)
+func (p *Plan) PeersOf(c int) []int { return p.controlsWithin(c, 2*StorageReach) }
+
+// CarryReach is how many subregions a digest may be carried along the levee.
+const CarryReach = 30
+
+// LinkedTo returns the control processes that c has links with: its peers, and any further ones
+// at whose storage nodes the digests of its subregions may come out, or the reverse.
+func (p *Plan) LinkedTo(c int) []int { return p.controlsWithin(c, StorageReach+CarryReach) }
+
+// controlsWithin returns the others that follow a log within so many subregions of those that c follows.
+func (p *Plan) controlsWithin(c, margin int) (others []int) {
+	near := p.Widen(p.Followed(c), margin)
 	for _, other := range p.ActiveControls() {
 		if followed := p.Followed(other); other != c && followed.First <= near.Last && near.First <= followed.Last {
-			peers = append(peers, other)
+			others = append(others, other)
 		}
 	}
-	return peers
+	return others
 }

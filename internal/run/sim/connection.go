@@ -47,7 +47,7 @@ func (p *process) called() []int {
 	case message.Storage:
 		return p.plan.ControlsOf(p.addr.Index)
 	case message.Control:
-		return slices.DeleteFunc(p.plan.PeersOf(p.addr.Index), func(c int) bool { return c < p.addr.Index })
+		return slices.DeleteFunc(p.plan.LinkedTo(p.addr.Index), func(c int) bool { return c < p.addr.Index })
 	}
 	return nil
 }
@@ -57,7 +57,7 @@ func (p *process) expects(from message.Addr) bool {
 	if from.Role == message.Storage {
 		return from.Index < p.plan.Subregions() && p.plan.Reaches(p.addr.Index, from.Index)
 	}
-	return p.plan.HasControl(from.Index) && slices.Contains(p.plan.PeersOf(p.addr.Index), from.Index)
+	return p.plan.HasControl(from.Index) && slices.Contains(p.plan.LinkedTo(p.addr.Index), from.Index)
 }
 
 // dial calls after a wait, and again until that succeeds.

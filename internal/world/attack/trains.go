@@ -45,7 +45,7 @@ func (m *capturedSensor) floodTrain() {
 		back = -1
 	}
 	for range routing.WagonLoad {
-		s := max(0, min(m.Plan.Subregions()-1, here+back*int(m.draw()%report.CarryReach)))
+		s := max(0, min(m.Plan.Subregions()-1, here+back*int(m.draw()%roster.CarryReach)))
 		w.Load = append(w.Load, m.forgeTicket(w.Train, s))
 	}
 	turn := chance.From(uint64(w.Train.Number), "turn").With(uint64(back)).With(uint64(m.id))
