@@ -10,7 +10,18 @@ So it also forgot the gaps that were still in the window, and a second break did
 
 **Cost.** A reader may be told to ask again about a time whose gaps have been filled.
 
-**An independent try** could not break this, but found an older hole. A reader that joins gets nothing that is posted during its opening round. If a gap is filled then, and has left the window by the next round, nothing covers it.
-That is open, and no fix was tried. One way is to add the span of what was heard in that round to the opening label's `missed`. `TestKnownIssueAReadingThatComesAsAReaderRejoinsIsNotSent` shows it.
-
 **Tests.** `TestAGapInTheWindowAtOneBreakIsQueriedAgainAfterTheNext`, and the step *a gap outlasts a break* of `TestConsoleShowsNothingOldAsPresent`.
+
+## News at the window's edge
+
+**How it showed.** A model tester who tried to break that fix found an older hole. A reader that joins gets nothing that is posted during its opening round. If a gap was filled then, and had left the window by the next round, nothing covered it.
+Reading the code showed a second of the kind, for any reader: a band older than the watermark waits for the next answer, which the window may have left it out of.
+
+**Cause.** News counted as delivered once a later answer would have it.
+
+**Fix.** When the window passes news that the standing answer lacks, the feed sends it as late. It remembers late news too while a round is under way, and repeats it if a reader has joined. Another shard's gaps with a band count as news.
+Putting the news' span in the opening label's `missed` would have had readers query for what the next label mostly brings.
+
+**Cost.** A few more late entries come twice.
+
+**Tests.** `TestWhatComesAsAReaderJoinsIsSentThoughTheWindowPassesIt`, `TestABandThatTheWindowPassesBeforeTheNextAnswerIsLate`, `TestWhatEveryReaderHasIsNotLateAsTheWindowPassesIt`.

@@ -9,3 +9,5 @@
 **Cost.** `missed` can begin before an added subregion did. The query for it says so.
 
 **Tests.** `TestASubregionThatBeganDuringABreakIsMissed`, and "a subregion that began in a break is missed" in `TestConsoleShowsNothingOldAsPresent`.
+**A replica that does not know of the growth.** By reading only, it cannot shorten `missed`. A new part is owed from the oldest watermark of any part. No process takes readings from a node or peer that may have a later plan,
+and a growth is on a storage node's disk before it counts. So at least that node's part stays `unavailable` at such a replica, and its watermark stays before the start.

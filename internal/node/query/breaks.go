@@ -20,9 +20,15 @@ func (f *Feed) Resume(subregions []int) {
 	}
 }
 
-// Joined says that readers have been given the standing answer as their first. They
-// lack the rows of a shard that did not answer, which the window may pass before it does.
+// Joined says that readers have been given the standing answer as their first. They lack the news that
+// came while it was made, and the rows of a shard that did not answer. The window may pass both before an answer has them.
 func (f *Feed) Joined() {
+	for i := range f.recent {
+		n := &f.recent[i]
+		if n.joined = true; n.missed != nil && n.missed.To > f.standing.From {
+			f.missed = f.missed.Join(n.missed)
+		}
+	}
 	for _, p := range f.standing.Subregions {
 		if p.Label == api.Unavailable && p.Expected == 0 {
 			f.breaks.gaps.Note(api.Gap{Subregion: p.Subregion, From: f.standing.From + 1})

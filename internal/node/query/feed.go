@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -42,6 +43,10 @@ type news struct {
 	api.Entries
 	// after is the latest round that had begun.
 	after Round
+	// missed is from late news.
+	missed *api.Missed
+	// late says that it was sent as late, and joined that readers have joined since.
+	late, joined bool
 }
 
 // Begin must be called before the query is asked, and its Round given to Confirm.
@@ -57,15 +62,15 @@ func (f *Feed) Standing() *api.Answer { return &f.standing }
 // Hear takes authentic readings and pending entries that match the query, and
 // returns the change for those that are new, or nil. It keeps e.
 func (f *Feed) Hear(e api.Entries) *api.Change {
-	f.recent = append(f.recent, news{e, f.begun})
+	f.recent = append(f.recent, news{Entries: e, after: f.begun})
 	if f.confirmed == 0 {
 		return nil
 	}
 	change := add(&f.standing, e, f.standing.From)
 	// The window has moved on since these were noted.
-	if passed := slices.DeleteFunc(slices.Clone(e.Readings), func(r api.Reading) bool { return r.Time > f.standing.From }); len(passed) > 0 {
+	if passed := between(e, math.MinInt64, f.standing.From); passed.Len() > 0 {
 		change = cmp.Or(change, new(api.Change))
-		change.Late = &api.Entries{Readings: passed}
+		change.Late = &passed
 	}
 	return change
 }
@@ -78,6 +83,7 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 		return nil, nil
 	}
 	f.confirmed = r
+	late := f.passedUnsent(a.From)
 	f.recent = slices.DeleteFunc(f.recent, func(n news) bool { return n.after < r })
 	var next api.Answer
 	_ = next.Apply(api.Event{Answer: a}) // an answer always fits
@@ -85,10 +91,12 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	// where the answer promises nothing. Older news would contradict a gap or a
 	// count, so it is taken back until the next round.
 	for _, n := range f.recent {
-		add(&next, n.Entries, max(next.From, next.Watermark))
+		if !n.late {
+			add(&next, n.Entries, max(next.From, next.Watermark))
+		}
 	}
 	change := f.standing.ChangeTo(&next)
-	f.standing = next
+	f.standing, change.Late = next, late
 	label := f.label(a.To)
 	label.Missed, f.missed = f.missed.Join(f.breaks.missed(r, &next)), nil
 	f.lapses.Note(api.Event{Answer: &next})
@@ -114,7 +122,7 @@ func add(a *api.Answer, e api.Entries, after api.Time) *api.Change {
 }
 
 func unlessEmpty(c api.Change) *api.Change {
-	if c.Len()+c.Gone.Len() == 0 {
+	if c.Len()+c.Gone.Len() == 0 && c.Late == nil {
 		return nil
 	}
 	return &c

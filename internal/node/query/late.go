@@ -1,6 +1,10 @@
 package query
 
 import (
+	"math"
+	"reflect"
+	"slices"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
 )
@@ -32,6 +36,10 @@ func (l *Late) keep(q *Query, n News) {
 
 // HearLate returns the change that passes late news on, or nil. What was missed goes with the next label.
 func (f *Feed) HearLate(l Late) *api.Change {
+	// A reader who joins meanwhile may be given a window that has yet to pass it.
+	if e := between(l.Entries, f.standing.From, math.MaxInt64); e.Len() > 0 || l.Missed != nil {
+		f.recent = append(f.recent, news{Entries: e, after: f.begun, missed: l.Missed, late: true})
+	}
 	if f.confirmed == 0 { // it has no reader yet
 		return nil
 	}
@@ -40,6 +48,44 @@ func (f *Feed) HearLate(l Late) *api.Change {
 		return nil
 	}
 	return &api.Change{Late: &l.Entries}
+}
+
+// passedUnsent returns the news that the window passes as its start moves to from, and that some reader
+// may lack, or nil. Only an answer could have shown it in the window, and none came in time.
+func (f *Feed) passedUnsent(from api.Time) *api.Entries {
+	var passed api.Entries
+	for _, n := range f.recent {
+		if !n.late || n.joined {
+			e := between(n.Entries, f.standing.From, from)
+			passed.Readings, passed.Pending = append(passed.Readings, e.Readings...), append(passed.Pending, e.Pending...)
+		}
+	}
+	unsent := f.standing.ChangeFor(passed).Entries
+	unsent.Readings = slices.Compact(unsent.Readings)
+	unsent.Pending = slices.DeleteFunc(unsent.Pending, func(p api.Pending) bool {
+		return slices.ContainsFunc(f.standing.Gaps, func(g api.Gap) bool {
+			return g.Sensor == p.Sensor && g.From == p.Time && g.Band != nil && reflect.DeepEqual(*g.Band, p.Band)
+		})
+	})
+	if unsent.Len() == 0 {
+		return nil
+	}
+	return &unsent
+}
+
+// between returns copies of the readings and pending entries that were taken after from, and up to to.
+func between(e api.Entries, from, to api.Time) (some api.Entries) {
+	for _, r := range e.Readings {
+		if from < r.Time && r.Time <= to {
+			some.Readings = append(some.Readings, r)
+		}
+	}
+	for _, p := range e.Pending {
+		if from < p.Time && p.Time <= to {
+			some.Pending = append(some.Pending, p)
+		}
+	}
+	return some
 }
 
 // Edges converts a range of values to the API's band, whose open ends are nil.
