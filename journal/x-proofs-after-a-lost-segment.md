@@ -33,6 +33,8 @@ One whose sensors were only unheard has an alarm from that time in its office lo
 
 **Fix.** A segment that began before the subregion did counts only if it has a reading from half a minute after that.
 
-**Cost.** No alarm opens for the real loss of an added subregion that began while the network was off: `TestKnownIssueNoAlarmForLostHistoryThatBeginsInAStop`.
+That alone would hide the real loss of a past that begins in a stop. So the search goes on through the intervals of which the subregion has nothing, to one that another has sealed with readings from both ends of its last half minute.
 
-**Tests.** `TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory` and `TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm`.
+**Cost.** Until such a subregion has sealed, each check reads up to two more pages of each other subregion.
+
+**Tests.** `TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory`, `TestLostHistoryThatBeginsInAStopRaisesAnAlarm` and `TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm`.

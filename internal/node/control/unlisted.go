@@ -47,7 +47,31 @@ func (hist *history) pastMissing(sub *subregion) (from roster.Time, missing bool
 			sealed = made
 		}
 	}
+	if sealed == roster.Never {
+		sealed = hist.sealedWithout(sub, last)
+	}
 	return from, sealed != roster.Never && !slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool { return e.Opened <= sealed })
+}
+
+// sealedWithout is for a past that begins while the network was off. It goes on from a period for as long as the subregion
+// has nothing, and returns when another sealed an interval through whose last blankFor it was heard, or Never.
+func (hist *history) sealedWithout(sub *subregion, from roster.Period) roster.Time {
+	plan := hist.plan
+	for p := from; p < plan.PeriodAt(hist.clock.Date()); {
+		in := segment.IntervalAt(plan, sub.index, p)
+		if hist.catalog.FirstMade(in) != roster.Never || !hist.ledger.Blank(in) {
+			break
+		}
+		running := plan.PeriodAt(plan.PeriodStart(in.Last).Add(-blankFor))
+		for s := range hist.layout.followed.All {
+			made := hist.catalog.FirstMade(segment.IntervalAt(plan, s, in.Last))
+			if made != roster.Never && running >= from && hist.ledger.HasRows(s, running) && hist.ledger.HasRows(s, in.Last) {
+				return made
+			}
+		}
+		p = in.Last + 1
+	}
+	return roster.Never
 }
 
 // watchUnlisted tells the operator of an owned subregion whose history was lost with its list. It

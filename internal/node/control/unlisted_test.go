@@ -8,7 +8,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -118,15 +117,13 @@ func (b *bench) alarmsOnLosingSubregion5() bool {
 	return slices.ContainsFunc(b.unlistedAlarms(), func(a api.Alarm) bool { return slices.Contains(a.Subregions, 5) })
 }
 
-func TestKnownIssueNoAlarmForLostHistoryThatBeginsInAStop(t *testing.T) {
+func TestLostHistoryThatBeginsInAStopRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
 	b := grownWhileOff(t)
 	b.runGrown(2 * sealedWithin)
-	found := ""
 	if !b.alarmsOnLosingSubregion5() {
-		found = "subregion 5's history is lost with its list, and no disk alarm says so"
+		t.Errorf("alarms: %+v", b.alarms(0))
 	}
-	known.Issue(t, found)
 }
 
 func longIntervals(c *roster.Config) { c.Interval = 12 }
