@@ -11,5 +11,20 @@ A cell in a column of units must be the scenario's unit, or a word for none. Of 
 
 **Tests.** `TestAFileIsReadRightOrRefused`.
 
-**Other tries, and what is left.** Refusing every last row without a line end refuses most typed files. A row that is torn and then ended, or that is the file's only one, looks like any other number.
+**Other tries, and what is left.** Refusing every last row without a line end refuses most typed files. A file's only row looks like any other number.
 An unknown word in a heading or a title may be no unit at all, and is still passed over.
+
+## Torn, and then ended
+
+**How it showed.** Reading the fix showed that a row was still read if the logger had started again and ended the line.
+
+**Fix.** A row that ends in its measurement is refused in three cases. It is a whole number under half of its neighbours, which further digits would bring within a tenth of them. It is the beginning of one of the file's negative codes.
+Or it has fewer decimals than its neighbours, in a file that keeps trailing zeros. A sign does not count in a file where whole rows look the same as often.
+None of 28 columns of three real loggers' files is refused. Of 124 random tears in them that changed a value by 1 or more, 121 are.
+
+**Cost.** A true dip such as `8` between `85` and `86` must be written `8.0`, and a typed `53` after `51.0` as `53.0`.
+
+**Tests.** `TestARowThatWasTornAndThenEndedIsRefused`, `TestAShortMeasurementThatNoTearExplainsIsRead`.
+
+**No fix is possible for the rest.** A logger that drops trailing zeros writes `85` for 85.0, and those are the very bytes of 85.7 torn. The same holds for a tear in a column whose true values jump as far.
+`TestKnownIssueARowThatIsTornInItsDecimalsAndThenEndedCanBeRead` shows it.

@@ -157,6 +157,9 @@ func parse(text string, spec *Spec) ([]Sample, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkEnded(t.rows, cells, spec); err != nil {
+		return nil, err
+	}
 	u, _ := unitOf(spec.Unit)
 	samples := make([]Sample, len(t.rows))
 	for i, r := range t.rows {

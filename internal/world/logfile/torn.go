@@ -66,10 +66,13 @@ func (s *shape) exceeds(cell string, spec *Spec) bool {
 		before, _ := parseNumber(s.latest, point)
 		return len(cell) < len(s.latest) && 2*math.Abs(x) < math.Abs(before)
 	}
+	return decimals(cell) < s.decimals && (s.exponents > 1 || restMatters(cell, spec))
+}
+
+// restMatters reports whether further digits could change a cell noticeably. With no decimals, they may be whole ones.
+func restMatters(cell string, spec *Spec) bool {
 	u, _ := unitOf(spec.Unit)
-	lastDigit := math.Abs(cmp.Or(spec.Scale, 1)) * u.size * math.Pow10(-decimals(cell))
-	// With no decimals, it may have lost whole digits too.
-	return decimals(cell) < s.decimals && (decimals(cell) == 0 || s.exponents > 1 || lastDigit > unseen)
+	return decimals(cell) == 0 || math.Abs(cmp.Or(spec.Scale, 1))*u.size*math.Pow10(-decimals(cell)) > unseen
 }
 
 func (r *row) endsInValue() bool { return r.width == r.header.at[valueCell]+1 }
