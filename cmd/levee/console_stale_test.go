@@ -26,6 +26,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"a gap outlasts a break", gapOutlastsABreak},
 		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
+		{"a followed sensor's state is dated", followedSensorIsDated},
 		{"an outage is not the present", outageIsNotThePresent},
 		{"a label lapses in every tab", labelLapsesInEveryTab},
 		{"a process that is cut off says so", cutOffProcessSaysSo},
@@ -194,6 +195,18 @@ func lateLabelIsNotBelieved(p page, _ running) {
 	if got != "unavailable,complete" {
 		p.Errorf("after a late label and a prompt one: %s", got)
 	}
+}
+
+// followedSensorIsDated has an answer that is not live, and a window without readings, so that the roster is asked.
+func followedSensorIsDated(p page, r running) {
+	start := r.awaitComplete(7).Started
+	sensor := p.await(`return (await (await import('./api.js')).get('v1/sensors', {subregions: '7'})).sensors.find((s) => s.kind === 'pressure' && s.state === 'reporting').sensor`)
+	p.visit(fmt.Sprintf("?kind=pressure&subregions=7&from=%v&to=%v&follow=%s", start-2000, start-1000, sensor))
+	p.see("#followed", "As of ", " ago: Sensor "+sensor+": ", "and was then ", "It was last heard at ")
+	// Only the statement grows older, and not the sensor's last word.
+	p.require("document.querySelectorAll('#followed [data-since]').length === 1")
+	p.visit("?kind=pressure&subregions=7&last=1m&follow=" + sensor)
+	p.see("#followed", "As of ", " ago: Sensor "+sensor+", latest: ")
 }
 
 func outageIsNotThePresent(p page, r running) {

@@ -4,29 +4,30 @@
 import { go } from './address.js';
 import { get, renewing } from './api.js';
 import { html, patch } from './dom.js';
-import { badge, clock, highestOf, measure, whereText } from './format.js';
-import { age } from './link.js';
+import { badge, clock, dated, highestOf, measure, whereText } from './format.js';
+import { age, now } from './link.js';
 import { askAbout, followedSensor, openMap } from './navigate.js';
 
 /** @import {Answer, Reading, Sensor} from './types.js' */
 
 /**
  * One sensor in a window. Its readings are oldest first. Its entry in the roster is
- * fetched only if they do not tell how and where it is.
- * @typedef {{answer: Answer, readings: Reading[], entry?: Sensor}} Track
+ * fetched only if they do not tell how and where it is. Only a live answer has it renewed, so it says when it was asked for.
+ * @typedef {{answer: Answer, readings: Reading[], asked: string, entry?: Sensor}} Track
  */
 
 /** @param {Record<string, string>} params @returns {Promise<Track>} */
 async function fetchTrack(params) {
+  const asked = new Date(now()).toISOString();
   /** @param {string} kind @returns {Promise<Answer>} */
   const ask = (kind) => get('v1/readings', { ...params, kind }, 30000);
   // A map has sensors of both kinds, and the server refuses a query for the wrong one.
   const answer = await ask(params.kind).catch((error) => (error.status === 400 ? ask(params.kind === 'pressure' ? 'moisture' : 'pressure') : Promise.reject(error)));
   const readings = answer.readings.toSorted((a, b) => a.time.localeCompare(b.time));
-  if (readings.length && !missingAfter(answer, readings)) return { answer, readings };
+  if (readings.length && !missingAfter(answer, readings)) return { answer, readings, asked };
   /** @type {{sensors: Sensor[]}} */
   const { sensors } = await get('v1/sensors', { subregions: answer.subregions.map((p) => p.subregion).join() });
-  return { answer, readings, entry: sensors.find((s) => String(s.sensor) === params.sensors) };
+  return { answer, readings, asked, entry: sensors.find((s) => String(s.sensor) === params.sensors) };
 }
 
 /** @param {Answer} answer @param {Reading[]} readings */
@@ -48,9 +49,9 @@ export function trackOf(query) {
   return known.track;
 }
 
-/** How a sensor stands in the roster. @param {Sensor} sensor */
-export const stateText = ({ kind, state, unheard, last_heard: heard, subregion, x }) => [`It is a ${kind} sensor, ${state}. `,
-  ...(heard ? ['It was last heard ', age(heard), ` ago, at ${whereText({ subregion, km: x / 1000 })}.`] : ['It has never been heard.']),
+/** How a sensor stands in the roster. @param {Sensor} sensor @param {boolean} [present] whether that is kept up to date */
+export const stateText = ({ kind, state, unheard, last_heard: heard, subregion, x }, present = true) => [`It is a ${kind} sensor, ${present ? '' : 'and was then '}${state}. `,
+  ...(heard ? ['It was last heard ', ...(present ? [age(heard), ' ago'] : [`at ${dated(heard)}`]), `, at ${whereText({ subregion, km: x / 1000 })}.`] : ['It has never been heard.']),
   unheard && ' It may well be working, and unheard because of an outage.'];
 
 /** @param {Reading} latest @param {Reading | undefined} before @param {string} unit */
@@ -62,14 +63,15 @@ function changeText(latest, before, unit) {
 }
 
 /** @param {number} sensor @param {Track} track @param {boolean} endsNow */
-function trackText(sensor, { answer, readings, entry }, endsNow) {
+function trackText(sensor, { answer, readings, asked, entry }, endsNow) {
   const [latest, { kind, unit }] = [readings.at(-1), answer.query];
   return [
+    (endsNow || entry) && html('span', { class: 'quiet' }, `As of ${clock(asked)}, `, age(asked), ' ago: '),
     html('b', {}, `Sensor ${sensor}`, latest ? `, ${endsNow ? 'latest' : 'last in this window'}: ` : ': '),
     latest ? `${measure(latest.value, unit)} at ${clock(latest.time)}, ${whereText(latest)}.` : `no ${kind} reading in this window.`,
     latest && changeText(latest, readings.at(-2), unit),
     latest && missingAfter(answer, readings) && ' Its later readings are missing.',
-    entry && html('span', {}, ' ', stateText(entry)),
+    entry && html('span', {}, ' ', stateText(entry, false)),
     answer.label !== 'complete' && html('span', {}, ' ', badge(answer.label)),
   ];
 }
