@@ -88,6 +88,17 @@ type Answer struct {
 	Gaps       []Gap     `json:"gaps"`
 	Pending    []Pending `json:"pending"`
 	Readings   []Reading `json:"readings"`
+	// Counted serves only to work out the Totals. A client's answer has none.
+	Counted []Counted `json:"-"`
+}
+
+// Counted is a run of one sensor's slots, From to To inclusive, that a part has counted and that may be counted again:
+// the sensor gave several versions, or another shard may have them as silent.
+type Counted struct {
+	Sensor   int
+	From, To Time
+	// Missing says that they are WitnessedOnly and not Delivered, and OutOfRange that they count as that too.
+	Missing, OutOfRange bool `json:",omitempty"`
 }
 
 // Caveat says in words that the window begins before the network did, or before some of its subregions were added, or is empty.
@@ -132,8 +143,8 @@ type Question struct {
 	KM      string `json:"km,omitempty"`
 }
 
-// Totals are the counts of all the parts together. A silent slot is in every
-// part where its sensor can have been, but counts once here.
+// Totals are the counts of all the parts together. A silent slot is in every part where its
+// sensor can have been, and a part counts each version of a slot, but every slot counts once here.
 type Totals struct {
 	Expected      int `json:"expected"`
 	Delivered     int `json:"delivered"`

@@ -12,6 +12,17 @@ An `unavailable` answer has `Levee-Degraded` while the copy is still coming, or 
 
 **Test.** `TestAReplicaGetsFromItsTwinTheRowsOfASubregionWhoseHoldersAreOut`, `TestAReplicaSaysThatItsTwinMayHaveMoreRows`, `TestTotalsCountASlotOnceAcrossABorderWhileItsHoldersAreOut`.
 
-**Still open.** `totals` is too high while a shard can get a neighbour's log from nobody, and by one for each second version of a slot. The answer is then `unavailable` or `suspect`.
-Taking listed rows out of the silences would not do, since a row outside the query's range is not listed. Parts would have to name their slots, in a new version of proofs.
-See `TestKnownIssueTotalsCountASlotTwiceWhileAShardCanGetALogFromNobody` and `TestKnownIssueTotalsCountEachVersionOfASlot`.
+## Totals still counted some slots twice
+
+**How it showed.** Reading the fix showed that `totals` was too high while a shard could get a neighbour's log from nobody, and by one for each second version of a slot.
+
+**Cause.** The totals added up the parts' counts. Taking listed rows out would not do, since a row outside the query's range is not listed.
+
+**Fix.** A part names the slots that it has counted and that may be counted again: those with several versions and, in a query across a shard's border, those of the sensors that can cross it.
+The totals give each such slot the best that any part made of it. The names go no further than the process that merges the parts. A verifier works them out again, and goes by the old rule for proofs before version 3.
+
+**Cost.** A query across a border reads every row of the subregions beside it, even in sealed history whose summaries would have done, and the shards' replies are longer. Queries within a shard pay only for slots with two versions. A part's own counts still have each version.
+
+**Tests.** `TestTotalsCountASlotOnceWhileAShardCanGetALogFromNobody`, `TestTotalsCountASlotOnceHoweverManyVersionsItHas`, `TestTotalsGiveASlotTheBestThatAnyPartMadeOfIt`, `TestTotalsCountEachSlotOnceWhileAShardIsCutOff`.
+
+**Other tries.** A sensor's track would be cheaper to send, but does not say in which subregion a slot was heard, so the totals would fall short. A second call to the shards would race with the first, and spoil proofs.

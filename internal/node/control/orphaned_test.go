@@ -9,7 +9,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -100,6 +99,8 @@ func miscountAtABorder(t *testing.T, tamper func(from, to message.Addr, m *messa
 	b.kill(center(1))
 	b.run(2 * time.Minute)
 	west, east := b.pressuresOf(2), b.pressuresOf(3)
+	west.Bordering = query.Bordering(b.plan, []int{2, 3})
+	east.Bordering = west.Bordering
 	b.killHolders(2)
 	b.tamper = tamper
 	b.start(center(1), b.afterPowerCut(center(1)))
@@ -125,21 +126,30 @@ func TestTotalsCountASlotOnceAcrossABorderWhileItsHoldersAreOut(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTotalsCountASlotTwiceWhileAShardCanGetALogFromNobody(t *testing.T) {
-	known.Issue(t, miscountAtABorder(t, apart(0, 1)))
+func TestTotalsCountASlotOnceWhileAShardCanGetALogFromNobody(t *testing.T) {
+	if wrong := miscountAtABorder(t, apart(0, 1)); wrong != "" {
+		t.Error(wrong)
+	}
 }
 
-func TestKnownIssueTotalsCountEachVersionOfASlot(t *testing.T) {
-	b := running(t)
-	b.run(b.plan.Lag)
-	q := b.pressuresOf(2)
-	q.To = b.now.Add(-b.plan.Lag)
-	expected := func() int { return query.Heading(b.plan, api.Query{}, b.askAt(0, q)).Totals.Expected }
-	before, found := expected(), ""
-	b.hear(2, b.reading(21, b.plan.LastDue(21, q.To), alarming))
-	b.run(time.Second)
-	if after := expected(); after != before {
-		found = fmt.Sprintf("the same window's slots go from %d to %d", before, after)
+func TestTotalsCountASlotOnceHoweverManyVersionsItHas(t *testing.T) {
+	const sensor = 21
+	for name, second := range map[string]func(*bench, roster.Period){
+		"logged":  func(b *bench, p roster.Period) { b.hear(2, b.reading(sensor, p, alarming)) },
+		"carried": func(b *bench, p roster.Period) { b.carryTo(4, b.reading(sensor, p, alarming)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := running(t)
+			b.run(b.plan.Lag)
+			q := b.above80(2) // which lists only the second
+			q.To = b.now.Add(-b.plan.Lag)
+			before := query.Heading(b.plan, api.Query{}, b.askAt(0, q)).Totals
+			second(b, b.plan.LastDue(sensor, q.To))
+			b.run(time.Second)
+			a := b.askAt(0, q)
+			if after := query.Heading(b.plan, api.Query{}, a).Totals; after != before || a.Label != api.Suspect {
+				t.Errorf("the same window's totals go from %+v to %+v, and it is %s", before, after, a.Label)
+			}
+		})
 	}
-	known.Issue(t, found)
 }

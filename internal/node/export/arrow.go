@@ -68,6 +68,12 @@ var fields = []arrow.Field{
 	{Name: "detail", Type: arrow.BinaryTypes.String, Nullable: true},
 }
 
+// arrowHead has what a shard's parts have counted, for the process that merges them.
+type arrowHead struct {
+	head
+	Counted []api.Counted `json:"counted,omitempty"`
+}
+
 // Arrow is the Format of an Arrow IPC stream. Data frames drop a schema's
 // metadata, so as in the CSV the label, watermark and gaps are rows of the one
 // table, and the last is "end". Only a reading has a value. The rest have
@@ -84,7 +90,7 @@ func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
 	t.stream = ipc.NewWriter(out, ipc.WithSchema(t.schema))
 
 	partLabels := partLabels(a)
-	t.add(entry{kind: answerRow, label: a.Label, detail: head{Answer: a}})
+	t.add(entry{kind: answerRow, label: a.Label, detail: arrowHead{head{Answer: a}, a.Counted}})
 	t.add(entry{kind: watermarkRow, label: a.Label, time: &a.Watermark})
 	for i := range a.Subregions {
 		p := &a.Subregions[i]

@@ -49,7 +49,9 @@ func readBatch(columns []arrow.Array, a *api.Answer) (ended bool, err error) {
 		case readingRow:
 			a.Readings = append(a.Readings, api.Reading{Sensor: int(sensor[i]), Subregion: int(subregion[i]), Time: api.Time(time[i]), Value: value[i], KM: km[i]})
 		case answerRow:
-			err = json.Unmarshal([]byte(detail.Value(i)), a)
+			h := arrowHead{head: head{Answer: a}}
+			err = json.Unmarshal([]byte(detail.Value(i)), &h)
+			a.Counted = h.Counted
 		case subregionRow:
 			err = appendDecoded(&a.Subregions, detail.Value(i))
 		case gapRow:

@@ -69,7 +69,7 @@ func hold(c *call, bytes int64) error { return c.permit.Hold(bytes + 2*export.Pi
 // footprint returns the memory that an answer keeps, used or not.
 func footprint(a *api.Answer) int64 {
 	const pointees = 48 // a band and a position
-	return room(a.Readings) + room(a.Subregions) + room(a.Gaps) + room(a.Pending) + int64(len(a.Gaps)+len(a.Pending))*pointees
+	return room(a.Readings) + room(a.Subregions) + room(a.Gaps) + room(a.Pending) + room(a.Counted) + int64(len(a.Gaps)+len(a.Pending))*pointees
 }
 
 func room[T any](s []T) int64 { return int64(cap(s)) * int64(reflect.TypeFor[T]().Size()) }

@@ -184,7 +184,7 @@ func (f *feed) ask(ctx context.Context, r *round) (err error) {
 	if err != nil {
 		return err
 	}
-	r.answer.Heading = query.Heading(s.Plan, f.query.Query, r.answer)
+	query.Conclude(s.Plan, f.query.Query, r.answer)
 	return nil
 }
 

@@ -112,7 +112,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		typ := reflect.TypeOf(value)
 		var fields, described []string
 		for _, field := range reflect.VisibleFields(typ) {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous && name != "-" {
 				fields = append(fields, name)
 			}
 		}

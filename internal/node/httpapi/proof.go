@@ -24,6 +24,8 @@ const (
 type provenSplit struct {
 	Answer  *api.Answer
 	Section ledger.Section
+	// Counted is the answer's, whose JSON leaves it out.
+	Counted []api.Counted
 }
 
 var shardProof = shardCall[query.Query, provenSplit]{"proof", func(s *Server, c *call, q query.Query) (provenSplit, error) {
@@ -47,7 +49,7 @@ var shardProof = shardCall[query.Query, provenSplit]{"proof", func(s *Server, c 
 	a := emptyAnswer(&q)
 	section := pending.Prove(a)
 	s.markDegraded(c, a)
-	return provenSplit{a, section}, nil
+	return provenSplit{a, section, a.Counted}, nil
 }}
 
 // reserveProof checks a proof's window and size before any of it is gathered.
@@ -85,6 +87,9 @@ func (s *Server) proof(c *call) error {
 	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) query.Query {
 		return s.partOf(q.resolved, subregions)
 	}) {
+		if sh.out.Answer != nil {
+			sh.out.Answer.Counted = sh.out.Counted
+		}
 		if err := s.merge(&statement.Answer, splitCall[*api.Answer]{sh.ShardSplit, sh.out.Answer, sh.err}); err != nil {
 			return err
 		}
@@ -101,7 +106,8 @@ func (s *Server) proof(c *call) error {
 	if err := checkWindow(); err != nil {
 		return err
 	}
-	statement.Issued, statement.Answer.Heading = s.Now(), query.Heading(s.Plan, q.Query, &statement.Answer)
+	statement.Issued = s.Now()
+	query.Conclude(s.Plan, q.Query, &statement.Answer)
 	text, err := proof.Sign(&statement, s.Authority)
 	if errors.Is(err, proof.ErrTooLarge) {
 		return problem(http.StatusBadRequest, "%v: ask for fewer subregions or a shorter window", err)

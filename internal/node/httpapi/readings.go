@@ -125,7 +125,7 @@ func (s *Server) readings(c *call) error {
 	if err := checkWindow(); err != nil {
 		return err
 	}
-	a.Heading = query.Heading(s.Plan, q.Query, a)
+	query.Conclude(s.Plan, q.Query, a)
 	status := s.announce(c, &q, a)
 
 	size := sharing.Size(a, shared)
@@ -185,7 +185,7 @@ func (s *Server) overview(c *call) error {
 	if err := checkWindow(); err != nil {
 		return err
 	}
-	a.Heading = query.Heading(s.Plan, q.Query, a)
+	query.Conclude(s.Plan, q.Query, a)
 	return c.writeJSON(s.announce(c, &q, a), summarise(a))
 }
 

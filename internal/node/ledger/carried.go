@@ -165,7 +165,7 @@ func (t *partBuilder) readCarried(periods run) {
 	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
 	t.eachCarriedNear(from, to, func(d report.Digest, taken roster.Time, contradicts bool) {
 		if contradicts {
-			t.equivocator = new(d.Sensor)
+			t.equivocator, t.conflicted = new(d.Sensor), append(t.conflicted, d.Slot)
 		}
 		if band := plan.Scales[t.Kind].Range(d.Band); d.Subregion == t.part.Subregion && band.Overlaps(t.Values) {
 			t.listCarried(d, taken, query.Edges(band))
@@ -198,8 +198,7 @@ func (t *partBuilder) listCarried(d report.Digest, taken roster.Time, band api.B
 		t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: d.Subregion, Time: at, Band: band, KM: km})
 		return
 	}
-	t.part.WitnessedOnly++
-	t.gaps++
+	t.countWitnessed(d.Slot, true)
 	t.carried = append(t.carried, d.Slot)
 	t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: &band, KM: km,
 		Cause: api.Undetermined, Reason: reasonCarried})

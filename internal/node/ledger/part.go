@@ -41,6 +41,7 @@ type partBuilder struct {
 	excused []roster.SensorID
 	// found is scratch space for the rows of an excerpt.
 	found []excerpt.Row
+	naming
 }
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
@@ -56,10 +57,11 @@ var partBuilders = sync.Pool{New: func() any { return new(partBuilder) }}
 func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Query, s int, standing Standing, between func() error) error {
 	t := partBuilders.Get().(*partBuilder)
 	defer func() {
-		*t = partBuilder{found: t.found}
+		*t = partBuilder{found: t.found, naming: naming{witnessed: t.witnessed[:0]}}
 		partBuilders.Put(t)
 	}()
 	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
+	t.bordering = slices.Contains(q.Bordering, s)
 	firstGap, firstPending := len(a.Gaps), len(a.Pending)
 	last := l.lastPeriod(&q)
 	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
@@ -68,6 +70,7 @@ func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Que
 			return err
 		}
 	}
+	a.Counted = append(a.Counted, t.named...)
 	t.listSilences()
 	t.part.Retired = t.countExcused()
 	if gaps := a.Gaps[firstGap:]; len(gaps) > 1 {
@@ -113,6 +116,7 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	}
 	periods.Last = next - 1
 	t.readCarried(periods)
+	t.nameCounted(periods)
 	from := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1)
 	to := min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
@@ -180,6 +184,9 @@ func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time) {
 	}
 	if id := t.equivocatorIn(p, start); id != nil {
 		t.equivocator = id
+	}
+	for _, id := range p.Conflicts {
+		t.conflicted = append(t.conflicted, roster.Slot{Sensor: id, Period: t.ledger.plan.PeriodAt(start)})
 	}
 }
 
@@ -274,15 +281,9 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool) {
 		return
 	}
 	if n.missing() {
-		t.part.WitnessedOnly++
-	}
-	switch {
-	case !inRange && n.missing():
-		t.part.OutOfRange++
-	case inRange && !n.missing():
+		t.countWitnessed(slot, inRange)
+	} else if inRange {
 		t.withheld++
-	case inRange:
-		t.gaps++
 	}
 	if inRange || t.AllGaps {
 		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: new(query.Edges(band)), KM: t.places.lastKnown(slot),

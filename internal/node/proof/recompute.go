@@ -19,7 +19,21 @@ import (
 // recompute enters the evidence in an empty ledger and asks it the same
 // question. A report that is left out becomes a silent slot, so leaving
 // evidence out cannot support a better label.
+//
+// A shard may have learnt what was withheld in another from the accusation alone, or have been cut off and not know of it at all.
 func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld [][]byte) error {
+	err := v.recomputeWith(secret, checked, withheld, true)
+	if err != nil && len(withheld) > 0 && len(v.Sections) > 1 {
+		v.verdict.Reports = 0
+		if v.recomputeWith(secret, checked, withheld, false) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// recomputeWith has every shard know of each withheld reading if shared is set, and otherwise only of its own.
+func (v *verifier) recomputeWith(secret keys.Authority, checked []evidence, withheld [][]byte, shared bool) error {
 	asked, q, err := v.question()
 	if err != nil {
 		return fmt.Errorf("the signed query cannot be read: %w", err)
@@ -30,7 +44,7 @@ func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld
 			slices.ContainsFunc(s.Subregions, func(n int) bool { return !slices.Contains(q.Subregions, n) }) {
 			return errors.New("the evidence is about other subregions than the query")
 		}
-		l, err := v.rebuild(secret, i, checked[i], withheld)
+		l, err := v.rebuild(secret, i, checked[i], withheld, shared)
 		if err != nil {
 			return err
 		}
@@ -49,7 +63,10 @@ func (v *verifier) recompute(secret keys.Authority, checked []evidence, withheld
 			again.Label, again.Subregions = api.Unavailable, append(again.Subregions, api.Part{Subregion: n, Label: api.Unavailable})
 		}
 	}
-	again.Heading = query.Heading(v.plan, asked, again)
+	if v.Version < 3 { // its totals had each version of a slot
+		again.Counted = nil
+	}
+	query.Conclude(v.plan, asked, again)
 	switch v.Version {
 	case 1:
 		v.asVersion1(again)
@@ -91,7 +108,7 @@ func (v *verifier) question() (asked api.Query, q query.Query, err error) {
 	return asked, q, err
 }
 
-func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withheld [][]byte) (*ledger.Ledger, error) {
+func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withheld [][]byte, shared bool) (*ledger.Ledger, error) {
 	s := &v.Sections[section]
 	l, err := ledger.Open(v.Issued, v.plan, e.store.Disk, secret, s.Span())
 	if err != nil {
@@ -127,7 +144,7 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		l.Obey(o)
 	}
 	for _, sealed := range withheld {
-		if r := l.Authentic(sealed); r != nil {
+		if r := l.Authentic(sealed); r != nil && (shared || s.Span().Contains(r.Subregion)) {
 			l.Withhold(&r.Header, signedlog.Head{})
 		}
 	}

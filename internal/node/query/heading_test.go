@@ -28,3 +28,18 @@ func TestHeadingCountsASilentSlotOnce(t *testing.T) {
 		t.Errorf("the query is %s, %v", text, err)
 	}
 }
+
+func TestTotalsGiveASlotTheBestThatAnyPartMadeOfIt(t *testing.T) {
+	a := &api.Answer{
+		Subregions: []api.Part{{Delivered: 14, WitnessedOnly: 3, OutOfRange: 2}, {Delivered: 1, WitnessedOnly: 2, OutOfRange: 1, Silent: 8}},
+		Gaps:       []api.Gap{{Sensor: 1, From: 1, To: 8}},
+		Counted: []api.Counted{
+			{Sensor: 1, From: 1, To: 4}, {Sensor: 1, From: 2, To: 2}, {Sensor: 1, From: 3, To: 3, Missing: true},
+			{Sensor: 1, From: 5, To: 5, Missing: true}, {Sensor: 1, From: 5, To: 5, Missing: true, OutOfRange: true},
+			{Sensor: 1, From: 6, To: 6, Missing: true, OutOfRange: true}, {Sensor: 1, From: 6, To: 6, Missing: true, OutOfRange: true},
+		},
+	}
+	if got, want := totals(1, a), (api.Totals{Expected: 18, Delivered: 14, WitnessedOnly: 2, Silent: 2, OutOfRange: 1}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}

@@ -26,6 +26,8 @@ type Query struct {
 	AllGaps bool
 	// Started is when the network began. A window may begin sooner, and the answer says so.
 	Started roster.Time
+	// Bordering are the subregions whose parts must name the slots that they count, since another shard's may count them too.
+	Bordering []int `json:",omitempty"`
 	// Unchecked is the time by the clock of the process that set the window, if that process could reach no
 	// storage node to check its clock against. Otherwise it is zero.
 	Unchecked roster.Time `json:",omitempty"`
@@ -79,7 +81,7 @@ func Resolve(plan *roster.Plan, q api.Query, now, watermark roster.Time) (Query,
 	}
 	return Query{
 		Filter: Filter{Sensors: q.Sensors, KM: q.KM},
-		Kind:   kind, Values: values, Started: plan.Start, Subregions: subregions, AllGaps: q.AllGaps,
+		Kind:   kind, Values: values, Started: plan.Start, Subregions: subregions, Bordering: Bordering(plan, subregions), AllGaps: q.AllGaps,
 		From: Instant(q.From), To: Instant(q.To), Watermark: Instant(watermark.Stamp()),
 	}, nil
 }

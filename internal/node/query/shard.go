@@ -34,6 +34,7 @@ func (s ShardSplit) Merge(whole, reply *api.Answer, detail string) {
 		whole.Gaps = append(whole.Gaps, reply.Gaps...)
 		whole.Pending = append(whole.Pending, reply.Pending...)
 		whole.Readings = append(whole.Readings, reply.Readings...)
+		whole.Counted = append(whole.Counted, reply.Counted...)
 		return
 	}
 	whole.Label = api.Unavailable

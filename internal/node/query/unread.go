@@ -56,7 +56,7 @@ func (u *Unread) Note(q *Query, now roster.Time, n News) bool {
 // within its window was, and the news that came too late for that.
 func (u *Unread) Take(q Query, now roster.Time) (Query, Late) {
 	late := u.late
-	q.Subregions, q.From, q.To = u.subregions, u.first-1, min(u.last, now)
+	q.Subregions, q.Bordering, q.From, q.To = u.subregions, nil, u.first-1, min(u.last, now)
 	*u = Unread{}
 	return q, late
 }

@@ -211,7 +211,7 @@ func (x *exchange) answered() {
 	for _, r := range x.requests {
 		r.Merge(x.Answer, r.answer, "")
 	}
-	x.Answer.Heading = query.Heading(x.sim.Plan, x.Query.Query, x.Answer)
+	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 	x.finish()
 }
 
