@@ -41,7 +41,9 @@ func catchUpHosts(ctx context.Context, dir string) error {
 		return nil //nolint:nilerr // listHosts reports it
 	}
 	root, err := d.OpenRoot()
-	if err != nil {
+	if errors.Is(err, deploy.ErrInBackup) {
+		return nil // it is the backup's list that is wanted
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(learnRevisions(ctx, root), root.Close())

@@ -79,6 +79,9 @@ func (r *revoker) follow() {
 		for id, revocation := range r.seen.Revocations() {
 			if !r.obeyed[id] && r.plan.Exists(revocation.Sensor) { // or else once the process has reopened
 				r.obeyed[id] = true
+				if r.seen.GaveOutAgain(r.plan, id) { // the two sensors have one key, but the date is the other's
+					revocation.First = roster.MaxPeriods
+				}
 				r.obey(revocation)
 			}
 		}
@@ -121,13 +124,18 @@ func (r *revoker) keepRead(revocation revision.Revocation) {
 // beyond returns a revocation of the same sensor with this process's positions that the given one is not known to cover.
 func (r *revoker) beyond(revocation revision.Revocation) revision.Revocation {
 	own := revision.Revocation{Sensor: revocation.Sensor, First: revocation.First, Logged: map[int]signedlog.Vector{}}
-	for s := range revocation.Logged {
-		if r.layout.followed.Contains(s) {
-			log := r.layout.subregion(s).data
-			own.Logged[s] = slices.DeleteFunc(r.positions(log, own.Sensor), func(h signedlog.Head) bool { return r.covers(revocation, log, h) })
-		}
+	// Those that it names may not be all: it may be from before a growth, or from a lost network where the id had another home.
+	for _, s := range r.logsOf(own.Sensor) {
+		log := r.layout.subregion(s).data
+		own.Logged[s] = slices.DeleteFunc(r.positions(log, own.Sensor), func(h signedlog.Head) bool { return r.covers(revocation, log, h) })
 	}
 	return own
+}
+
+// logsOf returns the followed logs that can have a sensor's reports.
+func (r *revoker) logsOf(id roster.SensorID) []int {
+	home, _ := r.plan.Home(id)
+	return slices.DeleteFunc(Sources(r.plan, slices.Collect(r.plan.Around(home).All)), func(s int) bool { return !r.layout.followed.Contains(s) })
 }
 
 // inPieces splits a revocation into as many as it takes for each to fit in a revision, or none if it has no position.
@@ -196,7 +204,6 @@ func (f *follower) mayHideReceipts(sub *subregion) bool {
 }
 
 func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Action, error) {
-	home, _ := r.plan.Home(id)
 	for _, earlier := range r.book.State().Actions {
 		if earlier.What == a.What && earlier.Subject == a.Subject {
 			return earlier, nil // to order it again would let in what it has claimed since
@@ -210,12 +217,10 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 	}
 	revocation := revision.Revocation{Sensor: id, First: roster.MaxPeriods, Logged: map[int]signedlog.Vector{}}
 	room := maxPinned // obeying it adds the positions that do not fit
-	for _, s := range Sources(r.plan, slices.Collect(r.plan.Around(home).All)) {
-		if r.layout.followed.Contains(s) {
-			heads := r.positions(r.layout.subregion(s).data, id)
-			revocation.Logged[s] = heads[:min(len(heads), room)]
-			room -= len(revocation.Logged[s])
-		}
+	for _, s := range r.logsOf(id) {
+		heads := r.positions(r.layout.subregion(s).data, id)
+		revocation.Logged[s] = heads[:min(len(heads), room)]
+		room -= len(revocation.Logged[s])
 	}
 	err := r.book.Revise(r.signer, &a, revision.Change{RevokeSensor: &revocation})
 	r.follow()

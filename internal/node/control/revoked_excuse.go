@@ -59,7 +59,7 @@ func (n *Node) excuseRevoked() {
 
 func (n *Node) excuse(order revision.Revocation, l *lockout) {
 	now := n.clock.Steady()
-	logs := slices.DeleteFunc(slices.Sorted(maps.Keys(order.Logged)), func(s int) bool { return !n.layout.followed.Contains(s) })
+	logs := n.revoker.logsOf(order.Sensor)
 	unaware := func(who message.Addr) bool { return n.gossip.OutOfStep(who) && !n.gossip.Keeps(who, l.state) }
 	peerKeeps := func(p *peer) bool { return n.gossip.Keeps(p.addr, l.state) }
 	if l.since == 0 && (!l.taken || n.gossip.Spread(l.state) || slices.ContainsFunc(n.peers.all, peerKeeps)) {

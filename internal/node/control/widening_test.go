@@ -9,7 +9,9 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // passRevisions gives one control process all that another knows.
@@ -51,6 +53,28 @@ func TestReplicasComeToKeepTheSameOfARevokedSensor(t *testing.T) {
 	}
 	if n := len(b.control(0).Revisions.State().IDs()); n != 5 {
 		t.Errorf("it took %d revisions", n)
+	}
+}
+
+// In the lost network that made the revocation, the id was that of a sensor far away.
+func TestARevocationThatNamesOtherLogsTakesNoRowBack(t *testing.T) {
+	b := running(t)
+	b.hear(2, b.skip(21))
+	b.run(b.plan.Lag)
+	b.expect(b.ask(2), api.Complete, 1, 0)
+	foreign := revision.Revocation{Sensor: 21, Logged: map[int]signedlog.Vector{40: nil}}
+	if err := b.control(0).Revise(&api.Action{What: "revoke", Subject: "21"}, revision.Change{RevokeSensor: &foreign}); err != nil {
+		t.Fatal(err)
+	}
+	b.run(time.Second)
+	b.passRevisions(0, 1)
+	b.hear(2, b.skip(21))
+	b.run(b.plan.Lag)
+	b.start(center(1), disk.NewMemory())
+	b.passRevisions(0, 1)
+	b.run(5 * time.Second)
+	for c := range 2 {
+		b.expect(b.askAt(c, b.above80(2)), api.Complete, 1, 0)
 	}
 }
 

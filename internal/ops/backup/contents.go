@@ -18,12 +18,13 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
 )
 
 const (
 	format       = 1
-	contentsFile = "backup.json"
-	planDir      = "plan"
+	contentsFile = deploy.BackupContentsFile
+	planDir      = deploy.BackupPlanDir
 )
 
 func shardDir(shard int) string { return fmt.Sprint("shard-", shard) }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -40,4 +41,22 @@ func TestABackupWithoutItsEmptyFilesIsRestoredOnANewVolume(t *testing.T) {
 	_, restored, err := Restore(t.Context(), saved, volume, cluster.ReadField)
 	must(t, err)
 	must(t, pebbledisk.Verify(restored.DataDir(message.Addr{Role: message.Control})))
+}
+
+func TestNoCommandChangesThePlanInABackup(t *testing.T) {
+	sc, err := scenario.Parse(t.Name(), []byte("layout: {subregions: 3, sensors: 20, length: 100}"))
+	must(t, err)
+	d, err := cluster.Create(t.TempDir(), sc, deploy.Options{})
+	must(t, err)
+	saved, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	must(t, savePlan(d, func(*deploy.Root) error { return nil }, filepath.Join(saved, planDir)))
+	must(t, (&Contents{Format: format}).write(saved))
+	must(t, os.Symlink(filepath.Join(saved, planDir), link))
+	for _, path := range []string{filepath.Join(saved, planDir), link} {
+		plan, err := deploy.Open(path)
+		must(t, err)
+		if _, err := plan.OpenRoot(); !errors.Is(err, deploy.ErrInBackup) {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
 }

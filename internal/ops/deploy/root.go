@@ -24,6 +24,12 @@ import (
 // rootLockFile makes operators who share a directory take turns.
 const rootLockFile = "revisions.lock"
 
+// A backup has a copy of the root's directory in BackupPlanDir, and that copy's checksums in BackupContentsFile.
+const BackupPlanDir, BackupContentsFile = "plan", "backup.json"
+
+// ErrInBackup refuses to change a backup, which could then not be restored.
+var ErrInBackup = errors.New("is part of a backup, which must stay as it is: use the network's own directory, or 'levee restore'")
+
 // Root is the directory that has the CA's key, open for changes that only that
 // key may sign. Each is durable here before it leaves, and can be made again
 // after a crash at any point.
@@ -43,6 +49,9 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 	if _, err := d.Operator(); err != nil {
 		return nil, err
 	}
+	if d.inBackup() {
+		return nil, fmt.Errorf("%s %w", d.Path, ErrInBackup)
+	}
 	r.lock, err = os.OpenFile(d.File(rootLockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -57,6 +66,14 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+func (d *Directory) inBackup() bool {
+	here, err := os.Stat(d.Path)
+	// filepath.Join would drop ".." without following a link.
+	plan, planErr := os.Stat(d.Path + "/../" + BackupPlanDir)
+	_, contentsErr := os.Stat(d.Path + "/../" + BackupContentsFile)
+	return errors.Join(err, planErr, contentsErr) == nil && os.SameFile(here, plan)
 }
 
 // Close lets the next command in.

@@ -95,6 +95,16 @@ func (s *State) BackupLacks(plan *roster.Plan, subregion int) bool {
 	return subregion >= count || slices.Contains(s.lacking, subregion)
 }
 
+// GaveOutAgain reports whether the id that a revocation names was given to a sensor of the plan in a later era than its own.
+func (s *State) GaveOutAgain(plan *roster.Plan, revocation ID) bool {
+	if s.standing[revocation] != nil {
+		return false
+	}
+	r := s.entries[slices.IndexFunc(s.entries, func(e entry) bool { return e.id == revocation })]
+	later := slices.IndexFunc(s.editions, func(id ID) bool { return s.standing[id].Era > r.Era })
+	return later >= 0 && !plan.Origin().Under(s.Amendments[:later]).Exists(r.Change.RevokeSensor.Sensor)
+}
+
 // Bearer is the token that asked for a change.
 type Bearer struct {
 	Name string

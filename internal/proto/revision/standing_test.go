@@ -322,3 +322,28 @@ func TestASecondTryThatASideTookUnawaresBringsNoTokenBack(t *testing.T) {
 		a.require("two", tokens...)
 	}
 }
+
+func TestOnlyAnIDThatTheBackupLackedIsGivenOutAgain(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(0, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	growth := Change{Amend: &roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 1, Sensors: 10, From: 10}}}
+	added, lost := roster.SensorID(plan.IDs()), newSide(t)
+	restored := lost.restored(minute)
+	lost.do(2*minute, nil, growth)
+	restored.do(3*minute, nil, growth)
+	lost.do(4*minute, nil, Change{RevokeSensor: &Revocation{Sensor: added - 1}})
+	lost.do(4*minute, nil, Change{RevokeSensor: &Revocation{Sensor: added}})
+	restored.do(5*minute, nil, Change{RevokeSensor: &Revocation{Sensor: added + 1}})
+	restored.hear(lost)
+	for _, s := range []*State{restored.State(), restored.restored(6 * minute).State()} {
+		again := map[roster.SensorID]bool{}
+		for id, r := range s.Revocations() {
+			again[r.Sensor] = s.GaveOutAgain(plan.Under(s.Amendments), id)
+		}
+		if !maps.Equal(again, map[roster.SensorID]bool{added - 1: false, added: true, added + 1: false}) {
+			t.Errorf("given out again: %v", again)
+		}
+	}
+}
