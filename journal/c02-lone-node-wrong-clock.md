@@ -26,6 +26,7 @@ But that let a clock that gains 0.5 s a second pass at 4 s, so a small drift ahe
   This covers a clock that crawls or loops too. The rule then sees a slow clock, and the operator gets its alarm. At the full pace the fault would stay hidden until the clock ran again.
   Its cost is a lock around each reading. `TestAProcessWhoseClockStandsStillJudges`, `TestAControlProcessWhoseClockStandsStillWorksOnAndFindsOut`, `TestTheOnlyReplicaRaisesAFloodsAlarmWhileItsClockStandsStill`.
 
-**No fix is possible** for a lone replica with one node and no sensor heard, when that node's clock leaps ahead. In one history the node's clock steps an hour ahead. In the other the control machine sleeps for an hour with both its clocks.
-The replica reads the same times and gets the same replies, and in the second it must refuse. A monotonic time in the reply would not settle it, since the node may be captured.
+**No fix is possible** for a lone replica with one node and no sensor heard, when that node's clock leaps ahead. In one history the node's clock steps an hour ahead.
+In the other both machines are suspended for an hour, as on one host, and the node's clock is put right as it wakes. Each history ends with one wrong clock, and no node is captured.
+Every clock, monotonic ones included, reads the same in both, no session lapses, and the replies are the same. In the first the replica should answer, and in the second it must refuse.
 Only `unavailable` answers and changes are lost. `TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard`.

@@ -19,7 +19,7 @@ The attacker `swamp` also sends replies that are unasked, or beyond their bounds
 | 9100630 | [Retired sensors' carried readings were dropped](x-retired-sensors-carried-readings.md) |
 | 9100195, 9100267 | The checker looked up a shard that was yet to be added, and panicked |
 | 9101304 | Every control process was paused, so a growth was not even signed by its date, which the simulator fixes beforehand. An answer may lack only such subregions, until their first reading |
-| 9102087 | A control clock had run backwards for a minute. For about 4 s after it was put right, that process's windows were 0.8 s ahead. The manual allows 2 s, but the checker allowed it only during the fault. The last step back looks like the others until the clock has run for a while, so the rule was wrong. It now allows 2 s ahead, for 4 s after a run of small steps. The seed [still fails](x-campaign-windows.md), since the lead lasts longer |
+| 9102087 | A control clock had run backwards for a minute. For about 4 s after it was put right, that process's windows were 0.8 s ahead. The manual allows 2 s, but the checker allowed it only during the fault. The last step back looks like the others until the clock has run for a while, so the rule was wrong. It now allows 2 s ahead, for 4 s after a run of small steps. The lead lasted longer still, and [was then shortened](x-campaign-windows.md) |
 | 9101049 | A cheat at a shard's border left three minutes of debt, which is [the ration's cost](n09-ration-escaped.md). Its subregion was whole again after 3½ minutes, but the alarm for so unsteady a node closed after the four allowed. It waits two minutes by design, so the rule was wrong. A swamped node with over two readers must be whole as soon as before, and its alarm closed two minutes later |
 
 **Cost.** None in the product.

@@ -9,7 +9,7 @@ In 9100105 and 9100384 they started slow, and took a retirement that excused slo
 
 **Cost.** While the sensors have not vouched for the clock, the roster is sorted once a second.
 
-**What is left.** Servers that all start slow by less than the age of that slot still pass until the first live report, as the manual says.
+**What was left.** Servers that all start slow by less than the age of that slot still passed. [Their parts now wait for a fresh report](x-campaign-windows.md).
 
 **Tests.** `TestABacklogVouchesForNoClocksThatStepBackTogether`, `TestServersThatStartBeforeWhatWasReportedTakeNoOrder`, `TestOnlyAFreshReportVouchesForClocksThatAllStepBack`.
 

@@ -8,7 +8,7 @@
 
 **Cost.** If the other servers' clocks fall behind and are believed, waits take twice as long until the sensors overrule them.
 
-**Still open.** A clock that runs at more than twice the pace, in steps of under 2 s, still takes the time for waits with it. They then take twice as long, for twice the gain. A restart of the process ends that.
-A lower speed would cure more, but would let wrong storage clocks hold alarms back by as much. `TestKnownIssueAlarmsAreLateAfterAClockThatRacedAheadIsPutRight`.
+**A clock that races.** One that ran at over twice the pace still took the time for waits with it. A lower speed would have let wrong storage clocks hold alarms back by as much.
+The keeper now reads the monotonic clock too. Unless the wall clock is in step, the time for waits takes nothing of what that gains on it. With nobody to ask, a gain of over 2 s ends the verdict `in-step`, as one step of that size does.
 
-**Tests.** `TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight`, `TestAClockThatRacedAheadRaisesNoDiskAlarm`.
+**Tests.** `TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight`, `TestAClockThatRacedAheadRaisesNoDiskAlarm`, `TestAlarmsAreOnTimeAfterAClockThatRacedAheadIsPutRight`, `TestTheTimeDoesNotFollowAClockThatRaces`.

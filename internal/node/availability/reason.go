@@ -62,7 +62,7 @@ var reasons = map[Reason]struct {
 	NoBackup:      {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},
 	DiskStalled:   {Impaired, "storage {n} cannot write to its disk"},
 	OrdersUnread:  {Impaired, "a holder of subregion {n} has lost its disk while another and a control process are out of reach, so an enrolment may be unknown here"},
-	ClockWrong:    {Unknown, "this control process's clock is out of step with the sensors: ask another"},
+	ClockWrong:    {Unknown, "this control process's clock is out of step with the sensors, or none of them has been heard since it was set: ask another"},
 	Expired:       {Up, "the window reaches into expired data: readings up to {expired} are no longer kept"},
 	AuditBehind:   {CatchingUp, "the audit of storage {n} is behind"},
 	HistoryUnread: {Up, "this control process has not yet read all the sealed history that bears on the window"},

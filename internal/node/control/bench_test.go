@@ -16,6 +16,7 @@ import (
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // bench wires real storage nodes to real control processes, with no radio:
@@ -124,7 +125,8 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 	}
 	if who.Role == message.Control {
 		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Public: b.firstKeys,
-			Incarnation: b.starts, Disk: d, Out: outlet{b, who}, Wall: b.wall, Grace: b.grace})
+			Incarnation: b.starts, Disk: d, Out: outlet{b, who}, Wall: b.wall, Grace: b.grace,
+			Monotonic: func() steady.Time { return steady.Start.Add(b.now.Sub(b.plan.Start)) }})
 	} else {
 		own := b.authority.Storage(who.Index)
 		if signer := b.signers[who]; signer != nil {

@@ -29,6 +29,8 @@ type timekeeping struct {
 	steadyAt roster.Time
 	// ahead is the latest date that mayOutdate has found still to come, and aheadSeen the Now at which it did.
 	ahead, aheadSeen roster.Time
+	// monotonic may be nil.
+	monotonic func() steady.Time
 }
 
 // start begins at the latest time that the disk shows to have passed.
@@ -41,8 +43,25 @@ func (t *timekeeping) start(wall roster.Time, plan *roster.Plan, book *ledger.Le
 	}
 	t.steady, t.steadyAt = steady.Start, wall
 	t.Keeper = clock.NewKeeper(wall, passed, len(l.nodes), len(l.holding()))
+	t.Monotonic = t.monotonic
 	t.Reached(book.Reported())
 }
+
+// moment is when something happened, by Now and by a time that the wall clock cannot move.
+type moment struct {
+	now roster.Time
+	at  steady.Time
+}
+
+func (t *timekeeping) moment() moment {
+	if t.monotonic == nil {
+		return moment{t.Now(), t.steady}
+	}
+	return moment{t.Now(), t.monotonic()}
+}
+
+// dateOf returns a moment's date by the wall clock as it is now, whatever that read then.
+func (t *timekeeping) dateOf(m moment) roster.Time { return t.steadyAt.Add(m.at.Sub(t.moment().at)) }
 
 func (t *timekeeping) publish() {
 	var at roster.Time

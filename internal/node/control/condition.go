@@ -54,8 +54,13 @@ func (a *assessor) facts(sub *subregion) availability.Facts {
 	if floor := a.history.ledger.Floor(); floor > 0 { // the retention may have been shorter
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
-	return availability.Facts{Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep, Audited: sub.audit.audited(),
+	return availability.Facts{Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: sub.audit.audited(),
 		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub)}
+}
+
+// awaitsWitness reports whether the sensors have yet to show that the clock tells the present. While no slot is due, no part is vouched for anyway.
+func (a *assessor) awaitsWitness() bool {
+	return !a.clock.Witnessed() && watermarkAt(a.plan, a.clock.WallAt(a.clock.Now())) >= a.plan.Start
 }
 
 // undecided returns when sensors that can come to a subregion would begin, if it is not known whether they have been added.

@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -51,13 +49,11 @@ func TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAlarmsAreLateAfterAClockThatRacedAheadIsPutRight(t *testing.T) {
+func TestAlarmsAreOnTimeAfterAClockThatRacedAheadIsPutRight(t *testing.T) {
 	t.Parallel()
-	found := ""
 	if usual, got := crept(t, 0, 0).untilNodeDown(), crept(t, time.Second, 10*time.Minute).untilNodeDown(); got > usual+2*time.Second {
-		found = fmt.Sprintf("the alarm took %v, and usually takes %v", got, usual)
+		t.Errorf("the alarm took %v, and usually takes %v", got, usual)
 	}
-	known.Issue(t, found)
 }
 
 func TestAClockThatRacedAheadRaisesNoDiskAlarm(t *testing.T) {

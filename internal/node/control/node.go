@@ -21,6 +21,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Options is all that a control process is given.
@@ -40,6 +41,8 @@ type Options struct {
 	// clock, and Grace says how much of a reply's lateness may be this process's own doing.
 	Wall  func() roster.Time
 	Grace func() time.Duration
+	// Monotonic reads the machine's monotonic clock, and may be nil.
+	Monotonic func() steady.Time
 	// Swamped reports whether many queries have their replies, and wait only for a core.
 	// More probes would then not help. It may move Due, and may be nil.
 	Swamped func() bool
@@ -141,6 +144,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if err := n.assembleComparison(); err != nil {
 		return nil, err
 	}
+	n.clock.monotonic = o.Monotonic
 	n.revoker.recall()
 	n.revoker.follow()
 	n.clock.start(now, plan, n.ledger, &n.layout)

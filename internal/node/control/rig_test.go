@@ -91,13 +91,19 @@ func (r *rig) now() roster.Time { return r.clock.Now() }
 
 func (r *rig) steady() steady.Time { return r.clock.Steady() }
 
-// at sets the clock, and has every storage node agree with it.
+// at sets the clock, and has every storage node and a sensor agree with it.
 func (r *rig) at(now roster.Time) { r.setClock(now, 0) }
 
 func (r *rig) after(d time.Duration) { r.at(r.now().Add(d)) }
 
 // setClock is at, but with the storage nodes' clocks so far ahead.
 func (r *rig) setClock(now roster.Time, ahead time.Duration) {
+	r.checkClock(now, ahead)
+	r.clock.Hear(0, now+1)
+}
+
+// checkClock is setClock with no sensor heard.
+func (r *rig) checkClock(now roster.Time, ahead time.Duration) {
 	r.doubtClock(now)
 	for node := range r.layout.nodes {
 		r.clock.Compare(node, now, now.Add(ahead))

@@ -22,6 +22,8 @@ const (
 	stragglerWait = 15 * time.Second
 	// redialWait is how long after its first link has come up, or a cut has healed, its last links may still be down.
 	redialWait = 5 * time.Second
+	// witnessWait is how long after its first node has called, or a cut has healed, a process that has started waits for a fresh report. Its parts are unavailable until one comes.
+	witnessWait = 10 * time.Second
 )
 
 // startup knows whether the process has caught up, and for how long it has had a clear view.
@@ -89,7 +91,7 @@ func (su *startup) watchIsolation() {
 		return
 	}
 	since := now.Sub(max(su.blindAt, su.cutOffAt))
-	su.rejoining.Store(since < stragglerWait && slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool {
+	su.rejoining.Store(since < witnessWait && su.assessor.awaitsWitness() || since < stragglerWait && slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool {
 		state := availability.Of(su.plan, sub.index, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: watermarkAt(su.plan, now)}).State()
 		return state == availability.CatchingUp || state == availability.Down && since < redialWait
 	}))
@@ -113,10 +115,17 @@ func (su *startup) checkReady() {
 		su.halfReady = su.clock.Steady()
 	}
 	caughtUp := behind == 0 || su.halfReady != 0 && su.clock.Steady().Sub(su.halfReady) > stragglerWait
-	if caughtUp && !su.recordsComing() && !su.reopening.awaitsNetwork() {
+	if caughtUp && !su.recordsComing() && !su.witnessComing() && !su.reopening.awaitsNetwork() {
 		su.ready.Store(true)
 		su.log.Info("caught up", "after", su.clock.Steady().Sub(su.began))
 	}
+}
+
+// witnessComing reports whether a fresh report is all that some subregion's answers lack, and one is still to be expected.
+func (su *startup) witnessComing() bool {
+	available := func(sub *subregion) bool { return su.assessor.condition(sub) == availability.Available }
+	return su.clock.Verdict() == clock.InStep && su.assessor.awaitsWitness() && su.clock.Steady().Sub(su.calledAt) < witnessWait &&
+		slices.ContainsFunc(su.layout.ownedSubregions(), available)
 }
 
 // recordsComing reports whether alarms and operators' actions are still being read. They bear no

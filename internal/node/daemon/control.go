@@ -71,7 +71,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Out: d.board, Log: o.Log,
-		Wall: d.now, Grace: d.lag.grace, Swamped: d.swamped,
+		Wall: d.now, Monotonic: steadyNow, Grace: d.lag.grace, Swamped: d.swamped,
 	})
 	if err != nil {
 		return nil, err

@@ -28,10 +28,11 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	if h.sim.options.Log != nil {
 		log = h.sim.options.Log.With("control", h.addr.Index)
 	}
-	h.going = clock.KeepGoing(h.wall, func() steady.Time { return steady.Start.Add(h.sim.Elapsed()) })
+	monotonic := func() steady.Time { return steady.Start.Add(h.sim.Elapsed()) }
+	h.going = clock.KeepGoing(h.wall, monotonic)
 	h.control, err = control.Open(h.time(), control.Options{
 		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
-		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log,
+		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, Log: log, Monotonic: monotonic,
 	})
 	if err != nil {
 		return nil, err

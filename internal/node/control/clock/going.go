@@ -19,6 +19,10 @@ const standSlack = 50 * time.Millisecond
 // plainStep is a step back that the Keeper cannot fail to see as a jump, whatever has passed since its last reading.
 const plainStep = 2 * Tolerance
 
+// runsAgainAfter is how long a clock must go without a step back to have stopped running backwards.
+// One that loops steps back more often, unless its steps are jumps.
+const runsAgainAfter = Tolerance + time.Second
+
 // KeepGoing returns a wall clock that cannot stand still while the process runs, since all timed work would stop with it.
 // Once the wall clock has fallen behind half the monotonic clock's pace, the readings go on at that pace.
 // They are then those of a slow clock, which the Keeper finds out. The result is safe for concurrent use.
@@ -33,13 +37,20 @@ func paced(wall func() roster.Time, monotonic func() steady.Time, slack, stepBac
 	// lost is at most slack, and added is what has been lost beyond that.
 	var lost, added time.Duration
 	last, lastAt := wall(), monotonic()
+	// steppedAt is when it last stepped back, or 0 once it has run again.
+	var steppedAt steady.Time
 	return func() roster.Time {
 		mu.Lock()
 		defer mu.Unlock()
 		now, at := wall(), monotonic()
 		moved := now.Sub(last)
 		lost += min(at.Sub(lastAt), longestGap)/2 - moved
+		if -stepBack <= moved && moved < 0 {
+			steppedAt = at
+		}
 		switch last, lastAt = now, at; {
+		case steppedAt != 0 && at.Sub(steppedAt) >= runsAgainAfter: // those steps may have put it right
+			lost, added, steppedAt = 0, 0, 0
 		case moved > Tolerance, moved < -stepBack, lost <= 0 && added > plainStep: // it has been set, or runs again after long
 			lost, added = 0, 0
 		case lost <= 0: // it runs again, and the readings keep their pace until it has caught up with them

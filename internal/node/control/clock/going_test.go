@@ -72,3 +72,18 @@ func TestASmallStepBackAddsToASmallLag(t *testing.T) {
 		t.Errorf("it is %v, then %v after the step, and %v once it is put right", before, back, right)
 	}
 }
+
+func TestNothingStaysAddedToAClockThatQuickStepsBackHavePutRight(t *testing.T) {
+	const each, every = 1600 * time.Millisecond, 3 * beat
+	for steps := range time.Duration(12) {
+		var elapsed time.Duration
+		wall := func() roster.Time { return roster.Time(1.8e18).Add(elapsed - min(elapsed/every, steps)*each) }
+		read := KeepGoing(wall, func() steady.Time { return steady.Start.Add(elapsed) })
+		for ; elapsed < steps*every+runsAgainAfter; elapsed += beat {
+			read()
+		}
+		if added := read().Sub(wall()); added != 0 {
+			t.Errorf("after %d steps, %v stays added", steps, added)
+		}
+	}
+}

@@ -22,6 +22,9 @@ type heard struct {
 	latest roster.Time
 	// Of those reports, so many came before their dates by over Tolerance, and so many others were not overdue.
 	tooEarly, inTime int
+	// fresh counts those in time that came direct, and were taken after the wall clock read began.
+	fresh int
+	began roster.Time
 	// lastInTime is the wall clock's reading when the last of those others came. overtaken is set if only early ones have come since, for too long.
 	lastInTime roster.Time
 	overtaken  bool
@@ -63,7 +66,9 @@ func (h *heard) count(a arrival, by int) {
 	if a.lead() > Tolerance {
 		h.tooEarly += by
 	} else if a.lead() >= -overdueAfter {
-		h.inTime += by
+		if h.inTime += by; a.direct && a.taken > h.began {
+			h.fresh += by
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Tolerance is how far the wall clock may be from the others. Two readings
@@ -34,6 +35,9 @@ func (v Verdict) String() string { return [...]string{"unchecked", "in-step", "s
 
 // Keeper turns readings of the wall clock into a time that can be acted on.
 type Keeper struct {
+	// Monotonic keeps Now from following a wall clock that races. It may be nil.
+	Monotonic func() steady.Time
+
 	// now never goes back, and never leaps but to a time that others vouch for.
 	// So it can be late, as after a start or a pause. It is early only after the wall clock has run
 	// fast, or has been wrong together with storage's. While the wall clock is InStep, now follows it.
@@ -76,6 +80,8 @@ type Keeper struct {
 	heard   heard
 	arrears arrears
 	creep   creep
+	race    race
+	witness witness
 }
 
 // NewKeeper starts from a time that is known to have passed. Storage nodes are
@@ -154,6 +160,7 @@ func (k *Keeper) WallAt(t roster.Time) roster.Time { return k.wall.Add(t.Sub(k.n
 func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 	passed := wall.Sub(k.wall)
 	k.setBack = max(0, -passed)
+	really := passed - k.race.gain(max(0, passed), k.Monotonic)
 	switch {
 	case passed.Abs() > Tolerance:
 		k.setBack = 0
@@ -167,7 +174,9 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 		k.wall, k.now = wall, max(wall, k.now.Add((passed+1)/2))
 	case k.verdict == Fast && k.now.Sub(k.vouched()) > Tolerance:
 		// It is creeping ahead. What Now gained with it would have to be lost again, by making waits longer.
-		k.wall, k.now = wall, k.now.Add((passed+1)/2)
+		k.wall, k.now = wall, k.now.Add(min(really, (passed+1)/2))
+	case k.verdict != InStep:
+		k.wall, k.now = wall, k.now.Add(really)
 	default:
 		k.wall, k.now = wall, k.now.Add(passed)
 	}
@@ -180,8 +189,9 @@ func (k *Keeper) doubt() {
 		k.firstDoubted = k.now
 	}
 	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
+	k.race.unvouched = 0
 	k.fallen, k.peers, k.lastLeap, k.checked, k.mayHaveStopped = 0, nil, 0, false, false
-	k.sensors, k.heard, k.creep = poll{began: k.wall}, heard{}, creep{}
+	k.sensors, k.heard, k.creep = poll{began: k.wall}, heard{began: k.wall}, creep{}
 }
 
 // Hear takes the time of an authentic report that has just come straight from its sensor.
@@ -197,6 +207,7 @@ func (k *Keeper) hear(id roster.SensorID, taken roster.Time, direct bool) {
 		k.sensors.vote(id, lead)
 	}
 	k.heard.note(id, taken, k.wall, direct)
+	k.witness.weigh(&k.heard, k.wall)
 	if k.arrears.confirms(lead, direct) || k.heard.early() != early {
 		k.decide()
 	}
@@ -223,8 +234,10 @@ type Sensors interface {
 // time that the other servers have reached, and also the sensors or a peer that is in step.
 func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
-		k.heard.forget(k.sensors.began)
+		began := k.sensors.began
+		k.heard.forget(began)
 		k.sensors.close(k.wall, s.Roster())
+		k.witness.endRound(began, k.sensors.verdict)
 		if lead, fast := k.arrears.close(s.Roster()); fast && k.sensors.verdict == Unchecked {
 			k.sensors.verdict, k.sensors.lead = Fast, lead
 		}

@@ -14,7 +14,8 @@ import "time"
 //     and against it if most come early, or all that have come for some seconds.
 //  4. When another clock leaps ahead, this one may have stopped. What was said for it until then must be said again.
 //  5. When another clock falls behind by more than this one has advanced, or a peer's does so while it is silent, that is its own fault.
-//  6. With nobody to ask, the verdict stands.
+//  6. With nobody to ask, the verdict stands, unless the clock gains on the monotonic clock.
+//  7. No verdict lets a part be vouched for until the clock is Witnessed.
 
 // quorumWait is how long after a jump it takes most of the storage nodes to
 // give a verdict. From then on, those that have answered will do.
@@ -87,6 +88,8 @@ func (k *Keeper) weighFew(peers voice) Verdict {
 	switch {
 	case agree+against == 0 && peers.drifted:
 		return Unchecked // one of two clocks creeps, and there is no third
+	case agree+against == 0 && k.verdict == InStep && k.race.unvouched > Tolerance:
+		return Unchecked
 	case agree+against == 0:
 		return k.verdict
 	case !contested && peers.verdict != Slow && (waited || k.checked) && k.heard.vouches(k.votes[InStep] > 0 || peers.sure):

@@ -136,7 +136,7 @@ func (k *Keeper) follow(before opinion, sent, theirs roster.Time) (_ opinion, ok
 	}
 	switch {
 	case o.verdict == InStep:
-		o.settled, o.play, o.fell = 0, 0, false
+		o.settled, o.play, o.fell, k.race.unvouched = 0, 0, false, 0
 	case o.settled == 0, apart(o.lead, o.settled, Tolerance/2+max(trip, o.play)):
 		o.settled, o.play = o.lead, trip
 		o.fell = before.wall != 0 && o.lead < before.lead && apart(o.lead, before.lead, Tolerance+trip+k.wall.Sub(before.wall))
@@ -295,6 +295,17 @@ func (k *Keeper) RoughLead(since, logged roster.Time) (_ time.Duration, ok bool)
 		}
 	}
 	return passed.Sub(k.wall), true
+}
+
+// Latest returns the latest time by the clock of any control process, or by this one's if it is in step. While one is right, the present is no later.
+func (k *Keeper) Latest() roster.Time {
+	latest := k.wall
+	for _, p := range k.peers {
+		if k.verdict != InStep && p.verdict != Unchecked {
+			latest = max(latest, k.wall.Add(p.lead))
+		}
+	}
+	return latest
 }
 
 func (k *Keeper) peersSay() (v voice) {

@@ -1,0 +1,31 @@
+package clock
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/steady"
+)
+
+// raceSlack keeps the jitter between readings of two clocks from adding up to a gain.
+const raceSlack = 50 * time.Millisecond
+
+// race is what the wall clock gains on the monotonic clock, by steps too small to be jumps.
+type race struct {
+	last steady.Time
+	// behind is what the wall clock has lately lost, up to raceSlack.
+	behind time.Duration
+	// unvouched is what it has gained since another server last agreed with it.
+	unvouched time.Duration
+}
+
+// gain returns how much of the wall clock's advance has not really passed. Without a monotonic clock that is none.
+func (r *race) gain(advance time.Duration, monotonic func() steady.Time) time.Duration {
+	if monotonic == nil {
+		return 0
+	}
+	at := monotonic()
+	lost := r.behind + max(0, at.Sub(r.last)) - advance
+	r.last, r.behind = at, min(max(0, lost), raceSlack)
+	r.unvouched += max(0, -lost)
+	return max(0, -lost)
+}

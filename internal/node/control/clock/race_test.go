@@ -1,0 +1,47 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/steady"
+)
+
+func TestTheTimeDoesNotFollowAClockThatRaces(t *testing.T) {
+	for name, storage := range map[string][]time.Duration{"storage answers": {0, 0, 0}, "nobody does": nil} {
+		s := newSite(t, 0)
+		s.Monotonic = func() steady.Time { return steady.Start.Add(s.time.Sub(s.plan.Start)) }
+		s.run(35, InStep)
+		for node := range s.storage {
+			s.Forget(node)
+		}
+		for range 600 {
+			for range 3 {
+				s.own += 900 * time.Millisecond
+				s.Read(s.time.Add(s.own))
+			}
+			s.second(storage...)
+			s.Review(s.plan, s)
+		}
+		if off := s.Now().Sub(s.time); off.Abs() > 2*Tolerance || s.Verdict() == InStep {
+			t.Errorf("%s: it is %v, and its time %v ahead", name, s.Verdict(), off)
+		}
+		s.own = 0
+		for range 10 {
+			s.pass(time.Second)
+		}
+		s.run(1, InStep)
+	}
+}
+
+func TestJitterBetweenTheTwoClocksIsNoGain(t *testing.T) {
+	var r race
+	var elapsed, gained time.Duration
+	for i := range 1000 {
+		elapsed += time.Duration(2-i%2*2) * time.Millisecond
+		gained += r.gain(time.Millisecond, func() steady.Time { return steady.Start.Add(elapsed) })
+	}
+	if gained != 0 {
+		t.Errorf("it has gained %v", gained)
+	}
+}
