@@ -12,7 +12,7 @@ Two that have both just started may check each other, unless the time is before 
 **Cost.** A change takes one more round trip. While storage is out, changes are refused if the replicas' clocks differ and neither has a claim to be right: both have restarted, or one has crept away.
 No rule can choose between two such clocks. 
 **No fix is possible** for two replicas that start from one wrong source while storage is out. In one history they start at once, 40 days fast. In the other they start 40 days later, with right clocks. Disks, readings and messages are the same.
-To refuse in both would keep a restored network from ending a token. `TestKnownIssueTwoReplicasThatStartFromOneWrongSourceDateChangesByIt`. The missed flood is mended, though: rules that are dated after the checked present, or after later rules,
+To refuse in both would stop acknowledgements in an outage, and keep a restored network from ending a token. To date such changes afterwards would not help a list that is read meanwhile. `TestKnownIssueTwoReplicasThatStartFromOneWrongSourceDateChangesByIt`. The missed flood is mended, though: rules that are dated after the checked present, or after later rules,
 judge late readings beside those before them. `TestRulesThatAreDatedAheadJudgeLateReadings`.
 
 **Tests.** `TestWhileStorageIsOutOnlyAClockThatAPeerHasCheckedDatesChanges` and `TestAChangeIsRefusedUntilAnotherServerVouchesForItsDate`.
@@ -24,7 +24,11 @@ judge late readings beside those before them. `TestRulesThatAreDatedAheadJudgeLa
 - A retirement that another shard passed to a woken replica began by the stopped clock, and a silence from before it was `complete`. That replica now has its own clock vouched for too, at one more round trip. `TestAnOrderPassedToAWokenReplicaExcusesNoPast`.
 - `levee tokens rotate` and `levee rekey` dated a token's end by the operator's machine, so a slow one withdrew confirmed actions. They now ask the control center. If it cannot tell, they go on and say so,
   since a stolen token must be ended in any case. The date is then no earlier than the last entry of the operator log, so nothing that is listed there is withdrawn. An entry that is ahead of the control clock is passed over, as a model tester of this fix pointed out. An unchecked control clock would not do, since a fast one lets a thief's actions stand.
-  `TestTheRootDatesATokensEndByTheControlCentersClock`, `TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction`. A root that can read no log cannot tell a slow clock from a right one an hour earlier: `TestKnownIssueARootThatCanReadNothingDatesByItsOwnClock`.
+  `TestTheRootDatesATokensEndByTheControlCentersClock`, `TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction`.
+  A root that can read no log cannot tell a slow clock from a right one an hour earlier, but it need not. With no checked clock it now marks the end as undated, and that voids nothing by itself.
+  A control process that learns of it signs the time at which it did, as soon as it may date a change. The earliest such date counts. This also covers a root whose clock is fast.
+  The cost is two new fields in revisions, which earlier releases pass over, and that what a thief does between the signing and the arrival stands. The command has not claimed to be in force by then.
+  `TestARootThatCanReadNothingLeavesATokensEndToTheControlCenter`, `TestAnEndThatNoCheckedClockDatedCountsFromItsArrival`, `TestAnUndatedEndingVoidsWhatFollowsItsEarliestDating`.
 - The fix itself stopped acknowledgements once the replicas had drifted 2 s apart with storage out. A first mend let them go on up to a minute apart. Now acknowledgements and notes go on at any distance, and after jumps too.
   They get the earliest date by the control clocks that is not before what the disk shows to have passed. While one clock is right that is never in the future, where it would drag the alarm's later records along. It can be early by as long as storage has been out.
   `TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement`, `TestAnAlarmIsAcknowledgedWhileStorageIsOutAndTheClocksAreFarApart`.

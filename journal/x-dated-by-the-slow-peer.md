@@ -14,8 +14,14 @@ The early date was taken for a long wait, in which the alarm had had news.
 
 **Cost.** If the right clock then goes wrong too, in the same outage, its verdict stands as a lone replica's does.
 
-**What stays.** If a clock falls behind only during the outage, nothing shows which is right. The date is then early by up to that lag. If the token was revoked within the lag, where neither replica could hear of it, its acknowledgement stands.
-The later date would have the opposite fault with a fast clock, and withdraw what was rightly confirmed. The two histories have the same disks and messages, so no rule serves both.
-`TestKnownIssueARevokedTokensAcknowledgementStandsIfASlowClockDatesIt`.
+**A revoked token.** If a clock falls behind only during the outage, nothing shows which is right, and the date is early by up to that lag. An acknowledgement by a token that was revoked within the lag, out of both replicas' hearing, then stood.
+The later date would have the opposite fault with a fast clock. That was taken for a proof that no rule serves both, but it holds only while storage is out.
+
+Such a record now also has the latest time by any control clock. Each replica that sees it taken notes its monotonic clock. Once storage has checked its wall clock it files the true time, by which the token is judged.
+One restart loses nothing. The cost is a new field and a new kind of record in the office logs, which earlier releases pass over. `TestAnAcknowledgementUnderDisputedClocksIsJudgedByWhenItWasTaken`.
+
+**No fix is possible** if both replicas restart before storage is back. In one history control 1 is 50 s slow, and takes the acknowledgement at 12:00:50. In the other control 0 is 50 s fast, and it is taken at 12:00:00.
+The clocks read the same in both, so the disks are the same. Both machines are then off until 12:10, start with right clocks, and learn that the token ended at 12:00:30. Only the first must be withdrawn.
+`TestKnownIssueARevokedTokensAcknowledgementStandsIfASlowClockDatesItAndBothReplicasRestart`.
 
 **Tests.** `TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement` now has each acknowledgement taken. `TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne`, `TestARoughDateIsNeverByAClockThatIsKnownToBeBehind`, `TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee`.

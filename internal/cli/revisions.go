@@ -44,7 +44,8 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		return err
 	}
 	if !checked && root.State().Len() > before {
-		fmt.Fprintf(cmd.ErrOrStderr(), "No control process could vouch for the time, so the change is dated by this machine's clock, %v, or by the last action on record if that is later.\n", api.TimeOf(time.Now()))
+		fmt.Fprintf(cmd.ErrOrStderr(), "No control process could vouch for the time, so the change is dated by this machine's clock, %v, or by the last action on record if that is later. "+
+			"A token that it replaces ends when the control center learns of it.\n", api.TimeOf(time.Now()))
 	}
 	if stopped != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "The network is not running. The change takes effect when it starts.")

@@ -13,14 +13,20 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
-	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/scenario"
 )
 
-// datedAtRoot rotates a token in a network's directory, on a machine whose clock is an hour behind the control
-// center's. It returns how much too early the command has dated its change, and what it printed.
+// datedAtRoot returns how much too early rotatedAtRoot has dated its change, and what it printed.
 func datedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (early time.Duration, printed string) {
+	began := time.Now().Add(time.Hour)
+	state, printed := rotatedAtRoot(t, clock, answers)
+	return began.Sub(state.Actions[0].At.UTC()), printed
+}
+
+// rotatedAtRoot rotates a token in a network's directory, on a machine whose clock is an hour behind the control center's.
+func rotatedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (_ *revision.State, printed string) {
 	dir, out := t.TempDir(), new(strings.Builder)
 	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nlayout: {subregions: 2, sensors: 30}"))
 	if err == nil {
@@ -45,7 +51,6 @@ func datedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (early time.
 	if err := os.WriteFile(filepath.Join(dir, "cluster.json"), config, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	began := time.Now().Add(time.Hour)
 	if Main([]string{"tokens", "rotate", "operator", "--dir", dir}, out, out) != 0 {
 		t.Fatal(out)
 	}
@@ -58,7 +63,7 @@ func datedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (early time.
 		t.Fatal(err, out)
 	}
 	defer root.Close()
-	return began.Sub(root.State().Actions[0].At.UTC()), out.String()
+	return root.State(), out.String()
 }
 
 // What a token did after the date of its end is withdrawn.
@@ -75,14 +80,20 @@ func TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction(t *testing.T)
 	}
 }
 
-func TestKnownIssueARootThatCanReadNothingDatesByItsOwnClock(t *testing.T) {
-	early, printed := datedAtRoot(t, api.ClockStatus{}, false)
+func TestARootThatCanReadNothingLeavesATokensEndToTheControlCenter(t *testing.T) {
+	state, printed := rotatedAtRoot(t, api.ClockStatus{}, false)
 	if !strings.Contains(printed, "this machine's clock") {
 		t.Errorf("there is no warning in %s", printed)
 	}
-	found := ""
-	if early > time.Minute {
-		found = "the token's end is dated " + early.Round(time.Minute).String() + " early"
+	confirmed := api.TimeOf(time.Now().Add(time.Hour - time.Minute))
+	if state.Disowns(revision.Bearer{Name: revision.OperatorToken}, confirmed) || len(state.UndatedEndings()) != 1 {
+		t.Errorf("it withdraws what was confirmed a minute ago, or leaves nothing to date: %s", printed)
 	}
-	known.Issue(t, found)
+}
+
+func TestARootWithACheckedClockEndsATokenByItself(t *testing.T) {
+	state, printed := rotatedAtRoot(t, api.ClockStatus{}, true)
+	if !state.Disowns(revision.Bearer{Name: revision.OperatorToken}, api.TimeOf(time.Now().Add(time.Hour+time.Minute))) {
+		t.Errorf("what the token does in a minute would stand: %s", printed)
+	}
 }

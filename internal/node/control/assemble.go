@@ -105,7 +105,9 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
 		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}, lockouts: map[roster.SensorID]*lockout{},
 		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}
-	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office, saved: map[savedLog][]signedlog.Vector{}}
+	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office, clock: &n.clock, startup: &n.startup,
+		saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
+	n.endings = endingDater{book: n.Revisions, signer: signer, clock: &n.clock, log: n.Log, seen: map[revision.ID]bool{}}
 	n.ledger.TellBranches(n.revoker.leadsTo)
 	for _, sub := range n.layout.subregions {
 		for _, h := range sub.holders {

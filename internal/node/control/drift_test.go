@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // outageWithClocksApart has control 1's clock come to be so far ahead of control 0's while all storage is out.
@@ -115,25 +116,59 @@ func TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne(t *testin
 	}
 }
 
-// Control 0 stands for whoever revokes the token, out of control 1's hearing.
-func TestKnownIssueARevokedTokensAcknowledgementStandsIfASlowClockDatesIt(t *testing.T) {
-	t.Parallel()
-	b, both := outageWithClocksApart(t, -50*time.Second, false)
-	revise := func(ago time.Duration, change revision.Change) {
-		if err := both[0].Revise(&api.Action{At: b.now.Add(-ago).Stamp()}, change); err != nil {
+// standsAfterOutage has a token acknowledge at control 1, whose clock is so far ahead, while storage is out. The token has been
+// ended so long before, out of both replicas' hearing. Then that clock is put right, some replicas restart, and storage is back.
+func standsAfterOutage(t *testing.T, by, endedBefore time.Duration, restarted ...int) bool {
+	b, both := outageWithClocksApart(t, by, false)
+	revise := func(at roster.Time, change revision.Change) {
+		if err := b.control(0).Revise(&api.Action{At: at.Stamp()}, change); err != nil {
 			t.Fatal(err)
 		}
 	}
-	revise(time.Hour, revision.Change{AddToken: &revision.Token{Name: "dana"}})
-	dana := new(both[0].Revisions.State().Tokens[revision.TokenHash{}].Bearer)
-	revise(0, revision.Change{RevokeToken: "dana"})
-	b.run(20 * time.Second)
+	revise(b.now.Add(-time.Hour), revision.Change{AddToken: &revision.Token{Name: "dana"}})
+	dana, taken := new(both[0].Revisions.State().Tokens[revision.TokenHash{}].Bearer), b.now
+	granted := both[0].Revisions.State().Signed()
 	_, ahead, _ := both[1].mayDate(b)
 	both[1].acknowledge(b, ahead, dana)
-	b.run(5 * time.Second)
+	b.run(time.Minute)
+	both[1].by, b.nodes[center(1)] = 0, both[1].Node
+	for _, c := range restarted {
+		b.start(center(c), b.afterPowerCut(center(c)))
+	}
+	for n := range b.plan.Subregions() {
+		b.start(store(n), b.afterPowerCut(store(n)))
+	}
+	b.run(30 * time.Second)
+	// What has been found out outlasts the process that found it.
+	b.start(center(0), b.afterPowerCut(center(0)))
+	if err := b.control(0).Revisions.Add(granted...); err != nil {
+		t.Fatal(err)
+	}
+	revise(taken.Add(-endedBefore), revision.Change{RevokeToken: "dana"})
+	b.run(10 * time.Second)
+	return len(withdrawn(b.control(0).Actions())) == 0
+}
+
+func TestAnAcknowledgementUnderDisputedClocksIsJudgedByWhenItWasTaken(t *testing.T) {
+	for _, by := range []time.Duration{-50 * time.Second, 50 * time.Second} {
+		for _, endedBefore := range []time.Duration{20 * time.Second, -20 * time.Second} {
+			for _, restarted := range [][]int{nil, {0}, {1}} {
+				t.Run(fmt.Sprint(by, endedBefore, restarted), func(t *testing.T) {
+					t.Parallel()
+					if stands := standsAfterOutage(t, by, endedBefore, restarted...); stands != (endedBefore < 0) {
+						t.Errorf("it stands: %v", stands)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestKnownIssueARevokedTokensAcknowledgementStandsIfASlowClockDatesItAndBothReplicasRestart(t *testing.T) {
+	t.Parallel()
 	found := ""
-	if !slices.ContainsFunc(both[0].Actions(), func(a api.Action) bool { return a.What == api.VerbWithdraw }) {
-		found = fmt.Sprint("it came 20 s after the token's end, is dated ", -ahead, " early, and is not withdrawn")
+	if standsAfterOutage(t, -50*time.Second, 20*time.Second, 0, 1) {
+		found = "it came 20 s after the token's end, is dated 50 s early, and is not withdrawn"
 	}
 	known.Issue(t, found)
 }

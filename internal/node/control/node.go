@@ -102,6 +102,7 @@ type Node struct {
 	pinner     pinner
 	revoker    revoker
 	withdrawer withdrawer
+	endings    endingDater
 	reopening  reopening
 }
 

@@ -31,9 +31,10 @@ type record struct {
 	Proof   *proof          `cbor:"4,keyasint,omitempty"`
 	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
 	// Asker is set if the action must be withdrawn should its token turn out to have been ended.
-	Asker   *asker         `cbor:"6,keyasint,omitempty"`
-	Saved   *saved         `cbor:"7,keyasint,omitempty"`
-	Segment *catalog.Entry `cbor:"20,keyasint,omitempty"`
+	Asker    *asker         `cbor:"6,keyasint,omitempty"`
+	Saved    *saved         `cbor:"7,keyasint,omitempty"`
+	TrueDate *trueDate      `cbor:"9,keyasint,omitempty"`
+	Segment  *catalog.Entry `cbor:"20,keyasint,omitempty"`
 }
 
 // proof is signed evidence against a primary: a statement with the batches

@@ -36,7 +36,8 @@ func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, by *re
 			return err
 		}
 	}
-	n.office.record(n.layout.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a), Asker: n.withdrawer.asker(by)}, confirmed)
+	asker := n.withdrawer.doubtDate(n.withdrawer.asker(by), a)
+	n.office.record(n.layout.subregion(e.Subregion), record{Action: &a, Event: e.Answer(given, step, a), Asker: asker}, confirmed)
 	return nil
 }
 

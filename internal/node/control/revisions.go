@@ -49,6 +49,7 @@ func (n *Node) tickRevisions() {
 	n.revoker.follow()
 	n.excuseRevoked()
 	n.revoker.enterWidenings()
+	n.endings.tick()
 	n.withdrawer.review()
 	n.comparer.tick()
 	n.savings.tick()

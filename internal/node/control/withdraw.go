@@ -22,14 +22,21 @@ import (
 type asker struct {
 	revision.Bearer
 	Era revision.Era
+	// Latest is set if the action may have been taken after its date, up to this time.
+	Latest api.Time `cbor:",omitempty"`
 }
 
 // withdrawer holds the actions of owned subregions against the revisions.
 type withdrawer struct {
-	book   *revision.Book
-	office *office
+	book    *revision.Book
+	office  *office
+	clock   *timekeeping
+	startup *startup
 
 	actions []askedAction
+	// timed has those whose true dates this process has yet to file, and trueDates those that any has.
+	timed     []timedAction
+	trueDates map[api.Action]api.Time
 	// saved has each replica's word on how much of a subregion's office log an era's backup had.
 	saved map[savedLog][]signedlog.Vector
 	// The first judged of the actions stand under the revisions in state.
@@ -52,7 +59,7 @@ type savedLog struct {
 func (w *withdrawer) asker(by *revision.Bearer) *asker {
 	switch era := w.book.State().Era; {
 	case by != nil:
-		return &asker{*by, era}
+		return &asker{Bearer: *by, Era: era}
 	case era != 0:
 		return &asker{Era: era}
 	}
@@ -69,6 +76,10 @@ func (w *withdrawer) note(sub *subregion, in signedlog.Head, r record) {
 	if r.hides() {
 		r.Asker = cmp.Or(r.Asker, new(asker)) // earlier releases named none, and had no eras
 		w.actions = append(w.actions, askedAction{sub, in, r})
+		w.noteMoment(askedAction{sub, in, r})
+	}
+	if d := r.TrueDate; d != nil {
+		w.trueDates[d.Action], w.judged = max(w.trueDates[d.Action], d.At), 0
 	}
 	if r.Saved != nil {
 		log := savedLog{sub.index, r.Saved.Era}
@@ -88,11 +99,12 @@ func (w *withdrawer) lost(a askedAction) bool {
 
 // review judges what is new, or everything if the revisions have changed.
 func (w *withdrawer) review() {
+	w.redate()
 	if state := w.book.State(); state != w.state {
 		w.state, w.judged = state, 0
 	}
 	for ; w.judged < len(w.actions); w.judged++ {
-		if a := w.actions[w.judged]; a.Asker.Era == w.state.Era && w.state.Disowns(a.Asker.Bearer, a.Action.At) {
+		if a := w.actions[w.judged]; a.Asker.Era == w.state.Era && w.state.Disowns(a.Asker.Bearer, w.takenAt(*a.Action)) {
 			w.withdraw(a, fmt.Sprintf("came from token %q, which had been revoked or replaced", a.Asker.Name))
 		} else if w.lost(a) {
 			w.withdraw(a, "was made in the lost network, after the backup that this one was restored from")

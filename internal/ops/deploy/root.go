@@ -39,8 +39,9 @@ type Root struct {
 	lock   *os.File
 	// unsaved is why the revisions on disk are behind.
 	unsaved error
-	// now dates changes, once CheckTime has been called.
-	now func() time.Time
+	// now dates changes, once CheckTime has been called. checked is set if that succeeded.
+	now     func() time.Time
+	checked bool
 }
 
 // OpenRoot waits until no other command has the root open.
@@ -118,9 +119,9 @@ func (r *Root) Learn(revisions []revision.Signed) error {
 	return errors.Join(r.updatePlacement(), r.updateAccess())
 }
 
-// CheckTime has changes dated by the control center's checked clock. What a token did after the date
-// of its end is withdrawn, so a slow clock on this machine would undo confirmed actions. If it fails, this
-// machine's clock gives the date, but that is no earlier than any action which the control center lists.
+// CheckTime has changes dated by the control center's checked clock. If it fails, this machine's clock gives the date in
+// the operator log, but that is no earlier than any action which the control center lists. A token's end is then left to
+// the control center to date, since what the token did later is withdrawn.
 func (r *Root) CheckTime(ctx context.Context) error {
 	told, err := checkedTime(ctx, r.Path)
 	at := told.Stamp().UTC()
@@ -128,12 +129,12 @@ func (r *Root) CheckTime(ctx context.Context) error {
 		at = max(api.TimeOf(time.Now()), newestAction(ctx, r.Path)).UTC()
 	}
 	asked := time.Now()
-	r.now = func() time.Time { return at.Add(time.Since(asked)) }
+	r.now, r.checked = func() time.Time { return at.Add(time.Since(asked)) }, err == nil
 	return err
 }
 
 // newestAction returns the latest date in the operator log, which is served under any clock, or 0 if that cannot be read.
-// It passes over dates that the control center's clock has not reached, since a token's end in the future would let a thief's actions stand.
+// It passes over dates that the control center's clock has not reached.
 func newestAction(ctx context.Context, dir string) (newest api.Time) {
 	control, err := client.Open(dir)
 	if err != nil {
@@ -162,6 +163,7 @@ func (r *Root) Revise(action *api.Action, change revision.Change) error {
 	if action != nil && r.now != nil {
 		action.At = api.TimeOf(r.now())
 	}
+	change.Undated = change.Rotate != nil && !r.checked
 	if err := errors.Join(r.issuer.book.Revise(key, action, change), r.unsaved); err != nil {
 		return err
 	}

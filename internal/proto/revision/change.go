@@ -34,6 +34,10 @@ type Change struct {
 	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
 	Webhook      *Webhook    `cbor:"21,keyasint,omitempty"`
 
+	// Undated says that no checked clock gave the date of a change that ends tokens. A Dating then does.
+	Undated bool    `cbor:"30,keyasint,omitempty"`
+	Dating  *Dating `cbor:"31,keyasint,omitempty"`
+
 	// By is the token that asked for it, if one did.
 	By *Bearer `cbor:"9,keyasint,omitempty"`
 }

@@ -143,6 +143,7 @@ func (s *State) judge() {
 		if r := e.Change.Restore; r != nil && r.Era > restore.Era {
 			restore = *r
 		}
+		s.noteDating(e.Change.Dating)
 		for _, name := range e.Change.endedNames() {
 			s.endings[name] = append(s.endings[name], &s.entries[i])
 		}
@@ -172,7 +173,7 @@ func (s *State) Honours(by *Bearer, at api.Time) bool {
 		return false
 	}
 	// An ending that a survivor brings back does not undo what was confirmed since the restore.
-	return !slices.ContainsFunc(s.endings[by.Name], func(e *entry) bool { return e.Era == s.Era && at > e.Until && s.ends(e, *by) })
+	return !slices.ContainsFunc(s.endings[by.Name], func(e *entry) bool { return e.Era == s.Era && at > s.untilOf(e) && s.ends(e, *by) })
 }
 
 // Disowns reports whether a token had surely been ended when it acted, at that time of this era. An

@@ -48,6 +48,7 @@ type State struct {
 	// standing has the revisions that are not void, and endings those that revoke or rotate each name.
 	standing map[ID]*entry
 	endings  map[string][]*entry
+	datings  map[ID]api.Time
 	rekeys   map[Process]int
 	// reissued has the era in which each process was last rekeyed or moved.
 	reissued map[Process]Era
@@ -71,7 +72,7 @@ type Grant struct {
 func newState(entries []entry) *State {
 	slices.SortFunc(entries, compareEntries)
 	s := &State{entries: entries, known: map[ID]bool{}, Tokens: map[TokenHash]Grant{}, Rotated: map[string]Rotate{},
-		standing: map[ID]*entry{}, endings: map[string][]*entry{}, spent: map[Token][]api.Action{},
+		standing: map[ID]*entry{}, endings: map[string][]*entry{}, spent: map[Token][]api.Action{}, datings: map[ID]api.Time{},
 		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
 	s.judge()
 	s.orderAmendments()

@@ -1,0 +1,57 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/roster"
+)
+
+// While the replicas' clocks differ and storage is out, an acknowledgement gets the earliest date. That may be
+// before its token's end, though it came after. So each replica that sees it taken notes the moment,
+// and files the true date once its clock has been checked.
+
+// trueDate is when an action was taken, if that was later than its date. It is a stored format.
+type trueDate struct {
+	Action api.Action
+	At     api.Time
+}
+
+// timedAction is one whose date is in doubt, with the moment at which it was taken.
+type timedAction struct {
+	askedAction
+	moment
+}
+
+// doubtDate gives an asker the latest that the time can be, if that is well after its action's date.
+func (w *withdrawer) doubtDate(by *asker, a api.Action) *asker {
+	if latest := w.clock.Latest(); by != nil && latest.Sub(roster.TimeOf(a.At.UTC())) > clock.Tolerance {
+		by.Latest = latest.Stamp()
+	}
+	return by
+}
+
+// noteMoment keeps the present as an action's, if its date is in doubt and it has only just been taken.
+func (w *withdrawer) noteMoment(a askedAction) {
+	if a.Asker.Latest != 0 && w.startup.ready.Load() && w.clock.Latest().Sub(roster.TimeOf(a.Asker.Latest.UTC())).Abs() <= clock.Tolerance {
+		w.timed = append(w.timed, timedAction{a, w.clock.moment()})
+	}
+}
+
+// redate files the true dates, once they can be told.
+func (w *withdrawer) redate() {
+	w.timed = slices.DeleteFunc(w.timed, func(a timedAction) bool {
+		if !w.clock.Seconded() || !w.clock.MayDate(a.now) {
+			return false
+		}
+		at := min(w.clock.dateOf(a.moment).Stamp(), a.Asker.Latest)
+		if at.UTC().Sub(w.takenAt(*a.Action).UTC()) > clock.Tolerance {
+			w.office.record(a.sub, record{TrueDate: &trueDate{*a.Action, at}}, nil)
+		}
+		return true
+	})
+}
+
+// takenAt returns an action's true date, as far as that is known.
+func (w *withdrawer) takenAt(a api.Action) api.Time { return max(a.At, w.trueDates[a]) }
