@@ -69,10 +69,10 @@ func (p *peers) relay(ctx context.Context, shard int, path string, relayed chan<
 	}
 }
 
-// bandsOf returns the gaps that have a band but no value, as news. The feed's own window may pass one before it next asks.
+// bandsOf returns the gaps in range that have only a band, as news. The feed's own window may pass one before it next asks.
 func bandsOf(gaps []api.Gap) (bands []api.Pending) {
 	for _, g := range gaps {
-		if g.Band != nil && g.Value == nil {
+		if g.Band != nil && g.Value == nil && !g.OutOfRange {
 			bands = append(bands, api.Pending{Sensor: g.Sensor, Subregion: g.Subregion, Time: g.From, Band: *g.Band, KM: g.KM})
 		}
 	}
