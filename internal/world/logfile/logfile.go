@@ -153,6 +153,9 @@ func parse(text string, spec *Spec) ([]Sample, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkStamps(t.rows, times); err != nil {
+		return nil, err
+	}
 	cells, err := readNumbers(t, spec)
 	if err != nil {
 		return nil, err
@@ -163,7 +166,7 @@ func parse(text string, spec *Spec) ([]Sample, error) {
 	u, _ := unitOf(spec.Unit)
 	samples := make([]Sample, len(t.rows))
 	for i, r := range t.rows {
-		samples[i] = Sample{Time: times[i], Value: (cells[i]*cmp.Or(spec.Scale, 1) + spec.Offset) * u.size, line: r.line}
+		samples[i] = Sample{Time: times[i], Value: (cells[i]*cmp.Or(spec.Scale, 1) + spec.Offset) * u.size, line: r.line, remark: r.remark}
 	}
 	if !slices.ContainsFunc(samples, Sample.measured) {
 		return nil, fmt.Errorf("column %q holds no measurement", spec.Column)

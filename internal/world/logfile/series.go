@@ -15,6 +15,8 @@ type Sample struct {
 	Time  time.Time
 	Value float64
 	line  int
+	// remark is as in its row.
+	remark bool
 }
 
 // Series is one instrument's measurements.
@@ -39,6 +41,7 @@ func (s *Series) At(t time.Time) float64 {
 // collected again later may fill a hole, but must not disagree.
 func inOrder(samples []Sample) ([]Sample, error) {
 	slices.SortStableFunc(samples, func(a, b Sample) int { return a.Time.Compare(b.Time) })
+	samples = dropEvents(samples)
 	advice := "a replay takes one instrument, and a logger that follows daylight saving needs a named zone"
 	if tooCoarse(samples) {
 		advice = "the times are too coarse to tell the rows apart, so write them more finely, or keep one instrument and one row for each time"

@@ -34,6 +34,10 @@ type row struct {
 	header *header
 	// filled has bit i%64 set if the row has something in column i.
 	filled uint64
+	// worded has the bits of those that are words or a status, and no measurement.
+	worded uint64
+	// remark says that the row has only such cells in place of a measurement: see dropEvents.
+	remark bool
 	// width counts its cells, and unended says that it is the file's last and has no line end.
 	width   int
 	unended bool
@@ -157,6 +161,9 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 	for i, cell := range r.cells {
 		if cell != "" {
 			taken.filled |= 1 << (i % 64)
+			if value == "" && !t.rdb && h.isRemark(i, cell) {
+				taken.worded |= 1 << (i % 64)
+			}
 		}
 	}
 	s.rows = append(s.rows, taken)
@@ -167,32 +174,4 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 // because a number's own comma has pushed the cells along.
 func (t *table) splitNumber(r *record, named int) bool {
 	return t.delimiter == ',' && startsNumber(r.cell(named))
-}
-
-// ownRows drops the rows that are there for another instrument. An empty cell
-// is otherwise a missing measurement. It is not if the row fills a column that
-// this instrument's rows mostly leave empty, or if most measurements are
-// followed by one, so that this instrument is just slower than the file.
-func ownRows(rows []row) []row {
-	var measured, thenEmpty int
-	var alongside [64]int
-	for i, r := range rows {
-		if r.cells[valueCell] == "" {
-			continue
-		}
-		measured++
-		if i+1 < len(rows) && rows[i+1].cells[valueCell] == "" {
-			thenEmpty++
-		}
-		for column := range alongside {
-			alongside[column] += int(r.filled >> column & 1)
-		}
-	}
-	var foreign uint64
-	for column, count := range alongside {
-		if 2*count < measured || thenEmpty >= 3 && 2*thenEmpty > measured {
-			foreign |= 1 << column
-		}
-	}
-	return slices.DeleteFunc(rows, func(r row) bool { return r.cells[valueCell] == "" && r.filled&foreign != 0 })
 }

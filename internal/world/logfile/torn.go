@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 )
 
 // unseen is a difference, in kPa or percent, that is far finer than a sensor's tenths.
@@ -36,6 +37,22 @@ func checkTorn(rows []row, spec *Spec) error {
 			return fmt.Errorf("line %d: the row seems cut short at %.40q: complete or remove it", r.line, cell)
 		case r.unended && written.exceeds(cell, spec):
 			return fmt.Errorf("line %d: the row seems cut short at %.40q: remove it or, if it is whole, add a line end", r.line, cell)
+		}
+	}
+	return nil
+}
+
+// checkStamps refuses a row that may have been torn within its time: 2024-01-15 04:00 would read as 1 January. That is one
+// which ends in a shorter time than the row before has, and is alone in going back.
+func checkStamps(rows []row, times []time.Time) error {
+	for i := 1; i < len(rows); i++ {
+		r := &rows[i]
+		if r.width != max(r.header.at[dateCell], r.header.at[timeCell])+1 || r.cells[valueCell] == "" || len(r.stamp()) >= len(rows[i-1].stamp()) {
+			continue
+		}
+		ascending := i > 1 && times[i-2].Before(times[i-1]) && (i+1 == len(rows) || times[i-1].Before(times[i+1]))
+		if (ascending || i == 1 && r.unended) && times[i].Before(times[i-1]) {
+			return fmt.Errorf("line %d: the row seems cut short at %.40q: remove it or, if it is whole, write its time in full", r.line, r.stamp())
 		}
 	}
 	return nil

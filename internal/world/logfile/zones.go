@@ -21,8 +21,10 @@ var (
 	pointMinutes = map[string]int{"": 0, "0": 0, "00": 0, "25": 15, "5": 30, "50": 30, "30": 30, "75": 45, "45": 45}
 
 	offsetInText = regexp.MustCompile(`(?i:UTC|GMT) ?[+-] ?\d+([:.,]\d+)*`)
-	nameInText   = regexp.MustCompile(`[A-Z]\w+(/[A-Z][\w+-]+)+`)
-	dashes       = strings.NewReplacer("\u2212", "-", "\u2013", "-")
+	// posixInText matches the names whose sign is the opposite of their offset's: Etc/GMT-1 is UTC+1.
+	posixInText = regexp.MustCompile(`(?i:Etc/GMT)[+-]\d+`)
+	nameInText  = regexp.MustCompile(`[A-Z]\w+(/[A-Z][\w+-]+)+`)
+	dashes      = strings.NewReplacer("\u2212", "-", "\u2013", "-")
 )
 
 func zoneOf(name string) (*time.Location, error) {
@@ -46,6 +48,9 @@ func zoneOf(name string) (*time.Location, error) {
 // even if zoneOf cannot read it, so that the file is refused and not taken for UTC.
 func zoneIn(heading string) string {
 	heading = dashes.Replace(strings.Join(strings.Fields(heading), " "))
+	if name := posixInText.FindString(heading); name != "" {
+		return "Etc/" + strings.ToUpper(name[len("Etc/"):])
+	}
 	if offset := offsetInText.FindString(heading); offset != "" {
 		return offset
 	}
