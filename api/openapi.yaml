@@ -663,6 +663,7 @@ components:
         retired: {type: object, description: "By subregion, the `retired` count of each complete part that has one and is not listed.", additionalProperties: {type: integer}}
         totals: {$ref: "#/components/schemas/Totals"}
         degraded: {type: boolean, description: "This control process has lost most of its storage nodes, so another may know better."}
+        doubts: {type: integer, description: "With `degraded`, as the header `Levee-Doubts`: 8 if the process is cut off, and 16 more if it hears no other process. Of two degraded streams, follow the one with the lower number."}
         missed:
           description: Readings of these subregions and times may have left the window unsent. Ask `/v1/readings` for them.
           type: object

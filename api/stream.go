@@ -114,6 +114,8 @@ type Labeling struct {
 	// Degraded says that this control process has lost most of its storage
 	// nodes, so another may know better.
 	Degraded bool `json:"degraded,omitempty"`
+	// Doubts ranks two degraded streams, as DoubtsHeader does two lists.
+	Doubts Doubts `json:"doubts,omitempty"`
 	// Missed, if set, is what the reader must query, since the stream cannot vouch for having sent it.
 	Missed *Missed `json:"missed,omitempty"`
 }

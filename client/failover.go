@@ -106,6 +106,7 @@ type outcome struct {
 	server *server
 	reply  *Reply
 	err    error
+	took   time.Duration
 }
 
 // Do sends a request for a path with its parameters, and returns the first
@@ -154,6 +155,9 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 			}
 		case <-timer.C:
 			quiet, patience := r.progress.quiet(), patient()
+			if r.fallback != nil {
+				patience = r.forBetter(patience)
+			}
 			if quiet >= giveUpAfter || quiet >= patience && r.fallback != nil {
 				return r.giveUp(fmt.Errorf("%s sent nothing for %v", r.running[0].base, giveUpAfter))
 			}
@@ -174,8 +178,9 @@ type race struct {
 	outcomes         chan outcome
 	progress         *progress
 	failures         []error
-	// fallback is the best of the degraded replies, which stands if no better comes.
+	// fallback is the best of the degraded replies, which stands if no better comes. slowest is the longest that one took.
 	fallback *Reply
+	slowest  time.Duration
 	// The last far of those waiting are asked only while none has answered.
 	far      int
 	answered bool
@@ -189,9 +194,19 @@ func (r *race) askNext() {
 	r.waiting, r.running = r.waiting[1:], append(r.running, s)
 	r.progress.mark()
 	go func() {
+		began := time.Now()
 		reply, err := r.ask(s)
-		r.outcomes <- outcome{s, reply, err}
+		r.outcomes <- outcome{s, reply, err, time.Since(began)}
 	}()
+}
+
+// forBetter returns how long to wait for a better reply than a degraded one. It has as far to come,
+// and may have more in it. Only a server that has already failed gets no time for that.
+func (r *race) forBetter(patience time.Duration) time.Duration {
+	if slices.ContainsFunc(r.running, func(s *server) bool { return s.recheckAt.Load() == 0 }) {
+		patience = max(patience, slowPatience)
+	}
+	return min(patience+2*r.slowest, giveUpAfter)
 }
 
 // settle reports whether an outcome ends the race. If not, it asks the next server.
@@ -200,7 +215,7 @@ func (r *race) settle(o outcome) bool {
 	r.answered = r.answered || o.err == nil || refused(o.err)
 	switch {
 	case o.err == nil && o.reply.Header.Get(api.DegradedHeader) != "":
-		if r.fallback == nil || o.reply.replaces(r.fallback) {
+		if r.slowest = max(r.slowest, o.took); r.fallback == nil || o.reply.replaces(r.fallback) {
 			r.fallback = o.reply
 		}
 	case o.err == nil || final(o.err):

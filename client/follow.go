@@ -26,6 +26,8 @@ const (
 	// mostLate the events have queued up somewhere, and a new answer is the way to catch up.
 	lateLabel = 1500 * time.Millisecond
 	mostLate  = 8 * time.Second
+	// Labels that are late alike, within lateAlike, from one lateSpell to the next may only be dated by a clock that has been set.
+	lateSpell, lateAlike = 2 * time.Second, 250 * time.Millisecond
 	// A server that sends no labels is left after unlabelledStay, and up to twice as much again.
 	unlabelledStay = 5 * time.Second
 	// degradedStay is how long to stay with a degraded server after trying another.
@@ -44,6 +46,9 @@ var (
 
 // follow hands on one connection's events, and returns why it ended.
 func (f *follower) follow(ctx context.Context, s *server) error {
+	if s == f.leftServer {
+		f.leftServer = nil
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A first answer may be slow by nature, so each failure gives the next longer.
@@ -73,6 +78,8 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	defer opening.Stop()
 	lines := bufio.NewReader(watchedReader{body, quiet, patience})
 	lag := lateness{began: time.Now()}
+	// While it looks for a better server than a degraded one, the first answer waits for its label.
+	comparing, held := f.leftServer != nil && time.Since(f.leftDegraded) < degradedStay, (*api.Answer)(nil)
 	for {
 		e, err := readEvent(lines)
 		if err != nil {
@@ -87,12 +94,22 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 		if opening.Stop() {
 			unlabelled.Reset(giveUpAfter + 2*time.Since(lag.began)) // a slow first answer leaves more to catch up on
 		}
-		if e.Label != nil {
+		switch {
+		case comparing && e.Answer != nil:
+			held = e.Answer
+			continue
+		case comparing && e.Label != nil && e.Label.Doubts > f.leftDoubts:
+			f.failures = 0
+			return errDegraded
+		case held != nil && !f.hand(ctx, arrival{event: api.Event{Answer: held}}):
+			return context.Cause(ctx)
+		}
+		if comparing, held = false, nil; e.Label != nil {
 			f.failures, f.missed = 0, f.missed.Join(e.Label.Missed)
 			switch late := lag.of(e.Label); {
 			case late > mostLate+lag.backlog && lag.backlog > mostLate: // behind from the start, and losing ground
 				return errTooLarge
-			case late > mostLate+lag.backlog:
+			case late > mostLate+lag.backlog, lag.stuck(late):
 				return errBehind
 			case late > lateLabel:
 				continue
@@ -104,7 +121,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 			return context.Cause(ctx)
 		}
 		if e.Label != nil && e.Label.Degraded && !alone && time.Since(f.leftDegraded) > degradedStay {
-			f.leftDegraded = time.Now()
+			f.leftDegraded, f.leftServer, f.leftDoubts = time.Now(), s, e.Label.Doubts
 			return errDegraded
 		}
 	}
@@ -119,6 +136,20 @@ type lateness struct {
 	// backlog is that wait, while the events that queued behind the first answer are still coming.
 	backlog time.Duration
 	started bool
+	// least is the least lateness of the spell that began at spell, and leastBefore that of the one before.
+	spell              time.Time
+	least, leastBefore time.Duration
+}
+
+// stuck reports whether the labels stay too late, and neither catch up nor fall further behind. Only a new connection tells why.
+func (l *lateness) stuck(late time.Duration) bool {
+	if time.Since(l.spell) < lateSpell {
+		l.least = min(l.least, late)
+		return false
+	}
+	stuck := min(l.least, l.leastBefore) > lateLabel && (l.least-l.leastBefore).Abs() < lateAlike && l.backlog <= mostLate
+	l.spell, l.least, l.leastBefore = time.Now(), late, l.least
+	return stuck
 }
 
 func (l *lateness) of(label *api.Labeling) time.Duration {

@@ -130,6 +130,9 @@ type follower struct {
 	failures int
 	// These are when it last moved on from a server that had lost its storage nodes, or gone quiet.
 	leftDegraded, leftQuiet time.Time
+	// leftServer is the degraded one, unless it has failed since, and leftDoubts were its doubts.
+	leftServer *server
+	leftDoubts api.Doubts
 	// missed is from the labels that were passed over.
 	missed *api.Missed
 }

@@ -26,6 +26,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"a gap outlasts a break", gapOutlastsABreak},
 		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
+		{"labels that stay late begin a new stream", labelsThatStayLateBeginANewStream},
 		{"a followed sensor's state is dated", followedSensorIsDated},
 		{"an outage is not the present", outageIsNotThePresent},
 		{"a label lapses in every tab", labelLapsesInEveryTab},
@@ -194,6 +195,28 @@ func lateLabelIsNotBelieved(p page, _ running) {
 		return shown.slice(-2);`)
 	if got != "unavailable,complete" {
 		p.Errorf("after a late label and a prompt one: %s", got)
+	}
+}
+
+// labelsThatStayLateBeginANewStream sets the server's clock back after the first label. The page's own clock moves only with the labels.
+func labelsThatStayLateBeginANewStream(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), end = new AbortController(), real = fetch;
+		const at = (s) => new Date(Date.UTC(2030, 0) + 1000 * s).toISOString();
+		const head = {label: 'complete', started: at(0), from: at(10), to: at(20), watermark: at(18), subregions: [{subregion: 1, label: 'complete'}], gaps: []};
+		const event = (name, data) => 'event: ' + name + '\ndata: ' + JSON.stringify(data) + '\n\n';
+		const asked = Array.from({length: 60}, (_, i) => at(20 + i - (i ? 1.7 : 0)));
+		const text = event('answer', head) + asked.map((asked) => event('label', {...head, asked})).join('');
+		let [streams, labels] = [0, 0];
+		performance.now = () => 1000 * labels;
+		navigator.locks.request = (name, options, use) => use({});
+		fetch = (url, init) => url.includes('made=up') ? (++streams > 1 && end.abort(), Promise.resolve(new Response(text))) : real(url, init);
+		await new Standing(new URLSearchParams('made=up'), () => {}).follow(end.signal, (answer) => {
+			labels = asked.indexOf(answer().asked) + 1;
+		}, () => {});
+		return labels < 10 ? 'soon' : 'after ' + labels + ' labels';`)
+	if got != "soon" {
+		p.Errorf("it began a new stream %s", got)
 	}
 }
 

@@ -51,6 +51,17 @@ func (s *Server) markIfAlone(c *call) {
 	}
 }
 
+// streamDoubts says of a degraded label what the status and markIfAlone say of a degraded answer.
+func (s *Server) streamDoubts() (doubts api.Doubts) {
+	if s.Node.Stranded() {
+		doubts |= api.CutOff
+	}
+	if s.Node.Alone() {
+		doubts |= api.Alone
+	}
+	return doubts
+}
+
 // mayLack returns a list's `unreachable`, and marks the reply if that has any subregion of this process's own.
 func (s *Server) mayLack(c *call, unreachable []int) []int {
 	if len(unreachable) == 0 {

@@ -220,7 +220,9 @@ func (f *feed) finish(r round) error {
 	if err := f.memory.Hold(leastFeedBytes + footprint(f.events.Standing())); err != nil {
 		return err
 	}
-	label.Degraded = f.feeds.server.degraded(r.answer)
+	if label.Degraded = f.feeds.server.degraded(r.answer); label.Degraded {
+		label.Doubts = f.feeds.server.streamDoubts()
+	}
 	if err := f.post(change, label); err != nil {
 		return err
 	}

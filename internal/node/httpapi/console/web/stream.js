@@ -15,6 +15,9 @@ const noLabel = (patience) => `No label has come for ${Math.round(patience / 100
 /** A label that comes so much later than the promptest is not believed. Past mostLate, a new answer is the way to catch up. */
 const [lateLabel, mostLate] = [1500, 8000];
 
+/** Labels that are late alike, within lateAlike, from one lateSpell to the next may only be dated by a clock that has been set. */
+const [lateSpell, lateAlike] = [2000, 250];
+
 const behind = 'The link is too slow: what it brings is no longer the present.';
 
 /** Tells how much later a stream's labels come than they could, whatever the server's clock says. The Go client has the same rule. */
@@ -25,6 +28,21 @@ class Lateness {
   promptest = NaN;
   /** That wait, while the events that queued behind the first answer are still coming. */
   backlog = Infinity;
+  /** When the present spell began, its least lateness, and that of the spell before. */
+  spell = this.began;
+  least = 0;
+  leastBefore = 0;
+
+  /** Reports whether the labels stay too late, and neither catch up nor fall further behind. Only a new connection tells why. @param {number} late */
+  stuck(late) {
+    if (performance.now() - this.spell < lateSpell) {
+      this.least = Math.min(this.least, late);
+      return false;
+    }
+    const stuck = Math.min(this.least, this.leastBefore) > lateLabel && Math.abs(this.least - this.leastBefore) < lateAlike && this.backlog <= mostLate;
+    [this.spell, this.least, this.leastBefore] = [performance.now(), late, this.least];
+    return stuck;
+  }
 
   /** @param {string} [asked] of a label, and not given for the answer before it */
   of(asked) {
@@ -183,7 +201,7 @@ export class Standing {
         this.take(name, data);
         if (name !== 'change') {
           const late = lateness.of(data.asked);
-          if (late > mostLate + lateness.backlog) throw new Problem(0, behind);
+          if (late > mostLate + lateness.backlog || lateness.stuck(late)) throw new Problem(0, behind);
           if (late > lateLabel) this.sum?.lapse(behind);
           for (const wait of [expect, vouchFor]) wait(labelPatience);
         }
