@@ -27,7 +27,7 @@ My first version left their entries unread if earlier ones had expired. The node
 **After an earlier release's restore**, a lost network's horizon still bound, as reading the fix showed. By itself it cannot be told from the restored network's own. But who holds it can.
 
 - A control process that has the logs has obeyed its own network's. It signs those again when it opens, and obeys no other that names no era.
-- One with an empty disk must take them to begin its chains. It signs none and gives a holder none until most holders have expired just as much. If it has taken a lost one, that is never, and only its own copy is short.
+- One with an empty disk must take them to begin its chains, but takes only those that [the holders bear out](x-survivor-first-era.md#with-every-replica-empty). It signs none and gives a holder none until it is level with them.
 - A storage node notes the era in which it is first opened. If it then learns of a restore, it knows that all its horizons are the lost network's. The first version of that note [did not reach the disk](x-survivor-first-era.md).
 
 The cost is the key `Filling` in a control store. A replica of such a network that had missed horizons at the upgrade needs its twin, or an empty disk, to catch up.

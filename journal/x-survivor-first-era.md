@@ -17,5 +17,14 @@ A wrong guess deletes nothing: the others have all that the node takes out of it
 
 **Not enough.** A sync of the store misses the node that is given its restored share.
 
-**What is left.** If every replica of the shard is empty when a survivor that the earlier release let in returns, they may take its horizon, and none can undo that. The other holders keep the readings.
-Refusing a horizon that one holder alone shows would stop one holder from refilling a network. `TestKnownIssueEmptyReplicasObeyASurvivorThatAnEarlierReleaseLetIn` shows it, and the way out.
+## With every replica empty
+
+**How it showed.** Reading the fix showed it. If all of a shard's control disks were empty when a survivor that the earlier release had let in returned, they took its horizon, and hid the restored readings. None can undo a horizon.
+
+**Fix.** A replica that is filling takes a horizon without an era only if the holders bear it out: most have expired at least as much, or every other has replied and has nothing of those chains. The second lets one holder refill a network.
+Survivors can be most of the holders. So it also takes none from a holder that has expired what every retention of this network would still keep. Once filled, it sends such holders `Void`.
+
+**Cost.** In a network that 0.3.0 restored, replicas that are all empty need two of a subregion's three holders to read the chains from before the upgrade. The subregion is `unavailable` until then.
+Two neighbouring survivors whose horizons only sealed still pass for the network's own. They bring the segments that stand in for those batches.
+
+**Tests.** `TestEmptyReplicasObeyNoSurvivorThatAnEarlierReleaseLetIn`, `TestEmptyReplicasFillWithOneHolderDeadInANetworkThatAnEarlierReleaseRestored`.

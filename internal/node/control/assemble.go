@@ -98,7 +98,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	}
 	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
-	n.marker = marker{book: n.Revisions, disk: n.Disk, layout: &n.layout, signer: signer}
+	n.marker = marker{plan: n.Plan, clock: &n.clock, book: n.Revisions, disk: n.Disk, layout: &n.layout, signer: signer}
 	n.public.PresentEra = n.marker.presentEra
 	n.marker.open()
 	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}

@@ -118,7 +118,7 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.inquiries.takeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
 		n.history.takeReply(node, m.SegmentReply)
-	case m.Horizon != nil:
+	case m.Horizon != nil && (relayed || !n.expirer.doubts(node, m.Horizon)):
 		n.expirer.takeHorizon(m.Horizon)
 		n.expirer.voidIfLost(node, m.Horizon)
 	case m.Stray != nil && !relayed && !m.Stray.Log.Office:

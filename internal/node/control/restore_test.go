@@ -13,7 +13,6 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
@@ -405,37 +404,89 @@ func TestOneHolderRefillsANetworkThatAnEarlierReleaseRestored(t *testing.T) {
 	}
 }
 
-// No replica has the logs to tell the survivor's horizon from the network's own, and none can undo one that it has taken.
-func TestKnownIssueEmptyReplicasObeyASurvivorThatAnEarlierReleaseLetIn(t *testing.T) {
+// No replica has the logs to tell a survivor's horizon from the network's own, and none can undo one that it has taken.
+func TestEmptyReplicasObeyNoSurvivorThatAnEarlierReleaseLetIn(t *testing.T) {
 	t.Parallel()
-	lost := running(t)
-	lost.hear(2, lost.skip(21))
-	lost.run(5 * time.Second)
-	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
-	lost.restartUnder(roster.Amendment{Retention: time.Minute})
-	lost.run(4 * time.Minute)
-	b := lost.beginEra(plan, false)
-	b.restoreBut(store(2), backup)
-	b.kill(store(1))
-	b.kill(store(3))
-	b.startInEra(center(0), disk.NewMemory())
-	b.startInEra(center(1), disk.NewMemory())
-	b.upgrade(store(2))
-	b.run(30 * time.Second)
-	b.startInEra(store(1), b.disks[store(1)])
-	b.startInEra(store(3), b.disks[store(3)])
-	b.run(time.Minute)
-	found := ""
-	if a := b.askAt(0, b.above80(2)); len(a.Readings) != 1 {
-		found = "the restored reading is missing"
+	for name, tc := range map[string]struct {
+		change    roster.Amendment
+		survivors []message.Addr
+	}{
+		"it expired the backup":        {roster.Amendment{Retention: time.Minute}, []message.Addr{store(2)}},
+		"it sealed the backup":         {roster.Amendment{SealAfter: time.Minute}, []message.Addr{store(2)}},
+		"it is most of the holders":    {roster.Amendment{Retention: time.Minute}, []message.Addr{store(2), store(3)}},
+		"it is a backup, and is alone": {roster.Amendment{Retention: time.Minute}, []message.Addr{store(1)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost := running(t, func(c *roster.Config) { c.Interval = 2 })
+			kept := lost.skip(21)
+			lost.hear(2, kept)
+			lost.run(5 * time.Second)
+			plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+			lost.restartUnder(tc.change)
+			lost.run(6 * time.Minute)
+			outlived := map[message.Addr]*disk.Memory{}
+			for _, who := range tc.survivors {
+				if outlived[who] = lost.disks[who]; lost.original(who, 2, kept.Period) {
+					t.Fatal("the lost network has deleted nothing")
+				}
+			}
+			b := lost.beginEra(plan, false)
+			b.restoreBut(message.Addr{}, backup)
+			holders := []message.Addr{store(1), store(2), store(3)}
+			for _, who := range holders {
+				b.kill(who)
+			}
+			b.startInEra(center(0), disk.NewMemory())
+			b.startInEra(center(1), disk.NewMemory())
+			for _, who := range tc.survivors {
+				b.disks[who] = outlived[who]
+				b.upgrade(who)
+			}
+			b.run(30 * time.Second)
+			for _, who := range holders {
+				if outlived[who] == nil {
+					b.startInEra(who, b.disks[who])
+				}
+			}
+			b.run(3 * time.Minute)
+			b.expectNoMisbehaviour()
+			for c := range 2 {
+				if a := b.askAt(c, b.above80(2)); len(a.Readings) != 1 || a.Label == api.Unavailable {
+					t.Errorf("at control %d it is %s, with %d rows", c, a.Label, len(a.Readings))
+				}
+			}
+			for _, who := range append(holders, center(0), center(1)) {
+				if !b.original(who, 2, kept.Period) {
+					t.Errorf("%v lacks the restored batch", who)
+				}
+			}
+			for _, node := range b.control(0).Nodes(b.now) {
+				if node.Copies != 3 {
+					t.Errorf("there are %d copies of subregion %d", node.Copies, node.Subregion)
+				}
+			}
+		})
 	}
+}
 
-	b.kill(store(2))
-	b.fromStorageAlone(b.above80(2))
-	b.startInEra(store(2), b.disks[store(2)])
-	b.run(2 * time.Minute)
-	if a := b.askAt(0, b.above80(2)); len(a.Readings) != 1 || a.Label == api.Unavailable {
-		t.Fatalf("with the replicas filled before the survivor starts it is %s, with %d rows", a.Label, len(a.Readings))
+func TestEmptyReplicasFillWithOneHolderDeadInANetworkThatAnEarlierReleaseRestored(t *testing.T) {
+	t.Parallel()
+	earlier := running(t, sealsSoon)
+	earlier.run(6 * time.Minute)
+	q := earlier.everything()
+	q.Subregions = []int{2}
+	want := earlier.askAt(0, q)
+	b := earlier.beginEra(earlier.plan, false)
+	for _, who := range b.order {
+		if who.Role == message.Control {
+			b.startInEra(who, disk.NewMemory())
+		} else if who != store(3) {
+			b.upgrade(who)
+		}
 	}
-	known.Issue(t, found)
+	b.run(time.Minute)
+	if got := b.askAt(0, q); len(want.Readings) == 0 || len(got.Readings) != len(want.Readings) || got.Label == api.Unavailable {
+		t.Errorf("of %d rows it has %d, and is %s", len(want.Readings), len(got.Readings), got.Label)
+	}
 }
