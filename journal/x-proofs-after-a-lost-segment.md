@@ -37,4 +37,4 @@ That alone would hide the real loss of a past that begins in a stop. So the sear
 
 **Cost.** Until such a subregion has sealed, each check reads up to two more pages of each other subregion.
 
-**Tests.** `TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory`, `TestLostHistoryThatBeginsInAStopRaisesAnAlarm` and `TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm`.
+**Tests.** `TestASubregionThatBeganWhileTheNetworkWasOffHasLostNoHistory`, `TestLostHistoryOfANetworkThatWasStartedLateRaisesAnAlarm`, `TestLostHistoryThatBeginsInAStopRaisesAnAlarm` and `TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm`.

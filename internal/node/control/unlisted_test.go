@@ -138,3 +138,23 @@ func TestAnAddedSubregionsHistoryThatIsLostWithItsListRaisesAnAlarm(t *testing.T
 		t.Errorf("alarms: %+v", b.alarms(0))
 	}
 }
+
+func TestLostHistoryOfANetworkThatWasStartedLateRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, sealsSoon, oneReplica)
+	clear(b.nodes)
+	b.work, b.unacknowledged = nil, nil
+	b.now = b.now.Add(2 * sealedWithin)
+	for _, who := range b.order {
+		b.start(who, b.disks[who])
+	}
+	b.run(2 * sealedWithin)
+	if all := b.unlistedAlarms(); len(all) > 0 {
+		t.Fatalf("before the loss: %+v", all)
+	}
+	b.loseSubregion2()
+	b.run(time.Minute)
+	if all := b.unlistedAlarms(); len(all) != 1 || !slices.Equal(all[0].Subregions, []int{2}) {
+		t.Errorf("alarms: %+v", b.alarms(0))
+	}
+}
