@@ -11,3 +11,16 @@
 **Tests.** `TestANodeThatHasKeptRestartingIsAvailableSoonAfterItStops`.
 
 **Not chosen.** To let the control center save up more chains would let a captured node make more tips, which every copy keeps for good.
+
+## A node that kept restarting logged nothing
+
+**How it showed.** A model tester saw three neighbouring nodes in a crash loop deliver little. In simulation they logged nothing at all after their first seven starts, for as long as the loop lasted.
+
+**Cause.** The savings were written only with a batch. A start that ended within 6 s wrote none, so the next began with the same debt.
+
+**Fix.** A start that cannot pay for its chain syncs its savings four times a second until it can. It then pays beforehand, so that it logs for the rest of its life.
+Three neighbours with lives of 5 s had 1,497 readings without a receipt after eight minutes, and now have 86. With lives of 2 s it is 1,730 and 491.
+
+**Cost.** Up to 26 more syncs, in a start that follows several quick ones.
+
+**Test.** `TestNeighboursThatKeepRestartingStillStoreMostReadings`.

@@ -39,8 +39,6 @@ type intake struct {
 	flights []*flight
 	// unconfirmed is when the first batch was flushed since a backup last confirmed one, or 0.
 	unconfirmed steady.Time
-	// ration keeps the node's own writes within what the control center will take.
-	ration *catchup.Ration
 	// markAt is when to note again how far adoption has got.
 	markAt steady.Time
 
@@ -49,6 +47,7 @@ type intake struct {
 	recent   [2]recentReports
 	forgetAt steady.Time
 
+	allowance
 	preference
 	outage
 }
@@ -110,7 +109,7 @@ func (n *Node) admissible(encoded []byte) (report.Header, bool) {
 // accepting reports whether the node can log more. A report that it cannot is
 // not acknowledged, so its sensor sends it again.
 func (n *Node) accepting() bool {
-	return !n.stalled(nil) && n.ration.Left(n.now)
+	return !n.stalled(nil) && n.mayLog()
 }
 
 func (n *Node) accept(h report.Header, encoded []byte, via int) {
@@ -168,9 +167,9 @@ func (n *Node) flushBy(h *report.Header) steady.Time {
 }
 
 func (n *Node) intakeDue() steady.Time {
-	due := steady.Never
+	due := n.savingsDue()
 	if len(n.open) > 0 || n.adopting() {
-		due = n.flushAt
+		due = min(due, n.flushAt)
 	}
 	for _, f := range n.flights {
 		due = min(due, f.due)
@@ -179,6 +178,7 @@ func (n *Node) intakeDue() steady.Time {
 }
 
 func (n *Node) tickIntake() {
+	n.tickSavings()
 	if n.now >= n.flushAt {
 		n.takeOverheard()
 		n.takeStrays()

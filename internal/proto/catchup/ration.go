@@ -25,6 +25,9 @@ type Ration struct {
 // Left reports whether more work may begin.
 func (r *Ration) Left(now steady.Time) bool { return r == nil || r.paidAt <= now }
 
+// CoversChain reports whether a WriteRation would be out of debt after paying for a new chain.
+func (r *Ration) CoversChain(now steady.Time) bool { return r.Left(now.Add(-r.price(tipCost))) }
+
 // Spend counts work that has been done.
 func (r *Ration) Spend(now steady.Time, cost int) {
 	if r == nil {

@@ -19,3 +19,21 @@ func TestANodeThatHasKeptRestartingIsAvailableSoonAfterItStops(t *testing.T) {
 	s.expect(from+restarts*apart+15*time.Second, 1, api.Complete, api.GapsExplained)
 	s.expect(from+restarts*apart+90*time.Second, 1, api.Complete)
 }
+
+// No start lasts long enough to pay for its chain, so what each has earned must add up.
+func TestNeighboursThatKeepRestartingStillStoreMostReadings(t *testing.T) {
+	t.Parallel()
+	const restarts, apart, from = 90, 4 * time.Second, time.Minute
+	faults := "faults:\n"
+	for i := range time.Duration(restarts) {
+		for node := range 3 {
+			faults += fmt.Sprintf("- {what: restart, who: storage %d, at: %v}\n", node, from+i*apart)
+		}
+	}
+	s := tell(t, faults)
+	s.runUntil(from + restarts*apart - time.Second)
+	a := s.mustAsk(api.Query{Kind: "pressure", Subregions: []int{1}, Last: 4 * time.Minute})
+	if owed := s.Plan.Sensors[1] / 2 * int(4*time.Minute/s.Plan.Period); len(a.Readings) < owed*2/3 {
+		t.Errorf("%d of about %d readings have come", len(a.Readings), owed)
+	}
+}
