@@ -29,8 +29,10 @@ type Conn struct {
 
 	links      *Links
 	generation int
-	wire       *wire
-	secured    *tls.Conn
+	// restored is set if the peer called, and named any era.
+	restored bool
+	wire     *wire
+	secured  *tls.Conn
 	// session is nil between control processes.
 	session atomic.Pointer[session]
 	// done is closed after the Handler's last call about this connection.

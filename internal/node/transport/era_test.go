@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"testing"
 
 	"example.com/levee/internal/proto/message"
@@ -76,6 +77,48 @@ func TestASurvivorsCertificateOutranksTheRestoredNodesOnlyWhileItIsThere(t *test
 		}
 		if (err != nil) != tc.lasts {
 			t.Errorf("%+v: once it has gone, the restored node gets %v", tc, err)
+		}
+	}
+}
+
+// Such a radio's share is the same in the real network, in a copy for practice, and in a network that was lost and restored.
+func TestACopyThatAnEarlierReleaseRestoredDisplacesNobodyAtARadio(t *testing.T) {
+	const restored = 5000
+	radio := message.Addr{Role: message.Radio}
+	for _, tc := range []struct {
+		radioEra, linked, calling int
+		hangsUp, admitted         bool
+	}{
+		{0, 0, restored, false, false}, {0, 0, restored, true, true}, {0, restored, restored, false, true}, {0, restored, 0, false, true},
+		{restored, restored, copied, true, false}, {restored, restored, restored, false, true},
+	} {
+		ca := must(NewCA())
+		callee := start(t, ca, control0, inEra(tc.radioEra), func(o *Options) { o.Identity = must(ca.Issue(radio)) })
+		listener, taken := callee.ListenForStreams(), make(chan net.Conn, 2)
+		go func() {
+			for stream, err := listener.Accept(); err == nil; stream, err = listener.Accept() {
+				_, _ = stream.Write([]byte{1})
+				taken <- stream
+			}
+		}()
+		call := func(era int) error {
+			caller := start(t, ca, storage0, func(o *Options) { o.KnownEra = era })
+			caller.target.Store(new(callee.address()))
+			stream, err := caller.DialStream(t.Context(), radio)
+			if err == nil {
+				t.Cleanup(func() { _ = stream.Close() })
+				_, err = stream.Read(make([]byte, 1))
+			}
+			return err
+		}
+		if err := call(tc.linked); err != nil {
+			t.Fatal(err)
+		}
+		if first := <-taken; tc.hangsUp {
+			_ = first.Close()
+		}
+		if err := call(tc.calling); (err == nil) != tc.admitted {
+			t.Errorf("%+v: %v", tc, err)
 		}
 	}
 }

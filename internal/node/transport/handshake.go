@@ -70,7 +70,7 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 	if _, err := io.ReadFull(w, first[:]); err != nil || first[0] != preface {
 		return nil, errors.Join(errors.New("the caller is no levee process of this version"), err)
 	}
-	var era int
+	var era namedEra
 	c, err := l.handshake(w, tls.Server(w, l.admittingEra(&era)))
 	if err == nil {
 		err = l.meet(c, era)
@@ -149,7 +149,7 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	w.lead = []byte{preface}
 	config := l.tls.Clone()
 	config.ServerName = ServerName(to)
-	NameEra(config, l.era(to.Role))
+	l.nameEra(config, to.Role)
 	c, err := l.handshake(w, tls.Client(w, config))
 	if err != nil {
 		return nil, errors.Join(err, w.Close())

@@ -57,6 +57,8 @@ type Directory struct {
 	Path string
 	Placement
 	manifest manifest
+	// keptEra is that of the revisions, if the manifest names none.
+	keptEra revision.Era
 }
 
 // ErrNoNetwork is why Open fails on a directory in which none was made.
@@ -76,7 +78,11 @@ func Open(path string) (*Directory, error) {
 	if m.Format < 1 || m.Format > amendedFormat || m.RadioSize < 1 {
 		return nil, fmt.Errorf("%s is in format %d; this version of levee reads formats 1 to %d", path, m.Format, amendedFormat)
 	}
-	return m.at(path)
+	d, err := m.at(path)
+	if err == nil && m.Era == 0 {
+		d.keptEra = d.readKeptEra()
+	}
+	return d, err
 }
 
 func (m manifest) at(path string) (*Directory, error) {
@@ -84,7 +90,8 @@ func (m manifest) at(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{path, Placement{Layout{plan.Under(m.Amendments), m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts), newChanges(m.Changes)}, m}
+	d := &Directory{Path: path, manifest: m,
+		Placement: Placement{Layout{plan.Under(m.Amendments), m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts), newChanges(m.Changes)}}
 	switch {
 	case m.HostCounts != nil:
 		d.hosts, err = someHostsByRole(m.Hosts, m.HostCounts)
@@ -106,7 +113,9 @@ func (d *Directory) After(u Update) *Directory {
 		d.changes.known.Store(new(u.Manifest.Changes))
 	}
 	d = d.entering(u.Manifest.Era)
-	return d.with(u.Manifest.Changes, d.Plan.Under(u.Manifest.Amendments))
+	d = d.with(u.Manifest.Changes, d.Plan.Under(u.Manifest.Amendments))
+	d.keptEra = max(d.keptEra, u.Era)
+	return d
 }
 
 func (d *Directory) with(changes revision.Placement, plan *roster.Plan) *Directory {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,27 @@ var ErrOtherEra = errors.New("this directory is not that of the network which ru
 
 // Era returns that of the restore which made the directory, or 0 if none did or an earlier release's did.
 func (d *Directory) Era() revision.Era { return d.manifest.Era }
+
+// KnownEra is Era, or else that of the directory's revisions, which an earlier release's restore has written too.
+// A share with no storage or control process has none.
+func (d *Directory) KnownEra() revision.Era { return cmp.Or(d.manifest.Era, d.keptEra) }
+
+// readKeptEra passes over damaged files, which whoever needs them reports.
+func (d *Directory) readKeptEra() (era revision.Era) {
+	paths := []string{d.File(revisionsFile)}
+	if processes := d.On(d.manifest.Share); d.manifest.Share != "" {
+		if i := slices.IndexFunc(processes, HasStore); i >= 0 {
+			k, _ := d.ReadKeys(processes[i])
+			era, paths = revision.LastEra(k.Revisions), append(paths, d.FileOf(processes[i], revisionsFile))
+		}
+	}
+	for _, path := range paths {
+		var kept []revision.Signed
+		_ = files.ReadJSON(path, &kept)
+		era = max(era, revision.LastEra(kept))
+	}
+	return era
+}
 
 // Descent returns the eras through which the directory has come, or nil if it does not say.
 func (d *Directory) Descent() revision.Descent { return d.manifest.Descent }

@@ -1,11 +1,13 @@
 package deploy
 
 import (
+	"crypto/tls"
 	"errors"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -132,6 +134,42 @@ func TestOnlyAMachineOfNoLaterEraGetsALine(t *testing.T) {
 	}
 	if got := a.askThrough(a.Wanted[1]); got != "real" {
 		t.Errorf("the call is answered by %q", got)
+	}
+}
+
+// asEarlierRestore takes out of a directory's manifest what an earlier release's restore did not write.
+func (a authority) asEarlierRestore(d *Directory) *Directory {
+	m := d.manifest
+	m.Era, m.Descent = 0, nil
+	a.must(files.RewriteChecked(d.File(ManifestFile), m))
+	d, err := Open(d.Path)
+	a.must(err)
+	return d
+}
+
+func TestAMachineThatAnEarlierReleaseRestoredGetsALineOnlyInItsOwnNetwork(t *testing.T) {
+	a, _ := newExchange(t)
+	real, err := Open(a.Dir)
+	a.must(err)
+	restored, err := real.Restore(t.Context(), t.TempDir(), ReadField, fillWithAFile)
+	a.must(err)
+	shareOf := func(host string) *Directory {
+		share, err := Open(restored.SharePath(host))
+		a.must(err)
+		return a.asEarlierRestore(share)
+	}
+	machine := shareOf("m1")
+	if machine.Era() != 0 || machine.KnownEra() != restored.Era() || a.asEarlierRestore(restored).KnownEra() != restored.Era() {
+		t.Errorf("the share is of era %d, and knows of %d", machine.Era(), machine.KnownEra())
+	}
+	if line, err := machine.Line(t.Context()).open(t.Context(), a.Wanted[0]); err == nil {
+		_ = line.Close()
+		t.Error("the copy's machine has opened a line at the real switchboard")
+	}
+	named := new(tls.Config)
+	transport.NameEra(named, int(machine.KnownEra()))
+	if _, err := shareOf("replica").proveSwitchboard(&tls.ClientHelloInfo{SupportedProtos: named.NextProtos}); err != nil {
+		t.Errorf("its own switchboard says: %v", err)
 	}
 }
 

@@ -154,7 +154,7 @@ func (l *Line) open(ctx context.Context, at Host) (net.Conn, error) {
 	}
 	// The default, a hybrid with ML-KEM, would double the handshake's bytes.
 	config.NextProtos, config.CurvePreferences = []string{lineProtocol}, []tls.CurveID{tls.X25519}
-	transport.NameEra(config, int(l.dir.Era()))
+	transport.NameEra(config, int(l.dir.KnownEra()))
 	socket := &net.Dialer{Timeout: routeTimeout, KeepAliveConfig: whileIdle, Control: func(_, _ string, raw syscall.RawConn) error {
 		return errors.Join(transport.FitCarrier(raw), giveUpUnacknowledged("", "", raw))
 	}}

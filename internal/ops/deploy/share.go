@@ -170,7 +170,7 @@ func (w shareWriter) write(host, path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	share := &Directory{path, w.Placement, u.Manifest}
+	share := &Directory{Path: path, Placement: w.Placement, manifest: u.Manifest}
 	return share, errors.Join(
 		share.writeKeys(w.issuer, w.processes[host]),
 		files.WriteChecked(share.File(machineFile), u.Machine),

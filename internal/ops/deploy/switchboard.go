@@ -61,7 +61,7 @@ func (s *Switchboard) Attach(ctx context.Context, server *http.Server) {
 
 // proveSwitchboard returns the settings for a machine that opens a line. Those admit it to nothing else.
 func (d *Directory) proveSwitchboard(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if era, err := transport.EraNamed(hello); err != nil || era > int(d.Era()) || d.Descent().Excludes(era) { // it would displace the real machine's line
+	if era, err := transport.EraNamed(hello); err != nil || era > int(d.KnownEra()) || d.Descent().Excludes(era) { // it would displace the real machine's line
 		return nil, errors.Join(ErrOtherEra, err)
 	}
 	var own transport.Identity

@@ -25,7 +25,7 @@ func (p *Process) APIListener() (net.Listener, error) {
 
 // Links prepares the process's links, and listens if the handler takes calls.
 func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
-	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Era: p.eraTowards, Foreign: p.foreignEra, Log: p.Log}
+	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Era: p.eraTowards, KnownEra: int(p.KnownEra()), Foreign: p.foreignEra, Log: p.Log}
 	if p.Launch.Backhaul != (backhaul.Link{}) {
 		o.Detour = backhaul.Imitate(p.Launch.Backhaul)
 	}

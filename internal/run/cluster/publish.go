@@ -19,7 +19,7 @@ func (c *Cluster) Info() deploy.Info {
 	if r := c.renewal.Load(); r != nil {
 		info.CA = r.CA
 	}
-	info.Era = int(c.Directory().Era())
+	info.Era = int(c.Directory().KnownEra())
 	if access := c.readAccess(); access != nil {
 		info.Era = max(info.Era, access.Era)
 		info.Token, info.ViewerToken, info.Generations = access.Token, access.ViewerToken, access.Generations

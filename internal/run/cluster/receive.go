@@ -69,7 +69,8 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	}
 	c.switchboard.Attach(c.ctx, server)
 	go func() {
-		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: c.Directory().ProveMachine}))
+		prove := func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return c.Directory().ProveMachine(hello) }
+		_ = server.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: prove}))
 	}() // ends with the next line
 	context.AfterFunc(c.ctx, func() { _ = server.Close() })
 	return server
