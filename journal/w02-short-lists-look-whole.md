@@ -22,7 +22,7 @@ So lists name a subregion in `unreachable` while a replica and one of its holder
 | The two disks | Now |
 |---|---|
 | Two replicas of three or more | The holders stand in for only one replica that cannot be compared |
-| Two replicas, of which one then lost its disk, or went back to an earlier copy | Open: see below |
+| Two replicas, of which one then lost its disk, or went back to an earlier copy | They stand in for none while a replica on a new or copied disk has yet to meet the others: see below |
 | A replica and a process of the next shard | Only a replica's disk confirms a record |
 | Processes of two shards, for a revision | The operator log names both shards' subregions while a process of each is down |
 
@@ -32,8 +32,17 @@ Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAnotherSh
 
 **A fix that was undone.** For the second row, a replica doubted its lists from its start until it had met every other. An older disk looks just like a restart, so after any power cut that one control machine did not come back from,
 `levee alarms` and `levee actions` exited with 1, and no backup could exit with 0. That breaks the promise that any one control process may fail, and it stopped the cases that had first shown this bug and L13.
-Doubting only an empty disk still stopped the first. The bug is the lesser: it takes all three holders out, and then both confirming disks gone. `TestKnownIssueAListLacksWhatOnlyAReplicaThatIsDownStillHas` shows it.
-A way that is left to try: have two replicas that confirm a record leave a mark on any storage node that they still reach.
+
+**The second row, again.** A restart and a copy differ outside the store: no program can copy a file's change time. So a store has an empty file whose change time is its *origin*. A log whose change time is later than its date shows a tool that put back only what differed.
+A replica stores its origin once it has met all the others, and until then tells them that it has not. A restart on its own disk costs nothing.
+
+The cost is that lists name a shard's subregions while one replica is down and another has been wiped, rebuilt, moved or restored since they last met. That is two failures, and nothing that is left can tell whether the two had confirmed something alone.
+A store of an earlier release counts as a copy until its first meeting, and so does one whose files have had their owner or mode changed. Each word about an office log has one more byte.
+Tests: `TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway`, `TestAReplicaThatStartsWithoutItsTwinGivesWholeLists` and `TestOnlyACopyOfAStoreHasAnotherOrigin`.
+
+**No fix is possible** for a snapshot of a whole volume, which keeps change times. In one history both replicas lose power at some moment, and one comes back. In the other they are cut off from storage at that moment and confirm an action; one then dies, and the other goes back to a snapshot of that moment.
+Every disk that can be read is the same in both, so a mark on a storage node would not help either. The list must be whole in the first, since any one process may fail, and two control disks must do in the second.
+Storage could show that an older snapshot is old, if every node recorded when it last heard of each replica. That was not built: followers do not talk to nodes, and the case above would stay. `TestKnownIssueAListLacksWhatASnapshotOfAVolumeHasTakenBack`.
 
 **One control disk and one holder.** A model tester of the fixes confirmed an action on one replica and one holder, and then wiped the replica while that holder was down. The replicas and the two other holders were taken for enough. A twin that had been cut off vouched for the list too, on a comparison from before the cut.
 The replicas now stand in for a holder only if each has had the records whole since its start, or one had them whole within the last 3 s and has not been away.

@@ -33,6 +33,8 @@ type bench struct {
 	order []message.Addr
 	disks map[message.Addr]*disk.Memory
 	work  []func()
+	// origins counts the copies that have been put in the place of each disk.
+	origins map[message.Addr]uint64
 	// firstKeys is nil if the storage nodes' follow from the authority's.
 	firstKeys *keys.Public
 	// signers has the keys of storage nodes that have been rekeyed, or that have firstKeys.
@@ -74,7 +76,7 @@ func newBench(t *testing.T, adjust ...func(*roster.Config)) *bench {
 		t.Fatal(err)
 	}
 	b := &bench{t: t, plan: plan, authority: keys.Authority{Secret: keys.Secret{1}}, now: plan.Start - 1,
-		nodes: map[message.Addr]message.Node{}, disks: map[message.Addr]*disk.Memory{},
+		nodes: map[message.Addr]message.Node{}, disks: map[message.Addr]*disk.Memory{}, origins: map[message.Addr]uint64{},
 		mute: map[roster.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}
 	b.ring = b.authority.Ring()
 	for s := range plan.Subregions() {
@@ -125,7 +127,7 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 	}
 	if who.Role == message.Control {
 		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Public: b.firstKeys,
-			Incarnation: b.starts, Disk: d, Out: outlet{b, who}, Wall: b.wall, Grace: b.grace,
+			Incarnation: b.starts, Disk: d, Origin: b.origins[who], Out: outlet{b, who}, Wall: b.wall, Grace: b.grace,
 			Monotonic: func() steady.Time { return steady.Start.Add(b.now.Sub(b.plan.Start)) }})
 	} else {
 		own := b.authority.Storage(who.Index)
@@ -145,6 +147,12 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 	}
 	b.nodes[who], b.disks[who] = node, d
 	b.connect(who)
+}
+
+// putBack starts a process on a copy of its files. To start it on an earlier disk is like a snapshot of its whole volume.
+func (b *bench) putBack(who message.Addr, d *disk.Memory) {
+	b.origins[who]++
+	b.start(who, d)
 }
 
 // connect makes a process's links anew.

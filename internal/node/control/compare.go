@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
@@ -23,6 +24,7 @@ type comparer struct {
 	wipes   *wipes
 	gossip  *catchup.Gossip
 	startup *startup
+	disk    disk.Disk
 
 	// of covers the followed subregions.
 	of []comparison
@@ -33,6 +35,8 @@ type comparer struct {
 	awayAt steady.Time
 	// meetUntil is a while after a replica's link last came up.
 	meetUntil steady.Time
+	// origin is the disk's, until metKey has it.
+	origin []byte
 }
 
 type comparison struct {
@@ -42,6 +46,8 @@ type comparison struct {
 	recovered bool
 	// stocked is set unless the process started with none of the subregion's logs, and has never had them whole.
 	stocked bool
+	// met is set once it has whatever the process may have confirmed with another replica on an earlier disk.
+	met bool
 	// level has each peer's word from when its office log was last the same.
 	level map[*peer]levelWord
 }
@@ -53,13 +59,14 @@ type levelWord struct {
 
 // assembleComparison makes the parts that know what has been read, and gives them to those that ask.
 func (n *Node) assembleComparison() error {
-	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip, startup: &n.startup}
+	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip, startup: &n.startup, disk: n.Disk}
 	for _, sub := range n.layout.subregions {
 		n.comparer.of = append(n.comparer.of, comparison{stocked: len(sub.data.Vector()) > 0, level: map[*peer]levelWord{}})
 	}
 	n.wipes = wipes{plan: n.Plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, probes: &n.probes, peers: &n.peers, office: &n.office, comparer: &n.comparer}
 	n.peers.comparer, n.intake.wipes, n.assessor.wipes = &n.comparer, &n.wipes, &n.wipes
 	n.follower.startup = &n.startup
+	n.comparer.loadMet(n.Origin)
 	return n.wipes.load()
 }
 
@@ -72,6 +79,7 @@ func (c *comparer) tick() {
 	for _, sub := range c.layout.subregions {
 		c.whole(sub)
 	}
+	c.saveMet()
 	c.wipes.saveIfDue()
 }
 
@@ -95,7 +103,7 @@ func (c *comparer) tell() (all []message.OfficeState) {
 	}
 	for _, sub := range c.layout.subregions {
 		state := c.state(sub)
-		all = append(all, message.OfficeState{Digest: recordsDigest(sub), Compared: state.recovered, Stocked: state.stocked, Unbroken: c.unbroken(state)})
+		all = append(all, message.OfficeState{Digest: recordsDigest(sub), Compared: state.recovered, Stocked: state.stocked, Unbroken: c.unbroken(state), Unmet: !state.met})
 	}
 	return all
 }
@@ -160,6 +168,7 @@ func (c *comparer) whole(sub *subregion) bool {
 			recovered, unbroken = recovered && word.Compared, unbroken || word.Unbroken
 		}
 	}
+	state.met = state.met || replicas || c.startup.sawBeginning(sub)
 	whole := read == len(sub.holders) || replicas && (recovered || unbroken) || most && present || c.unborn(sub)
 	if whole {
 		state.wholeAt, state.recovered, state.stocked = now, true, true

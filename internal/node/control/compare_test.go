@@ -45,6 +45,9 @@ func TestRecordsAreInDoubtUntilTheyHaveBeenRead(t *testing.T) {
 	b.kill(center(1))
 	b.heal()
 	b.run(5 * time.Second)
+	b.requireDoubt("with the holders' records, and its twin down", 0, true)
+	b.start(center(1), b.afterPowerCut(center(1)))
+	b.run(5 * time.Second)
 	b.requireDoubt("with the records", 0, false)
 }
 

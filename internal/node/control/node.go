@@ -36,7 +36,9 @@ type Options struct {
 	// Incarnation must be fresh and random at every start.
 	Incarnation signedlog.Incarnation
 	Disk        disk.Disk
-	Out         message.Sender
+	// Origin stays the same from one start to the next, unless Disk is a copy of what the process wrote.
+	Origin uint64
+	Out    message.Sender
 	// Wall and Grace are for a process that can be overloaded, and may be nil. Wall reads the
 	// clock, and Grace says how much of a reply's lateness may be this process's own doing.
 	Wall  func() roster.Time

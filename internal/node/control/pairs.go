@@ -1,19 +1,51 @@
 package control
 
-import "example.com/levee/internal/proto/steady"
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/steady"
+)
 
 // While storage is out, two replicas confirm a record between them. No holder has it until one of them reaches storage
-// again. So the holders stand in for only one replica that cannot be compared.
+// again. So the holders stand in for only one replica that cannot be compared, and only if the rest have kept what
+// they confirmed with it. One whose disk is new, or a copy, has not until it has met every other on that disk.
 
-// mayBeAmongReplicas reports whether two replicas that have not been compared may have confirmed a record.
-func (c *comparer) mayBeAmongReplicas(sub *subregion) bool {
-	unread := 0
-	for _, p := range c.peers.answeringFor(sub) {
-		if _, level := c.levelWith(p, sub); !level || c.gossip.MayHaveMore(p.addr) {
-			unread++
+// metKey holds the origin of the disk on which the process has met every replica.
+var metKey = []byte("Met")
+
+func (c *comparer) loadMet(origin uint64) {
+	if c.origin = binary.BigEndian.AppendUint64(nil, origin); bytes.Equal(c.disk.Get(metKey), c.origin) {
+		c.origin = nil
+		for i := range c.of {
+			c.of[i].met = true
 		}
 	}
-	return unread > 1 && !c.unborn(sub)
+}
+
+// saveMet writes after the records that the meeting brought, so no power cut keeps the one and loses the others.
+// It needs no sync, since a process that loses it only doubts.
+func (c *comparer) saveMet() {
+	if c.origin != nil && !slices.ContainsFunc(c.layout.ownedSubregions(), func(sub *subregion) bool { return !c.state(sub).met }) {
+		c.disk.Write(disk.Change{Key: metKey, Value: c.origin})
+		c.origin = nil
+	}
+}
+
+// mayBeAmongReplicas reports whether a replica that has not been compared may have confirmed
+// a record with another such, or with one that has since lost it.
+func (c *comparer) mayBeAmongReplicas(sub *subregion) bool {
+	unread, unmet := 0, !c.state(sub).met
+	for _, p := range c.peers.answeringFor(sub) {
+		if word, level := c.levelWith(p, sub); !level || c.gossip.MayHaveMore(p.addr) {
+			unread++
+		} else {
+			unmet = unmet || word.Unmet
+		}
+	}
+	return (unread > 1 || unread == 1 && unmet) && !c.unborn(sub)
 }
 
 // connected has the logs compared sooner for a while, since lists are in doubt until they have been.

@@ -47,13 +47,45 @@ func TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether(t *testing.T) {
 	b.requireDoubt("with one of the two", 2, false)
 }
 
-// Both disks that confirmed the action are gone, one of them for now.
-func TestKnownIssueAListLacksWhatOnlyAReplicaThatIsDownStillHas(t *testing.T) {
+func TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway(t *testing.T) {
+	for _, replicas := range []int{2, 3} {
+		b := running(t, func(c *roster.Config) { c.Replicas = replicas })
+		earlier := b.disks[center(1)].Copy(0)
+		b.split(center(0), center(1))
+		b.confirmedOrder(21, api.VerbRetire)
+		b.kill(center(0))
+		b.start(center(1), disk.NewMemory())
+		b.heal()
+		b.run(20 * time.Second)
+		b.requireDoubt("after the wipe", replicas-1, true)
+		b.start(center(1), b.afterPowerCut(center(1)))
+		b.run(20 * time.Second)
+		b.requireDoubt("after a restart on the new disk", replicas-1, true)
+		b.putBack(center(1), earlier)
+		b.run(20 * time.Second)
+		b.requireDoubt("on an earlier disk", replicas-1, true)
+		b.start(center(1), b.afterPowerCut(center(1)))
+		b.run(20 * time.Second)
+		b.requireDoubt("after a restart on the earlier disk", replicas-1, true)
+		b.start(center(0), b.afterPowerCut(center(0)))
+		b.run(10 * time.Second)
+		b.kill(center(0))
+		b.run(10 * time.Second)
+		b.requireDoubt("once the other has been back", replicas-1, false)
+		b.start(center(1), b.afterPowerCut(center(1)))
+		b.run(10 * time.Second)
+		b.requireDoubt("after a restart since then", replicas-1, false)
+	}
+}
+
+// To all that are left, this is a power cut at the start of the outage, after which one replica has stayed down.
+func TestKnownIssueAListLacksWhatASnapshotOfAVolumeHasTakenBack(t *testing.T) {
 	b := running(t)
+	earlier := b.disks[center(1)].Copy(0)
 	b.split(center(0), center(1))
 	b.confirmedOrder(21, api.VerbRetire)
 	b.kill(center(0))
-	b.start(center(1), disk.NewMemory())
+	b.start(center(1), earlier)
 	b.heal()
 	b.run(20 * time.Second)
 	var found string

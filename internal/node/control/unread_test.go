@@ -70,6 +70,7 @@ func TestNoChallengeIsAboutAPeriodThatHasExpired(t *testing.T) {
 
 func TestTheOperatorLogIsInDoubtWhileAHolderHasMoreRevisions(t *testing.T) {
 	r := newRevisedRig(t)
+	r.comparer.state(r.sub).met = true // its twin is silent
 	r.agree(1, 3)
 	r.tell(2, message.Message{Revisions: &revision.Note{Count: 1}})
 	if len(r.RecordsInDoubt([]int{2})) == 0 {

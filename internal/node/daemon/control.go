@@ -70,7 +70,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	go limitMemory(ctx)
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
-		Incarnation: newIncarnation(), Disk: d.disk, Out: d.board, Log: o.Log,
+		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
 		Wall: d.now, Monotonic: steadyNow, Grace: d.lag.grace, Swamped: d.swamped,
 	})
 	if err != nil {

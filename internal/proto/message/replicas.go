@@ -58,6 +58,8 @@ type OfficeState struct {
 	Compared, Stocked bool
 	// Unbroken is set if it found the copy whole a moment ago.
 	Unbroken bool
+	// Unmet is set while its disk is new or a copy, and it has not compared this log with every replica's.
+	Unmet bool
 }
 
 // Audited says that a primary has signed for its rows, so that no other replica need ask.

@@ -132,6 +132,7 @@ func (m machine) Wipe() error {
 func (m machine) Rollback() error {
 	p := m.process
 	p.disk, p.credentials.kept = p.snapshot.Copy(0), p.credentials.snapshot
+	p.rollbacks++
 	if p.engine != nil {
 		return p.engine.rollback()
 	}

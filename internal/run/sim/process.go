@@ -46,6 +46,7 @@ type process struct {
 
 	credentials    credentials
 	disk, snapshot *disk.Memory
+	rollbacks      uint64
 	lastSync       roster.Time
 	// engine is set if the node runs on the real storage engine. disk then mirrors that.
 	engine *engine

@@ -42,7 +42,8 @@ type Options struct {
 // Disk implements disk.Disk.
 type Disk struct {
 	store
-	db *pebble.DB
+	db     *pebble.DB
+	origin uint64
 
 	// writing keeps writes in the order of their numbers.
 	writing   sync.Mutex
@@ -70,6 +71,11 @@ type store struct {
 // Pebble writes the log it replays into synced tables.
 func Open(dir string, o Options) (*Disk, error) {
 	s := store{dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Log, slog.New(slog.DiscardHandler)), o.Fail, o.SetAside}
+	if o.FS == nil {
+		if err := dropCopiedOrigin(dir); err != nil {
+			return nil, fmt.Errorf("opening %s: %w", dir, err)
+		}
+	}
 	d, err := s.open(func(options *pebble.Options) {
 		if o.Interfere != nil {
 			options.FS = interfering(options.FS, o.Interfere)
@@ -81,6 +87,11 @@ func Open(dir string, o Options) (*Disk, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if o.FS == nil {
+		if d.origin, err = originOf(dir); err != nil {
+			return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, d.Close()))
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	d.stopScrub = cancel
