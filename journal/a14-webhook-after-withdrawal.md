@@ -19,4 +19,6 @@ therefore salts that alarm's ids with what it has said, so that the notice after
 **An independent try** read the corrections against restarts, refusals and merges, and found no false last word but the one that is left above. Nothing that survives knows what was said, and a receiver cannot be asked.
 
 **No fix is possible** for that. In one history a replica is cut off, announces an alarm and loses its disk. In the other it is cut off, sees nothing and loses its disk. All that survives is the same, so it cannot name the alarm in one and not in the other.
+A replica with a new disk could send an event that lists every open alarm, so that the receiver closes the rest. But no receiver that follows the manual acts on that, and its last word would stay false.
+Nor can the replica close every id that it may have used: one that is cut off numbers by the second, and the receiver would hear of alarms that never were.
 To announce only what is on two disks would keep a flood back when one process is all that is left. `TestKnownIssueAWordIsNotCorrectedOnceItsDiskIsLost`.

@@ -16,8 +16,11 @@ So a process now counts on only while it hears every other replica, and has been
 `TestReplicasThatCannotHearEachOtherGiveTwoAlarmsTwoIDs`, `TestAReplicaOnAnOldDiskReusesNoIDThoughItsHoldersAreAsOld`.
 A replica still counts on in a cut's first second. By the time of a separate episode the other has stopped counting: `TestAnAlarmRaisedAsACutBeginsKeepsItsID`.
 
-**Left.** If every disk that had an alarm's record is lost or put back, the network cannot tell that from a history without the alarm, and counts on. `TestKnownIssueAnIDIsUsedAgainOnceEveryDiskIsPutBack`.
+**A third fix.** If every disk that had an alarm's record was lost or put back, as after a restore, the network could not tell that from a history without the alarm, and counted on. But a replica loses records only when it starts, and counts grow more slowly than seconds.
+So the count goes on from the network's age at the latest start of any replica, which each knows from the others' signs of life. Replicas still agree on the next id without a word about it, which they would not if every id named its own time.
+The cost is that numbers jump after a control process has started again: `node-down-2-1` may be followed by `node-down-2-86401`. A start in the network's first 15 s counts as its beginning.
+`TestNoIDIsUsedAgainOnceEveryDiskIsPutBack`, `TestNoIDIsUsedAgainOnceItsOnlyDiskIsLost`.
 
 **Tests.** `TestWhatLateRecordsUndoIsCorrectedOnce`, `TestAReplicaThatCannotReadTheRecordsReusesNoID` and those in `alarm/number_test.go`.
 
-**An independent try** read the numbering, and found nothing new. To end what is left, every id would have to name its time.
+**An independent try** read the numbering before the third fix, and found nothing new.

@@ -24,12 +24,12 @@ func datedNumber(ev *Event, taken map[int]bool) int {
 }
 
 // Number gives a new event its Number, if it opens an episode. current says that the log
-// lacks no records that others may have written.
-func (l *Log) Number(ev *Event, current bool) {
+// lacks no records that others may have written, but for some that are lost, whose counts were no higher than lost.
+func (l *Log) Number(ev *Event, current bool, lost int) {
 	if ev.Number = 0; ev.Step != Raise || ev.Sequel {
 		return
 	}
-	taken, last := map[int]bool{}, 0
+	taken, last := map[int]bool{}, lost
 	for _, e := range l.Episodes() {
 		if e.Kind != ev.Kind {
 			continue

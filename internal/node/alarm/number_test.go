@@ -20,7 +20,7 @@ func atMinute(m int) roster.Time { return roster.TimeOf(time.Unix(1_800_000_000+
 
 func (s scribe) write(minute int, step Step) {
 	ev := Event{At: atMinute(minute), Step: step, Finding: Finding{Kind: api.NodeDown}}
-	s.Number(&ev, s.current)
+	s.Number(&ev, s.current, 0)
 	s.Add(ev)
 }
 

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // The keeper is given every other clock that the process meets: a storage node's
@@ -21,6 +22,9 @@ func (l *links) compareClock(node *storageNode, took time.Duration, theirs roste
 // compareClock takes a peer's time, or the zero PeerClock if it has fallen silent.
 func (ps *peers) compareClock(from *peer, c message.PeerClock) {
 	index, took := slices.Index(ps.all, from), ps.clock.Steady().Sub(c.Echo)
+	if c.Sent != 0 {
+		from.began = ps.clock.Steady().Add(-c.Sent.Sub(steady.Start))
+	}
 	if from.echo = c.Sent; c.Echo == 0 || took < 0 {
 		ps.clock.ForgetPeer(index)
 		return

@@ -26,6 +26,20 @@ func (c *comparer) current(sub *subregion) bool {
 	return state.wholeAt != 0 && now.Sub(state.wholeAt) < currentFor
 }
 
+// lostCount returns a count that no alarm can have passed whose records are gone from every disk. A replica loses records
+// only at a start, and alarms of one kind come less often than once a second. So it is the network's age in seconds at the latest start of a replica.
+func (c *comparer) lostCount(sub *subregion) int {
+	began := steady.Start
+	for _, p := range c.peers.answeringFor(sub) {
+		began = max(began, p.began)
+	}
+	age := c.clock.Date().Sub(c.startup.plan.Start) - c.clock.Steady().Sub(began)
+	if age < settleAfter {
+		return 0 // it started with the network
+	}
+	return int(age / time.Second)
+}
+
 // heard notes a message from a peer.
 func (p *peer) heard(now steady.Time) {
 	if p.heardAt == 0 || now.Sub(p.heardAt) >= heartbeat {

@@ -8,7 +8,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -94,7 +93,7 @@ func idsOfTwoOutages(t *testing.T, replicas ...[]int) (ids []string) {
 
 func TestAReplicaOnAnOldDiskReusesNoIDThoughItsHoldersAreAsOld(t *testing.T) {
 	t.Parallel()
-	if ids := idsOfTwoOutages(t, []int{0, 1}, []int{1}); ids[0] != "node-down-2-1" || ids[1] == ids[0] {
+	if ids := idsOfTwoOutages(t, []int{0, 1}, []int{1}); ids[0] != "node-down-2-30" || ids[1] == ids[0] {
 		t.Error(ids)
 	}
 }
@@ -121,13 +120,37 @@ func TestReplicasThatCannotHearEachOtherGiveTwoAlarmsTwoIDs(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnIDIsUsedAgainOnceEveryDiskIsPutBack(t *testing.T) {
+func TestNoIDIsUsedAgainOnceEveryDiskIsPutBack(t *testing.T) {
 	t.Parallel()
-	found := ""
 	if ids := idsOfTwoOutages(t, []int{0, 1}, []int{0, 1}); ids[0] == ids[1] {
-		found = "both are " + ids[0]
+		t.Error(ids)
 	}
-	known.Issue(t, found)
+}
+
+// The twin has run all along, and has had no word of the first alarm.
+func TestNoIDIsUsedAgainOnceItsOnlyDiskIsLost(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	d := b.afterPowerCut(store(2))
+	b.kill(store(2))
+	b.run(5250 * time.Millisecond)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(0) || to == center(0) {
+			return nil
+		}
+		return m
+	}
+	b.run(time.Second)
+	first := b.newestID(0, api.NodeDown)
+	b.start(center(0), disk.NewMemory())
+	b.start(store(2), d)
+	b.heal()
+	b.run(5 * time.Minute)
+	b.kill(store(2))
+	b.run(30 * time.Second)
+	if one, other := b.newestID(0, api.NodeDown), b.newestID(1, api.NodeDown); first != "node-down-2-1" || one == first || other != one {
+		t.Errorf("the first was %s, and the second is %s and %s", first, one, other)
+	}
 }
 
 // For a heartbeat after it is cut off, a replica still counts on. The other then sees a second outage of the same node.

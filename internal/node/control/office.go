@@ -123,7 +123,7 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 	// An operator's action keeps the time at which it was given.
 	if r.Event != nil && r.Action == nil {
 		sub.alarms.Order(r.Event)
-		sub.alarms.Number(r.Event, o.peers.comparer.current(sub))
+		sub.alarms.Number(r.Event, o.peers.comparer.current(sub), o.peers.comparer.lostCount(sub))
 		r.Event.Stretches = o.plan.Stretches.Holding(sub.index)
 		o.placeSuspects(sub.index, r.Event)
 	}
