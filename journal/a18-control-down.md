@@ -37,3 +37,16 @@ starting too: with the network, or under a new plan. A process that also lacks m
 **Cost.** The header.
 
 **Tests.** `TestATwinThatRestartsBetweenTwoAskingsIsNotLeftToWatch` and `TestASilenceCountsFromItsStartThoughAnotherWasToTellOfIt`.
+
+## Always a little late
+
+**How it showed.** A model tester of the fixes timed the alarm at 6.6 to 7.9 s, against the manual's 5.
+
+**Cause.** The silence counted from the first request that had failed, which came up to 3 s late and could take over a second to fail. The alarm then waited for another to fail.
+
+**Fix.** It counts from the last answer, or the last word on the processes' own link. A silent process is asked five times a second for 10 s, and a request that is still open when the alarm falls due does not hold it up.
+
+**Cost.** The next shard's processes are asked once a second, not every 3 s. Of a process with which it shares no link, a watcher knows only the last answer, so an outage a little shorter than 5 s can have an alarm.
+
+**Tests.** `TestASilenceCountsFromTheLastWordAndNotFromWhenItIsNoticed` and `TestAProcessThatHangsHasItsAlarmBeforeTheRequestIsGivenUp`.
+`TestAnotherControlsAlarmOpensAndClosesFiveSecondsAfterEachChange` had counted from the first failed request, and now demands the alarm a second sooner.

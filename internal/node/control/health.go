@@ -34,6 +34,15 @@ func (h *health) outFor(now roster.Time, d time.Duration) bool {
 	return !h.well && now.Sub(h.since) >= d
 }
 
+// controlHealth is that of another control process.
+type controlHealth struct {
+	health
+	answeredAt roster.Time
+}
+
+// ControlDownAfter is for how long a control process must have been silent to have an alarm.
+const ControlDownAfter = downAfter
+
 const (
 	levelImpaired = alarm.LevelImpaired
 	levelDown     = alarm.LevelDown
@@ -51,12 +60,13 @@ type watcher struct {
 	dangerMonitor *dangerMonitor
 	startup       *startup
 	office        *office
+	peers         *peers
 	assessor      *assessor
 
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[message.Addr]api.Vitals
 	// controls are the other control processes that this one is told of, by index.
-	controls map[int]*health
+	controls map[int]*controlHealth
 }
 
 // watchNode raises an alarm while a subregion's storage node is down or impaired.
@@ -115,12 +125,22 @@ func (n *Node) MissedControl(now roster.Time, index int) {
 	n.watcher.observeControl(index, false)
 }
 
-func (w *watcher) observeControl(index int, answers bool) *health {
+// observeControl dates a silence from the process's last answer, or from its last word on a link if that came later.
+func (w *watcher) observeControl(index int, answers bool) *controlHealth {
 	if w.controls[index] == nil {
-		w.controls[index] = new(health)
+		w.controls[index] = new(controlHealth)
 	}
-	w.controls[index].observe(w.clock.Now(), answers)
-	return w.controls[index]
+	other, at := w.controls[index], w.clock.Now()
+	if answers {
+		other.answeredAt = at
+	} else if other.well {
+		at = max(other.answeredAt, w.startup.blindAt)
+		if p := w.peers.find(message.ControlAddr(index)); p != nil && p.heardAt != 0 {
+			at = max(at, w.clock.Now().Add(p.heardAt.Sub(w.clock.Steady())))
+		}
+	}
+	other.observe(at, answers)
+	return other
 }
 
 func (w *watcher) watchControl(index int, answers bool) {

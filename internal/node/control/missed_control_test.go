@@ -23,3 +23,19 @@ func TestASilenceCountsFromItsStartThoughAnotherWasToTellOfIt(t *testing.T) {
 		t.Errorf("alarms: %+v", all)
 	}
 }
+
+func TestASilenceCountsFromTheLastWordAndNotFromWhenItIsNoticed(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	b.control(0).SawControl(b.now, 1, true)
+	b.run(900 * time.Millisecond)
+	b.kill(center(1))
+	b.run(2 * time.Second)
+	for silent := 2 * time.Second; silent < 6*time.Second; silent += 100 * time.Millisecond {
+		b.control(0).SawControl(b.now, 1, false)
+		if all := b.alarmsOfKind(api.ControlDown); (len(all) > 0) != (silent >= 5*time.Second) {
+			t.Fatalf("after %v: %+v", silent, all)
+		}
+		b.run(100 * time.Millisecond)
+	}
+}

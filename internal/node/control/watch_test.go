@@ -280,7 +280,7 @@ func TestAnotherControlsAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing
 	for seconds := range 30 {
 		r.SawControl(r.now(), 1, seconds < 3 || seconds >= 20)
 		e := r.layout.keeper().alarms.Latest(api.ControlDown)
-		if open := e != nil && e.Open(); open != (seconds >= 8 && seconds < 25) {
+		if open := e != nil && e.Open(); open != (seconds >= 7 && seconds < 25) {
 			t.Fatalf("after %d s: %+v", seconds, e)
 		}
 		r.after(time.Second)

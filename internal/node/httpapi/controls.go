@@ -10,13 +10,16 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/proto/revision"
 )
 
 const (
-	// A process asks its shard's other replicas and any that is silent how they are once a second, and the rest more rarely.
+	// A process asks its shard's other replicas, the next shard's and any that is silent how they are once a second, and the rest more rarely.
 	askReplicaEvery = time.Second
 	askOtherEvery   = 3 * time.Second
+	// askSuspectEvery holds while an alarm may be about to fall due.
+	askSuspectEvery = 200 * time.Millisecond
 	// watchesAfter is how long a process must have been ready before it is sure to have told of a dead replica.
 	watchesAfter = 7 * time.Second
 	// startHeader is new at each start of a process, which may restart between two askings.
@@ -57,12 +60,16 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 	if p := asProblem(err); p != nil {
 		state.State, state.Reason = api.ControlNotReady, p.Detail
 	} else if err != nil {
-		state.State, state.Reason = api.ControlIsDown, "it does not answer"
+		state = unanswered(index)
 	} else {
 		w.noteStart(index, reply.Header.Get(startHeader), time.Now())
 	}
 	w.note(state, time.Now())
 	return state.State != api.ControlIsDown
+}
+
+func unanswered(index int) api.Control {
+	return api.Control{Control: index, State: api.ControlIsDown, Reason: "it does not answer"}
 }
 
 func (w *controlStates) note(state api.Control, at time.Time) {
@@ -111,27 +118,51 @@ func (s *Server) watchControls(ctx context.Context) {
 // A later shard's are its business only while none is able to raise it, there or in between. Only a process's own answer ends its alarm.
 func (s *Server) watchControl(ctx context.Context, index int) {
 	shard := s.Plan.Serves(index)
-	var shared *revision.State
-	for {
-		answers := s.peers.check(ctx, index)
-		if answers && shared != s.Node.Revisions.State() {
-			shared, _ = s.revisionSync.with(ctx, index) // or at the next turn
-		}
+	tell := func(answers bool) {
 		switch {
 		case ctx.Err() != nil:
-			return
 		case answers, shard == s.shard, s.unwatchedUpTo(shard):
 			s.Node.SawControl(s.Now(), index, answers)
 		default:
 			s.Node.MissedControl(s.Now(), index)
 		}
+	}
+	var shared *revision.State
+	for answeredAt := time.Now(); ctx.Err() == nil; {
+		answers := s.awaitControl(ctx, index, answeredAt, func() { tell(false) })
+		if tell(answers); answers {
+			if answeredAt = time.Now(); shared != s.Node.Revisions.State() {
+				shared, _ = s.revisionSync.with(ctx, index) // or at the next turn
+			}
+		}
 		every := askOtherEvery
-		if shard == s.shard || !answers {
+		switch {
+		case !answers && time.Since(answeredAt) < 2*control.ControlDownAfter:
+			every = askSuspectEvery
+		case !answers, shard == s.shard, shard == (s.shard+1)%s.Plan.Shards():
 			every = askReplicaEvery
 		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(every):
+		}
+		if answers && time.Since(answeredAt) > askOtherEvery {
+			answeredAt = time.Now().Add(-askOtherEvery) // it has not been asked meanwhile
+		}
+	}
+}
+
+// awaitControl reports whether a process answers. While it waits for one that has been silent for long enough to have an alarm, it keeps calling overdue.
+func (s *Server) awaitControl(ctx context.Context, index int, answeredAt time.Time, overdue func()) bool {
+	answers := make(chan bool, 1)
+	go func() { answers <- s.peers.check(ctx, index) }()
+	for {
+		select {
+		case answered := <-answers:
+			return answered
+		case <-time.After(max(askSuspectEvery, control.ControlDownAfter-time.Since(answeredAt))):
+			s.peers.states.note(unanswered(index), time.Now())
+			overdue()
 		}
 	}
 }

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -86,5 +88,20 @@ func TestATwinThatRestartsBetweenTwoAskingsIsNotLeftToWatch(t *testing.T) {
 	since := time.Now()
 	if watcher.check(t.Context(), 3); watcher.states.outAt[3].Before(since) {
 		t.Error("the restart went unnoticed")
+	}
+}
+
+func TestAProcessThatHangsHasItsAlarmBeforeTheRequestIsGivenUp(t *testing.T) {
+	t.Parallel()
+	hung := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	t.Cleanup(hung.Close)
+	w := newWorld(t, settled, func(o *Options) { o.Controls = slices.Replace(slices.Clone(o.Controls), 1, 2, hung.URL) })
+	w.servers[0].peers.patience = time.Hour
+	inBackground(t, func(ctx context.Context) { w.servers[0].watchControl(ctx, 1) })
+	w.eventually("it has an alarm", func() bool {
+		return slices.ContainsFunc(w.controls[0].Episodes(), func(e alarm.Episode) bool { return e.Kind == api.ControlDown })
+	})
+	if state := w.servers[0].peers.states.all()[1]; state.State != api.ControlIsDown {
+		t.Errorf("its state is %+v", state)
 	}
 }
