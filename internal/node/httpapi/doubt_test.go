@@ -9,6 +9,19 @@ import (
 	"example.com/levee/api"
 )
 
+// listUnstalled asks again if a stall of the machine may have made one of the server's waits run out. It then
+// rightly says that it may have slept, or that another shard has not answered.
+func (w *world) listUnstalled(path string) (resp head) {
+	for range 10 {
+		from, began := w.now(), time.Now()
+		resp, _ = w.request(http.MethodGet, path, operatorToken, "")
+		if took := time.Since(began); took < w.plan.Deadline || w.now().Sub(from) > took/4 || api.DoubtsIn(resp.Header) == 0 {
+			break
+		}
+	}
+	return resp
+}
+
 func TestEveryListOfACutOffReplicaSaysSo(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
@@ -16,7 +29,7 @@ func TestEveryListOfACutOffReplicaSaysSo(t *testing.T) {
 	expect := func(marked bool) {
 		t.Helper()
 		for _, path := range paths {
-			if resp, _ := w.request(http.MethodGet, path, operatorToken, ""); resp.StatusCode != http.StatusOK || (resp.Header.Get(api.DegradedHeader) != "") != marked {
+			if resp := w.listUnstalled(path); resp.StatusCode != http.StatusOK || (resp.Header.Get(api.DegradedHeader) != "") != marked {
 				t.Errorf("%s: %s %v", path, resp.Status, resp.Header)
 			}
 		}

@@ -61,6 +61,7 @@ type world struct {
 	testing.TB
 	plan     *roster.Plan
 	clock    atomic.Int64
+	running  atomic.Bool
 	ring     *keys.Ring
 	storage  []*storage.Node
 	controls []*control.Node
@@ -240,17 +241,17 @@ func (w *world) kill(control int) {
 }
 
 func (w *world) keepRunning() {
-	var stop atomic.Bool
-	var running sync.WaitGroup
-	running.Go(func() {
-		for !stop.Load() {
+	var stepping sync.WaitGroup
+	w.running.Store(true)
+	stepping.Go(func() {
+		for w.running.Load() {
 			w.step(time.Millisecond)
 			time.Sleep(time.Millisecond)
 		}
 	})
 	w.Cleanup(func() {
-		stop.Store(true)
-		running.Wait()
+		w.running.Store(false)
+		stepping.Wait()
 	})
 }
 
@@ -357,11 +358,12 @@ func (w *world) requestAt(control int, method, path, token, body string) (head, 
 	return head{resp.Status, resp.StatusCode, resp.Header, resp.ContentLength}, string(must(io.ReadAll(resp.Body)))
 }
 
-// eventually waits for something that the nodes do in their own time.
+// eventually waits for something that the nodes do in their own time. On a busy machine that
+// passes slowly, so unless it stands still they are given at least half of the minute.
 func (w *world) eventually(what string, done func() bool) {
 	w.Helper()
-	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > time.Minute {
+	for began, from := time.Now(), w.now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute && (!w.running.Load() || w.now().Sub(from) > time.Minute/2) {
 			w.Fatalf("still waiting until %s", what)
 		}
 	}
