@@ -167,8 +167,8 @@ func TestAStreamRecoversFromAClockThatIsSetBack(t *testing.T) {
 				return api.Labeling{Asked: api.TimeOf(time.Now())}
 			}
 		})
-		for e := range server.events(t, "http://127.0.0.1:1") {
-			if e.Label != nil {
+		for e, err := range server.events(t, "http://127.0.0.1:1") {
+			if err == nil && e.Label != nil {
 				labels++
 			}
 		}
