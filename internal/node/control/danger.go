@@ -97,6 +97,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	o.rules.follow()
 	l.present, l.other = o.present(l)
 	log, rules := o.logOf(l.subregion), o.rules.current().In(l.subregion)
+	o.handOverChanged(l, rules)
 	for _, r := range rules {
 		every := min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat)
 		if (turn+l.subregion)%max(1, every) == 0 {
@@ -108,7 +109,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	}
 	if last := log.Latest(api.Danger); last != nil {
 		for _, f := range last.Standing {
-			if !slices.ContainsFunc(rules, func(r *danger.Rule) bool { return r.Name == f.Cause }) {
+			if ruleNamed(rules, f.Cause) == nil {
 				o.endTakenAway(l, last, f.Cause, rules)
 			}
 		}
@@ -225,32 +226,21 @@ func (o *dangerMonitor) silentFor(l evaluation, r *danger.Rule) int {
 }
 
 func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
-	return r.Ceased(o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present)), silent) && o.watched(l, r, where)
+	return r.Ceased(o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present)), silent) && o.watched(l, r, where) && !o.mayCross(l, r, where, silent)
 }
 
-// endTakenAway ends a rule that an operator has taken away, once each rule for its
-// measure stands or is known not to be met. One of them may be the same under another name, which missing data must not end.
-// Meanwhile it lapses, since nothing watches its danger any more, and it must not pass for the next.
-func (o *dangerMonitor) endTakenAway(l evaluation, open *alarm.Episode, name string, rules []*danger.Rule) {
-	key, last := standingRule{l.subregion, name}, open.LastRaise(name)
-	peak := last.Measure.Peak
-	undecided := func(r *danger.Rule) bool {
-		if peak != nil && peak.Kind != r.Kind || o.logOf(l.subregion).Standing(api.Danger, r.Name) != nil {
+// mayCross reports whether what is unknown could meet a rule across a border that a place is near.
+func (o *dangerMonitor) mayCross(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
+	end := watermarkAt(o.plan, l.present)
+	return r.Within > 0 && slices.ContainsFunc([]int{-1, +1}, func(side int) bool {
+		s := l.subregion
+		border := float64(s+max(0, side)) * o.plan.Length / 1000
+		if !o.ledger.Covers(s+side) || where != (api.KMRange{}) && max(where.From-border, border-where.To) > r.Within/1000 {
 			return false
 		}
-		heard := o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present))
-		return !l.clear || !r.RuledOut(heard, o.silentFor(l, r)) || !o.watched(l, r, last.KM)
-	}
-	if !slices.ContainsFunc(rules, undecided) {
-		o.end(l, open, name)
-	} else {
-		delete(o.calmSince, key)
-	}
-	if o.logOf(l.subregion).Standing(api.Danger, name) == nil || open.Lapsed(name) || last.Measure.Rules > o.rules.read() {
-		delete(o.lapsing, key)
-	} else {
-		o.lapse(l, open, name)
-	}
+		other := danger.Side{Readings: o.neighbour(s, r, end)(side), Silent: o.ledger.SilentBeside(s, s+side, r.Measures, end.Add(-r.Window()), end)}
+		return r.MayCross(danger.Side{Readings: o.read(s, r, r.Window(), end), Silent: silent}, other, side)
+	})
 }
 
 // watched reports whether a place is still heard from: retired sensors owe

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/alarm"
@@ -11,9 +12,9 @@ import (
 // holdOf says whether silence keeps a standing rule from ending, and whether that
 // is news: the alarm must then say so, long before its words are next due.
 func (o *dangerMonitor) holdOf(l evaluation, r *danger.Rule, open *alarm.Episode, silent int) (hold alarm.Hold, news bool) {
-	switch heard := o.read(l.subregion, r, r.Window(), l.present); {
+	switch heard := slices.Clone(o.read(l.subregion, r, r.Window(), l.present)); {
 	case !l.clear || silent == 0:
-	case r.Ceased(heard, 0) && !r.Ceased(heard, silent):
+	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || o.mayCross(l, r, open.LastRaise(r.Name).KM, silent)):
 		hold = alarm.HeldThoughCalm
 	case silent > len(heard) && !r.Ceased(nil, silent):
 		hold = alarm.HeldUnseen

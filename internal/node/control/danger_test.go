@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,6 +57,42 @@ func TestADangerEndsOnlyWhenItsPlaceIsSeenToBeCalm(t *testing.T) {
 		a := alarm.Incident(all).Alarm()
 		if all[0].Open() != (tc.says != "") || !strings.Contains(a.Reason, tc.says) || a.KM.To > 1.1 {
 			t.Errorf("%s: closed at %v, at km %v: %s", name, a.Closed, a.KM, a.Reason)
+		}
+	}
+}
+
+// Sensors 21 and 23 are at the east end of subregion 2, and 31 is just across the border. All three read high, and then some drown.
+func TestADangerOnABorderDoesNotEndForMissingData(t *testing.T) {
+	for name, tc := range map[string]struct {
+		drowned, high []roster.SensorID
+		open          bool
+	}{
+		"all is calm":            {},
+		"the near side drowns":   {[]roster.SensorID{21, 23}, []roster.SensorID{31}, true},
+		"all drown":              {[]roster.SensorID{21, 23, 31}, nil, true},
+		"one drowns, one stays":  {[]roster.SensorID{21}, []roster.SensorID{23, 31}, true},
+		"too few are left there": {[]roster.SensorID{21, 23}, nil, false},
+	} {
+		r := newRig(t, func(c *roster.Config) {
+			c.Danger = []api.Rule{{Threshold: api.Threshold{Above: new(90.0), Count: 5, Within: 20, Over: api.Duration(20 * time.Second)}}}
+		})
+		const drown = 60
+		for p := roster.Period(drown - 5); p < drown+15; p++ {
+			r.at(r.Plan.PeriodStart(p+1) - 1)
+			for id := range roster.SensorID(r.Plan.Enrolled()) {
+				rep := readingOf(id, p)
+				rep.X = map[int]uint8{2: 252, 3: 1}[rep.Subregion]
+				if p < drown && (id == 21 || id == 23 || id == 31) || slices.Contains(tc.high, id) {
+					rep.Value = 1000
+				}
+				if p < drown || !slices.Contains(tc.drowned, id) {
+					r.logIn(rep.Subregion, r.entries(rep)...)
+				}
+			}
+			r.watcher.watchDanger(r.sub, 0)
+		}
+		if all := r.sub.alarms.Episodes(); len(all) != 1 || all[0].Open() != tc.open {
+			t.Errorf("%s: the episodes are %+v", name, all)
 		}
 	}
 }

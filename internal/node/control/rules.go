@@ -52,6 +52,15 @@ func (b *rulebook) follow() {
 
 func (b *rulebook) current() *edition { return &b.editions[len(b.editions)-1] }
 
+// asOf returns the edition that was in force once a revision had been read.
+func (b *rulebook) asOf(read uint64) *edition {
+	i := len(b.editions) - 1
+	for i > 0 && b.editions[i].applied.Revision > read {
+		i--
+	}
+	return &b.editions[i]
+}
+
 // read returns the last revision of the rules that has been read, even if it is void.
 func (b *rulebook) read() uint64 { return b.state.LastRules.Revision }
 

@@ -53,3 +53,32 @@ func (r *Rule) fromBorder(readings []Reading, side int) (nearest [cells + 1]tall
 	}
 	return nearest
 }
+
+// Side is what is known of a window on one side of a border, and how many more of its slots are silent.
+type Side struct {
+	Readings []Reading
+	Silent   int
+}
+
+// MayCross reports whether a length across a border could meet the rule, with some of a subregion's
+// own readings, if every unknown one were beyond the limit. A length that meets it for the other side is left to that.
+func (r *Rule) MayCross(own, other Side, side int) bool {
+	if r.span == 0 {
+		return false
+	}
+	unknown := func(s Side) int32 {
+		_, unplaced := r.byCell(s.Readings)
+		return unplaced.maybe + int32(s.Silent)
+	}
+	near, far := r.fromBorder(own.Readings, side), r.fromBorder(other.Readings, -side)
+	hidden, hiddenThere := unknown(own), unknown(other)
+	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {
+		here, there := near[n], far[r.span-n]
+		known, most := here.plus(there), here.maybe+hidden
+		theirs := there.beyond > most && r.enough(known.beyond, known.all())
+		if most > 0 && !theirs && r.enough(most+there.maybe+hiddenThere, known.heard+hidden+hiddenThere) {
+			return true
+		}
+	}
+	return false
+}

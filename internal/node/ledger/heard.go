@@ -51,5 +51,21 @@ func (l *Ledger) SilentSlots(s int, kind roster.Kind, from, to roster.Time) (cou
 	return count
 }
 
+// SilentBeside is SilentSlots for subregion other, without those that s has too.
+func (l *Ledger) SilentBeside(s, other int, kind roster.Kind, from, to roster.Time) (count int) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	own := l.silences(nil, s, kind, from, to)
+	for _, silent := range l.silences(nil, other, kind, from, to) {
+		count += int(silent.Last-silent.First) + 1
+		for _, o := range own {
+			if both := o.within(silent.run); o.sensor == silent.sensor && !both.empty() {
+				count -= int(both.Last-both.First) + 1
+			}
+		}
+	}
+	return count
+}
+
 // taken returns the slot's time in the period that begins at start.
 func (p slotKey) taken(start roster.Time) roster.Time { return start + roster.Time(p.millis()*1e6) }

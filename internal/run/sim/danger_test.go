@@ -234,6 +234,28 @@ faults: [{what: kill, who: sensor 61, at: 80s}]`)
 	}
 }
 
+func TestARenamedRuleHoldsItsAlarmThoughAnotherTakesItsName(t *testing.T) {
+	boil := api.Threshold{Level: api.LevelAction, Above: new(200.0), Over: api.Duration(time.Minute)}
+	for name, taker := range map[string]api.Threshold{
+		"a warning":      {Above: new(150.0), Over: api.Duration(time.Minute)},
+		"a stricter one": {Level: api.LevelAction, Above: new(200.0), Count: 20, Over: api.Duration(time.Minute)},
+		"another kind":   {Kind: "moisture", Above: new(99.0), Count: 20, Over: api.Duration(time.Minute)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calmUntil(t, `
+values: {spikes: [{sensor: 61, value: 245, at: 20s, for: 1h}]}
+faults: [{what: kill, who: sensor 61, at: 80s}]`)
+			if err := errors.Join(s.RunUntil(t.Context(), 10*time.Second), s.ApplyRules([]api.Rule{{Name: "flood", Threshold: boil}}),
+				s.RunUntil(t.Context(), 170*time.Second), s.ApplyRules([]api.Rule{{Name: "severe", Threshold: boil}, {Name: "flood", Threshold: taker}})); err != nil {
+				t.Fatal(err)
+			}
+			if a := s.danger(350 * time.Second); a.Closed != nil || a.Level != api.LevelAction {
+				t.Errorf("with nothing heard of the boil since it read 245 kPa: %+v", a)
+			}
+		})
+	}
+}
+
 func TestAReplicaThatSleptThroughTheEndOfAFloodDoesNotReopenItsAlarm(t *testing.T) {
 	s := calmUntil(t, `
 values: {floods: [{subregions: 1, at: 10s, for: 60s, share: 0.6}]}

@@ -1,0 +1,82 @@
+package control
+
+import (
+	"reflect"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/danger"
+)
+
+// A danger stands under its rule's name. An operator may take that name away, or give it to another rule, while missing data hides the danger.
+
+// endTakenAway ends a rule that an operator has taken away, once each rule for its
+// measure stands or is known not to be met. One of them may be the same under another name, which missing data must not end.
+// Meanwhile it lapses, since nothing watches its danger any more, and it must not pass for the next.
+func (o *dangerMonitor) endTakenAway(l evaluation, open *alarm.Episode, name string, rules []*danger.Rule) {
+	key, last := standingRule{l.subregion, name}, open.LastRaise(name)
+	undecided := func(r *danger.Rule) bool { return o.undecided(l, r, last) }
+	if !slices.ContainsFunc(rules, undecided) {
+		o.end(l, open, name)
+	} else {
+		delete(o.calmSince, key)
+	}
+	if o.logOf(l.subregion).Standing(api.Danger, name) == nil || open.Lapsed(name) || last.Measure.Rules > o.rules.read() {
+		delete(o.lapsing, key)
+	} else {
+		o.lapse(l, open, name)
+	}
+}
+
+// undecided reports whether a rule that does not stand may be met by the danger that a Raise has shown.
+func (o *dangerMonitor) undecided(l evaluation, r *danger.Rule, last *alarm.Event) bool {
+	if peak := last.Measure.Peak; peak != nil && peak.Kind != r.Kind || o.logOf(l.subregion).Standing(api.Danger, r.Name) != nil {
+		return false
+	}
+	silent := o.silentFor(l, r)
+	return !l.clear || !r.RuledOut(o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present)), silent) ||
+		!o.watched(l, r, last.KM) || o.mayCross(l, r, last.KM, silent)
+}
+
+// handOverChanged looks at each standing name whose rule has changed since it was raised. A rule that is new too may be the
+// old one renamed. It then stands as well, unmet, until it ends as any other does. Without that the name's new rule would lower or end the danger.
+func (o *dangerMonitor) handOverChanged(l evaluation, rules []*danger.Rule) {
+	open := o.logOf(l.subregion).Latest(api.Danger)
+	if open == nil {
+		return
+	}
+	for _, standing := range slices.Clone(open.Standing) {
+		last := open.LastRaise(standing.Cause)
+		if last.Measure == nil || last.Measure.Rules >= o.rules.read() {
+			continue
+		}
+		before := o.rules.asOf(last.Measure.Rules).In(l.subregion)
+		old, now := ruleNamed(before, last.Cause), ruleNamed(rules, last.Cause)
+		if old == nil || now == nil || reflect.DeepEqual(old.Threshold, now.Threshold) {
+			continue
+		}
+		for _, r := range rules {
+			was, figures := ruleNamed(before, r.Name), r.Threshold
+			figures.Level = old.Level
+			isNew := was == nil || !reflect.DeepEqual(was.Threshold, r.Threshold)
+			if isNew && *likeOf(r) == *likeOf(old) && (levelOf(r) <= last.Level || reflect.DeepEqual(figures, old.Threshold)) && o.undecided(l, r, last) {
+				o.record(l.subregion, heir(l, last, r, o.rules.read()))
+			}
+		}
+	}
+}
+
+// heir repeats a Raise under another rule's name, and is no graver than either.
+func heir(l evaluation, last *alarm.Event, r *danger.Rule, rules uint64) *alarm.Event {
+	f, m := last.Finding, *last.Measure
+	f.Cause, f.Level, m.Rules, m.Unmet = r.Name, min(f.Level, levelOf(r)), rules, true
+	return &alarm.Event{At: l.date, Step: alarm.Raise, During: l.window(), Finding: f, Measure: &m}
+}
+
+func ruleNamed(rules []*danger.Rule, name string) *danger.Rule {
+	if i := slices.IndexFunc(rules, func(r *danger.Rule) bool { return r.Name == name }); i >= 0 {
+		return rules[i]
+	}
+	return nil
+}
