@@ -9,13 +9,18 @@ import json
 import os
 import sys
 
-from judging import actions, alarms, commands, console, danger, doctor, queries, readiness, streams, watches, webhook
+from judging import actions, alarms, commands, console, danger, doctor, isolation, queries, readiness, recovery, streams, watches, webhook
 from judging.record import Record, load
 
 # Later rules use what earlier ones have noted in the record.
 RULES = [
     queries.answers,
     queries.availability,
+    isolation.failures,
+    isolation.blame,
+    recovery.readings,
+    recovery.records,
+    recovery.receipts,
     streams.streams,
     streams.pace,
     streams.fresh,
@@ -30,6 +35,7 @@ RULES = [
     alarms.processes,
     alarms.caused,
     alarms.windows,
+    alarms.recent,
     alarms.acknowledgements,
     readiness.readiness,
     readiness.degraded,

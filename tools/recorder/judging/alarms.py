@@ -109,12 +109,13 @@ def processes(rec: Record) -> None:
                         "control-down"
                         if f.what in STOPS + ("pause",)
                         else "clock"
-                        if f.what == "skew-clock" and abs(duration(f.flags["--offset"])) > 4000
+                        if f.what == "skew-clock" and abs(duration(f.flags.get("--offset") or f.flags["--stop"])) > 4000
                         else None
                     )
-                    # A clock cannot be judged by a process that has just started, or where storage is out or mostly wrong too.
+                    # A clock cannot be judged by a process that has just started, while its machine sleeps, or where storage is out or mostly wrong too.
                     if kind == "clock" and (
                         rec.touched(who, f.given, e["r"], ("restart",))
+                        or ("--stop" in f.flags and rec.touched(who, sent - 10000, e["r"], ("pause",)))
                         or rec.any_touched("storage", f.given, e["r"], ("cut",))
                         or 2 * sum(rec.touched("storage %d" % m, f.given, e["r"], ("skew-clock",)) for m in subregions) > len(subregions)
                     ):
@@ -198,7 +199,7 @@ def caused(rec: Record) -> None:
 
 
 def windows(rec: Record) -> None:
-    """A list of the last minute has every alarm that is open, and every action that is new."""
+    """A list of the last minute has every alarm that is open."""
     opened = {}
     for e in rec.entries:
         if e["t"] != "get" or not e["path"].startswith("/v1/alarms") or e.get("status") != 200:
@@ -219,6 +220,22 @@ def windows(rec: Record) -> None:
                 names >= set(opened[e["c"]][1]),
                 lambda: "%s lacks %s" % (rec.at(e), set(opened[e["c"]][1]) - names),
             )
+
+
+def recent(rec: Record) -> None:
+    """A list of the last minute has the closed alarms and the actions of that minute, if the same process has just listed them."""
+    listed: dict[tuple[int, str], tuple[int, dict[str, int]]] = {}
+    for e in rec.of("get"):
+        route, _, window = e["path"].partition("?")
+        if route not in ("/v1/alarms", "/v1/actions") or e.get("status") != 200 or (body := json.loads(e["body"])).get("unreachable"):
+            continue
+        names = {name for a in body.get("alarms", []) for name in [a["id"], *a.get("includes", [])]} | {x.get("request_id") for x in body.get("actions", [])}
+        if not window:
+            dates = {a["id"]: ms(a["closed"]) for a in body.get("alarms", []) if a["closed"]}
+            listed[e["c"], route] = e["s"], dates | {x["request_id"]: ms(x["at"]) for x in body.get("actions", []) if x["what"] == "note"}
+        elif (before := listed.get((e["c"], route))) and e["r"] - before[0] < 2000 and not rec.any_touched("control", e["s"] - 3000, e["r"], STOPS):
+            lacking = [name for name, at in before[1].items() if e["r"] - 45000 < at < e["s"] and name not in names]
+            rec.must("P27", "the last minute's list has what happened in it", not lacking, lambda: "%s lacks %s" % (rec.at(e), lacking))
 
 
 def acknowledgements(rec: Record) -> None:

@@ -197,7 +197,7 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
                     is_gap(sensor, n, t),
                     what,
                 )
-            elif acked < sent and not rec.forgotten(acked, sent):
+            elif acked < sent and not rec.forgotten(acked, sent) and not rec.locked_out(key, sent):
                 rec.must("P78" if sent > rec.restored else "P4", "an acknowledged reading survives", False, what)
             elif label == "complete" and rec.shown.get(key, INF) < sent:
                 rec.must("P1", "a row that was shown is in a complete answer", False, what)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from common import INF, Json, millis, stamp
-from judging import actions, alarms, console, danger, queries, streams, watches, webhook
+from judging import actions, alarms, console, danger, isolation, queries, recovery, streams, watches, webhook
 from judging.record import Record
 
 Spoiled = list[Json] | None
@@ -34,6 +34,11 @@ def replies(c: Record, path: str, label: str | None = None) -> Iterator[tuple[Js
             and label in (None, e["head"].get("levee-label"))
         ):
             yield e, json.loads(e["body"])
+
+
+def whole_lists(c: Record, path: str) -> list[tuple[Json, Json]]:
+    """The latest first. A list that claims nothing cannot be spoiled."""
+    return list(c.lists(path))[::-1]
 
 
 def edited(e: Json, body: Json) -> Json:
@@ -160,7 +165,7 @@ def a_stream_is_thinned(c: Record) -> Spoiled:
 
 @doctor("P57", actions.actions)
 def an_action_is_forgotten(c: Record) -> Spoiled:
-    for e, body in replies(c, "/v1/actions"):
+    for e, body in whole_lists(c, "/v1/actions"):
         notes = [
             x
             for x in body["actions"]
@@ -175,7 +180,7 @@ def an_action_is_forgotten(c: Record) -> Spoiled:
 
 @doctor("P58", actions.actions)
 def an_action_is_logged_twice(c: Record) -> Spoiled:
-    for e, body in replies(c, "/v1/actions"):
+    for e, body in whole_lists(c, "/v1/actions"):
         if "?" not in e["path"]:
             return [edited(e, dict(body, actions=body["actions"] * 2))]
     return None
@@ -183,7 +188,7 @@ def an_action_is_logged_twice(c: Record) -> Spoiled:
 
 @doctor("P55", alarms.kept)
 def an_alarm_is_forgotten(c: Record) -> Spoiled:
-    for e, body in replies(c, "/v1/alarms"):
+    for e, body in whole_lists(c, "/v1/alarms"):
         if body["alarms"] and "?" not in e["path"] and e["r"] < c.settled:
             return [e, dict(edited(e, dict(body, alarms=body["alarms"][1:])), s=e["r"] + 1, r=e["r"] + 2)]
     return None
@@ -193,7 +198,7 @@ def an_alarm_is_forgotten(c: Record) -> Spoiled:
 def a_flood_has_no_alarm(c: Record) -> Spoiled:
     if any(e["line"].startswith("rules apply") for e in c.of("command")):
         return None  # Such a drill looks for its alarms itself.
-    for e, body in replies(c, "/v1/alarms"):
+    for e, body in whole_lists(c, "/v1/alarms"):
         if e["s"] > c.settled and "?" not in e["path"] and c.backup - c.start > 120000 and any(a["kind"] == "danger" for a in body["alarms"]):
             return [edited(e, dict(body, alarms=[a for a in body["alarms"] if a["kind"] != "danger"]))]
     return None
@@ -238,6 +243,47 @@ def the_console_freezes(c: Record) -> Spoiled:
 @doctor("P103", streams.fresh)
 def fresh_readings_wait(c: Record) -> Spoiled:
     return [dict(e, r=max(e["r"], said["s"]) + 5000) for said in c.said["backlog"] for e in c.of("event")]
+
+
+def history_is_lost(promise: str) -> Doctor:
+    """Empties the last answers of a drill whose faults let a promise about recovery be judged."""
+
+    def spoil(c: Record) -> Spoiled:
+        if not c.applied[promise] or promise == "P63" and not any(c.truth.acked.get((s, t)) for s in c.orders for t in c.truth.by_sensor[s]):
+            return None
+        return [edited(w.entry, dict(json.loads(w.entry["body"]), readings=[], gaps=[])) for w in recovery.wholes(c)]
+
+    spoil.__name__ = "history_is_lost_for_" + promise
+    return spoil
+
+
+for recovered in ("P32", "P33", "P39", "P63", "P66", "P78", "P81", "P93"):
+    doctor(recovered, recovery.readings)(history_is_lost(recovered))
+
+
+def parts_are_unavailable(promise: str) -> Doctor:
+    def spoil(c: Record) -> Spoiled:
+        if c.applied[promise] < 500:
+            return None  # Too short a time to outlast the rule's patience.
+        return [
+            edited(e, dict(a, subregions=[dict(p, label="unavailable", reason="doctored") for p in a["subregions"]], readings=[], gaps=[]))
+            for e, a in reversed(list(replies(c, "/v1/readings")))
+        ]
+
+    spoil.__name__ = "parts_are_unavailable_for_" + promise
+    return spoil
+
+
+for left_alone in ("P18", "P29"):
+    doctor(left_alone, isolation.failures)(parts_are_unavailable(left_alone))
+
+
+@doctor("P19", isolation.failures)
+def a_list_hides_a_dead_shard(c: Record) -> Spoiled:
+    for e, body in replies(c, "/v1/alarms"):
+        if "?" not in e["path"] and isolation.dead_shards(c, e["s"], e["r"]):
+            return [edited(e, dict(body, unreachable=[]))]
+    return None
 
 
 def unnoticed(c: Record, scenario: str) -> list[str]:

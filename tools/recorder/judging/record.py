@@ -4,6 +4,7 @@ import collections
 import gzip
 import json
 import os
+import re
 import shlex
 import urllib.parse
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -40,6 +41,8 @@ class Record:
         self.start, self.period, self.first_subregions = ms(status["start"]), int(status["period_seconds"] * 1000), status["subregions"]
         self.untaken = truth.untaken(self.period)
         self.sharded = "shard_size" in scenario
+        self.shard_size = int(m[1]) if (m := re.search(r"shard_size: (\d+)", scenario)) else 200
+        self.shard_replicas = int(m[1]) if (m := re.search(r"replicas: (\d+)", scenario)) else 2
         self.retention = 180000 if "retention: 3m" in scenario else INF
         sensors = status["sensors"] / status["subregions"]
         near = sensors / 5  # storage.md, Noticing a cut.
@@ -100,6 +103,11 @@ class Record:
     def isolated(self, control: int, after: float, until: float) -> bool:
         """Whether a control process may have reached no other process at all, even by its API, at some time in between."""
         return any(f.flags.get("--from") == "everything" and f.given <= until and f.ended >= after for f in self.faults.get("control %d" % control, ()))
+
+    def replicas(self, subregion: int) -> range:
+        """The control processes that a subregion's shard began with."""
+        first = subregion // self.shard_size * self.shard_replicas
+        return range(first, first + self.shard_replicas)
 
     def practising(self, t: float) -> bool:
         """Whether commands are being given to a copy, which excuses nothing in the real network."""
@@ -192,6 +200,11 @@ class Record:
             if words[2] == "sensors":
                 ok = e.get("status") == 200
                 self.orders[int(words[3])].append((words[4], ms(json.loads(e["body"])["at"]) if ok else e["s"], e["r"] if ok else INF))
+
+    def locked_out(self, key: Slot, asked: float = INF) -> bool:
+        """Whether a reading had been neither acknowledged when its sensor was revoked, nor shown since. Storage still gives it a receipt, but it is a gap (P63)."""
+        revoked = min([at for what, at, _ in self.orders.get(key[0], ()) if what == "revoke"], default=INF)
+        return revoked < self.truth.acked.get(key, INF) and self.shown.get(key, INF) >= asked
 
     def excused(self, sensor: int, t: float, asked: float) -> str | None:
         state, orders = None, self.orders.get(sensor, ())

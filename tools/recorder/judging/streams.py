@@ -71,7 +71,13 @@ def stream(rec: Record, s: Json, events: list[Json]) -> None:
     for n, (when, passed) in vouched.items():
         for t, sensor, value, _ in within(rec.truth.taken.get((q.kind, n), []), first_from, passed):
             acked = rec.truth.acked.get((sensor, t), INF)
-            if q.holds(value) and acked < when - 5000 and not rec.excused(sensor, t, when) and not rec.forgotten(acked, when):
+            if (
+                q.holds(value)
+                and acked < when - 5000
+                and not rec.excused(sensor, t, when)
+                and not rec.forgotten(acked, when)
+                and not rec.locked_out((sensor, t))
+            ):
                 rec.must(
                     "P45",
                     "a late reading is sent, or is in `missed`",

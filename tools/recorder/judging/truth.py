@@ -18,6 +18,7 @@ class Truth:
         self.read: dict[Slot, tuple[str, float, int, float]] = {}  # Kind, value, subregion and km.
         self.acked: dict[Slot, float] = {}
         self.captured: dict[str, int] = {}
+        self.attacked: dict[Slot, str] = {}  # By whom.
         witnesses: dict[Slot, dict[str, int]] = collections.defaultdict(dict)
         for name in glob.glob(folder + "/**/truth/*.jsonl", recursive=True):
             for line in open(name):
@@ -31,6 +32,8 @@ class Truth:
                     self.acked[key] = min(self.acked.get(key, INF), millis(e["at"]))
                 elif e["event"] == "captured":
                     self.captured[e["who"]] = e["subregion"]
+                elif e["event"] == "attacked":
+                    self.attacked[e["sensor"], ms(e["time"])] = e["by"]
                 elif e["event"] == "witnessed":
                     witnesses[e["sensor"], ms(e["time"])].setdefault(e["by"], millis(e["at"]))
         self.witnessed = {key: sorted(by.values()) for key, by in witnesses.items()}

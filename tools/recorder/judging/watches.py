@@ -60,7 +60,13 @@ def entries(rec: Record, watch: Json, lines: list[Json], labels: list[Json], end
         told = lambda t: any(n in where and after < t <= upto for where, after, upto in missed)
         for t, sensor, value, _ in within(rec.truth.taken.get(("pressure", n), []), vouching[0], vouching[-1] - watch["last"] - 5000):
             acked = rec.truth.acked.get((sensor, t), INF)
-            if value > 80 and acked < vouching[-1] - 5000 and not rec.excused(sensor, t, ended) and not rec.forgotten(acked, ended):
+            if (
+                value > 80
+                and acked < vouching[-1] - 5000
+                and not rec.excused(sensor, t, ended)
+                and not rec.forgotten(acked, ended)
+                and not rec.locked_out((sensor, t))
+            ):
                 rec.must(
                     "P99",
                     "a reading is printed, or is in MISSED",

@@ -1,0 +1,96 @@
+"""The rules for what one failure must leave alone."""
+
+import json
+import re
+from collections.abc import Iterator
+
+from common import Json
+from judging.record import STOPS, Record
+from judging.truth import ms
+
+PATIENCE = 10000  # As for P17.
+
+
+def parts(rec: Record) -> Iterator[tuple[Json, Json]]:
+    """The parts of answers whose windows lie where a sound network can speak for them."""
+    for e in rec.of("get"):
+        if e["path"].startswith("/v1/readings?") and "levee-label" in e.get("head", {}) and "csv" not in e["path"] and e["s"] > rec.start + 30000:
+            a = json.loads(e["body"])
+            if max(rec.start, ms(a["from"])) + 5000 < min(ms(a["to"]), ms(a["watermark"])) and ms(a["from"]) > e["r"] - rec.retention_at(e["r"]) + 5000:
+                if not rec.changing(e["s"] - 15000, e["r"]) and not rec.any_touched(("radio", "sensors"), e["s"] - 30000, e["r"]):
+                    yield from ((e, p) for p in a["subregions"] if p["subregion"] < rec.first_subregions and not rec.attacked(p["subregion"]))
+
+
+def failures(rec: Record) -> None:
+    since: dict[tuple[str, int, int], int] = {}
+
+    def answered(promise: str, rule: str, applies: object, e: Json, p: Json, patience: int) -> None:
+        key = promise, e["c"], p["subregion"]
+        if not applies or p["label"] != "unavailable":
+            since.pop(key, None)
+        if applies:
+            holds = p["label"] != "unavailable" or e["s"] - since.setdefault(key, e["s"]) < patience
+            rec.must(promise, rule, holds, lambda: "%s: part %d since %s: %s" % (rec.at(e), p["subregion"], rec.clock(since[key]), p["reason"]))
+
+    for e, p in parts(rec):
+        n, sent, got = p["subregion"], e["s"], e["r"]
+        lately = lambda who: [f for f in rec.faults.get(who, ()) if f.given <= got and f.ended >= sent - 30000]
+        own, theirs = lately("control %d" % e["c"]), [lately("control %d" % c) for c in rec.replicas(n)]
+        nodes = [f for m in range(n - 2, n + 3) for f in lately("storage %d" % m)]
+        cut = own and all(f.what == "cut" and f.flags.get("--from") == "backhaul" for f in own)
+        answered("P18", "a replica that is cut from storage answers through the other", cut and not nodes and not all(theirs), e, p, PATIENCE)
+        if n in (dead := dead_shards(rec, sent, got)):
+            rec.must("P19", "a shard with no replica is unavailable", p["label"] == "unavailable", lambda: "%s: %s" % (rec.at(e), p))
+        answered("P19", "other shards are answered", dead and not own and not nodes and not any(theirs), e, p, PATIENCE)
+        skewed = lately("storage %d" % n) and all(f.what == "skew-clock" for f in nodes)
+        alone = skewed and sum(rec.touched(who, sent, got) for who in rec.faults if who.startswith("storage")) <= 1
+        answered("P29", "a storage clock costs only a moment", alone and not rec.any_touched("control", sent - 30000, got), e, p, 3000)
+    for e in rec.of("get"):
+        if e["path"] in ("/v1/alarms", "/v1/actions") and e.get("status") == 200 and (dead := dead_shards(rec, e["s"], e["r"])):
+            named = json.loads(e["body"]).get("unreachable", [])
+            rec.must("P19", "a list names the subregions of a shard with no replica", dead <= set(named), "%s names %s" % (rec.at(e), named))
+
+
+def dead_shards(rec: Record, sent: int, got: int) -> set[int]:
+    """The subregions whose replicas were all stopped throughout a request."""
+    stopped = lambda c: any(f.what in (*STOPS, "pause") and f.began < sent and got < f.ending for f in rec.faults.get("control %d" % c, ()))
+    return {n for n in range(rec.first_subregions) if all(map(stopped, rec.replicas(n)))} if rec.sharded and not rec.changes else set()
+
+
+def blame(rec: Record) -> None:
+    """Alarms blame neither a sound disk nor living sensors, and one incident is one alarm."""
+    dead: dict[int, int] = {}
+    for (_, n), slots in rec.untaken.items():
+        if slots:
+            dead[n] = min(dead.get(n, slots[0][0]), slots[0][0])
+    apart: dict[tuple[int, str, str], int] = {}
+    for e, body in rec.lists("/v1/alarms"):
+        for a in body["alarms"]:
+            here = lambda: "%s: %s %s" % (rec.at(e), a["id"], a["reason"])
+            for who in re.findall(r"damaged stores? of (\w+ \d+)", a["reason"]):
+                rec.must("P34", "only a store that was harmed is called damaged", rec.touched(who, 0, e["r"], ("corrupt",)), here)
+            if (
+                a["kind"] == "silence"
+                and "stopped reporting" in a["reason"]
+                and not rec.changes
+                and not rec.any_touched(("sensor", "subregion"), 0, e["r"], ("strand",))
+            ):
+                rec.must(
+                    "P97",
+                    "sensors that are called stopped have stopped",
+                    any(dead.get(m, e["r"]) < e["r"] for n in a["affected"] for m in (n - 1, n, n + 1)),
+                    here,
+                )
+        if rec.said["drowned"] and not rec.truth.captured:
+            accused = [a["reason"] for a in body["alarms"] if a["kind"] == "misbehaviour"]
+            rec.must("P97", "water is not an attacker", not accused, lambda: "%s: %s" % (rec.at(e), accused))
+        # A late finding, or a replica's own isolation, is another incident than what stands beside it.
+        opened = [a for a in body["alarms"] if not a["closed"] and a["id"].startswith(("danger", "silence", "node-down")) and not a.get("during")]
+        for a, b in ((a, b) for a in opened for b in opened if a["id"] < b["id"] and a["kind"] == b["kind"]):
+            near = any(abs(n - m) <= (1 if a["kind"] == "node-down" else 2) for n in a["subregions"] for m in b["subregions"])
+            rec.must(
+                "P53",
+                "neighbouring troubles are one alarm",
+                not near or e["s"] - apart.setdefault((e["c"], a["id"], b["id"]), e["s"]) < 2000,
+                lambda: "%s: %s in %s, and %s in %s" % (rec.at(e), a["id"], a["subregions"], b["id"], b["subregions"]),
+            )
