@@ -189,7 +189,7 @@ def an_action_is_logged_twice(c: Record) -> Spoiled:
 @doctor("P55", alarms.kept)
 def an_alarm_is_forgotten(c: Record) -> Spoiled:
     for e, body in whole_lists(c, "/v1/alarms"):
-        if body["alarms"] and "?" not in e["path"] and e["r"] < c.settled:
+        if body["alarms"] and e["r"] < c.settled and not c.any_touched("control", e["r"], e["r"] + 2000):
             return [e, dict(edited(e, dict(body, alarms=body["alarms"][1:])), s=e["r"] + 1, r=e["r"] + 2)]
     return None
 
@@ -198,6 +198,8 @@ def an_alarm_is_forgotten(c: Record) -> Spoiled:
 def a_flood_has_no_alarm(c: Record) -> Spoiled:
     if any(e["line"].startswith("rules apply") for e in c.of("command")):
         return None  # Such a drill looks for its alarms itself.
+    if 2 * len(c.truth.acked) < len(c.truth.read):
+        return None  # So does one that ends before most readings have their receipts.
     for e, body in whole_lists(c, "/v1/alarms"):
         if e["s"] > c.settled and "?" not in e["path"] and c.backup - c.start > 120000 and any(a["kind"] == "danger" for a in body["alarms"]):
             return [edited(e, dict(body, alarms=[a for a in body["alarms"] if a["kind"] != "danger"]))]
