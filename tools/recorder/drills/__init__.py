@@ -3,16 +3,39 @@
 Unless a drill says so, no log ever loses two of its copies at once, so no acknowledged reading may be lost.
 """
 
-from drills import attacks, backups, changes, clocks, history, machines, orders, outages, processes, screens, signs, split, upgrade, upkeep
+from drills import (
+    attacks,
+    backups,
+    captured,
+    changes,
+    clocks,
+    copies,
+    history,
+    incidents,
+    known,
+    machines,
+    orders,
+    outages,
+    processes,
+    screens,
+    signs,
+    split,
+    upgrade,
+    upkeep,
+)
 from drills.kit import DRILLS
 
 __all__ = [
     "DRILLS",
     "attacks",
     "backups",
+    "captured",
     "changes",
     "clocks",
+    "copies",
     "history",
+    "incidents",
+    "known",
     "machines",
     "orders",
     "outages",

@@ -1,6 +1,6 @@
 """Drills with wrong clocks."""
 
-from drills.kit import drill, scenario
+from drills.kit import drill, scenario, wipe_controls
 from recording.run import Run
 
 
@@ -129,4 +129,60 @@ def suspended(r: Run) -> None:
     r.fault("skew-clock control 1 --offset -60s", "resume control 1")
     r.sleep(30)
     r.fault("heal storage 0-3", "heal control 1")
+    r.finish()
+
+
+@drill(scenario(subregions=6, sensors=80, flood="1-4", protocol="{seal_after: 1m}", deployment="{backhaul: cellular}"))
+def storage_clocks(r: Run) -> None:
+    """One storage clock after another is wrong or stands still, also across a start. Then one hides a pause, and a cut of the radio."""
+    r.at(35)
+    errors = ["--offset 3s", "--offset -8s", "--offset 40d", "--offset -5h", "--offset 87600h", "--offset -87600h", "--stop 20s", "--stop 3500ms"]
+    r.rng.shuffle(errors)
+    for turn, error in enumerate(errors):
+        node = f"storage {turn % 6}"
+        r.fault(f"skew-clock {node} {error}")
+        r.sleep(22)
+        if turn % 3 == 2:
+            r.fault("restart " + node)
+            r.whole()
+        r.fault("heal " + node)
+        r.sleep(8)
+    for node, error in (("storage 1", "--offset -10s"), ("storage 4", "--stop 20s")):
+        r.fault("pause " + node, f"cut {node} --from radio", f"skew-clock {node} {error}")
+        r.sleep(10)
+        r.fault("resume " + node)
+        r.sleep(10)
+        r.fault("heal " + node)
+        r.whole()
+    r.finish()
+
+
+@drill(scenario(subregions=6, sensors=80, flood="1-4", protocol="{seal_after: 1m}"))
+def stopped_clocks(r: Run) -> None:
+    """A control clock stands still, for moments and for long, with the process running or asleep."""
+    r.at(45)
+    for turn, (seconds, asleep) in enumerate([(3.8, False), (3.8, True), (25, False), (25, True), (7, True), (7, False)]):
+        control = f"control {turn % 2}"
+        r.fault(*["pause " + control] * asleep, f"skew-clock {control} --stop {seconds}s")
+        r.sleep(seconds)
+        r.fault(*["resume " + control] * asleep)
+        r.sleep(15)
+        r.fault("heal " + control)
+        r.whole()
+        r.sleep(8)
+    r.finish()
+
+
+@drill(scenario(subregions=6, sensors=80, flood="1-4", protocol="{seal_after: 1m}"))
+def slow_boot(r: Run) -> None:
+    """Every server boots with one slow clock, which is more than the promises allow. That must still delete nothing, even of what is then sealed."""
+    r.say("beyond", promises=["P1", "P2", "P5", "P6", "P7", "P11", "P12", "P13", "P14", "P24", "P31", "P32", "P33", "P38", "P57", "P72", "drill"])
+    r.at(150)
+    r.fault("power-loss cluster", "skew-clock storage 0-5 --offset -1h", "skew-clock control 0 --offset -1h", "skew-clock control 1 --offset -1h")
+    r.fault("restart cluster")
+    r.sleep(10)
+    r.fault("heal storage 0-5", "heal control 0", "heal control 1")
+    r.whole()
+    r.sleep(130)
+    wipe_controls(r)
     r.finish()

@@ -61,7 +61,8 @@ def restore(r: Run) -> None:
     r.operating = False
     r.down()
     r.dir = os.path.join(r.folder, "restored")
-    r.levee("restore " + os.path.join(r.folder, "backup"))
+    if r.levee("restore " + os.path.join(r.folder, "backup")):
+        raise RuntimeError("nothing was restored, and `levee up` would make a new network of the default size")
     r.say("restored")
     r.up()
     r.operating = True

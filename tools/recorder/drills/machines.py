@@ -35,7 +35,8 @@ def apply(r: Run, hosts: dict[str, str]) -> int:
 
 def restore(r: Run, backup: str) -> None:
     r.dir = os.path.join(r.folder, "restored")
-    r.levee("restore " + backup)
+    if r.levee("restore " + backup):
+        raise RuntimeError("nothing was restored")
     r.say("restored")
     r.up()
     r.operating = True
@@ -182,3 +183,21 @@ def backup_apart(r: Run) -> None:
     r.caused("heal control 0", now())
     restore(r, backup)
     r.finish(limit=60)
+
+
+@drill(scenario(subregions=6, sensors=60, flood="2-5", deployment="{shard_size: 6}"), machines=True)
+def older_authority(r: Run) -> None:
+    """The network gains a shard. A copy of the authority from before that takes the backup, which is restored."""
+    r.at(30)
+    older, backup = os.path.join(r.folder, "older"), os.path.join(r.folder, "backup")
+    shutil.copytree(r.dir, older)
+    r.levee("grow --subregions 8")
+    r.sleep(100)
+    r.whole()
+    r.say("backup")
+    r.levee("backup " + backup, dir=older)
+    r.operating = False
+    r.sleep(5)
+    r.down()
+    restore(r, backup)
+    r.finish(45)

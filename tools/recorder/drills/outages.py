@@ -3,6 +3,7 @@
 import json
 import os
 
+from common import now, stamp
 from drills.kit import drill, scenario, strike
 from recording.run import Run
 
@@ -109,3 +110,33 @@ def outages(r: Run) -> None:
         r.fault({"cut": "heal", "pause": "resume"}.get(word, "restart") + f" storage {first}-{last}")
         r.whole()
     r.finish(45)
+
+
+@drill(scenario(subregions=9, flood="2-6", deployment="{backhaul: storm-cellular}"))
+def long_outage(r: Run) -> None:
+    """Five neighbours lose a narrow backhaul for eight minutes of a flood, and nothing else fails."""
+    r.at(20)
+    r.fault("cut storage 2-6 --from backhaul")
+    r.sleep(int(os.environ.get("LEVEE_OUTAGE", 480)))
+    r.fault("heal storage 2-6")
+    began = now()
+    for c in r.ports:
+        back = r.until(lambda: r.read(c, "/v1/overview", kind="pressure", above=80, last="10m").get("label", "unavailable") != "unavailable", 60)
+        r.expect("P40", "answers are available again within 24 s", back and now() - began <= 24000, "control %d after %d ms" % (c, now() - began))
+    r.finish(20)
+
+
+@drill(scenario(subregions=6, sensors=80, flood="2-3").replace("extends: storm", "extends: calm"))
+def held_back(r: Run) -> None:
+    """The control site is out, then a node, and then one that is cut off loses its disk. The sensors get six minutes to send what they have kept."""
+    r.at(20)
+    r.fault("kill control 0", "kill control 1")
+    r.sleep(35)
+    r.fault("restart control 0", "restart control 1", "kill storage 1", "cut storage 4 --from backhaul")
+    r.sleep(35)
+    r.fault("restart storage 1", "wipe storage 4", "heal storage 4", "restart storage 4")
+    until = now()
+    window = {"from": stamp(r.began), "to": stamp(until)}
+    r.until(lambda: all(r.read(0, "/v1/overview", kind=kind, **window).get("label") == "complete" for kind in ("pressure", "moisture")), 360)
+    r.say("drained", until=until)
+    r.finish(15)

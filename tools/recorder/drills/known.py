@@ -1,0 +1,92 @@
+"""Drills of the faults behind the README's known issues. Each fails for as long as its issue stands."""
+
+from drills.kit import drill, scenario, strike
+from recording.run import Run
+
+SMALL = scenario(subregions=5, sensors=60, flood="1-2")
+
+
+@drill(SMALL)
+def known_lost_action(r: Run) -> None:
+    """Two replicas confirm a note while storage is out. One then loses its disk while the other is down."""
+    r.at(35)
+    r.fault("cut storage 0-4 --from backhaul")
+    r.sleep(10)
+    r.post("/v1/notes", 0, subregions="2")
+    r.fault("kill control 0", "wipe control 1", "heal storage 0-4", "restart control 1")
+    r.sleep(40)
+    r.fault("restart control 0")
+    r.finish()
+
+
+@drill(SMALL)
+def known_steps_back(r: Run) -> None:
+    """A control clock that is a little ahead is put right in two quick steps."""
+    r.at(45)
+    for control in ("control 0", "control 1"):
+        for offset in ("3200ms", "1600ms"):
+            r.fault(f"skew-clock {control} --offset {offset}")
+            r.sleep(0.8)
+        r.fault("heal " + control)
+        r.sleep(30)
+    r.finish()
+
+
+@drill(SMALL)
+def known_orphaned_alarm(r: Run) -> None:
+    """A replica that is cut off announces alarms, and then loses its disk."""
+    r.at(35)
+    r.fault("cut control 0")
+    r.sleep(30)
+    r.fault("wipe control 0", "heal control 0", "restart control 0")
+    r.finish()
+
+
+@drill(scenario(subregions=5, sensors=60, flood="1-2", deployment="{replicas: 1}"))
+def known_lone_replica(r: Run) -> None:
+    """The only replica hears one node and no sensor, and that node's clock leaps ahead."""
+    r.at(45)
+    r.fault("kill radio 0", "cut storage 0-1 --from backhaul", "cut storage 3-4 --from backhaul")
+    r.sleep(20)
+    strike(r, "storage 2", "skew-clock --offset 1h", 40)
+    r.fault("heal storage 0-4", "restart radio 0")
+    r.finish(60)
+
+
+@drill(SMALL)
+def known_slow_boot(r: Run) -> None:
+    """After an outage every server starts with the same slow clock, and hears no sensor at first."""
+    r.at(45)
+    r.fault("power-loss cluster")
+    r.sleep(70)
+    servers = ["storage 0-4", "control 0", "control 1"]
+    r.fault(*[f"skew-clock {who} --offset -50s" for who in servers], "restart cluster", "kill radio 0")
+    r.sleep(20)
+    r.fault("restart radio 0")
+    r.sleep(20)
+    r.fault(*["heal " + who for who in servers])
+    r.finish(60)
+
+
+@drill(SMALL)
+def known_one_source(r: Run) -> None:
+    """Both replicas start from one wrong source of time while storage is out, and are given a note."""
+    r.at(45)
+    r.fault("cut storage 0-4 --from backhaul", "kill control 0", "kill control 1")
+    r.fault(*[line for c in (0, 1) for line in (f"skew-clock control {c} --offset 1h", f"restart control {c}")])
+    r.sleep(25)
+    r.post("/v1/notes")
+    r.fault("heal storage 0-4", "heal control 0", "heal control 1")
+    r.finish(60)
+
+
+@drill(SMALL.replace("sensors: 60", "sensors: 20").replace("share: 0.35", "share: 0.8"))
+def known_sparse_cut(r: Run) -> None:
+    """In a sparse network, a node is cut from only its radio. The brief gives that no longer to show than any other cut."""
+    r.at(45)
+    r.fault("cut storage 2 --from radio")
+    r.sleep(5)
+    part = r.read(0, "/v1/overview", kind="pressure", last="1m", subregions=2)
+    r.expect("P4", "a cut from only the radio shows in a sparse network too", part.get("label") == "unavailable", part.get("label"))
+    r.fault("heal storage 2")
+    r.finish(60)
