@@ -43,7 +43,7 @@ func rotatedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (_ *revisi
 		case r.URL.Path == "/v1/actions":
 			replying(http.StatusOK, api.Actions{Actions: []api.Action{{At: now, What: api.VerbAck}, {At: byFastClock, What: api.VerbAck}}})(w, r)
 		default:
-			replying(http.StatusOK, api.Status{Now: now, Clock: clock})(w, r)
+			replying(http.StatusOK, api.Status{Now: now + api.Time(clock.OffsetSeconds*1000), Clock: clock})(w, r)
 		}
 	}))
 	defer center.Close()
@@ -76,6 +76,12 @@ func TestTheRootDatesATokensEndByTheControlCentersClock(t *testing.T) {
 func TestARootThatNoClockChecksEndsATokenAfterEveryConfirmedAction(t *testing.T) {
 	early, printed := datedAtRoot(t, api.ClockStatus{Reason: "it has just started"}, true)
 	if early > time.Second || early < -time.Hour || !strings.Contains(printed, "this machine's clock") {
+		t.Errorf("it is dated %v early: %s", early, printed)
+	}
+}
+
+func TestARootPassesOverNoActionForAControlClockThatIsSlow(t *testing.T) {
+	if early, printed := datedAtRoot(t, api.ClockStatus{State: "slow", Reason: "it is slow", OffsetSeconds: -3600}, true); early > time.Second || early < -time.Hour {
 		t.Errorf("it is dated %v early: %s", early, printed)
 	}
 }

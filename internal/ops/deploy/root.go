@@ -134,7 +134,7 @@ func (r *Root) CheckTime(ctx context.Context) error {
 }
 
 // newestAction returns the latest date in the operator log, which is served under any clock, or 0 if that cannot be read.
-// It passes over dates that the control center's clock has not reached.
+// It passes over dates that are still to come by the control center's clock, less its known error.
 func newestAction(ctx context.Context, dir string) (newest api.Time) {
 	control, err := client.Open(dir)
 	if err != nil {
@@ -147,7 +147,7 @@ func newestAction(ctx context.Context, dir string) (newest api.Time) {
 	}
 	status, err := control.Status(ctx, 0)
 	for _, a := range log.Actions {
-		if err != nil || a.At.UTC().Sub(status.Now.UTC()) <= clock.Tolerance {
+		if err != nil || a.At.UTC().Sub(status.Now.UTC()).Seconds()+status.Clock.OffsetSeconds <= clock.Tolerance.Seconds() {
 			newest = max(newest, a.At)
 		}
 	}
