@@ -11,4 +11,12 @@
 **A clock that races.** One that ran at over twice the pace still took the time for waits with it. A lower speed would have let wrong storage clocks hold alarms back by as much.
 The keeper now reads the monotonic clock too. Unless the wall clock is in step, the time for waits takes nothing of what that gains on it. With nobody to ask, a gain of over 2 s ends the verdict `in-step`, as one step of that size does.
 
-**Tests.** `TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight`, `TestAClockThatRacedAheadRaisesNoDiskAlarm`, `TestAlarmsAreOnTimeAfterAClockThatRacedAheadIsPutRight`, `TestTheTimeDoesNotFollowAClockThatRaces`.
+**Servers that all start fast** had the same effect, as was found by reading that fix. Storage's word now waits up to 10 s for a report, as after a jump, if the clock starts over 15 s ahead of what the disk shows to have passed.
+So after a long stop with no sensor heard, the clock is `unchecked` for those 10 s.
+
+**Still open.** If every server is fast together and no sensor is heard for longer, or they all race together, the time for waits still goes with them. Once they are put right, waits take twice as long, for twice the error, or until the process restarts.
+The checker found no wrong answer with errors of an hour and of 40 days. `TestKnownIssueAlarmsAreLateAfterServersWereAllFastWithNoSensorHeard`.
+
+**Failed try.** Holding that time back while the clock was in step changed the alarms that a restored process showed. Much else relies on the two being close. To wait for a sensor without limit would stop orders and answers in a shard whose sensors are dead.
+
+**Tests.** `TestAlarmsAreOnTimeAfterServersThatAllStartedFastArePutRight`, `TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight`, `TestAClockThatRacedAheadRaisesNoDiskAlarm`, `TestAlarmsAreOnTimeAfterAClockThatRacedAheadIsPutRight`, `TestTheTimeDoesNotFollowAClockThatRaces`.

@@ -16,6 +16,8 @@ const (
 	overdueAfter = 15 * time.Second
 	// latePerInTime keeps a few captured sensors from vouching for a fast clock.
 	latePerInTime = 16
+	// firstReportWithin is how long after a start of every server the first report may take.
+	firstReportWithin = 10 * time.Second
 )
 
 // arrears follows how late live reports arrive.
@@ -56,7 +58,7 @@ func (a *arrears) confirms(lead time.Duration, direct bool) bool {
 }
 
 func (a *arrears) hearLive(id roster.SensorID, wall roster.Time, lead time.Duration) {
-	a.contestedUntil = wall.Add(promptWithin)
+	a.contestedUntil = max(a.contestedUntil, wall.Add(promptWithin))
 	if a.leads == nil {
 		a.leads = map[roster.SensorID]time.Duration{}
 	}

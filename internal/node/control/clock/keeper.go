@@ -92,8 +92,13 @@ func NewKeeper(wall, passed roster.Time, nodes, voters int) *Keeper {
 	return k
 }
 
-// Reached takes what Sensors.Reported returns at the start.
-func (k *Keeper) Reached(reported roster.Time) { k.reached = reported }
+// Reached takes what Sensors.Reported returns at the start. A clock that starts far ahead of all that is known to have passed
+// has as good as jumped, so storage's word waits for a report as it does then. Now could not take back a leap with servers that all started fast.
+func (k *Keeper) Reached(reported roster.Time) {
+	if k.reached = reported; k.wall.Sub(k.now) > overdueAfter {
+		k.arrears.contestedUntil = k.wall.Add(firstReportWithin)
+	}
+}
 
 // Now returns the time by which to measure waits.
 func (k *Keeper) Now() roster.Time { return k.now }
@@ -121,7 +126,10 @@ func (k *Keeper) vouched() roster.Time {
 func (k *Keeper) Verdict() Verdict { return k.verdict }
 
 // Checking reports whether a verdict is still to be expected at any moment.
-func (k *Keeper) Checking() bool { return k.awaited() && k.now.Sub(k.doubted) < quorumWait }
+// After a start, the report that storage's word waits for may be in the logs, so those must not wait for it.
+func (k *Keeper) Checking() bool {
+	return k.awaited() && k.now.Sub(k.doubted) < quorumWait && (k.jumped || k.mostNodes() != InStep)
+}
 
 // Listening reports whether, since a leap, the first live report is still to be expected at any moment.
 func (k *Keeper) Listening() bool {
