@@ -16,6 +16,7 @@ const (
 	ClockUnconfirmed Doubts = 1 << iota
 	ClockWrong
 	MayLackRecords
+	// CutOff is from its storage nodes, or from a shard that another replica may reach. An answer can have it for the second.
 	CutOff
 	// Alone is for a process that hears no other at all. An answer can have this one too.
 	Alone

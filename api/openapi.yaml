@@ -492,7 +492,7 @@ components:
       description: Another replica may do better. An answer is then unavailable, and any other reply may be short or old, because this process is cut off or cannot vouch for its subregions.
       schema: {type: boolean}
     Doubts:
-      description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if the process is cut off, 16 if it hears no other process at all. An answer has only the last. Of two degraded replies, keep the one with the lower number."
+      description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if the process is cut off, from storage or from a shard that another replica may reach, 16 if it hears no other process at all. An answer has only 16, and 8 for such a shard. Of two degraded replies, keep the one with the lower number."
       schema: {type: integer}
   requestBodies:
     AlarmNote:

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -35,10 +36,13 @@ type controlStates struct {
 	// starts has each one's last startHeader, and ownStart is this one's.
 	starts   map[int]string
 	ownStart string
+	// downAt is when each last stopped answering, and reaches has what each last said in unreachedHeader.
+	downAt  map[int]time.Time
+	reaches map[int]reach
 }
 
 func newControlStates(controls int) *controlStates {
-	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text()}
+	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{}}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
@@ -63,6 +67,7 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 		state = unanswered(index)
 	} else {
 		w.noteStart(index, reply.Header.Get(startHeader), time.Now())
+		w.noteReach(index, reply.Header.Get(unreachedHeader), time.Now())
 	}
 	w.note(state, time.Now())
 	return state.State != api.ControlIsDown
@@ -77,6 +82,9 @@ func (w *controlStates) note(state api.Control, at time.Time) {
 	defer w.mu.Unlock()
 	if was := w.states[state.Control]; isOut(was) || isOut(state) {
 		w.outAt[state.Control] = at
+	}
+	if state.State == api.ControlIsDown && w.states[state.Control].State != api.ControlIsDown {
+		w.downAt[state.Control] = at
 	}
 	w.states[state.Control] = state
 }
@@ -183,6 +191,8 @@ func (s *Server) controlStates() []api.Control {
 	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp}
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
+	} else if severed := s.severed(); len(severed) > 0 { // /readyz passes it, since it may be the last that runs
+		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
 	}
 	for i, address := range s.peers.clients().config.Servers[:min(len(states), len(s.peers.clients().byIndex))] {
 		states[i].URL = address

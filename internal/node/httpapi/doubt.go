@@ -39,6 +39,9 @@ func (s *Server) markIfBehind(c *call, r route) {
 	case s.mayHaveSlept(c):
 		c.markDoubtful(api.ClockUnconfirmed)
 	}
+	if public && len(s.severed()) > 0 {
+		c.markDoubtful(api.CutOff)
+	}
 	if c.header().Get(api.DegradedHeader) != "" {
 		markRoundTrip(c, s.Node.RoundTrip()) // the other replica's list may wait for storage
 	}
@@ -52,8 +55,8 @@ func (s *Server) markIfAlone(c *call) {
 }
 
 // streamDoubts says of a degraded label what the status and markIfAlone say of a degraded answer.
-func (s *Server) streamDoubts() (doubts api.Doubts) {
-	if s.Node.Stranded() {
+func (s *Server) streamDoubts(a *api.Answer) (doubts api.Doubts) {
+	if s.Node.Stranded() || s.lacksShard(a) {
 		doubts |= api.CutOff
 	}
 	if s.Node.Alone() {

@@ -221,7 +221,7 @@ func (f *feed) finish(r round) error {
 		return err
 	}
 	if label.Degraded = f.feeds.server.degraded(r.answer); label.Degraded {
-		label.Doubts = f.feeds.server.streamDoubts()
+		label.Doubts = f.feeds.server.streamDoubts(r.answer)
 	}
 	if err := f.post(change, label); err != nil {
 		return err

@@ -33,6 +33,9 @@ func (s *Server) readiness(c *call) error {
 		return err
 	}
 	c.header().Set(startHeader, s.peers.states.ownStart)
+	if shards := s.peers.states.unreached(s.Plan); shards != "" {
+		c.header().Set(unreachedHeader, shards)
+	}
 	return c.text("text/plain", "ready\n")
 }
 
@@ -51,6 +54,9 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 		c.header().Set(api.DegradedHeader, "true")
 		s.markIfAlone(c)
 	}
+	if s.lacksShard(a) {
+		c.markDoubtful(api.CutOff)
+	}
 }
 
 // statusOf returns the status of an answer that has been through markDegraded. A
@@ -67,7 +73,7 @@ func (s *Server) degraded(a *api.Answer) bool {
 	if a.Label != api.Unavailable {
 		return false
 	}
-	if s.Node.Stranded() {
+	if s.Node.Stranded() || s.lacksShard(a) {
 		return true
 	}
 	h := &s.health

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A shard that does not answer may be dead, or only out of this process's reach. Clients gain by moving
+// only in the second case. So replicas tell each other which shards they cannot reach.
+
+const (
+	// unreachedHeader lists those shards, in a reply to /readyz.
+	unreachedHeader = "Levee-Unreached"
+	// noticesWithin is how much later than this process a replica may find that a shard is dead.
+	noticesWithin = 2 * askOtherEvery
+)
+
+// reach is what a process last said of that, and when.
+type reach struct {
+	unreached []string
+	at        time.Time
+}
+
+func (w *controlStates) noteReach(index int, header string, at time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reaches[index] = reach{strings.Split(header, ","), at}
+}
+
+// unreachedSince returns since when none of some processes has answered, and whether that is so. The caller holds the lock.
+func (w *controlStates) unreachedSince(controls []int) (since time.Time, unreached bool) {
+	for _, c := range controls {
+		if w.states[c].State != api.ControlIsDown {
+			return since, false
+		}
+		if w.downAt[c].After(since) {
+			since = w.downAt[c]
+		}
+	}
+	return since, true
+}
+
+// unreached returns the value of unreachedHeader.
+func (w *controlStates) unreached(plan *roster.Plan) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var shards []string
+	for shard := range plan.Shards() {
+		if _, unreached := w.unreachedSince(plan.ReplicasOf(shard)); unreached {
+			shards = append(shards, strconv.Itoa(shard))
+		}
+	}
+	return strings.Join(shards, ",")
+}
+
+// severed returns the shards that process self cannot reach, while one of its replicas does, or cannot be asked.
+func (w *controlStates) severed(plan *roster.Plan, self int) (shards []int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for shard := range plan.Shards() {
+		since, unreached := w.unreachedSince(plan.ReplicasOf(shard))
+		mayReach := func(replica int) bool {
+			said := w.reaches[replica]
+			return w.states[replica].State == api.ControlIsDown ||
+				w.states[replica].State == api.ControlUp && said.at.Sub(since) > noticesWithin && !slices.Contains(said.unreached, strconv.Itoa(shard))
+		}
+		if own := plan.Serves(self); unreached && shard != own && slices.ContainsFunc(plan.ReplicasOf(own), mayReach) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func (s *Server) severed() []int { return s.peers.states.severed(s.Plan, s.Index) }
+
+// lacksShard reports whether an answer lacks parts that another replica may get.
+func (s *Server) lacksShard(a *api.Answer) bool {
+	if a.Label != api.Unavailable {
+		return false
+	}
+	severed := s.severed()
+	return slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
+		return p.Label == api.Unavailable && slices.Contains(severed, s.Plan.ShardOf(p.Subregion))
+	})
+}
