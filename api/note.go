@@ -54,7 +54,7 @@ func WithoutRepeats(log []Action) []Action {
 		if _, begun := bySubject[a.Subject]; !begun {
 			bySubject[a.Subject] = run{a.What, map[Action]bool{}}
 		}
-		a.At = 0
+		a.At, a.Revision = 0, 0
 		repeat := bySubject[a.Subject].requests[a]
 		bySubject[a.Subject].requests[a] = true
 		return repeat

@@ -9,3 +9,8 @@
 **Cost.** To add a revoked secret again, with the same name and role, takes a new `request_id`. The client and the command make a new secret each time.
 
 **Tests.** `TestARequestAboutATokenThatIsSentAgainUndoesNoLaterOne`, `TestASecondTryThatASideTookUnawaresBringsNoTokenBack`.
+
+**A model tester of the clients** found the same, and two more of the kind. A repeated revocation was logged again. And a retirement that was repeated after its sensor had come back and died again excused the new silence, with no entry in the log.
+A repeat now files the first try's own order again, and gets 409 if that no longer stands: `TestARetirementThatIsSentAgainExcusesNoLaterSilence`.
+
+**Left as it is.** An `ack` and a `clear` that are both repeated show twice in the log. A replica that had not heard of the first tries may have acted on them, so hiding them could hide a change.

@@ -32,6 +32,9 @@ const (
 	sparseOneIn   = 4
 )
 
+// SilenceLooksBack is how long before their alarm the sensors of a patch can have been last heard.
+const SilenceLooksBack = patchTime + driftTime
+
 // inRange returns how many of a subregion's sensors are within radio range of a point, on average.
 func inRange(plan *roster.Plan, s int) float64 {
 	return float64(plan.Sensors[s]) * min(1, 2*plan.Range/plan.Length)

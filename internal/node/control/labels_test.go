@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"bytes"
 	"slices"
 	"testing"
@@ -94,6 +95,34 @@ func TestUnansweredChallengeLeavesTheCauseUndetermined(t *testing.T) {
 	b.run(30 * time.Second)
 	if gap := b.expect(b.ask(2), api.GapsExplained, 0, 1).Gaps[0]; gap.Cause != api.Undetermined || gap.Band == nil {
 		t.Fatalf("gap: %+v", gap)
+	}
+}
+
+func TestARetirementThatIsSentAgainExcusesNoLaterSilence(t *testing.T) {
+	b := running(t)
+	retire := func(id string) error {
+		confirmed := false
+		err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: "retire", Subject: "sensor 21", RequestID: id}, nil, func() { confirmed = true })
+		if b.run(time.Minute); err == nil && !confirmed {
+			t.Fatal("the order was never confirmed")
+		}
+		return err
+	}
+	b.mute[21] = true
+	if err := errors.Join(retire("a"), retire("a")); err != nil {
+		t.Fatal(err)
+	}
+	b.mute[21] = false
+	b.run(30 * time.Second)
+	b.mute[21] = true
+	b.run(30 * time.Second)
+	for id, want := range []api.Label{api.GapsExplained, api.Complete} {
+		err := retire(string(rune('a' + id)))
+		since := b.above80(2)
+		since.From = since.To.Add(-40 * time.Second)
+		if got := b.askAt(1, since).Label; got != want || (err == nil) != (want == api.Complete) {
+			t.Errorf("request %d gives %v, and then %s", id, err, got)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
@@ -51,6 +52,8 @@ type subregion struct {
 	outage  outage
 	alarms  *alarm.Log
 	actions []api.Action
+	// ordered has the order of each action that gave one, and has a request id.
+	ordered map[api.Action]ledger.Order
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.

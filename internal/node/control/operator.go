@@ -44,7 +44,7 @@ func (n *Node) ActOnAlarm(now roster.Time, e alarm.Episode, a api.Action, by *re
 // MayAcknowledge refuses an episode that has had news since its operator acted, which was so long ago.
 // The action's date cannot tell that, since it may be by another clock: see CheckClockRoughly.
 func (n *Node) MayAcknowledge(now roster.Time, e alarm.Episode, waited time.Duration) error {
-	if waited <= promptWithin {
+	if waited <= PromptWithin {
 		return nil
 	}
 	n.lock(now)

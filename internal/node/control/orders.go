@@ -13,14 +13,14 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// promptWithin is less than a client waits before it asks another replica, so
+// PromptWithin is less than a client waits before it asks another replica, so
 // no action can have followed one that is carried out so soon.
-const promptWithin = time.Second
+const PromptWithin = time.Second
 
 // given returns the time by which an action counts among others: now, unless
 // it has waited since the control center took it.
 func (t *timekeeping) given(a api.Action) roster.Time {
-	if taken := roster.TimeOf(a.At.UTC()); a.At != 0 && t.Date().Sub(taken) > promptWithin {
+	if taken := roster.TimeOf(a.At.UTC()); a.At != 0 && t.Date().Sub(taken) > PromptWithin {
 		return taken
 	}
 	return t.Date()
@@ -66,13 +66,36 @@ func (n *Node) ActOnSensorInTurn(now roster.Time, id roster.SensorID, a *api.Act
 	if undoneSince(*a, n.layout.subregion(home).actions) {
 		return fmt.Errorf("this request_id has been carried out, and sensor %d has had another order since: give a new one to undo that", id)
 	}
-	a.At = dateInTurn(*a, n.layout.subregion(home).actions)
+	if first, ordered, repeated := n.layout.subregion(home).firstTry(*a); !repeated {
+		a.At = dateInTurn(*a, n.layout.subregion(home).actions)
+	} else if *a, order = first, ordered; verb == ledger.Retire && !n.ledger.Excuses(order) {
+		return fmt.Errorf("this request_id has been carried out, and that retirement of sensor %d no longer stands: give a new one to retire it again", id)
+	}
 	r := record{Action: new(*a), Order: &order}
 	if verb == ledger.Retire {
 		r.Asker = n.withdrawer.asker(by)
 	}
 	n.office.recordOrder(r, confirmed)
 	return nil
+}
+
+func (sub *subregion) noteAction(a api.Action, order *ledger.Order) {
+	sub.actions = append(sub.actions, a)
+	if order != nil && a.RequestID != "" {
+		if sub.ordered == nil {
+			sub.ordered = map[api.Action]ledger.Order{}
+		}
+		sub.ordered[a] = *order
+	}
+}
+
+// firstTry returns what an earlier try of a request has ordered. A repeat files just that again, so as to have it confirmed.
+func (sub *subregion) firstTry(a api.Action) (first api.Action, order ledger.Order, found bool) {
+	if i := slices.IndexFunc(sub.actions, a.Repeats); i >= 0 {
+		first = sub.actions[i]
+		order, found = sub.ordered[first]
+	}
+	return first, order, found
 }
 
 // dateInTurn dates an action after those that it countermands. Two clocks that are both in step may differ by more than the time between them.

@@ -105,7 +105,7 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 			rd.ledger.Obey(*r.Order)
 		}
 		if r.Action != nil {
-			sub.actions = append(sub.actions, *r.Action)
+			sub.noteAction(*r.Action, r.Order)
 		}
 		if rd.layout.owned.Contains(sub.index) {
 			rd.withdrawer.note(sub, b.Head, r)

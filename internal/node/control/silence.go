@@ -38,7 +38,9 @@ func (w *watcher) watchSilence(sub *subregion) {
 	if !clustered {
 		state.lost, state.stopped = among(silent, state.lost), among(silent, state.stopped)
 		// While sensors come back one by one, a cluster can break up and form again.
-		if now.Sub(state.clustered) >= upAfter {
+		if w.mayHaveForgotten(sub) {
+			state.clustered = now
+		} else if now.Sub(state.clustered) >= upAfter {
 			w.office.endAfter(sub, api.Silence, "", max(upAfter, alarm.SilenceHold(w.plan, sub.alarms.Standing(api.Silence, ""))))
 		}
 		return
@@ -84,6 +86,29 @@ func (w *watcher) watchSilence(sub *subregion) {
 		return
 	}
 	w.office.raise(sub, f)
+}
+
+// mayHaveForgotten reports whether the sensors of an open alarm may only seem to be no cluster. A ledger that has
+// not read their last reports knows neither where nor when they fell silent, and lists each at its home.
+func (w *watcher) mayHaveForgotten(sub *subregion) bool {
+	open := sub.alarms.Standing(api.Silence, "")
+	if open == nil {
+		return false
+	}
+	facts := w.assessor.facts(sub)
+	if facts.UnreadUntil != 0 {
+		return true
+	}
+	since := open.Opened.Add(-alarm.SilenceLooksBack)
+	if max(since, w.plan.Start) >= facts.Expired && len(w.assessor.history.catalog.Lost(sub.index)) == 0 {
+		return false
+	}
+	for home := range w.plan.Widen(roster.Span{First: sub.index, Last: sub.index}, w.plan.Reach+1).All {
+		if slices.ContainsFunc(w.ledger.SilentIn(home, open.Opened), func(s api.Sensor) bool { return s.LastHeard == nil }) {
+			return true
+		}
+	}
+	return false
 }
 
 // stayedClear reports whether the path has been clear for long enough that the living have been heard again.

@@ -103,7 +103,7 @@ func TestALeapOfTheClockShortensNoWait(t *testing.T) {
 
 func TestAnActionCountsFromNowUnlessItHasWaited(t *testing.T) {
 	r := newRig(t)
-	for waited, want := range map[time.Duration]time.Duration{promptWithin: 0, 2 * promptWithin: 2 * promptWithin} {
+	for waited, want := range map[time.Duration]time.Duration{PromptWithin: 0, 2 * PromptWithin: 2 * PromptWithin} {
 		if got := r.now().Sub(r.clock.given(api.Action{At: r.now().Add(-waited).Stamp()})); got != want {
 			t.Errorf("after %v, it counts from %v ago", waited, got)
 		}

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -47,6 +50,9 @@ func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
 	if err != nil {
 		return err
 	}
+	if now.Sub(query.Instant(a.At)) > control.PromptWithin && s.overtaken(c, *a) {
+		return problem(http.StatusConflict, "another change of %s came while this one waited, so this one is dropped", a.Subject)
+	}
 	a.At, change.By = now.Stamp(), c.by
 	err = s.Node.Revise(a, change)
 	if errors.Is(err, revision.ErrEnded) {
@@ -55,6 +61,15 @@ func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
 		s.logAction(c, *a)
 	}
 	return err
+}
+
+// overtaken reports whether a change would undo one that has come since it was asked for. Its own caller may
+// have given up on this process, and gone on at another.
+func (s *Server) overtaken(c *call, a api.Action) bool {
+	return slices.ContainsFunc(s.Node.Revisions.State().Actions, func(o api.Action) bool {
+		undone := o.What == api.VerbRules && a.What == api.VerbRules || o.Subject == a.Subject && o.What != a.What
+		return undone && a.At.UTC().Sub(o.At.UTC()) <= 2*clock.Tolerance && !slices.Contains(c.revisedBefore.Actions, o)
+	})
 }
 
 // publish spreads the revisions that this process has, and waits until they are on its disk and in storage.

@@ -33,6 +33,8 @@ type call struct {
 	permit *admit.Permit
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
+	// revisedBefore is what the process knew when a change was asked for.
+	revisedBefore *revision.State
 	// status is zero until the response has begun.
 	status int
 	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.

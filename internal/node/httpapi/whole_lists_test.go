@@ -104,6 +104,31 @@ func TestAnAcknowledgementThatWaitedIsRefusedIfNewsCameMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAChangeThatWaitedUndoesNoneThatCameMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	c := w.client(1)
+	w.operator("bob")
+	for _, tc := range []struct {
+		path, body string
+		meanwhile  func()
+		status     int
+	}{
+		{"/v1/rules/apply", `{"rules": [{"above": 200}]}`, func() { must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelAction, "")}, api.Note{})) }, http.StatusConflict},
+		{"/v1/tokens/add", `{"name": "bob", "role": "operator"}`, func() { must(c.RevokeToken(t.Context(), "bob", api.Note{})) }, http.StatusConflict},
+		{"/v1/rules/apply", `{"rules": [{"above": 200}]}`, func() { w.operator("ana") }, http.StatusOK},
+	} {
+		status, reply := w.post(tc.path, operatorToken, tc.body, func() {
+			until := w.now().Add(1500 * time.Millisecond)
+			w.eventually("time passes", func() bool { return w.now() > until })
+			tc.meanwhile()
+		})
+		if status != tc.status || status == http.StatusConflict && !strings.Contains(reply, "while this one waited") {
+			t.Errorf("%s gets %d: %s", tc.path, status, reply)
+		}
+	}
+}
+
 func TestRulesThatAreSentAgainUndoNoLaterOnes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)

@@ -146,6 +146,13 @@ func (l *Ledger) Overtaken(o Order) bool {
 	})
 }
 
+// Excuses reports whether a retirement stands: it is not void, and its sensor has not been heard since.
+func (l *Ledger) Excuses(o Order) bool {
+	home, _ := l.plan.Home(o.Sensor)
+	book := l.subregion(home).orders[o.Sensor]
+	return book != nil && slices.ContainsFunc(book.retirements, func(r retirement) bool { return r.ordered == o.At && slices.Contains(book.excused, r.run) })
+}
+
 // Obey applies an order. Orders are not checkpointed: the caller keeps them.
 func (l *Ledger) Obey(o Order) {
 	if !l.plan.Exists(o.Sensor) {
