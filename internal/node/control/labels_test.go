@@ -1,8 +1,8 @@
 package control_test
 
 import (
-	"errors"
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"

@@ -5,8 +5,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
