@@ -7,7 +7,7 @@
 | 9302035 | Storage was out for 108 s. Every server then started with a clock 114 s slow, and "the last ten minutes" ended 114 s ago. Nothing on any disk was ahead of those clocks, and no sensor had been heard yet | Fixed. It was [what was left](x-clocks-step-back-together.md) of an earlier bug |
 | 9302340 | A control clock was put right by quick steps back of 1.6 s. For over 7 s afterwards, that process's windows and stream labels were about 1.6 s ahead | Fixed. It was within the manual's 2 s, but lasted longer than the checker allows |
 | 9301344 | An alarm was raised at 3:22, and its subregion was `suspect` up to then. At 4:44 the checker looked at a replica that was cut off, with a damaged disk, and saw no such alarm. So it wanted `suspect` for windows that began after 3:22 | The rule was wrong, and is replaced |
-| 9301875 | After control had been out for 4½ minutes, 37 of the last 699 slots were still missing. The seed passes with five times the transmit budget, with `roam` at 500 m in place of 120 m, or without its faults | Open. That fits [the thin place](t05-old-failing-seeds.md), but no single relay was traced |
+| 9301875 | After control had been out for 4½ minutes, 37 of the last 699 slots were still missing. The seed passes with five times the transmit budget, with `roam` at 500 m in place of 120 m, or without its faults | Open. Its relays are [at the end of their budget](t05-old-failing-seeds.md) all along the levee, and over a longer run it falls behind with no fault too |
 
 **The slow start.** Storage's word was enough for a clock that had just started, and any old report that fitted it confirmed that. Machines that go on from the time at which they stopped pass both tests.
 Now no part is vouched for until more sensors have sent a fresh report than an early one. Fresh means a first sending, pushed live, that fits the clock and was taken after the start.
