@@ -24,3 +24,7 @@ Three neighbours with lives of 5 s had 1,497 readings without a receipt after ei
 **Cost.** Up to 26 more syncs, in a start that follows several quick ones.
 
 **Test.** `TestNeighboursThatKeepRestartingStillStoreMostReadings`.
+
+**Still open.** Three neighbours that restart about once a second log next to nothing, and a silence alarm opens for their living sensors. It says that they may only be unable to get through.
+I had a node that saves up call itself `impaired`, had that put its subregion out of earshot, and had a start's first resend flushed at once. With all three the alarm still opened, and at restarts 2.2 s apart too, so none was kept.
+To excuse every node that keeps restarting would let a captured one mute a real silence. `TestKnownIssueNeighboursThatRestartEverySecondRaiseASilenceAlarm` shows it.
