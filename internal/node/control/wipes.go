@@ -97,13 +97,20 @@ func (w *wipes) notice(sub *subregion) {
 }
 
 // seemsWiped reports whether a holder lacks what it would have unless it was away for very long, or has lost its disk.
+// A primary leaves its chain when it meets an empty process, and claims are older than the batches that are pushed meanwhile.
+// So the next chain shows nothing, and nor does any that the primary's present start has written.
 func (h *holder) seemsWiped() bool {
-	primary, claimed := h.sub.holders[0], h.data.Claimed()
-	if h == primary {
-		return h.lacksEarlierStarts()
-	}
+	primary, claimed := h.sub.holders[0].node, h.data.Claimed()
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
-		return claimed.Of(tip.Incarnation).Seq == 0 && (len(claimed) == 0 || tip.Incarnation != primary.node.chain && !h.sub.data.Former(tip.Incarnation))
+		chain := tip.Incarnation
+		excused := chain == primary.chain || chain.Follows(primary.chain) || h.sub.data.Former(chain)
+		if h.node == primary {
+			return !excused && !h.sub.data.Includes(claimed, tip) && !primary.chain.Follows(chain) && !slices.Contains(primary.left, chain)
+		}
+		if primary.replied == 0 && !primary.down {
+			excused = excused || slices.ContainsFunc(claimed, func(left signedlog.Head) bool { return chain.Follows(left.Incarnation) })
+		}
+		return claimed.Of(chain).Seq == 0 && (len(claimed) == 0 || !excused)
 	})
 }
 

@@ -1,10 +1,6 @@
 package storage
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
@@ -50,8 +46,7 @@ func (n *Node) leaveChain(chain signedlog.Incarnation) {
 	if chain != n.chain || n.chainAt != 0 && n.now.Sub(n.chainAt) < steady.Seldom {
 		return
 	}
-	random := sha256.Sum256(codec.Encode(n.chain))
-	n.chain = signedlog.ChainFor(signedlog.Incarnation(binary.BigEndian.Uint64(random[:])), n.Keys.Signer, n.Public.Storage[n.Index])
+	n.chain = signedlog.ChainFor(n.chain.Next(), n.Keys.Signer, n.Public.Storage[n.Index])
 	n.chainAt, n.holdings.announced = n.now, nil // the next reply is whole, and so names it
 	n.changed()
 }

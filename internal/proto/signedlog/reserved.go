@@ -2,7 +2,10 @@ package signedlog
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
+
+	"example.com/levee/internal/proto/codec"
 )
 
 // Whoever stole a node's former key could sign rivals in the chain that the rekeyed node writes, and
@@ -34,6 +37,15 @@ func ChainFor(random Incarnation, key ed25519.PrivateKey, firstKey ed25519.Publi
 	}
 	return random
 }
+
+// Next returns the random number for the chain that a node goes on to when it leaves this one.
+func (inc Incarnation) Next() Incarnation {
+	random := sha256.Sum256(codec.Encode(inc))
+	return Incarnation(binary.BigEndian.Uint64(random[:]))
+}
+
+// Follows reports whether a chain is the one that a node goes on to from another, with any key.
+func (inc Incarnation) Follows(left Incarnation) bool { return (inc^left.Next())&^reservedMask == 0 }
 
 // maySign reports whether a key is one that can sign in the batch's chain.
 func (b *Batch) maySign(key ed25519.PublicKey) bool {
