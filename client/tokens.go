@@ -33,6 +33,11 @@ func (c *Client) RevokeToken(ctx context.Context, name string, note api.Note) (*
 	return revise[api.Revised](ctx, c, "/v1/tokens/"+url.PathEscape(name)+"/revoke", note)
 }
 
+// RevokeSensor is ActOnSensor's "revoke", and also says which control processes have yet to learn of it.
+func (c *Client) RevokeSensor(ctx context.Context, sensor int, note api.Note) (*api.Revised, error) {
+	return revise[api.Revised](ctx, c, fmt.Sprintf("/v1/sensors/%d/%s", sensor, api.VerbRevoke), note)
+}
+
 // Revisions returns every change that has been made to the network.
 func (c *Client) Revisions(ctx context.Context) (*api.Revisions, error) {
 	return get[api.Revisions](ctx, c, "/v1/revisions", nil, nil)

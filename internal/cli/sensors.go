@@ -86,7 +86,7 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		done := []api.Action{}
 		for _, id := range ids {
-			action, err := c.ActOnSensor(cmd.Context(), id, what, *note)
+			action, err := actOnSensor(cmd, c, id, what, *note)
 			if err != nil {
 				return errors.Join(printActions(cmd, *asJSON, done), err)
 			}
@@ -95,4 +95,16 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 		return printActions(cmd, *asJSON, done)
 	})
 	return cmd
+}
+
+func actOnSensor(cmd *cobra.Command, c *client.Client, id int, what string, note api.Note) (*api.Action, error) {
+	if what != api.VerbRevoke {
+		return c.ActOnSensor(cmd.Context(), id, what, note)
+	}
+	revised, err := c.RevokeSensor(cmd.Context(), id, note)
+	if err != nil {
+		return nil, err
+	}
+	warnUnreached(cmd, revised.Reach)
+	return &revised.Action, nil
 }
