@@ -7,12 +7,18 @@ The other shows the sensor's next readings, and dies. Once the first was back it
 
 **Fix.** The order now only locks out. A second revocation excuses the slots from when nobody can read on unawares: every control process that follows the sensor's logs has the order, or every primary of those logs has.
 In the second case the taker first reads the logs again and adds what it finds, which keeps the row. It may do so for 5 s after the order has left it, and the order is not confirmed until then.
-A row that it misses, as after its own restart, is a gap until the other replica returns.
+A row that it misses is a gap until the other replica returns.
 
 Revocations of one sensor have always added up, with the earliest first slot. So the order is an ordinary one whose first slot is `MaxPeriods`, and there is no new field.
 
 **Cost.** A revocation takes two revisions, or more. With a replica out it is confirmed a few round trips later, and 5 s later if a nearby storage node is out too. In that case the sensor's slots are gaps until either is back, and stay gaps.
 A slot that falls due between the two revisions is a gap.
+
+**After a restart.** The taker forgot that it was the taker, so the row became a gap; the test had allowed that. It now notes on its disk that it is taking an order, until that is known to have left it.
+After a restart it reads the logs again if the note is there, and each primary's first word shows that it lacks the order. Its 5 s then begin once it has caught up, or another control process has the order. A revocation takes one more sync, and the store has the key `Revoking/`.
+
+**No fix is possible** if the sensor's primary is out for the taker's 5 s. The order is then confirmed, and the primary comes back with readings that nobody alive has read. The dead replica may have shown any of them or none, and the rest must be ignored.
+Nothing that can be read tells which, so a gap is the only true answer. To confirm only once the primary is back would let a dead node keep a captured sensor in. `TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown`.
 
 **Not closed, by reading.** A reading that a captured sensor has dated ahead can be shown by the unaware replica, and fall among the excused slots. That needs the taker to miss its second reading of the logs as well.
 

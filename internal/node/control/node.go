@@ -150,6 +150,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	n.clock.monotonic = o.Monotonic
 	n.revoker.recall()
 	n.revoker.follow()
+	n.revoker.resumeTurns()
 	n.clock.start(now, plan, n.ledger, &n.layout)
 	if err := n.recordSaved(); err != nil {
 		return nil, err

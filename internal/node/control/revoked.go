@@ -189,7 +189,23 @@ var ErrUnread = errors.New("this control process cannot read the log of every su
 func (n *Node) RevokeSensor(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := n.Plan.Home(id)
 	near := slices.DeleteFunc(slices.Collect(n.Plan.Around(home).All), func(s int) bool { return !n.layout.followed.Contains(s) })
-	n.begin(now, &PendingQuery{query: query.Query{Subregions: near}, everyHolder: true, ready: func() { done(n.revoker.revoke(id, near, a)) }})
+	read := func() {
+		n.beginLocked(&PendingQuery{query: query.Query{Subregions: near}, arrived: now, everyHolder: true, ready: func() {
+			logged, err := n.revoker.revoke(id, near, a)
+			if l := n.revoker.lockouts[id]; l == nil || !l.taken {
+				n.Disk.Write(disk.Delete(takingKey(id)))
+			}
+			done(logged, err)
+		}})
+	}
+	n.lock(now)
+	defer n.mu.Unlock()
+	if _, revoked := n.revoker.first[id]; revoked {
+		read()
+		return
+	}
+	n.revoker.noteTaking(id)
+	n.office.afterSync(read)
 }
 
 // mayHideReceipts reports whether a subregion may have acknowledged readings that

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -31,6 +32,9 @@ type lockout struct {
 	since steady.Time
 	// taken is set if this process took the order, reading while it reads the logs again, and read once it has.
 	taken, reading, read bool
+	// resumed is set if an earlier start took it, after so many revisions as before.
+	resumed bool
+	before  int
 }
 
 func (l *lockout) turnOver(now steady.Time) bool {
@@ -62,8 +66,12 @@ func (n *Node) excuse(order revision.Revocation, l *lockout) {
 	logs := n.revoker.logsOf(order.Sensor)
 	unaware := func(who message.Addr) bool { return n.gossip.OutOfStep(who) && !n.gossip.Keeps(who, l.state) }
 	peerKeeps := func(p *peer) bool { return n.gossip.Keeps(p.addr, l.state) }
-	if l.since == 0 && (!l.taken || n.gossip.Spread(l.state) || slices.ContainsFunc(n.peers.all, peerKeeps)) {
-		l.since = now
+	spread := n.gossip.Spread(l.state) && (!l.resumed || n.Ready()) // or the wait for its links would use up its turn
+	if l.since == 0 && (!l.taken || spread || slices.ContainsFunc(n.peers.all, peerKeeps)) {
+		if l.since = now; l.taken {
+			n.Disk.Write(disk.Delete(takingKey(order.Sensor)))
+			n.office.sync()
+		}
 	}
 	inTurn := !l.turnOver(now)
 	if inTurn && (!l.taken || l.reading) || n.clock.Verdict() != clock.InStep || !n.startup.ready.Load() {
@@ -78,7 +86,7 @@ func (n *Node) excuse(order revision.Revocation, l *lockout) {
 		if slices.ContainsFunc(logs, primaryUnaware) {
 			return
 		}
-		if inTurn && !l.read {
+		if inTurn && !l.read && !n.mayHaveLeft(l, logs) {
 			l.reading = true
 			n.beginLocked(&PendingQuery{query: query.Query{Subregions: logs}, arrived: n.clock.Now(), everyHolder: true, ready: func() {
 				if l.reading, l.read = false, true; !l.turnOver(n.clock.Steady()) && n.revoker.lockouts[order.Sensor] == l {

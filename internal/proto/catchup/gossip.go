@@ -38,6 +38,8 @@ type contact struct {
 	keptCount int
 	// said is what its latest note told of its book. It is nil until one has come over the present link.
 	said *summary
+	// first is what its first note since this node's start told.
+	first *summary
 	// sentUpTo is how many revisions it will have once those that went at sentAt arrive.
 	sentUpTo int
 	sentAt   steady.Time
@@ -118,6 +120,12 @@ func (g *Gossip) Spread(s *revision.State) bool {
 func (g *Gossip) Keeps(who message.Addr, s *revision.State) bool {
 	c := g.contact(who)
 	return c != nil && c.keeps(s)
+}
+
+// BeganWithAtMost reports whether a peer had no more than so many revisions when this node first heard it, and had given it none.
+func (g *Gossip) BeganWithAtMost(who message.Addr, count int) bool {
+	c := g.contact(who)
+	return c != nil && c.first != nil && c.first.count <= count
 }
 
 // CannotSave reports whether a peer has said that its revisions are not all on its disk.
@@ -251,6 +259,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	extends := state.Extends(note)
 	toldAll := extends || note.All && genuine || note.List && !behind
 	c.said = &summary{note.Count, note.Edition, note.Bearing, note.Unsaved, toldAll || note.Bearing == state.Bearing()}
+	c.first = cmp.Or(c.first, c.said)
 	if extends && !note.Unsaved {
 		c.kept, c.keptCount = state, note.Count
 		if level {

@@ -3,10 +3,13 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -15,24 +18,44 @@ import (
 // reading, and dies before the first is back. The cut must come within a millisecond or so, so this tries several.
 func TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack(t *testing.T) {
 	t.Parallel()
-	for name, restarts := range map[string]bool{"the row stays": false, "after a restart it may be a gap": true} {
+	for name, more := range map[string]string{"the taker runs on": "", "the taker restarts": "{what: restart, who: control TAKER, at: 71500ms}"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			met := 0
-			for try := range 24 {
-				if revokeApart(t, try%2, 66500*time.Millisecond+time.Duration(try/2+1)*300*time.Microsecond, restarts) {
-					met++
-				}
-			}
-			if met == 0 {
-				t.Error("no cut fell between the order and its spreading")
+			if gaps := rowsMadeGaps(t, more); gaps != "" {
+				t.Error(gaps)
 			}
 		})
 	}
 }
 
-// revokeApart reports whether the taker alone knew of the order while the row was shown.
-func revokeApart(t *testing.T, taker int, cutAt time.Duration, restarts bool) bool {
+// The taker cannot read the logs again before the order may be confirmed, and must not afterwards.
+func TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, rowsMadeGaps(t, "{what: kill, who: storage 0, at: 71400ms, for: 15s}"))
+}
+
+// rowsMadeGaps describes the tries in which the row became a gap. more is a further fault, or empty.
+func rowsMadeGaps(t *testing.T, more string) (gaps string) {
+	t.Helper()
+	met := 0
+	for try := range 48 {
+		taker, cutAt := try%2, 66500*time.Millisecond+time.Duration(try/2+1)*300*time.Microsecond
+		apart, gap := revokeApart(t, taker, cutAt, strings.ReplaceAll(more, "TAKER", strconv.Itoa(taker)))
+		if apart {
+			met++
+		}
+		if gap {
+			gaps += fmt.Sprintf("With control %d cut off at %v, the row is a gap. ", taker, cutAt)
+		}
+	}
+	if met == 0 {
+		t.Error("no cut fell between the order and its spreading")
+	}
+	return gaps
+}
+
+// revokeApart reports whether the taker alone knew of the order while the row was shown, and whether the row then became a gap.
+func revokeApart(t *testing.T, taker int, cutAt time.Duration, more string) (apart, gap bool) {
 	t.Helper()
 	const sensor = 2 // it reports at 67.1 s, and every 30 s
 	text := fmt.Appendf(nil, `extends: calm
@@ -43,8 +66,8 @@ faults:
   - {what: revoke, who: sensor %d, at: 66500ms}
   - {what: cut, who: control %d, at: %v, for: 6s}
   - {what: kill, who: control %d, at: 71400ms}`, sensor, taker, cutAt, 1-taker)
-	if restarts {
-		text = fmt.Appendf(text, "\n  - {what: restart, who: control %d, at: 71500ms}", taker)
+	if more != "" {
+		text = fmt.Appendf(text, "\n  - %s", more)
 	}
 	sc, err := scenario.Parse(t.Name(), text)
 	if err != nil {
@@ -77,17 +100,19 @@ faults:
 	if err := s.RunUntil(t.Context(), 66900*time.Millisecond); err != nil {
 		t.Fatal(err)
 	}
-	apart := locked(taker) && !locked(1-taker)
+	apart = locked(taker) && !locked(1-taker)
 	if shown, _, _ := slot(68*time.Second, 70800*time.Millisecond); shown == 0 {
-		return false
+		return false, false
 	}
-	if rows, gaps, label := slot(68*time.Second, 100*time.Second); rows != 1 && (!restarts || gaps == 0 || label != api.GapsExplained) {
+	if rows, gaps, label := slot(68*time.Second, 100*time.Second); rows == 0 && gaps > 0 && label == api.GapsExplained {
+		gap = true
+	} else if rows != 1 {
 		t.Errorf("with control %d cut off at %v, the slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
 	}
 	if rows, gaps, label := slot(128*time.Second, 160*time.Second); rows+gaps > 0 || label == api.Unavailable {
 		t.Errorf("with control %d cut off at %v, a later slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
 	}
-	return apart
+	return apart, gap
 }
 
 // The dead replica may have read on from the dead node, so the slots are gaps until one of the two is back.
