@@ -40,6 +40,9 @@ The cost is that lists name a shard's subregions while one replica is down and a
 A store of an earlier release counts as a copy until its first meeting, and so does one whose files have had their owner or mode changed. Each word about an office log has one more byte.
 Tests: `TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway`, `TestAReplicaThatStartsWithoutItsTwinGivesWholeLists` and `TestOnlyACopyOfAStoreHasAnotherOrigin`.
 
+The fourth row had the same hole, found by reading this fix. So a process on such a disk also says so, in the header `Levee-Refilled` of `/readyz`, until it has had every other's revisions.
+Beside a silent process of another shard it counts as silent, at the cost of a marked operator log: `TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDisk`.
+
 **No fix is possible** for a snapshot of a whole volume, which keeps change times. In one history both replicas lose power at some moment, and one comes back. In the other they are cut off from storage at that moment and confirm an action; one then dies, and the other goes back to a snapshot of that moment.
 Every disk that can be read is the same in both, so a mark on a storage node would not help either. The list must be whole in the first, since any one process may fail, and two control disks must do in the second.
 Storage could show that an older snapshot is old, if every node recorded when it last heard of each replica. That was not built: followers do not talk to nodes, and the case above would stay. `TestKnownIssueAListLacksWhatASnapshotOfAVolumeHasTakenBack`.

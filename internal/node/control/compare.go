@@ -35,8 +35,9 @@ type comparer struct {
 	awayAt steady.Time
 	// meetUntil is a while after a replica's link last came up.
 	meetUntil steady.Time
-	// origin is the disk's, until metKey has it.
-	origin []byte
+	// origin is the disk's. metSaved and exchanged are set once metKey and exchangedKey have it.
+	origin              []byte
+	metSaved, exchanged bool
 }
 
 type comparison struct {

@@ -16,9 +16,13 @@ import (
 // metKey holds the origin of the disk on which the process has met every replica.
 var metKey = []byte("Met")
 
+// exchangedKey holds that on which it has exchanged revisions with every control process. Any two can confirm one.
+var exchangedKey = []byte("Met all")
+
 func (c *comparer) loadMet(origin uint64) {
-	if c.origin = binary.BigEndian.AppendUint64(nil, origin); bytes.Equal(c.disk.Get(metKey), c.origin) {
-		c.origin = nil
+	c.origin = binary.BigEndian.AppendUint64(nil, origin)
+	c.exchanged = bytes.Equal(c.disk.Get(exchangedKey), c.origin)
+	if c.metSaved = bytes.Equal(c.disk.Get(metKey), c.origin); c.metSaved {
 		for i := range c.of {
 			c.of[i].met = true
 		}
@@ -28,10 +32,34 @@ func (c *comparer) loadMet(origin uint64) {
 // saveMet writes after the records that the meeting brought, so no power cut keeps the one and loses the others.
 // It needs no sync, since a process that loses it only doubts.
 func (c *comparer) saveMet() {
-	if c.origin != nil && !slices.ContainsFunc(c.layout.ownedSubregions(), func(sub *subregion) bool { return !c.state(sub).met }) {
+	if !c.metSaved && !slices.ContainsFunc(c.layout.ownedSubregions(), func(sub *subregion) bool { return !c.state(sub).met }) {
 		c.disk.Write(disk.Change{Key: metKey, Value: c.origin})
-		c.origin = nil
+		c.metSaved = true
 	}
+	if c.startup.sawBeginning(c.layout.keeper()) {
+		c.noteExchanged()
+	}
+}
+
+func (c *comparer) noteExchanged() {
+	if !c.exchanged {
+		c.disk.Write(disk.Change{Key: exchangedKey, Value: c.origin})
+		c.exchanged = true
+	}
+}
+
+// ExchangedWithAll tells the process that it has had every other control process's revisions since its start.
+func (n *Node) ExchangedWithAll() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.comparer.noteExchanged()
+}
+
+// MayHaveLostRevisions reports whether its disk is new or a copy, and some control process has yet to give it its revisions.
+func (n *Node) MayHaveLostRevisions() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.comparer.exchanged
 }
 
 // mayBeAmongReplicas reports whether a replica that has not been compared may have confirmed

@@ -63,6 +63,7 @@ func (s *Server) ofOtherShards(subregions []int) []int {
 
 // inSilentShards returns those of some subregions whose shards have a silent control process, if several shards do. Any two processes
 // can confirm a revision while they are away from storage, and it has an entry in the operator log. Two of one shard are noticed by that shard.
+// Beside a silent one, a process that may have lost its revisions counts as silent too.
 func (s *Server) inSilentShards(c *call, asked []int) []int {
 	controls, begun := s.peers.states.all(), s.Plan.SubregionsAt(s.Now())
 	down := func(index int) bool {
@@ -74,6 +75,17 @@ func (s *Server) inSilentShards(c *call, asked []int) []int {
 			if silent(index) {
 				shards[s.Plan.Serves(index)] = true
 			}
+		}
+		if len(shards) == 0 {
+			return shards
+		}
+		for _, index := range s.peers.others() {
+			if s.peers.states.mayBeRefilled(index) && s.Plan.Owned(index).First < begun {
+				shards[s.Plan.Serves(index)] = true
+			}
+		}
+		if s.Node.MayHaveLostRevisions() {
+			shards[s.shard] = true
 		}
 		return shards
 	}

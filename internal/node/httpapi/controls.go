@@ -25,6 +25,8 @@ const (
 	watchesAfter = 7 * time.Second
 	// startHeader is new at each start of a process, which may restart between two askings.
 	startHeader = "Levee-Start"
+	// refilledHeader is set by a process that may have lost a revision with its disk.
+	refilledHeader = "Levee-Refilled"
 )
 
 // controlStates is the state of every control process, as this one last saw it.
@@ -36,13 +38,17 @@ type controlStates struct {
 	// starts has each one's last startHeader, and ownStart is this one's.
 	starts   map[int]string
 	ownStart string
+	// refilled has those that set refilledHeader, or have not been ready since they were down.
+	// exchanged has those whose revisions this process has had since its start.
+	refilled, exchanged map[int]bool
 	// downAt is when each last stopped answering, and reaches has what each last said in unreachedHeader.
 	downAt  map[int]time.Time
 	reaches map[int]reach
 }
 
 func newControlStates(controls int) *controlStates {
-	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{}}
+	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{},
+		refilled: map[int]bool{}, exchanged: map[int]bool{}}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
@@ -66,7 +72,7 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 	} else if err != nil {
 		state = unanswered(index)
 	} else {
-		w.noteStart(index, reply.Header.Get(startHeader), time.Now())
+		w.noteReady(index, reply.Header, time.Now())
 		w.noteReach(index, reply.Header.Get(unreachedHeader), time.Now())
 	}
 	w.note(state, time.Now())
@@ -87,15 +93,33 @@ func (w *controlStates) note(state api.Control, at time.Time) {
 		w.downAt[state.Control] = at
 	}
 	w.states[state.Control] = state
+	if state.State == api.ControlIsDown {
+		w.refilled[state.Control] = true
+	}
 }
 
-func (w *controlStates) noteStart(index int, start string, at time.Time) {
+func (w *controlStates) noteReady(index int, header http.Header, at time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	start := header.Get(startHeader)
 	if was, known := w.starts[index]; known && was != start {
 		w.outAt[index] = at
 	}
-	w.starts[index] = start
+	w.starts[index], w.refilled[index] = start, header.Get(refilledHeader) != ""
+}
+
+func (w *controlStates) mayBeRefilled(index int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.refilled[index]
+}
+
+// noteExchange reports whether all of some processes have now given their revisions.
+func (w *controlStates) noteExchange(index int, all []int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.exchanged[index] = true
+	return !slices.ContainsFunc(all, func(other int) bool { return !w.exchanged[other] })
 }
 
 func isOut(c api.Control) bool { return c.State == api.ControlIsDown || c.State == api.ControlNotReady }
@@ -141,6 +165,9 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		if tell(answers); answers {
 			if answeredAt = time.Now(); shared != s.Node.Revisions.State() {
 				shared, _ = s.revisionSync.with(ctx, index) // or at the next turn
+				if shared != nil && s.peers.states.noteExchange(index, s.peers.others()) {
+					s.Node.ExchangedWithAll()
+				}
 			}
 		}
 		every := askOtherEvery

@@ -36,6 +36,9 @@ func (s *Server) readiness(c *call) error {
 	if shards := s.peers.states.unreached(s.Plan); shards != "" {
 		c.header().Set(unreachedHeader, shards)
 	}
+	if s.Node.MayHaveLostRevisions() {
+		c.header().Set(refilledHeader, "true")
+	}
 	return c.text("text/plain", "ready\n")
 }
 

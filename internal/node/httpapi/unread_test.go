@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -62,4 +63,39 @@ func TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAreSilent(t *testing.T)
 			return slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, step.want)
 		})
 	}
+}
+
+func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	expect := func(when string, want ...int) {
+		t.Helper()
+		for _, asked := range []int{0, 2} {
+			w.eventually(fmt.Sprint(when, ", control ", asked, " may lack ", want), func() bool {
+				for _, other := range w.servers[asked].peers.others() {
+					w.servers[asked].peers.check(t.Context(), other)
+				}
+				return w.servers[2].unready() == nil && len(w.servers[2].presentDoubts()) == 0 &&
+					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want)
+			})
+		}
+	}
+	restart := func() {
+		done := make(chan struct{})
+		w.later(func() { w.restart(2); close(done) })
+		<-done
+	}
+	w.kill(1)
+	restart()
+	expect("after a restart")
+	w.disks[2] = w.disk(func(pending uint64) { w.controls[2].Synced(w.now(), pending) })
+	restart()
+	expect("after a wipe", 3, 4)
+	for _, other := range w.servers[2].peers.others() {
+		inBackground(t, func(ctx context.Context) { w.servers[2].watchControl(ctx, other) })
+	}
+	w.killed[1].Store(false)
+	w.eventually("it has met them all", func() bool { return !w.controls[2].MayHaveLostRevisions() })
+	w.kill(1)
+	expect("once the other has been back")
 }
