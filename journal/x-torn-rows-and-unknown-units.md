@@ -22,7 +22,7 @@ An unknown word in a heading or a title may be no unit at all, and is still pass
 Or it has fewer decimals than its neighbours, in a file that keeps trailing zeros. A sign does not count in a file where whole rows look the same as often.
 None of 28 columns of three real loggers' files is refused. Of 124 random tears in them that changed a value by 1 or more, 121 are.
 
-**Cost.** A true dip such as `8` between `85` and `86` must be written `8.0`, and a typed `53` after `51.0` as `53.0`.
+**Cost.** A true dip such as `8` between `85` and `86` must be written `8.0`. One trailing zero at first showed a fixed format, which refused a typed `53` after `51.0`. It now takes four for each short row.
 
 **Tests.** `TestARowThatWasTornAndThenEndedIsRefused`, `TestAShortMeasurementThatNoTearExplainsIsRead`.
 

@@ -13,6 +13,9 @@ import (
 // mostCodes bounds the work on a file that writes its codes in ever new ways.
 const mostCodes = 16
 
+// paddedForEachCut is how many trailing zeros show a logger's fixed format. A person may type 51.0 and then 53.
+const paddedForEachCut = 4
+
 // measurement is a row that has one, and its number.
 type measurement struct {
 	*row
@@ -60,8 +63,11 @@ func checkEnded(rows []row, values []float64, spec *Spec) error {
 	if noisy < len(cutDigits) {
 		torn = cutDigits
 	}
-	if padded >= len(cutDecimals) {
-		torn = append(torn, cutDecimals...)
+	for _, m := range cutDecimals {
+		typed := exponents <= 1 && !strings.HasSuffix(m.text, ".")
+		if padded >= len(cutDecimals) && (!typed || padded >= paddedForEachCut*len(cutDecimals)) {
+			torn = append(torn, m)
+		}
 	}
 	for _, m := range torn {
 		if m.endsInValue() {
