@@ -138,6 +138,14 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	return ev
 }
 
+// Recall has a process that has just started take a trouble that was cleared for one that it has raised itself.
+func (l *Log) Recall(now roster.Time, kind api.AlarmKind, cause string) {
+	key, last := trouble{kind, cause}, l.Latest(kind)
+	if l.said[key] == nil && last != nil && !last.Open() && slices.ContainsFunc(last.Events, func(ev Event) bool { return ev.Step == Clear && ev.At == last.Closed }) {
+		l.said[key] = &reportedFinding{Finding: last.lastSaid(cause), at: now, wait: restateAfter}
+	}
+}
+
 // RaiseAgain takes a finding that asks for attention whatever has been said, acknowledged or cleared.
 func (l *Log) RaiseAgain(now roster.Time, f Finding) *Event {
 	l.said[trouble{f.Kind, f.Cause}] = &reportedFinding{Finding: f, at: now, wait: restateAfter}

@@ -23,6 +23,8 @@ type silence struct {
 	clustered roster.Time
 	// clearFrom is when a path that was out or not clear will count as clear, if it stays so.
 	clearFrom roster.Time
+	// looked is set from the first look since the start.
+	looked bool
 }
 
 // aheadOfSensors reports whether a clock that is out of step has taken the date past what most sensors have reported. All would then seem silent.
@@ -34,6 +36,10 @@ func (w *watcher) aheadOfSensors() bool {
 // them again, or retiring them, ends it.
 func (w *watcher) watchSilence(sub *subregion) {
 	now, date, state := w.clock.Now(), w.clock.Date(), &sub.silence
+	if !state.looked {
+		state.looked = true
+		sub.alarms.Recall(date, api.Silence, "")
+	}
 	silent, clustered := w.silentIn(date, sub.index)
 	if !clustered {
 		state.lost, state.stopped = among(silent, state.lost), among(silent, state.stopped)

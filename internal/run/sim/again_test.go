@@ -103,6 +103,16 @@ func TestSensorsThatDrownAfterAnAnswerAskAgain(t *testing.T) {
 	}
 }
 
+func TestARestartUndoesNoClearOfASilenceAndHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	s := calmLevee(t, `mobility: {min_speed: 0, max_speed: 0}
+faults: [{what: kill, who: subregion 1, share: 0.3, at: 1m}, {what: kill, who: control 1, at: 5m, for: 5s}, {what: kill, who: control 0, at: 6m, for: 5s},
+  {what: kill, who: subregion 1, share: 0.36, at: 9m}]`)
+	s.answer(4*time.Minute, api.Silence, api.VerbClear)
+	s.asksNothing(9*time.Minute, api.Silence)
+	s.answer(9*time.Minute+90*time.Second, api.Silence, api.VerbClear)
+}
+
 func TestAnOutageOfMostNodesHidesNothingWhereTheyWork(t *testing.T) {
 	t.Parallel()
 	sc, err := scenario.Parse(t.Name(), []byte(`
