@@ -820,6 +820,7 @@ components:
         backhaul_sent_bytes: &noBackhaul {type: integer, description: "Absent, since a control process has no backhaul. Each of `nodes` has its own."}
         backhaul_received_bytes: *noBackhaul
         role: {type: string, enum: [operator, viewer]}
+        linkless: {type: boolean, description: "Most of its storage nodes have no link to this process itself. It may still answer through a replica."}
         token_name: {type: string, description: "The name of the request's token, if it has one."}
         now: {$ref: "#/components/schemas/Time"}
         watermark: {allOf: [{$ref: "#/components/schemas/Time"}], description: "`now` less `lag`: the oldest watermark that an answer can have."}

@@ -88,6 +88,45 @@ func TestAMoveIsNotDoneUntilItsSubregionIsUpAgain(t *testing.T) {
 	}
 }
 
+func TestAMoveToAMachineThatIsCutOffEndsAndCanBeUndone(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 70), map[string]string{}, map[string]*command{}}
+	kept := []string{"hq 0 control", "a 1 storage,control", "b 2 storage", "field 5 radio,sensors"}
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "2s", "--hosts", s.list(append(kept, "c 3 storage")...))
+	s.start("hq", "a", "b", "c", "field")
+	s.running = open(t, s.dir)
+	list := s.list(append(kept, "d 4 storage")...)
+	s.apply(3, list)
+	s.start("d")
+	before := s.awaitComplete()
+
+	// The want of a radio stops the change after its move, so that the node can be cut off on its new machine.
+	change := s.change(list, func() { s.ups["field"].end(syscall.SIGTERM) })
+	change.Patience = time.Second
+	if err := change.Apply(t.Context()); !errors.Is(err, deploy.ErrUnfinished) {
+		t.Fatal(err)
+	}
+	d, err := deploy.Open(s.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	moved := d.ByHost()["d"][0]
+	levee(t, 0, "fault", "cut", "storage", fmt.Sprint(moved.Index), "--from", "backhaul", "--dir", s.shares["d"])
+	s.start("field")
+	eventually(t, "the node down", func() bool {
+		status, err := s.client.Status(t.Context(), moved.Index)
+		return err == nil && status.Nodes[0].State == api.StateDown
+	})
+	change = s.change(list, func() {})
+	change.ArrivePatience = time.Second
+	if err := change.Apply(t.Context()); !errors.Is(err, deploy.ErrUnfinished) || !strings.Contains(err.Error(), "on d does not reach the control center") {
+		t.Fatal(err)
+	}
+	s.apply(0, s.list(append(kept, "c 3 storage")...))
+	s.awaitComplete()
+	s.requireRows(before)
+}
+
 func TestAChangeStopsAtTheFirstNodesThatCannotServeWhoeverGivesItAgain(t *testing.T) {
 	t.Parallel()
 	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 90), map[string]string{}, map[string]*command{}}

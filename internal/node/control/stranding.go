@@ -81,3 +81,12 @@ func (n *Node) Alone() bool {
 	return !slices.ContainsFunc(n.layout.nodes, func(node *storageNode) bool { return len(node.holders) > 0 && !node.down }) &&
 		!slices.ContainsFunc(n.peers.all, func(p *peer) bool { return n.clock.Steady().Sub(p.heardAt) < heartbeat })
 }
+
+// Linkless reports whether most of its storage nodes have no link to this process itself, though it may answer through a replica.
+func (n *Node) Linkless() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	nodes := n.layout.holding()
+	linked := slices.DeleteFunc(slices.Clone(nodes), func(node *storageNode) bool { return node.disconnected || node.connectedIn == 0 })
+	return 2*len(linked) < len(nodes)
+}

@@ -40,8 +40,8 @@ type HostChange struct {
 	Force bool
 	// IgnoreDown goes on while a subregion that was up is not. It loses no reading, but a new machine that cannot serve then goes unnoticed.
 	IgnoreDown bool
-	// Patience, if not 0, replaces servePatience.
-	Patience time.Duration
+	// Patience and ArrivePatience, if not 0, replace servePatience and arrivePatience.
+	Patience, ArrivePatience time.Duration
 	// Action makes an entry for the operator log.
 	Action func(what, subject string) *api.Action
 	// Learn, if set, gives the root the network's revisions. Publish brings the two level.

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,8 +33,11 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ s
 		if err := c.checkLoss(ctx, w, m); err != nil {
 			return w, err
 		}
+		if !c.answers(m.From) || c.checkWorks(ctx, w, m.Who, nil) != nil {
+			continue // it is out already, and its neighbours may be waiting for this very move
+		}
 		for _, i := range w.apartFrom(m.Who) {
-			if who := (message.Addr{Role: m.Who.Role, Index: i}); c.answers(m.From) && c.answers(w.HostOf(who)) {
+			if who := (message.Addr{Role: m.Who.Role, Index: i}); c.answers(w.HostOf(who)) {
 				neighbours = append(neighbours, who)
 			}
 		}
@@ -180,8 +184,13 @@ func (c *HostChange) cutOver(ctx context.Context, w shareWriter, round []Move) (
 // the logs that it holds have a copy on every machine that answers. The replaced incarnations do not count.
 func (c *HostChange) awaitCopies(ctx context.Context, w shareWriter, processes []message.Addr, replaced ...string) error {
 	const reportEvery = 10 * time.Second
-	for reported := time.Now(); ; {
-		err := errors.Join(c.checkControls(ctx, w, processes), c.checkCopies(ctx, w, processes, replaced))
+	for reported, began := time.Now(), time.Now(); ; {
+		// Copying may take any time, but a process that the change has disturbed must soon be at work.
+		idle := c.checkArrived(ctx, w, processes, replaced)
+		if idle != nil && time.Since(began) > cmp.Or(c.ArrivePatience, arrivePatience) {
+			return fmt.Errorf("%w\nThe change stops here and keeps the old stores. Check that the machines reach each other. Once they do, or the list is as it was, %w", idle, ErrUnfinished)
+		}
+		err := cmp.Or(idle, errors.Join(c.checkControls(ctx, w, processes), c.checkCopies(ctx, w, processes, replaced)))
 		if err == nil {
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/client"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -19,6 +20,8 @@ import (
 const (
 	// servePatience is how long they have.
 	servePatience = 30 * time.Second
+	// arrivePatience is how long a process has to be at work on its new machine.
+	arrivePatience = time.Minute
 	// cutShows is how long a node that has not restarted may pass for up after it has lost its radio.
 	cutShows = 4 * time.Second
 )
@@ -117,6 +120,47 @@ func (c *HostChange) checkServing(ctx context.Context, w shareWriter, subregions
 		}
 		if i := slices.IndexFunc(seen[s], func(n api.Node) bool { return n.State != api.StateUp }); i >= 0 {
 			return fmt.Errorf("storage %d on %s is %s: %s", s, w.HostOf(message.StorageAddr(s)), seen[s][i].State, seen[s][i].Reason)
+		}
+	}
+	return nil
+}
+
+// checkArrived is checkWorks for those of some processes that the change has moved or restarted.
+func (c *HostChange) checkArrived(ctx context.Context, w shareWriter, processes []message.Addr, replaced []string) error {
+	for _, who := range processes {
+		// A control process has no links to show while storage is out, and --ignore-down is for that.
+		if slices.Contains(c.serving.disturbed.Processes, who) && (who.Role != message.Control || !c.IgnoreDown) {
+			if err := c.checkWorks(ctx, w, who, replaced); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkWorks reports a storage node that the control center does not reach, or a control process that has few links of its own.
+func (c *HostChange) checkWorks(ctx context.Context, w shareWriter, who message.Addr, replaced []string) error {
+	switch who.Role {
+	case message.Control:
+		config, err := readControls(c.Dir, w.Plan)
+		if err != nil {
+			return err
+		}
+		return callControl(ctx, config, w.Plan, who.Index, func(ctx context.Context, one *client.Client) error {
+			status, err := one.Status(ctx, w.Plan.Owned(who.Index).First)
+			if err != nil {
+				return fmt.Errorf("%s on %s does not answer: %w", who, w.HostOf(who), err)
+			}
+			if status.Linkless {
+				return fmt.Errorf("most storage nodes do not reach %s on %s", who, w.HostOf(who))
+			}
+			return nil
+		})
+	case message.Storage:
+		seen, _ := c.sightings(ctx, []int{who.Index})
+		away := func(n api.Node) bool { return n.State == api.StateDown || slices.Contains(replaced, n.Incarnation) }
+		if nodes := seen[who.Index]; len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n api.Node) bool { return !away(n) }) {
+			return fmt.Errorf("%s on %s does not reach the control center", who, w.HostOf(who))
 		}
 	}
 	return nil
