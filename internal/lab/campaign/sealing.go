@@ -51,9 +51,13 @@ func (t *trial) alterSegment(sc *scenario.Scenario) {
 	s := int(sc.Seed / 5 % uint64(t.Plan.Subregions()))
 	holders, alterAt := t.Plan.Holders(s), endOf(sc)-end+stormUntil
 	replaced := slices.ContainsFunc(sc.Faults, func(f scenario.Fault) bool { return f.What == scenario.Wipe && f.At >= alterAt })
-	t.Meddle(alterAt, holders[sc.Seed%uint64(len(holders))], func(d disk.Disk) {
+	altered := holders[sc.Seed%uint64(len(holders))]
+	t.Meddle(alterAt, altered, func(d disk.Disk) {
 		store := segment.Store{Disk: d}
 		for _, id := range store.In(segment.IntervalAt(t.Plan, s, 0)) {
+			if t.lastCopy(altered, id) {
+				return
+			}
 			signed := slices.Clone(store.Get(id))
 			signed[len(signed)/2] ^= 1
 			store.Put(id, signed)
@@ -64,6 +68,13 @@ func (t *trial) alterSegment(sc *scenario.Scenario) {
 			}
 		}
 	})
+}
+
+// lastCopy reports whether no other holder has a segment, and every replica has lost its disk. Nothing could repair that copy.
+func (t *trial) lastCopy(holder int, id segment.ID) bool {
+	has := func(n int) bool { return n != holder && segment.Store{Disk: t.Disk(n)}.Has(id) }
+	kept := func(c int) bool { return len(t.controlLost[c]) == 0 }
+	return !slices.ContainsFunc(t.Plan.Holders(id.Subregion), has) && !slices.ContainsFunc(t.Plan.ControlsOf(id.Subregion), kept)
 }
 
 // filed reports whether a disk's office log names a segment. Until then it stands in for
