@@ -71,8 +71,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A14: after a withdrawn clear, the webhook's last word was `closed`](a14-webhook-after-withdrawal.md) | Fixed in part |
 | [A15: A late alarm for two crests could not be acknowledged or cleared](a15-late-alarm-never-closes.md) | Fixed |
 | [A16: One late finding made a whole alarm late](a16-late-finding-makes-all-late.md) | Fixed |
-| [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed in part |
-| [A18: `control-down` closed for a dead process, or opened late or never](a18-control-down.md) | Fixed in part |
+| [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed |
+| [A18: `control-down` closed for a dead process, or opened late or never](a18-control-down.md) | Fixed |
 | [A19: honest floods raise misbehaviour alarms](a19-honest-floods-accused.md) | Open |
 | [A19: an event that the receiver objected to was dropped](a19-refused-event-dropped.md) | Fixed |
 
@@ -136,21 +136,27 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A stretch's list showed only a part of an alarm](x-alarm-cut-at-a-shard.md) | Fixed |
 | [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
 | [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
+| [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
 | [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
 | [Four seeds of a fresh campaign](x-campaign-windows.md) | Open |
 | [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
-| [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed in part |
+| [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed |
+| [A replica that woke carried out a change that had been overtaken](x-change-carried-out-on-waking.md) | Fixed |
 | [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
 | [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed in part |
+| [Listing a backup's machines spoilt the backup](x-command-changes-a-backup.md) | Fixed |
 | [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
 | [The console's test could follow a living sensor, and wait for it to be silent](x-console-test-follows-a-living-sensor.md) | Fixed |
 | [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |
+| [Over a slow link the client kept a cut-off replica's reply](x-degraded-reply-over-a-slow-link.md) | Fixed |
 | [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
+| [A failed measurement in a logger file was no gap if a status stood beside it](x-empty-cell-beside-a-status.md) | Fixed |
 | [A shard that could not tell the time kept its flood to itself](x-flood-behind-an-unchecked-clock.md) | Fixed |
+| [The console gave a followed sensor's old state as its present one](x-followed-sensor-shown-as-present.md) | Fixed |
 | [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
 | [A disk that was full at a store's first start was taken for damage](x-full-disk-at-first-start.md) | Fixed |
-| [After two breaks, a watch neither printed a late reading nor said to ask for it](x-gap-forgotten-at-a-break.md) | Fixed in part |
+| [After two breaks, a watch neither printed a late reading nor said to ask for it](x-gap-forgotten-at-a-break.md) | Fixed |
 | [A replica with a slow clock exported old pressures](x-gauges-by-a-wrong-clock.md) | Fixed |
 | [A subregion that was added again after the survivors had joined never got its copies](x-growth-after-the-survivors.md) | Fixed |
 | [`grow` and `hosts apply` at once left a node on a removed machine](x-growth-during-a-change-of-machines.md) | Fixed |
@@ -158,6 +164,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A replica on a new disk forgot that a spare had been heard](x-heard-spare-forgotten.md) | Fixed |
 | [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
 | [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
+| [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
 | [A storage node did not start while its killed predecessor still had the lock](x-lock-of-a-dying-process.md) | Fixed |
 | [A logger's -9999.9 and 9999 were read as measurements](x-logger-codes.md) | Fixed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
@@ -166,7 +173,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The lost network's moves bound the restored one](x-lost-networks-moves.md) | Fixed |
 | [Five lost packets called a healthy node down](x-lost-probes-call-a-node-down.md) | Fixed |
 | [The webhook was not told that an alarm had eased](x-lowered-rule-untold.md) | Fixed |
+| [A move to a machine that was cut off never ended, and could not be undone](x-move-to-a-cut-off-machine.md) | Fixed |
 | [`hosts apply` succeeded though the moved nodes could not serve](x-move-to-a-machine-that-cannot-serve.md) | Fixed |
+| [Empty replicas took a primary's new chain for a lost disk](x-new-chain-taken-for-a-wipe.md) | Fixed |
+| [A replica on a new disk closed the alarm for sensors that were still dead](x-new-disk-closes-a-silence.md) | Fixed |
 | [A stretch's report lacked notes about it](x-notes-in-another-shard.md) | Fixed |
 | [Old bands kept new gaps from their challenge](x-old-bands-starve-challenges.md) | Fixed |
 | [An older copy of the authority listed too few nodes](x-older-copy-lists-too-few-nodes.md) | Fixed |
@@ -174,25 +184,36 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
 | [`--watch` left a label standing for 16 s](x-polling-watch.md) | Fixed |
 | [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
-| [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed in part |
+| [A proof failed the full check if one shard was cut off while a reading was withheld in the next](x-proof-with-a-cut-off-shard.md) | Fixed |
+| [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
 | [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
 | [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
 | [An alarm that late readings opened again was not told as `opened`](x-reopened-alarm-untold.md) | Fixed |
 | [A proof verified after its rows were reordered](x-reordered-proof.md) | Fixed |
 | [A repeated request covered what had come since](x-repeated-request.md) | Fixed |
+| [A repeated request brought a revoked token back](x-repeated-token-request.md) | Fixed |
+| [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
 | [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
+| [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
 | [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
 | [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed |
+| [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |
 | [A survivor brought back no unsealed reading of a revoked sensor](x-revoked-sensor-and-survivors.md) | Fixed |
-| [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed in part |
+| [The simulated log rewriter left its subregion `unavailable`](x-rewriter-unavailable.md) | Fixed |
+| [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed |
+| [A rule that took another's name lowered or closed its alarm](x-rule-takes-anothers-name.md) | Fixed |
 | [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
+| [`sensors revoke` did not say which control processes lacked the order](x-sensors-revoke-names-nobody.md) | Fixed |
 | [After a growth a series was unavailable where the same query was complete](x-series-after-a-growth.md) | Fixed |
 | [A clock that stood for just under 4 s gave `complete` for an old window](x-short-stop-old-window.md) | Fixed |
 | [Nodes that had just been cut off raised a silence alarm](x-silence-after-the-last-reply.md) | Fixed |
 | [A node that was only cut off raised a silence alarm with nobody dead](x-silence-behind-a-cut-off-node.md) | Fixed |
 | [A power cut left small files empty](x-small-files-unsynced.md) | Fixed |
+| [After a clock stepped back by 1.7 s, a live answer stayed `unavailable`](x-stream-after-a-small-step-back.md) | Fixed |
+| [In a wide outage a stream spent half its time at a replica that heard nobody](x-stream-at-the-worse-replica.md) | Fixed |
 | [Subregions that began during a stream's break were neither sent nor missed](x-subregions-that-begin-in-a-break.md) | Fixed |
-| [A survivor kept the lost horizons in a network that an earlier release had restored](x-survivor-first-era.md) | Fixed in part |
+| [A survivor kept the lost horizons in a network that an earlier release had restored](x-survivor-first-era.md) | Fixed |
+| [Two tests of the API failed on a busy machine](x-tests-on-a-stalled-machine.md) | Fixed |
 | [Torn last rows and unknown units were still read](x-torn-rows-and-unknown-units.md) | Fixed in part |
 | [Two dead shards hid a live one](x-two-dead-shards.md) | Fixed |
 | [Two processes could be given one port](x-two-processes-at-one-port.md) | Fixed |

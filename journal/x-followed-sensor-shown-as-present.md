@@ -1,6 +1,6 @@
 # The console gave a followed sensor's old state as its present one
 
-**How it showed.** A page that was not live said of a followed sensor that it was "reporting", and "last heard 2 min ago". A model found it.
+**How it showed.** A page that was not live said of a followed sensor that it was "reporting", and "last heard 2 min ago". A model saw it while it mended a test of the console.
 
 **Cause.** The sensor is looked up when the answer is drawn, and only a live answer is drawn again. The age beside its state went on counting, and "latest" stayed.
 
