@@ -261,7 +261,8 @@ func (p *prober) makeProbe(node *storageNode, hurried bool) {
 	probe.Standby, probe.Hurried = node.standby, hurried && node.leader != nil
 	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
 	// A node that is late may have stopped with its clock, and only the time can tell it so.
-	if inStep && node.leader == nil && (now >= probing.timeAt || node.down || p.doubts(node)) {
+	// A slow time that it shares would have it pass over its neighbours' reports, as dated ahead.
+	if inStep && p.clock.Witnessed() && node.leader == nil && (now >= probing.timeAt || node.down || p.doubts(node)) {
 		probe.Now, probing.timeAt = p.clock.Date(), now.Add(heartbeat)
 	}
 	// Without a whole reply now and then, a lie about a chain that never moves again would outlast the liar's capture.

@@ -42,3 +42,15 @@ func TestClientsAreCalledOnlyAfterAWaitForAFreshReport(t *testing.T) {
 		}
 	}
 }
+
+func TestStorageIsToldOnlyATimeThatAFreshReportFits(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		r := newRig(t)
+		if r.checkClock(r.now(), 0); heard {
+			r.at(r.now())
+		}
+		if r.probes.probe(r.primary); (r.sent[0].Probe.Now != 0) != heard {
+			t.Errorf("with a sensor heard: %v, the probe has the time %v", heard, r.sent[0].Probe.Now)
+		}
+	}
+}
