@@ -125,8 +125,15 @@ func about(subregions api.Subregions) url.Values {
 }
 
 func get[T any](ctx context.Context, c *Client, path string, subregions []int, params url.Values) (*T, error) {
-	return decoded[T](c.do(ctx, c.order(subregions), c.patience, http.MethodGet, path+"?"+params.Encode(), nil))
+	reply, err := c.do(ctx, c.order(subregions), c.patience, http.MethodGet, path+"?"+params.Encode(), nil)
+	if err == nil && reply.Header.Get(api.DegradedHeader) != "" {
+		c.degraded.Add(1)
+	}
+	return decoded[T](reply, err)
 }
+
+// DegradedLists counts the lists that have been returned although they were marked as degraded, for want of a better one.
+func (c *Client) DegradedLists() uint64 { return c.degraded.Load() }
 
 func post(ctx context.Context, c *Client, path string, note any) (*api.Action, error) {
 	body, err := json.Marshal(note)

@@ -67,6 +67,7 @@ type Client struct {
 	patience  time.Duration
 	roundTrip atomic.Int64
 	turn      atomic.Uint64
+	degraded  atomic.Uint64
 	// quickest has, for each kind of query, the least time in which an answer has begun.
 	quickest sync.Map
 }

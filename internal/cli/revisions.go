@@ -130,13 +130,13 @@ func revisionsCommand() *cobra.Command {
 		changes := slices.DeleteFunc(log.Actions, func(a api.Action) bool { return a.Revision == 0 })
 		slices.SortStableFunc(changes, func(a, b api.Action) int { return cmp.Compare(a.Revision, b.Revision) })
 		if *asJSON {
-			return printJSON(cmd, api.Actions{Actions: changes})
+			return errors.Join(printJSON(cmd, api.Actions{Actions: changes, Coverage: log.Coverage}), partial(log.Coverage))
 		}
 		t := newTable(cmd.OutOrStdout(), "REVISION", "AT", "ACTION", "SUBJECT", "BY", "COMMENT")
 		for _, a := range changes {
 			t.row(a.Revision, a.At, a.What, a.Subject, a.By, a.Comment)
 		}
-		return t.flush()
+		return errors.Join(t.flush(), partial(log.Coverage))
 	})
 	cmd.AddCommand(&cobra.Command{
 		Use:     "publish",

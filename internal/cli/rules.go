@@ -26,7 +26,7 @@ func rulesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !*asYAML {
+		if warnIfOld(cmd, c); !*asYAML {
 			return printRules(cmd, c, *asJSON, rules)
 		}
 		warnOfRules(cmd, rules)

@@ -39,7 +39,7 @@ func showSettings(asJSON *bool) clientRun {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
+		if warnIfOld(cmd, c); *asJSON {
 			return printJSON(cmd, s)
 		}
 		t := newTable(cmd.OutOrStdout(), "SETTING", "VALUE")

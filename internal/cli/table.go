@@ -10,7 +10,10 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
+
 	"example.com/levee/api"
+	"example.com/levee/client"
 )
 
 // table prints aligned columns. With no rows it prints nothing.
@@ -108,6 +111,13 @@ func plural(n int, noun string) string {
 		noun += "s"
 	}
 	return noun
+}
+
+// warnIfOld follows the reading of what is in force.
+func warnIfOld(cmd *cobra.Command, c *client.Client) {
+	if c.DegradedLists() > 0 {
+		cmd.PrintErrln("warning: the control process that answered is cut off or behind, so this may be old")
+	}
 }
 
 // partial turns a list that lacks some shards into an error, after it is printed.

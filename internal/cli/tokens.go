@@ -31,7 +31,7 @@ func listTokens(cmd *cobra.Command, c *client.Client, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	if asJSON {
+	if warnIfOld(cmd, c); asJSON {
 		return printJSON(cmd, list)
 	}
 	t := newTable(cmd.OutOrStdout(), "NAME", "ROLE", "DUTY", "ADDED", "BY")
