@@ -47,20 +47,20 @@ def labelled(r: Run, kinds: list[str]) -> None:
         if not turn:
             wipe_controls(r)
             r.sleep(60)
-    r.at(310)
-    r.finish(limit=10)
 
 
 @drill(attacked_by(PROVEN, 3, "sensors: 40, length: 200"))
 def cheats(r: Run) -> None:
     """Every third node is captured, in each way that leaves proof."""
     labelled(r, PROVEN)
+    r.finish(limit=20)
 
 
 @drill(attacked_by(SUSPECTED + HARMLESS, 3, "sensors: 40, length: 200"))
 def droppers(r: Run) -> None:
     """Every third node is captured, in each way that leaves no proof."""
     labelled(r, SUSPECTED + HARMLESS)
+    r.finish(limit=120)
 
 
 @drill(attacked_by(RELAYS, 1, "sensors: 60, length: 300"))
