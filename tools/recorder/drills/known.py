@@ -7,19 +7,6 @@ SMALL = scenario(subregions=5, sensors=60, flood="1-2")
 
 
 @drill(SMALL)
-def known_lost_action(r: Run) -> None:
-    """Two replicas confirm a note while storage is out. One then loses its disk while the other is down."""
-    r.at(35)
-    r.fault("cut storage 0-4 --from backhaul")
-    r.sleep(10)
-    r.post("/v1/notes", 0, subregions="2")
-    r.fault("kill control 0", "wipe control 1", "heal storage 0-4", "restart control 1")
-    r.sleep(40)
-    r.fault("restart control 0")
-    r.finish()
-
-
-@drill(SMALL)
 def known_steps_back(r: Run) -> None:
     """A control clock that is a little ahead is put right in two quick steps."""
     r.at(45)

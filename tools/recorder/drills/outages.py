@@ -140,3 +140,16 @@ def held_back(r: Run) -> None:
     r.until(lambda: all(r.read(0, "/v1/overview", kind=kind, **window).get("label") == "complete" for kind in ("pressure", "moisture")), 360)
     r.say("drained", until=until)
     r.finish(15)
+
+
+@drill(scenario(subregions=5, sensors=60, flood="1-2"))
+def lost_confirmation(r: Run) -> None:
+    """Two replicas confirm a note while storage is out. One then loses its disk while the other is down."""
+    r.at(35)
+    r.fault("cut storage 0-4 --from backhaul")
+    r.sleep(10)
+    r.post("/v1/notes", 0, subregions="2")
+    r.fault("kill control 0", "wipe control 1", "heal storage 0-4", "restart control 1")
+    r.sleep(40)
+    r.fault("restart control 0")
+    r.finish()

@@ -265,7 +265,7 @@ for recovered in ("P32", "P33", "P39", "P63", "P66", "P78", "P81", "P93"):
 
 def parts_are_unavailable(promise: str) -> Doctor:
     def spoil(c: Record) -> Spoiled:
-        if c.applied[promise] < 500:
+        if c.counts.get("parts held to " + promise, 0) < 500:
             return None  # Too short a time to outlast the rule's patience.
         return [
             edited(e, dict(a, subregions=[dict(p, label="unavailable", reason="doctored") for p in a["subregions"]], readings=[], gaps=[]))

@@ -29,6 +29,7 @@ def failures(rec: Record) -> None:
         if not applies or p["label"] != "unavailable":
             since.pop(key, None)
         if applies:
+            rec.counts["parts held to " + promise] += 1
             holds = p["label"] != "unavailable" or e["s"] - since.setdefault(key, e["s"]) < patience
             rec.must(promise, rule, holds, lambda: "%s: part %d since %s: %s" % (rec.at(e), p["subregion"], rec.clock(since[key]), p["reason"]))
 
