@@ -117,6 +117,12 @@ func (c *Client) Do(ctx context.Context, method, path string, body []byte) (*Rep
 	return c.do(ctx, c.order(nil), c.patience, method, path, body)
 }
 
+// DoAction is Do for a request that changes something: a server that has stalled does not carry it out later.
+// Do sees to that itself for every path under /v1/.
+func (c *Client) DoAction(ctx context.Context, method, path string, body []byte) (*Reply, error) {
+	return c.first(ctx, c.order(nil), c.patience, request{method: method, path: path, body: body, action: true})
+}
+
 func (c *Client) do(ctx context.Context, servers []*server, patience time.Duration, method, path string, body []byte) (*Reply, error) {
 	return c.first(ctx, servers, patience, request{method: method, path: path, body: body})
 }
@@ -125,7 +131,7 @@ func (c *Client) do(ctx context.Context, servers []*server, patience time.Durati
 type request struct {
 	method, path, accept string
 	body                 []byte
-	stream               bool
+	stream, action       bool
 }
 
 // first returns the first whole reply of any of the servers.
@@ -267,7 +273,7 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	if r.body != nil && strings.Contains(req.URL.Path, "/v1/") {
+	if r.body != nil && (r.action || strings.Contains(req.URL.Path, "/v1/")) {
 		// A server that has stalled gets no body, so it cannot carry out an action
 		// after this client has moved on.
 		req.Header.Set("Expect", "100-continue")

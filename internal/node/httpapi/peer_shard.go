@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,11 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 		alive.Store(err == nil)
 	})
 	defer ask.Stop()
-	reply, err := p.client.Do(ctx, http.MethodPost, path, body)
+	do := p.client.Do
+	if slices.Contains(shardOrders, callName(path)) {
+		do = p.client.DoAction
+	}
+	reply, err := do(ctx, http.MethodPost, path, body)
 	if errors.Is(err, context.DeadlineExceeded) {
 		if alive.Load() {
 			return nil, overloadProblem(admit.ErrBusy)

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -193,8 +192,7 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 	reply, err := other.post(ctx, path, body)
 	if err != nil {
 		p.failures.Inc()
-		call, _, _ := strings.Cut(strings.TrimPrefix(path, shardPrefix), "?")
-		p.log.Debug("shard did not answer", "shard", shard, "call", call, "error", err)
+		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)
 		return err
 	}
 	if marked, ok := out.(markedReply); ok {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,15 @@ import (
 
 const shardPrefix = "/shard/"
 
+// shardOrders are the calls that carry out an operator's action. They are guarded against a stall as the action itself is.
+var shardOrders = []string{"alarm-action", "sensor-action", "revoke", "note"}
+
+// callName returns the name of the call that a path with its parameters makes.
+func callName(path string) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(path, shardPrefix), "?")
+	return name
+}
+
 // shardCall is something that only a shard's own control processes can do. Another process
 // reaches it at /shard/NAME, with its peer token.
 type shardCall[In, Out any] struct {
@@ -26,6 +36,11 @@ type shardCall[In, Out any] struct {
 
 func (op shardCall[In, Out]) route() route {
 	return route{http.MethodPost, shardPrefix + op.name, operator, true, func(s *Server, c *call) error {
+		if slices.Contains(shardOrders, op.name) {
+			if err := s.refuseStale(c); err != nil {
+				return err
+			}
+		}
 		var in In
 		if err := cmp.Or(c.readJSON(4<<20, &in), s.checkAgain(c)); err != nil {
 			return err
@@ -82,7 +97,11 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 	}
 	out, err := op.remote(c.Context(), s.peers, c.client, shard, patience, in)
 	if p := asProblem(err); err != nil && (p == nil || p.Temporary()) {
-		err = problem(http.StatusServiceUnavailable, "no control process of shard %d could do this: %v", shard, err)
+		outcome := "could do this"
+		if slices.Contains(shardOrders, op.name) {
+			outcome = "has confirmed this; if one had begun it may still take effect, and it is safe to repeat"
+		}
+		err = problem(http.StatusServiceUnavailable, "no control process of shard %d %s: %v", shard, outcome, err)
 	}
 	return out, err
 }

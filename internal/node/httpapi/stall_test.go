@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/admit"
 )
 
 func TestAnActionGivenUpAtAStalledReplicaIsNotCarriedOut(t *testing.T) {
@@ -46,6 +49,11 @@ func TestJustAfterAStallOnlyAwaitedActionsAreTaken(t *testing.T) {
 		t.Errorf("%s: %s", resp.Status, body)
 	}
 	must(w.client(0).ActOnSensor(t.Context(), 1, "retire", api.Note{}))
+	w.servers[0].stalls.draining(time.Now().Add(time.Hour))
+	if resp, body := w.request("POST", shardPrefix+shardNote.name, operatorToken, "{}"); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("from another shard, %s: %s", resp.Status, body)
+	}
+	must(w.client(2).ActOnSensor(t.Context(), 1, "enroll", api.Note{}))
 
 	watch, now := new(stallDetector), time.Now()
 	watch.draining(now)
@@ -53,5 +61,27 @@ func TestJustAfterAStallOnlyAwaitedActionsAreTaken(t *testing.T) {
 		if watch.draining(now.Add(time.Minute+since)) != (since < drainFor) {
 			t.Errorf("wrong %v after a stall", since)
 		}
+	}
+}
+
+func TestAnActionThatAnotherShardHasGivenUpNeverReachesAStalledProcess(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{shardAlarmAction.name, shardSensorAction.name, shardRevoke.name, shardNote.name} {
+		ctx, giveUp := context.WithCancel(t.Context())
+		resume, got := make(chan struct{}), make(chan []byte, 1)
+		stalled := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			giveUp()
+			<-resume
+			body, _ := io.ReadAll(r.Body)
+			got <- body
+		}))
+		shard := &peerShard{client: must(client.New(client.Config{Servers: []string{stalled.URL}, Token: operatorToken})), patience: time.Hour}
+		_, err := shard.post(ctx, shardCall[int, int]{name: name}.path(admit.Client{}), []byte("{}"))
+		close(resume)
+		if body := <-got; err == nil || len(body) > 0 {
+			t.Errorf("%s: the process finds %q, and the caller %v", name, body, err)
+		}
+		shard.client.Close()
+		stalled.Close()
 	}
 }
