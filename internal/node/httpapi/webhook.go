@@ -21,7 +21,8 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	}
 	notices, record := s.newIncidentNotices(), s.Node.Deliveries()
 	return webhook.New(webhook.Options{
-		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Record: record, Words: record, Log: s.Log,
+		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Partial: notices.partial,
+		Record: record, Words: record, Log: s.Log,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
@@ -58,7 +59,9 @@ type incidentNotices struct {
 	// changes no notice.
 	shards []history
 	// heard has the shards that have answered since the process started.
-	heard   []bool
+	heard []bool
+	// silent has those that did not answer the last time.
+	silent  []bool
 	ready   bool
 	notices [][]api.Notice
 	// written has the same notices, so that only an incident with news is written again.
@@ -68,7 +71,8 @@ type incidentNotices struct {
 // newIncidentNotices begins with what the other shards had given before this start. If one of them is
 // down, an alarm that spans both would otherwise be told as closed once this shard's part of it is.
 func (s *Server) newIncidentNotices() *incidentNotices {
-	st := &incidentNotices{server: s, shards: make([]history, s.Plan.Shards()), heard: make([]bool, s.Plan.Shards())}
+	shards := s.Plan.Shards()
+	st := &incidentNotices{server: s, shards: make([]history, shards), heard: make([]bool, shards), silent: make([]bool, shards)}
 	for shard := range st.shards {
 		st.shards[shard].Episodes = alarm.Replay(slices.Collect(maps.Values(s.relayedAlarms.union(s.Plan.ReplicasOf(shard)))))
 	}
@@ -108,6 +112,20 @@ func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 // whole reports whether an alarm that the notices lack is in no shard.
 func (st *incidentNotices) whole() bool { return st.ready && !slices.Contains(st.heard, false) }
 
+// partial reports whether an alarm may go on in a shard that did not answer. It can do so at any distance, as a machine's
+// trouble does, but far from the border only a replica that reaches both shards can have told of the two parts as one.
+func (st *incidentNotices) partial(a *api.Alarm) bool {
+	s := st.server
+	for _, n := range a.Affected {
+		for near := max(0, n-alarm.Reach); near <= min(n+alarm.Reach, s.Plan.Subregions()-1); near++ {
+			if st.silent[s.Plan.ShardOf(near)] {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(s.severed(), func(shard int) bool { return st.silent[shard] })
+}
+
 // refresh reports whether any shard had news.
 func (st *incidentNotices) refresh(ctx context.Context) (news bool) {
 	s, heard := st.server, make([]history, len(st.shards))
@@ -122,7 +140,7 @@ func (st *incidentNotices) refresh(ctx context.Context) (news bool) {
 			others.Go(func() {
 				var err error
 				heard[shard], err = shardHistory.remote(ctx, s.peers, admit.Client{Name: "webhook", Duty: true}, shard, s.peers.patience, st.shards[shard].Events)
-				st.heard[shard] = st.heard[shard] || err == nil
+				st.heard[shard], st.silent[shard] = st.heard[shard] || err == nil, err != nil
 			})
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
@@ -107,5 +108,36 @@ func TestAStoreKeepsItsWebhookUntilItIsToldOtherwise(t *testing.T) {
 		if posts := must(s.newWebhook()).Active(); posts != start.posts {
 			t.Errorf("start %d, given %q: posts is %v", i, start.given, posts)
 		}
+	}
+}
+
+func TestNoAlarmIsToldAsOverWhileItMayGoOnInAShardOutOfReach(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	notices := w.servers[0].newIncidentNotices()
+	partial := func(subregion int) bool { return notices.partial(&api.Alarm{Affected: []int{subregion}}) }
+	refresh := func(silent bool) {
+		w.eventually("the other shard's silence is known", func() bool { notices.current(t.Context()); return notices.silent[1] == silent })
+	}
+	w.kill(2)
+	refresh(false)
+	if partial(3) {
+		t.Error("one dead replica holds back an alarm")
+	}
+	w.kill(3)
+	refresh(true)
+	if !partial(3) || !partial(2) || partial(1) || partial(0) {
+		t.Error("a silent shard must hold back the alarms beside it, and no others")
+	}
+	for c := 1; c < 4; c++ {
+		w.servers[0].peers.states.note(unanswered(c), time.Now())
+	}
+	if !partial(0) {
+		t.Error("a process that is severed must hold back an alarm wherever that is")
+	}
+	w.killed[3].Store(false)
+	refresh(false)
+	if partial(3) || partial(0) {
+		t.Error("an alarm is still held back once the shard answers")
 	}
 }

@@ -27,8 +27,11 @@ type Options struct {
 	// Stories returns each incident's notices, in order.
 	Stories func(context.Context) [][]api.Notice
 	// Whole reports whether the last Stories had every alarm that is Standing, if that still exists. It may be nil.
-	Whole  func() bool
-	Record Record
+	Whole func() bool
+	// Partial reports whether the last Stories may lack a part of an alarm, of which another process may have told.
+	// The receiver then hears nothing last that would calm it. It may be nil.
+	Partial func(*api.Alarm) bool
+	Record  Record
 	// Words may be nil, and a restart then forgets them.
 	Words WordRecord
 	// Hold is how long a notice must stand before it is sent. By then the events
@@ -178,6 +181,9 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 				dueAt[it.key()] = earlier
 			}
 		}
+		for len(r.items) > 0 && s.mayMislead(&r.items[len(r.items)-1].Notice) {
+			r.items = r.items[:len(r.items)-1]
+		}
 		if held := slices.IndexFunc(r.items, func(it item) bool { return now.Before(dueAt[it.key()]) }); held >= 0 {
 			r.items = r.items[:held]
 		}
@@ -204,6 +210,12 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 	}
 	s.dueAt = dueAt
 	return runs
+}
+
+// mayMislead reports whether a notice calms the receiver about an alarm that may be worse than this process knows.
+func (s *Sender) mayMislead(n *api.Notice) bool {
+	calms := n.Event == api.Closed || n.Event == api.Eased || n.Event == api.Acknowledged
+	return calms && s.options.Partial != nil && s.options.Partial(&n.Alarm)
 }
 
 // unsent returns the notices that have not been delivered. Those whose alarm has had a later one delivered come apart.

@@ -31,6 +31,8 @@ type duty struct {
 	mute bool
 	// path is in its URL.
 	path string
+	// partial is what its senders say of every alarm.
+	partial bool
 }
 
 func (d *duty) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -120,7 +122,8 @@ func storiesOf(text string) (stories [][]api.Notice) {
 func (d *duty) hear(p *replica, text string) {
 	stories := storiesOf(text)
 	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
-		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true }})
+		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true },
+		Partial: func(*api.Alarm) bool { return d.partial }})
 	if err != nil {
 		d.Fatal(err)
 	}
@@ -217,4 +220,23 @@ func TestKnownIssueAWordIsNotCorrectedOnceItsDiskIsLost(t *testing.T) {
 		}
 	})
 	known.Issue(t, found)
+}
+
+func TestNothingCalmsTheReceiverWhileAnAlarmMayBeKnownOnlyInPart(t *testing.T) {
+	onDuty(t, func(d *duty, replicas [2]*replica) {
+		for _, step := range []struct {
+			partial     bool
+			story, want string
+		}{
+			{true, "a:opened a:acknowledged a:eased", "a opened"},
+			{true, "a:opened a:acknowledged a:eased a:grew a:closed", "a acknowledged, a eased, a grew"},
+			{false, "a:opened a:acknowledged a:eased a:grew a:closed", "a closed"},
+		} {
+			d.partial, d.events = step.partial, nil
+			d.hear(replicas[0], step.story)
+			if got := strings.Join(d.events, ", "); got != step.want {
+				d.Errorf("of %q, the receiver hears %q", step.story, got)
+			}
+		}
+	})
 }
