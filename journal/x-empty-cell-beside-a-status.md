@@ -5,11 +5,14 @@ It also found `Etc/GMT-1` in a comment read as UTC−1, and a last row torn to `
 
 **Cause.** A row that fills a mostly empty column [was taken for another instrument's](logger-layouts.md). An offset was sought before a zone's name. Only measurements were checked for tears.
 
-**Fix.** If such a row has only words there, or the column is named like a status, it is a gap when a measurement was due or it lies halfway between two rows. Otherwise it tells of an event, and is dropped as before.
+**Fix.** Such a row is a gap if a measurement was due, and it has a status that no measurement has: anything in this instrument's own status column, or a word of failure in another. Failures can hide the step, so a word of failure in its own column,
+in a row with no other number, is also a gap halfway between two rows. Any other row is dropped as before.
 `Etc/GMT` names are read as names. A row that ends in a shorter time than the one before is refused if it alone goes back in time.
 
-**Cost.** A note that happens to lie halfway between two measurements ends the first early. A time that is torn to a later one than the row before, as to a bare midnight, is what a whole row can be, and is read.
+**Cost.** A time that is torn to a later one than the row before, as to a bare midnight, is what a whole row can be, and is read.
 
-**Tests.** `TestAnEmptyCellBesideAStatusIsAGap`, `TestATimeIsReadRightOrRefused`.
+**Tests.** `TestAnEmptyCellBesideAStatusIsAGap`, `TestOnlyItsOwnFailuresCutAGapInALoggersRecord`, `TestATimeIsReadRightOrRefused`.
 
 **Other options.** Taking every row of words for a failure would make a gap of each visit or event that a logger notes between its measurements.
+
+**A failed try** took any words for a status, and any column with `err` in its name. A model tester of that fix had a second well, a pump's log, a rain gauge's flag and a visit each cut gaps into a sound record. It also missed `ERR` in a column that otherwise says `OK`.

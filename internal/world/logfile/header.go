@@ -29,6 +29,8 @@ type header struct {
 	// named counts the columns up to the last that has a name, and width all of them.
 	named, width int
 	names        []string
+	// statusAt has a bit for each column that holds this instrument's status, as in a row's filled.
+	statusAt uint64
 	// zone is the time zone that the header gives, if any, and hasUnit whether it gives the unit.
 	zone    string
 	hasUnit bool

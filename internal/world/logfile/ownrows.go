@@ -1,7 +1,6 @@
 package logfile
 
 import (
-	"regexp"
 	"slices"
 	"time"
 )
@@ -10,14 +9,17 @@ import (
 // is otherwise a missing measurement. It is not if the row fills a column that
 // this instrument's rows mostly leave empty, or if most measurements are
 // followed by one, so that this instrument is just slower than the file.
+// Such a row stays, as a remark, if it has a status that no measurement has.
 func ownRows(rows []row) []row {
 	var measured, thenEmpty int
 	var alongside [64]int
+	usual := map[string]bool{}
 	for i, r := range rows {
 		if r.cells[valueCell] == "" {
 			continue
 		}
 		measured++
+		usual[r.status.text] = true
 		if i+1 < len(rows) && rows[i+1].cells[valueCell] == "" {
 			thenEmpty++
 		}
@@ -31,29 +33,38 @@ func ownRows(rows []row) []row {
 			rare |= 1 << column
 		}
 	}
+	slower := thenEmpty >= 3 && 2*thenEmpty > measured
+	foreign := func(r *row) bool { return r.cells[valueCell] == "" && (slower || r.filled&rare != 0) }
 	for i := range rows {
 		r := &rows[i]
-		r.remark = r.worded&rare != 0 && r.filled&rare&^r.worded == 0 && isDate(r.stamp())
+		if foreign(r) && r.status.text != "" && !usual[r.status.text] && r.status.numbers&rare == 0 && isDate(r.stamp()) {
+			if r.remark = unusual; r.status.failed && r.status.numbers == 0 {
+				r.remark = failure
+			}
+		}
 	}
-	slower := thenEmpty >= 3 && 2*thenEmpty > measured
-	return slices.DeleteFunc(rows, func(r row) bool { return r.cells[valueCell] == "" && !r.remark && (slower || r.filled&rare != 0) })
+	return slices.DeleteFunc(rows, func(r row) bool { return foreign(&r) && r.remark == noRemark })
 }
 
-var statusName = regexp.MustCompile(`(?i)status|state|flag|err|fault|quality|qc|code`)
+// remarkKind is what a row without a measurement says of this instrument.
+type remarkKind uint8
 
-// isRemark reports whether a cell of a column is no instrument's measurement.
-func (h *header) isRemark(column int, cell string) bool {
-	return !startsNumber(cell) && index(missingWords, cell) < 0 || column < len(h.names) && statusName.MatchString(h.names[column])
-}
+const (
+	noRemark remarkKind = iota
+	// unusual is a status that no measurement has.
+	unusual
+	// failure is an error in its own status column, in a row that no other instrument has a use for.
+	failure
+)
 
-// dropEvents takes ordered samples. A remark is a failed measurement if one was due then, or if it lies
-// halfway between two rows. Otherwise it tells of an event, such as a visit, and the value before it stands.
+// dropEvents takes ordered samples. A remark is a failed measurement if one was due then. So is a failure that lies halfway
+// between two rows, since failures hide the step. Any other tells of an event, and the value before it stands.
 func dropEvents(samples []Sample) (kept []Sample) {
 	const latest = 3 // intervals, of which the shortest is the step
 	var all []time.Duration
 	var last time.Time
 	for _, s := range samples {
-		if !s.remark && s.Time.After(last) {
+		if s.remark == noRemark && s.Time.After(last) {
 			if !last.IsZero() {
 				all = append(all, s.Time.Sub(last))
 			}
@@ -64,14 +75,14 @@ func dropEvents(samples []Sample) (kept []Sample) {
 	var intervals []time.Duration
 	for i, s := range samples {
 		if len(kept) == 0 {
-			if !s.remark {
+			if s.remark == noRemark {
 				kept = append(kept, s)
 			}
 			continue
 		}
 		since := s.Time.Sub(kept[len(kept)-1].Time)
-		halfway := i+1 < len(samples) && alike(since, samples[i+1].Time.Sub(s.Time))
-		if s.remark && since < step-step/20 && !halfway {
+		halfway := s.remark == failure && i+1 < len(samples) && alike(since, samples[i+1].Time.Sub(s.Time))
+		if s.remark != noRemark && since < step-step/20 && !halfway {
 			continue
 		}
 		if kept = append(kept, s); since > 0 {

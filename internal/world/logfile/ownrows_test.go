@@ -31,3 +31,26 @@ func TestATimeIsReadRightOrRefused(t *testing.T) {
 		t.Errorf("Etc/GMT-1: got %q, %v", got, err)
 	}
 }
+
+func TestOnlyItsOwnFailuresCutAGapInALoggersRecord(t *testing.T) {
+	day := func(names, rows string) string {
+		return "time,p," + names + "\n2024-05-01 " + strings.ReplaceAll(rows, " ", "\n2024-05-01 ") + "\n"
+	}
+	halves := func(names, beside, between string) layout {
+		rows := strings.NewReplacer("+", beside, "-", between).Replace("01:00,1,+ 01:30,,- 02:00,2,+ 02:30,,- 03:00,3,+ 03:30,,- 04:00,4,+")
+		return layout{Spec{}, day(names, rows), "05-01 01:00=1 05-01 02:00=2 05-01 03:00=3 05-01 04:00=4"}
+	}
+	check(t, map[string]layout{
+		"a second well":      halves("terrace_well", "", "12.5"),
+		"a pump":             halves("pump", "", "ON"),
+		"a pump's fault":     halves("pump_status", "", "FAULT"),
+		"a gauge's flag":     halves("rain,rain_flag", "0.2,", "0.2,E"),
+		"a flag of both":     halves("rain,flag", "0.2,", "0.2,E"),
+		"a status of both":   halves("rain,status", ",OK", "0.2,OK"),
+		"a note":             halves("note", "", "visit"),
+		"a note as a status": halves("status", "", "visit"),
+		"an error in a note": {Spec{}, day("note", "01:00,1, 02:00,2, 03:00,,ERR 04:00,4,"), "05-01 01:00=1 05-01 02:00=2 05-01 03:00=NaN 05-01 04:00=4"},
+		"an error beside OK": {Spec{}, day("pStatus", "01:00,1,OK 02:00,,ERR 03:00,3,OK 04:00,,ERR 05:00,5,OK 06:00,,ERR"),
+			"05-01 01:00=1 05-01 02:00=NaN 05-01 03:00=3 05-01 04:00=NaN 05-01 05:00=5 05-01 06:00=NaN"},
+	})
+}

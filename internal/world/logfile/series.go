@@ -16,7 +16,7 @@ type Sample struct {
 	Value float64
 	line  int
 	// remark is as in its row.
-	remark bool
+	remark remarkKind
 }
 
 // Series is one instrument's measurements.

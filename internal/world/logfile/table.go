@@ -34,10 +34,9 @@ type row struct {
 	header *header
 	// filled has bit i%64 set if the row has something in column i.
 	filled uint64
-	// worded has the bits of those that are words or a status, and no measurement.
-	worded uint64
-	// remark says that the row has only such cells in place of a measurement: see dropEvents.
-	remark bool
+	status status
+	// remark is set if the row is kept only for its status: see dropEvents.
+	remark remarkKind
 	// width counts its cells, and unended says that it is the file's last and has no line end.
 	width   int
 	unended bool
@@ -112,6 +111,7 @@ func newSection(h *header, r *record, spec *Spec) (*section, error) {
 		return new(section), nil
 	}
 	h.names = slices.Clone(r.cells)
+	h.statusAt = statusColumns(h.names, h.at[valueCell])
 	return &section{header: h}, cmp.Or(h.checkNames(r), h.learn(r, spec))
 }
 
@@ -161,10 +161,10 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 	for i, cell := range r.cells {
 		if cell != "" {
 			taken.filled |= 1 << (i % 64)
-			if value == "" && !t.rdb && h.isRemark(i, cell) {
-				taken.worded |= 1 << (i % 64)
-			}
 		}
+	}
+	if !t.rdb {
+		taken.status = h.statusOf(r.cells)
 	}
 	s.rows = append(s.rows, taken)
 	return nil

@@ -1,0 +1,59 @@
+package logfile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	nameWord = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\d+`)
+	// statusWords name a column of status. plainWords may stand beside them, and name no instrument.
+	statusWords = []string{"status", "state", "flag", "flags", "err", "error", "errors", "fault", "quality", "qc"}
+	plainWords  = []string{"code", "data", "sensor", "probe", "logger"}
+	failureWord = regexp.MustCompile(`(?i)^e\d*$|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
+)
+
+// status is what a row says of how this instrument fared.
+type status struct {
+	// text has the cells of its own status columns and, if the row has no measurement, any other that tells of a failure.
+	text string
+	// failed is set if one of its own does.
+	failed bool
+	// numbers has the other columns that hold a number, apart from the time, as in a row's filled.
+	numbers uint64
+}
+
+// statusColumns finds those that are named as a status, and after no other instrument: "status" or "level_flag", but not "rain_flag".
+func statusColumns(names []string, value int) (columns uint64) {
+	if value >= len(names) {
+		return 0
+	}
+	allowed := slices.Concat(statusWords, plainWords, nameWord.FindAllString(names[value], -1))
+	for i, name := range names {
+		words := nameWord.FindAllString(name, -1)
+		other := slices.ContainsFunc(words, func(word string) bool { return index(allowed, word) < 0 })
+		if i != value && !other && index(words, statusWords...) >= 0 {
+			columns |= 1 << (i % 64)
+		}
+	}
+	return columns
+}
+
+func (h *header) statusOf(cells []string) (s status) {
+	empty := h.at[valueCell] >= len(cells) || cells[h.at[valueCell]] == ""
+	var said []string
+	for i, cell := range cells {
+		switch bit := uint64(1) << (i % 64); {
+		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
+		case h.statusAt&bit != 0:
+			said, s.failed = append(said, cell), s.failed || empty && failureWord.MatchString(cell)
+		case startsNumber(cell):
+			s.numbers |= bit
+		case empty && failureWord.MatchString(cell):
+			said = append(said, cell)
+		}
+	}
+	s.text = strings.Join(said, "\n")
+	return s
+}
