@@ -18,7 +18,9 @@ const (
 	MayLackRecords
 	// CutOff is from its storage nodes, or from a shard that another replica may reach. An answer can have it for the second.
 	CutOff
-	// Alone is for a process that hears no other at all. An answer can have this one too.
+	// Stranded is for one that no storage node and no replica answers, so that its own answers are all unavailable.
+	Stranded
+	// Alone is for a process that hears no other at all. An answer can have these two as well.
 	Alone
 )
 

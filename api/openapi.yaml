@@ -492,7 +492,7 @@ components:
       description: Another replica may do better. An answer is then unavailable, and any other reply may be short or old, because this process is cut off or cannot vouch for its subregions.
       schema: {type: boolean}
     Doubts:
-      description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if the process is cut off, from storage or from a shard that another replica may reach, 16 if it hears no other process at all. An answer has only 16, and 8 for such a shard. Of two degraded replies, keep the one with the lower number."
+      description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if the process is cut off, from storage or from a shard that another replica may reach, 16 if no storage node and no replica answers it, 32 if it hears no other process at all. An answer has only 16 and 32, and 8 for such a shard. Of two degraded replies, keep the one with the lower number."
       schema: {type: integer}
   requestBodies:
     AlarmNote:
@@ -663,7 +663,7 @@ components:
         retired: {type: object, description: "By subregion, the `retired` count of each complete part that has one and is not listed.", additionalProperties: {type: integer}}
         totals: {$ref: "#/components/schemas/Totals"}
         degraded: {type: boolean, description: "This control process has lost most of its storage nodes, so another may know better."}
-        doubts: {type: integer, description: "With `degraded`, as the header `Levee-Doubts`: 8 if the process is cut off, and 16 more if it hears no other process. Of two degraded streams, follow the one with the lower number."}
+        doubts: {type: integer, description: "With `degraded`, as the header `Levee-Doubts`: 8 if the process is cut off, 16 more if no storage node and no replica answers it, and 32 more if it hears no other process. Of two degraded streams, follow the one with the lower number."}
         missed:
           description: Readings of these subregions and times may have left the window unsent. Ask `/v1/readings` for them.
           type: object

@@ -21,7 +21,9 @@ var shardLists = []string{"nodes", "sensors", "maintenance", "alarm-events", "al
 // markDoubtful has the client try another replica, and keep this reply if none does better.
 func (c *call) markDoubtful(why api.Doubts) {
 	c.header().Set(api.DegradedHeader, "true")
-	c.header().Set(api.DoubtsHeader, strconv.Itoa(int(why|api.DoubtsIn(c.header()))))
+	if why != 0 {
+		c.header().Set(api.DoubtsHeader, strconv.Itoa(int(why|api.DoubtsIn(c.header()))))
+	}
 }
 
 // markIfBehind marks any reply without a label that comes from a process which is cut off, or may have just woken.
@@ -34,7 +36,7 @@ func (s *Server) markIfBehind(c *call, r route) {
 	switch {
 	case s.Node.MayBeBehind():
 		c.markDoubtful(api.CutOff)
-		s.markIfAlone(c)
+		c.markDoubtful(s.solitude())
 	case name == "alarm-news", name == "alarm-history": // each is asked for again and again, so what one reply lacks comes with the next
 	case s.mayHaveSlept(c):
 		c.markDoubtful(api.ClockUnconfirmed)
@@ -47,20 +49,22 @@ func (s *Server) markIfBehind(c *call, r route) {
 	}
 }
 
-// markIfAlone tells apart two replicas that are both cut off from storage. One may still get a flood's carried readings from another shard.
-func (s *Server) markIfAlone(c *call) {
-	if s.Node.Alone() {
-		c.markDoubtful(api.Alone)
-	}
-}
-
-// streamDoubts says of a degraded label what the status and markIfAlone say of a degraded answer.
-func (s *Server) streamDoubts(a *api.Answer) (doubts api.Doubts) {
-	if s.Node.Stranded() || s.lacksShard(a) {
-		doubts |= api.CutOff
+// solitude tells apart two replicas that are both cut off from storage. One may still reach a few nodes, or get a flood's carried readings from another shard.
+func (s *Server) solitude() (doubts api.Doubts) {
+	if s.Node.Stranded() {
+		doubts |= api.Stranded
 	}
 	if s.Node.Alone() {
 		doubts |= api.Alone
+	}
+	return doubts
+}
+
+// streamDoubts says of a degraded label what the status and the header say of a degraded answer.
+func (s *Server) streamDoubts(a *api.Answer) api.Doubts {
+	doubts := s.solitude()
+	if doubts&api.Stranded != 0 || s.lacksShard(a) {
+		doubts |= api.CutOff
 	}
 	return doubts
 }

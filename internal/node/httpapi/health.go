@@ -54,8 +54,7 @@ type health struct {
 func (s *Server) markDegraded(c *call, a *api.Answer) {
 	markRoundTrip(c, s.Node.RoundTrip())
 	if s.degraded(a) {
-		c.header().Set(api.DegradedHeader, "true")
-		s.markIfAlone(c)
+		c.markDoubtful(s.solitude())
 	}
 	if s.lacksShard(a) {
 		c.markDoubtful(api.CutOff)

@@ -95,7 +95,7 @@ function leastUnfit(inUse, others) {
   /** @type {readonly [string, Doubted]} */
   let best = [server, inUse];
   for (const { found, from } of others) {
-    if (found?.doubts && found.doubts < (best[1].doubts ?? 0) && ownEntry(found).state !== 'removed') best = [from, found];
+    if (found && (found.doubts ?? 0) < (best[1].doubts ?? 0) && ownEntry(found).state !== 'removed') best = [from, found];
   }
   return best;
 }
