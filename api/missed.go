@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -84,7 +85,48 @@ func (c *Lapses) begin(a *Answer) {
 
 // Unfilled remembers, by subregion, the span of the gaps that a stream's reader has not been told to query.
 // Their readings may arrive during a break, once the window has passed them. The zero value has none.
-type Unfilled struct{ from, to map[int]Time }
+type Unfilled struct {
+	from, to map[int]Time
+	excused  map[int]excused
+}
+
+// excused has a part's latest Retired count, and where the window began when it first had any.
+type excused struct {
+	sensors int
+	since   Time
+}
+
+// NoteRetired takes the parts of a window that begins at start, and the Retired counts of any that are not listed.
+// A retired sensor that is heard again makes a count fall. Its excused slots have then been gaps all along.
+func (u *Unfilled) NoteRetired(start Time, listed []Part, unlisted map[int]int) {
+	counts := map[int]int{}
+	for s := range u.excused {
+		counts[s] = 0
+	}
+	maps.Copy(counts, unlisted)
+	for _, p := range listed {
+		if p.Label == Unavailable {
+			delete(counts, p.Subregion)
+		} else if p.Retired > 0 {
+			counts[p.Subregion] = p.Retired
+		}
+	}
+	for s, sensors := range counts {
+		was, noted := u.excused[s]
+		if !noted {
+			was.since = start
+		}
+		if sensors < was.sensors {
+			u.Note(Gap{Subregion: s, From: was.since + 1, To: start})
+		}
+		if u.excused == nil {
+			u.excused = map[int]excused{}
+		}
+		if u.excused[s] = (excused{sensors, was.since}); sensors == 0 {
+			delete(u.excused, s)
+		}
+	}
+}
 
 // Note takes gaps that the reader has been sent.
 func (u *Unfilled) Note(gaps ...Gap) {

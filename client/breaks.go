@@ -19,12 +19,14 @@ func (b *breaks) note(e api.Event) {
 	case e.Answer != nil:
 		b.resumed = nil
 		b.gaps.Note(e.Answer.Gaps...)
+		b.gaps.NoteRetired(e.Answer.From, e.Answer.Subregions, nil)
 		for _, p := range e.Answer.Subregions {
 			b.resumed = append(b.resumed, p.Subregion)
 		}
 	case e.Change != nil:
 		b.gaps.Note(e.Change.Gaps...)
 	case e.Label != nil:
+		b.gaps.NoteRetired(e.Label.From, e.Label.Subregions, e.Label.Retired)
 		b.resumed = slices.DeleteFunc(b.resumed, func(s int) bool {
 			if slices.ContainsFunc(e.Label.Subregions, func(p api.Part) bool { return p.Subregion == s && p.Label == api.Unavailable }) {
 				return false

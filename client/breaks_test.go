@@ -52,3 +52,34 @@ func TestAGapInTheWindowAtOneBreakIsQueriedAgainAfterTheNext(t *testing.T) {
 		t.Errorf("with no gap left it has missed %+v", m)
 	}
 }
+
+func TestARetiredSensorThatIsBackIsQueriedAgainAfterABreak(t *testing.T) {
+	var b breaks
+	label := func(from api.Time, retired int, parts ...api.Part) *api.Missed {
+		l := &api.Labeling{From: from, Subregions: parts, Retired: map[int]int{2: retired}}
+		b.note(api.Event{Label: l})
+		return l.Missed
+	}
+	resume := func(from api.Time, retired int) *api.Missed {
+		b.note(api.Event{Answer: &api.Answer{From: from, Subregions: []api.Part{{Subregion: 2, Retired: retired}}}})
+		return label(from, retired)
+	}
+	resume(10, 0)
+	label(20, 2)
+	label(30, 0, api.Part{Subregion: 2, Label: api.Unavailable})
+	if m := resume(40, 2); m != nil {
+		t.Errorf("while both stay silent it has missed %+v", m)
+	}
+	if m := resume(50, 1); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 20, To: 50}) {
+		t.Errorf("with one back during a break it has missed %+v", m)
+	}
+	if m := label(60, 0); m != nil {
+		t.Errorf("with no break it has missed %+v", m)
+	}
+	if m := resume(70, 0); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 20, To: 70}) {
+		t.Errorf("with one back before a break, and its backlog still to come, it has missed %+v", m)
+	}
+	if m := resume(80, 0); m != nil {
+		t.Errorf("it is told again of %+v", m)
+	}
+}

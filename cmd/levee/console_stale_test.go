@@ -24,6 +24,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"two files are saved at once", twoFilesAreSavedAtOnce},
 		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
 		{"a gap outlasts a break", gapOutlastsABreak},
+		{"a retired sensor is back after a break", retiredSensorIsBackAfterABreak},
 		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"labels that stay late begin a new stream", labelsThatStayLateBeginANewStream},
@@ -159,6 +160,20 @@ func gapOutlastsABreak(p page, _ running) {
 		standing.take('answer', answer(38));
 		return told;`)
 	if got != "20999 22000,20999 27000" {
+		p.Errorf("missed: %s", got)
+	}
+}
+
+// retiredSensorIsBackAfterABreak has it stay silent through one break, and come back in the next.
+func retiredSensorIsBackAfterABreak(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), told = [];
+		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
+		const standing = new Standing(new URLSearchParams(), (m) => told.push([Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
+		const answer = (s, retired) => ({from: at(s - 10), to: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'complete', retired}], started: at(0), gaps: []});
+		for (const [s, retired] of [[30, 1], [31, 1], [32, 0], [33, 0]]) standing.take('answer', answer(s, retired));
+		return told;`)
+	if got != "19999 22000" {
 		p.Errorf("missed: %s", got)
 	}
 }

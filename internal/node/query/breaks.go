@@ -40,6 +40,7 @@ func (f *Feed) Joined() {
 // missed takes a round's answer. One that was asked after a break has all that came
 // during it, so only the gaps before its window are in doubt.
 func (b *breaks) missed(r Round, a *api.Answer) (all *api.Missed) {
+	b.gaps.NoteRetired(a.From, a.Subregions, nil)
 	for _, p := range a.Subregions {
 		s := p.Subregion
 		if before, resumed := b.resumed[s]; !resumed || r <= before || p.Label == api.Unavailable {

@@ -24,6 +24,8 @@ export class Lapses {
     this.unfilled = new Map();
     /** By subregion, when the latest gap ended. @type {Map<number, string>} */
     this.latest = new Map();
+    /** By subregion, the latest count of retired sensors, and where the window began when it first had any. @type {Map<number, [number, string]>} */
+    this.excused = new Map();
     /** The subregions that have not been available since the latest break. @type {Set<number>} */
     this.resumed = new Set();
     /** When the network began. */
@@ -41,12 +43,23 @@ export class Lapses {
     if (this.all.from !== from || this.all.to !== to || this.all.subregions.length > subregions.length || subregions === more.subregions) this.tell(this.all);
   }
 
-  /** @param {Gap[]} gaps */
+  /** @param {Pick<Gap, 'subregion' | 'from' | 'to'>[]} gaps */
   noteGaps(gaps) {
     for (const { subregion, from, to } of gaps) {
       if (to >= (this.latest.get(subregion) ?? to)) this.latest.set(subregion, to);
       if (from <= (this.unfilled.get(subregion) ?? from)) this.unfilled.set(subregion, from);
     }
+  }
+
+  /**
+   * A retired sensor that is heard again makes a count fall. Its excused slots have then been gaps all along.
+   * @param {number} subregion @param {number} retired @param {string} start the window's
+   */
+  noteRetired(subregion, retired, start) {
+    const [before, since] = this.excused.get(subregion) ?? [0, start];
+    if (retired < before) this.noteGaps([{ subregion, from: since, to: start }]);
+    if (retired > 0) this.excused.set(subregion, [retired, since]);
+    else this.excused.delete(subregion);
   }
 
   /** A whole answer follows a break. @param {Answer} answer */
@@ -71,10 +84,11 @@ export class Lapses {
   /** @param {Answer} answer @param {Missed} [said] by the server, which knows nothing of breaks */
   noteLabel({ subregions, watermark, from, to }, said) {
     if (said) this.add(said);
-    for (const { subregion, label } of subregions) {
+    for (const { subregion, label, retired } of subregions) {
       const [until, at] = this.vouched.get(subregion) ?? [from, to];
       this.vouched.set(subregion, label === 'unavailable' ? [until, at] : [watermark, to]);
       if (label === 'unavailable') continue;
+      this.noteRetired(subregion, retired, from);
       if (until < from && Date.parse(to) - Date.parse(at) > patience) this.add({ subregions: [subregion], from: until, to: from });
       const gap = this.unfilled.get(subregion);
       if (this.resumed.delete(subregion) && gap && gap <= from) {
