@@ -297,3 +297,4 @@ and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now
 | Audit: `refused` needs a 503 | Any failure had passed |
 | Audit: `growth-small` repeats its second `grow` while the exit status is 3, for up to 90 s | The first `grow` used to wait that long for the dead replica, so the second found it ready. The first is now refused for want of a quorum. The second must still succeed, within the same time |
 | Campaign: it alters no segment's last copy | In seed 9510003, with two holders, one had lost its disk and both replicas theirs, in an outage that lasted until the campaign flipped a bit of the fourth copy. Nothing could repair that. With any other copy left it alters as before |
+| The sealer's rig strikes the periods that wait to be judged | It runs no danger monitor, and a deletion now waits for that. Its tests and their times are unchanged |

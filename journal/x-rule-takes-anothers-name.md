@@ -4,8 +4,10 @@
 
 **Cause.** A danger stands under its rule's name, and was taken for renamed only if no rule had that name.
 
-**Fix.** When a standing name's rule changes, each new or changed rule for that measure which cannot be ruled out stands too, unmet and no graver than before. It ends as any rule does.
+**Fix.** When a standing name's rule changes, each other rule for that measure which cannot be ruled out stands too, unmet and no graver than before. It ends as any rule does.
 
-**Cost.** Changing several rules under a held alarm can leave more of them standing.
+**A first try** did so only for rules that were new too, and no graver. A model tester of the fix closed the alarm all the same, with a rename in two edits, and with a graver rule.
 
-**Test.** `TestARenamedRuleHoldsItsAlarmThoughAnotherTakesItsName`.
+**Cost.** After a change of rules, a held alarm can name a rule that has not been met.
+
+**Tests.** `TestARenamedRuleHoldsItsAlarmThoughAnotherTakesItsName`, `TestAHeldAlarmKeepsItsLevelThroughSeveralEditsOfItsRules`.

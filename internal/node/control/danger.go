@@ -273,7 +273,8 @@ func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
 	last, level := open.LastRaise(r.Name), levelOf(r)
 	if last.Level != level {
-		return last.Measure.Rules < o.rules.read() // the rule itself has changed
+		// The rule itself has changed. An heir that has not is no graver for some other change.
+		return last.Measure.Rules < o.rules.read() && (!last.Measure.Unmet || last.Level > level || o.changedFrom(l, last, r) != nil)
 	}
 	// A record that is dated ahead holds nothing back.
 	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()

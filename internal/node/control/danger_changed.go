@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -39,32 +40,35 @@ func (o *dangerMonitor) undecided(l evaluation, r *danger.Rule, last *alarm.Even
 		!o.watched(l, r, last.KM) || o.mayCross(l, r, last.KM, silent)
 }
 
-// handOverChanged looks at each standing name whose rule has changed since it was raised. A rule that is new too may be the
-// old one renamed. It then stands as well, unmet, until it ends as any other does. Without that the name's new rule would lower or end the danger.
+// handOverChanged looks at each standing name whose rule has changed since it was raised. Any other rule for the old measure may be the old
+// one renamed. If that is undecided it stands as well, unmet, until it ends as any other does. Without that the name's new rule would lower or end the danger.
 func (o *dangerMonitor) handOverChanged(l evaluation, rules []*danger.Rule) {
 	open := o.logOf(l.subregion).Latest(api.Danger)
 	if open == nil {
 		return
 	}
-	for _, standing := range slices.Clone(open.Standing) {
-		last := open.LastRaise(standing.Cause)
-		if last.Measure == nil || last.Measure.Rules >= o.rules.read() {
-			continue
-		}
-		before := o.rules.asOf(last.Measure.Rules).In(l.subregion)
-		old, now := ruleNamed(before, last.Cause), ruleNamed(rules, last.Cause)
-		if old == nil || now == nil || reflect.DeepEqual(old.Threshold, now.Threshold) {
-			continue
-		}
+	// The gravest goes first, since a rule has only one heir's level.
+	standing := slices.SortedStableFunc(slices.Values(open.Standing), func(a, b alarm.Finding) int { return cmp.Compare(b.Level, a.Level) })
+	for _, f := range standing {
+		last := open.LastRaise(f.Cause)
+		old := o.changedFrom(l, last, ruleNamed(rules, f.Cause))
 		for _, r := range rules {
-			was, figures := ruleNamed(before, r.Name), r.Threshold
-			figures.Level = old.Level
-			isNew := was == nil || !reflect.DeepEqual(was.Threshold, r.Threshold)
-			if isNew && *likeOf(r) == *likeOf(old) && (levelOf(r) <= last.Level || reflect.DeepEqual(figures, old.Threshold)) && o.undecided(l, r, last) {
+			if old != nil && *likeOf(r) == *likeOf(old) && o.undecided(l, r, last) {
 				o.record(l.subregion, heir(l, last, r, o.rules.read()))
 			}
 		}
 	}
+}
+
+// changedFrom returns the rule by which a Raise was judged, if its name now has another.
+func (o *dangerMonitor) changedFrom(l evaluation, last *alarm.Event, now *danger.Rule) *danger.Rule {
+	if now == nil || last.Measure == nil || last.Measure.Rules >= o.rules.read() {
+		return nil
+	}
+	if old := ruleNamed(o.rules.asOf(last.Measure.Rules).In(l.subregion), last.Cause); old != nil && !reflect.DeepEqual(old.Threshold, now.Threshold) {
+		return old
+	}
+	return nil
 }
 
 // heir repeats a Raise under another rule's name, and is no graver than either.

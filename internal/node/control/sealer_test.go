@@ -37,12 +37,13 @@ func newSealing(t *testing.T, adjust ...func(*roster.Config)) *sealing {
 	return s
 }
 
-// run lets seconds pass, in which all that is logged is ripe.
+// run lets seconds pass, in which all that is logged is ripe, and has been judged for danger.
 func (s *sealing) run(seconds int) {
 	for range seconds {
 		s.after(time.Second)
 		for _, sub := range s.layout.subregions {
 			sub.expiry.ripe = sub.data.Vector()
+			s.ledger.Strike(ledger.Arrived, sub.index, 0, s.Plan.PeriodAt(s.now()))
 			for _, h := range sub.holders {
 				h.data.Claim(catchup.Holding(sub.data))
 			}

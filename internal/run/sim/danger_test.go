@@ -256,6 +256,33 @@ faults: [{what: kill, who: sensor 61, at: 80s}]`)
 	}
 }
 
+func TestAHeldAlarmKeepsItsLevelThroughSeveralEditsOfItsRules(t *testing.T) {
+	rule := func(name string, level api.Level, above float64) api.Rule {
+		return api.Rule{Name: name, Threshold: api.Threshold{Level: level, Above: &above, Over: api.Duration(time.Minute)}}
+	}
+	wet := api.Rule{Name: "flood", Threshold: api.Threshold{Kind: "moisture", Above: new(99.0), Count: 20}}
+	action, severe := rule("flood", api.LevelAction, 200), rule("severe", api.LevelAction, 200)
+	for name, edits := range map[string][][]api.Rule{
+		"a copy, and then a warning":    {{action}, {action, severe}, {rule("flood", api.LevelWarning, 200), severe}},
+		"a copy, and then another kind": {{action}, {action, severe}, {wet, severe}},
+		"a graver rule is left":         {{rule("flood", api.LevelWarning, 150)}, {wet, severe}, {wet, severe, rule("other", api.LevelWarning, 400)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calmUntil(t, `
+values: {spikes: [{sensor: 61, value: 245, at: 20s, for: 1h}]}
+faults: [{what: kill, who: sensor 61, at: 80s}]`)
+			for i, at := range []time.Duration{10 * time.Second, 170 * time.Second, 290 * time.Second} {
+				if err := errors.Join(s.RunUntil(t.Context(), at), s.ApplyRules(edits[i])); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if a := s.danger(470 * time.Second); a.Closed != nil || a.Level != edits[0][0].Level {
+				t.Errorf("with nothing heard of the boil since it read 245 kPa: %+v", a)
+			}
+		})
+	}
+}
+
 func TestAReplicaThatSleptThroughTheEndOfAFloodDoesNotReopenItsAlarm(t *testing.T) {
 	s := calmUntil(t, `
 values: {floods: [{subregions: 1, at: 10s, for: 60s, share: 0.6}]}
