@@ -138,16 +138,17 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
 | [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
 | [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
-| [Four seeds of a fresh campaign](x-campaign-windows.md) | Open |
+| [Four seeds of a fresh campaign](x-campaign-windows.md) | Fixed in part |
 | [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
 | [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed |
 | [A replica that woke carried out a change that had been overtaken](x-change-carried-out-on-waking.md) | Fixed |
 | [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
-| [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed in part |
+| [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed |
 | [Listing a backup's machines spoilt the backup](x-command-changes-a-backup.md) | Fixed |
 | [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
+| [In a wide outage, the console stayed on a blind replica](x-console-stays-on-a-blind-replica.md) | Fixed |
 | [The console's test could follow a living sensor, and wait for it to be silent](x-console-test-follows-a-living-sensor.md) | Fixed |
-| [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
+| [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed in part |
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |
 | [Over a slow link the client kept a cut-off replica's reply](x-degraded-reply-over-a-slow-link.md) | Fixed |
 | [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
@@ -179,6 +180,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A replica on a new disk closed the alarm for sensors that were still dead](x-new-disk-closes-a-silence.md) | Fixed |
 | [A stretch's report lacked notes about it](x-notes-in-another-shard.md) | Fixed |
 | [Old bands kept new gaps from their challenge](x-old-bands-starve-challenges.md) | Fixed |
+| [Four commands printed a cut-off replica's state as the present](x-old-settings-shown-as-present.md) | Fixed |
 | [An older copy of the authority listed too few nodes](x-older-copy-lists-too-few-nodes.md) | Fixed |
 | [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
@@ -195,20 +197,24 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
 | [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
 | [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
+| [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed |
 | [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
-| [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed |
+| [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed in part |
 | [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |
 | [A survivor brought back no unsealed reading of a revoked sensor](x-revoked-sensor-and-survivors.md) | Fixed |
 | [The simulated log rewriter left its subregion `unavailable`](x-rewriter-unavailable.md) | Fixed |
 | [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed |
 | [A rule that took another's name lowered or closed its alarm](x-rule-takes-anothers-name.md) | Fixed |
+| [A late flood that was sealed before it was judged raised no alarm](x-sealed-before-it-was-judged.md) | Fixed |
 | [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
 | [`sensors revoke` did not say which control processes lacked the order](x-sensors-revoke-names-nobody.md) | Fixed |
 | [After a growth a series was unavailable where the same query was complete](x-series-after-a-growth.md) | Fixed |
 | [A clock that stood for just under 4 s gave `complete` for an old window](x-short-stop-old-window.md) | Fixed |
 | [Nodes that had just been cut off raised a silence alarm](x-silence-after-the-last-reply.md) | Fixed |
 | [A node that was only cut off raised a silence alarm with nobody dead](x-silence-behind-a-cut-off-node.md) | Fixed |
+| [After a slow boot, a primary never took its readings from a neighbour's log](x-slow-boot-adopts-nothing.md) | Fixed |
 | [A power cut left small files empty](x-small-files-unsynced.md) | Fixed |
+| [A stalled shard carried out actions that had been given up](x-stalled-shard-carries-out-actions.md) | Fixed |
 | [After a clock stepped back by 1.7 s, a live answer stayed `unavailable`](x-stream-after-a-small-step-back.md) | Fixed |
 | [In a wide outage a stream spent half its time at a replica that heard nobody](x-stream-at-the-worse-replica.md) | Fixed |
 | [Subregions that began during a stream's break were neither sent nor missed](x-subregions-that-begin-in-a-break.md) | Fixed |
@@ -218,6 +224,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Two dead shards hid a live one](x-two-dead-shards.md) | Fixed |
 | [Two processes could be given one port](x-two-processes-at-one-port.md) | Fixed |
 | [A void excuse came back once its report had expired](x-void-from-a-segment.md) | Fixed |
+| [The webhook's last word on a standing alarm was `closed`](x-webhook-closed-across-a-cut.md) | Fixed |
 
 ## The link and replication
 
