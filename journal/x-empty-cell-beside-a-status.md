@@ -7,11 +7,11 @@ It also found `Etc/GMT-1` in a comment read as UTC−1, and a last row torn to `
 
 **Fix.** Such a row is a gap if a measurement was due, and it has a status that no measurement has: anything in this instrument's own status column, or a word of failure in another. Failures can hide the step, so a word of failure in its own column,
 in a row with no other number, is also a gap halfway between two rows. Any other row is dropped as before.
-`Etc/GMT` names are read as names. A row that ends in a shorter time than the one before is refused if it alone goes back in time.
+`Etc/GMT` names are read as names. A row that ends in a shorter time than the one before is refused if it alone goes back in time, or lacks its last digits and alone leaves a steady step.
 
-**Cost.** A time that is torn to a later one than the row before, as to a bare midnight, is what a whole row can be, and is read.
+**Cost.** A whole bare midnight that alone lies off the step must be written in full. A time that is torn to a later one on the step, or in a file with no steady step, has the bytes of a whole row, and is read: `TestKnownIssueATimeThatIsTornToAMidnightOnTheStepIsRead`.
 
-**Tests.** `TestAnEmptyCellBesideAStatusIsAGap`, `TestOnlyItsOwnFailuresCutAGapInALoggersRecord`, `TestATimeIsReadRightOrRefused`.
+**Tests.** `TestAnEmptyCellBesideAStatusIsAGap`, `TestOnlyItsOwnFailuresCutAGapInALoggersRecord`, `TestATimeIsReadRightOrRefused`, `TestATimeThatIsTornToALaterOneIsRefusedIfItLeavesTheStep`.
 
 **Other options.** Taking every row of words for a failure would make a gap of each visit or event that a logger notes between its measurements.
 

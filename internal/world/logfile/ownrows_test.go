@@ -3,6 +3,8 @@ package logfile
 import (
 	"strings"
 	"testing"
+
+	"example.com/levee/internal/platform/known"
 )
 
 func TestAnEmptyCellBesideAStatusIsAGap(t *testing.T) {
@@ -53,4 +55,25 @@ func TestOnlyItsOwnFailuresCutAGapInALoggersRecord(t *testing.T) {
 		"an error beside OK": {Spec{}, day("pStatus", "01:00,1,OK 02:00,,ERR 03:00,3,OK 04:00,,ERR 05:00,5,OK 06:00,,ERR"),
 			"05-01 01:00=1 05-01 02:00=NaN 05-01 03:00=3 05-01 04:00=NaN 05-01 05:00=5 05-01 06:00=NaN"},
 	})
+}
+
+func TestATimeThatIsTornToALaterOneIsRefusedIfItLeavesTheStep(t *testing.T) {
+	const daily, days = "p,time\n90.1,2024-01-13 09:00\n91.1,2024-01-14 09:00\n92.1,2024-01-15 09:00\n", "01-13 09:00=90.1 01-14 09:00=91.1 01-15 09:00=92.1"
+	const hourly, hours = "p,time\n90.1,2024-01-15 21:00\n91.1,2024-01-15 22:00\n92.1,2024-01-15 23:00\n", "01-15 21:00=90.1 01-15 22:00=91.1 01-15 23:00=92.1"
+	check(t, map[string]layout{
+		"torn":            {Spec{}, daily + "93.1,2024-01-16", "refused: line 5: the row seems cut short"},
+		"torn and ended":  {Spec{}, daily + "93.1,2024-01-16\n94.1,2024-01-17 09:00\n", "refused: line 5: the row seems cut short"},
+		"written in full": {Spec{}, daily + "93.1,2024-01-16 00:00\n", days + " 01-16 00:00=93.1"},
+		"a bare midnight": {Spec{}, hourly + "93.1,2024-01-16", hours + " 01-16 00:00=93.1"},
+	})
+}
+
+// A logger that leaves out the time at midnight writes the same bytes.
+func TestKnownIssueATimeThatIsTornToAMidnightOnTheStepIsRead(t *testing.T) {
+	found := ""
+	const file = "p,time\n90.1,2024-01-15 20:00\n91.1,2024-01-15 21:00\n92.1,2024-01-15 22:00\n93.1,2024-01-16\n"
+	if got, err := read(t, file, Spec{Column: "p", Unit: "kPa", Zone: "UTC"}); err == nil {
+		found = "2024-01-16 04:00, torn after its date, is read: " + got
+	}
+	known.Issue(t, found)
 }

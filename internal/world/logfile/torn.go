@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -43,7 +44,7 @@ func checkTorn(rows []row, spec *Spec) error {
 }
 
 // checkStamps refuses a row that may have been torn within its time: 2024-01-15 04:00 would read as 1 January. That is one
-// which ends in a shorter time than the row before has, and is alone in going back.
+// which ends in a shorter time than the row before has, and is alone in going back, or in leaving the logger's step.
 func checkStamps(rows []row, times []time.Time) error {
 	for i := 1; i < len(rows); i++ {
 		r := &rows[i]
@@ -51,11 +52,33 @@ func checkStamps(rows []row, times []time.Time) error {
 			continue
 		}
 		ascending := i > 1 && times[i-2].Before(times[i-1]) && (i+1 == len(rows) || times[i-1].Before(times[i+1]))
-		if (ascending || i == 1 && r.unended) && times[i].Before(times[i-1]) {
+		if (ascending || i == 1 && r.unended) && times[i].Before(times[i-1]) || ascending && endsEarly(r.stamp(), rows[i-1].stamp()) && offStep(times, i) {
 			return fmt.Errorf("line %d: the row seems cut short at %.40q: remove it or, if it is whole, write its time in full", r.line, r.stamp())
 		}
 	}
 	return nil
+}
+
+var digitRun = regexp.MustCompile(`\d+`)
+
+// endsEarly reports whether a time has fewer numbers than a whole one, or ends in fewer digits.
+func endsEarly(stamp, whole string) bool {
+	has, wants := digitRun.FindAllString(stamp, -1), digitRun.FindAllString(whole, -1)
+	return len(has) < len(wants) || len(has) == len(wants) && len(has) > 0 && len(has[len(has)-1]) < len(wants[len(has)-1])
+}
+
+// offStep reports whether a time lies off the step that the three before it keep, and the next, if any, is on it again.
+func offStep(times []time.Time, i int) bool {
+	if i < 3 {
+		return false
+	}
+	step := times[i-1].Sub(times[i-2])
+	on := func(t time.Time) bool { return t.Sub(times[i-1])%step == 0 }
+	if step <= 0 || times[i-2].Sub(times[i-3]) != step || on(times[i]) {
+		return false
+	}
+	// A logger that has just halved its step is back on the old one too.
+	return i+1 == len(times) || on(times[i+1]) && times[i+1].Sub(times[i]) != times[i].Sub(times[i-1])
 }
 
 // shape is how a column's measurements are written: their most decimals, how many have an exponent, and the latest.
