@@ -552,7 +552,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
     StrandedAnswer:
       description: &stranded >-
-        Ask another process. If `Levee-Label` is set, this one reaches no replica and no storage node, and the body is its
+        Ask another process. If `Levee-Label` is set, this one reaches no replica and no storage node, or not a shard that another replica may reach, and the body is its
         `unavailable` answer, which stands if no other process has a better one. Otherwise the body is a problem.
       headers: &strandedHeaders
         Retry-After: {schema: {type: integer}}

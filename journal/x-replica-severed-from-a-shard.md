@@ -8,8 +8,11 @@
 It then marks its lists, and the answers and labels that lack that shard, as cut off. Its status calls it `not-ready`, so the console moves too.
 
 **Cost.** While both a whole shard and a process's replica are dead, that process's replies are marked too, and clients try the others first.
-`/readyz` and the status code stay as they are, since the process may be the last that runs. So a proxy does not move on.
+`/readyz` stays as it is, since the process may be the last that runs.
 
-**Tests.** `TestAShardIsSeveredOnlyWhileAReplicaMayReachIt`, `TestAProcessThatCannotReachAShardSendsItsClientsOn`.
+**Proxies** read only the status, so at first they stayed, as the fix's author noted. An answer that lacks the shard now has the status 503 once another replica is known to run: it answers, or its `control-down` alarm for this process has come by way of storage.
+A 503 without that knowledge would have a proxy hide the last process's readings. Until the alarm comes, and for lists and streams, a proxy passes on the marked reply.
+
+**Tests.** `TestAShardIsSeveredOnlyWhileAReplicaMayReachIt`, `TestAProcessThatCannotReachAShardSendsItsClientsOn`, `TestAProxyIsSentOnFromASeveredProcessOnlyIfAReplicaRuns`.
 
 **Other options.** Marking every reply that lacks a shard would have each request go to four servers, and each stream change servers every 5 s, for as long as a shard is dead.

@@ -75,7 +75,7 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	if q.RequireComplete && a.Label != api.Complete {
 		return http.StatusConflict // even if stranded: clients tell by this alone that their requirement failed
 	}
-	return s.statusOf(c)
+	return s.statusOf(c, a)
 }
 
 // takeFormat removes the parameter of that name. Without one, a client that accepts Arrow first gets it.

@@ -37,8 +37,9 @@ func (s *Server) series(c *call) error {
 	}
 	c.header().Set(api.LabelHeader, string(series.Label))
 	c.header().Set(api.WatermarkHeader, series.Watermark.String())
-	s.markDegraded(c, labelsOf(series.Subregions))
-	return c.writeJSON(s.statusOf(c), series)
+	labels := labelsOf(series.Subregions)
+	s.markDegraded(c, labels)
+	return c.writeJSON(s.statusOf(c, labels), series)
 }
 
 // expectSeries refuses a series that is too large, or for which the server has no time or memory.

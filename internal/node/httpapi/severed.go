@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -86,5 +88,18 @@ func (s *Server) lacksShard(a *api.Answer) bool {
 	severed := s.severed()
 	return slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
 		return p.Label == api.Unavailable && slices.Contains(severed, s.Plan.ShardOf(p.Subregion))
+	})
+}
+
+// replicaRuns reports whether a proxy has another replica to turn to. One that is out of reach shows that it
+// runs by its alarm for this process, which comes by way of storage.
+func (s *Server) replicaRuns() bool {
+	states := s.peers.states.all()
+	if slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), func(c int) bool { return states[c].State == api.ControlUp }) {
+		return true
+	}
+	self := message.ControlAddr(s.Index).String()
+	return slices.ContainsFunc(s.Node.Episodes(), func(e alarm.Episode) bool {
+		return e.Kind == api.ControlDown && e.Open() && slices.ContainsFunc(e.Standing, func(f alarm.Finding) bool { return f.Process == self })
 	})
 }

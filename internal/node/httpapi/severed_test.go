@@ -84,3 +84,32 @@ func TestAProcessThatCannotReachAShardSendsItsClientsOn(t *testing.T) {
 		t.Error("it is still marked once it reaches them")
 	}
 }
+
+func TestAProxyIsSentOnFromASeveredProcessOnlyIfAReplicaRuns(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	status := func(first, last int) int {
+		head, _ := w.request(http.MethodGet, "/v1/readings?"+alarming(first, last).Values().Encode(), viewerToken, "")
+		return head.StatusCode
+	}
+	cut := func(cut bool) {
+		for c := 1; c < 4; c++ {
+			w.killed[c].Store(cut)
+			w.web[c].CloseClientConnections()
+			w.eventually("the state of each process", func() bool { return w.servers[0].peers.check(t.Context(), c) != cut })
+		}
+	}
+	cut(true)
+	if got := status(2, 7); got != http.StatusOK {
+		t.Errorf("it may be the last that runs, and gives %d", got)
+	}
+	w.eventually("the twin's alarm sends a proxy on", func() bool {
+		w.controls[1].SawControl(w.now(), 0, false)
+		return status(2, 7) == http.StatusServiceUnavailable
+	})
+	if got := status(0, 1); got != http.StatusOK {
+		t.Errorf("about its own shard it gives %d", got)
+	}
+	cut(false)
+	w.eventually("it serves again", func() bool { return status(2, 7) == http.StatusOK })
+}
