@@ -99,6 +99,8 @@ type Counted struct {
 	From, To Time
 	// Missing says that they are WitnessedOnly and not Delivered, and OutOfRange that they count as that too.
 	Missing, OutOfRange bool `json:",omitempty"`
+	// Heard says only that the part's shard knows of them. They are sealed, and it has not looked up which of them it counted.
+	Heard bool `json:",omitempty"`
 }
 
 // Caveat says in words that the window begins before the network did, or before some of its subregions were added, or is empty.

@@ -21,7 +21,7 @@ An `unavailable` answer has `Levee-Degraded` while the copy is still coming, or 
 **Fix.** A part names the slots that it has counted and that may be counted again: those with several versions and, in a query across a shard's border, those of the sensors that can cross it.
 The totals give each such slot the best that any part made of it. The names go no further than the process that merges the parts. A verifier works them out again, and goes by the old rule for proofs before version 3.
 
-**Cost.** A query across a border reads every row of the subregions beside it, even in sealed history whose summaries would have done, and the shards' replies are longer. Queries within a shard pay only for slots with two versions. A part's own counts still have each version.
+**Cost.** A query across a border reads every unsealed row of the subregions beside it, and the shards' replies are longer. For sealed history, see x-slow-query-across-a-border.md. Queries within a shard pay only for slots with two versions. A part's own counts still have each version.
 
 **Tests.** `TestTotalsCountASlotOnceWhileAShardCanGetALogFromNobody`, `TestTotalsCountASlotOnceHoweverManyVersionsItHas`, `TestTotalsGiveASlotTheBestThatAnyPartMadeOfIt`, `TestTotalsCountEachSlotOnceWhileAShardIsCutOff`.
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
@@ -71,6 +72,11 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*a
 	if s.ownsAll(q.Subregions) {
 		return s.gather(c, q, shared, maxEntries)
 	}
+	return query.Settle(s.Plan, q, func(q query.Query) (*api.Answer, error) { return s.answerAcross(c, q, cost) })
+}
+
+// answerAcross merges the answers of the query's shards.
+func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration) (*api.Answer, error) {
 	shares := shardAnswer.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) shardQuery {
 		// A reply is read before it can be charged to the client, so each has a size limit of
 		// its own.

@@ -14,7 +14,10 @@ import (
 
 // naming is a part's state for that.
 type naming struct {
-	bordering bool
+	// bordering is of the part, and crossing says that the present chunk names the slots of sensors that can cross the border.
+	bordering, crossing bool
+	// spared are the periods in which a bordering part has not named those.
+	spared []run
 	// conflicted and witnessed are of the present chunk: the slots with several versions, and those counted as missing.
 	conflicted []roster.Slot
 	witnessed  []witnessedSlot
@@ -45,7 +48,15 @@ func compareSlots(a, b roster.Slot) int {
 
 // nameCounted must follow the reading of some periods, under the same hold of the lock.
 func (t *partBuilder) nameCounted(periods run) {
-	if t.bordering || len(t.conflicted) > 0 {
+	t.crossing = t.bordering && !t.spares(periods)
+	if last := len(t.spared) - 1; t.bordering && !t.crossing {
+		if last >= 0 && t.spared[last].Last+1 == periods.First {
+			t.spared[last].Last = periods.Last
+		} else {
+			t.spared = append(t.spared, periods)
+		}
+	}
+	if t.crossing || len(t.conflicted) > 0 {
 		slices.SortFunc(t.conflicted, compareSlots)
 		for _, w := range t.witnessed {
 			if t.mayCountTwice(w.Slot) {
@@ -54,7 +65,7 @@ func (t *partBuilder) nameCounted(periods run) {
 			}
 		}
 		for p := max(periods.First, t.ledger.floor); p <= periods.Last; p++ {
-			if i, _ := slices.BinarySearchFunc(t.conflicted, roster.Slot{Period: p}, compareSlots); t.bordering || i < len(t.conflicted) && t.conflicted[i].Period == p {
+			if i, _ := slices.BinarySearchFunc(t.conflicted, roster.Slot{Period: p}, compareSlots); t.crossing || i < len(t.conflicted) && t.conflicted[i].Period == p {
 				t.nameRows(p)
 			}
 		}
@@ -63,12 +74,47 @@ func (t *partBuilder) nameCounted(periods run) {
 }
 
 func (t *partBuilder) mayCountTwice(slot roster.Slot) bool {
-	if _, conflicted := slices.BinarySearchFunc(t.conflicted, slot, compareSlots); conflicted || !t.bordering {
+	if _, conflicted := slices.BinarySearchFunc(t.conflicted, slot, compareSlots); conflicted || !t.crossing {
 		return conflicted
 	}
+	return t.canCross(slot.Sensor)
+}
+
+func (t *partBuilder) canCross(id roster.SensorID) bool {
 	plan := t.ledger.plan
-	territory := plan.Territory(slot.Sensor)
+	territory := plan.Territory(id)
 	return plan.ShardOf(territory.First) != plan.ShardOf(territory.Last)
+}
+
+// spares reports whether some periods begin in sealed history, and the query lets their slots go unnamed.
+func (t *partBuilder) spares(periods run) bool {
+	return t.Sparing.Spares(periods.First, periods.Last) && t.ledger.whollySealed(t.ledger.history.intervalAt(t.part.Subregion, periods.First))
+}
+
+// nameHeard gives, for the spared periods, the slots that the ledger has heard of. Those that the part counted are among them.
+func (t *partBuilder) nameHeard() {
+	if len(t.spared) == 0 {
+		return
+	}
+	t.ledger.mu.RLock()
+	defer t.ledger.mu.RUnlock()
+	plan := t.ledger.plan
+	for home := range plan.Around(t.part.Subregion).All {
+		sub := t.ledger.subregion(home)
+		for _, w := range sub.index[t.Kind] {
+			if !t.canCross(w.id) || !t.Filter.Wants(w.id) {
+				continue
+			}
+			track := sub.Tracks[w.member]
+			at := func(p roster.Period) api.Time { return plan.TimeOf(roster.Slot{Sensor: w.id, Period: p}).Stamp() }
+			for _, spared := range t.spared {
+				for i := track.from(spared.First); i < len(track) && track[i].First.Period <= spared.Last; i++ {
+					heard := run{track[i].First.Period, track[i].Last.Period}.within(spared)
+					t.named = append(t.named, api.Counted{Sensor: int(w.id), From: at(heard.First), To: at(heard.Last), Heard: true})
+				}
+			}
+		}
+	}
 }
 
 func (t *partBuilder) nameRows(period roster.Period) {

@@ -70,6 +70,7 @@ func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Que
 			return err
 		}
 	}
+	t.nameHeard()
 	a.Counted = append(a.Counted, t.named...)
 	t.listSilences()
 	t.part.Retired = t.countExcused()

@@ -138,6 +138,9 @@ func (t *partBuilder) summarised(first roster.Period) (intervals []segment.Inter
 		if from <= t.From || until-1 > min(t.To, t.Watermark) || !t.ledger.whollySealed(interval) {
 			break
 		}
+		if t.bordering && !t.Sparing.Spares(interval.First, interval.Last) { // its rows must be named
+			break
+		}
 		intervals, first = append(intervals, interval), interval.Last+1
 	}
 	return intervals

@@ -28,6 +28,8 @@ type Query struct {
 	Started roster.Time
 	// Bordering are the subregions whose parts must name the slots that they count, since another shard's may count them too.
 	Bordering []int `json:",omitempty"`
+	// Sparing, if set, lets them leave sealed history unread for that.
+	Sparing *Sparing `json:",omitempty"`
 	// Unchecked is the time by the clock of the process that set the window, if that process could reach no
 	// storage node to check its clock against. Otherwise it is zero.
 	Unchecked roster.Time `json:",omitempty"`

@@ -58,6 +58,9 @@ func totals(period api.Time, a *api.Answer) (t api.Totals) {
 // runsOf returns the slots that may have been counted more than once, in order of sensor and time.
 func runsOf(a *api.Answer) (runs []slotRun) {
 	for _, c := range a.Counted {
+		if c.Heard {
+			continue
+		}
 		r := slotRun{c.Sensor, c.From, c.To, delivered}
 		if c.OutOfRange {
 			r.fate = outOfRange
@@ -75,8 +78,12 @@ func runsOf(a *api.Answer) (runs []slotRun) {
 			runs = append(runs, r)
 		}
 	}
-	slices.SortFunc(runs, func(a, b slotRun) int { return cmp.Or(cmp.Compare(a.sensor, b.sensor), cmp.Compare(a.from, b.from)) })
+	sortRuns(runs)
 	return runs
+}
+
+func sortRuns(runs []slotRun) {
+	slices.SortFunc(runs, func(a, b slotRun) int { return cmp.Or(cmp.Compare(a.sensor, b.sensor), cmp.Compare(a.from, b.from)) })
 }
 
 // distinct counts the slots that have some fate up to last, each once.
