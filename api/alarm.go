@@ -145,6 +145,8 @@ const (
 // Control is a control process as another sees it. Reason explains any state but up.
 type Control struct {
 	Control int `json:"control"`
+	// Shard is the one that it is a replica of.
+	Shard int `json:"shard"`
 	// URL is where its API is, if that is known.
 	URL    string       `json:"url,omitempty"`
 	State  ControlState `json:"state"`

@@ -16,11 +16,13 @@ const (
 	ClockUnconfirmed Doubts = 1 << iota
 	ClockWrong
 	MayLackRecords
-	// CutOff is from its storage nodes, or from a shard that another replica may reach. An answer can have it for the second.
+	// Severed is from a shard that another replica may reach. An answer can have it, and those that follow.
+	Severed
+	// CutOff is from its storage nodes. An answer has it in place of Severed if the process lacks its own parts too.
 	CutOff
 	// Stranded is for one that no storage node and no replica answers, so that its own answers are all unavailable.
 	Stranded
-	// Alone is for a process that hears no other at all. An answer can have these two as well.
+	// Alone is for a process that hears no other at all.
 	Alone
 )
 
@@ -29,3 +31,7 @@ func DoubtsIn(h http.Header) Doubts {
 	sum, _ := strconv.Atoi(h.Get(DoubtsHeader))
 	return Doubts(sum)
 }
+
+// KeepShard reports whether only a replica of the same shard can do better. A process
+// of another shard may be as far from this one, and lack all that the reply has.
+func (d Doubts) KeepShard() bool { return d&Severed != 0 && d < CutOff }

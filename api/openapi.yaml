@@ -492,7 +492,7 @@ components:
       description: Another replica may do better. An answer is then unavailable, and any other reply may be short or old, because this process is cut off or cannot vouch for its subregions.
       schema: {type: boolean}
     Doubts:
-      description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if the process is cut off, from storage or from a shard that another replica may reach, 16 if no storage node and no replica answers it, 32 if it hears no other process at all. An answer has only 16 and 32, and 8 for such a shard. Of two degraded replies, keep the one with the lower number."
+      description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if it lacks a shard that another replica may reach, 16 if the process is cut off, 32 if no storage node and no replica answers it, 64 if it hears no other process at all. An answer has only 8 and up, and 16 in place of 8 if it lacks the process's own shard too. Of two degraded replies, keep the one with the lower number. From 8 to 15, ask only the replicas of the same shard."
       schema: {type: integer}
   requestBodies:
     AlarmNote:
@@ -663,7 +663,7 @@ components:
         retired: {type: object, description: "By subregion, the `retired` count of each complete part that has one and is not listed.", additionalProperties: {type: integer}}
         totals: {$ref: "#/components/schemas/Totals"}
         degraded: {type: boolean, description: "This control process has lost most of its storage nodes, so another may know better."}
-        doubts: {type: integer, description: "With `degraded`, as the header `Levee-Doubts`: 8 if the process is cut off, 16 more if no storage node and no replica answers it, and 32 more if it hears no other process. Of two degraded streams, follow the one with the lower number."}
+        doubts: {type: integer, description: "With `degraded`, as the header `Levee-Doubts`: 8 if the process only lacks a shard that another replica may reach, 16 if it is cut off, 32 more if no storage node and no replica answers it, and 64 more if it hears no other process. Of two degraded streams, follow the one with the lower number."}
         missed:
           description: Readings of these subregions and times may have left the window unsent. Ask `/v1/readings` for them.
           type: object
@@ -1112,9 +1112,10 @@ components:
         subregions: {$ref: "#/components/schemas/Numbers"}
     Control:
       type: object
-      required: [control, state]
+      required: [control, shard, state]
       properties:
         control: {type: integer}
+        shard: {type: integer, description: The one that it is a replica of.}
         url: {type: string, description: Where its API is.}
         state: {type: string, enum: [up, not-ready, down, unknown]}
         reason: {type: string}

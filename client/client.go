@@ -143,11 +143,11 @@ func (c *Client) useServers(config Config) error {
 		f.shardSize, f.replicas = config.ShardSize, config.Replicas
 		f.home = rand.IntN(len(config.Servers) / config.Replicas)
 	}
-	for _, base := range config.Servers {
+	for i, base := range config.Servers {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return fmt.Errorf("server %q: use a URL such as http://127.0.0.1:7070", base)
 		}
-		f.servers = append(f.servers, &server{base: strings.TrimSuffix(base, "/")})
+		f.servers = append(f.servers, &server{base: strings.TrimSuffix(base, "/"), shard: i / f.replicas})
 	}
 	c.fleet.Store(f)
 	return nil

@@ -28,7 +28,8 @@ const (
 )
 
 type server struct {
-	base string
+	base  string
+	shard int
 	// recheckAt is zero unless the server has failed, in which case the others are asked first. It is then
 	// the time, in Unix nanoseconds, from which the server's health may be checked again.
 	recheckAt atomic.Int64
@@ -94,12 +95,17 @@ type Reply struct {
 	Body   []byte
 }
 
-// replaces reports whether a degraded reply is to be kept instead of an earlier one. One with the status 503 is the last resort.
+// replaces reports whether a degraded reply is to be kept instead of an earlier one.
 func (r *Reply) replaces(earlier *Reply) bool {
-	if r.Status == http.StatusServiceUnavailable {
-		return earlier.Status == r.Status && api.DoubtsIn(r.Header) < api.DoubtsIn(earlier.Header)
+	if r.lastResort() {
+		return earlier.lastResort() && api.DoubtsIn(r.Header) < api.DoubtsIn(earlier.Header)
 	}
-	return earlier.Status == http.StatusServiceUnavailable || api.DoubtsIn(r.Header) <= api.DoubtsIn(earlier.Header)
+	return earlier.lastResort() || api.DoubtsIn(r.Header) <= api.DoubtsIn(earlier.Header)
+}
+
+// lastResort reports whether a reply has the status 503 for more than the lack of another shard.
+func (r *Reply) lastResort() bool {
+	return r.Status == http.StatusServiceUnavailable && !api.DoubtsIn(r.Header).KeepShard()
 }
 
 type outcome struct {
@@ -218,11 +224,18 @@ func (r *race) forBetter(patience time.Duration) time.Duration {
 // settle reports whether an outcome ends the race. If not, it asks the next server.
 func (r *race) settle(o outcome) bool {
 	i := slices.Index(r.running, o.server)
+	if i < 0 { // keepShard has dropped it
+		return false
+	}
 	r.answered = r.answered || o.err == nil || refused(o.err)
 	switch {
 	case o.err == nil && o.reply.Header.Get(api.DegradedHeader) != "":
 		if r.slowest = max(r.slowest, o.took); r.fallback == nil || o.reply.replaces(r.fallback) {
 			r.fallback = o.reply
+		}
+		if api.DoubtsIn(o.reply.Header).KeepShard() {
+			r.keepShard(o.server)
+			return false
 		}
 	case o.err == nil || final(o.err):
 		for _, overtaken := range r.running[:i] {
@@ -236,6 +249,14 @@ func (r *race) settle(o outcome) bool {
 	r.running = slices.Delete(r.running, i, i+1)
 	r.askNext()
 	return false
+}
+
+// keepShard goes on with only the other replicas of a server that has answered. That one is not
+// shunned, or the next request would go to another shard first.
+func (r *race) keepShard(of *server) {
+	dropped := func(s *server) bool { return s == of || s.shard != of.shard }
+	r.waiting, r.running, r.far = slices.DeleteFunc(slices.Clone(r.waiting), dropped), slices.DeleteFunc(r.running, dropped), 0
+	r.askNext()
 }
 
 func (r *race) giveUp(why error) (*Reply, error) {

@@ -39,6 +39,7 @@ var (
 	errBehind     = errors.New("its events have fallen behind")
 	errUnlabelled = errors.New("it has no time for the query")
 	errDegraded   = errors.New("it has lost most of its storage nodes")
+	errSevered    = errors.New("it cannot reach another shard")
 	// errTooLarge is a refusal, since no other server would do better over the same link.
 	errTooLarge = &api.Problem{Type: "about:blank", Title: http.StatusText(http.StatusBadRequest), Status: http.StatusBadRequest,
 		Detail: "the stream is too large for this link: narrow the query"}
@@ -100,7 +101,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 			continue
 		case comparing && e.Label != nil && e.Label.Doubts > f.leftDoubts:
 			f.failures = 0
-			return errDegraded
+			return whyLeave(e.Label)
 		case held != nil && !f.hand(ctx, arrival{event: api.Event{Answer: held}}):
 			return context.Cause(ctx)
 		}
@@ -122,9 +123,16 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 		}
 		if e.Label != nil && e.Label.Degraded && !alone && time.Since(f.leftDegraded) > degradedStay {
 			f.leftDegraded, f.leftServer, f.leftDoubts = time.Now(), s, e.Label.Doubts
-			return errDegraded
+			return whyLeave(e.Label)
 		}
 	}
+}
+
+func whyLeave(degraded *api.Labeling) error {
+	if degraded.Doubts.KeepShard() {
+		return errSevered
+	}
+	return errDegraded
 }
 
 // lateness tells how much later a connection's labels come than they could, whatever the server's clock says.

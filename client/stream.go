@@ -148,9 +148,10 @@ const (
 func (f *follower) run(ctx context.Context) {
 	for {
 		pause, answered := retryPause, false
+		var kept *server // only its replicas are left to try in this round
 		for i, s := range f.client.order(f.subregions) {
-			if answered && i >= f.client.fleet.Load().near() {
-				break
+			if kept != nil && s.shard != kept.shard || kept == nil && answered && i >= f.client.fleet.Load().near() {
+				continue
 			}
 			f.failures++
 			err := f.follow(ctx, s)
@@ -161,7 +162,10 @@ func (f *follower) run(ctx context.Context) {
 			if p, refused := errors.AsType[*api.Problem](err); refused && p.Type == api.OverloadProblem {
 				pause = overloadPause
 			}
-			if !errors.Is(err, errBehind) {
+			switch {
+			case errors.Is(err, errSevered):
+				kept = s
+			case !errors.Is(err, errBehind):
 				s.shun()
 			}
 		}

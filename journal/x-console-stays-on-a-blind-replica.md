@@ -4,7 +4,7 @@
 
 **Cause.** Among unfit processes, the page passed over one with no `Levee-Doubts`, which is the best kind. And a replica that could hear but not send had the same doubts as its twin.
 
-**Fix.** No doubts count as the least. A process that no storage node and no replica answers has a doubt of its own, 16. Hearing nobody at all is 32.
+**Fix.** No doubts count as the least. A process that no storage node and no replica answers has a doubt of its own, less grave than hearing nobody at all.
 
 **Cost.** None.
 

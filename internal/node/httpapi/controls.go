@@ -221,6 +221,9 @@ func (s *Server) controlStates() []api.Control {
 	} else if severed := s.severed(); len(severed) > 0 { // /readyz passes it, since it may be the last that runs
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
 	}
+	for i := range states {
+		states[i].Shard = s.Plan.Serves(i)
+	}
 	for i, address := range s.peers.clients().config.Servers[:min(len(states), len(s.peers.clients().byIndex))] {
 		states[i].URL = address
 	}

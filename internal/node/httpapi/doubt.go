@@ -41,8 +41,8 @@ func (s *Server) markIfBehind(c *call, r route) {
 	case s.mayHaveSlept(c):
 		c.markDoubtful(api.ClockUnconfirmed)
 	}
-	if public && len(s.severed()) > 0 {
-		c.markDoubtful(api.CutOff)
+	if public && s.listLacksShard(c, r) {
+		c.markDoubtful(api.Severed)
 	}
 	if c.header().Get(api.DegradedHeader) != "" {
 		markRoundTrip(c, s.Node.RoundTrip()) // the other replica's list may wait for storage
@@ -62,8 +62,8 @@ func (s *Server) solitude() (doubts api.Doubts) {
 
 // streamDoubts says of a degraded label what the status and the header say of a degraded answer.
 func (s *Server) streamDoubts(a *api.Answer) api.Doubts {
-	doubts := s.solitude()
-	if doubts&api.Stranded != 0 || s.lacksShard(a) {
+	doubts := s.solitude() | s.severance(a)
+	if doubts&api.Stranded != 0 {
 		doubts |= api.CutOff
 	}
 	return doubts

@@ -54,10 +54,7 @@ type health struct {
 func (s *Server) markDegraded(c *call, a *api.Answer) {
 	markRoundTrip(c, s.Node.RoundTrip())
 	if s.degraded(a) {
-		c.markDoubtful(s.solitude())
-	}
-	if s.lacksShard(a) {
-		c.markDoubtful(api.CutOff)
+		c.markDoubtful(s.solitude() | s.severance(a))
 	}
 }
 
@@ -72,10 +69,12 @@ func (s *Server) statusOf(c *call, a *api.Answer) int {
 }
 
 func (s *Server) degraded(a *api.Answer) bool {
-	if a.Label != api.Unavailable {
-		return false
-	}
-	if s.Node.Stranded() || s.lacksShard(a) {
+	return a.Label == api.Unavailable && (s.lacksShard(a) || s.lacksOwn(a))
+}
+
+// lacksOwn reports whether another replica may have more of this shard's parts of an unavailable answer.
+func (s *Server) lacksOwn(a *api.Answer) bool {
+	if s.Node.Stranded() {
 		return true
 	}
 	h := &s.health

@@ -80,6 +80,31 @@ func (w *controlStates) severed(plan *roster.Plan, self int) (shards []int) {
 
 func (s *Server) severed() []int { return s.peers.states.severed(s.Plan, s.Index) }
 
+// listLacksShard reports whether a list is about a shard that another replica may reach. The status always is, since it says how the process fares.
+func (s *Server) listLacksShard(c *call, r route) bool {
+	severed := s.severed()
+	if len(severed) == 0 {
+		return false
+	}
+	params := c.URL.Query()
+	if one, ok := params["subregion"]; ok {
+		params["subregions"] = one
+	}
+	subregions, err := s.subregions(params)
+	return r.path == "/v1/status" || err != nil || slices.ContainsFunc(subregions, func(n int) bool { return slices.Contains(severed, s.Plan.ShardOf(n)) })
+}
+
+// severance returns the doubt of an answer that lacks such a shard. It keeps clients with this shard only if it has parts that they would lose.
+func (s *Server) severance(a *api.Answer) api.Doubts {
+	switch {
+	case !s.lacksShard(a):
+		return 0
+	case s.lacksOwn(a) || !slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return s.Plan.ShardOf(p.Subregion) == s.shard }):
+		return api.CutOff
+	}
+	return api.Severed
+}
+
 // lacksShard reports whether an answer lacks parts that another replica may get.
 func (s *Server) lacksShard(a *api.Answer) bool {
 	if a.Label != api.Unavailable {

@@ -53,22 +53,27 @@ func TestAProcessThatCannotReachAShardSendsItsClientsOn(t *testing.T) {
 	}
 	doubts := func(path string) api.Doubts {
 		head, _ := w.request(http.MethodGet, path, viewerToken, "")
-		return api.DoubtsIn(head.Header) & api.CutOff
+		return api.DoubtsIn(head.Header) & (api.Severed | api.CutOff)
 	}
 	across, own := "/v1/readings?"+alarming(2, 7).Values().Encode(), "/v1/readings?"+alarming(0, 1).Values().Encode()
 
 	cut(true)
 	for _, path := range []string{across, "/v1/alarms", "/v1/status?subregions=0"} {
-		if doubts(path) == 0 {
-			t.Errorf("%s is not marked", path)
+		if doubts(path) != api.Severed {
+			t.Errorf("%s has the doubts %d", path, doubts(path))
 		}
 	}
-	if doubts(own) != 0 {
-		t.Error("an answer about its own shard is marked")
+	for _, path := range []string{own, "/v1/alarms?subregions=1", "/v1/sensors?subregions=1"} {
+		if doubts(path) != 0 {
+			t.Errorf("%s is about its own shard, and is marked", path)
+		}
+	}
+	if doubts("/v1/readings?"+alarming(5, 7).Values().Encode()) != api.CutOff {
+		t.Error("an answer with none of its own parts keeps clients with its shard")
 	}
 	for e, err := range w.client(0).Events(t.Context(), api.StreamQuery{Query: api.Query{Kind: "pressure", Last: time.Minute}}) {
 		if err == nil && e.Label != nil {
-			if !e.Label.Degraded || e.Label.Doubts&api.CutOff == 0 {
+			if !e.Label.Degraded || e.Label.Doubts != api.Severed {
 				t.Errorf("a stream's label is %+v", e.Label)
 			}
 			break

@@ -100,6 +100,16 @@ function leastUnfit(inUse, others) {
   return best;
 }
 
+// Bits of Levee-Doubts.
+const severed = 8;
+const cutOff = 16;
+
+/** The processes that may do better than an unfit one. If it only lacks another shard, those are its replicas: the rest may lack its own. @param {Doubted} unfit */
+function rivalsOf({ control, controls, doubts = 0 }) {
+  const shard = controls.find((c) => c.control === control)?.shard;
+  return doubts & severed && doubts < cutOff ? controls.filter((c) => c.shard === shard) : controls;
+}
+
 /** Moves to another control process if the one in use fails or is unfit, and another is better. */
 async function statusOfAny() {
   try {
@@ -107,7 +117,7 @@ async function statusOfAny() {
   } catch (error) {
     const unfit = /** @type {{found?: Status}} */ (error).found;
     if (error instanceof Problem && error.final) throw error;
-    const others = (unfit?.controls ?? controls).flatMap((c) => (c.url && c.control !== (unfit ?? status)?.control ? [c.url] : []));
+    const others = (unfit ? rivalsOf(unfit) : controls).flatMap((c) => (c.url && c.control !== (unfit ?? status)?.control ? [c.url] : []));
     const [address, found] = await Promise.any(others.map(async (url) => /** @type {const} */ ([url, await statusOf(url)])))
       .catch(({ errors }) => (unfit ? leastUnfit(unfit, errors) : Promise.reject(error)));
     if (address !== server) useServer(address);

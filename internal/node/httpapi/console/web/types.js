@@ -7,7 +7,7 @@
 /** @typedef {{low: number | null, high: number | null}} Limits */
 /** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number}} StorageNode */
 /**
- * @typedef {{control: number, controls: {control: number, state: string, reason?: string, url?: string}[],
+ * @typedef {{control: number, controls: {control: number, shard?: number, state: string, reason?: string, url?: string}[],
  *   stretches: {name: string, subregions: number[]}[], role: string, token_name?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
  *   period_seconds: number, length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
  */
