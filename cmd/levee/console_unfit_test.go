@@ -38,11 +38,11 @@ func TestConsoleLeavesAProcessThatLacksAShardOnlyForItsOwnReplica(t *testing.T) 
 	_, r := up(t, t.TempDir(), "testdata/stale.yaml")
 	p := signedIn(openPage(t, path), r, 0)
 	// Control 0 says that it is severed, and that control 1 is of the shard that window.twin names.
-	p.eval("window.twin = 1")
+	p.eval("window.twin = 1, window.state = 'not-ready'")
 	p.alter("v1/status", `(s) => s.control !== 0 ? s : Response.json(
-		{...s, controls: [{...s.controls[0], state: 'not-ready', reason: 'it cannot reach shard 1'}, {...s.controls[1], shard: twin}]},
+		{...s, controls: [{...s.controls[0], state, reason: 'it cannot reach shard 1'}, {...s.controls[1], shard: twin}]},
 		{headers: {'Levee-Degraded': 'true', 'Levee-Doubts': '8'}})`)
 	p.see("#unfit", "cannot reach shard 1")
-	p.eval("window.twin = 0")
+	p.eval("window.twin = 0, window.state = 'up'")
 	p.see("#link", "from control 1")
 }

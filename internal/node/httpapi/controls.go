@@ -41,7 +41,7 @@ type controlStates struct {
 	// refilled has those that set refilledHeader, or have not been ready since they were down.
 	// exchanged has those whose revisions this process has had since its start.
 	refilled, exchanged map[int]bool
-	// downAt is when each last stopped answering, and reaches has what each last said in unreachedHeader.
+	// downAt is when each last stopped answering, or being ready, and reaches has what each last said in unreachedHeader.
 	downAt  map[int]time.Time
 	reaches map[int]reach
 }
@@ -89,7 +89,7 @@ func (w *controlStates) note(state api.Control, at time.Time) {
 	if was := w.states[state.Control]; isOut(was) || isOut(state) {
 		w.outAt[state.Control] = at
 	}
-	if state.State == api.ControlIsDown && w.states[state.Control].State != api.ControlIsDown {
+	if isOut(state) && w.states[state.Control].State != state.State {
 		w.downAt[state.Control] = at
 	}
 	w.states[state.Control] = state
@@ -218,7 +218,7 @@ func (s *Server) controlStates() []api.Control {
 	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp}
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
-	} else if severed := s.severed(); len(severed) > 0 { // /readyz passes it, since it may be the last that runs
+	} else if severed := s.severed(); len(severed) > 0 && s.replicaRuns() { // the last that runs is up
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
 	}
 	for i := range states {

@@ -34,17 +34,18 @@ func (w *controlStates) noteReach(index int, header string, at time.Time) {
 	w.reaches[index] = reach{strings.Split(header, ","), at}
 }
 
-// unreachedSince returns since when none of some processes has answered, and whether that is so. The caller holds the lock.
+// unreachedSince returns since when none of some processes has been ready, and whether that is so and one of them does not answer. The caller holds the lock.
 func (w *controlStates) unreachedSince(controls []int) (since time.Time, unreached bool) {
 	for _, c := range controls {
-		if w.states[c].State != api.ControlIsDown {
+		if !isOut(w.states[c]) {
 			return since, false
 		}
+		unreached = unreached || w.states[c].State == api.ControlIsDown
 		if w.downAt[c].After(since) {
 			since = w.downAt[c]
 		}
 	}
-	return since, true
+	return since, unreached
 }
 
 // unreached returns the value of unreachedHeader.
@@ -116,7 +117,7 @@ func (s *Server) lacksShard(a *api.Answer) bool {
 	})
 }
 
-// replicaRuns reports whether a proxy has another replica to turn to. One that is out of reach shows that it
+// replicaRuns reports whether clients have another replica to turn to. One that is out of reach shows that it
 // runs by its alarm for this process, which comes by way of storage.
 func (s *Server) replicaRuns() bool {
 	states := s.peers.states.all()

@@ -39,6 +39,27 @@ func TestAShardIsSeveredOnlyWhileAReplicaMayReachIt(t *testing.T) {
 	}
 }
 
+func TestAShardIsSeveredIfItsOnlyReplicaInReachIsNotReady(t *testing.T) {
+	config := roster.DefaultConfig(start, 4)
+	config.ShardSize = 2
+	plan, died := must(roster.NewPlan(config)), time.Now()
+	for states, want := range map[[2]api.ControlState][]int{
+		{api.ControlIsDown, api.ControlNotReady}:   {1},
+		{api.ControlIsDown, api.ControlUp}:         nil,
+		{api.ControlNotReady, api.ControlNotReady}: nil,
+	} {
+		w := newControlStates(4)
+		for i, state := range states {
+			w.note(api.Control{Control: 2 + i, State: state}, died)
+		}
+		w.note(api.Control{Control: 1, State: api.ControlUp}, died)
+		w.noteReach(1, "", died.Add(2*noticesWithin))
+		if got := w.severed(plan, 0); !slices.Equal(got, want) {
+			t.Errorf("with %v, shards %v are severed", states, got)
+		}
+	}
+}
+
 func TestAProcessThatCannotReachAShardSendsItsClientsOn(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
@@ -79,7 +100,7 @@ func TestAProcessThatCannotReachAShardSendsItsClientsOn(t *testing.T) {
 			break
 		}
 	}
-	if ready, _ := w.request(http.MethodGet, "/readyz", "", ""); w.servers[0].controlStates()[0].State != api.ControlNotReady ||
+	if ready, _ := w.request(http.MethodGet, "/readyz", "", ""); w.servers[0].controlStates()[0].State != api.ControlUp ||
 		ready.StatusCode != http.StatusOK || ready.Header.Get(unreachedHeader) != "1" {
 		t.Errorf("it says %+v of itself, and /readyz gives %+v", w.servers[0].controlStates()[0], ready)
 	}
@@ -112,6 +133,9 @@ func TestAProxyIsSentOnFromASeveredProcessOnlyIfAReplicaRuns(t *testing.T) {
 		w.controls[1].SawControl(w.now(), 0, false)
 		return status(2, 7) == http.StatusServiceUnavailable
 	})
+	if own := w.servers[0].controlStates()[0]; own.State != api.ControlNotReady {
+		t.Errorf("it says %+v of itself", own)
+	}
 	if got := status(0, 1); got != http.StatusOK {
 		t.Errorf("about its own shard it gives %d", got)
 	}

@@ -11,6 +11,10 @@ import { keepCopy } from './offline.js';
 const pause = 500;
 const patience = 1500;
 
+// Bits of Levee-Doubts.
+const severed = 8;
+const cutOff = 16;
+
 /** The latest status. Set before connect resolves. @type {Status} */
 export let status;
 
@@ -80,11 +84,11 @@ function showFitness() {
 
 /** @param {string} from @returns {Promise<Status>} */
 async function statusOf(from) {
-  /** @type {Status} */
+  /** @type {Doubted} */
   const found = await get('v1/status', { subregions: '0' }, patience, from);
-  // A process that is cut off or has a wrong clock says so of itself.
+  // A process that is cut off or has a wrong clock says so of itself. One that lacks another shard is up until it knows that a replica runs.
   const { state, reason } = ownEntry(found);
-  return state === 'up' ? found : Promise.reject(Object.assign(new Problem(503, reason ?? state), { found, from }));
+  return state === 'up' && !((found.doubts ?? 0) & severed) ? found : Promise.reject(Object.assign(new Problem(503, reason ?? state), { found, from }));
 }
 
 /** @typedef {Status & {doubts?: number}} Doubted */
@@ -99,10 +103,6 @@ function leastUnfit(inUse, others) {
   }
   return best;
 }
-
-// Bits of Levee-Doubts.
-const severed = 8;
-const cutOff = 16;
 
 /** The processes that may do better than an unfit one. If it only lacks another shard, those are its replicas: the rest may lack its own. @param {Doubted} unfit */
 function rivalsOf({ control, controls, doubts = 0 }) {
