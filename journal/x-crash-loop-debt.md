@@ -25,6 +25,9 @@ Three neighbours with lives of 5 s had 1,497 readings without a receipt after ei
 
 **Test.** `TestNeighboursThatKeepRestartingStillStoreMostReadings`.
 
+**It also raised a false silence alarm**, in campaign seed 9510154, where one node restarts 26 times, 2 to 6 s apart. The node answered probes, so its subregion counted as within earshot while it logged nothing.
+With only those faults, 8 seeds gave 8 silence alarms just before this fix, and none just after it. One node that restarts every 0.7 or 1.5 s raised none in 4 seeds each.
+
 **Still open.** Three neighbours that restart about once a second log next to nothing, and a silence alarm opens for their living sensors. It says that they may only be unable to get through.
 I had a node that saves up call itself `impaired`, had that put its subregion out of earshot, and had a start's first resend flushed at once. With all three the alarm still opened, and at restarts 2.2 s apart too, so none was kept.
 To excuse every node that keeps restarting would let a captured one mute a real silence. `TestKnownIssueNeighboursThatRestartEverySecondRaiseASilenceAlarm` shows it.
