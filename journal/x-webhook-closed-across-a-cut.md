@@ -12,3 +12,6 @@ Whatever asks for attention goes at once. A history is marked like a list, so th
 **Tests.** `TestNoAlarmIsToldAsOverWhileItMayGoOnInAShardOutOfReach`, `TestNothingCalmsTheReceiverWhileAnAlarmMayBeKnownOnlyInPart`.
 
 **Other options.** Holding only while severed leaves the bug where the cut lies between two whole shards: the far one posts `spread`, and both near ones `closed`.
+
+**A count that falls.** The same tester suspected, by reading, that a shard's history would freeze if it lost events with a disk, since only a higher count of events was news. It did.
+While the count is not above the old one, the story now comes from the events that are relayed for `/v1/alarms`. `TestAShardThatHasLostEventsStillBringsItsNewsToTheWebhook`.

@@ -61,7 +61,10 @@ type incidentNotices struct {
 	// heard has the shards that have answered since the process started.
 	heard []bool
 	// silent has those that did not answer the last time.
-	silent  []bool
+	silent []bool
+	// fallen has the shards that have given fewer events than before, as after the loss of a disk, so that their count hides news.
+	// Until it has passed the old one, their history is replayed from the relayed events, whose number is kept here.
+	fallen  map[int]int
 	ready   bool
 	notices [][]api.Notice
 	// written has the same notices, so that only an incident with news is written again.
@@ -72,11 +75,15 @@ type incidentNotices struct {
 // down, an alarm that spans both would otherwise be told as closed once this shard's part of it is.
 func (s *Server) newIncidentNotices() *incidentNotices {
 	shards := s.Plan.Shards()
-	st := &incidentNotices{server: s, shards: make([]history, shards), heard: make([]bool, shards), silent: make([]bool, shards)}
+	st := &incidentNotices{server: s, shards: make([]history, shards), heard: make([]bool, shards), silent: make([]bool, shards), fallen: map[int]int{}}
 	for shard := range st.shards {
-		st.shards[shard].Episodes = alarm.Replay(slices.Collect(maps.Values(s.relayedAlarms.union(s.Plan.ReplicasOf(shard)))))
+		st.shards[shard].Episodes = alarm.Replay(st.relayed(shard))
 	}
 	return st
+}
+
+func (st *incidentNotices) relayed(shard int) []alarm.PlacedEvent {
+	return slices.Collect(maps.Values(st.server.relayedAlarms.union(st.server.Plan.ReplicasOf(shard))))
 }
 
 func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
@@ -146,8 +153,16 @@ func (st *incidentNotices) refresh(ctx context.Context) (news bool) {
 	}
 	others.Wait()
 	for shard, h := range heard {
-		if h.Events > st.shards[shard].Events {
-			st.shards[shard], news = h, true
+		known := &st.shards[shard]
+		replayed, fallen := st.fallen[shard]
+		switch {
+		case h.Events > known.Events:
+			*known, news = h, true
+			delete(st.fallen, shard)
+		case fallen || h.Events < known.Events && !st.silent[shard]:
+			if events := st.relayed(shard); len(events) != replayed {
+				known.Episodes, st.fallen[shard], news = alarm.Replay(events), len(events), true
+			}
 		}
 	}
 	return news

@@ -141,3 +141,19 @@ func TestNoAlarmIsToldAsOverWhileItMayGoOnInAShardOutOfReach(t *testing.T) {
 		t.Error("an alarm is still held back once the shard answers")
 	}
 }
+
+func TestAShardThatHasLostEventsStillBringsItsNewsToTheWebhook(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	inBackground(t, func(ctx context.Context) { w.servers[0].followAlarms(ctx, 1) })
+	notices := w.servers[0].newIncidentNotices()
+	notices.shards[1].Events = 1000 // before it lost them
+	w.dead[3].Store(true)
+	w.dead[4].Store(true)
+	w.eventually("both halves of the alarm are told", func() bool {
+		return slices.ContainsFunc(notices.current(t.Context()), func(story []api.Notice) bool {
+			a := story[len(story)-1].Alarm
+			return a.Kind == api.NodeDown && slices.Contains(a.Subregions, 3) && slices.Contains(a.Subregions, 4)
+		})
+	})
+}
