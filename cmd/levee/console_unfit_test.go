@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"net/http"
+	"testing"
+)
 
 func TestConsoleLeavesACutOffProcessForOneWhoseClockIsWrong(t *testing.T) {
 	path := findBrowser(t)
@@ -23,8 +26,15 @@ func TestInAWideOutageTheConsoleLeavesTheBlinderReplica(t *testing.T) {
 			t.Parallel()
 			_, r := up(t, t.TempDir(), "testdata/stale.yaml")
 			r.awaitComplete(7, 11)
-			p := signedIn(openPage(t, path), r, 0)
 			r.fault("cut storage 0-8 --from backhaul")
+			for control := range 2 { // or the page would move to the one that notices last
+				c := r.with(control, r.info().Token)
+				eventually(t, "a replica that is not ready", func() bool {
+					_, err := c.Do(t.Context(), http.MethodGet, "/readyz", nil)
+					return err != nil
+				})
+			}
+			p := signedIn(openPage(t, path), r, 0)
 			p.see("#unfit", "cannot reach most of its storage nodes")
 			r.fault(fault)
 			p.see("#link", "from control 1")
