@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -77,4 +78,32 @@ func namedTokenIsNotAskedForAName(p page, r running) {
 	p.enter("#act-comment", "by token")
 	p.click("#act-confirm")
 	p.see("#notes", "dana noted on the levee by token")
+}
+
+func TestConsoleTakesANewRequestIDOnlyAfterAConflict(t *testing.T) {
+	path := findBrowser(t)
+	t.Parallel()
+	_, r := up(t, t.TempDir(), "testdata/stale.yaml")
+	p := signedIn(openPage(t, path), r, 0)
+	p.click("#handover [aria-label^=Note]")
+	p.enter("#act-by", "Anna")
+	p.enter("#act-comment", "Patrol sent.")
+	p.await(`
+		const real = fetch, statuses = [400, 409];
+		window.ids = [];
+		window.fetch = async (url, init) => {
+			if (!url.includes('v1/notes')) return real(url, init);
+			const status = statuses[window.ids.push(JSON.parse(init.body).request_id) - 1];
+			return status ? Response.json({detail: 'refused with ' + status}, {status}) : real(url, init);
+		};
+		return '';`)
+	for _, status := range []string{"400", "409"} {
+		p.click("#act-confirm")
+		p.see("#act-error", "refused with "+status)
+	}
+	p.click("#act-confirm")
+	p.require("!document.querySelector('#act').open")
+	if got := p.await("return [ids[0] === ids[1], ids[1] === ids[2]];"); got != "true,false" {
+		t.Errorf("the id is kept after a 400, and after a 409: %s", got)
+	}
 }

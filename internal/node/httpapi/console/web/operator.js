@@ -67,6 +67,8 @@ function confirmAction(verb, subject, effect, paths, more) {
         await post(paths[done], { ...note, request_id: draft.id }, signal);
       }
     } catch (problem) {
+      // The refusal may be of this id, as a repeat that no longer stands. To press again is then a new request.
+      if (problem instanceof Problem && problem.status === 409) keep({ sent: '' });
       const advice = problem instanceof Problem && problem.status === 0 ? ` Press ${verb} again: the log will have it only once.` : '';
       failure = `${done ? `${done} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(problem)}${advice}`;
     }
