@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 )
 
 func TestAGapThatLeftTheWindowIsQueriedAgainAfterABreak(t *testing.T) {
@@ -82,4 +83,20 @@ func TestARetiredSensorThatIsBackIsQueriedAgainAfterABreak(t *testing.T) {
 	if m := resume(80, 0); m != nil {
 		t.Errorf("it is told again of %+v", m)
 	}
+}
+
+// A part counts its retired sensors and does not name them, so these are also the events of one that stays silent.
+func TestKnownIssueARetiredSensorsReturnInABreakIsHiddenByAnotherRetirement(t *testing.T) {
+	var b breaks
+	var l *api.Labeling
+	for _, from := range []api.Time{10, 50} {
+		b.note(api.Event{Answer: &api.Answer{From: from, Subregions: []api.Part{{Subregion: 2, Retired: 1}}}})
+		l = &api.Labeling{From: from, Retired: map[int]int{2: 1}}
+		b.note(api.Event{Label: l})
+	}
+	found := ""
+	if l.Missed == nil {
+		found = "one retired sensor is back and another is retired, and the first one's backlog is not missed"
+	}
+	known.Issue(t, found)
 }

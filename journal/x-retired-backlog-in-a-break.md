@@ -7,7 +7,7 @@
 **Fix.** When a part's `retired` count falls, the time since it first had one counts as a gap. The Go client, the console and a feed's link to another shard all do so.
 
 **Cost.** A count also falls after an enrolment, and the next break then names a time in which nothing came. Parts count sensors and do not name them,
-so a sensor's return is hidden if another of the subregion is retired, and falls silent, within the same break.
+so a sensor's return is hidden if another of the subregion is retired, and falls silent, within the same break: `TestKnownIssueARetiredSensorsReturnInABreakIsHiddenByAnotherRetirement`.
 
 **Tests.** `TestARetiredSensorThatIsBackIsQueriedAgainAfterABreak`, and the step *a retired sensor is back after a break* of `TestConsoleShowsNothingOldAsPresent`.
 
