@@ -3,6 +3,7 @@ package deploy
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -42,9 +43,17 @@ func ProcessDir(who message.Addr) string {
 	return filepath.Join(string(who.Role), strconv.Itoa(who.Index))
 }
 
+// heldLock is a file with a lock on it.
+type heldLock struct{ file *os.File }
+
+// Close unlocks first, since a child that is being started has a copy of the file until it runs its program.
+func (l heldLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
+}
+
 // Lock takes the directory for this process, until the result is closed or
 // the process dies.
-func Lock(dir string) (*os.File, error) {
+func Lock(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -58,7 +67,7 @@ func Lock(dir string) (*os.File, error) {
 		}
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return heldLock{file}, nil
 }
 
 // VerifyingKeyFile returns the best file in dir for checking a proof: the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -79,7 +80,7 @@ func (d *Directory) renewKeys() error {
 }
 
 // beginRestore takes a directory that is empty, or has only a restore that broke off and of which nothing has run.
-func beginRestore(path string) (*os.File, error) {
+func beginRestore(path string) (io.Closer, error) {
 	started, _ := filepath.Glob(filepath.Join(path, sharesDir, "*", lockFile))
 	if len(contentsOf(path)) > 0 && (checkRestored(path) == nil || len(started) > 0) {
 		return nil, fmt.Errorf("%s is not empty: restore into a new directory", path)

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -68,7 +69,7 @@ type Cluster struct {
 	scenario *scenario.Scenario
 	// resumed is set if the directory held the network, abandoned if a new one failed to start.
 	resumed, abandoned bool
-	lock               *os.File
+	lock               io.Closer
 	api                *apiPorts
 	renewal            atomic.Pointer[Renewal]
 	truth              *truth.Writer
