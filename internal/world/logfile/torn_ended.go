@@ -43,6 +43,7 @@ func checkEnded(rows []row, values []float64, spec *Spec) error {
 	for i, m := range all {
 		before, after := neighbours(all, i)
 		switch {
+		case before.row == after.row && decimals(before.text) == 0 && !m.beginsCode(codes, before, after): // a typed series may begin or end with any step
 		case m.lacksDigits(before, after) || m.beginsCode(codes, before, after):
 			cutDigits = append(cutDigits, m)
 		case m.dips(before, after):
