@@ -70,11 +70,11 @@ func (t *trial) alterSegment(sc *scenario.Scenario) {
 	})
 }
 
-// lastCopy reports whether no other holder has a segment, and every replica has lost its disk. Nothing could repair that copy.
+// lastCopy reports whether no other holder and no control process has a segment. Nothing could repair that copy.
 func (t *trial) lastCopy(holder int, id segment.ID) bool {
-	has := func(n int) bool { return n != holder && segment.Store{Disk: t.Disk(n)}.Has(id) }
-	kept := func(c int) bool { return len(t.controlLost[c]) == 0 }
-	return !slices.ContainsFunc(t.Plan.Holders(id.Subregion), has) && !slices.ContainsFunc(t.Plan.ControlsOf(id.Subregion), kept)
+	stored := func(n int) bool { return n != holder && segment.Store{Disk: t.Disk(n)}.Has(id) }
+	kept := func(c int) bool { return segment.Store{Disk: t.ControlDisk(c)}.Has(id) }
+	return !slices.ContainsFunc(t.Plan.Holders(id.Subregion), stored) && !slices.ContainsFunc(t.Plan.ControlsOf(id.Subregion), kept)
 }
 
 // filed reports whether a disk's office log names a segment. Until then it stands in for

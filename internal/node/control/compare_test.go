@@ -51,6 +51,25 @@ func TestRecordsAreInDoubtUntilTheyHaveBeenRead(t *testing.T) {
 	b.requireDoubt("with the records", 0, false)
 }
 
+// Both disks are new and the replicas have met, so only the unread records are left to doubt.
+func TestAHoldersReplyIsNoReadingOfItsRecords(t *testing.T) {
+	b := retired21(t)
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		if log, brings := logIn(m); brings && log.Office {
+			return nil
+		}
+		return m
+	}
+	b.kill(center(1))
+	b.start(center(0), disk.NewMemory())
+	b.start(center(1), disk.NewMemory())
+	b.run(10 * time.Second)
+	b.requireDoubt("with replies but no records", 0, true)
+	b.heal()
+	b.run(10 * time.Second)
+	b.requireDoubt("with the records", 0, false)
+}
+
 func TestTwoEmptyReplicasDoNotVouchForEachOther(t *testing.T) {
 	b := retired21(t)
 	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {

@@ -187,6 +187,9 @@ func (s *Simulation) Disk(n int) disk.Disk {
 	return d.Copy(d.Unflushed())
 }
 
+// ControlDisk returns a control process's disk.
+func (s *Simulation) ControlDisk(c int) disk.Disk { return s.controls[c].disk }
+
 // MuteReplicas returns the control processes that now answer for a subregion, and whether nothing that they send reaches any other process.
 func (s *Simulation) MuteReplicas(subregion int) (replicas []int, mute bool) {
 	replicas = slices.Clone(s.signed.ReplicasOf(s.signed.ShardOf(subregion)))
