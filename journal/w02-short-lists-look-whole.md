@@ -43,6 +43,9 @@ Tests: `TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway`, `TestAReplic
 The fourth row had the same hole, found by reading this fix. So a process on such a disk also says so, in the header `Levee-Refilled` of `/readyz`, until it has had every other's revisions.
 Beside a silent process of another shard it counts as silent, at the cost of a marked operator log: `TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDisk`.
 
+A model tester of these fixes found three more holes, on real processes. A backup exited with 0 in the fourth row's state. A process that was not ready sent no header, and so passed for one that had kept its disk. And a former store that was put back kept its origin.
+The backup now has the log's rule, and only a process's own word shows that it has kept its disk: `TestAProcessThatIsNotReadyMayHaveANewDisk`. A file beside the store names the last origin, so a former store gets a new one, unless that file goes back with it.
+
 **No fix is possible** for a snapshot of a whole volume, which keeps change times. In one history both replicas lose power at some moment, and one comes back. In the other they are cut off from storage at that moment and confirm an action; one then dies, and the other goes back to a snapshot of that moment.
 Every disk that can be read is the same in both, so a mark on a storage node would not help either. The list must be whole in the first, since any one process may fail, and two control disks must do in the second.
 Storage could show that an older snapshot is old, if every node recorded when it last heard of each replica. That was not built: followers do not talk to nodes, and the case above would stay. `TestKnownIssueAListLacksWhatASnapshotOfAVolumeHasTakenBack`.

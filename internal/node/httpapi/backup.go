@@ -43,7 +43,7 @@ func (s *Server) backup(c *call) error {
 		return err
 	}
 	unsure := slices.Sorted(slices.Values(append(pending.Unsure(), pending.Unlevel()...)))
-	if owned := s.Plan.Owned(s.Index); len(unreached) > 1 { // a change may be confirmed on just their two disks
+	if owned := s.Plan.Owned(s.Index); s.mayLackRevisions(unreached) {
 		unsure = api.Span(owned.First, owned.Last)
 	}
 	s.Node.Checkpoint()
@@ -64,6 +64,14 @@ func (s *Server) backup(c *call) error {
 		return err
 	}
 	return archive.Close()
+}
+
+// mayLackRevisions reports whether a change may have been confirmed on just two control disks, of which each is unreached or has since been replaced.
+func (s *Server) mayLackRevisions(unreached []int) bool {
+	if len(unreached) != 1 {
+		return len(unreached) > 1
+	}
+	return s.Node.MayHaveLostRevisions() || slices.ContainsFunc(s.peers.others(), func(i int) bool { return i != unreached[0] && s.peers.states.mayBeRefilled(i) })
 }
 
 // catchUpForBackup returns a query about every owned subregion that is ready. It asks again for as long as that may help.

@@ -38,9 +38,9 @@ type controlStates struct {
 	// starts has each one's last startHeader, and ownStart is this one's.
 	starts   map[int]string
 	ownStart string
-	// refilled has those that set refilledHeader, or have not been ready since they were down.
+	// kept has those that were ready when last asked, and did not set refilledHeader.
 	// exchanged has those whose revisions this process has had since its start.
-	refilled, exchanged map[int]bool
+	kept, exchanged map[int]bool
 	// downAt is when each last stopped answering, or being ready, and reaches has what each last said in unreachedHeader.
 	downAt  map[int]time.Time
 	reaches map[int]reach
@@ -48,7 +48,7 @@ type controlStates struct {
 
 func newControlStates(controls int) *controlStates {
 	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{},
-		refilled: map[int]bool{}, exchanged: map[int]bool{}}
+		kept: map[int]bool{}, exchanged: map[int]bool{}}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
@@ -93,8 +93,8 @@ func (w *controlStates) note(state api.Control, at time.Time) {
 		w.downAt[state.Control] = at
 	}
 	w.states[state.Control] = state
-	if state.State == api.ControlIsDown {
-		w.refilled[state.Control] = true
+	if isOut(state) {
+		delete(w.kept, state.Control)
 	}
 }
 
@@ -105,13 +105,13 @@ func (w *controlStates) noteReady(index int, header http.Header, at time.Time) {
 	if was, known := w.starts[index]; known && was != start {
 		w.outAt[index] = at
 	}
-	w.starts[index], w.refilled[index] = start, header.Get(refilledHeader) != ""
+	w.starts[index], w.kept[index] = start, header.Get(refilledHeader) == ""
 }
 
 func (w *controlStates) mayBeRefilled(index int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.refilled[index]
+	return !w.kept[index]
 }
 
 // noteExchange reports whether all of some processes have now given their revisions.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/httpapi/console"
+
+	"example.com/levee/api"
 )
 
 // deadlineRecorder counts the writes that a client could hold up for ever.
@@ -76,7 +78,7 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 					w.servers[asked].peers.check(t.Context(), other)
 				}
 				return w.servers[2].unready() == nil && len(w.servers[2].presentDoubts()) == 0 &&
-					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want)
+					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want) && w.servers[asked].mayLackRevisions([]int{1}) == (want != nil)
 			})
 		}
 	}
@@ -98,4 +100,17 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 	w.eventually("it has met them all", func() bool { return !w.controls[2].MayHaveLostRevisions() })
 	w.kill(1)
 	expect("once the other has been back")
+}
+
+func TestAProcessThatIsNotReadyMayHaveANewDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.kill(1)
+	w.skew[2].Store(int64(time.Hour))
+	w.eventually("the operator log may lack what the two confirmed", func() bool {
+		for _, other := range w.servers[0].peers.others() {
+			w.servers[0].peers.check(t.Context(), other)
+		}
+		return w.servers[0].peers.states.all()[2].State == api.ControlNotReady && slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, []int{3, 4})
+	})
 }

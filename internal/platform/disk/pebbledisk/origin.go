@@ -3,6 +3,7 @@ package pebbledisk
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,7 +17,7 @@ import (
 // can copy a file's change time. So a store has an empty file that is never touched, and that time is its origin.
 // A snapshot of a whole volume keeps change times, and passes for the original.
 
-const originFile = "ORIGIN"
+const originFile, lastOriginFile = "ORIGIN", "last-origin"
 
 // Origin is the same at each opening of a store, and differs in a copy of its files. It is 0 unless they are the machine's.
 func (d *Disk) Origin() uint64 { return d.origin }
@@ -48,4 +49,26 @@ func originOf(dir string) (uint64, error) {
 		err = errors.Join(os.WriteFile(path, nil, 0o600), files.Sync(path), files.Sync(dir), unix.Stat(path, &stat))
 	}
 	return uint64(stat.Ctim.Nano()), err
+}
+
+// noteOrigin gives a store a new origin if another has been open in its place since it was.
+func noteOrigin(dir string, origin uint64, log *slog.Logger) (_ uint64, err error) {
+	var last uint64
+	path := filepath.Join(filepath.Dir(dir), lastOriginFile)
+	known := files.ReadJSON(path, &last) == nil
+	if known && last == origin {
+		return origin, nil
+	}
+	if known {
+		if err := os.Remove(filepath.Join(dir, originFile)); err != nil {
+			return 0, err
+		}
+		if origin, err = originOf(dir); err != nil {
+			return 0, err
+		}
+	}
+	if err := files.WriteJSON(path, origin); err != nil { // a full disk must not keep the process from starting
+		log.Warn("cannot note which store is in use", "error", err)
+	}
+	return origin, nil
 }

@@ -10,7 +10,7 @@ import (
 
 func originIn(t *testing.T, dir string) uint64 {
 	t.Helper()
-	d, err := Open(dir, Options{Fail: func(err error) { panic(err) }})
+	d, err := Open(dir, Options{NoteOrigin: true, Fail: func(err error) { panic(err) }})
 	if err == nil {
 		err = d.Close()
 	}
@@ -29,6 +29,11 @@ func TestOnlyACopyOfAStoreHasAnotherOrigin(t *testing.T) {
 		"moved":      {func(dir string) error { return errors.Join(os.Rename(dir, dir+"2"), os.Rename(dir+"2", dir)) }, true},
 		"copied": {func(dir string) error {
 			return errors.Join(os.Rename(dir, dir+"2"), Copy(dir+"2", dir))
+		}, false},
+		"put back after another has been in use": {func(dir string) error {
+			err := os.Rename(dir, dir+"2")
+			originIn(t, dir)
+			return errors.Join(err, os.RemoveAll(dir), os.Rename(dir+"2", dir))
 		}, false},
 		"only its log put back, with its date": {func(dir string) error {
 			logs, err := filepath.Glob(filepath.Join(dir, "*.log"))

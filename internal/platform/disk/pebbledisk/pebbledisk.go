@@ -21,6 +21,8 @@ import (
 
 // Options configure a Disk.
 type Options struct {
+	// NoteOrigin keeps the origin in a file beside the store too, so that a former store which is put back gets a new one.
+	NoteOrigin bool
 	// Synced is called, on a goroutine of its own, when a Sync is done.
 	Synced func(ticket uint64)
 	// Fail is called on any error, and must not return. If the error is
@@ -89,7 +91,10 @@ func Open(dir string, o Options) (*Disk, error) {
 		return nil, err
 	}
 	if o.FS == nil {
-		if d.origin, err = originOf(dir); err != nil {
+		if d.origin, err = originOf(dir); err == nil && o.NoteOrigin {
+			d.origin, err = noteOrigin(dir, d.origin, s.log)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, d.Close()))
 		}
 	}
