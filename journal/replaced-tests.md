@@ -295,7 +295,8 @@ and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now
 | Checker: an alarm that a look missed may be older than that look only after an outage of its own shard | A slow process, or another shard's fault, had excused it too |
 | Campaign: an order may be dated later than its clock only by twice the tolerance | Any date had been accepted |
 | Audit: `refused` needs a 503 | Any failure had passed |
-| Audit: `growth-small` repeats its second `grow` while the exit status is 3, for up to 90 s | The first `grow` used to wait that long for the dead replica, so the second found it ready. The first is now refused for want of a quorum. The second must still succeed, within the same time |
+| Audit: `growth-small` waits up to 90 s for its restarted replica before the second `grow` | The first `grow` used to wait that long for it, and is now refused for want of a quorum. The second must still succeed at once. A first replacement repeated it on status 3, which its second reader found looser |
+| The simulated `rewrite-log` [no longer trips over its own forks](x-rewriter-unavailable.md) | Its second reader calls it less hostile: it no longer gives wrong heads, digests or tips by mistake. No assertion was loosened |
 | Campaign: it alters no segment's last copy | In seed 9510003, with two holders, one had lost its disk and both replicas theirs, in an outage that lasted until the campaign flipped a bit of the fourth copy. Nothing could repair that. With any other copy left it alters as before. Its second reader found that a replica which had been refilled did not count, and it now does |
 | The sealer's rig strikes the periods that wait to be judged | It runs no danger monitor, and a deletion now waits for that. Its tests and their times are unchanged |
 | The script that first showed [W2](w02-short-lists-look-whole.md) | **Wrong at its end**, says a second reader. It wants an unmarked list from a wiped replica whose twin died in the same outage, and the two may have confirmed something alone. Restarting the twin before the last look would hide the bug, so it is replaced by that together with a run in which both replicas are wiped. That fails with the bug put back, and passes without. `TestAHoldersReplyIsNoReadingOfItsRecords` is the same run |

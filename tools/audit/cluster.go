@@ -65,12 +65,29 @@ func (c *cluster) do(ctx context.Context, command []string) error {
 			return errors.Join(err, errors.New("no open alarm was listed"))
 		}
 		return c.levee(ctx, "alarms", "ack", list.Alarms[0].ID, "--comment", command[1])
+	case "ready":
+		return c.awaitControls(ctx)
 	case "backup":
 		return c.levee(ctx, "backup", backup)
 	case "restore":
 		return errors.Join(c.stop(), os.Rename(c.dir(), filepath.Join(c.home, "lost")), c.levee(ctx, "restore", backup), c.start(c.dir(), alone...), c.await(ctx))
 	}
 	return c.levee(ctx, command...)
+}
+
+// awaitControls waits for as long as a change of the plan itself does.
+func (c *cluster) awaitControls(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 90*time.Second)
+	defer cancel()
+	type control struct{ State string }
+	for sleep(ctx, 250*time.Millisecond) {
+		var status struct{ Controls []control }
+		out, _ := c.command(ctx, "status", "--json").Output() // its exit status tells of storage too
+		if json.Unmarshal(out, &status) == nil && len(status.Controls) > 0 && !slices.ContainsFunc(status.Controls, func(c control) bool { return c.State != "up" }) {
+			return nil
+		}
+	}
+	return errors.New("a control process did not get ready")
 }
 
 func (c *cluster) addToken(ctx context.Context, name string, flags ...string) (string, error) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path"
 	"path/filepath"
 	"strings"
@@ -32,7 +31,7 @@ var drillFiles embed.FS
 //	thief CONTROL SENSOR     retires a sensor with it, which must be withdrawn after the next heal of a control process
 //	try COMMAND              gives a command that may fail
 //	refused COMMAND          gives a command that a control process must refuse for now, with 503
-//	again COMMAND            gives a command that must succeed, and repeats it while its exit status asks for that
+//	ready                    waits until every control process is ready
 //	meanwhile COMMAND, wait  begins such a command, and later waits for its end
 //	end                      does nothing
 //
@@ -130,8 +129,6 @@ func (d *drill) run(ctx context.Context, program, home string, firstPort int) (e
 			if failure := give(s.command[1:]); failure == nil || !strings.Contains(failure.Error(), "(HTTP 503)") {
 				err = errors.Join(err, fmt.Errorf("%q must be refused with 503", strings.Join(s.command[1:], " ")), failure)
 			}
-		case "again":
-			err = errors.Join(err, untilFinished(ctx, func() error { return give(s.command[1:]) }))
 		case "meanwhile":
 			begun.Go(func() { _ = give(s.command[1:]) })
 		case "wait":
@@ -141,18 +138,6 @@ func (d *drill) run(ctx context.Context, program, home string, firstPort int) (e
 		}
 	}
 	return err
-}
-
-// untilFinished repeats a command for as long as a change of the plan itself waits for a control process.
-func untilFinished(ctx context.Context, give func() error) error {
-	const exitUnfinished, patience = 3, 90 * time.Second
-	for began := time.Now(); ; {
-		failure := give()
-		exit, exited := errors.AsType[*exec.ExitError](failure)
-		if !exited || exit.ExitCode() != exitUnfinished || time.Since(began) > patience || !sleep(ctx, time.Second) {
-			return failure
-		}
-	}
 }
 
 // sleep reports whether it was allowed to finish.
