@@ -4,7 +4,7 @@
 
 **Cause.** Orders and alarms' actions are dropped if another came while they waited. Revisions had no such check, and were dated afresh.
 
-**Fix.** One that has waited over a second gets 409 if rules have been applied meanwhile, or its token has had the opposite change. If the process has not heard of that change, its own has the lower number, and so does not count.
+**Fix.** One that has waited over a second gets 409 if rules have been applied meanwhile, or its token has had the opposite change.
 
 **Cost.** Such a request must be given again.
 

@@ -14,3 +14,5 @@
 A repeat now files the first try's own order again, and gets 409 if that no longer stands: `TestARetirementThatIsSentAgainExcusesNoLaterSilence`.
 
 **Left as it is.** An `ack` and a `clear` that are both repeated show twice in the log. A replica that had not heard of the first tries may have acted on them, so hiding them could hide a change.
+
+**A model tester of the fix** repeated a request whose secret the server makes. That gave the revoked name a new secret, and now gets 409 too.

@@ -108,8 +108,8 @@ func (s *Server) grant(c *call, token revision.Token, action api.Action) (revisi
 			return g, problem(http.StatusConflict, "there is already a token %q: revoke it first, or choose another name", g.Name)
 		}
 	}
-	if state.Revives(token, action) {
-		return revision.Grant{}, problem(http.StatusConflict, "token %q was added with this secret, and has been revoked since: make a new secret, or give a new request_id to bring this one back", token.Name)
+	if state.Revives(token, action) || slices.ContainsFunc(state.Actions, action.Repeats) {
+		return revision.Grant{}, problem(http.StatusConflict, "token %q was added by this request or with this secret, and has been revoked since: give a new request_id to add it again", token.Name)
 	}
 	if len(state.Tokens) >= maxTokens {
 		return revision.Grant{}, problem(http.StatusConflict, "there are %d tokens, which is the limit: revoke some", maxTokens)

@@ -112,4 +112,7 @@ func TestARequestAboutATokenThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
 			t.Fatalf("step %d, %+v, gives %s, and the token then gets %d", i, step, reply, used.StatusCode)
 		}
 	}
+	if status, reply := w.post(add, operatorToken, `{"name": "dana", "role": "viewer", "request_id": "a"}`, nothing); status != http.StatusConflict {
+		t.Errorf("with a secret that the server makes: %s", reply)
+	}
 }

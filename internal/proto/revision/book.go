@@ -138,7 +138,9 @@ func (s *State) Sign(key crypto.Signer, action *api.Action, change Change) (Sign
 		return Signed{}, ErrEnded
 	}
 	r := Revision{Number: min(s.Number+1, maxNumber), Action: action, Change: change, Era: s.Era}
-	r.Until = s.until(&r)
+	if r.Until = s.until(&r); change.Rules != nil {
+		r.Change.Rules = s.ranked(*change.Rules, r.action().At)
+	}
 	if action != nil {
 		action.Revision = r.Number
 	}

@@ -130,10 +130,12 @@ type Revocation struct {
 // Excuses reports whether it excuses any slot.
 func (r Revocation) Excuses() bool { return r.First < roster.MaxPeriods }
 
-// Rules replaces all the danger rules. The last in the revisions' order counts.
+// Rules replaces all the danger rules. The last by Rank, and then in the revisions' order, counts.
 type Rules struct {
 	// List is empty for the default rules.
 	List []api.Rule
 	// Literal says that a list of subregions means just those. Without it, one may stand for all that there were.
 	Literal bool `cbor:",omitempty"`
+	// Rank is when they were applied, or just after all that their author knew if that is later. Earlier releases left it at 0.
+	Rank api.Time `cbor:",omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/levee/api"
@@ -345,5 +346,21 @@ func TestOnlyAnIDThatTheBackupLackedIsGivenOutAgain(t *testing.T) {
 		if !maps.Equal(again, map[roster.SensorID]bool{added - 1: false, added: true, added + 1: false}) {
 			t.Errorf("given out again: %v", again)
 		}
+	}
+}
+
+func TestTheRulesThatWereAppliedLastCountWhateverTheirNumbers(t *testing.T) {
+	for others := range 8 {
+		stalled, twin := newSide(t), newSide(t)
+		for i := range others % 4 { // with none the numbers are equal, and the hashes differ from try to try
+			stalled.grant(minute, nil, "t"+strings.Repeat("t", i))
+		}
+		stalled.do(minute+api.Time(others), nil, rules("old"))
+		twin.do(2*minute, nil, rules("new"))
+		twin.hear(stalled)
+		tokens := []string{"t", "tt", "ttt"}[:others%4]
+		twin.require("new", tokens...)
+		twin.do(0, nil, rules("by a slow clock"))
+		twin.require("by a slow clock", tokens...)
 	}
 }

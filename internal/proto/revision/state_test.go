@@ -73,6 +73,7 @@ func TestTheLastRulesAndEveryRevocationCount(t *testing.T) {
 		revoked = append(revoked, r.Sensor)
 	}
 	changes := maps.Collect(s.RuleChanges())
+	last.Rank = 3 // its date
 	if !reflect.DeepEqual(changes[s.LastRules], last) || s.LastRules.At != 3 || len(changes) != 2 || !slices.Equal(revoked, []roster.SensorID{7, 4}) {
 		t.Errorf("the rules are %+v, by %+v; revoked are %v", changes, s.LastRules, revoked)
 	}
