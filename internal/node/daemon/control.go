@@ -37,9 +37,11 @@ type Control struct {
 	node   *control.Node
 	links  *transport.Links
 	board  *switchboard
-	disk   *pebbledisk.Disk
-	timer  *Timer[roster.Time]
-	lag    *lagMeter
+	// inboxes has one for each peer that is a storage node, and does not change.
+	inboxes map[message.Addr]*inbox
+	disk    *pebbledisk.Disk
+	timer   *Timer[roster.Time]
+	lag     *lagMeter
 	// released counts the queries that have their replies, and wait for a core.
 	released atomic.Int64
 }
@@ -52,6 +54,12 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d := &Control{process: o.Process, authority: o.Authority, now: clock.KeepGoing(o.Now, steadyNow), opened: make(chan struct{})}
 	d.timer = NewTimer(d.now, d.tick)
 	d.board = newSwitchboard(d.peers())
+	d.inboxes = map[message.Addr]*inbox{}
+	for _, peer := range d.peers() {
+		if peer.Role == message.Storage {
+			d.inboxes[peer] = newInbox(func(frame []byte) { d.handle(peer, frame) }, d.followUp)
+		}
+	}
 	d.links, err = o.Links(transport.Handler{Accept: d.accept, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down})
 	if err != nil {
 		return nil, err
@@ -190,18 +198,25 @@ func (d *Control) up(c *transport.Conn) {
 }
 
 func (d *Control) receive(c *transport.Conn, data []byte) {
-	if c.Peer.Role == message.Storage {
-		for _, m := range d.board.lines[c.Peer].receive(data) {
-			d.node.Receive(d.now(), c.Peer, m)
-		}
-	} else if m, err := message.Decode(data); err == nil {
-		d.node.Receive(d.now(), c.Peer, m)
+	if in := d.inboxes[c.Peer]; in == nil {
+		d.handle(c.Peer, data)
+	} else if !in.full() {
+		in.put(d.board.lines[c.Peer].receive(data))
+	}
+}
+
+func (d *Control) handle(from message.Addr, frame []byte) {
+	if m, err := message.DecodeFrom(from.Role, frame); err == nil {
+		d.node.Receive(d.now(), from, m)
 	} else {
-		d.process.Log.Debug("bad message", "from", c.Peer.String(), "error", err)
+		d.process.Log.Debug("bad message", "from", from.String(), "error", err)
 	}
 }
 
 func (d *Control) down(c *transport.Conn) {
+	if in := d.inboxes[c.Peer]; in != nil {
+		in.discard()
+	}
 	d.board.lines[c.Peer].down()
 	d.node.Disconnected(d.now(), c.Peer)
 	d.followUp()

@@ -146,13 +146,13 @@ func (l *line) down() {
 	}
 }
 
-// receive returns the messages that a storage node's packet completes.
-func (l *line) receive(packet []byte) []*message.Message {
+// receive returns the frames that a storage node's packet completes.
+func (l *line) receive(packet []byte) [][]byte {
 	l.mu.Lock()
-	messages := l.end.Receive(steadyNow(), l.peer, packet)
+	frames := l.end.Frames(steadyNow(), l.peer, packet)
 	l.mu.Unlock()
 	l.board.mu.Lock()
 	defer l.board.mu.Unlock()
 	l.board.heard = append(l.board.heard, l)
-	return messages
+	return frames
 }

@@ -20,3 +20,23 @@ func TestOnlyANodesFramesAreMeasuredAndAnOversizeOneEndsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMoreMayOvertakeAChunkThanAnHonestSenderHasUnderWay(t *testing.T) {
+	var got assembly
+	chunk := func(s stream, place int) []byte {
+		return appendSized([]byte{byte(s), byte(place)}, make([]byte, maxSign-chunkHeader))
+	}
+	for s := range stream(3) {
+		for place := span - 1; place >= 0; place-- {
+			if _, ok := got.add(chunk(s, place)); !ok {
+				t.Fatalf("stream %d: chunk %d is refused, though only the first packet of a span was lost", s, place)
+			}
+		}
+	}
+	for i := range 2 * span {
+		if _, ok := got.add(chunk(stream(3+i%8), 1+i/8)); !ok {
+			return
+		}
+	}
+	t.Error("two spans of chunks wait for one packet to release them")
+}

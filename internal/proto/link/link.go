@@ -85,6 +85,16 @@ func (e *End) Send(to message.Addr, m *message.Message) {
 
 // Receive takes a packet from a peer, which may be captured, and returns the messages that it completes.
 func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messages []*message.Message) {
+	for _, frame := range e.Frames(now, from, encoded) {
+		if m, err := message.DecodeFrom(from.Role, frame); err == nil {
+			messages = append(messages, m)
+		}
+	}
+	return messages
+}
+
+// Frames is Receive without the decoding. A frame no longer than a packet may point into this one.
+func (e *End) Frames(now steady.Time, from message.Addr, encoded []byte) (frames [][]byte) {
 	s := e.session(from)
 	if s == nil {
 		return nil
@@ -98,7 +108,6 @@ func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messa
 	if p.acks {
 		s.sent.takeAck(now, p.ack, &e.window)
 	}
-	var frames [][]byte
 	if p.numbered && s.received.add(now, &p) {
 		frames, ok = s.in.add(p.chunks)
 		s.broken = s.broken || !ok
@@ -106,12 +115,7 @@ func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messa
 	if p.sign != nil {
 		frames = append(frames, p.sign)
 	}
-	for _, frame := range frames {
-		if m, err := message.DecodeFrom(from.Role, frame); err == nil {
-			messages = append(messages, m)
-		}
-	}
-	return messages
+	return frames
 }
 
 // Flush transmits all that may go now. It must follow each Send or Receive, or run of them.

@@ -27,6 +27,8 @@ const (
 	maxQueued = 256 << 10
 	// maxAssembling bounds the memory that a peer's unfinished messages can hold.
 	maxAssembling = 4 * message.MaxMessage
+	// maxEarly is all that can overtake a lost packet, and so all that its repeat can release.
+	maxEarly = span * MaxPacket
 )
 
 // queues is a session's streams, at their sender. It is a start-time fair queue.
@@ -102,8 +104,8 @@ func (qs *queues) fill(turn *int64) (chunks []byte) {
 // assembly is a session's streams, at their receiver.
 type assembly struct {
 	streams map[stream]*partial
-	// held is the bytes in all of them.
-	held int
+	// held is the bytes in all of them, and early the part of those that has overtaken a missing chunk.
+	held, early int
 }
 
 type partial struct {
@@ -127,10 +129,14 @@ func (a *assembly) add(chunks []byte) (frames [][]byte, ok bool) {
 		}
 		a.held += len(chunk)
 		if place != p.place {
+			if a.early += len(chunk); a.early > maxEarly {
+				return nil, false
+			}
 			p.early[place] = bytes.Clone(chunk)
 			continue
 		}
 		for more := true; more; chunk, more = p.early[p.place] {
+			a.early -= len(p.early[p.place])
 			delete(p.early, p.place)
 			p.bytes, p.place = append(p.bytes, chunk...), p.place+1
 		}

@@ -94,7 +94,7 @@ func longestFrame(frame []byte) int {
 	return max(longFrames[key], maxOther)
 }
 
-// Bounded reports whether an honest storage node could have sent a message of this size and form.
+// Bounded reports whether an honest storage node could have sent a message of this kind, size and form.
 func (m *Message) Bounded() bool {
 	switch {
 	case m.Status != nil:
@@ -112,8 +112,11 @@ func (m *Message) Bounded() bool {
 		return len(a.Statement) <= signedlog.MaxStatementSize && (a.Abridged == nil || len(a.Abridged.Signature) == ed25519.SignatureSize)
 	case m.SegmentReply != nil:
 		return len(m.SegmentReply.Held) <= segment.MaxListed && len(m.SegmentReply.Bytes) <= segment.PieceSize
+	case m.Horizon != nil:
+		return len(m.Horizon) <= maxHorizon
 	}
-	return len(m.Horizon) <= maxHorizon
+	// Their frames bound these. A node sends no other kind.
+	return m.Fetch != nil || m.Stray != nil || m.Carried != nil || m.Vitals != nil || m.Revisions != nil
 }
 
 func (s *Status) bounded() bool {

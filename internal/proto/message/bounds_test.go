@@ -94,3 +94,21 @@ func TestANodesFrameThatWouldSwellIsNotDecoded(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeMaySendOnlyTheKindsThatNodesSend(t *testing.T) {
+	push := &message.Message{Push: batchOfReports(signedlog.Log{}, 1)}
+	for name, m := range map[string]*message.Message{
+		"no kind":  {},
+		"a relay":  {Relay: &message.Relay{Message: push}},
+		"a probe":  {Probe: &message.Probe{}},
+		"an offer": {Offer: make([]message.Holding, 1)},
+		"a recall": {Recall: &message.Recall{}},
+	} {
+		if passesTheDoor(m) {
+			t.Errorf("%s passes the door", name)
+		}
+	}
+	if !passesTheDoor(push) || !passesTheDoor(&message.Message{Fetch: &message.Fetch{}}) {
+		t.Error("a push or a fetch is refused")
+	}
+}
