@@ -18,6 +18,9 @@ const (
 
 // watchLosses records what the detector has found.
 func (w *watcher) watchLosses() {
+	for _, sub := range w.layout.ownedSubregions() {
+		w.watchFaltering(sub)
+	}
 	findings := w.detector.Findings(w.clock.Now(), func(s int) bool {
 		return w.layout.followed.Contains(s) && w.layout.subregion(s).health.well && !w.layout.node(s).faltered
 	})

@@ -25,12 +25,30 @@ type assessor struct {
 
 // condition returns what the latest replies say of a subregion's storage.
 func (a *assessor) condition(sub *subregion) availability.Reason {
+	return a.conditionIf(sub, a.follower.holdsMore)
+}
+
+// sampled is condition for the work that looks once a heartbeat, and never for an answer. It leaves out a backup's
+// bare word until that has stood for a heartbeat. Otherwise a claim timed for each look would cost the
+// subregion all its audits and alarms, and the backup next to none of its time.
+func (a *assessor) sampled(sub *subregion) availability.Reason {
+	return a.conditionIf(sub, func(h *holder) bool { return a.follower.holdsMore(h) && !h.justClaimed(a.clock.Steady()) })
+}
+
+// sampledFacts is facts for the same work.
+func (a *assessor) sampledFacts(sub *subregion) availability.Facts {
+	facts := a.facts(sub)
+	facts.Storage = a.sampled(sub)
+	return facts
+}
+
+func (a *assessor) conditionIf(sub *subregion, holdsMore func(backup *holder) bool) availability.Reason {
 	primary := sub.holders[0]
 	node := primary.node
 	switch {
 	case node.down || node.replied == 0:
 		return availability.NodeDown
-	case primary.lagging || slices.ContainsFunc(sub.holders[1:], a.follower.holdsMore):
+	case primary.lagging || slices.ContainsFunc(sub.holders[1:], holdsMore):
 		return availability.LogUnread
 	case primary.lacksEarlierStarts():
 		return availability.Restarted

@@ -28,7 +28,7 @@ const (
 // detoured reports whether a subregion is out of earshot, but its neighbours hear enough of it to notice a mass silence.
 func (w *watcher) detoured(sub *subregion, path *passages) bool {
 	// With an unread log the node works, and sensors that have their receipts try no neighbour.
-	return !w.withinEarshot(sub) && w.assessor.condition(sub) != availability.LogUnread &&
+	return !w.withinEarshot(sub) && w.assessor.sampled(sub) != availability.LogUnread &&
 		w.neighboursListen(sub) && path.besideClear && w.plan.Subregions() > 1
 }
 

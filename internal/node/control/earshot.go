@@ -67,7 +67,7 @@ func listens(r availability.Reason) bool {
 // withinEarshot reports whether a followed subregion is, as of the latest replies. Those say nothing of
 // later slots, and an overloaded process may wait for the next for longer than two short periods.
 func (w *watcher) withinEarshot(sub *subregion) bool {
-	return listens(w.assessor.condition(sub)) && !sub.holders[0].debt.silentFor(w.clock.Steady(), w.replyLasts())
+	return listens(w.assessor.sampled(sub)) && !sub.holders[0].debt.silentFor(w.clock.Steady(), w.replyLasts())
 }
 
 func (w *watcher) replyLasts() time.Duration { return max(steady.Lapse, w.plan.Lag) }
@@ -85,7 +85,7 @@ func (w *watcher) neighboursListen(sub *subregion) bool {
 // watchEarshot must be called once a heartbeat for each followed subregion.
 func (w *watcher) watchEarshot(sub *subregion) {
 	now, e := w.clock.Now(), &sub.earshot
-	if condition := w.assessor.condition(sub); !listens(condition) && condition != availability.LogUnread {
+	if condition := w.assessor.sampled(sub); !listens(condition) && condition != availability.LogUnread {
 		e.deaf = now
 	}
 	switch {

@@ -37,6 +37,7 @@ type subregion struct {
 	waiting    []waiter
 	fork       fork
 	catchingUp catchingUp
+	faltering  faltering
 	earshot    earshot
 	silence    silence
 	// proofs rations the records of a primary that stands accused, and repeats the batches that are passed on again.

@@ -306,3 +306,20 @@ func TestTwoNewChainsGiveALyingBackupNoMoreTime(t *testing.T) {
 		t.Errorf("the subregion was unavailable for %v", got)
 	}
 }
+
+func TestAClaimTimedForTheHeartbeatStopsNoAuditButOneThatStandsDoes(t *testing.T) {
+	r := newRig(t)
+	office := r.refuteOffice()
+	r.heldUpFor(5*time.Second, func(int) { r.holderSays(1, office) })
+	r.holderSays(1, office, madeUp(r.sub.data.Log, 1))
+	if got := r.assessor.condition(r.sub); got != availability.LogUnread {
+		t.Fatalf("an answer does not heed the claim at once: %v", got)
+	}
+	if r.tendSubregion(r.sub); !r.sub.audit.auditing || !r.sub.health.well || !r.sub.earshot.well {
+		t.Errorf("a moment's claim costs a heartbeat: audited %v, well %v, within earshot %v", r.sub.audit.auditing, r.sub.health.well, r.sub.earshot.well)
+	}
+	r.after(heartbeat)
+	if r.tendSubregion(r.sub); r.sub.health.well || r.sub.earshot.well {
+		t.Error("a claim that has stood for a heartbeat is passed over")
+	}
+}

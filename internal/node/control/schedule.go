@@ -169,7 +169,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	}
 	n.watcher.watchDanger(sub, n.schedule.beat/beats)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
-	state := n.assessor.condition(sub).State()
+	state := n.assessor.sampled(sub).State()
 	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {
 		n.auditor.audit(sub)
 		n.auditor.challenge(sub, n.Watermark(n.clock.Date()))

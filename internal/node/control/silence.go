@@ -51,7 +51,7 @@ func (w *watcher) watchSilence(sub *subregion) {
 		}
 		return
 	}
-	if w.assessor.condition(sub) == availability.LogUnread {
+	if w.assessor.sampled(sub) == availability.LogUnread {
 		state.clustered = now
 		return // what the log holds is judged once it has been read
 	}

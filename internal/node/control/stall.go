@@ -33,6 +33,8 @@ type stall struct {
 	// stallingSince is when the time that has yet to be added began, or 0 while none counts. listing is set if that goes on listing.
 	stallingSince steady.Time
 	listing       bool
+	// believedSince is since when it has been believed to hold more, without a break, or 0.
+	believedSince steady.Time
 
 	// seen is the data log's position a heartbeat ago, and watched is set if the process had caught up by then.
 	seen    signedlog.Vector
@@ -67,6 +69,11 @@ func (st *stall) spentBy(now steady.Time) (stalled, listed time.Duration) {
 func (h *holder) hasTimeLeft(now steady.Time) bool {
 	stalled, listed := h.spentBy(now)
 	return stalled-h.forgiven(listed) < stallPatience+h.pagesTime()
+}
+
+// justClaimed reports whether the holder is believed on its word alone, and has been for less than a heartbeat.
+func (st *stall) justClaimed(now steady.Time) bool {
+	return st.stallingSince != 0 && now.Sub(st.believedSince) < heartbeat
 }
 
 // holdsMore reports whether a holder that queries no longer wait for is believed
@@ -105,6 +112,11 @@ func (f *follower) reckon(h *holder) {
 	}
 	if now.Sub(h.stalledAt) > stallMemory || f.delivering(h) {
 		h.stalled, h.listed = 0, 0
+	}
+	if !f.holdsMore(h) {
+		h.believedSince = 0
+	} else if h.believedSince == 0 {
+		h.believedSince = now
 	}
 	if f.atFault(h) {
 		h.stallingSince, h.listing = now, h.data.Listing()

@@ -45,7 +45,7 @@ func stuckCause(control int) string { return fmt.Sprintf("catching up at control
 // watchStuck raises an alarm for a subregion whose node answers, but which stays
 // unavailable all the same. After an outage or a cut, it keeps that alarm open instead.
 func (w *watcher) watchStuck(sub *subregion) {
-	now, facts, spell := w.clock.Now(), w.assessor.facts(sub), &sub.catchingUp
+	now, facts, spell := w.clock.Now(), w.assessor.sampledFacts(sub), &sub.catchingUp
 	date := w.clock.Date()
 	reason := availability.Of(w.plan, sub.index, facts, availability.Window{From: date, To: date, Watermark: watermarkAt(w.plan, date)})
 	open, cause := openOutage(sub), stuckCause(w.index)
@@ -80,13 +80,13 @@ func (w *watcher) watchStuck(sub *subregion) {
 
 // endStuck ends this process's cause once it has caught up, and that of a replica which is down or removed.
 func (w *watcher) endStuck(sub *subregion, open *alarm.Episode) {
-	steady := w.steadyAfter(open)
+	steady, last := w.steadyAfter(open), sub.catchingUp.last
 	if sub.catchingUp.fitful {
-		steady = steadyMost
+		steady, last = steadyMost, max(last, sub.faltering.last)
 	}
 	for _, control := range w.plan.EverIn(w.plan.Serves(w.index)) {
 		other := w.controls[control]
-		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(sub.catchingUp.last) >= steady || other != nil && other.outFor(w.clock.Now(), downAfter) {
+		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(last) >= steady || other != nil && other.outFor(w.clock.Now(), downAfter) {
 			w.office.end(sub, api.NodeDown, stuckCause(control))
 			w.office.end(sub, alarm.Isolation, stuckCause(control))
 		}

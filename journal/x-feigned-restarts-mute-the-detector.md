@@ -1,0 +1,13 @@
+# A primary that feigned restarts dropped alarming readings with no alarm
+
+**How it showed.** A captured primary named a new incarnation every 2 s while it dropped every alarming reading. They surfaced through its neighbours, but after 250 s there was no alarm of any kind. A model tester of the bounds found it, on real processes.
+
+**Cause.** The detector discards losses around a node's restart or trouble, on the node's bare word. `node-down` needed 5 s of unbroken trouble.
+
+**Fix.** Ten such moments in ten minutes, at least 10 s apart, raise `node-down`. Its reason says that drops go unnoticed meanwhile, and that this may be on purpose.
+
+**Cost.** An honest node that keeps restarting, or whose link keeps breaking for a moment, has that alarm too, until two minutes after the last time.
+
+**Test.** `TestANodeThatKeepsFalteringHasAnAlarmUntilItStops`.
+
+**Not chosen.** To ration the excuse would accuse an honest node in a crash loop of misbehaviour. So a cheat can still have nine moments in ten minutes excused, each with the 20 s before it.
