@@ -13,7 +13,7 @@ func TestAProcessThatLearnsOfSparesWhichHaveBegunReadsNoMore(t *testing.T) {
 	for from, begun := range map[roster.Period]bool{50: true, 70: false} {
 		r := newRevisedRig(t)
 		r.agree(0, 2)
-		r.tell(2, message.Message{})
+		r.tell(2, message.Message{Fetch: &message.Fetch{Log: r.sub.data.Log}})
 		r.revise(revision.Change{Amend: &roster.Amendment{Edition: 1, Growth: &roster.Growth{Spares: 1, From: from}}})
 		r.tell(2, message.Message{Revisions: &revision.Note{Digest: r.Revisions.State().Digest}})
 		b := r.child(root)

@@ -53,10 +53,15 @@ type Storage struct {
 	conns map[message.Addr]*transport.Conn
 }
 
+// tuneForMany suits a machine that holds hundreds of storage processes.
+var tuneForMany = sync.OnceFunc(func() {
+	debug.SetGCPercent(50)     // by default each heap would grow to 4 MB
+	runtime.MemProfileRate = 0 // nothing reads the profile, whose tables take 0.4 MB
+})
+
 // StartStorage opens the store and starts the links. The caller then calls Run.
 func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
-	debug.SetGCPercent(50)     // a machine may hold hundreds, and by default each heap would grow to 4 MB
-	runtime.MemProfileRate = 0 // nothing reads the profile, whose tables take 0.4 MB
+	tuneForMany()
 	d := &Storage{conns: map[message.Addr]*transport.Conn{}}
 	d.siteTimer, d.endTimer = NewTimer(Now, d.tick), NewTimer(steadyNow, d.tick)
 	d.end = link.NewEnd(link.Options{
