@@ -54,14 +54,16 @@ func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
 	near := l.hearingOf(b)
 	for i := range all {
 		t := &all[i]
-		latest := l.plan.PeriodAt(l.plan.TimeOf(t.Slot).Add(maxClaimLead)) + 1
-		distant := func(c report.Claim) bool {
-			return !near.Contains(c.Subregion) || c.Period > latest && !l.overrides.AnyDate
-		}
+		distant := func(c report.Claim) bool { return l.leavesOut(c, t.Slot, near) }
 		t.HasReading = t.HasReading && near.Contains(t.Subregion)
 		t.Earlier, t.Witnessed = slices.DeleteFunc(t.Earlier, distant), slices.DeleteFunc(t.Witnessed, distant)
 	}
 	return all
+}
+
+// leavesOut reports whether a claim is too far in place from its log's hearing, or in time from the slot of the report that makes it.
+func (l *Ledger) leavesOut(c report.Claim, in roster.Slot, near roster.Span) bool {
+	return !near.Contains(c.Subregion) || c.Period > l.plan.PeriodAt(l.plan.TimeOf(in).Add(maxClaimLead))+1 && !l.overrides.AnyDate
 }
 
 // hearingOf returns the subregions of which a batch can tell.

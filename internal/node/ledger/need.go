@@ -84,8 +84,8 @@ func (l *Ledger) NeedOf(b *signedlog.Batch, on *DeletionCheck) (Need, segment.In
 // needOfReports returns the highest need of any claim in the reports, and the newest period
 // that they mention. It decodes no more intervals once the batch has had so many.
 func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionCheck, decodes int) (need Need, newest roster.Period) {
-	// judge assesses what is said of one slot.
-	judge := func(c report.Claim, says func(*page, slotKey) Need) {
+	// judge assesses what the report of one slot says of that or another.
+	judge := func(c report.Claim, in roster.Slot, says func(*page, slotKey) Need) {
 		switch {
 		case c.Period < l.floor || on.ignores(c.Period) || !c.Possible(l.plan):
 			return
@@ -94,7 +94,7 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 			return
 		}
 		newest = max(newest, c.Period)
-		if !l.paged.Contains(c.Subregion) || !near.Contains(c.Subregion) {
+		if !l.paged.Contains(c.Subregion) || l.leavesOut(c, in, near) {
 			need = max(need, Evidence) // this process cannot tell, or the ledger has not taken it
 			return
 		}
@@ -108,22 +108,22 @@ func (l *Ledger) needOfReports(all []Verified, near roster.Span, on *DeletionChe
 			need = max(need, Evidence)
 		}
 	}
-	witnessed := func(c report.Claim, by roster.SensorID) {
-		judge(c, func(p *page, at slotKey) Need {
-			return needUnless(p.hasNote(l.plan, &note{Key: at, Band: c.Band, Witnesses: []roster.SensorID{by}}))
+	witnessed := func(c report.Claim, in roster.Slot) {
+		judge(c, in, func(p *page, at slotKey) Need {
+			return needUnless(p.hasNote(l.plan, &note{Key: at, Band: c.Band, Witnesses: []roster.SensorID{in.Sensor}}))
 		})
 	}
 	for _, t := range all {
 		if t.HasReading {
-			judge(t.Claim(l.plan), func(p *page, at slotKey) Need {
+			judge(t.Claim(l.plan), t.Slot, func(p *page, at slotKey) Need {
 				return needUnless(p.Rows[l.plan.Kind(t.Sensor)].has(rowOf(at, t.X, t.Value)))
 			})
 		}
 		for _, c := range t.Earlier {
-			witnessed(c, t.Sensor)
+			witnessed(c, t.Slot)
 		}
 		for _, c := range t.Witnessed {
-			witnessed(c, t.Sensor)
+			witnessed(c, t.Slot)
 		}
 		switch {
 		case t.Period < l.floor || on.ignores(t.Period):

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/proof/oldrules"
@@ -149,6 +150,19 @@ func TestEvidenceIsSpentOnceASegmentHasTheBatchItself(t *testing.T) {
 	for i, want := range []ledger.Need{ledger.Spent, ledger.Spent, ledger.Evidence} {
 		if need, interval := a.NeedOf(batches[i], scales); need != want || !scales.Relied[interval] {
 			t.Errorf("batch %d: the need is %d, relying on %v", i, need, scales.Relied)
+		}
+	}
+}
+
+// The ledger never takes such a band, so waiting for its segment would stop deletion for good.
+func TestABandFarAheadOfItsReportDoesNotKeepItsBatchUnsealed(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	far := 2 + roster.Period(90*time.Minute/a.plan.Period)
+	band := reading(a.id, far, 2, 900)
+	for name, entry := range map[string][]byte{"its own": a.recalling(2, band), "a neighbour's": a.carrying(a.id+1, 2, band)} {
+		on := &ledger.DeletionCheck{Due: far + 1, Ceiling: far + 9, Alarmed: func(roster.Time) bool { return false }, Relied: map[segment.Interval]bool{}}
+		if need, _ := a.NeedOf(batchOf(entry), on); need != ledger.Evidence {
+			t.Errorf("%s: the need is %d", name, need)
 		}
 	}
 }
