@@ -821,6 +821,7 @@ components:
         backhaul_received_bytes: *noBackhaul
         role: {type: string, enum: [operator, viewer]}
         linkless: {type: boolean, description: "Most of its storage nodes have no link to this process itself. It may still answer through a replica."}
+        unlinked: {type: array, items: {type: integer}, description: "Those of its storage nodes that have none, whichever subregions were asked for."}
         token_name: {type: string, description: "The name of the request's token, if it has one."}
         now: {$ref: "#/components/schemas/Time"}
         watermark: {allOf: [{$ref: "#/components/schemas/Time"}], description: "`now` less `lag`: the oldest watermark that an answer can have."}

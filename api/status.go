@@ -8,6 +8,8 @@ type Status struct {
 	Vitals
 	// Linkless says that most of its storage nodes have no link to that process itself. It may still answer through a replica.
 	Linkless bool `json:"linkless,omitempty"`
+	// Unlinked lists those of its storage nodes that have none, whichever subregions were asked for.
+	Unlinked []int `json:"unlinked,omitempty"`
 	// Role is "operator" or "viewer": what the request's token may do.
 	Role string `json:"role"`
 	// TokenName is that of the request's token, if it has one. The operator log records it.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/run/cluster"
 )
@@ -125,6 +126,76 @@ func TestAMoveToAMachineThatIsCutOffEndsAndCanBeUndone(t *testing.T) {
 	s.apply(0, s.list(append(kept, "c 3 storage")...))
 	s.awaitComplete()
 	s.requireRows(before)
+}
+
+func TestAMovedReplicaMustBeReachedByEveryNodeThatReachedTheOldOne(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]bool{"retired": false, "lost": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 70), map[string]string{}, map[string]*command{}}
+			kept := []string{"hq 0 control,radio,sensors", "a 1 storage", "b 2 storage", "c 3 storage"}
+			levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "2s", "--hosts", s.list(append(kept, "hq-2 4 control")...))
+			s.start("hq", "hq-2", "a", "b", "c")
+			s.running = open(t, s.dir)
+			list := s.list(append(kept, "hq-3 5 control")...)
+			s.apply(3, list)
+			s.start("hq-3")
+			before := s.awaitComplete()
+			fault := func(args ...string) {
+				levee(t, 0, append(append([]string{"fault"}, args...), "--dir", s.shares["a"])...)
+			}
+			awaitState := func(state string) {
+				eventually(t, "storage 0 "+state, func() bool {
+					status, err := s.client.Status(t.Context(), 0)
+					return err == nil && status.Nodes[0].State == state
+				})
+			}
+
+			// Without its radio the subregion is not up, so only the link can show the fault.
+			fault("cut", "storage", "0", "--from", "radio")
+			awaitState(api.StateImpaired)
+			if lost {
+				s.ups["hq-2"].end(syscall.SIGTERM)
+			}
+			for range 2 {
+				eventually(t, "the missing link named", func() bool { // the replica may be slow to start
+					change := s.change(list, func() { fault("cut", "storage", "0", "--from", "control") })
+					change.ArrivePatience = time.Second
+					err := change.Apply(t.Context())
+					if !errors.Is(err, deploy.ErrUnfinished) {
+						t.Fatal(err)
+					}
+					return strings.Contains(err.Error(), "on hq-3 is not reached by storage 0 on a")
+				})
+			}
+			fault("heal", "storage", "0")
+			s.apply(0, list)
+			s.running = open(t, s.dir)
+			s.awaitComplete()
+			s.requireRows(before)
+
+			// A node that did not reach the old one holds no move up.
+			fault("cut", "storage", "0", "--from", "control")
+			config, err := client.ReadConfig(s.dir)
+			if err != nil {
+				t.Fatal(err)
+			}
+			moved, err := client.New(client.Config{Servers: config.Servers[1:], CA: config.CA, Token: config.Token})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer moved.Close()
+			eventually(t, "storage 0 unlinked", func() bool {
+				status, err := moved.Status(t.Context(), 0)
+				return err == nil && slices.Equal(status.Unlinked, []int{0})
+			})
+			list = s.list(append(kept, "hq-4 6 control")...)
+			s.apply(3, list)
+			s.start("hq-4")
+			s.apply(0, list)
+		})
+	}
 }
 
 func TestAChangeStopsAtTheFirstNodesThatCannotServeWhoeverGivesItAgain(t *testing.T) {

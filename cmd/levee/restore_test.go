@@ -66,6 +66,25 @@ func TestARestoreOntoNewControlMachinesHasItsReadings(t *testing.T) {
 	s.requireRows(before)
 }
 
+func TestARestoreOntoWhollyNewMachinesEndsAtTheFirstTry(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 100), map[string]string{}, map[string]*command{}}
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "5s",
+		"--hosts", s.list("hq-1 0 control", "hq-2 1 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"))
+	s.start("hq-1", "hq-2", "a", "b", "c")
+	s.running = open(t, s.dir)
+	before := s.awaitComplete()
+	s.loseAndRestore(backUp(t, s.dir))
+
+	list := s.list("hq-3 5 control", "hq-4 6 control", "d 7 storage,radio,sensors", "e 8 storage", "f 9 storage")
+	s.apply(3, list)
+	s.start("hq-3", "hq-4", "d", "e", "f")
+	levee(t, 0, "hosts", "apply", list, "--dir", s.dir, "--force")
+	s.running = open(t, s.dir)
+	s.requireAllCopies()
+	s.requireRows(before)
+}
+
 func TestABackupFromADirectoryThatMissedAGrowthHasTheAddedShard(t *testing.T) {
 	t.Parallel()
 	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
@@ -88,6 +107,27 @@ func TestABackupFromADirectoryThatMissedAGrowthHasTheAddedShard(t *testing.T) {
 	s.running = open(t, s.dir)
 	s.awaitComplete(6) // so the added sensors are on
 	s.requireRows(before)
+}
+
+func TestABackupFromAnOlderCopyOnOneMachineNamesTheDirectoryToUse(t *testing.T) {
+	t.Parallel()
+	dir, older := t.TempDir(), t.TempDir()
+	awaitReady(t, begin(t, "up", small, "--dir", dir), dir)
+	open(t, dir).awaitComplete()
+	// The stores change while they are read, and a backup does not read them.
+	names, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, name := range names {
+		if text, err := os.ReadFile(name); err == nil {
+			if err := os.WriteFile(filepath.Join(older, filepath.Base(name)), text, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	levee(t, 0, "grow", "--replicas", "3", "--dir", dir)
+	if said := levee(t, 1, "backup", filepath.Join(t.TempDir(), "saved"), "--dir", older); !strings.Contains(said, "older copy") {
+		t.Errorf("the command said %q", said)
+	}
+	backUp(t, dir)
 }
 
 func TestASurvivorFindsTheControlProcessThatTheLostNetworkHadMoved(t *testing.T) {

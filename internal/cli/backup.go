@@ -64,10 +64,16 @@ func presentControls(ctx context.Context, dir string) (config client.Config, err
 		return config, fmt.Errorf("the network's revisions could not be read: is 'levee up' running?\n%w", err)
 	}
 	config, err = client.ReadConfig(dir)
-	if err == nil && (config.Replicas != d.Plan.Replicas || len(config.Servers) != len(d.Plan.ActiveControls())) {
-		err = errors.New("the control processes are being changed: finish 'levee grow', and give the command again")
+	if err != nil || config.Replicas == d.Plan.Replicas && len(config.Servers) == len(d.Plan.ActiveControls()) {
+		return config, err
 	}
-	return config, err
+	const unfinished = "the control processes are being changed: finish 'levee grow', and give the command again"
+	if d.Spread() {
+		return config, errors.New(unfinished)
+	}
+	// On one machine the ports are in no revision, so a copy cannot learn them.
+	return config, fmt.Errorf("%s lists %d control processes, and the network has %d. If this is an older copy of the directory, "+
+		"give --dir the one that 'levee up' runs in. If it is that one, %s", d.File(deploy.InfoFile), len(config.Servers), len(d.Plan.ActiveControls()), unfinished)
 }
 
 func restoreCommand() *cobra.Command {

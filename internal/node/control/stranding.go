@@ -82,11 +82,16 @@ func (n *Node) Alone() bool {
 		!slices.ContainsFunc(n.peers.all, func(p *peer) bool { return n.clock.Steady().Sub(p.heardAt) < heartbeat })
 }
 
-// Linkless reports whether most of its storage nodes have no link to this process itself, though it may answer through a replica.
-func (n *Node) Linkless() bool {
+// Unlinked returns those of its storage nodes that have no link to this process itself, though it may answer for them
+// through a replica, and whether that is most of them.
+func (n *Node) Unlinked() (unlinked []int, most bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	nodes := n.layout.holding()
-	linked := slices.DeleteFunc(slices.Clone(nodes), func(node *storageNode) bool { return node.disconnected || node.connectedIn == 0 })
-	return 2*len(linked) < len(nodes)
+	for _, node := range nodes {
+		if node.disconnected || node.connectedIn == 0 {
+			unlinked = append(unlinked, node.addr.Index)
+		}
+	}
+	return unlinked, 2*len(unlinked) > len(nodes)
 }

@@ -35,11 +35,12 @@ func (s *Server) status(c *call) error {
 	verdict, by := s.Node.Clock(now)
 	status := api.Status{
 		Clock:   api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)},
-		Control: s.Index, Linkless: s.Node.Linkless(), Vitals: s.ownVitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
+		Control: s.Index, Vitals: s.ownVitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
 		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes, Controls: s.controlStates(),
 		Stretches: append(api.Stretches{}, plan.Stretches...),
 	}
+	status.Unlinked, status.Linkless = s.Node.Unlinked()
 	if s.webhook.Active() {
 		status.Webhook = new(s.webhook.State())
 	}

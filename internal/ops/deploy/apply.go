@@ -104,13 +104,18 @@ func (c *HostChange) Apply(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, c.silence())
 	}
+	// Lost nodes come back before any that works is moved, since the wait for its neighbours may need them.
+	if first := slices.IndexFunc(moves, func(m Move) bool { return m.Who.Role == message.Storage }); first >= 0 {
+		lost := slices.DeleteFunc(slices.Clone(moves), func(m Move) bool { return !c.revives(m) })
+		moves = slices.Concat(moves[:first], lost, slices.DeleteFunc(moves[first:], c.revives))
+	}
 	for len(moves) > 0 {
 		if err := c.awaitServing(ctx, w, moves); err != nil {
 			return err
 		}
 		var round []Move
 		round, moves = w.nextRound(moves)
-		if w, err = c.move(ctx, w, round); err != nil {
+		if w, err = c.move(ctx, w, round, moves); err != nil {
 			return fmt.Errorf("%w\nNothing is lost. To go on, give the same command again", err)
 		}
 	}
@@ -294,8 +299,12 @@ func (c *HostChange) silenceOf(hosts []Host) (err error) {
 // been left behind once their processes have all their copies, and tells everyone.
 func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	settled := slices.Concat(slices.Concat(slices.Collect(maps.Values(c.left))...), c.restarted)
-	settled = slices.DeleteFunc(settled, func(who message.Addr) bool { return !w.Has(who) || !c.answers(w.HostOf(who)) })
-	if err := c.awaitCopies(ctx, w, settled); err != nil {
+	away := func(who message.Addr) bool { return !w.Has(who) || !c.answers(w.HostOf(who)) }
+	settled = slices.DeleteFunc(settled, away)
+	// One that came off a lost machine has left no store behind.
+	awaited := Disturbed{Processes: slices.Clone(settled)}
+	awaited.add(c.serving.disturbed)
+	if err := c.awaitCopies(ctx, w, slices.DeleteFunc(awaited.Processes, away)); err != nil {
 		return err
 	}
 	if err := c.awaitServing(ctx, w, nil); err != nil {

@@ -3,6 +3,7 @@ package deploy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -20,20 +21,41 @@ import (
 // replicaPatience is how long a replica has to say what it sees.
 const replicaPatience = 5 * time.Second
 
-func (c *HostChange) checkCopies(ctx context.Context, w shareWriter, processes []message.Addr, replaced []string) error {
-	var logs []int
+var errUntold = errors.New("no control process tells")
+
+// start is one incarnation of a storage node. All that have never been heard have the same name for theirs.
+type start struct {
+	storage     int
+	incarnation string
+}
+
+func startOf(n api.Node) start { return start{n.Subregion, n.Incarnation} }
+
+// logsOf returns the subregions whose logs some processes hold, in order.
+func (d *Directory) logsOf(processes []message.Addr) (logs []int) {
 	for _, s := range storageAmong(processes) {
-		logs = append(logs, w.Plan.Held(s)...)
+		logs = append(logs, d.Plan.Held(s)...)
 	}
 	slices.Sort(logs)
-	logs = slices.Compact(logs)
+	return slices.Compact(logs)
+}
+
+// holdersOf returns the nodes that hold any of some logs on a machine that answers, in order.
+func (c *HostChange) holdersOf(w shareWriter, logs ...int) (holders []int) {
+	for _, s := range logs {
+		holders = append(holders, w.Plan.Holders(s)...)
+	}
+	slices.Sort(holders)
+	return slices.DeleteFunc(slices.Compact(holders), func(i int) bool { return !c.answers(w.HostOf(message.StorageAddr(i))) })
+}
+
+func (c *HostChange) checkCopies(ctx context.Context, w shareWriter, logs []int, replaced []start) error {
 	seen, failure := c.sightings(ctx, logs)
 	for _, s := range logs {
 		if len(seen[s]) == 0 {
-			return cmp.Or(failure, fmt.Errorf("no control process tells of subregion %d", s))
+			return errors.Join(fmt.Errorf("%w of subregion %d", errUntold, s), failure)
 		}
-		holders := slices.DeleteFunc(w.Plan.Holders(s), func(i int) bool { return !c.answers(w.HostOf(message.StorageAddr(i))) })
-		if err := enoughCopies(seen[s], len(holders), replaced); err != nil {
+		if err := enoughCopies(seen[s], len(c.holdersOf(w, s)), replaced); err != nil {
 			return err
 		}
 	}
@@ -41,9 +63,9 @@ func (c *HostChange) checkCopies(ctx context.Context, w shareWriter, processes [
 }
 
 // enoughCopies judges what the replicas say of one storage node.
-func enoughCopies(seen []api.Node, want int, replaced []string) error {
+func enoughCopies(seen []api.Node, want int, replaced []start) error {
 	for _, n := range seen {
-		if slices.Contains(replaced, n.Incarnation) {
+		if slices.Contains(replaced, startOf(n)) {
 			return fmt.Errorf("storage %d has yet to answer from its new machine", n.Subregion)
 		}
 		if n.Copies < want {
@@ -54,11 +76,11 @@ func enoughCopies(seen []api.Node, want int, replaced []string) error {
 }
 
 // starts returns the incarnations by which the replicas know the storage nodes among some processes.
-func (c *HostChange) starts(ctx context.Context, processes []message.Addr) (incarnations []string) {
+func (c *HostChange) starts(ctx context.Context, processes []message.Addr) (incarnations []start) {
 	seen, _ := c.sightings(ctx, storageAmong(processes))
 	for _, nodes := range seen {
 		for _, n := range nodes {
-			incarnations = append(incarnations, n.Incarnation)
+			incarnations = append(incarnations, startOf(n))
 		}
 	}
 	return incarnations

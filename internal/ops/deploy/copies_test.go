@@ -15,9 +15,10 @@ func TestAMoveIsDoneOnlyOnceEveryReplicaCountsTheNewProcess(t *testing.T) {
 		"none has noticed":     {[]api.Node{before, before}, false},
 		"one has not noticed":  {[]api.Node{after, before}, false},
 		"one has not compared": {[]api.Node{after, refilling}, false},
+		"another node's start": {[]api.Node{{Subregion: 1, Incarnation: "a", Copies: 3}}, true},
 		"both count it":        {[]api.Node{after, after}, true},
 	} {
-		if err := enoughCopies(tc.seen, 3, []string{"a"}); (err == nil) != tc.done {
+		if err := enoughCopies(tc.seen, 3, []start{startOf(before)}); (err == nil) != tc.done {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -29,6 +29,8 @@ type Disturbed struct {
 	// Processes have been moved or restarted. Subregions need those, and were up before.
 	Processes  []message.Addr
 	Subregions []int
+	// Lacking are links that were missing before either end was disturbed, so the change is not to blame for them.
+	Lacking []Link `json:",omitempty"`
 }
 
 // ReadDisturbed returns the record in a folder, which is empty if there is none.
@@ -57,6 +59,9 @@ func (d *Disturbed) add(other Disturbed) {
 	slices.SortFunc(d.Processes, func(a, b message.Addr) int { return cmp.Or(cmp.Compare(a.Role, b.Role), a.Index-b.Index) })
 	d.Processes = slices.Compact(d.Processes)
 	d.Subregions = slices.Compact(slices.Sorted(slices.Values(append(d.Subregions, other.Subregions...))))
+	d.Lacking = append(d.Lacking, other.Lacking...)
+	slices.SortFunc(d.Lacking, func(a, b Link) int { return cmp.Or(a.Control-b.Control, a.Storage-b.Storage) })
+	d.Lacking = slices.Compact(d.Lacking)
 }
 
 // keepDisturbed writes the change's own record.

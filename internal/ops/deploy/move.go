@@ -27,14 +27,14 @@ import (
 //  4. The old machine stops it, and keeps the store until HostChange.finish.
 
 // move makes one round of moves, and returns the network as it then is.
-func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ shareWriter, err error) {
+func (c *HostChange) move(ctx context.Context, w shareWriter, round, toCome []Move) (_ shareWriter, err error) {
 	moving, neighbours := movers(round), []message.Addr(nil)
 	for _, m := range round {
 		if err := c.checkLoss(ctx, w, m); err != nil {
 			return w, err
 		}
-		if !c.answers(m.From) || c.checkWorks(ctx, w, m.Who, nil) != nil {
-			continue // it is out already, and its neighbours may be waiting for this very move
+		if c.isOut(ctx, w, m.Who) {
+			continue
 		}
 		for _, i := range w.apartFrom(m.Who) {
 			if who := (message.Addr{Role: m.Who.Role, Index: i}); c.answers(w.HostOf(who)) {
@@ -61,8 +61,19 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round []Move) (_ s
 	if round[0].Who.Role != message.Storage {
 		c.serving.judgeAt = time.Now().Add(cutShows)
 	}
+	if slices.ContainsFunc(toCome, c.revives) { // catching up may need that node, so it is left to HostChange.finish
+		return w, c.await(ctx, func() (stuck, _ error) {
+			if err := c.checkArrived(ctx, w, moving, replaced); !catchingUp(err) {
+				return err, nil
+			}
+			return nil, nil
+		})
+	}
 	return w, c.awaitCopies(ctx, w, moving, replaced...)
 }
+
+// revives reports whether a move takes a storage node off a machine that does not answer.
+func (c *HostChange) revives(m Move) bool { return m.Who.Role == message.Storage && !c.answers(m.From) }
 
 const lossAdvice = "Bring a machine back, or give --force to go on without the store, and lose whatever it alone has"
 
@@ -182,21 +193,49 @@ func (c *HostChange) cutOver(ctx context.Context, w shareWriter, round []Move) (
 
 // awaitCopies waits until each control process is ready, and each storage node and
 // the logs that it holds have a copy on every machine that answers. The replaced incarnations do not count.
-func (c *HostChange) awaitCopies(ctx context.Context, w shareWriter, processes []message.Addr, replaced ...string) error {
-	const reportEvery = 10 * time.Second
-	for reported, began := time.Now(), time.Now(); ; {
-		// Copying may take any time, but a process that the change has disturbed must soon be at work.
-		idle := c.checkArrived(ctx, w, processes, replaced)
-		if idle != nil && time.Since(began) > cmp.Or(c.ArrivePatience, arrivePatience) {
-			return fmt.Errorf("%w\nThe change stops here and keeps the old stores. Check that the machines reach each other. Once they do, or the list is as it was, %w", idle, ErrUnfinished)
+func (c *HostChange) awaitCopies(ctx context.Context, w shareWriter, processes []message.Addr, replaced ...start) error {
+	logs := w.logsOf(processes)
+	return c.await(ctx, func() (stuck, busy error) {
+		if err := c.checkArrived(ctx, w, processes, replaced); err != nil {
+			return err, nil
 		}
-		err := cmp.Or(idle, errors.Join(c.checkControls(ctx, w, processes), c.checkCopies(ctx, w, processes, replaced)))
-		if err == nil {
+		if stuck, busy := c.checkControls(ctx, w, processes); stuck != nil || busy != nil {
+			return stuck, busy
+		}
+		if busy = c.checkCopies(ctx, w, logs, replaced); busy == nil {
+			return nil, nil
+		}
+		if err := c.checkHeard(ctx, w, c.holdersOf(w, logs...), nil); err != nil {
+			return fmt.Errorf("%w, so %w. If it cannot be repaired, switch its machine off", err, busy), nil
+		}
+		if errors.Is(busy, errUntold) {
+			return busy, nil
+		}
+		return nil, busy
+	})
+}
+
+// await waits until check finds nothing. What is busy, such as copying, may take any time. What is stuck must soon pass.
+func (c *HostChange) await(ctx context.Context, check func() (stuck, busy error)) error {
+	const reportEvery = 10 * time.Second
+	for reported, unstuck := time.Now(), time.Now(); ; {
+		stuck, busy := check()
+		if catchingUp(stuck) {
+			stuck, busy = nil, stuck
+		}
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case stuck == nil && busy == nil:
 			return nil
+		case stuck == nil:
+			unstuck = time.Now()
+		case time.Since(unstuck) > cmp.Or(c.ArrivePatience, arrivePatience):
+			return fmt.Errorf("%w\nThe change stops here and keeps the old stores. Check that the machines reach each other. Once they do, or the list is as it was, %w", stuck, ErrUnfinished)
 		}
 		if time.Since(reported) > reportEvery {
 			reported = time.Now()
-			c.Report("Waiting: %v", err)
+			c.Report("Waiting: %v. It is safe to interrupt, and to apply this or another list.", cmp.Or(stuck, busy))
 		}
 		select {
 		case <-ctx.Done():
@@ -206,21 +245,33 @@ func (c *HostChange) awaitCopies(ctx context.Context, w shareWriter, processes [
 	}
 }
 
-func (c *HostChange) checkControls(ctx context.Context, w shareWriter, processes []message.Addr) error {
+// checkControls reports a control process that is not ready. It is stuck if it does not answer, or lacks most of its nodes.
+func (c *HostChange) checkControls(ctx context.Context, w shareWriter, processes []message.Addr) (stuck, busy error) {
 	for _, who := range processes {
 		if who.Role != message.Control {
 			continue
 		}
-		one, err := client.New(client.Config{Servers: w.ControlURLs()[who.Index:][:1], CA: w.issuer.operator.Access.CA})
+		config, err := readControls(c.Dir, w.Plan)
 		if err != nil {
+			return err, nil
+		}
+		unready := callControl(ctx, config, w.Plan, who.Index, func(ctx context.Context, one *client.Client) error {
+			_, err := one.Do(ctx, http.MethodGet, "/readyz", nil)
 			return err
+		})
+		if unready == nil {
+			continue
 		}
-		_, err = one.Do(ctx, http.MethodGet, "/readyz", nil)
-		if one.Close(); err != nil {
-			return fmt.Errorf("%s is not ready: %w", who, err)
+		status, err := c.controlStatus(ctx, w.Directory, who.Index)
+		switch {
+		case err != nil:
+			return err, nil
+		case status.Linkless:
+			return fmt.Errorf("%s on %s cannot catch up while most storage nodes do not reach it. Start their machines, or replace them in the list", who, w.HostOf(who)), nil
 		}
+		return nil, fmt.Errorf("%s is not ready: %w", who, unready)
 	}
-	return nil
+	return nil, nil
 }
 
 // nodes asks the control center about storage nodes, wherever it now runs.

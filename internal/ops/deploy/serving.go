@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/client"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -28,8 +27,10 @@ const (
 
 // serving is what a change knows of the subregions that it must leave up.
 type serving struct {
-	wereUp    []int
-	disturbed Disturbed
+	// wereUp, down and missing tell how the command found the network.
+	wereUp, down []int
+	missing      []Link
+	disturbed    Disturbed
 	// judgeAt is when the last disturbance must have shown.
 	judgeAt time.Time
 }
@@ -60,15 +61,18 @@ func (c *HostChange) noteServing(ctx context.Context) error {
 	for s, nodes := range seen {
 		if slices.ContainsFunc(nodes, func(n api.Node) bool { return n.State == api.StateUp }) {
 			c.serving.wereUp = append(c.serving.wereUp, s)
+		} else if !heard(nodes) {
+			c.serving.down = append(c.serving.down, s)
 		}
 	}
+	c.serving.missing = c.missingLinks(ctx, d, c.serving.down)
 	return nil
 }
 
 // disturb must be called before some processes are moved or restarted. The machines have yet to be told.
 func (c *HostChange) disturb(w shareWriter, processes []message.Addr) error {
 	wereUp := slices.DeleteFunc(w.affectedBy(processes), func(s int) bool { return !slices.Contains(c.serving.wereUp, s) })
-	c.serving.disturbed.add(Disturbed{Processes: processes, Subregions: wereUp})
+	c.serving.disturbed.add(Disturbed{Processes: processes, Subregions: wereUp, Lacking: c.serving.lackedBefore(processes)})
 	return c.keepDisturbed()
 }
 
@@ -116,7 +120,7 @@ func (c *HostChange) checkServing(ctx context.Context, w shareWriter, subregions
 	seen, failure := c.sightings(ctx, subregions)
 	for _, s := range subregions {
 		if len(seen[s]) == 0 {
-			return errors.Join(fmt.Errorf("no control process tells of subregion %d", s), failure)
+			return errors.Join(fmt.Errorf("%w of subregion %d", errUntold, s), failure)
 		}
 		if i := slices.IndexFunc(seen[s], func(n api.Node) bool { return n.State != api.StateUp }); i >= 0 {
 			return fmt.Errorf("storage %d on %s is %s: %s", s, w.HostOf(message.StorageAddr(s)), seen[s][i].State, seen[s][i].Reason)
@@ -125,45 +129,53 @@ func (c *HostChange) checkServing(ctx context.Context, w shareWriter, subregions
 	return nil
 }
 
-// checkArrived is checkWorks for those of some processes that the change has moved or restarted.
-func (c *HostChange) checkArrived(ctx context.Context, w shareWriter, processes []message.Addr, replaced []string) error {
+// checkArrived reports one of some processes that the change has moved or restarted, and that is not at work with all its links.
+func (c *HostChange) checkArrived(ctx context.Context, w shareWriter, processes []message.Addr, replaced []start) error {
 	for _, who := range processes {
-		// A control process has no links to show while storage is out, and --ignore-down is for that.
-		if slices.Contains(c.serving.disturbed.Processes, who) && (who.Role != message.Control || !c.IgnoreDown) {
-			if err := c.checkWorks(ctx, w, who, replaced); err != nil {
-				return err
+		if !slices.Contains(c.serving.disturbed.Processes, who) {
+			continue
+		}
+		var err error
+		switch {
+		case who.Role == message.Storage:
+			if err = c.checkHeard(ctx, w, []int{who.Index}, replaced); err == nil && !c.IgnoreDown {
+				err = c.checkReaches(ctx, w, who.Index)
 			}
+		case who.Role == message.Control && c.IgnoreDown:
+			_, err = c.controlStatus(ctx, w.Directory, who.Index)
+		case who.Role == message.Control:
+			err = c.checkReached(ctx, w, who.Index)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// checkWorks reports a storage node that the control center does not reach, or a control process that has few links of its own.
-func (c *HostChange) checkWorks(ctx context.Context, w shareWriter, who message.Addr, replaced []string) error {
-	switch who.Role {
-	case message.Control:
-		config, err := readControls(c.Dir, w.Plan)
-		if err != nil {
-			return err
-		}
-		return callControl(ctx, config, w.Plan, who.Index, func(ctx context.Context, one *client.Client) error {
-			status, err := one.Status(ctx, w.Plan.Owned(who.Index).First)
-			if err != nil {
-				return fmt.Errorf("%s on %s does not answer: %w", who, w.HostOf(who), err)
-			}
-			if status.Linkless {
-				return fmt.Errorf("most storage nodes do not reach %s on %s", who, w.HostOf(who))
-			}
-			return nil
-		})
-	case message.Storage:
-		seen, _ := c.sightings(ctx, []int{who.Index})
-		away := func(n api.Node) bool { return n.State == api.StateDown || slices.Contains(replaced, n.Incarnation) }
-		if nodes := seen[who.Index]; len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n api.Node) bool { return !away(n) }) {
-			return fmt.Errorf("%s on %s does not reach the control center", who, w.HostOf(who))
+// checkHeard reports a storage node that no replica hears.
+func (c *HostChange) checkHeard(ctx context.Context, w shareWriter, storage []int, replaced []start) error {
+	seen, _ := c.sightings(ctx, storage)
+	for _, s := range storage {
+		if len(seen[s]) > 0 && !heard(slices.DeleteFunc(seen[s], func(n api.Node) bool { return slices.Contains(replaced, startOf(n)) })) {
+			return fmt.Errorf("storage %d on %s does not reach the control center", s, w.HostOf(message.StorageAddr(s)))
 		}
 	}
 	return nil
+}
+
+// isOut reports whether a process is of so little use where it is that its neighbours may be waiting for it to move.
+func (c *HostChange) isOut(ctx context.Context, w shareWriter, who message.Addr) bool {
+	switch {
+	case !c.answers(w.HostOf(who)):
+		return true
+	case who.Role == message.Storage:
+		return c.checkHeard(ctx, w, []int{who.Index}, nil) != nil
+	case who.Role == message.Control:
+		status, err := c.controlStatus(ctx, w.Directory, who.Index)
+		return err != nil || status.Linkless || c.checkArrived(ctx, w, []message.Addr{who}, nil) != nil
+	}
+	return false
 }
 
 // forgetDisturbed is called once the change has nothing left to wait for.
