@@ -107,7 +107,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}
 	n.withdrawer = withdrawer{book: n.Revisions, office: &n.office, clock: &n.clock, startup: &n.startup,
 		saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
-	n.endings = endingDater{book: n.Revisions, signer: signer, clock: &n.clock, log: n.Log, seen: map[revision.ID]bool{}}
+	n.endings = endingDater{book: n.Revisions, signer: signer, clock: &n.clock, disk: n.Disk, office: &n.office, log: n.Log, seen: map[revision.ID]bool{}}
 	n.ledger.TellBranches(n.revoker.leadsTo)
 	for _, sub := range n.layout.subregions {
 		for _, h := range sub.holders {

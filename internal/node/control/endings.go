@@ -3,7 +3,11 @@ package control
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"time"
 
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -12,6 +16,8 @@ type endingDater struct {
 	book   *revision.Book
 	signer ed25519.PrivateKey
 	clock  *timekeeping
+	disk   disk.Disk
+	office *office
 	log    *slog.Logger
 
 	state *revision.State
@@ -25,6 +31,29 @@ type sighting struct {
 	ending revision.ID
 	moment
 	knew *revision.State
+	// earlier is how an earlier start would have dated it, or nil.
+	earlier *revision.Dating
+}
+
+// sightedPrefix, followed by an ending, has a dating of it by a clock that only the root's bore out.
+const sightedPrefix = "Ending/"
+
+// sightedWithin is how long the root's command may take to reach a process.
+const sightedWithin = time.Minute
+
+// sight keeps a restart from moving an ending later. Two clocks that agree are better evidence than the time of a later start.
+func (d *endingDater) sight(id revision.ID) sighting {
+	s, key := sighting{ending: id, moment: d.clock.moment(), knew: d.state}, append([]byte(sightedPrefix), id[:]...)
+	if saved := new(revision.Dating); codec.DecodeOwn(d.disk.Get(key), saved) == nil {
+		s.earlier = saved
+		return s
+	}
+	wall := d.clock.WallAt(s.now).Stamp()
+	if after := wall.UTC().Sub(d.state.SignedAt(id).UTC()); -2*clock.Tolerance <= after && after <= sightedWithin {
+		d.disk.Write(disk.Change{Key: key, Value: codec.Encode(d.state.DatingOf(id, wall))})
+		d.office.afterSync(func() {})
+	}
+	return s
 }
 
 func (d *endingDater) tick() {
@@ -32,14 +61,19 @@ func (d *endingDater) tick() {
 		d.state = state
 		for _, id := range state.UndatedEndings() {
 			if !d.seen[id] {
-				d.seen[id], d.waiting = true, append(d.waiting, sighting{id, d.clock.moment(), state})
+				d.seen[id], d.waiting = true, append(d.waiting, d.sight(id))
 			}
 		}
 	}
 	for len(d.waiting) > 0 && d.clock.MayDate(d.waiting[0].now) {
 		s := d.waiting[0]
 		d.waiting = d.waiting[1:]
-		if dating := s.knew.DatingOf(s.ending, d.clock.dateOf(s.moment).Stamp()); d.book.State().Needs(dating) {
+		dating := s.knew.DatingOf(s.ending, d.clock.dateOf(s.moment).Stamp())
+		// One that has been dated already may have been so by this very process, which then knew better.
+		if s.earlier != nil && !d.book.State().Dated(s.ending) {
+			dating.Until = min(dating.Until, s.earlier.Until)
+		}
+		if d.book.State().Needs(dating) {
 			if err := d.book.Revise(d.signer, nil, revision.Change{Dating: &dating}); err != nil {
 				d.log.Error("cannot date the end of a token", "err", err)
 			}
