@@ -33,8 +33,6 @@ def labelled(r: Run, kinds: list[str]) -> None:
             for i, kind in enumerate(kinds):
                 n = 3 * i + 1
                 wanted = ["complete", "gaps-explained"] if kind in HARMLESS else ["suspect"]
-                if turn and kind == "rewrite-log":
-                    wanted.append("unavailable")  # It never shows a new replica the history that it has disowned, so it never catches up.
 
                 def part() -> dict[str, str]:
                     return dict(r.read(c, "/v1/overview", kind="pressure", above=80, last="2m", subregions=n).get("subregions", [{}])[0])
