@@ -57,8 +57,9 @@ const (
 	failure
 )
 
-// dropEvents takes ordered samples. A remark is a failed measurement if one was due then. So is a failure that lies halfway
-// between two rows, since failures hide the step. Any other tells of an event, and the value before it stands.
+// dropEvents takes ordered samples. A remark is a failed measurement if one was due then, and none follows at once.
+// So is a failure that lies halfway between two rows, since failures hide the step.
+// Any other tells of an event, and the value before it stands.
 func dropEvents(samples []Sample) (kept []Sample) {
 	const latest = 3 // intervals, of which the shortest is the step
 	var all []time.Duration
@@ -73,7 +74,11 @@ func dropEvents(samples []Sample) (kept []Sample) {
 	}
 	step := median(all)
 	var intervals []time.Duration
+	next := 0 // the first sample from i on that is no remark
 	for i, s := range samples {
+		for next < i || next < len(samples) && samples[next].remark != noRemark {
+			next++
+		}
 		if len(kept) == 0 {
 			if s.remark == noRemark {
 				kept = append(kept, s)
@@ -82,7 +87,8 @@ func dropEvents(samples []Sample) (kept []Sample) {
 		}
 		since := s.Time.Sub(kept[len(kept)-1].Time)
 		halfway := s.remark == failure && i+1 < len(samples) && alike(since, samples[i+1].Time.Sub(s.Time))
-		if s.remark != noRemark && since < step-step/20 && !halfway {
+		follows := next < len(samples) && since+samples[next].Time.Sub(s.Time) <= max(since, step)+step/20
+		if s.remark != noRemark && (since < step-step/20 || follows) && !halfway {
 			continue
 		}
 		if kept = append(kept, s); since > 0 {
