@@ -10,4 +10,4 @@
 
 **Test.** `TestANodeThatKeepsFalteringHasAnAlarmUntilItStops`.
 
-**Not chosen.** To ration the excuse would accuse an honest node in a crash loop of misbehaviour. So a cheat can still have nine moments in ten minutes excused, each with the 20 s before it.
+**Not chosen.** To ration the excuse would accuse an honest node in a crash loop of misbehaviour. So a cheat can still have nine moments in ten minutes excused, each with the 20 s before it, and no alarm of any kind: `TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops`.

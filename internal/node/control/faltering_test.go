@@ -1,10 +1,15 @@
 package control
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 )
 
 // faltersEvery returns a heartbeat's watch, in which the primary has a mishap every so many seconds, and recovers at once.
@@ -44,4 +49,39 @@ func TestANodeThatKeepsFalteringHasAnAlarmUntilItStops(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An honest node that crashes now and then loses readings in just this way.
+func TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops(t *testing.T) {
+	// In three spells of three periods, the first sending of every alarming reading is lost.
+	attack := func(feign bool) (r *rig, drops, restarts int) {
+		r = newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{200}, 5) })
+		watch := r.faltersEvery(1, func(*rig) {})
+		for p := roster.Period(60); p < 120; p++ {
+			dropping := p%20 >= 10 && p%20 < 13
+			r.at(r.Plan.PeriodStart(p+1) - 1)
+			for _, id := range r.Plan.Members(2)[:200] {
+				rep := &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: 2, HasReading: true, Value: 500}}
+				if dropping && id%4 == 1 && roster.Period(id/4%3) == p%3 {
+					rep.Value, rep.Attempt = 900, 1
+					drops++
+				}
+				r.watcher.detector.Report(r.now(), 2, rep, nil, nil)
+			}
+			if dropping && feign {
+				r.primary.incarnation++
+				restarts++
+			}
+			watch(r.sub)
+		}
+		return r, drops, restarts
+	}
+	if r, drops, _ := attack(false); !r.stands(api.Misbehaviour) {
+		t.Fatalf("with no restart, %d drops raise %+v", drops, r.Episodes())
+	}
+	found := ""
+	if r, drops, restarts := attack(true); len(r.Episodes()) == 0 {
+		found = fmt.Sprintf("%d drops around %d restarts in ten minutes raise no alarm", drops, restarts)
+	}
+	known.Issue(t, found)
 }
