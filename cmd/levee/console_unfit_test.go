@@ -56,3 +56,24 @@ func TestConsoleLeavesAProcessThatLacksAShardOnlyForItsOwnReplica(t *testing.T) 
 	p.eval("window.twin = 0, window.state = 'up'")
 	p.see("#link", "from control 1")
 }
+
+func TestConsoleLeavesADeadProcessForOneThatIsUnfitOrSevered(t *testing.T) {
+	path := findBrowser(t)
+	t.Parallel()
+	for _, state := range []string{"not-ready", "up"} {
+		t.Run(state, func(t *testing.T) {
+			t.Parallel()
+			_, r := up(t, t.TempDir(), "testdata/stale.yaml")
+			p := signedIn(openPage(t, path), r, 0)
+			p.alter("v1/status", `(s) => s.control !== 1 ? s : Response.json(
+				{...s, controls: [s.controls[0], {...s.controls[1], state: '`+state+`', reason: 'it cannot reach shard 1'}]},
+				{headers: {'Levee-Degraded': 'true', 'Levee-Doubts': '8'}})`)
+			p.see("#link", "Live")
+			r.fault("kill control 0")
+			p.see("#link", "from control 1")
+			if state != "up" {
+				p.see("#unfit", "cannot reach shard 1")
+			}
+		})
+	}
+}

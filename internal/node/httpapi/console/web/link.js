@@ -94,12 +94,12 @@ async function statusOf(from) {
 /** @typedef {Status & {doubts?: number}} Doubted */
 /** @typedef {{found?: Doubted, from: string}} Unfit */
 
-/** Of processes that are all unfit, returns the one with the least doubts, and of equals the one in use. @param {Status} inUse @param {Unfit[]} others */
+/** Of processes that are all unfit or silent, returns the one that answered with the least doubts, and of equals the one in use. @param {Status | undefined} inUse @param {Unfit[]} others */
 function leastUnfit(inUse, others) {
-  /** @type {readonly [string, Doubted]} */
-  let best = [server, inUse];
+  /** @type {readonly [string, Doubted] | undefined} */
+  let best = inUse && [server, inUse];
   for (const { found, from } of others) {
-    if (found && (found.doubts ?? 0) < (best[1].doubts ?? 0) && ownEntry(found).state !== 'removed') best = [from, found];
+    if (found && (!best || (found.doubts ?? 0) < (best[1].doubts ?? 0)) && ownEntry(found).state !== 'removed') best = [from, found];
   }
   return best;
 }
@@ -119,7 +119,7 @@ async function statusOfAny() {
     if (error instanceof Problem && error.final) throw error;
     const others = (unfit ? rivalsOf(unfit) : controls).flatMap((c) => (c.url && c.control !== (unfit ?? status)?.control ? [c.url] : []));
     const [address, found] = await Promise.any(others.map(async (url) => /** @type {const} */ ([url, await statusOf(url)])))
-      .catch(({ errors }) => (unfit ? leastUnfit(unfit, errors) : Promise.reject(error)));
+      .catch(({ errors }) => leastUnfit(unfit, errors) ?? Promise.reject(error));
     if (address !== server) useServer(address);
     return found;
   }
