@@ -4,8 +4,10 @@
 
 **Cause.** Only a batch puts a period on the list of those to judge. A segment does not, or each new disk would judge 35 days again.
 
-**Fix.** Batches are not deleted while a period of their time is listed near their subregion, nor for 10 s after, in which its alarm reaches storage.
+**Fix.** A batch is not deleted while one of its readings' periods is listed, unless this process has judged all that the log held up to there.
 
-**Cost.** A deletion can wait up to ten minutes. The limit keeps a captured sensor that trickles old readings from stopping deletion.
+**Two tries held too much.** Putting off the whole deletion while any old period was listed failed 22 of 1,500 campaign seeds, for late sealing. Holding every batch of a listed period, also those long judged, failed 3.
+
+**Cost.** A backlog's originals stay for as long as its judging is put off, which is five minutes at a time.
 
 **Test.** `TestALateFloodIsJudgedThoughItIsSealedAndBothReplicasLoseTheirDisks`.

@@ -73,6 +73,7 @@ type sealState struct {
 	// lostAt is when a segment was last found to be lost.
 	lostAt   steady.Time
 	unlisted unlistedLoss
+	judged   judgedLog
 }
 
 // deletion is the oldest batches of a log, while they are checked against the segments. They
@@ -88,8 +89,6 @@ type deletion struct {
 	// arrivals is how many segments had been read when the check ended, or 0 until then. It rests on no
 	// later one. While late readings trickle in, every round adds some, and it would never see them all ripe.
 	arrivals uint64
-	// unjudgedFrom and unjudgedUntil are when it has had to wait for the danger monitor, or 0.
-	unjudgedFrom, unjudgedUntil steady.Time
 }
 
 func (d *deletion) full() bool {
@@ -107,6 +106,7 @@ func (s *sealer) work(owned []*subregion, agreed roster.Time) {
 	budget := sealingBytes
 	for range owned {
 		sub := owned[s.turn]
+		s.noteJudged(sub)
 		if due > sub.sealing.due {
 			s.beginRound(sub, due)
 		}
@@ -194,7 +194,9 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 			from = horizon.Floor.Of(tip.Incarnation)
 		}
 		floor, more := sub.data.SpentFrom(from, tip, budget-cost, func(b *signedlog.Batch) bool {
-			cost += len(b.Signed)
+			if cost += len(b.Signed); s.awaitsJudging(sub, b) {
+				return true
+			}
 			d.check.Ceiling = s.ceilingFor(sub, b)
 			need, interval := s.ledger.NeedOf(b, &d.check)
 			cost += decodingBytes * d.check.Decoded
@@ -231,9 +233,6 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 	if len(moved) == 0 {
 		return true
 	}
-	if s.awaitsJudging(sub, d) {
-		return false
-	}
 	sealed := s.plan.Start
 	d.arrivals = cmp.Or(d.arrivals, s.catalog.Arrivals())
 	for interval := range d.check.Relied {
@@ -249,19 +248,4 @@ func (s *sealer) delete(sub *subregion, d *deletion) bool {
 		s.authorise(sub, h)
 	}
 	return true
-}
-
-// awaitsJudging reports whether the batches may have readings that are yet to be judged for danger, or whose alarm is yet to reach storage.
-// Only a batch brings a reading to be judged at a process that starts again. The wait has a limit, since a captured sensor can keep sending old readings.
-func (s *sealer) awaitsJudging(sub *subregion, d *deletion) bool {
-	now := s.clock.Steady()
-	for near := range s.plan.LogsOf(roster.Span{First: sub.index, Last: sub.index}).All {
-		if s.layout.owned.Contains(near) && slices.ContainsFunc([]ledger.Docket{ledger.Arrived, ledger.Postponed}, func(docket ledger.Docket) bool {
-			_, _, listed := s.ledger.Listed(docket, near, 0, d.check.Due)
-			return listed
-		}) {
-			d.unjudgedFrom, d.unjudgedUntil = cmp.Or(d.unjudgedFrom, now), now
-		}
-	}
-	return d.unjudgedFrom != 0 && now.Sub(d.unjudgedUntil) < ripeAfter && now.Sub(d.unjudgedFrom) < 2*postponeAtMost
 }
