@@ -7,6 +7,7 @@
 **Fix.** When a standing name's rule changes, each other rule for that measure which cannot be ruled out stands too, unmet and no graver than before. It ends as any rule does.
 
 **A first try** did so only for rules that were new too, and no graver. A model tester of the fix closed the alarm all the same, with a rename in two edits, and with a graver rule.
+The next tester lowered it, by changing a warning in the same edit: the renamed rule became that warning's heir. A rule that stands unmet now counts only at the level that it has.
 
 **Cost.** After a change of rules, a held alarm can name a rule that has not been met.
 

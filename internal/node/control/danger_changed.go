@@ -30,10 +30,15 @@ func (o *dangerMonitor) endTakenAway(l evaluation, open *alarm.Episode, name str
 	}
 }
 
-// undecided reports whether a rule that does not stand may be met by the danger that a Raise has shown.
+// undecided reports whether a rule may be met by the danger that a Raise has shown, and does not yet stand as gravely as that would make it.
 func (o *dangerMonitor) undecided(l evaluation, r *danger.Rule, last *alarm.Event) bool {
-	if peak := last.Measure.Peak; peak != nil && peak.Kind != r.Kind || o.logOf(l.subregion).Standing(api.Danger, r.Name) != nil {
+	if peak := last.Measure.Peak; peak != nil && peak.Kind != r.Kind {
 		return false
+	}
+	if open := o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil {
+		if stands := open.LastRaise(r.Name); !stands.Measure.Unmet || stands.Level >= min(last.Level, levelOf(r)) {
+			return false
+		}
 	}
 	silent := o.silentFor(l, r)
 	return !l.clear || !r.RuledOut(o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present)), silent) ||

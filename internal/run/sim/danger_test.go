@@ -263,9 +263,11 @@ func TestAHeldAlarmKeepsItsLevelThroughSeveralEditsOfItsRules(t *testing.T) {
 	wet := api.Rule{Name: "flood", Threshold: api.Threshold{Kind: "moisture", Above: new(99.0), Count: 20}}
 	action, severe := rule("flood", api.LevelAction, 200), rule("severe", api.LevelAction, 200)
 	for name, edits := range map[string][][]api.Rule{
-		"a copy, and then a warning":    {{action}, {action, severe}, {rule("flood", api.LevelWarning, 200), severe}},
-		"a copy, and then another kind": {{action}, {action, severe}, {wet, severe}},
-		"a graver rule is left":         {{rule("flood", api.LevelWarning, 150)}, {wet, severe}, {wet, severe, rule("other", api.LevelWarning, 400)}},
+		"a copy, and then a warning":     {{action}, {action, severe}, {rule("flood", api.LevelWarning, 200), severe}},
+		"a copy, and then another kind":  {{action}, {action, severe}, {wet, severe}},
+		"a rename beside another change": {{action, rule("wet", api.LevelWarning, 150)}, {severe, rule("wet", api.LevelWarning, 155)}, {severe, rule("wet", api.LevelWarning, 155)}},
+		"a copy beside another change":   {{action, rule("wet", api.LevelWarning, 150)}, {action, severe, rule("wet", api.LevelWarning, 155)}, {rule("flood", api.LevelWarning, 200), severe}},
+		"a graver rule is left":          {{rule("flood", api.LevelWarning, 150)}, {wet, severe}, {wet, severe, rule("other", api.LevelWarning, 400)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := calmUntil(t, `
