@@ -35,15 +35,17 @@ type sighting struct {
 	earlier *revision.Dating
 }
 
-// sightedPrefix, followed by an ending, has a dating of it by a clock that only the root's bore out.
+// sightedPrefix, followed by an ending, has this process's dating of it: at first by a clock that only the root's bore out.
 const sightedPrefix = "Ending/"
+
+func sightedKey(ending revision.ID) []byte { return append([]byte(sightedPrefix), ending[:]...) }
 
 // sightedWithin is how long the root's command may take to reach a process.
 const sightedWithin = time.Minute
 
 // sight keeps a restart from moving an ending later. Two clocks that agree are better evidence than the time of a later start.
 func (d *endingDater) sight(id revision.ID) sighting {
-	s, key := sighting{ending: id, moment: d.clock.moment(), knew: d.state}, append([]byte(sightedPrefix), id[:]...)
+	s, key := sighting{ending: id, moment: d.clock.moment(), knew: d.state}, sightedKey(id)
 	if saved := new(revision.Dating); codec.DecodeOwn(d.disk.Get(key), saved) == nil {
 		s.earlier = saved
 		return s
@@ -69,10 +71,11 @@ func (d *endingDater) tick() {
 		s := d.waiting[0]
 		d.waiting = d.waiting[1:]
 		dating := s.knew.DatingOf(s.ending, d.clock.dateOf(s.moment).Stamp())
-		// One that has been dated already may have been so by this very process, which then knew better.
-		if s.earlier != nil && !d.book.State().Dated(s.ending) {
+		if s.earlier != nil {
 			dating.Until = min(dating.Until, s.earlier.Until)
 		}
+		// A later start must not go by the unchecked date once a checked one is known.
+		d.disk.Write(disk.Change{Key: sightedKey(s.ending), Value: codec.Encode(dating)})
 		if d.book.State().Needs(dating) {
 			if err := d.book.Revise(d.signer, nil, revision.Change{Dating: &dating}); err != nil {
 				d.log.Error("cannot date the end of a token", "err", err)

@@ -66,6 +66,9 @@ func TestARestartDoesNotMoveAnUndatedEndLater(t *testing.T) {
 	must(b.control(0).Revise(&api.Action{At: b.now.Stamp()}, revision.Change{RevokeToken: "dana", Undated: true}))
 	must(b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire, Subject: "after"}, dana, func() {}))
 	restart()
+	b.passRevisions(0, 1) // the twin dates it first, and too late
+	b.run(5 * time.Second)
+	b.passRevisions(1, 0)
 	b.heal()
 	b.run(20 * time.Second)
 	b.passRevisions(0, 1)
