@@ -101,8 +101,9 @@ type Server struct {
 	webhook          *webhook.Sender
 	webhookAddress   *webhookAddress
 	stalls           *stallDetector // nil until Serve
-	// life is a random id of this start of the process.
+	// life is a random id of this start of the process, and started its time.
 	life           uint64
+	started        roster.Time
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]
 	relayedActions relayedRecords[api.Action]
 	// granting is held while a token is added.
@@ -121,7 +122,7 @@ func New(o Options) (*Server, error) {
 	}
 	o.setDefaults()
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
-	s.life = rand.Uint64()
+	s.life, s.started = rand.Uint64(), s.Now()
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {

@@ -62,14 +62,19 @@ func (w *controlStates) unreached(plan *roster.Plan) string {
 }
 
 // severed returns the shards that process self cannot reach, while one of its replicas does, or cannot be asked.
-func (w *controlStates) severed(plan *roster.Plan, self int) (shards []int) {
+func (w *controlStates) severed(plan *roster.Plan, self int) []int {
+	return w.reachedByReplica(plan, self, true)
+}
+
+// reachedByReplica is severed, but counts a replica that cannot be asked only if unaskedMay is set.
+func (w *controlStates) reachedByReplica(plan *roster.Plan, self int, unaskedMay bool) (shards []int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for shard := range plan.Shards() {
 		since, unreached := w.unreachedSince(plan.ReplicasOf(shard))
 		mayReach := func(replica int) bool {
 			said := w.reaches[replica]
-			return w.states[replica].State == api.ControlIsDown ||
+			return unaskedMay && w.states[replica].State == api.ControlIsDown ||
 				w.states[replica].State == api.ControlUp && said.at.Sub(since) > noticesWithin && !slices.Contains(said.unreached, strconv.Itoa(shard))
 		}
 		if own := plan.Serves(self); unreached && shard != own && slices.ContainsFunc(plan.ReplicasOf(own), mayReach) {
@@ -107,25 +112,32 @@ func (s *Server) severance(a *api.Answer) api.Doubts {
 }
 
 // lacksShard reports whether an answer lacks parts that another replica may get.
-func (s *Server) lacksShard(a *api.Answer) bool {
+func (s *Server) lacksShard(a *api.Answer) bool { return s.lacksAny(a, s.severed) }
+
+func (s *Server) lacksAny(a *api.Answer, find func() (shards []int)) bool {
 	if a.Label != api.Unavailable {
 		return false
 	}
-	severed := s.severed()
+	shards := find()
 	return slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
-		return p.Label == api.Unavailable && slices.Contains(severed, s.Plan.ShardOf(p.Subregion))
+		return p.Label == api.Unavailable && slices.Contains(shards, s.Plan.ShardOf(p.Subregion))
 	})
 }
 
-// replicaRuns reports whether clients have another replica to turn to. One that is out of reach shows that it
-// runs by its alarm for this process, which comes by way of storage.
-func (s *Server) replicaRuns() bool {
-	states := s.peers.states.all()
-	if slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), func(c int) bool { return states[c].State == api.ControlUp }) {
-		return true
+// servedElsewhere returns the severed shards for which clients have another replica to turn to: one that runs, and has not said that it lacks them too.
+func (s *Server) servedElsewhere() []int {
+	if len(s.severed()) == 0 {
+		return nil
 	}
+	return s.peers.states.reachedByReplica(s.Plan, s.Index, s.missedByReplica())
+}
+
+// missedByReplica reports whether a replica that is out of reach shows that it runs, by its alarm for this process,
+// which comes by way of storage. An alarm from before this start shows nothing: it outlasts the replica that raised it.
+func (s *Server) missedByReplica() bool {
 	self := message.ControlAddr(s.Index).String()
 	return slices.ContainsFunc(s.Node.Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.ControlDown && e.Open() && slices.ContainsFunc(e.Standing, func(f alarm.Finding) bool { return f.Process == self })
+		return e.Kind == api.ControlDown && e.Open() && slices.ContainsFunc(e.Standing, func(f alarm.Finding) bool { return f.Process == self }) &&
+			slices.ContainsFunc(e.Events, func(v alarm.Event) bool { return v.Step == alarm.Raise && v.Process == self && v.At >= s.started })
 	})
 }
