@@ -6,6 +6,8 @@
 
 **Fix.** Rules have a rank: their date, or just after all the rules that their author knew if that is later. The highest counts. Stored rules have none, and keep their order before all new ones.
 
+A model tester of this fix closed a held alarm, since an alarm still named its rules by their number, and so missed the change. It now names them by their rank.
+
 **Cost.** One more field in a revision of the rules.
 
 **Test.** `TestTheRulesThatWereAppliedLastCountWhateverTheirNumbers`.

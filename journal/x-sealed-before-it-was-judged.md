@@ -8,6 +8,6 @@
 
 **Two tries held too much.** Putting off the whole deletion while any old period was listed failed 22 of 1,500 campaign seeds, for late sealing. Holding every batch of a listed period, also those long judged, failed 3.
 
-**Cost.** A backlog's originals stay for as long as its judging is put off, which is five minutes at a time.
+**Cost.** A backlog's originals stay for as long as its judging is put off, which is five minutes at a time. Campaign seeds 9700072, 9700582 and 9701352 still fail for that: their first originals are there after nine minutes. No answer is wrong in them, and a missed flood is worse.
 
 **Test.** `TestALateFloodIsJudgedThoughItIsSealedAndBothReplicasLoseTheirDisks`.

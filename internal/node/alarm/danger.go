@@ -18,7 +18,7 @@ type Measure struct {
 	Hold Hold      `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring roster.Span
-	// Rules is the revision of those that it was judged by, or 0 for the scenario's.
+	// Rules is the revision.Rules.Edition of those that it was judged by, or 0 for the scenario's.
 	Rules uint64 `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`

@@ -273,8 +273,9 @@ func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
 	last, level := open.LastRaise(r.Name), levelOf(r)
 	if last.Level != level {
-		// The rule itself has changed. An heir that has not is no graver for some other change.
-		return last.Measure.Rules < o.rules.read() && (!last.Measure.Unmet || last.Level > level || o.changedFrom(l, last, r) != nil)
+		// The rule itself has changed. An heir that stands below its level becomes graver only by being met.
+		old := o.changedFrom(l, last, r)
+		return last.Measure.Rules < o.rules.read() && (!last.Measure.Unmet || last.Level > level || old != nil && levelOf(old) < level)
 	}
 	// A record that is dated ahead holds nothing back.
 	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()

@@ -153,7 +153,7 @@ func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spe
 	for _, other := range o.spellsAway(s, r, spell, shown) {
 		during, km := alarm.Span{From: other.First, To: other.Last}, hull(o.places(s, r, other.Worst))
 		_, round := log.PlacesTold(levelOf(r), likeOf(r), during)
-		m := &alarm.Measure{Peak: r.Peak(o.plan, s, other.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
+		m := &alarm.Measure{Peak: r.Peak(o.plan, s, other.All), Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, other.Worst) + newAt(km), KM: km, Extent: alarm.DangerExtent(r.Level, m.Peak)}})
 	}

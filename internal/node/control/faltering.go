@@ -24,10 +24,16 @@ type faltering struct {
 	last roster.Time
 }
 
+// noteFaltering must be called wherever the subregion's health is judged, since that is what the detector is told.
+func (sub *subregion) noteFaltering() {
+	primary := sub.holders[0]
+	sub.faltering.pending = sub.faltering.pending || primary.node.faltered || primary.lagging || primary.lacksEarlierStarts()
+}
+
 // watchFaltering must be called for each owned subregion before the detector is told what has faltered.
 func (w *watcher) watchFaltering(sub *subregion) {
-	f, primary, now := &sub.faltering, sub.holders[0], w.clock.Now()
-	f.pending = f.pending || primary.node.faltered || primary.lagging || primary.lacksEarlierStarts()
+	f, now := &sub.faltering, w.clock.Now()
+	sub.noteFaltering()
 	if openOutage(sub) != nil || w.probes.isolated.Load() || !w.startup.settled() {
 		if f.pending {
 			f.last = now

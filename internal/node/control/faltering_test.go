@@ -19,9 +19,12 @@ func (r *rig) faltersEvery(seconds int, mishap func(*rig)) func(*subregion) {
 		if second++; second%seconds == 0 {
 			mishap(r)
 		}
+		lagged := sub.holders[0].lagging
 		r.status(2, message.Status{})
 		sub.audit.signedTo.Store(int64(r.now()))
+		sub.holders[0].lagging = lagged
 		r.watcher.watchNode(sub)
+		sub.holders[0].lagging = false
 		r.watcher.watchStuck(sub)
 		r.watcher.watchLosses()
 	}
@@ -30,10 +33,14 @@ func (r *rig) faltersEvery(seconds int, mishap func(*rig)) func(*subregion) {
 func TestANodeThatKeepsFalteringHasAnAlarmUntilItStops(t *testing.T) {
 	for name, mishap := range map[string]func(*rig){
 		"down":       func(r *rig) { r.links.markDown(r.primary) },
+		"lagging":    func(r *rig) { r.sub.holders[0].lagging = true },
 		"restarted":  func(r *rig) { r.primary.incarnation++ },
 		"in trouble": func(r *rig) { r.status(2, message.Status{Trouble: message.NoBackup}) },
 	} {
 		for _, every := range []int{1, 20, 60} {
+			if name == "lagging" && every == 1 {
+				continue // that is no moment's trouble, but lasting
+			}
 			r := newRig(t)
 			if got := r.until(api.NodeDown, true, r.faltersEvery(100, mishap)); got != -1 {
 				t.Fatalf("%s: now and then is an incident after %d s", name, got)

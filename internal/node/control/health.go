@@ -71,6 +71,7 @@ type watcher struct {
 
 // watchNode raises an alarm while a subregion's storage node is down or impaired.
 func (w *watcher) watchNode(sub *subregion) {
+	sub.noteFaltering()
 	now, facts := w.clock.Now(), w.assessor.sampledFacts(sub)
 	state := facts.Storage.State()
 	sub.health.observe(now, state == availability.Up)

@@ -155,7 +155,7 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 		then.present = spell.Last
 		o.raise(then, r) // it is recent enough to stand
 	}
-	m := &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Rules: e.applied.Revision, Stirring: roster.Span{First: s, Last: s}}
+	m := &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
 	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.ToldOf(r.Level, likeOf(r), during)
 	// An alarm that has stood throughout may be that of an earlier flood, whose end nobody saw.
 	anew := false

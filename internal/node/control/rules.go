@@ -26,6 +26,8 @@ type rulebook struct {
 type edition struct {
 	*danger.Book
 	applied api.Action
+	// number is what a Raise names it by.
+	number uint64
 }
 
 // follow takes the newest revisions. Whoever signed some rules has checked them, so ones
@@ -42,7 +44,7 @@ func (b *rulebook) follow() {
 		if next < len(b.editions) && b.editions[next].applied == applied {
 			next++
 		} else if book, err := danger.Read(b.plan, rules, roster.TimeOf(applied.At.UTC())); err == nil {
-			b.editions, next = append(b.editions[:next], edition{book, applied}), next+1
+			b.editions, next = append(b.editions[:next], edition{book, applied, rules.Edition(applied)}), next+1
 		} else {
 			b.unreadable = fmt.Sprintf("the rules of revision %d cannot be read, and are not in force: %v", applied.Revision, err)
 		}
@@ -52,17 +54,17 @@ func (b *rulebook) follow() {
 
 func (b *rulebook) current() *edition { return &b.editions[len(b.editions)-1] }
 
-// asOf returns the edition that was in force once a revision had been read.
+// asOf returns the edition that was in force once one had been read.
 func (b *rulebook) asOf(read uint64) *edition {
 	i := len(b.editions) - 1
-	for i > 0 && b.editions[i].applied.Revision > read {
+	for i > 0 && b.editions[i].number > read {
 		i--
 	}
 	return &b.editions[i]
 }
 
-// read returns the last revision of the rules that has been read, even if it is void.
-func (b *rulebook) read() uint64 { return b.state.LastRules.Revision }
+// read returns the number of the last edition that has been read, even if it is void.
+func (b *rulebook) read() uint64 { return b.state.RulesRead }
 
 // misdatedBy is how far an edition's date must be beyond a later one's, or the present, to have come from a wrong clock.
 const misdatedBy = time.Minute

@@ -27,6 +27,9 @@ func (s *State) RuleChanges() iter.Seq2[api.Action, *Rules] {
 	}
 }
 
+// Edition rises from each set of rules to the next. Every rank is above the numbers that earlier releases went by.
+func (r *Rules) Edition(applied api.Action) uint64 { return max(uint64(r.Rank), applied.Revision) }
+
 // ranked returns rules that are applied at a time, with their Rank.
 func (s *State) ranked(rules Rules, at api.Time) *Rules {
 	rules.Rank = at

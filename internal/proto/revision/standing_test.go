@@ -357,7 +357,10 @@ func TestTheRulesThatWereAppliedLastCountWhateverTheirNumbers(t *testing.T) {
 		}
 		stalled.do(minute+api.Time(others), nil, rules("old"))
 		twin.do(2*minute, nil, rules("new"))
-		twin.hear(stalled)
+		before := stalled.State().RulesRead
+		if twin.hear(stalled); twin.State().RulesRead <= before {
+			t.Errorf("the later rules are edition %d, after %d", twin.State().RulesRead, before)
+		}
 		tokens := []string{"t", "tt", "ttt"}[:others%4]
 		twin.require("new", tokens...)
 		twin.do(0, nil, rules("by a slow clock"))

@@ -267,7 +267,9 @@ func TestAHeldAlarmKeepsItsLevelThroughSeveralEditsOfItsRules(t *testing.T) {
 		"a copy, and then another kind":  {{action}, {action, severe}, {wet, severe}},
 		"a rename beside another change": {{action, rule("wet", api.LevelWarning, 150)}, {severe, rule("wet", api.LevelWarning, 155)}, {severe, rule("wet", api.LevelWarning, 155)}},
 		"a copy beside another change":   {{action, rule("wet", api.LevelWarning, 150)}, {action, severe, rule("wet", api.LevelWarning, 155)}, {rule("flood", api.LevelWarning, 200), severe}},
-		"a graver rule is left":          {{rule("flood", api.LevelWarning, 150)}, {wet, severe}, {wet, severe, rule("other", api.LevelWarning, 400)}},
+		"an heir is made stricter": {{rule("flood", api.LevelWarning, 150), rule("breach", api.LevelAction, 400)},
+			{rule("flood", api.LevelWarning, 155), rule("breach", api.LevelAction, 400)}, {rule("flood", api.LevelWarning, 155), rule("breach", api.LevelAction, 450)}},
+		"a graver rule is left": {{rule("flood", api.LevelWarning, 150)}, {wet, severe}, {wet, severe, rule("other", api.LevelWarning, 400)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := calmUntil(t, `
