@@ -135,6 +135,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A surviving machine that an earlier restore had added could not join](x-added-survivor-refused.md) | Fixed |
 | [A stretch's list showed only a part of an alarm](x-alarm-cut-at-a-shard.md) | Fixed |
 | [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
+| [A backup from an older copy on one machine was refused with the wrong advice](x-backup-from-an-older-copy-advice.md) | Fixed |
 | [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
 | [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
 | [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
@@ -143,16 +144,23 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed |
 | [A replica that woke carried out a change that had been overtaken](x-change-carried-out-on-waking.md) | Fixed |
 | [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
+| [A backup that claimed only at the heartbeat kept a neighbour `unavailable`](x-claim-timed-for-the-heartbeat.md) | Fixed |
 | [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed |
 | [Listing a backup's machines spoilt the backup](x-command-changes-a-backup.md) | Fixed |
 | [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
+| [The console repeated a refused action under the same id](x-console-keeps-a-refused-id.md) | Fixed |
 | [In a wide outage, the console stayed on a blind replica](x-console-stays-on-a-blind-replica.md) | Fixed |
+| [The console said "No contact" while an unfit process answered](x-console-stays-on-a-dead-process.md) | Fixed |
 | [The console's test could follow a living sensor, and wait for it to be silent](x-console-test-follows-a-living-sensor.md) | Fixed |
 | [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed in part |
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |
 | [Over a slow link the client kept a cut-off replica's reply](x-degraded-reply-over-a-slow-link.md) | Fixed |
+| [A band that the ledger had dropped kept a log from being sealed](x-dropped-band-stops-sealing.md) | Fixed |
 | [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
+| [Rules that a stalled replica had taken replaced later ones](x-earlier-rules-win-a-tie.md) | Fixed |
 | [A failed measurement in a logger file was no gap if a status stood beside it](x-empty-cell-beside-a-status.md) | Fixed |
+| [Every replica that was left gave 503, though none knew better](x-every-replica-sends-clients-on.md) | Fixed in part |
+| [A primary that feigned restarts dropped alarming readings with no alarm](x-feigned-restarts-mute-the-detector.md) | Fixed in part |
 | [A shard that could not tell the time kept its flood to itself](x-flood-behind-an-unchecked-clock.md) | Fixed |
 | [The console gave a followed sensor's old state as its present one](x-followed-sensor-shown-as-present.md) | Fixed |
 | [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
@@ -166,6 +174,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
 | [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
 | [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
+| [A lock was still held after it had been closed](x-lock-held-by-a-child.md) | Fixed |
 | [A storage node did not start while its killed predecessor still had the lock](x-lock-of-a-dying-process.md) | Fixed |
 | [A logger's -9999.9 and 9999 were read as measurements](x-logger-codes.md) | Fixed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
@@ -174,6 +183,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The lost network's moves bound the restored one](x-lost-networks-moves.md) | Fixed |
 | [Five lost packets called a healthy node down](x-lost-probes-call-a-node-down.md) | Fixed |
 | [The webhook was not told that an alarm had eased](x-lowered-rule-untold.md) | Fixed |
+| [A replica was moved to a machine that part of storage could not reach](x-move-loses-a-link.md) | Fixed |
 | [A move to a machine that was cut off never ended, and could not be undone](x-move-to-a-cut-off-machine.md) | Fixed |
 | [`hosts apply` succeeded though the moved nodes could not serve](x-move-to-a-machine-that-cannot-serve.md) | Fixed |
 | [Empty replicas took a primary's new chain for a lost disk](x-new-chain-taken-for-a-wipe.md) | Fixed |
@@ -182,6 +192,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Old bands kept new gaps from their challenge](x-old-bands-starve-challenges.md) | Fixed |
 | [Four commands printed a cut-off replica's state as the present](x-old-settings-shown-as-present.md) | Fixed |
 | [An older copy of the authority listed too few nodes](x-older-copy-lists-too-few-nodes.md) | Fixed |
+| [One node's packet made every subregion `unavailable`](x-one-packet-releases-megabytes.md) | Fixed |
 | [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
 | [`--watch` left a label standing for 16 s](x-polling-watch.md) | Fixed |
@@ -190,14 +201,17 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
 | [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
 | [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
+| [Another instrument's `ERR` cut hours of gaps into a logger's record](x-remark-just-before-a-measurement.md) | Fixed |
 | [An alarm that late readings opened again was not told as `opened`](x-reopened-alarm-untold.md) | Fixed |
 | [A proof verified after its rows were reordered](x-reordered-proof.md) | Fixed |
 | [A repeated request covered what had come since](x-repeated-request.md) | Fixed |
 | [A repeated request brought a revoked token back](x-repeated-token-request.md) | Fixed |
 | [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
 | [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
+| [A restart moved a token's end later, and its thief kept a token](x-restart-moves-an-ending.md) | Fixed in part |
 | [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
-| [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed |
+| [A restored network could not be brought up on wholly new machines](x-restore-to-wholly-new-machines.md) | Fixed |
+| [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed in part |
 | [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
 | [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed in part |
 | [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |
@@ -208,11 +222,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A late flood that was sealed before it was judged raised no alarm](x-sealed-before-it-was-judged.md) | Fixed |
 | [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
 | [`sensors revoke` did not say which control processes lacked the order](x-sensors-revoke-names-nobody.md) | Fixed |
+| [A replica that could not reach another shard sent clients away from its own flood](x-sent-away-from-its-own-flood.md) | Fixed |
 | [After a growth a series was unavailable where the same query was complete](x-series-after-a-growth.md) | Fixed |
 | [A clock that stood for just under 4 s gave `complete` for an old window](x-short-stop-old-window.md) | Fixed |
 | [Nodes that had just been cut off raised a silence alarm](x-silence-after-the-last-reply.md) | Fixed |
 | [A node that was only cut off raised a silence alarm with nobody dead](x-silence-behind-a-cut-off-node.md) | Fixed |
 | [After a slow boot, a primary never took its readings from a neighbour's log](x-slow-boot-adopts-nothing.md) | Fixed |
+| [A long query across a shard's border was 100 times slower, and starved live watches](x-slow-query-across-a-border.md) | Fixed |
 | [A power cut left small files empty](x-small-files-unsynced.md) | Fixed |
 | [A stalled shard carried out actions that had been given up](x-stalled-shard-carries-out-actions.md) | Fixed |
 | [After a clock stepped back by 1.7 s, a live answer stayed `unavailable`](x-stream-after-a-small-step-back.md) | Fixed |

@@ -300,3 +300,18 @@ and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now
 | Campaign: it alters no segment's last copy | In seed 9510003, with two holders, one had lost its disk and both replicas theirs, in an outage that lasted until the campaign flipped a bit of the fourth copy. Nothing could repair that. With any other copy left it alters as before. Its second reader found that a replica which had been refilled did not count, and it now does |
 | The sealer's rig strikes the periods that wait to be judged | It runs no danger monitor, and a deletion now waits for that. Its tests and their times are unchanged |
 | The script that first showed [W2](w02-short-lists-look-whole.md) | **Wrong at its end**, says a second reader. It wants an unmarked list from a wiped replica whose twin died in the same outage, and the two may have confirmed something alone. Restarting the twin before the last look would hide the bug, so it is replaced by that together with a run in which both replicas are wiped. That fails with the bug put back, and passes without. `TestAHoldersReplyIsNoReadingOfItsRecords` is the same run |
+
+## Read by the testers of the later fixes
+
+Each was read by a model that had written neither the fix nor the test. Those that were found as strict or stricter are left out.
+
+| Test | Verdict |
+|---|---|
+| `TestRecordsAreInDoubtUntilTheyHaveBeenRead` | Weaker, since the rule for new disks hides the first bug. `TestAHoldersReplyIsNoReadingOfItsRecords` was added for that |
+| `TestEveryListOfACutOffReplicaSaysSo`, and the API tests' `eventually` | Slightly looser, on [a stalled machine](x-tests-on-a-stalled-machine.md) only |
+| The tests of a root's dates | Slightly looser: their set-up counts towards a bound of 1 s. One now revokes after the outage, not in it |
+| The console's move to a twin that reaches another shard | Slightly weaker: it is checked only for a process that is `up` |
+| Two tests of a node that speaks as a peer | The door now drops those messages first, so they no longer reach the checks behind it |
+| Campaign: the last copy | Slightly looser where a replica has kept its disk but lacks the segment |
+| Recorder: `locked_out` | A little too loose. It also excuses a reading that was logged before a revocation and acknowledged after it, and counts a revocation that was not confirmed |
+| Recorder: `cheats` accepted `unavailable` for `rewrite-log` | **Tightened** to the manual's `suspect` |

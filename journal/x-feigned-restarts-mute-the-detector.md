@@ -13,3 +13,4 @@
 **Not chosen.** To ration the excuse would accuse an honest node in a crash loop of misbehaviour. So a cheat can still have nine moments in ten minutes excused, each with the 20 s before it, and no alarm of any kind: `TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops`.
 
 **A model tester of the fix** lagged for a moment at just the look by which the detector goes, and not at the one that counts. Both looks now count.
+That tester also found that a lasting radio cut asked nobody once this alarm had been acknowledged, since the two had one level. It now has none: `TestALastingFaultAsksAgainUnderAnAlarmForFaltering`.

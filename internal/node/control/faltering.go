@@ -51,7 +51,8 @@ func (w *watcher) watchFaltering(sub *subregion) {
 	}
 	if len(f.counted) >= falterLimit {
 		sub.catchingUp.fitful = true
-		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: stuckCause(w.index), Extent: alarm.Extent{Level: levelImpaired},
+		// It has no level, since the subregion is available. So any lasting trouble asks again.
+		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: stuckCause(w.index),
 			Reason: fmt.Sprintf("Storage %d keeps failing for a moment: it has restarted, been out of reach or been in trouble at least %d times in ten minutes. "+
 				"Readings that are dropped in subregion %d meanwhile raise no alarm, so a captured node might do this on purpose.", sub.index, falterLimit, sub.index)})
 	}

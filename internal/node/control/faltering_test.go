@@ -92,3 +92,18 @@ func TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops(t *testing.T) {
 	}
 	known.Issue(t, found)
 }
+
+func TestALastingFaultAsksAgainUnderAnAlarmForFaltering(t *testing.T) {
+	r := newRig(t)
+	if r.until(api.NodeDown, true, r.faltersEvery(12, func(r *rig) { r.primary.incarnation++ })) == -1 {
+		t.Fatal("it never opens")
+	}
+	for range 30 {
+		r.after(heartbeat)
+		r.status(2, message.Status{Trouble: message.DiskStalled})
+		r.watcher.watchNode(r.sub)
+	}
+	if all := r.sub.alarms.Episodes(); len(all) != 1 || len(all[0].Asks) != 2 {
+		t.Errorf("the episodes are %+v", all)
+	}
+}

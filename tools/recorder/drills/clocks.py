@@ -186,3 +186,16 @@ def slow_boot(r: Run) -> None:
     r.sleep(130)
     wipe_controls(r)
     r.finish()
+
+
+@drill(scenario(subregions=5, sensors=60, flood="1-2"))
+def steps_back(r: Run) -> None:
+    """A control clock that is a little ahead is put right in two quick steps."""
+    r.at(45)
+    for control in ("control 0", "control 1"):
+        for offset in ("3200ms", "1600ms"):
+            r.fault(f"skew-clock {control} --offset {offset}")
+            r.sleep(0.8)
+        r.fault("heal " + control)
+        r.sleep(30)
+    r.finish()
