@@ -10,3 +10,5 @@ the first of the new chain before a reply had named that, or the last of the old
 **Cost.** None. A node that has lost its disk has started again, and lacks the chains of an earlier start.
 
 **Test.** `TestAChangeOfChainIsNotTakenForALostDisk`.
+
+**The fix was slow at first.** It hashed each chain for each batch, so a test with 300 starts took 270 s. Only a chain that the holder lacks is now looked at.

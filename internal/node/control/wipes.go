@@ -103,14 +103,18 @@ func (h *holder) seemsWiped() bool {
 	primary, claimed := h.sub.holders[0].node, h.data.Claimed()
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
 		chain := tip.Incarnation
+		// The excuses cost a hash each, and a log can have hundreds of chains.
+		if h.node == primary && h.sub.data.Includes(claimed, tip) || h.node != primary && claimed.Of(chain).Seq != 0 {
+			return false
+		}
 		excused := chain == primary.chain || chain.Follows(primary.chain) || h.sub.data.Former(chain)
 		if h.node == primary {
-			return !excused && !h.sub.data.Includes(claimed, tip) && !primary.chain.Follows(chain) && !slices.Contains(primary.left, chain)
+			return !excused && !primary.chain.Follows(chain) && !slices.Contains(primary.left, chain)
 		}
 		if primary.replied == 0 && !primary.down {
 			excused = excused || slices.ContainsFunc(claimed, func(left signedlog.Head) bool { return chain.Follows(left.Incarnation) })
 		}
-		return claimed.Of(chain).Seq == 0 && (len(claimed) == 0 || !excused)
+		return len(claimed) == 0 || !excused
 	})
 }
 
