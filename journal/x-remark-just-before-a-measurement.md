@@ -9,3 +9,5 @@
 **Cost.** If the instrument itself fails and a second try succeeds that soon, the value before may stand for that moment.
 
 **Test.** `TestARemarkJustBeforeTheMeasurementThatWasDueIsNoGap`.
+
+**A model tester of this fix** brought the gaps back with one extra row, which shortened the step. "At once" is now a twentieth of the time since the last row, if that is longer.

@@ -87,7 +87,7 @@ func dropEvents(samples []Sample) (kept []Sample) {
 		}
 		since := s.Time.Sub(kept[len(kept)-1].Time)
 		halfway := s.remark == failure && i+1 < len(samples) && alike(since, samples[i+1].Time.Sub(s.Time))
-		follows := next < len(samples) && since+samples[next].Time.Sub(s.Time) <= max(since, step)+step/20
+		follows := next < len(samples) && since+samples[next].Time.Sub(s.Time) <= max(since, step)+max(since, step)/20
 		if s.remark != noRemark && (since < step-step/20 || follows) && !halfway {
 			continue
 		}

@@ -85,11 +85,12 @@ func TestARemarkJustBeforeTheMeasurementThatWasDueIsNoGap(t *testing.T) {
 	read := func(samples string) string { return "05-01 " + strings.ReplaceAll(samples, " ", " 05-01 ") }
 	const begun, before = "01:00,1,OK, 02:00,2,OK, 03:00,3,OK, ", "01:00=1 02:00=2 03:00=3 "
 	check(t, map[string]layout{
-		"another probe":     {Spec{}, day(begun + "03:59,,,ERR 04:00,4,OK, 04:59,,,ERR 05:00,5,OK,"), read(before + "04:00=4 05:00=5")},
-		"two of them":       {Spec{}, day(begun + "03:58,,,ERR 03:59,,,ERR 04:00,4,OK,"), read(before + "04:00=4")},
-		"a little late":     {Spec{}, day(begun + "03:58,,,ERR 04:02,4,OK,"), read(before + "04:02=4")},
-		"both are late":     {Spec{}, day(begun + "04:02,,,ERR 04:04,4,OK,"), read(before + "04:04=4")},
-		"its own row":       {Spec{}, day(begun + "04:00,,ERR, 04:02,4,OK,"), read(before + "04:00=NaN 04:02=4")},
-		"none follows soon": {Spec{}, day(begun + "04:00,,,ERR 04:10,4,OK,"), read(before + "04:00=NaN 04:10=4")},
+		"another probe":      {Spec{}, day(begun + "03:59,,,ERR 04:00,4,OK, 04:59,,,ERR 05:00,5,OK,"), read(before + "04:00=4 05:00=5")},
+		"after an extra row": {Spec{}, day(begun + "03:01,3,OK, 03:59,,,ERR 04:00,4,OK, 04:59,,,ERR 05:00,5,OK,"), read(before + "03:01=3 04:00=4 05:00=5")},
+		"two of them":        {Spec{}, day(begun + "03:58,,,ERR 03:59,,,ERR 04:00,4,OK,"), read(before + "04:00=4")},
+		"a little late":      {Spec{}, day(begun + "03:58,,,ERR 04:02,4,OK,"), read(before + "04:02=4")},
+		"both are late":      {Spec{}, day(begun + "04:02,,,ERR 04:04,4,OK,"), read(before + "04:04=4")},
+		"its own row":        {Spec{}, day(begun + "04:00,,ERR, 04:02,4,OK,"), read(before + "04:00=NaN 04:02=4")},
+		"none follows soon":  {Spec{}, day(begun + "04:00,,,ERR 04:10,4,OK,"), read(before + "04:00=NaN 04:10=4")},
 	})
 }
