@@ -11,3 +11,5 @@
 **What is left.** If the twin raises its alarm during a cut and then dies, the process cannot tell, and gives 503 with the right body until the cut heals or it restarts: `TestKnownIssueTheLastProcessGives503IfItsTwinMissedItBeforeItDied`.
 
 **Tests.** `TestNoClientIsSentOnToAReplicaThatLacksTheShardToo`, `TestAnAlarmFromBeforeItsStartSendsNoProxyOnFromTheLastProcess`.
+
+**A model tester of this fix** restarted a process behind the cut. It then gives 200 though its twin runs, as in 0.3.0: `TestKnownIssueAProcessThatRestartsBehindACutKeepsItsProxy`. The label is true. Not yet tried: to take any record that the twin has stored since the start as the sign that it runs.

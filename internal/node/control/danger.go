@@ -273,9 +273,7 @@ func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
 	last, level := open.LastRaise(r.Name), levelOf(r)
 	if last.Level != level {
-		// The rule itself has changed. An heir that stands below its level becomes graver only by being met.
-		old := o.changedFrom(l, last, r)
-		return last.Measure.Rules < o.rules.read() && (!last.Measure.Unmet || last.Level > level || old != nil && levelOf(old) < level)
+		return last.Measure.Rules < o.rules.read() && (last.Level > level || o.madeGraver(l, r, open)) // the rule itself has changed
 	}
 	// A record that is dated ahead holds nothing back.
 	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()

@@ -36,7 +36,7 @@ func (o *dangerMonitor) undecided(l evaluation, r *danger.Rule, last *alarm.Even
 		return false
 	}
 	if open := o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil {
-		if stands := open.LastRaise(r.Name); !stands.Measure.Unmet || stands.Level >= min(last.Level, levelOf(r)) {
+		if open.LastRaise(r.Name).Level >= min(last.Level, levelOf(r)) {
 			return false
 		}
 	}
@@ -74,6 +74,17 @@ func (o *dangerMonitor) changedFrom(l evaluation, last *alarm.Event, now *danger
 		return old
 	}
 	return nil
+}
+
+// madeGraver reports whether an edit has raised a standing rule's level, and the alarm has had a reading beyond its limit.
+// Otherwise a rule that stands below its level becomes graver only by being met.
+func (o *dangerMonitor) madeGraver(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
+	last, peak := open.LastRaise(r.Name), open.Peak()
+	if peak != nil && peak.Kind == r.Kind && (r.Above != nil && peak.Value <= *r.Above || r.Below != nil && peak.Value >= *r.Below) {
+		return false
+	}
+	old := o.changedFrom(l, last, r)
+	return !last.Measure.Unmet || old != nil && levelOf(old) < levelOf(r)
 }
 
 // heir repeats a Raise under another rule's name, and is no graver than either.

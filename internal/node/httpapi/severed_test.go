@@ -200,3 +200,16 @@ func TestAnAlarmFromBeforeItsStartSendsNoProxyOnFromTheLastProcess(t *testing.T)
 		t.Errorf("it gives %d, and says %+v of itself", got, own)
 	}
 }
+
+// Its twin runs and reaches the other shard, but raises no new alarm for a process that it already misses.
+func TestKnownIssueAProcessThatRestartsBehindACutKeepsItsProxy(t *testing.T) {
+	t.Parallel()
+	w, status := missedThenAlone(t)
+	w.servers[0].started = w.now() + 1
+	w.controls[1].SawControl(w.now(), 0, false)
+	found := ""
+	if status() == http.StatusOK {
+		found = "it gives 200 to a query that lacks the other shard, though its twin runs"
+	}
+	known.Issue(t, found)
+}

@@ -269,6 +269,10 @@ func TestAHeldAlarmKeepsItsLevelThroughSeveralEditsOfItsRules(t *testing.T) {
 		"a copy beside another change":   {{action, rule("wet", api.LevelWarning, 150)}, {action, severe, rule("wet", api.LevelWarning, 155)}, {rule("flood", api.LevelWarning, 200), severe}},
 		"an heir is made stricter": {{rule("flood", api.LevelWarning, 150), rule("breach", api.LevelAction, 400)},
 			{rule("flood", api.LevelWarning, 155), rule("breach", api.LevelAction, 400)}, {rule("flood", api.LevelWarning, 155), rule("breach", api.LevelAction, 450)}},
+		"a graver rule takes the name": {{rule("flood", api.LevelWarning, 150)}, {rule("wet", api.LevelWarning, 150), rule("flood", api.LevelAction, 400)},
+			{rule("wet", api.LevelWarning, 150), rule("flood", api.LevelAction, 400)}},
+		"an heir is made graver": {{rule("flood", api.LevelWarning, 150), rule("breach", api.LevelWarning, 400)},
+			{rule("flood", api.LevelWarning, 155), rule("breach", api.LevelWarning, 400)}, {rule("flood", api.LevelWarning, 155), rule("breach", api.LevelAction, 400)}},
 		"a graver rule is left": {{rule("flood", api.LevelWarning, 150)}, {wet, severe}, {wet, severe, rule("other", api.LevelWarning, 400)}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -284,6 +288,21 @@ faults: [{what: kill, who: sensor 61, at: 80s}]`)
 				t.Errorf("with nothing heard of the boil since it read 245 kPa: %+v", a)
 			}
 		})
+	}
+}
+
+func TestAnActionRuleThatTakesAWarningsNameInAnOutageLowersNothing(t *testing.T) {
+	s := calmUntil(t, `
+values: {spikes: [{sensor: 61, value: 245, at: 20s, for: 1h}]}
+faults: [{what: kill, who: sensor 61, at: 80s}, {what: kill, who: storage 1, at: 150s}]`)
+	boil := api.Threshold{Level: api.LevelAction, Above: new(200.0), Over: api.Duration(time.Minute)}
+	wet := api.Threshold{Above: new(150.0), Over: api.Duration(time.Minute)}
+	if err := errors.Join(s.RunUntil(t.Context(), 10*time.Second), s.ApplyRules([]api.Rule{{Name: "flood", Threshold: boil}, {Name: "wet", Threshold: wet}}),
+		s.RunUntil(t.Context(), 170*time.Second), s.ApplyRules([]api.Rule{{Name: "wet", Threshold: boil}})); err != nil {
+		t.Fatal(err)
+	}
+	if a := s.danger(5 * time.Minute); a.Closed != nil || a.Level != api.LevelAction {
+		t.Errorf("with nothing heard of the boil since it read 245 kPa: %+v", a)
 	}
 }
 
