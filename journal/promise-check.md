@@ -81,8 +81,25 @@ All 50 drills ran together at d9b79596 with seed 5201, on a heavily loaded machi
 
 They ran again at b18990da with seed 5301: 889 faults and 208,322 answers. One failed: `flapping` broke P99, which is [fixed](x-gap-forgotten-at-a-break.md).
 
+Once more at fb85b96f, on a machine with a load of over 500, only 35 passed. Another model then starved its own clusters, and traced the breaches of P17, P31, P41, P100 and P103 to the checker's time limits. None was a wrong answer.
+
+## With a rule for every promise
+
+At a21f07da, with seed 6101, 49 of 50 drills passed. The one breach was [a bug](x-lists-by-a-fast-clock.md). A model that had written none of the code then added 27 drills, and rules for the 16 promises that had none. One of them found [another](x-new-chain-taken-for-a-wipe.md).
+
+All 77 ran at f907041b with seed 6301: 1,140 faults, 336,091 answers and 323,988 stream labels. There was no wrong `complete`, lost reading or missed flood. Seven failed:
+
+| Drill | Promise | Cause |
+|---|---|---|
+| known-sparse-cut | P4 | A known issue |
+| known-lone-replica | P18 | A known issue |
+| known-slow-boot, known-one-source | P27 | A known issue: changes are dated by a wrong source that the servers share |
+| known-orphaned-alarm, stolen | P55 | A known issue: the alarm of a replica that is wiped or rekeyed |
+| overlap | P18, P49 | Eight requests timed out, and a node was called down. Other checks overloaded the machine in just those minutes. Not traced further |
+
+`cheats` failed once before that, with seed 6201. It wants `suspect` for `hide` after both control disks are wiped, and the manual allows `unavailable` there. The drill is unchanged.
+
 ## What is still not checked
 
-- P19, P29, P30, P32, P33, P34, P39, P40, P53, P66, P81, P93 and P97 have no rule of their own. Most would show under another number. Nor is P98's stalled sealing checked.
 - P79 is checked from 2a44dd6 only, and P85 for scenarios but not logger files.
-- No drill sends the messages of a captured node that the simulated attackers do not send.
+- No drill has the attackers `contradict`, `digest-only` and `flood`, or sends the messages of a captured node that the simulated attackers do not send.
