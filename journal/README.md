@@ -196,6 +196,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
 | [`--watch` left a label standing for 16 s](x-polling-watch.md) | Fixed |
+| [A machine that was started just after a kill failed for its own port](x-port-of-a-dying-process.md) | Fixed |
 | [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
 | [A proof failed the full check if one shard was cut off while a reading was withheld in the next](x-proof-with-a-cut-off-shard.md) | Fixed |
 | [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |

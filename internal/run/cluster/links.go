@@ -68,7 +68,7 @@ func (p *Process) listen() (listener net.Listener, datagrams *net.UDPConn, err e
 			datagrams, err = transport.ListenBeside(listener)
 		}
 	case p.Spread():
-		listener, err = net.Listen("tcp", bindAddress(p.Address(p.Self)))
+		listener, err = listenOnceFree(bindAddress(p.Address(p.Self)))
 	case control:
 		listener, datagrams, err = transport.ListenOnLoopback()
 	default:
