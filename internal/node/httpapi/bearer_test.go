@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/transport"
@@ -219,5 +220,33 @@ func TestATokenThatIsRevokedWhileItsRequestWaitsForTheClockIsRefused(t *testing.
 	waiting.Store(true)
 	if server.ServeHTTP(reply, request); reply.Code != http.StatusUnauthorized {
 		t.Errorf("got %d", reply.Code)
+	}
+}
+
+func TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken(t *testing.T) {
+	for _, path := range []string{"/v1/settings", "/v1/webhook/secret", "/v1/revisions", "/v1/status"} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			// The network stands still, so no news comes unasked.
+			w := newWorld(t, 0)
+			for w.now().Sub(start) < time.Minute {
+				w.step(100 * time.Millisecond)
+			}
+			w.grantAt(0, "dana", "her-secret")
+			w.grantAt(0, "eve", "stolen")
+			if _, err := w.servers[0].revisionSync.with(t.Context(), 1); err != nil {
+				t.Fatal(err)
+			}
+			w.revokeAt(1, "eve")
+			w.servers[0].stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
+			for _, tc := range []struct {
+				token  string
+				status int
+			}{{"stolen", http.StatusUnauthorized}, {"her-secret", http.StatusOK}} {
+				if head, body := w.request("GET", path, tc.token, ""); head.StatusCode != tc.status {
+					t.Errorf("%s: %s: %.100s", tc.token, head.Status, body)
+				}
+			}
+		})
 	}
 }

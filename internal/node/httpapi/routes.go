@@ -161,6 +161,11 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if err := s.refuseOtherEra(c); err != nil {
 		return err
 	}
+	if r.needs > anyone && c.role > anyone {
+		if err := s.checkAfterAbsence(c); err != nil {
+			return err
+		}
+	}
 	switch {
 	case r.method != "" && c.Method != r.method && (c.Method != http.MethodHead || r.method != http.MethodGet):
 		c.header().Set("Allow", r.method)
@@ -187,11 +192,11 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if err := s.refuseOnWrongClock(c, r.path); err != nil {
 		return err
 	}
-	// After a pause, the wait for the clock is also when the revisions that were missed arrive.
+	s.markIfBehind(c, r)
+	// If the clock slept too, those waits are when the revisions that were missed arrive.
 	if err := s.checkAgain(c); err != nil {
 		return err
 	}
-	s.markIfBehind(c, r)
 	c.client = c.clientOf(r.path)
 	c.permit, err = s.gate.Enter(c.client)
 	if err != nil {

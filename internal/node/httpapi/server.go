@@ -101,6 +101,7 @@ type Server struct {
 	webhook          *webhook.Sender
 	webhookAddress   *webhookAddress
 	stalls           *stallDetector // nil until Serve
+	absences         absences
 	// life is a random id of this start of the process, and started its time.
 	life           uint64
 	started        roster.Time

@@ -23,6 +23,8 @@ const (
 type stallDetector struct {
 	mu           sync.Mutex
 	ran, resumed time.Time
+	// absences counts the stalls, and the suspensions of the machine, which only the wall clock shows.
+	absences uint64
 }
 
 func (w *stallDetector) run(ctx context.Context) {
@@ -38,8 +40,19 @@ func (w *stallDetector) draining(now time.Time) bool {
 	if !w.ran.IsZero() && now.Sub(w.ran) > stallAfter {
 		w.resumed = now
 	}
+	if !w.ran.IsZero() && max(now.Sub(w.ran), now.Round(0).Sub(w.ran)) > stallAfter {
+		w.absences++
+	}
 	w.ran = now
 	return now.Sub(w.resumed) < drainFor
+}
+
+// absent notes that the process runs, and returns how often it has not.
+func (w *stallDetector) absent(now time.Time) uint64 {
+	w.draining(now)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.absences
 }
 
 // refuseStale refuses an action that may have waited out a stall. One that

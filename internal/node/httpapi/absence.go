@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A token may be revoked while a process is paused. The requests that lay in its sockets
+// are the first things that it meets, before any news.
+
+// absences is how far the process has made up for the times that it did not run.
+type absences struct {
+	// asking is held while the others are asked, so that all waiting requests share one round.
+	asking sync.Mutex
+	madeUp atomic.Uint64
+}
+
+// checkAfterAbsence has a process that has not been running ask the others for their revisions, before it
+// takes a client's token. It asks once: one that reaches nobody goes on answering queries.
+func (s *Server) checkAfterAbsence(c *call) error {
+	if s.stalls == nil || c.role == operator && s.isPeer(c) {
+		return nil
+	}
+	absent := s.stalls.absent(time.Now())
+	if s.absences.madeUp.Load() < absent {
+		s.makeUpFor(absent)
+	}
+	return s.checkAgain(c)
+}
+
+func (s *Server) makeUpFor(absent uint64) {
+	s.absences.asking.Lock()
+	defer s.absences.asking.Unlock()
+	if s.absences.madeUp.Load() >= absent {
+		return
+	}
+	absent = s.stalls.absent(time.Now())
+	ctx, cancel := context.WithTimeout(context.Background(), s.verdictPatience())
+	defer cancel()
+	// To a process that has just woken, every other seems down.
+	s.hearOthers(ctx, func(int) bool { return true })
+	s.absences.madeUp.Store(absent)
+}
