@@ -6,6 +6,10 @@
 
 **Fix.** If its clock agrees with the date that the root gave, it saves a dating by that clock. A later start signs that one. At first it did so only if the ending had no dating yet, and the next tester had the twin date it too late. The saved one now gives way only to this process's own checked one.
 
-**Cost.** If both those clocks were slow alike and the process restarts before it is checked, the token's last actions are withdrawn, as in 0.3.0. Their alarms ask again. If the two clocks differ, a restart still moves the end.
+That still let a restart move the end if the two clocks differed, or the root's change arrived over a minute late. So it now saves both dates, unless another process has dated the ending already.
+A later start takes the later of them, since one may be slow. If that is after its own checked time, it came from a fast clock, and the other counts.
 
-**Test.** `TestARestartDoesNotMoveAnUndatedEndLater`.
+**Cost.** If both those clocks were wrong, one of them slow, and the process restarts before it is checked, the token's last actions may be withdrawn, as in 0.3.0. Their alarms ask again.
+A clock that is fast by less than the time until the restart makes the end late by that much. Nothing can tell that from the other clock being slow.
+
+**Test.** `TestARestartDoesNotMoveAnUndatedEndLater`, with each clock an hour off either way.

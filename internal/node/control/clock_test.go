@@ -31,11 +31,15 @@ func (s *skewed) Due() roster.Time                      { return 0 }
 
 // restartSkewed restarts control 1 on a disk, with its clock ahead.
 func (b *bench) restartSkewed(d *disk.Memory, by time.Duration) *skewed {
+	return b.startSkewed(1, d, by)
+}
+
+func (b *bench) startSkewed(control int, d *disk.Memory, by time.Duration) *skewed {
 	b.now = b.now.Add(by)
-	b.start(center(1), d)
+	b.start(center(control), d)
 	b.now = b.now.Add(-by)
-	s := &skewed{b.control(1), by}
-	b.nodes[center(1)] = s
+	s := &skewed{b.control(control), by}
+	b.nodes[center(control)] = s
 	d.OnSync = func(ticket uint64) { b.work = append(b.work, func() { d.Flush(ticket); s.Synced(b.now, ticket) }) }
 	return s
 }

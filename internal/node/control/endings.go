@@ -3,9 +3,8 @@ package control
 import (
 	"crypto/ed25519"
 	"log/slog"
-	"time"
 
-	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
@@ -32,29 +31,43 @@ type sighting struct {
 	moment
 	knew *revision.State
 	// earlier is how an earlier start would have dated it, or nil.
-	earlier *revision.Dating
+	earlier *sighted
 }
 
-// sightedPrefix, followed by an ending, has this process's dating of it: at first by a clock that only the root's bore out.
+// sighted is this process's dating of an ending. Until its clock is checked, that is the later of the dates by
+// its own clock and the root's, since a slow clock would withdraw what was confirmed.
+type sighted struct {
+	revision.Dating
+	// Otherwise is the other of those dates, or 0.
+	Otherwise api.Time
+}
+
+// until returns the end, given a checked time by which the ending had arrived. A date after that came from a fast clock.
+func (s *sighted) until(latest api.Time) api.Time {
+	if s.Until > latest && s.Otherwise != 0 {
+		return min(s.Otherwise, latest)
+	}
+	return min(s.Until, latest)
+}
+
+// sightedPrefix, followed by an ending, has a sighted.
 const sightedPrefix = "Ending/"
 
 func sightedKey(ending revision.ID) []byte { return append([]byte(sightedPrefix), ending[:]...) }
 
-// sightedWithin is how long the root's command may take to reach a process.
-const sightedWithin = time.Minute
-
-// sight keeps a restart from moving an ending later. Two clocks that agree are better evidence than the time of a later start.
+// sight keeps a restart from moving an ending later. One of two clocks is better evidence than the time of a later start.
 func (d *endingDater) sight(id revision.ID) sighting {
 	s, key := sighting{ending: id, moment: d.clock.moment(), knew: d.state}, sightedKey(id)
-	if saved := new(revision.Dating); codec.DecodeOwn(d.disk.Get(key), saved) == nil {
+	if saved := new(sighted); codec.DecodeOwn(d.disk.Get(key), saved) == nil {
 		s.earlier = saved
 		return s
 	}
-	wall := d.clock.WallAt(s.now).Stamp()
-	if after := wall.UTC().Sub(d.state.SignedAt(id).UTC()); -2*clock.Tolerance <= after && after <= sightedWithin {
-		d.disk.Write(disk.Change{Key: key, Value: codec.Encode(d.state.DatingOf(id, wall))})
-		d.office.afterSync(func() {})
+	if d.state.Dated(id) {
+		return s // it reached another process first
 	}
+	own, roots := d.state.DatingOf(id, d.clock.WallAt(s.now).Stamp()).Until, d.state.DatingOf(id, d.state.SignedAt(id)).Until
+	d.disk.Write(disk.Change{Key: key, Value: codec.Encode(sighted{revision.Dating{Ending: id, Until: max(own, roots)}, min(own, roots)})})
+	d.office.afterSync(func() {})
 	return s
 }
 
@@ -72,10 +85,10 @@ func (d *endingDater) tick() {
 		d.waiting = d.waiting[1:]
 		dating := s.knew.DatingOf(s.ending, d.clock.dateOf(s.moment).Stamp())
 		if s.earlier != nil {
-			dating.Until = min(dating.Until, s.earlier.Until)
+			dating.Until = s.earlier.until(dating.Until)
 		}
 		// A later start must not go by the unchecked date once a checked one is known.
-		d.disk.Write(disk.Change{Key: sightedKey(s.ending), Value: codec.Encode(dating)})
+		d.disk.Write(disk.Change{Key: sightedKey(s.ending), Value: codec.Encode(sighted{Dating: dating})})
 		if d.book.State().Needs(dating) {
 			if err := d.book.Revise(d.signer, nil, revision.Change{Dating: &dating}); err != nil {
 				d.log.Error("cannot date the end of a token", "err", err)

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -40,6 +41,16 @@ func TestAnEndThatNoCheckedClockDatedCountsFromItsArrival(t *testing.T) {
 }
 
 func TestARestartDoesNotMoveAnUndatedEndLater(t *testing.T) {
+	for _, offBy := range []struct{ root, control time.Duration }{{}, {root: -time.Hour}, {root: time.Hour}, {control: -time.Hour}, {control: time.Hour}} {
+		t.Run(fmt.Sprint(offBy), func(t *testing.T) {
+			t.Parallel()
+			restartAfterAnUndatedEnd(t, offBy.root, offBy.control)
+		})
+	}
+}
+
+// restartAfterAnUndatedEnd has the root's clock, and control 0's until its restart, off by so much.
+func restartAfterAnUndatedEnd(t *testing.T, root, control time.Duration) {
 	b := running(t)
 	must := func(err error) {
 		t.Helper()
@@ -47,25 +58,30 @@ func TestARestartDoesNotMoveAnUndatedEndLater(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	restart := func() {
-		known := b.control(0).Revisions.State().Signed()
-		b.start(center(0), b.afterPowerCut(center(0)))
-		must(b.control(0).Revisions.Add(known...))
+	first := b.control(0)
+	restart := func(offBy time.Duration) {
+		known, others := first.Revisions.State().Signed(), b.order
+		b.order = nil // it is cut off, and links to nobody
+		first = b.startSkewed(0, b.afterPowerCut(center(0)), offBy).Node
+		b.order = others
+		must(first.Revisions.Add(known...))
 	}
 	must(b.control(0).Revise(&api.Action{At: b.now.Stamp()}, revision.Change{AddToken: &revision.Token{Name: "dana"}}))
 	b.passRevisions(0, 1)
 	dana := new(b.control(1).Revisions.State().Tokens[revision.TokenHash{}].Bearer)
-	b.mute[21] = true
+	b.mute[21], b.mute[23] = true, true
 	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
 		if from == center(0) || to == center(0) {
 			return nil
 		}
 		return m
 	}
-	restart()
-	must(b.control(0).Revise(&api.Action{At: b.now.Stamp()}, revision.Change{RevokeToken: "dana", Undated: true}))
+	restart(control)
+	must(b.control(1).ActOnSensor(b.now, 23, api.Action{At: b.now.Stamp(), What: api.VerbRetire, Subject: "before"}, dana, func() {}))
+	must(first.Revise(&api.Action{At: b.now.Add(root).Stamp()}, revision.Change{RevokeToken: "dana", Undated: true}))
 	must(b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire, Subject: "after"}, dana, func() {}))
-	restart()
+	restart(0)
+	b.nodes[center(0)] = first
 	b.passRevisions(0, 1) // the twin dates it first, and too late
 	b.run(5 * time.Second)
 	b.passRevisions(1, 0)
@@ -73,7 +89,7 @@ func TestARestartDoesNotMoveAnUndatedEndLater(t *testing.T) {
 	b.run(20 * time.Second)
 	b.passRevisions(0, 1)
 	b.run(5 * time.Second)
-	if got := withdrawn(b.control(1).Actions()); len(got) != 1 {
+	if got := withdrawn(b.control(1).Actions()); len(got) != 1 || got[0] != "after" {
 		t.Errorf("it has withdrawn %q", got)
 	}
 }

@@ -54,6 +54,12 @@ func (s *State) DatingOf(ending ID, at api.Time) Dating {
 // SignedAt returns the date that the root's own clock gave one of the UndatedEndings.
 func (s *State) SignedAt(ending ID) api.Time { return s.standing[ending].action().At }
 
+// Dated reports whether some control process has dated an ending.
+func (s *State) Dated(ending ID) bool {
+	_, dated := s.datings[ending]
+	return dated
+}
+
 // Needs reports whether a dating would be the first for its ending, or clearly the earliest.
 func (s *State) Needs(d Dating) bool {
 	until, dated := s.datings[d.Ending]
