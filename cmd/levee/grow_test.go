@@ -65,3 +65,12 @@ func TestANetworkGrowsUnderLoadAndItsBackupRestores(t *testing.T) {
 	s.requireRows(before)
 	s.awaitComplete(0, 6)
 }
+
+func TestGrowthWarnsOfASubregionThatItsRadioCannotServe(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small)
+	r.awaitComplete()
+	if out := levee(t, 0, "grow", "--dir", r.dir, "--subregions", "5", "--sensors", "101"); !strings.Contains(out, "warning: subregion 4 has 101 sensors") {
+		t.Errorf("it said %s", out)
+	}
+}

@@ -114,6 +114,6 @@ Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 erro
 func printBackup(out io.Writer, verb string, c *backup.Contents, where string) {
 	fmt.Fprintf(out, "%s network %s as of %v in %s (%.1f MB).\n", verb, plain(c.Network), c.Began, where, float64(c.Bytes)/1e6)
 	if len(c.Unsure) > 0 {
-		fmt.Fprintf(out, "Subregions %v were unavailable then, or two control processes were out, so some of their readings may be gaps, and the latest actions and revisions may be missing.\n", c.Unsure)
+		fmt.Fprintf(out, "Subregions %v were unavailable then, or two control processes were out, not ready or on new disks, so some of their readings may be gaps, and the latest actions and revisions may be missing.\n", c.Unsure)
 	}
 }

@@ -67,6 +67,11 @@ give it again, 1 error, 2 usage.`,
 			if err != nil {
 				return a, nil, usageError(err)
 			}
+			if a.Growth != nil {
+				if warning := sc.DensityWarningOf(r.Plan.Subregions(), a.Growth.Sensors); warning != "" {
+					cmd.PrintErrln("warning:", warning)
+				}
+			}
 			action, err := amendmentAction(note, api.VerbGrow, r.Plan, next)
 			return a, action, err
 		})
