@@ -86,7 +86,7 @@ func (w *watcher) watchDanger(sub *subregion, turn int) {
 		return
 	}
 	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
-		clear:         w.startup.sees(sub) && w.assessor.condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
+		clear:         w.startup.sees(sub) && w.assessor.sampled(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
 		awake:         w.startup.awake(),
 		inStep:        w.clock.Verdict() == clock.InStep,
 		recordsUnread: slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.office.Credible() })}, turn)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -94,5 +95,25 @@ func TestADangerOnABorderDoesNotEndForMissingData(t *testing.T) {
 		if all := r.sub.alarms.Episodes(); len(all) != 1 || all[0].Open() != tc.open {
 			t.Errorf("%s: the episodes are %+v", name, all)
 		}
+	}
+}
+
+func TestAClaimTimedForTheHeartbeatPutsOffNoDangersEnd(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{floodRule("high", api.LevelWarning)} })
+	r.water(21)
+	r.look()
+	office := r.refuteOffice()
+	r.heldUpFor(5*time.Second, func(int) { r.holderSays(1, office) })
+	for i := range 10 {
+		r.water()
+		r.holderSays(1, office, madeUp(r.sub.data.Log, uint64(i+1)))
+		if got := r.assessor.condition(r.sub); got != availability.LogUnread {
+			t.Fatalf("an answer does not heed the claim: %v", got)
+		}
+		r.look()
+		r.holderSays(1, office)
+	}
+	if e := r.sub.alarms.Latest(api.Danger); e.Open() {
+		t.Errorf("long after the water, these stand: %+v", e.Standing)
 	}
 }
