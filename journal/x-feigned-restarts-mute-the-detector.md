@@ -14,3 +14,15 @@
 
 **A model tester of the fix** lagged for a moment at just the look by which the detector goes, and not at the one that counts. Both looks now count.
 That tester also found that a lasting radio cut asked nobody once this alarm had been acknowledged, since the two had one level. It now has none: `TestALastingFaultAsksAgainUnderAnAlarmForFaltering`.
+
+## Ten restarts in ten minutes did not always raise it
+
+**How it showed.** Restarts 3 s apart took 37 to raise the alarm, and a node that restarted together with most others never raised it. It was found by reading the fix against the manual.
+
+**Cause.** Moments within 10 s counted once, restarts too. The count began again whenever the process lacked most of its nodes.
+
+**Fix.** Each restart counts, whatever the view. An unclear view only leaves out the other trouble of that time, and keeps the count.
+
+**Cost.** A crash loop has its alarm sooner. Two restarts with no reply between them are still one.
+
+**Test.** `TestTheTenthRestartInTenMinutesOpensAnAlarm`.

@@ -12,14 +12,18 @@ import (
 
 // The detector holds no loss against a node that was in trouble at about that time. A captured one can
 // feign a moment's trouble at will, so falterLimit within stuckWithin are an incident, however short each is.
-// Those that are less than falterGap apart count once.
+// Each restart counts. Other trouble can show in several ways in turn, so it counts only falterGap after the last that did.
 const falterLimit, falterGap = 10, 10 * time.Second
 
 // faltering is the moments of a subregion's own node's trouble that no alarm has told of.
 type faltering struct {
 	// pending is set from the trouble until the node is well again.
 	pending bool
-	counted []roster.Time
+	// restarted is set if a restart has been counted for that trouble.
+	restarted bool
+	counted   []roster.Time
+	// restarts is how many of the node's have been dealt with.
+	restarts int
 	// last is when it last recovered.
 	last roster.Time
 }
@@ -34,23 +38,23 @@ func (sub *subregion) noteFaltering() {
 func (w *watcher) watchFaltering(sub *subregion) {
 	f, now := &sub.faltering, w.clock.Now()
 	sub.noteFaltering()
-	if openOutage(sub) != nil || w.probes.isolated.Load() || !w.startup.settled() {
-		if f.pending {
-			f.last = now
-		}
-		f.pending, f.counted = false, nil
-		return
-	}
-	if !f.pending || !sub.health.well {
-		return
-	}
-	f.pending, f.last = false, now
 	f.counted = slices.DeleteFunc(f.counted, func(at roster.Time) bool { return now.Sub(at) > stuckWithin })
-	if len(f.counted) == 0 || now.Sub(f.counted[len(f.counted)-1]) >= falterGap {
-		f.counted = append(f.counted, now)
+	for ; f.restarts < sub.holders[0].node.restarts; f.restarts++ {
+		f.counted, f.restarted = append(f.counted, now), true
+	}
+	// Without a clear view, any trouble but a restart may be this process's own.
+	told, unclear := openOutage(sub) != nil, w.probes.isolated.Load() || !w.startup.settled()
+	if f.pending && (sub.health.well || told || unclear) {
+		if !unclear && !f.restarted && (len(f.counted) == 0 || now.Sub(f.counted[len(f.counted)-1]) >= falterGap) {
+			f.counted = append(f.counted, now)
+		}
+		f.pending, f.restarted, f.last = false, false, now
+	}
+	if told {
+		f.counted = nil
 	}
 	if len(f.counted) >= falterLimit {
-		sub.catchingUp.fitful = true
+		sub.catchingUp.fitful, f.last = true, now
 		// It has no level, since the subregion is available. So any lasting trouble asks again.
 		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: stuckCause(w.index),
 			Reason: fmt.Sprintf("Storage %d keeps failing for a moment: it has restarted, been out of reach or been in trouble at least %d times in ten minutes. "+

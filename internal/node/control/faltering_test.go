@@ -107,3 +107,25 @@ func TestALastingFaultAsksAgainUnderAnAlarmForFaltering(t *testing.T) {
 		t.Errorf("the episodes are %+v", all)
 	}
 }
+
+func TestTheTenthRestartInTenMinutesOpensAnAlarm(t *testing.T) {
+	restart := func(r *rig) { r.primary.incarnation++ }
+	for name, mishap := range map[string]func(*rig){
+		"plainly": restart,
+		"after it was given up": func(r *rig) {
+			r.links.markDown(r.primary)
+			r.watcher.watchNode(r.sub)
+			r.watcher.watchLosses()
+			restart(r)
+		},
+		"with most of the other nodes": func(r *rig) { restart(r); r.startup.cutOffAt = r.now() },
+	} {
+		for _, every := range []int{1, 3, 9, 11, 66} {
+			r, restarts := newRig(t), 0
+			opened := r.until(api.NodeDown, true, r.faltersEvery(every, func(r *rig) { mishap(r); restarts++ }))
+			if opened == -1 || restarts != 10 {
+				t.Errorf("%s, every %d s: it opens after %d s and %d restarts", name, every, opened, restarts)
+			}
+		}
+	}
+}

@@ -119,6 +119,9 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 func (l *links) takeClaims(node *storageNode, s *message.Status, relayed bool) {
 	restarted := s.Whole && (s.Incarnation != node.incarnation || node.replied == 0)
 	if restarted {
+		if node.replied != 0 {
+			node.restarts++
+		}
 		node.incarnation, node.faltered, node.recount = s.Incarnation, true, nil
 		node.wasAway(node.replied)
 		for _, h := range node.holders {

@@ -50,6 +50,8 @@ type storageNode struct {
 	disconnected bool
 	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
 	faltered bool
+	// restarts counts the new starts that it has named, after the first.
+	restarts int
 
 	door door
 	// served rations the bytes that it may fetch.
