@@ -6,6 +6,14 @@
 
 **Fix.** No silence alarm ends while history is unread. One that is older than the history that is left does not end while a sensor near it owes slots and has never been heard.
 
-**Cost.** A sensor that never worked can hold open a silence alarm that is older than the retention, until it is retired.
-
 **Test.** `TestAReplicaThatNeverReadTheDrownedSensorsKeepsTheirAlarmOpen`.
+
+## A sensor that never worked held the alarm open
+
+**How it showed.** A cluster came back, and its alarm stayed open for good, because one sensor nearby had never been heard. That took an alarm older than the retention, or any lost segment of the subregion. It was found by reading the fix.
+
+**Fix.** The record that opens a silence alarm lists its bystanders: the sensors around that have never been heard, and those silent for over 40 minutes unless they make a cluster alone. They hold nothing open.
+
+**Cost.** One optional field in that record. An alarm that an earlier release opened, or that opened while history was unread, has no list, and is held until the sensor is retired.
+
+**Tests.** `TestASensorThatWasSilentLongBeforeHoldsNoSilenceAlarmOpen`, `TestOnlySensorsThatMakeNoClusterAreBystanders`.

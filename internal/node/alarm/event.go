@@ -117,6 +117,9 @@ type Event struct {
 	// Like is a peak of the measure and direction that a Recede is about.
 	Like *api.Peak `cbor:",omitempty"`
 
+	// Bystanders is set on the Raise that opens a silence. It has the sensors around that had been silent for too long to be of its cluster.
+	Bystanders []int `cbor:",omitempty"`
+
 	// Of is when the episode that an operator acts on was opened, and Shown is
 	// what it had asked by then. Without Shown, the action covers every earlier ask.
 	Of     roster.Time `cbor:",omitempty"`

@@ -88,33 +88,21 @@ func (w *watcher) watchSilence(sub *subregion) {
 	f.KM = lastHeardAt(state.lost)
 	if newly := w.newlyLost(sub, path); newly != nil {
 		f.Reason += fmt.Sprintf(" At least %d have fallen silent since operators were last asked, at km %v.", len(newly), new(lastHeardAt(newly)))
-		w.office.record(sub, record{Event: sub.alarms.RaiseAgain(date, f)}, nil)
+		w.recordSilence(sub, sub.alarms.RaiseAgain(date, f))
 		return
 	}
-	w.office.raise(sub, f)
+	w.recordSilence(sub, sub.alarms.Raise(date, f))
 }
 
-// mayHaveForgotten reports whether the sensors of an open alarm may only seem to be no cluster. A ledger that has
-// not read their last reports knows neither where nor when they fell silent, and lists each at its home.
-func (w *watcher) mayHaveForgotten(sub *subregion) bool {
-	open := sub.alarms.Standing(api.Silence, "")
-	if open == nil {
-		return false
+// recordSilence takes nil for nothing to record.
+func (w *watcher) recordSilence(sub *subregion, ev *alarm.Event) {
+	if ev == nil {
+		return
 	}
-	facts := w.assessor.facts(sub)
-	if facts.UnreadUntil != 0 {
-		return true
+	if sub.alarms.Standing(api.Silence, "") == nil && w.assessor.facts(sub).UnreadUntil == 0 {
+		ev.Bystanders = w.bystanders(sub, ev.At)
 	}
-	since := open.Opened.Add(-alarm.SilenceLooksBack)
-	if max(since, w.plan.Start) >= facts.Expired && len(w.assessor.history.catalog.Lost(sub.index)) == 0 {
-		return false
-	}
-	for home := range w.plan.Widen(roster.Span{First: sub.index, Last: sub.index}, w.plan.Reach+1).All {
-		if slices.ContainsFunc(w.ledger.SilentIn(home, open.Opened), func(s api.Sensor) bool { return s.LastHeard == nil }) {
-			return true
-		}
-	}
-	return false
+	w.office.record(sub, record{Event: ev}, nil)
 }
 
 // stayedClear reports whether the path has been clear for long enough that the living have been heard again.

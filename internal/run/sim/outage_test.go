@@ -109,6 +109,28 @@ faults: [{what: kill, who: subregion 1, share: 0.08, at: 25s, for: 275s}, {what:
 	}
 }
 
+// The network's history is shorter than a patch can take to form, as it is for any alarm that outlasts the retention.
+func TestASensorThatWasSilentLongBeforeHoldsNoSilenceAlarmOpen(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: calm
+layout: {subregions: 3, sensors: 70, length: 150}
+mobility: {min_speed: 0, max_speed: 0}
+protocol: {period: 10s, transmit_budget: 0.3, retention: 70s}
+queries: {rate: 0, watch: 0, census: 0}
+faults: [{what: kill, who: sensor 3, at: 0s}, {what: kill, who: subregion 1, share: 0.08, at: 25s, for: 275s}, {what: wipe, who: control 1, at: 180s, for: 1s}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := tellWith(t, sc, sim.Options{})
+	if alarms := s.alarmsAt(290*time.Second, api.Silence); len(alarms) != 1 || alarms[0].Closed != nil {
+		t.Errorf("while the cluster is dead: %+v", alarms)
+	}
+	if alarms := s.alarmsAt(7*time.Minute, api.Silence); len(alarms) != 1 || alarms[0].Closed == nil {
+		t.Errorf("once it is back: %+v", alarms)
+	}
+}
+
 func TestARestartedNodesAlarmDoesNotBlameTheRadio(t *testing.T) {
 	t.Parallel()
 	// It hears no sensor for a few seconds after its start.
