@@ -20,6 +20,8 @@ type Measure struct {
 	Stirring roster.Span
 	// Rules is the revision.Rules.Edition of those that it was judged by, or 0 for the scenario's.
 	Rules uint64 `cbor:",omitempty"`
+	// Leaders lets growth show below the Peak. Earlier releases recorded none.
+	Leaders Leaders `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`
 }

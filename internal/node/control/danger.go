@@ -200,7 +200,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	delete(o.calmSince, key)
 	o.watchLapse(l, r, open, met)
 	if met && !l.checking {
-		if news, _ := o.newsOf(l, r, open); news || open.Lapsed(r.Name) {
+		if news, _ := o.newsOf(l, r, open); news || open.Lapsed(r.Name) || o.growthOf(l, r, open) != nil {
 			o.raise(l, r)
 			return
 		}
@@ -284,9 +284,15 @@ func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Epi
 		level == open.DangerLevel() && since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest)
 }
 
-// peak looks back far enough to find a reading that has arrived late.
+// recentFor is far enough back to find a reading that has arrived late, and to show a trend.
+func recentFor(r *danger.Rule) time.Duration { return max(r.Window(), danger.TrendWindow) }
+
+func (o *dangerMonitor) recent(l evaluation, r *danger.Rule) []danger.Reading {
+	return o.read(l.subregion, r, recentFor(r), l.present)
+}
+
 func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
-	return r.Peak(o.plan, l.subregion, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
+	return r.Peak(o.plan, l.subregion, o.recent(l, r))
 }
 
 // finding also returns the places of which its KM is made up.
@@ -296,7 +302,7 @@ func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) (alarm.Finding, []
 	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: hull(places)}, places
 }
 
-// raise records a rule that is met. It asks for attention unless an open episode is showing that danger.
+// raise records a rule that is met. It asks for attention unless an open episode is showing that danger, at about that size.
 func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 	f, places := o.finding(l, r)
 	ev := o.raising(l, r, f, alarm.NotHeld)
@@ -306,6 +312,8 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 			if spread != (api.KMRange{}) {
 				ev.Reason, places = ev.Reason+newAt(spread), append(places, spread)
 			}
+		} else if g := o.growthOf(l, r, open); g != nil {
+			ev.Round, ev.Reason, ev.Measure.Leaders = open.NextRound(), ev.Reason+g.text(r), g.leaders
 		}
 	}
 	if len(places) > 1 {
@@ -316,7 +324,8 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 
 func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) *alarm.Event {
 	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
-	m.Rise = danger.RiseAt(o.plan, l.subregion, f.KM, o.read(l.subregion, r, max(r.Window(), danger.TrendWindow), l.present))
+	m.Rise = danger.RiseAt(o.plan, l.subregion, f.KM, o.recent(l, r))
+	m.Leaders = leadersOf(r, o.recent(l, r))
 	if m.Rise > 0 && r.Rise == nil {
 		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute at km %v.", m.Rise, api.Units[r.Kind], &f.KM)
 	}

@@ -146,14 +146,14 @@ func (o *dangerMonitor) followsCalm(s int, e *edition, r *danger.Rule, spell *da
 // tellSpread records each part of a backlog's spell in which the rule was met away from the places that were being shown.
 func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) {
 	s, log := l.subregion, o.logOf(l.subregion)
-	if l.present.Sub(spell.First) <= o.lateAfter()+o.plan.Period {
-		return // it was judged as it came
+	if o.judgedAsItCame(l, spell) {
+		return
 	}
 	shown, _ := log.PlacesTold(levelOf(r), likeOf(r), alarm.Span{From: spell.First, To: spell.Last})
 	for _, other := range o.spellsAway(s, r, spell, shown) {
 		during, km := alarm.Span{From: other.First, To: other.Last}, hull(o.places(s, r, other.Worst))
 		_, round := log.PlacesTold(levelOf(r), likeOf(r), during)
-		m := &alarm.Measure{Peak: r.Peak(o.plan, s, other.All), Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
+		m := o.measureOf(s, e, r, &other)
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, other.Worst) + newAt(km), KM: km, Extent: alarm.DangerExtent(r.Level, m.Peak)}})
 	}

@@ -57,7 +57,7 @@ func (o *dangerMonitor) watchRecession(l evaluation, r *danger.Rule, open *alarm
 // whereabouts returns the places in which some rule like one that is met is half met, and those of which too
 // little is heard to tell. It returns nil if the danger may be anywhere.
 func (o *dangerMonitor) whereabouts(l evaluation, r *danger.Rule, open *alarm.Episode) (places []api.KMRange) {
-	s, window := l.subregion, max(r.Window(), danger.TrendWindow)
+	s, window := l.subregion, recentFor(r)
 	for _, other := range rulesLike(o.rules.current(), s, r) {
 		switch heard := o.read(s, other, other.Window(), l.present); {
 		case !l.awake || other.Rise != nil && !open.Lapsed(other.Name) || slices.ContainsFunc(heard, isCarried):

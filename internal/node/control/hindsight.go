@@ -147,6 +147,14 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time,
 	return unsure
 }
 
+func (o *dangerMonitor) judgedAsItCame(l evaluation, spell *danger.Spell) bool {
+	return l.present.Sub(spell.First) <= o.lateAfter()+o.plan.Period
+}
+
+func (o *dangerMonitor) measureOf(s int, e *edition, r *danger.Rule, spell *danger.Spell) *alarm.Measure {
+	return &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Leaders: leadersOf(r, spell.All), Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
+}
+
 // tell records what a spell adds to the subregion's alarms. It reports whether readings that are still to come may show it to be a new danger.
 func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) (unsure bool) {
 	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
@@ -155,23 +163,23 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 		then.present = spell.Last
 		o.raise(then, r) // it is recent enough to stand
 	}
-	m := &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
+	m := o.measureOf(s, e, r, spell)
 	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.ToldOf(r.Level, likeOf(r), during)
 	// An alarm that has stood throughout may be that of an earlier flood, whose end nobody saw.
 	anew := false
 	if told != nil {
 		anew, unsure = o.followsCalm(s, e, r, spell)
 	}
-	switch known := told.Peak(); {
-	case told == nil || anew || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
+	switch known, grown := told.Peak(), o.growthIn(l, r, spell, told); {
+	case told == nil || anew || grown != nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
 		km := hull(o.places(s, r, spell.Worst))
 		shown, round := log.PlacesTold(levelOf(r), likeOf(r), during)
-		if len(shown) > 0 && !anew {
+		if len(shown) > 0 && !anew && grown == nil {
 			round = 0 // it asks only if it is graver
 		}
 		m.Rise = danger.RiseAt(o.plan, s, km, spell.Worst)
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
-			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst), KM: km, Extent: extent}})
+			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst) + grown.text(r), KM: km, Extent: extent}})
 	case m.Peak.Beats(known):
 		o.record(s, told[0].Amendment(l.date, m))
 	}
