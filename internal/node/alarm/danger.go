@@ -18,8 +18,10 @@ type Measure struct {
 	Hold Hold      `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring roster.Span
-	// Rules is the revision.Rules.Edition of those that it was judged by, or 0 for the scenario's.
+	// Rules is the highest revision.Rules.Edition that its writer had read, even of void ones, or 0 for the scenario's.
 	Rules uint64 `cbor:",omitempty"`
+	// Rule is the one that it was judged by. Earlier releases recorded none, and a late danger has none.
+	Rule *api.Threshold `cbor:",omitempty"`
 	// Leaders lets growth show below the Peak. Earlier releases recorded none.
 	Leaders Leaders `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.

@@ -51,6 +51,11 @@ func (e *Episode) ID() string { return e.idOf(e.Number) }
 // Open reports whether the episode still stands.
 func (e *Episode) Open() bool { return e.Closed == roster.Never }
 
+// Cleared reports whether an operator has closed it.
+func (e *Episode) Cleared() bool {
+	return slices.ContainsFunc(e.Events, func(ev Event) bool { return ev.Step == Clear && ev.At == e.Closed })
+}
+
 // Episodes replays one subregion's events.
 func Episodes(subregion int, events []Event) []Episode {
 	events = slices.SortedStableFunc(standing(events), func(a, b Event) int {

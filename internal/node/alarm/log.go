@@ -141,7 +141,7 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 // Recall has a process that has just started take a trouble that was cleared for one that it has raised itself.
 func (l *Log) Recall(now roster.Time, kind api.AlarmKind, cause string) {
 	key, last := trouble{kind, cause}, l.Latest(kind)
-	if l.said[key] == nil && last != nil && !last.Open() && slices.ContainsFunc(last.Events, func(ev Event) bool { return ev.Step == Clear && ev.At == last.Closed }) {
+	if l.said[key] == nil && last != nil && last.Cleared() {
 		l.said[key] = &reportedFinding{Finding: last.lastSaid(cause), at: now, wait: restateAfter}
 	}
 }

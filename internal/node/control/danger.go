@@ -106,6 +106,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	}
 	if !l.checking {
 		o.lookBack(l)
+		o.undoVoid(l, rules)
 	}
 	if last := log.Latest(api.Danger); last != nil {
 		for _, f := range last.Standing {
@@ -190,7 +191,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	defer o.watchQuiet(l, r, met)
 	last := open.LastRaise(r.Name)
 	silent := o.silentFor(l, r)
-	if !met && l.clear && o.ceased(l, r, last.KM, silent) {
+	if !met && l.clear && (o.ceased(l, r, last.KM, silent) || o.outlives(l, r, open)) {
 		o.end(l, open, r.Name)
 		if open = o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil {
 			o.watchLapse(l, r, open, false)
@@ -273,7 +274,8 @@ func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
 	last, level := open.LastRaise(r.Name), levelOf(r)
 	if last.Level != level {
-		return last.Measure.Rules < o.rules.read() && (last.Level > level || o.madeGraver(l, r, open)) // the rule itself has changed
+		old := o.changedFrom(l, last, r)
+		return old != nil && (last.Level > level || levelOf(old) < level && passed(r, open.Events))
 	}
 	// A record that is dated ahead holds nothing back.
 	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()
@@ -323,7 +325,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 }
 
 func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) *alarm.Event {
-	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
+	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Rule: new(r.Threshold), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
 	m.Rise = danger.RiseAt(o.plan, l.subregion, f.KM, o.recent(l, r))
 	m.Leaders = leadersOf(r, o.recent(l, r))
 	if m.Rise > 0 && r.Rise == nil {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -94,6 +95,16 @@ func TestAFloodThatGrowsByHalfAsksAgainWhateverAFewSensorsClaim(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueFourSensorsPutAFloodsGrowthOutOfReach(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{floodRule("high", api.LevelWarning)} })
+	r.flows(3, kPa{21: 100, 23: 3000, 25: 3000, 27: 3000, 29: 3000})
+	found := ""
+	if r.flows(20, kPa{21: 200}); r.dangerAsks() == 1 {
+		found = "from 100 to 200 kPa, it does not ask again"
+	}
+	known.Issue(t, found)
 }
 
 func TestWetSoilPutsNoPressureOutOfReach(t *testing.T) {

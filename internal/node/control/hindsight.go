@@ -38,6 +38,8 @@ type review struct {
 	ofArrived, ofPostponed pass
 	// waiting and postponed are since when those dockets have had old periods, or 0. arrived is when one last came.
 	waiting, postponed, arrived roster.Time
+	// voidFrom is the date of rules that have just turned out void, or 0.
+	voidFrom roster.Time
 }
 
 // pass goes through a docket from its oldest period to its newest, so that none starves the others.

@@ -20,8 +20,8 @@ import (
 var rootKey, _ = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 
 // newRevisedRig returns a process whose storage nodes keep revisions, and have yet to speak of them.
-func newRevisedRig(t *testing.T) *rig {
-	r := newRig(t)
+func newRevisedRig(t *testing.T, adjust ...func(*roster.Config)) *rig {
+	r := newRig(t, adjust...)
 	o := r.Options
 	o.Revisions = revision.NewBook(revision.Signers{Root: &rootKey.PublicKey, Authority: r.Authority.Key()})
 	r.open(o)

@@ -36,8 +36,12 @@ func (o *dangerMonitor) retry(l evaluation) {
 	for _, e := range editions {
 		now = append(now, e.applied)
 	}
-	listed := false
+	voidFrom, listed := roster.Time(0), false
+	if i := slices.IndexFunc(t.under, func(a api.Action) bool { return !slices.Contains(now, a) }); i >= 0 {
+		voidFrom = roster.TimeOf(t.under[i].At.UTC())
+	}
 	for l.subregion = range o.owned.All {
+		o.reviews[l.subregion-o.owned.First].voidFrom = voidFrom
 		var changed []api.Action
 		if known {
 			changed = slices.Concat(pastCommon(t.under, now), pastCommon(now, t.under))

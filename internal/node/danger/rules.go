@@ -53,6 +53,16 @@ type Rule struct {
 // Window returns how far back readings count.
 func (r *Rule) Window() time.Duration { return time.Duration(r.Over) }
 
+// Restore returns the rule that has a threshold which was recorded from one.
+func Restore(plan *roster.Plan, t api.Threshold) (*Rule, error) {
+	return newRule(plan, api.Rule{Threshold: t})
+}
+
+// Passes reports whether a peak is beyond the rule's limit. A rise has none, so any of its measure is.
+func (r *Rule) Passes(peak *api.Peak) bool {
+	return peak != nil && peak.Kind == r.Kind && r.beyond.Contains(roster.ValueOf(peak.Value))
+}
+
 func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {
 	r = &Rule{Rule: given, beyond: roster.AllValues, cells: cells}
 	r.Kind, r.Level = cmp.Or(strings.ToLower(r.Kind), roster.Pressure.String()), cmp.Or(api.Level(strings.ToLower(string(r.Level))), api.LevelWarning)

@@ -1,0 +1,268 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// sort is what a rule makes of a boil in which sensors 21 and 23 read 100 kPa, four times in each window.
+type sort int
+
+const (
+	noRule sort = iota
+	metWarning
+	metAction
+	// tooHigh is an action rule whose limit the boil has not passed. One silent slot may meet it.
+	tooHigh
+	// tooMany is an action rule that the boil's sensors alone cannot meet.
+	tooMany
+	wetSoil
+	sorts
+)
+
+func (s sort) String() string {
+	return [...]string{"none", "warning", "action", "too high", "too many", "wet soil"}[s]
+}
+
+func (s sort) rule(name string) api.Rule {
+	r := floodRule(name, api.LevelAction)
+	switch r.Count = 3; s {
+	case metWarning:
+		r.Level = api.LevelWarning
+	case tooHigh:
+		r.Above, r.Count = new(200.0), 1
+	case tooMany:
+		r.Count = 8
+	case wetSoil:
+		r.Kind = "moisture"
+	}
+	return r
+}
+
+// ruleSet is the rules under two names.
+type ruleSet [2]sort
+
+func (set ruleSet) rules() (rules []api.Rule) {
+	for i, s := range set {
+		if s != noRule {
+			rules = append(rules, s.rule("ab"[i:i+1]))
+		}
+	}
+	return rules
+}
+
+// gravest returns the level of the gravest that is of some sorts, or 0.
+func (set ruleSet) gravest(of ...sort) (level int) {
+	for _, s := range set {
+		if slices.Contains(of, s) {
+			level = max(level, map[bool]int{true: 1, false: 2}[s == metWarning])
+		}
+	}
+	return level
+}
+
+// everyRuleSet leaves out the empty one, which stands for the defaults.
+func everyRuleSet() (all []ruleSet) {
+	for i := sort(1); i < sorts*sorts; i++ {
+		all = append(all, ruleSet{i / sorts, i % sorts})
+	}
+	return all
+}
+
+// sight is what is known of the boil while the rules are edited.
+type sight struct {
+	values kPa
+	outage bool
+	// possible has the sorts of rule that it does not rule out.
+	possible []sort
+}
+
+var sights = map[string]sight{
+	"it is heard":          {values: kPa{21: 100, 23: 100}, possible: []sort{metWarning, metAction}},
+	"another sensor died":  {values: kPa{21: 100, 23: 100, 29: 0}, possible: []sort{metWarning, metAction, tooHigh}},
+	"its sensors drowned":  {values: kPa{21: 0, 23: 0}, possible: []sort{metWarning, metAction, tooHigh}},
+	"its storage node out": {outage: true, possible: []sort{metWarning, metAction, tooHigh, tooMany}},
+}
+
+// editing is one story of a boil under changing rules.
+type editing struct {
+	*rig
+	sight
+	story string
+	// least and most bound the level at which its alarm must stand.
+	least, most int
+}
+
+func newEditing(t *testing.T, first ruleSet, s sight) *editing {
+	e := &editing{rig: newRevisedRig(t, func(c *roster.Config) { c.Reach = 0 }), sight: s, story: fmt.Sprint(first), least: first.gravest(metWarning, metAction)}
+	e.most = first.gravest(metWarning, metAction, tooMany)
+	e.setRules(first.rules()...)
+	e.flows(3, kPa{21: 100, 23: 100})
+	e.pass(4)
+	return e
+}
+
+func (e *editing) pass(periods int) {
+	if !e.outage {
+		e.flows(periods, e.values)
+		return
+	}
+	for range periods {
+		e.primary.down = true
+		e.after(e.Plan.Period)
+		e.watcher.watchDanger(e.sub, 0)
+	}
+}
+
+func (e *editing) level() int {
+	if last := e.sub.alarms.Latest(api.Danger); last != nil {
+		return last.DangerLevel()
+	}
+	return 0
+}
+
+// settle gives the alarm time to end, and holds it to the rules that are now in force.
+func (e *editing) settle(how string, now ruleSet) {
+	e.t.Helper()
+	e.story += fmt.Sprint(", ", how, " ", now)
+	e.least, e.most = min(e.least, now.gravest(e.possible...)), max(e.most, now.gravest(metWarning, metAction, tooMany))
+	if e.values[21] != 0 {
+		e.least = max(e.least, now.gravest(metWarning, metAction))
+	}
+	for period := range 6 {
+		if e.pass(1); e.level() > e.most || e.level() < e.least {
+			e.t.Fatalf("%s: after %d periods the level is %d, not %d to %d", e.story, period+1, e.level(), e.least, e.most)
+		}
+	}
+}
+
+func (e *editing) edit(to ruleSet) {
+	e.t.Helper()
+	e.setRules(to.rules()...)
+	e.settle("then", to)
+}
+
+// steal has a stolen token apply some rules, which rank above any later ones. It returns what voids them.
+func (e *editing) steal(to ruleSet) (void func()) {
+	e.t.Helper()
+	elsewhere := revision.NewBook(e.Revisions.Signers)
+	if err := errors.Join(
+		elsewhere.Add(e.Revisions.State().Signed()...),
+		elsewhere.Revise(rootKey, nil, revision.Change{Rotate: []revision.Rotate{{Name: revision.OperatorToken, Generation: 1}}}),
+		e.Revise(&api.Action{At: e.now().Stamp()}, revision.Change{Rules: &revision.Rules{List: to.rules()}, By: &revision.Bearer{Name: revision.OperatorToken}}),
+	); err != nil {
+		e.t.Fatal(err)
+	}
+	e.settle("by a thief", to)
+	return func() {
+		if err := e.Revisions.Add(elsewhere.State().Signed()...); err != nil {
+			e.t.Fatal(err)
+		}
+	}
+}
+
+func (e *editing) editInVain(from, to ruleSet) {
+	e.t.Helper()
+	least := e.least
+	e.steal(to)()
+	e.least = least
+	e.settle("back to", from)
+}
+
+// reopen restarts the process, with its revisions.
+func (e *editing) reopen() {
+	now := e.now()
+	e.reader.checkpoint()
+	e.open(e.Options)
+	e.at(now)
+	e.story += ", a restart"
+}
+
+// recede has the water fall in sight of all. A sensor that died elsewhere stays dead.
+func (e *editing) recede() {
+	e.t.Helper()
+	calm := maps.Clone(e.values)
+	maps.DeleteFunc(calm, func(id roster.SensorID, _ float64) bool { return id != 29 })
+	e.primary.down = false
+	if e.flows(10, calm); e.level() != 0 {
+		e.t.Fatalf("%s: once the water has gone, these stand: %v", e.story, alarm.Incident{*e.sub.alarms.Latest(api.Danger)}.Alarm().Rules)
+	}
+}
+
+// The rule is the first comment of danger_changed.go.
+func TestEveryEditOfTheRulesKeepsADangerWithinItsBounds(t *testing.T) {
+	t.Parallel()
+	firsts := []ruleSet{{metWarning}, {metAction}, {metAction, metWarning}, {metWarning, tooHigh}}
+	for name, s := range sights {
+		for _, first := range firsts {
+			t.Run(fmt.Sprint(name, first), func(t *testing.T) {
+				t.Parallel()
+				for _, second := range everyRuleSet() {
+					e := newEditing(t, first, s)
+					e.setRules(second.rules()...)
+					e.reopen()
+					e.settle("under", second)
+					e.recede()
+
+					e = newEditing(t, first, s)
+					e.editInVain(first, second)
+					e.edit(ruleSet{second[1], second[0]})
+					e.recede()
+				}
+			})
+		}
+	}
+}
+
+func TestEveryPairOfEditsKeepsAHiddenDangerWithinItsBounds(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]ruleSet{"its sensors drowned": {metAction, metWarning}, "its storage node out": {metWarning, tooHigh}} {
+		for _, second := range everyRuleSet() {
+			t.Run(fmt.Sprint(name, first, second), func(t *testing.T) {
+				t.Parallel()
+				for _, third := range everyRuleSet() {
+					e := newEditing(t, first, sights[name])
+					e.edit(second)
+					e.edit(third)
+					e.recede()
+				}
+			})
+		}
+	}
+}
+
+func TestASecondBoilAsksThoughARenamedRuleHoldsTheAlarmOpen(t *testing.T) {
+	e := newEditing(t, ruleSet{metAction}, sights["its storage node out"])
+	e.setRules(metAction.rule("b"))
+	e.sight, e.primary.down = sights["its sensors drowned"], false
+	e.pass(10)
+	before := e.dangerAsks()
+	if e.flows(3, kPa{21: 0, 23: 0, 25: 100, 27: 100}); e.dangerAsks() != before+1 {
+		t.Errorf("it asks %d times", e.dangerAsks()-before)
+	}
+}
+
+func TestADangerThatIsBroughtBackIsHeldNoLongerThanBefore(t *testing.T) {
+	e := newEditing(t, ruleSet{metWarning}, sights["another sensor died"])
+	e.edit(ruleSet{tooHigh})
+	e.editInVain(ruleSet{tooHigh}, ruleSet{wetSoil})
+	e.recede()
+}
+
+func TestAnAlarmThatAnOperatorClearedStaysClosedWhenRulesTurnOutVoid(t *testing.T) {
+	e := newEditing(t, ruleSet{metAction}, sights["its sensors drowned"])
+	void := e.steal(ruleSet{metWarning})
+	e.sub.alarms.Add(*e.sub.alarms.Latest(api.Danger).Answer(e.now(), alarm.Clear, api.Action{}))
+	void()
+	if e.pass(2); e.level() != 0 {
+		t.Errorf("it is back at level %d", e.level())
+	}
+}

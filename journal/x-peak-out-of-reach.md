@@ -1,0 +1,16 @@
+# One sensor's huge value kept a growing flood from asking again
+
+**How it showed.** A sensor reported 3,000 kPa once, under a danger alarm. The flood then rose from 100 to 155 kPa, and the alarm never asked again, whether the readings came on time or late.
+A moisture alarm did the same to a lower pressure. It was found by reading the code, and shown in a test.
+
+**Cause.** Growth was measured against one number: the peak at the last ask, of whatever sensor and measure.
+
+**Fix.** Each record of a danger has its four highest sensors. The alarm asks again once any of those ranks is half as high again as at the last ask about that measure, and as the rule's limit.
+A backlog is held to the same, two minutes at a time.
+
+**Cost.** One optional field, of about 30 bytes. A boil through which sensors pass in turn can ask up to three more times. An alarm that an earlier release opened measures from its next record.
+
+**Tests.** `TestAFloodThatGrowsByHalfAsksAgainWhateverAFewSensorsClaim`, `TestWetSoilPutsNoPressureOutOfReach`.
+
+**Still open.** Four sensors of one subregion that all claim huge values hide growth as one did. The alarm still asks for a higher level or a new place.
+Any fixed number can be outbid, and each further rank costs an honest boil another ask, since a sensor that walks into it looks just like growth under a liar. `TestKnownIssueFourSensorsPutAFloodsGrowthOutOfReach` shows it.
