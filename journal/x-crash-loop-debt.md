@@ -28,6 +28,17 @@ Three neighbours with lives of 5 s had 1,497 readings without a receipt after ei
 **It also raised a false silence alarm**, in campaign seed 9510154, where one node restarts 26 times, 2 to 6 s apart. The node answered probes, so its subregion counted as within earshot while it logged nothing.
 With only those faults, 8 seeds gave 8 silence alarms just before this fix, and none just after it. One node that restarts every 0.7 or 1.5 s raised none in 4 seeds each.
 
-**Still open.** Three neighbours that restart about once a second log next to nothing, and a silence alarm opens for their living sensors. It says that they may only be unable to get through.
-I had a node that saves up call itself `impaired`, had that put its subregion out of earshot, and had a start's first resend flushed at once. With all three the alarm still opened, and at restarts 2.2 s apart too, so none was kept.
-To excuse every node that keeps restarting would let a captured one mute a real silence. `TestKnownIssueNeighboursThatRestartEverySecondRaiseASilenceAlarm` shows it.
+## Three neighbours that restarted every second raised a silence alarm
+
+**How it showed.** In simulation they log next to nothing, and a silence alarm opened for their living sensors: in 6 of 6 runs with restarts 0.7 or 1 s apart, and none of 15 with 1.5 to 6 s.
+
+**Cause.** They answer probes between restarts, so their subregions counted as within earshot.
+
+**Fix.** A node that has restarted four times in 10 s is out of earshot while a neighbour has too, or is down. That goes by the starts that the control center sees.
+One captured node cannot mute a silence that way, since its neighbours must fail with it. No silence alarm opened in 54 runs, with one to four nodes restarting 0.3 to 1.25 s apart.
+
+**Cost.** Sensors that drown behind such a loop alarm only after it, as behind two dead nodes. `node-down` is open from the tenth restart. The nodes still store little until the loop ends, and the sensors keep their readings meanwhile.
+
+**Tests.** `TestNeighboursThatRestartEverySecondRaiseNoSilenceAlarm`, `TestSensorsThatDrownInACrashLoopAlarm`.
+
+**Failed tries.** I had a node that saves up call itself `impaired`, had that put its subregion out of earshot, and had a start's first resend flushed at once. With all three the alarm still opened, and at restarts 2.2 s apart too, so none was kept.

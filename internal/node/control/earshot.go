@@ -22,6 +22,8 @@ const (
 	// Spells within earshot, however short, are as good as an unbroken one if they add up to brokenListening times as long.
 	// Otherwise a captured node could mute every silence around it, by failing for a moment in each minute.
 	brokenListening = 2
+	// A node that restarts so many times within loopWithin answers probes, but may log next to nothing.
+	loopRestarts, loopWithin = 4, 10 * time.Second
 )
 
 // earshot is when a subregion was last out of it.
@@ -67,7 +69,16 @@ func listens(r availability.Reason) bool {
 // withinEarshot reports whether a followed subregion is, as of the latest replies. Those say nothing of
 // later slots, and an overloaded process may wait for the next for longer than two short periods.
 func (w *watcher) withinEarshot(sub *subregion) bool {
-	return listens(w.assessor.sampled(sub)) && !sub.holders[0].debt.silentFor(w.clock.Steady(), w.replyLasts())
+	return listens(w.assessor.sampled(sub)) && !w.loopsUnaided(sub) && !sub.holders[0].debt.silentFor(w.clock.Steady(), w.replyLasts())
+}
+
+// loopsUnaided reports whether a subregion's node keeps restarting while a neighbour does too, or is down. Alone it
+// stays within earshot: its neighbours log what it does not, and a captured one could otherwise mute a silence.
+func (w *watcher) loopsUnaided(sub *subregion) bool {
+	loops := func(node *storageNode) bool {
+		return node.restarts >= loopRestarts && w.clock.Steady().Sub(node.restartedAt[node.restarts%loopRestarts]) <= loopWithin
+	}
+	return loops(sub.holders[0].node) && slices.ContainsFunc(sub.holders[1:], func(h *holder) bool { return h.node.down || loops(h.node) })
 }
 
 func (w *watcher) replyLasts() time.Duration { return max(steady.Lapse, w.plan.Lag) }
@@ -85,7 +96,7 @@ func (w *watcher) neighboursListen(sub *subregion) bool {
 // watchEarshot must be called once a heartbeat for each followed subregion.
 func (w *watcher) watchEarshot(sub *subregion) {
 	now, e := w.clock.Now(), &sub.earshot
-	if condition := w.assessor.sampled(sub); !listens(condition) && condition != availability.LogUnread {
+	if condition := w.assessor.sampled(sub); !listens(condition) && condition != availability.LogUnread || w.loopsUnaided(sub) {
 		e.deaf = now
 	}
 	switch {

@@ -120,6 +120,7 @@ func (l *links) takeClaims(node *storageNode, s *message.Status, relayed bool) {
 	restarted := s.Whole && (s.Incarnation != node.incarnation || node.replied == 0)
 	if restarted {
 		if node.replied != 0 {
+			node.restartedAt[node.restarts%loopRestarts] = l.clock.Steady()
 			node.restarts++
 		}
 		node.incarnation, node.faltered, node.recount = s.Incarnation, true, nil

@@ -50,8 +50,9 @@ type storageNode struct {
 	disconnected bool
 	// faltered is set if it has been down, restarted or in trouble since the detector last asked.
 	faltered bool
-	// restarts counts the new starts that it has named, after the first.
-	restarts int
+	// restarts counts the new starts that it has named, after the first. restartedAt has when it named the latest, in a ring.
+	restarts    int
+	restartedAt [loopRestarts]steady.Time
 
 	door door
 	// served rations the bytes that it may fetch.

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
-	"example.com/levee/internal/run/sim"
 )
 
 func TestANodeThatHasKeptRestartingIsAvailableSoonAfterItStops(t *testing.T) {
@@ -24,9 +22,13 @@ func TestANodeThatHasKeptRestartingIsAvailableSoonAfterItStops(t *testing.T) {
 
 // crashLoop returns the faults that keep restarting three neighbouring storage nodes.
 func crashLoop(restarts int, apart, from time.Duration) string {
+	return loopOf([]int{0, 1, 2}, restarts, apart, from)
+}
+
+func loopOf(nodes []int, restarts int, apart, from time.Duration) string {
 	faults := "faults:\n"
 	for i := range time.Duration(restarts) {
-		for node := range 3 {
+		for _, node := range nodes {
 			faults += fmt.Sprintf("- {what: restart, who: storage %d, at: %v}\n", node, from+i*apart)
 		}
 	}
@@ -45,22 +47,36 @@ func TestNeighboursThatKeepRestartingStillStoreMostReadings(t *testing.T) {
 	}
 }
 
-// The nodes answer between restarts, so their subregions count as within earshot, though they log next to nothing.
-func TestKnownIssueNeighboursThatRestartEverySecondRaiseASilenceAlarm(t *testing.T) {
+// The nodes answer between restarts, though they log next to nothing.
+func TestNeighboursThatRestartEverySecondRaiseNoSilenceAlarm(t *testing.T) {
 	t.Parallel()
 	const restarts, apart, from = 300, 700 * time.Millisecond, time.Minute
-	run, err := sim.New(small(t, crashLoop(restarts, apart, from)), sim.Options{})
-	if err != nil {
-		t.Fatal(err)
+	s := tell(t, crashLoop(restarts, apart, from))
+	if alarms := s.asking(from+restarts*apart, api.NodeDown); len(alarms) == 0 {
+		t.Error("nothing tells of the loop")
 	}
-	defer run.Close()
-	story{t, run}.expect(from+restarts*apart+15*time.Second, 1, api.Complete, api.GapsExplained)
-	found := ""
-	for _, v := range run.Result().Violations {
-		if v.Rule != "no silence alarm without silent sensors" {
-			t.Fatal(v)
-		}
-		found = v.Detail
+	s.expect(from+restarts*apart+15*time.Second, 1, api.Complete, api.GapsExplained)
+	if alarms := s.alarmsAt(from+restarts*apart+2*time.Minute, api.Silence); len(alarms) != 0 {
+		t.Errorf("with nobody dead: %+v", alarms)
 	}
-	known.Issue(t, found)
+}
+
+func TestSensorsThatDrownInACrashLoopAlarm(t *testing.T) {
+	t.Parallel()
+	const restarts, apart, from = 600, 700 * time.Millisecond, time.Minute
+	const drown = "- {what: kill, who: subregion 1, share: 0.2, at: 70s}\n"
+	for name, tc := range map[string]struct {
+		faults string
+		by     time.Duration
+	}{
+		"while one node loops":    {loopOf([]int{1}, restarts, apart, from), from + restarts*apart},
+		"once three have stopped": {crashLoop(restarts/3, apart, from), from + restarts/3*apart + 6*time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if alarms := tell(t, tc.faults+drown).asking(tc.by, api.Silence); len(alarms) != 1 {
+				t.Errorf("the alarms are %+v", alarms)
+			}
+		})
+	}
 }
