@@ -61,9 +61,10 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}, peers: &n.peers}
 	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{}, lapsing: map[standingRule]calm{},
 		quiet: map[standingRule]alarm.Span{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
-		rules:  rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}},
-		logOf:  func(s int) *alarm.Log { return n.layout.subregion(s).alarms },
-		record: func(s int, e *alarm.Event) { n.office.record(n.layout.subregion(s), record{Event: e}, nil) }}
+		rules:    rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}},
+		readFrom: n.history.readFrom,
+		logOf:    func(s int) *alarm.Log { return n.layout.subregion(s).alarms },
+		record:   func(s int, e *alarm.Event) { n.office.record(n.layout.subregion(s), record{Event: e}, nil) }}
 	n.office = office{plan: plan, disk: n.Disk, peers: &n.peers, replicator: &n.replicator, log: n.Log, signer: signer, clock: &n.clock,
 		layout: &n.layout, ledger: n.ledger, probes: &n.probes, incarnation: n.Incarnation, read: n.reader.readRecords}
 }
@@ -80,10 +81,11 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
 		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening, marker: &n.marker}
+	n.bequests = bequests{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, startup: &n.startup, monitor: &n.dangerMonitor}
 	n.history = history{plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
-		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer}
+		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer, bequests: &n.bequests}
 	n.sealer = sealer{plan: plan, clock: &n.clock, ledger: n.ledger, catalog: segments, disk: n.Disk, signer: signer,
-		rank: rank, layout: &n.layout, alarmed: n.history.alarmed, ceilingFor: n.expirer.ceilingFor, authorise: n.expirer.authorise}
+		rank: rank, layout: &n.layout, bequests: &n.bequests, alarmed: n.history.alarmed, ceilingFor: n.expirer.ceilingFor, authorise: n.expirer.authorise}
 	return segments
 }
 

@@ -34,6 +34,8 @@ type dangerMonitor struct {
 	rules  rulebook
 	logOf  func(s int) *alarm.Log
 	record func(s int, e *alarm.Event)
+	// readFrom is history.readFrom.
+	readFrom func(s int) roster.Period
 
 	// calmSince is when each standing rule began to look ceased, since it was last raised.
 	calmSince map[standingRule]calm

@@ -63,6 +63,9 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 	if first, last, found := o.ledger.Listed(ledger.Arrived, s, due, due); found {
 		o.rejudge(l, ledger.Arrived, first, last)
 	}
+	readFrom := o.readFrom(s)
+	o.relistPartial(s, readFrom)
+	_, _, unread := o.ledger.Listed(ledger.Postponed, s, 0, readFrom-1)
 	_, _, arrived := o.ledger.Listed(ledger.Arrived, s, 0, due-1)
 	_, _, postponed := o.ledger.Listed(ledger.Postponed, s, 0, due)
 	state.waiting, state.postponed = sinceWhen(arrived, state.waiting, l.now), sinceWhen(postponed, state.postponed, l.now)
@@ -70,9 +73,26 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 		state.arrived = l.now
 		o.rejudgeNext(l, ledger.Arrived, &state.ofArrived, due)
 	}
-	if postponed && (l.clear && !arrived && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost) {
+	if postponed && (l.clear && !arrived && !unread && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost) {
 		o.rejudgeNext(l, ledger.Postponed, &state.ofPostponed, due)
 	}
+}
+
+// relistPartial has the periods judged again that lacked some segment the last time, and no longer do.
+func (o *dangerMonitor) relistPartial(s int, readFrom roster.Period) {
+	first, last, found := o.ledger.Listed(ledger.Partial, s, readFrom, roster.MaxPeriods)
+	for ; found; first, _, found = o.ledger.Listed(ledger.Partial, s, first+1, last) {
+		o.ledger.Strike(ledger.Partial, s, first, first)
+		o.ledger.List(ledger.Arrived, s, first, first)
+	}
+}
+
+// longestWindow returns how far from a reading the others can be with which it is judged.
+func (o *dangerMonitor) longestWindow(s int) (longest time.Duration) {
+	for _, r := range o.rules.current().In(s) {
+		longest = max(longest, r.Window())
+	}
+	return longest
 }
 
 func sinceWhen(holds bool, since, now roster.Time) roster.Time {
@@ -101,6 +121,9 @@ func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, p *pass, due 
 func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roster.Period) {
 	s, from, until := l.subregion, o.plan.PeriodStart(first)-1, o.plan.PeriodStart(last+1)
 	o.ledger.Strike(d, s, first, last)
+	if readFrom := o.readFrom(s); first < readFrom {
+		o.ledger.List(ledger.Partial, s, first, min(last, readFrom-1))
+	}
 	watermark := watermarkAt(o.plan, l.present)
 	checked := roster.Never
 	if l.inStep {

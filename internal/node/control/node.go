@@ -95,9 +95,10 @@ type Node struct {
 	office        office
 
 	// Old readings.
-	expirer expirer
-	history history
-	sealer  sealer
+	expirer  expirer
+	history  history
+	sealer   sealer
+	bequests bequests
 
 	// Changes to the network.
 	gossip     *catchup.Gossip
@@ -144,6 +145,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		}
 	}
 	n.assemble(detector, rules)
+	if err := n.bequests.recall(); err != nil {
+		return nil, err
+	}
 	if err := n.assembleComparison(); err != nil {
 		return nil, err
 	}

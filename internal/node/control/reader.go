@@ -94,6 +94,7 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 	for _, r := range recordsOf(b) {
 		if r.Event != nil {
 			sub.alarms.Add(*r.Event)
+			sub.sealing.noteEvent(r.Event, b.Head)
 			if r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && rd.layout.owned.Contains(sub.index) {
 				rd.detector.Dismiss(sub.index, r.Event.At)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/detect"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
@@ -172,7 +173,7 @@ func TestASegmentThatHasExpiredIsNotAdopted(t *testing.T) {
 	r := newRig(t)
 	r.ledger.Expire(r.Plan.PeriodStart(1000))
 	id := segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 0)}
-	if r.history.adopt(id); r.ledger.Adopted(id) {
+	if r.history.adopt(catalog.Entry{ID: id}); r.ledger.Adopted(id) {
 		t.Error("it is")
 	}
 }

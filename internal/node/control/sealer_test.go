@@ -37,13 +37,12 @@ func newSealing(t *testing.T, adjust ...func(*roster.Config)) *sealing {
 	return s
 }
 
-// run lets seconds pass, in which all that is logged is ripe, and has been judged for danger.
+// run lets seconds pass, in which all that is logged is ripe.
 func (s *sealing) run(seconds int) {
 	for range seconds {
 		s.after(time.Second)
 		for _, sub := range s.layout.subregions {
 			sub.expiry.ripe = sub.data.Vector()
-			s.ledger.Strike(ledger.Arrived, sub.index, 0, s.Plan.PeriodAt(s.now()))
 			for _, h := range sub.holders {
 				h.data.Claim(catchup.Holding(sub.data))
 			}
@@ -51,13 +50,17 @@ func (s *sealing) run(seconds int) {
 		for range beats {
 			s.sealer.work(s.layout.ownedSubregions(), s.Plan.PeriodStart(60))
 		}
-		for _, node := range s.layout.nodes {
-			s.history.tendCopies(node)
-		}
-		for ; len(s.sent) > 0; s.sent = s.sent[1:] {
-			if m := s.sent[0]; m.SegmentRequest != nil {
-				s.tell(m.to, message.Message{SegmentReply: s.holders[m.to].Serve(m.SegmentRequest)})
-			}
+		s.tendCopies()
+	}
+}
+
+func (s *sealing) tendCopies() {
+	for _, node := range s.layout.nodes {
+		s.history.tendCopies(node)
+	}
+	for ; len(s.sent) > 0; s.sent = s.sent[1:] {
+		if m := s.sent[0]; m.SegmentRequest != nil {
+			s.tell(m.to, message.Message{SegmentReply: s.holders[m.to].Serve(m.SegmentRequest)})
 		}
 	}
 }

@@ -42,8 +42,9 @@ type sealer struct {
 	disk    disk.Disk
 	signer  ed25519.PrivateKey
 	// rank is the process's index among its shard's replicas.
-	rank   int
-	layout *layout
+	rank     int
+	layout   *layout
+	bequests *bequests
 	// alarmed and ceilingFor are for ledger.DeletionCheck, and authorise has a horizon signed and obeyed.
 	ceilingFor func(*subregion, *signedlog.Batch) roster.Period
 	alarmed    func(s int) func(roster.Time) bool
@@ -73,7 +74,8 @@ type sealState struct {
 	// lostAt is when a segment was last found to be lost.
 	lostAt   steady.Time
 	unlisted unlistedLoss
-	judged   judgedLog
+	// dangerRecords is how far the office log goes with records of danger.
+	dangerRecords signedlog.Vector
 }
 
 // deletion is the oldest batches of a log, while they are checked against the segments. They
@@ -100,13 +102,13 @@ func (s *sealer) work(owned []*subregion, agreed roster.Time) {
 	if agreed == 0 {
 		return
 	}
+	s.bequests.begin(agreed)
 	// Later replicas wait, and so mostly find nothing left to do.
 	wait := s.plan.SealAfter + time.Duration(s.rank)*max(2*ripeAfter, s.plan.SealAfter/8)
 	due := segment.IntervalAt(s.plan, 0, max(0, s.plan.PeriodAt(agreed.Add(-wait)))).First
 	budget := sealingBytes
 	for range owned {
 		sub := owned[s.turn]
-		s.noteJudged(sub)
 		if due > sub.sealing.due {
 			s.beginRound(sub, due)
 		}
@@ -179,7 +181,8 @@ func (s *sealer) seal(interval segment.Interval) (cost int) {
 
 func (s *sealer) offer(seg *segment.Segment) (size int) {
 	id, signed := seg.Sign(s.signer)
-	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg)}
+	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg),
+		Unjudged: len(seg.Batches) == 0 && s.bequests.leaves(seg.Interval)}
 	s.catalog.Offer(s.clock.Steady(), entry, signed)
 	return len(signed)
 }
@@ -194,9 +197,7 @@ func (s *sealer) check(sub *subregion, d *deletion, budget int) (cost int) {
 			from = horizon.Floor.Of(tip.Incarnation)
 		}
 		floor, more := sub.data.SpentFrom(from, tip, budget-cost, func(b *signedlog.Batch) bool {
-			if cost += len(b.Signed); s.awaitsJudging(sub, b) {
-				return true
-			}
+			cost += len(b.Signed)
 			d.check.Ceiling = s.ceilingFor(sub, b)
 			need, interval := s.ledger.NeedOf(b, &d.check)
 			cost += decodingBytes * d.check.Decoded

@@ -28,17 +28,18 @@ const (
 
 // history joins the catalog of segments to the ledger, the logs and the alarms.
 type history struct {
-	plan    *roster.Plan
-	index   int
-	disk    disk.Disk
-	clock   *timekeeping
-	layout  *layout
-	ledger  *ledger.Ledger
-	catalog *catalog.Catalog
-	startup *startup
-	office  *office
-	auditor *auditor
-	expirer *expirer
+	plan     *roster.Plan
+	index    int
+	disk     disk.Disk
+	clock    *timekeeping
+	layout   *layout
+	ledger   *ledger.Ledger
+	catalog  *catalog.Catalog
+	startup  *startup
+	office   *office
+	auditor  *auditor
+	expirer  *expirer
+	bequests *bequests
 	// untold has, by subregion, the period before which a report may have been let go with no horizon saying so.
 	untold map[int]roster.Period
 }
@@ -93,8 +94,9 @@ func (hist *history) watchSealing(sub *subregion) {
 	}
 }
 
-func (hist *history) adopt(id segment.ID) {
-	seg, conflicts := hist.ledger.AdoptRestored(id, hist.plan.PeriodAt(restoredAt(hist.expirer.public))+1)
+func (hist *history) adopt(e catalog.Entry) {
+	id := e.ID
+	seg, conflicts := hist.ledger.AdoptAs(id, ledger.Adoption{RestoredBefore: hist.plan.PeriodAt(restoredAt(hist.expirer.public)) + 1, Unjudged: hist.bequests.inherits(e)})
 	if seg == nil || !hist.layout.owned.Contains(id.Subregion) {
 		return
 	}
@@ -168,6 +170,19 @@ func (hist *history) unreadHistory(sub *subregion) (from, until roster.Time) {
 		return 0, 0
 	}
 	return hist.catalog.Unread(places, hist.sealedBy(sub))
+}
+
+// readFrom returns the period from which on no segment that bears on the danger in an owned subregion is still to come.
+func (hist *history) readFrom(s int) roster.Period {
+	near := hist.plan.Widen(roster.Span{First: s, Last: s}, 1)
+	if hist.catalog.AllRead(near) {
+		return 0
+	}
+	_, until := hist.catalog.Unread(near, roster.Never)
+	if until == roster.Never {
+		return roster.MaxPeriods
+	}
+	return hist.plan.PeriodAt(until.Add(hist.bequests.monitor.longestWindow(s))) + 1
 }
 
 // tendCopies must be called once a heartbeat. Segments wait until recent windows can be answered.

@@ -116,7 +116,7 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 		p.digests, p.dirty = slices.Insert(p.digests, i, d), true
 		l.carriedUnweighed = l.carriedUnweighed || l.Retired(d.Slot)
 		(&writer{ledger: l}).noteNews(d.Claim, nil)
-		l.arrived(d.Claim)
+		l.arrived(d.Subregion, d.Period)
 	}
 	l.listener.flush()
 }

@@ -213,7 +213,7 @@ func (n *note) addWitness(by roster.SensorID) {
 // silent, and if it was heard before, the two may disagree.
 func (w *writer) added(c report.Claim, f fix) {
 	w.ledger.dropCarried(c)
-	w.ledger.arrived(c)
+	w.ledger.arrived(c.Subregion, c.Period)
 	w.markHeard(c, f)
 }
 

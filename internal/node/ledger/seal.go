@@ -92,18 +92,26 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 // Adopt enters a segment that is in the disk's segment.Store, as Enter would the
 // reports behind it. It returns the segment, or nil if it has no use for it.
 func (l *Ledger) Adopt(id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
-	return l.AdoptRestored(id, 0)
+	return l.AdoptAs(id, Adoption{})
 }
 
-// AdoptRestored is Adopt for a network that was restored just before a period. Earlier slots that
-// its plan lacks are those of sensors that only the lost network had, and are passed over.
-func (l *Ledger) AdoptRestored(id segment.ID, before roster.Period) (_ *segment.Segment, conflicts []report.Claim) {
+// Adoption says how to take a segment in.
+type Adoption struct {
+	// RestoredBefore is the period just before which the network was restored. Earlier slots that
+	// its plan lacks are those of sensors that only the lost network had, and are passed over.
+	RestoredBefore roster.Period
+	// Unjudged puts what is new on the Arrived docket.
+	Unjudged bool
+}
+
+// AdoptAs is Adopt, with a choice.
+func (l *Ledger) AdoptAs(id segment.ID, how Adoption) (_ *segment.Segment, conflicts []report.Claim) {
 	s := id.Subregion
 	if !l.paged.Contains(s) || id.Last < l.floor || l.Adopted(id) {
 		return nil, nil
 	}
 	seg := l.history.load(id)
-	later := func(slot roster.Slot) bool { return slot.Period >= before && !l.plan.Exists(slot.Sensor) }
+	later := func(slot roster.Slot) bool { return slot.Period >= how.RestoredBefore && !l.plan.Exists(slot.Sensor) }
 	if slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return later(r.Slot) }) ||
 		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return later(n.Slot) }) {
 		return nil, nil // it is of a later plan, and stays unread until the process has reopened
@@ -130,7 +138,10 @@ func (l *Ledger) AdoptRestored(id segment.ID, before roster.Period) (_ *segment.
 
 	w := writer{ledger: l, sealed: true}
 	for i, p := range news {
-		w.addedPage(s, first+roster.Period(i), p)
+		period := first + roster.Period(i)
+		if w.addedPage(s, period, p); how.Unjudged && !p.empty() {
+			l.arrived(s, period)
+		}
 	}
 	return seg, w.finish()
 }

@@ -180,7 +180,7 @@ func (h *history) load(id segment.ID) *segment.Segment {
 	return seg
 }
 
-// dropStrangers takes out of a segment the slots that the plan lacks: see AdoptRestored.
+// dropStrangers takes out of a segment the slots that the plan lacks: see Adoption.
 func (h *history) dropStrangers(seg *segment.Segment) {
 	stranger := func(slot roster.Slot) bool {
 		return !h.plan.Exists(slot.Sensor) || slot.Period < h.plan.FirstPeriod(slot.Sensor)

@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -14,17 +13,18 @@ import (
 // Docket is one of those lists.
 type Docket int
 
-// Arrived has the periods that have gained a reading or a band, here or next door. Postponed is for the caller's own use.
+// Arrived has the periods that have gained a reading or a band, here or next door. The others are for the caller's own use.
 const (
 	Arrived Docket = iota
 	Postponed
+	Partial
 	dockets
 )
 
 // arrived lists a new reading's period. The subregions beside its own judge the borders with it.
-func (l *Ledger) arrived(c report.Claim) {
-	for s := max(c.Subregion-1, l.owned.First); s <= min(c.Subregion+1, l.owned.Last); s++ {
-		l.List(Arrived, s, c.Period, c.Period)
+func (l *Ledger) arrived(in int, period roster.Period) {
+	for s := max(in-1, l.owned.First); s <= min(in+1, l.owned.Last); s++ {
+		l.List(Arrived, s, period, period)
 	}
 }
 

@@ -115,7 +115,7 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		return nil, err
 	}
 	for _, id := range e.segments {
-		l.AdoptRestored(id, roster.MaxPeriods) // the proof has the plan under which they were read
+		l.AdoptAs(id, ledger.Adoption{RestoredBefore: roster.MaxPeriods}) // the proof has the plan under which they were read
 	}
 	for _, r := range s.Revocations {
 		l.Revoke(r)

@@ -31,6 +31,8 @@ type Entry struct {
 	Evidence bool `cbor:"5,keyasint,omitempty"`
 	// Disputed is set if it has a slot with two versions, or a withheld reading.
 	Disputed bool `cbor:"6,keyasint,omitempty"`
+	// Unjudged is set if its maker could not say that its readings had been judged for danger, and their alarms stored.
+	Unjudged bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Options is all that a Catalog is given. No callback may call Offer, Tend or Take.
@@ -47,7 +49,7 @@ type Options struct {
 	// Stored is called once an offered segment is on all its holders, to file its entry and Add it.
 	Stored func(Entry)
 	// Arrived is called once for each segment that has an entry, when it is in the Store.
-	Arrived func(segment.ID)
+	Arrived func(Entry)
 	// Expiring reports whether a segment is so old that someone may rightly have deleted it.
 	Expiring func(segment.ID) bool
 }
@@ -179,7 +181,7 @@ func (c *Catalog) move(it *item, to stage) {
 
 func (c *Catalog) arrive(it *item) {
 	c.move(it, read)
-	c.Arrived(it.ID)
+	c.Arrived(it.Entry)
 }
 
 // Add takes an entry from an office log. Adopted says that it has arrived before.

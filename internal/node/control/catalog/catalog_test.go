@@ -78,7 +78,7 @@ func (n *network) join() *site {
 	s.Catalog = New(Options{Plan: plan, Subregions: roster.Span{Last: nodes - 1}, Random: rand.NewChaCha8([32]byte{byte(len(n.sites))}),
 		Store: segment.Store{Disk: watched{disk.NewMemory(), &s.damage}}, Out: s, Peers: s.others,
 		Stored:   func(e Entry) { s.stored = append(s.stored, e) },
-		Arrived:  func(id segment.ID) { s.arrived = append(s.arrived, id) },
+		Arrived:  func(e Entry) { s.arrived = append(s.arrived, e.ID) },
 		Expiring: func(segment.ID) bool { return n.expiring }})
 	n.sites = append(n.sites, s)
 	return s
