@@ -24,3 +24,22 @@ func TestARestartAddsToARationOnlyTheTimeThatHasPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartForgivesNoDebt(t *testing.T) {
+	const debt = 50 * time.Second
+	for away, want := range map[time.Duration]time.Duration{0: -debt, 20 * time.Second: -30 * time.Second, 2 * time.Minute: 70 * time.Second, -time.Hour: -debt} {
+		r := newRig(t)
+		r.after(2 * time.Hour)
+		r.sub.holders[0].data.Ration.Restore(r.steady(), -debt)
+		r.savings.tick()
+		o := r.Options
+		o.Incarnation++
+		n, err := Open(r.now().Add(away), o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := n.layout.subregion(2).holders[0].data.Ration.Savings(n.clock.Steady()); got != want {
+			t.Errorf("after %v away it has %v saved, not %v", away, got, want)
+		}
+	}
+}

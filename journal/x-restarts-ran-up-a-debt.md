@@ -1,0 +1,11 @@
+# Restarts of other control processes ran up a cheat's debt
+
+**How it showed.** In campaign seed 9701349 a primary swamped its log for two minutes and was then wiped. It was still `unavailable` on and off six minutes later. The campaign found it.
+
+**Cause.** Printing each process's ration showed the node's leader 464 s in debt. Two processes of the next shard were restarting again and again. Each start forgave that process's debt and gave it a minute's savings, so it let in more junk, which it passed on. The leader was charged for all of it, and then refused the honest node.
+
+**Fix.** A process saves its debts beside its rations, and a start takes off only the time that has passed. The date alone could not tell a debt from a slow clock. The leader's debt in that seed now peaks at 61 s.
+
+**Cost.** A control store has one new key, `Debts`. A new disk still begins with a minute's savings.
+
+**Test.** `TestARestartForgivesNoDebt`.
