@@ -47,9 +47,9 @@ func (d *Directory) readKeptEra() (era revision.Era) {
 // Descent returns the eras through which the directory has come, or nil if it does not say.
 func (d *Directory) Descent() revision.Descent { return d.manifest.Descent }
 
-// joinedEra returns the era that a share's processes know of, if any of them keeps revisions. It is
-// later than the share's own if they outlived their network, and have joined the restored one.
-func (d *Directory) joinedEra() (_ revision.Era, known bool) {
+// joinedEra returns the latest era that a share's processes know of, if any of them keeps revisions, or the first that is late enough. It is
+// later than the share's own if they outlived their network, and have joined the restored one. One that has moved since the restore cannot.
+func (d *Directory) joinedEra(enough revision.Era) (era revision.Era, known bool) {
 	for _, who := range slices.DeleteFunc(d.On(d.manifest.Share), func(who message.Addr) bool { return !HasStore(who) }) {
 		k, err := d.ReadKeys(who)
 		if err != nil {
@@ -59,9 +59,11 @@ func (d *Directory) joinedEra() (_ revision.Era, known bool) {
 		addKept(book, d.FileOf(who, revisionsFile))
 		addKept(book, d.File(revisionsFile))
 		_ = book.Adopt(k.Revisions...)
-		return book.State().Era, true
+		if era, known = max(era, book.State().Era), true; era >= enough {
+			break
+		}
 	}
-	return 0, false
+	return era, known
 }
 
 // NoteFirstEra returns the era that a storage node was in when this release first ran it. It must be called before the
@@ -72,15 +74,13 @@ func (d *Directory) NoteFirstEra(who message.Addr) (era revision.Era, _ error) {
 	if err := files.ReadJSON(path, &era); !errors.Is(err, fs.ErrNotExist) {
 		return era, nil //nolint:nilerr // a damaged file gives 0, and a node that passes for a survivor deletes nothing
 	}
-	var kept []revision.Signed
-	_ = files.ReadJSON(d.FileOf(who, revisionsFile), &kept) // likewise
-	era = revision.LastEra(kept)
+	era = eraOf(d.File(ProcessDir(who)))
 	return era, errors.Join(files.Write(path, fmt.Appendln(nil, era)), files.Sync(filepath.Dir(path)))
 }
 
 // checkEra refuses an update from the other side of a restore.
 func (d *Directory) checkEra(u Update) error {
-	joined, known := d.joinedEra()
+	joined, known := d.joinedEra(u.Era)
 	own, theirs := max(d.manifest.Era, joined), u.Era
 	if !known {
 		theirs = u.Manifest.Era

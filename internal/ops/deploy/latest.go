@@ -2,9 +2,6 @@ package deploy
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
 
 	"example.com/levee/internal/platform/files"
@@ -78,10 +75,6 @@ func (m manifest) follows(other manifest) bool {
 
 // AwaitsKeys reports whether a process has been added or moved here by a command that has yet to bring its keys.
 func (d *Directory) AwaitsKeys(who message.Addr) bool {
-	missing := func(name string) bool {
-		_, err := os.Stat(d.FileOf(who, name))
-		return errors.Is(err, fs.ErrNotExist)
-	}
 	_, moved := d.changes.seat(who)
-	return (moved || !d.origin().Has(who)) && missing(keysFile) && missing(LogFile)
+	return (moved || !d.origin().Has(who)) && !exists(d.FileOf(who, keysFile)) && !exists(d.FileOf(who, LogFile))
 }

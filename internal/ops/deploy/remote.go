@@ -103,23 +103,28 @@ func (r remote) send(ctx context.Context, u Update) ([]message.Addr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.askForProcesses(ctx, http.MethodPut, "/share", bytes.NewReader(body))
+	return askFor[message.Addr](ctx, r, http.MethodPut, "/share", bytes.NewReader(body))
 }
 
 // running returns the processes that the machine runs, whatever the revisions say.
 func (r remote) running(ctx context.Context) ([]message.Addr, error) {
-	return r.askForProcesses(ctx, http.MethodGet, "/processes", nil)
+	return askFor[message.Addr](ctx, r, http.MethodGet, "/processes", nil)
 }
 
-func (r remote) askForProcesses(ctx context.Context, method, path string, body io.Reader) (processes []message.Addr, _ error) {
+// outlived returns the folders that the machine has set aside.
+func (r remote) outlived(ctx context.Context) ([]Outlived, error) {
+	return askFor[Outlived](ctx, r, http.MethodGet, "/outlived", nil)
+}
+
+func askFor[T any](ctx context.Context, r remote, method, path string, body io.Reader) (list []T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
 	reply, err := r.call(ctx, method, path, body)
 	if err != nil {
 		return nil, err
 	}
-	err = json.NewDecoder(reply).Decode(&processes)
-	return processes, errors.Join(err, reply.Close())
+	err = json.NewDecoder(reply).Decode(&list)
+	return list, errors.Join(err, reply.Close())
 }
 
 func storePath(who message.Addr) string { return fmt.Sprintf("/stores/%s/%d", who.Role, who.Index) }

@@ -58,6 +58,7 @@ func (c *Cluster) listenForRoot() error {
 func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /processes", c.answerRoot(c.listRunning))
+	mux.HandleFunc("GET /outlived", c.answerRoot(c.listOutlived))
 	mux.HandleFunc("PUT /share", c.answerRoot(c.takeUpdate))
 	mux.HandleFunc("GET /disturbed", c.answerRoot(c.giveDisturbed))
 	mux.HandleFunc("PUT /disturbed", c.answerRoot(c.takeDisturbed))
@@ -86,6 +87,10 @@ func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) err
 
 func (c *Cluster) listRunning(w http.ResponseWriter, _ *http.Request) error {
 	return json.NewEncoder(w).Encode(c.runningProcesses())
+}
+
+func (c *Cluster) listOutlived(w http.ResponseWriter, _ *http.Request) error {
+	return json.NewEncoder(w).Encode(c.Directory().Outlived())
 }
 
 func (c *Cluster) giveDisturbed(w http.ResponseWriter, _ *http.Request) error {
@@ -182,7 +187,11 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 			err = errors.Join(err, unheard)
 		}
 	}
-	if err = errors.Join(err, c.publish(), c.Directory().DiscardFolders(u.Discard)); err != nil {
+	unkept := c.Directory().SetAsideOutlived(u.Era)
+	if unkept == nil {
+		unkept = c.Directory().DiscardFolders(u.Discard)
+	}
+	if err = errors.Join(err, c.publish(), unkept); err != nil {
 		return err
 	}
 	return json.NewEncoder(w).Encode(c.Directory().LeftBehind())

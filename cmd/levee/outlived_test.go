@@ -1,0 +1,101 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+var withoutB = []string{"hq 0 control,radio,sensors", "a 1 storage,control", "c 3 storage", "d 4 storage", "e 5 storage"}
+
+func listWithB() []string { return slices.Insert(slices.Clone(withoutB), 2, "b 2 storage") }
+
+// movedAfterItsBackup returns a network whose storage 1 has moved from b to e, in with storage 4, and an answer from after that.
+func movedAfterItsBackup(t *testing.T) (_ *site, backup string, _ *api.Answer) {
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 80), map[string]string{}, map[string]*command{}}
+	levee(t, 0, "init", small, "--subregions", "5", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(listWithB()...))
+	s.start("hq", "a", "b", "c", "d", "e")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	saved := backUp(t, s.dir)
+	s.untilDone("hosts", "apply", s.list(withoutB...), "--dir", s.dir)
+	if _, err := os.Stat(filepath.Join(s.shares["e"], "storage/1/data")); err != nil {
+		t.Fatal(err)
+	}
+	before := s.awaitComplete()
+	s.awaitAllCopies()
+	return s, saved, before
+}
+
+func (s *site) awaitAllCopies() {
+	s.Helper()
+	eventually(s.T, "three copies of everything", func() bool {
+		status, err := s.client.Status(s.Context())
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.State != api.StateUp || n.Copies < 3 })
+	})
+}
+
+// The restored network moves storage 1 too, so it refuses the survivor's.
+func TestASurvivorsStoreThatCannotJoinIsKeptAndHandedOver(t *testing.T) {
+	t.Parallel()
+	s, saved, before := movedAfterItsBackup(t)
+	survivor := s.shares["e"]
+	s.loseAndRestore(saved)
+	s.start("hq", "a", "c", "d", "e")
+	list := s.list(append(slices.Clone(withoutB), "f 6 storage")...)
+	s.apply(3, list)
+	s.start("f")
+	s.untilDone("hosts", "apply", list, "--dir", s.dir)
+	s.running = open(t, s.dir)
+	s.ups["e"].end(syscall.SIGTERM)
+	s.shares["e"] = survivor
+	s.start("e")
+	s.awaitComplete(4)
+
+	var kept []string
+	eventually(t, "the step that hands the store over", func() bool {
+		out := s.apply(3, list)
+		kept, _ = filepath.Glob(filepath.Join(survivor, "lost-network/*/1"))
+		return len(kept) == 1 && strings.Contains(out, "stop 'levee up' on f, put "+strings.TrimPrefix(kept[0], survivor+"/")+"/data from e in place of its storage/1/data")
+	})
+	s.ups["f"].end(syscall.SIGTERM)
+	store := filepath.Join(s.shares["f"], "storage/1/data")
+	if err := errors.Join(os.RemoveAll(store), os.CopyFS(store, os.DirFS(filepath.Join(kept[0], "data")))); err != nil {
+		t.Fatal(err)
+	}
+	s.start("f")
+	s.requireRows(before)
+	if err := os.RemoveAll(kept[0]); err != nil {
+		t.Fatal(err)
+	}
+	s.untilDone("hosts", "apply", list, "--dir", s.dir)
+}
+
+// It may not have handed over everything yet, and nothing that the restored node has can show that.
+func TestASurvivorsStoreThatHasJoinedIsKeptToo(t *testing.T) {
+	t.Parallel()
+	s, saved, before := movedAfterItsBackup(t)
+	survivor := s.shares["e"]
+	s.loseAndRestore(saved)
+	s.shares["e"] = survivor
+	s.start("hq", "a", "b", "c", "d", "e")
+	s.running = open(t, s.dir)
+	s.requireRows(before)
+
+	list := s.list(listWithB()...)
+	s.untilDone("hosts", "apply", list, "--dir", s.dir)
+	if kept, _ := filepath.Glob(filepath.Join(survivor, "lost-network/*/1/data")); len(kept) != 1 {
+		t.Errorf("the survivor keeps %q", kept)
+	}
+	eventually(t, "word of the store", func() bool {
+		c := begin(t, "hosts", "apply", list, "--dir", s.dir)
+		<-c.exited
+		return strings.Contains(c.output.String(), "e keeps the lost network's store of storage 1")
+	})
+}
