@@ -109,12 +109,20 @@ func TestAFollowerThatGetsNoRepliesCountsNoCopies(t *testing.T) {
 // confirmedOrder gives control 0 an order about a sensor.
 func (b *bench) confirmedOrder(id roster.SensorID, what string) {
 	b.t.Helper()
+	b.confirmedOrderAfter(2*time.Second, id, what)
+}
+
+// heldRetirement is how long one takes that neither storage nor every replica has.
+const heldRetirement = 4500 * time.Millisecond
+
+func (b *bench) confirmedOrderAfter(wait time.Duration, id roster.SensorID, what string) {
+	b.t.Helper()
 	confirmed := false
 	action := api.Action{At: b.now.Stamp(), What: what, Subject: fmt.Sprint("sensor ", id)}
 	if err := b.control(0).ActOnSensor(b.now, id, action, nil, func() { confirmed = true }); err != nil {
 		b.t.Fatal(err)
 	}
-	if b.run(2 * time.Second); !confirmed {
+	if b.run(wait); !confirmed {
 		b.t.Fatal("the order was not confirmed")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -82,9 +83,9 @@ type pendingRecord struct {
 	starts map[*storageNode]signedlog.Incarnation
 	// replicas are the other control processes that answer for the subregion, and keptBy those that have it on their disks.
 	replicas, keptBy []*peer
-	// enrols is set if the record is an enrolment.
-	enrols    bool
-	confirmed func()
+	// enrols is set if the record is an enrolment, and retires if it is a retirement.
+	enrols, retires bool
+	confirmed       func()
 }
 
 // abandonAfter ends the wait for a confirmation. The record stays in the log,
@@ -137,7 +138,7 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 	}
 	if confirmed != nil {
 		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed,
-			replicas: o.peers.answeringFor(sub), starts: map[*storageNode]signedlog.Incarnation{}})
+			retires: r.Order != nil && r.Order.Verb == ledger.Retire, replicas: o.peers.answeringFor(sub), starts: map[*storageNode]signedlog.Incarnation{}})
 	}
 	if enrols {
 		o.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
@@ -201,7 +202,7 @@ func (o *office) confirm() {
 		f.recount()
 		awaited := slices.ContainsFunc(f.sub.holders, func(h *holder) bool { return !h.node.down && !slices.Contains(f.storedBy, h.node) })
 		waited := now.Sub(f.filed)
-		if f.ticket <= o.synced && f.safe(awaited) && (!awaited || waited > deadline) {
+		if f.ticket <= o.synced && f.safe(awaited) && (!awaited || waited > deadline) && f.inTurn(waited) {
 			f.confirmed()
 			return true
 		}
@@ -232,6 +233,12 @@ func (f *pendingRecord) safe(awaited bool) bool {
 		return len(f.storedBy) == len(f.sub.holders) || 2*len(f.storedBy) > len(f.sub.holders) && len(f.keptBy) == len(f.replicas)
 	}
 	return len(f.storedBy) > 0 || len(f.keptBy) > 0 && !awaited
+}
+
+// inTurn reports whether any enrolment from now on would count after a retirement. A replica that
+// has no way to read that goes by its clock, which may be behind this one though both are in step.
+func (f *pendingRecord) inTurn(waited time.Duration) bool {
+	return !f.retires || len(f.storedBy) > 0 || len(f.keptBy) == len(f.replicas) || waited > 2*clock.Tolerance
 }
 
 func recordsOf(b *signedlog.Batch) []record {

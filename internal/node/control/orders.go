@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -31,6 +32,14 @@ var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll
 // ErrNoTime refuses an order while the clock is not known to be in step. The
 // process's time may then be late, and an order dated by it would change the past.
 var ErrNoTime = errors.New("this control process cannot tell the time, so it takes no order: ask again, or ask another")
+
+// ReadOrders calls done, under the lock, once the holders of a sensor's home have been read afresh, as far as they answer. An order
+// follows those that are known, so it must come after that: another replica may just have confirmed one, by a clock that is a little ahead.
+func (n *Node) ReadOrders(now roster.Time, home int, done func()) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.beginLocked(&PendingQuery{query: query.Query{Subregions: []int{home}}, arrived: now, everyHolder: true, ready: done})
+}
 
 // ActOnSensor retires or enrolls a sensor. It calls confirmed once the action is on two disks,
 // and an enrolment on enough of those of every subregion where the sensor can be: see pendingRecord.safe.

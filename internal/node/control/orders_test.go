@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -206,5 +207,35 @@ func TestAnExcuseThatOnlyASegmentContradictsStaysVoid(t *testing.T) {
 	q.From, q.To = b.now.Add(-2*time.Minute), b.now
 	if a := b.askAt(0, q); a.Label != api.GapsExplained || a.Subregions[0].Retired != 0 {
 		t.Errorf("after the report has expired: %+v", a.Subregions)
+	}
+}
+
+// Two replicas of three confirm a retirement away from storage. The third has a clock that is a little behind, and cannot learn of it.
+func TestAnEnrolmentEndsARetirementThatItsReplicaCannotRead(t *testing.T) {
+	b := running(t, func(c *roster.Config) { c.Replicas = 3 })
+	const behind = 1800 * time.Millisecond
+	third := b.control(2)
+	b.nodes[center(2)] = &skewed{third, -behind}
+	b.mute[21] = true
+	b.split(center(0), center(1))
+	b.run(10 * time.Second)
+	var retired, enrolled bool
+	err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() { retired = true })
+	for began := b.now; !retired && b.now.Sub(began) < time.Minute; {
+		b.run(100 * time.Millisecond)
+	}
+	then := b.now.Add(-behind)
+	err = errors.Join(err, third.ActOnSensor(then, 21, api.Action{At: then.Stamp(), What: api.VerbEnroll}, nil, func() { enrolled = true }))
+	b.run(5 * time.Second)
+	b.nodes[center(2)] = third
+	b.heal()
+	if b.run(time.Minute); err != nil || !retired || !enrolled {
+		t.Fatal(err, retired, enrolled)
+	}
+	home, _ := b.plan.Home(21)
+	for c := range 3 {
+		if all := b.control(c).Sensors(b.now, home); slices.ContainsFunc(all, func(s api.Sensor) bool { return s.State == api.SensorRetired }) {
+			t.Errorf("at control %d the retirement stands", c)
+		}
 	}
 }

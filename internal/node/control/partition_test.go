@@ -39,7 +39,7 @@ func TestAReplicaDoubtsItsRecordsWhileItsTwinMayBeWithAHolder(t *testing.T) {
 func TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether(t *testing.T) {
 	b := running(t, func(c *roster.Config) { c.Replicas = 3 })
 	b.split(center(0), center(1))
-	b.confirmedOrder(21, api.VerbRetire)
+	b.confirmedOrderAfter(heldRetirement, 21, api.VerbRetire)
 	b.requireDoubt("in the partition", 2, true)
 	b.split(center(0))
 	b.connect(center(1))
@@ -48,11 +48,11 @@ func TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether(t *testing.T) {
 }
 
 func TestAReplicaThatLostItsDiskDoesNotStandInForOneThatIsAway(t *testing.T) {
-	for _, replicas := range []int{2, 3} {
+	for replicas, wait := range map[int]time.Duration{2: 2 * time.Second, 3: heldRetirement} {
 		b := running(t, func(c *roster.Config) { c.Replicas = replicas })
 		earlier := b.disks[center(1)].Copy(0)
 		b.split(center(0), center(1))
-		b.confirmedOrder(21, api.VerbRetire)
+		b.confirmedOrderAfter(wait, 21, api.VerbRetire)
 		b.kill(center(0))
 		b.start(center(1), disk.NewMemory())
 		b.heal()

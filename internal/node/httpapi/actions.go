@@ -266,11 +266,39 @@ var shardSensorAction = shardCall[sensorAction, api.Action]{"sensor-action", fun
 			return api.Action{}, err
 		}
 	}
+	if err := s.readOrders(c, in.Sensor); err != nil {
+		return api.Action{}, err
+	}
 	_, err := s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnSensorInTurn(now, in.Sensor, &in.Action, in.By, confirmed)
 	})
 	return in.Action, err
 }}
+
+// readOrders waits until the process has read what other replicas have ordered for a sensor. One that has no replica knows.
+func (s *Server) readOrders(c *call, id roster.SensorID) error {
+	home, err := s.ownedHome(id)
+	if err != nil || s.Plan.Replicas == 1 {
+		return err
+	}
+	read := make(chan struct{})
+	s.Node.ReadOrders(s.Now(), home, func() { close(read) })
+	s.Wake()
+	select {
+	case <-read:
+		return nil
+	case <-c.Context().Done():
+		return c.Context().Err()
+	}
+}
+
+func (s *Server) ownedHome(id roster.SensorID) (int, error) {
+	if !s.Plan.Exists(id) {
+		return 0, problem(http.StatusNotFound, "the roster has no such sensor")
+	}
+	home, _ := s.Plan.Home(id)
+	return home, s.owns(home)
+}
 
 func actOnSensor(what string) func(*Server, *call) error {
 	return func(s *Server, c *call) error {

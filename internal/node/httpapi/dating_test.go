@@ -93,3 +93,27 @@ func TestTheLogHasASensorsOrdersInTurnThoughOneClockIsALittleFast(t *testing.T) 
 		t.Errorf("the log is %+v, after %+v and %+v", log, retired, enrolled)
 	}
 }
+
+// Only storage can tell the other replica of the retirement, and its next heartbeat would be too late.
+func TestAnEnrolmentEndsARetirementThatItsReplicaHadYetToRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.apart.Store(true)
+	w.skew[2].Store(int64(1800 * time.Millisecond))
+	parted := w.now()
+	w.eventually("each replica goes its own way", func() bool { return w.now().Sub(parted) > 10*time.Second })
+	first := w.plan.Enrolled() - 10
+	for id := first; id < first+10; id++ {
+		var retired, enrolled *api.Action
+		act := func(control int, what string, done **api.Action) {
+			w.eventually(what, func() bool {
+				*done, _ = w.client(control).ActOnSensor(t.Context(), id, what, api.Note{})
+				return *done != nil
+			})
+		}
+		act(2, api.VerbRetire, &retired)
+		if act(3, api.VerbEnroll, &enrolled); enrolled.At <= retired.At {
+			t.Errorf("%+v came after %+v", enrolled, retired)
+		}
+	}
+}

@@ -74,6 +74,8 @@ type world struct {
 	dead [subregions]atomic.Bool
 	// cut has the control processes that reach no storage node and no peer.
 	cut [4]atomic.Bool
+	// apart keeps the control processes' links to each other down.
+	apart atomic.Bool
 	// skew is how far each control process's clock is ahead.
 	skew [4]atomic.Int64
 
@@ -110,7 +112,7 @@ func (p port) Send(to message.Addr, m *message.Message) {
 		if counted {
 			p.inquiries.Add(-1)
 		}
-		if p.reachable(p.from) && p.reachable(to) {
+		if p.reachable(p.from) && p.reachable(to) && (!p.apart.Load() || p.from.Role != to.Role) {
 			p.node(to).Receive(p.timeAt(to), p.from, p.tamper(to, m))
 		} else {
 			p.node(p.from).Disconnected(p.timeAt(p.from), to)

@@ -8,11 +8,7 @@ import (
 )
 
 var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server, c *call, in sensorAction) (revised api.Revised, err error) {
-	if !s.Plan.Exists(in.Sensor) {
-		return revised, problem(http.StatusNotFound, "the roster has no such sensor")
-	}
-	home, _ := s.Plan.Home(in.Sensor)
-	if err := s.owns(home); err != nil {
+	if _, err := s.ownedHome(in.Sensor); err != nil {
 		return revised, err
 	}
 	s.revisionSync.withAll(c.Context())
