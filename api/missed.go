@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -87,45 +86,6 @@ func (c *Lapses) begin(a *Answer) {
 // Their readings may arrive during a break, once the window has passed them. The zero value has none.
 type Unfilled struct {
 	from, to map[int]Time
-	excused  map[int]excused
-}
-
-// excused has a part's latest Retired count, and where the window began when it first had any.
-type excused struct {
-	sensors int
-	since   Time
-}
-
-// NoteRetired takes the parts of a window that begins at start, and the Retired counts of any that are not listed.
-// A retired sensor that is heard again makes a count fall. Its excused slots have then been gaps all along.
-func (u *Unfilled) NoteRetired(start Time, listed []Part, unlisted map[int]int) {
-	counts := map[int]int{}
-	for s := range u.excused {
-		counts[s] = 0
-	}
-	maps.Copy(counts, unlisted)
-	for _, p := range listed {
-		if p.Label == Unavailable {
-			delete(counts, p.Subregion)
-		} else if p.Retired > 0 {
-			counts[p.Subregion] = p.Retired
-		}
-	}
-	for s, sensors := range counts {
-		was, noted := u.excused[s]
-		if !noted {
-			was.since = start
-		}
-		if sensors < was.sensors {
-			u.Note(Gap{Subregion: s, From: was.since + 1, To: start})
-		}
-		if u.excused == nil {
-			u.excused = map[int]excused{}
-		}
-		if u.excused[s] = (excused{sensors, was.since}); sensors == 0 {
-			delete(u.excused, s)
-		}
-	}
 }
 
 // Note takes gaps that the reader has been sent.
@@ -153,4 +113,50 @@ func (u *Unfilled) Take(subregion int, start Time) *Missed {
 		delete(u.from, subregion)
 	}
 	return &Missed{Subregions: []int{subregion}, From: from - 1, To: start}
+}
+
+// Excused remembers, by subregion, since when a stream has had slots of retired sensors. They are no gaps, yet such a sensor
+// may bring their readings in any break. No count shows whether it has, since another may have been retired
+// meanwhile. So every break leaves them all in doubt. The zero value has none.
+type Excused struct{ parts map[int]excusing }
+
+// excusing says whether a part has had a Retired count, and where the last window began in which it was available before that.
+type excusing struct {
+	counted bool
+	since   Time
+}
+
+// Note takes the parts of a window that begins at start, and the Retired counts of any that are not listed.
+func (x *Excused) Note(start Time, listed []Part, unlisted map[int]int) {
+	if x.parts == nil {
+		x.parts = map[int]excusing{}
+	}
+	var unavailable []int
+	for _, p := range listed {
+		was, noted := x.parts[p.Subregion]
+		if !noted {
+			was.since = start
+		}
+		x.parts[p.Subregion] = excusing{was.counted || p.Retired > 0, was.since}
+		if p.Label == Unavailable {
+			unavailable = append(unavailable, p.Subregion)
+		}
+	}
+	for s, was := range x.parts {
+		switch {
+		case was.counted:
+		case unlisted[s] > 0:
+			x.parts[s] = excusing{true, was.since}
+		case !slices.Contains(unavailable, s):
+			x.parts[s] = excusing{false, start}
+		}
+	}
+}
+
+// InDoubt returns what to query of a subregion after a break, or nil. The window now begins at start.
+func (x *Excused) InDoubt(subregion int, start Time) *Missed {
+	if p := x.parts[subregion]; p.counted && p.since < start {
+		return &Missed{Subregions: []int{subregion}, From: p.since, To: start}
+	}
+	return nil
 }

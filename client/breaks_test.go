@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 )
 
 func TestAGapThatLeftTheWindowIsQueriedAgainAfterABreak(t *testing.T) {
@@ -54,7 +53,9 @@ func TestAGapInTheWindowAtOneBreakIsQueriedAgainAfterTheNext(t *testing.T) {
 	}
 }
 
-func TestARetiredSensorThatIsBackIsQueriedAgainAfterABreak(t *testing.T) {
+// A count that stays, or rises, can hide one sensor's return behind another's retirement. One that is 0 can be that
+// of a sensor which has been enrolled, or has no slot in a short window.
+func TestExcusedSlotsAreQueriedAgainAfterEveryBreakWhateverTheCount(t *testing.T) {
 	var b breaks
 	label := func(from api.Time, retired int, parts ...api.Part) *api.Missed {
 		l := &api.Labeling{From: from, Subregions: parts, Retired: map[int]int{2: retired}}
@@ -62,41 +63,33 @@ func TestARetiredSensorThatIsBackIsQueriedAgainAfterABreak(t *testing.T) {
 		return l.Missed
 	}
 	resume := func(from api.Time, retired int) *api.Missed {
-		b.note(api.Event{Answer: &api.Answer{From: from, Subregions: []api.Part{{Subregion: 2, Retired: retired}}}})
+		b.note(api.Event{Answer: &api.Answer{From: from, Subregions: []api.Part{{Subregion: 1}, {Subregion: 2, Retired: retired}}}})
 		return label(from, retired)
 	}
-	resume(10, 0)
-	label(20, 2)
-	label(30, 0, api.Part{Subregion: 2, Label: api.Unavailable})
-	if m := resume(40, 2); m != nil {
-		t.Errorf("while both stay silent it has missed %+v", m)
+	if m := resume(5, 0).Join(resume(10, 0)); m != nil {
+		t.Errorf("with no sensor retired it has missed %+v", m)
 	}
-	if m := resume(50, 1); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 20, To: 50}) {
-		t.Errorf("with one back during a break it has missed %+v", m)
-	}
-	if m := label(60, 0); m != nil {
-		t.Errorf("with no break it has missed %+v", m)
-	}
-	if m := resume(70, 0); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 20, To: 70}) {
-		t.Errorf("with one back before a break, and its backlog still to come, it has missed %+v", m)
-	}
-	if m := resume(80, 0); m != nil {
-		t.Errorf("it is told again of %+v", m)
+	label(20, 0)
+	label(25, 0, api.Part{Subregion: 2, Label: api.Unavailable}) // a sensor may be retired from here on
+	label(30, 2)
+	for i, retired := range []int{2, 3, 1, 0, 0} {
+		from := api.Time(40 + 10*i)
+		if m := resume(from, retired); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 20, To: from}) {
+			t.Errorf("after break %d, with %d retired, it has missed %+v", i, retired, m)
+		}
+		if m := label(from+5, retired); m != nil {
+			t.Errorf("with no break it has missed %+v", m)
+		}
 	}
 }
 
-// A part counts its retired sensors and does not name them, so these are also the events of one that stays silent.
-func TestKnownIssueARetiredSensorsReturnInABreakIsHiddenByAnotherRetirement(t *testing.T) {
+func TestARetiredSensorsReturnInABreakIsNotHiddenByAnotherRetirement(t *testing.T) {
 	var b breaks
-	var l *api.Labeling
-	for _, from := range []api.Time{10, 50} {
-		b.note(api.Event{Answer: &api.Answer{From: from, Subregions: []api.Part{{Subregion: 2, Retired: 1}}}})
-		l = &api.Labeling{From: from, Retired: map[int]int{2: 1}}
-		b.note(api.Event{Label: l})
+	for from, want := range []*api.Missed{nil, {Subregions: []int{2}, From: 0, To: 1}} {
+		b.note(api.Event{Answer: &api.Answer{From: api.Time(from), Subregions: []api.Part{{Subregion: 2, Retired: 1}}}})
+		l := &api.Labeling{From: api.Time(from), Retired: map[int]int{2: 1}}
+		if b.note(api.Event{Label: l}); !reflect.DeepEqual(l.Missed, want) {
+			t.Errorf("connection %d has missed %+v, want %+v", from, l.Missed, want)
+		}
 	}
-	found := ""
-	if l.Missed == nil {
-		found = "one retired sensor is back and another is retired, and the first one's backlog is not missed"
-	}
-	known.Issue(t, found)
 }

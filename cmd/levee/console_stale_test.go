@@ -164,16 +164,16 @@ func gapOutlastsABreak(p page, _ running) {
 	}
 }
 
-// retiredSensorIsBackAfterABreak has it stay silent through one break, and come back in the next.
+// retiredSensorIsBackAfterABreak has it come back in a break in which another is retired, and that one in the next.
 func retiredSensorIsBackAfterABreak(p page, _ running) {
 	got := p.await(`
 		const {Standing} = await import('./stream.js'), told = [];
 		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
 		const standing = new Standing(new URLSearchParams(), (m) => told.push([Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
 		const answer = (s, retired) => ({from: at(s - 10), to: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'complete', retired}], started: at(0), gaps: []});
-		for (const [s, retired] of [[30, 1], [31, 1], [32, 0], [33, 0]]) standing.take('answer', answer(s, retired));
+		for (const [s, retired] of [[30, 1], [31, 1], [32, 0]]) standing.take('answer', answer(s, retired));
 		return told;`)
-	if got != "19999 22000" {
+	if got != "20000 21000,20000 22000" {
 		p.Errorf("missed: %s", got)
 	}
 }

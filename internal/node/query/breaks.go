@@ -5,18 +5,23 @@ import "example.com/levee/api"
 // breaks covers for the stream that brings a feed another shard's news. Readers cannot see
 // it break, and a gap that their window had passed may be filled before it resumes.
 type breaks struct {
-	gaps api.Unfilled
+	gaps    api.Unfilled
+	excused api.Excused
 	// resumed has the latest round that had begun when a subregion's news resumed.
 	resumed map[int]Round
+	// broken has each subregion whose news has come at all. It is false if that began with the feed, and has not broken since.
+	broken map[int]bool
 }
 
-// Resume says that the news of some subregions comes again, after a break.
+// Resume says that the news of some subregions begins, or comes again after a break.
 func (f *Feed) Resume(subregions []int) {
+	b := &f.breaks
 	for _, s := range subregions {
-		if f.breaks.resumed == nil {
-			f.breaks.resumed = map[int]Round{}
+		if b.resumed == nil {
+			b.resumed, b.broken = map[int]Round{}, map[int]bool{}
 		}
-		f.breaks.resumed[s] = f.begun
+		_, came := b.broken[s]
+		b.resumed[s], b.broken[s] = f.begun, came || f.begun > MostRounds
 	}
 }
 
@@ -38,16 +43,18 @@ func (f *Feed) Joined() {
 }
 
 // missed takes a round's answer. One that was asked after a break has all that came
-// during it, so only the gaps before its window are in doubt.
+// during it, so only the gaps and excused slots before its window are in doubt.
 func (b *breaks) missed(r Round, a *api.Answer) (all *api.Missed) {
-	b.gaps.NoteRetired(a.From, a.Subregions, nil)
+	b.excused.Note(a.From, a.Subregions, nil)
 	for _, p := range a.Subregions {
 		s := p.Subregion
 		if before, resumed := b.resumed[s]; !resumed || r <= before || p.Label == api.Unavailable {
 			continue
 		}
 		delete(b.resumed, s)
-		all = all.Join(b.gaps.Take(s, a.From))
+		if all = all.Join(b.gaps.Take(s, a.From)); b.broken[s] {
+			all = all.Join(b.excused.InDoubt(s, a.From))
+		}
 	}
 	b.gaps.Note(a.Gaps...)
 	return all

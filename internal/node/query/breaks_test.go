@@ -42,3 +42,28 @@ func TestAReaderWhoJoinsWhileAShardIsOutIsToldWhatItsFirstWindowLacked(t *testin
 		t.Errorf("got %+v, want %+v", label.Missed, want)
 	}
 }
+
+func TestEachBreakInAnotherShardsNewsSaysToQueryItsExcusedSlots(t *testing.T) {
+	var l levee
+	var feed Feed
+	missedAt := func(to api.Time) *api.Missed {
+		a := l.answer(to, to)
+		a.Subregions[1].Retired = 1
+		_, label := feed.Confirm(feed.Begin(), a)
+		return label.Missed
+	}
+	missedAt(100)
+	feed.Resume([]int{0, 1})
+	if m := missedAt(105); m != nil {
+		t.Errorf("news that began with the feed gave %+v", m)
+	}
+	for _, to := range []api.Time{110, 115} {
+		feed.Resume([]int{0, 1})
+		if m, want := missedAt(to), (&api.Missed{Subregions: []int{1}, From: 80, To: to - 20}); !reflect.DeepEqual(m, want) {
+			t.Errorf("got %+v, want %+v", m, want)
+		}
+		if m := missedAt(to + 1); m != nil {
+			t.Errorf("with no break it gave %+v", m)
+		}
+	}
+}

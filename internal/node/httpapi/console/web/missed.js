@@ -24,7 +24,7 @@ export class Lapses {
     this.unfilled = new Map();
     /** By subregion, when the latest gap ended. @type {Map<number, string>} */
     this.latest = new Map();
-    /** By subregion, the latest count of retired sensors, and where the window began when it first had any. @type {Map<number, [number, string]>} */
+    /** By subregion, since when it has had slots of retired sensors. Such a sensor may bring their readings in any break, and no count shows whether it has. @type {Map<number, string>} */
     this.excused = new Map();
     /** The subregions that have not been available since the latest break. @type {Set<number>} */
     this.resumed = new Set();
@@ -49,17 +49,6 @@ export class Lapses {
       if (to >= (this.latest.get(subregion) ?? to)) this.latest.set(subregion, to);
       if (from <= (this.unfilled.get(subregion) ?? from)) this.unfilled.set(subregion, from);
     }
-  }
-
-  /**
-   * A retired sensor that is heard again makes a count fall. Its excused slots have then been gaps all along.
-   * @param {number} subregion @param {number} retired @param {string} start the window's
-   */
-  noteRetired(subregion, retired, start) {
-    const [before, since] = this.excused.get(subregion) ?? [0, start];
-    if (retired < before) this.noteGaps([{ subregion, from: since, to: start }]);
-    if (retired > 0) this.excused.set(subregion, [retired, since]);
-    else this.excused.delete(subregion);
   }
 
   /** A whole answer follows a break. @param {Answer} answer */
@@ -87,11 +76,13 @@ export class Lapses {
     for (const { subregion, label, retired } of subregions) {
       const [until, at] = this.vouched.get(subregion) ?? [from, to];
       this.vouched.set(subregion, label === 'unavailable' ? [until, at] : [watermark, to]);
+      if (retired > 0 && !this.excused.has(subregion)) this.excused.set(subregion, until < from ? until : from);
       if (label === 'unavailable') continue;
-      this.noteRetired(subregion, retired, from);
       if (until < from && Date.parse(to) - Date.parse(at) > patience) this.add({ subregions: [subregion], from: until, to: from });
-      const gap = this.unfilled.get(subregion);
-      if (this.resumed.delete(subregion) && gap && gap <= from) {
+      if (!this.resumed.delete(subregion)) continue;
+      const [gap, excused] = [this.unfilled.get(subregion), this.excused.get(subregion)];
+      if (excused && excused < from) this.add({ subregions: [subregion], from: excused, to: from });
+      if (gap && gap <= from) {
         // Gaps that are still in the window wait for the next break.
         if ((this.latest.get(subregion) ?? from) > from) this.unfilled.set(subregion, from);
         else this.unfilled.delete(subregion);
