@@ -11,9 +11,9 @@ A model tester of this fix found two more faults. A shard did not count as out o
 **Cost.** While both a whole shard and a process's replica are dead, that process's replies are marked too, and clients try its replica too.
 `/readyz` stays as it is, since the process may be the last that runs.
 
-**Proxies** read only the status, so at first they stayed, as the fix's author noted. An answer that lacks the shard now has the status 503 once another replica is known to run: it answers and reaches that shard, or a `control-down` alarm for this process, raised since its start, has come by way of storage ([why](x-every-replica-sends-clients-on.md)).
-A 503 without that knowledge would have a proxy hide the last process's readings. Until the alarm comes, and for lists and streams, a proxy passes on the marked reply.
+**Proxies** read only the status, so at first they stayed, as the fix's author noted. An answer that lacks the shard now has the status 503 while another replica says that it would give more ([how](x-every-replica-sends-clients-on.md)).
+A 503 without that knowledge would have a proxy hide the last process's readings. Until that word comes, and for lists and streams, a proxy passes on the marked reply.
 
-**Tests.** `TestAShardIsSeveredOnlyWhileAReplicaMayReachIt`, `TestAShardIsSeveredIfItsOnlyReplicaInReachIsNotReady`, `TestAProcessThatCannotReachAShardSendsItsClientsOn`, `TestAProxyIsSentOnFromASeveredProcessOnlyIfAReplicaRuns`.
+**Tests.** `TestAShardIsSeveredOnlyWhileAReplicaMayReachIt`, `TestAShardIsSeveredIfItsOnlyReplicaInReachIsNotReady`, `TestAProcessThatCannotReachAShardSendsItsClientsOn`, `TestAProxyIsSentOnFromASeveredProcessOnlyWhileAReplicaRuns`.
 
 **Other options.** Marking every reply that lacks a shard would have each request go to four servers, and each stream change servers every 5 s, for as long as a shard is dead.

@@ -30,6 +30,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	segments := n.assembleHistory(signer, random)
 	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, sharer: &n.sharer, reopening: &n.reopening}
 	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
+	n.errands = errands{replies: map[int]errand{}}
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: segments, probes: &n.probes, inquiries: &n.inquiries,
 		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding,

@@ -68,6 +68,7 @@ type Node struct {
 	schedule  schedule
 	startup   startup
 	stranding stranding
+	errands   errands
 
 	// Reading the logs.
 	peers    peers

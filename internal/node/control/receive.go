@@ -129,6 +129,8 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.terminus.takeFromNode(node, m.Carried)
 	case m.Remind != nil && relayed:
 		n.expirer.remind(leader, node, m.Remind)
+	case m.Errand != nil && !relayed:
+		n.takeErrand(node, m.Errand)
 	case m.Vitals != nil:
 		shared(node.addr.Index)
 		n.watcher.takeVitals(node.addr, *m.Vitals)

@@ -218,7 +218,7 @@ func (s *Server) controlStates() []api.Control {
 	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp}
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
-	} else if severed := s.servedElsewhere(); len(severed) > 0 { // the last that runs is up
+	} else if severed := s.outdoneIn(func(int) bool { return true }); len(severed) > 0 { // the last that runs is up
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
 	}
 	for i := range states {

@@ -102,9 +102,8 @@ type Server struct {
 	webhookAddress   *webhookAddress
 	stalls           *stallDetector // nil until Serve
 	absences         absences
-	// life is a random id of this start of the process, and started its time.
+	// life is a random id of this start of the process.
 	life           uint64
-	started        roster.Time
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]
 	relayedActions relayedRecords[api.Action]
 	// granting is held while a token is added.
@@ -123,7 +122,7 @@ func New(o Options) (*Server, error) {
 	}
 	o.setDefaults()
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
-	s.life, s.started = rand.Uint64(), s.Now()
+	s.life = rand.Uint64()
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {
@@ -193,6 +192,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	background.Go(func() { s.webhook.Run(ctx) })
 	background.Go(func() { s.webhookAddress.share(ctx) })
 	background.Go(func() { s.watchControls(ctx) })
+	background.Go(func() { s.runErrands(ctx) })
 	background.Go(func() { s.attend(ctx) })
 	background.Go(func() { s.watchClaims(ctx) })
 	background.Go(func() {

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -16,7 +14,7 @@ import (
 // only in the second case. So replicas tell each other which shards they cannot reach.
 
 const (
-	// unreachedHeader lists those shards, in a reply to /readyz.
+	// unreachedHeader lists those shards, in a reply to /readyz. A replica that is asked by way of storage gives the same list.
 	unreachedHeader = "Levee-Unreached"
 	// noticesWithin is how much later than this process a replica may find that a shard is dead.
 	noticesWithin = 2 * askOtherEvery
@@ -28,10 +26,19 @@ type reach struct {
 	at        time.Time
 }
 
+func newReach(header string, at time.Time) reach { return reach{strings.Split(header, ","), at} }
+
+func (r reach) lacks(shard int) bool { return slices.Contains(r.unreached, strconv.Itoa(shard)) }
+
+// outlasts reports whether it reached a shard well after another process had lost that.
+func (r reach) outlasts(shard int, lost time.Time) bool {
+	return r.at.Sub(lost) > noticesWithin && !r.lacks(shard)
+}
+
 func (w *controlStates) noteReach(index int, header string, at time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.reaches[index] = reach{strings.Split(header, ","), at}
+	w.reaches[index] = newReach(header, at)
 }
 
 // unreachedSince returns since when none of some processes has been ready, and whether that is so and one of them does not answer. The caller holds the lock.
@@ -62,20 +69,14 @@ func (w *controlStates) unreached(plan *roster.Plan) string {
 }
 
 // severed returns the shards that process self cannot reach, while one of its replicas does, or cannot be asked.
-func (w *controlStates) severed(plan *roster.Plan, self int) []int {
-	return w.reachedByReplica(plan, self, true)
-}
-
-// reachedByReplica is severed, but counts a replica that cannot be asked only if unaskedMay is set.
-func (w *controlStates) reachedByReplica(plan *roster.Plan, self int, unaskedMay bool) (shards []int) {
+func (w *controlStates) severed(plan *roster.Plan, self int) (shards []int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for shard := range plan.Shards() {
 		since, unreached := w.unreachedSince(plan.ReplicasOf(shard))
 		mayReach := func(replica int) bool {
-			said := w.reaches[replica]
-			return unaskedMay && w.states[replica].State == api.ControlIsDown ||
-				w.states[replica].State == api.ControlUp && said.at.Sub(since) > noticesWithin && !slices.Contains(said.unreached, strconv.Itoa(shard))
+			state := w.states[replica].State
+			return state == api.ControlIsDown || state == api.ControlUp && w.reaches[replica].outlasts(shard, since)
 		}
 		if own := plan.Serves(self); unreached && shard != own && slices.ContainsFunc(plan.ReplicasOf(own), mayReach) {
 			shards = append(shards, shard)
@@ -112,32 +113,12 @@ func (s *Server) severance(a *api.Answer) api.Doubts {
 }
 
 // lacksShard reports whether an answer lacks parts that another replica may get.
-func (s *Server) lacksShard(a *api.Answer) bool { return s.lacksAny(a, s.severed) }
+func (s *Server) lacksShard(a *api.Answer) bool {
+	return a.Label == api.Unavailable && s.lacksAny(a, s.severed())
+}
 
-func (s *Server) lacksAny(a *api.Answer, find func() (shards []int)) bool {
-	if a.Label != api.Unavailable {
-		return false
-	}
-	shards := find()
+func (s *Server) lacksAny(a *api.Answer, shards []int) bool {
 	return slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
 		return p.Label == api.Unavailable && slices.Contains(shards, s.Plan.ShardOf(p.Subregion))
-	})
-}
-
-// servedElsewhere returns the severed shards for which clients have another replica to turn to: one that runs, and has not said that it lacks them too.
-func (s *Server) servedElsewhere() []int {
-	if len(s.severed()) == 0 {
-		return nil
-	}
-	return s.peers.states.reachedByReplica(s.Plan, s.Index, s.missedByReplica())
-}
-
-// missedByReplica reports whether a replica that is out of reach shows that it runs, by its alarm for this process,
-// which comes by way of storage. An alarm from before this start shows nothing: it outlasts the replica that raised it.
-func (s *Server) missedByReplica() bool {
-	self := message.ControlAddr(s.Index).String()
-	return slices.ContainsFunc(s.Node.Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.ControlDown && e.Open() && slices.ContainsFunc(e.Standing, func(f alarm.Finding) bool { return f.Process == self }) &&
-			slices.ContainsFunc(e.Events, func(v alarm.Event) bool { return v.Step == alarm.Raise && v.Process == self && v.At >= s.started })
 	})
 }

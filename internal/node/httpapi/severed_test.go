@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -110,106 +109,4 @@ func TestAProcessThatCannotReachAShardSendsItsClientsOn(t *testing.T) {
 	if doubts(across) != 0 || doubts("/v1/alarms") != 0 || w.servers[0].controlStates()[0].State != api.ControlUp {
 		t.Error("it is still marked once it reaches them")
 	}
-}
-
-func TestAProxyIsSentOnFromASeveredProcessOnlyIfAReplicaRuns(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	status := func(first, last int) int {
-		head, _ := w.request(http.MethodGet, "/v1/readings?"+alarming(first, last).Values().Encode(), viewerToken, "")
-		return head.StatusCode
-	}
-	cut := func(cut bool) {
-		for c := 1; c < 4; c++ {
-			w.killed[c].Store(cut)
-			w.web[c].CloseClientConnections()
-			w.eventually("the state of each process", func() bool { return w.servers[0].peers.check(t.Context(), c) != cut })
-		}
-	}
-	cut(true)
-	if got := status(2, 7); got != http.StatusOK {
-		t.Errorf("it may be the last that runs, and gives %d", got)
-	}
-	w.eventually("the twin's alarm sends a proxy on", func() bool {
-		w.controls[1].SawControl(w.now(), 0, false)
-		return status(2, 7) == http.StatusServiceUnavailable
-	})
-	if own := w.servers[0].controlStates()[0]; own.State != api.ControlNotReady {
-		t.Errorf("it says %+v of itself", own)
-	}
-	if got := status(0, 1); got != http.StatusOK {
-		t.Errorf("about its own shard it gives %d", got)
-	}
-	cut(false)
-	w.eventually("it serves again", func() bool { return status(2, 7) == http.StatusOK })
-}
-
-func TestNoClientIsSentOnToAReplicaThatLacksTheShardToo(t *testing.T) {
-	config := roster.DefaultConfig(start, 4)
-	config.ShardSize, config.Replicas = 2, 3
-	plan, died := must(roster.NewPlan(config)), time.Now()
-	for twinLacks, want := range map[string][]int{"1": nil, "": {1}} {
-		w := newControlStates(6)
-		for c := 2; c < 6; c++ {
-			w.note(unanswered(c), died)
-		}
-		w.note(api.Control{Control: 1, State: api.ControlUp}, died)
-		w.noteReach(1, twinLacks, died.Add(2*noticesWithin))
-		if got := w.reachedByReplica(plan, 0, false); !slices.Equal(got, want) {
-			t.Errorf("with one replica dead, and one that lacks %q, clients are sent on for shards %v", twinLacks, got)
-		}
-	}
-}
-
-// missedThenAlone returns a world whose control 0 reaches no other and has its twin's alarm, and a query across shards at that process.
-func missedThenAlone(t *testing.T) (w *world, status func() int) {
-	w = newWorld(t, settled)
-	status = func() int {
-		head, _ := w.request(http.MethodGet, "/v1/readings?"+alarming(2, 7).Values().Encode(), viewerToken, "")
-		return head.StatusCode
-	}
-	for c := 1; c < 4; c++ {
-		w.killed[c].Store(true)
-		w.web[c].CloseClientConnections()
-		w.eventually("the state of each process", func() bool { return !w.servers[0].peers.check(t.Context(), c) })
-	}
-	w.eventually("the twin's alarm sends a proxy on", func() bool {
-		w.controls[1].SawControl(w.now(), 0, false)
-		return status() == http.StatusServiceUnavailable
-	})
-	return w, status
-}
-
-// To control 0, a twin that has died since its alarm looks like one that is still cut off.
-func TestKnownIssueTheLastProcessGives503IfItsTwinMissedItBeforeItDied(t *testing.T) {
-	t.Parallel()
-	w, status := missedThenAlone(t)
-	w.kill(1)
-	found := ""
-	if status() == http.StatusServiceUnavailable {
-		found = "the last process that answers gives 503 to a query that has its own shard's readings"
-	}
-	known.Issue(t, found)
-}
-
-func TestAnAlarmFromBeforeItsStartSendsNoProxyOnFromTheLastProcess(t *testing.T) {
-	t.Parallel()
-	w, status := missedThenAlone(t)
-	w.servers[0].started = w.now() + 1
-	if got, own := status(), w.servers[0].controlStates()[0]; got != http.StatusOK || own.State != api.ControlUp {
-		t.Errorf("it gives %d, and says %+v of itself", got, own)
-	}
-}
-
-// Its twin runs and reaches the other shard, but raises no new alarm for a process that it already misses.
-func TestKnownIssueAProcessThatRestartsBehindACutKeepsItsProxy(t *testing.T) {
-	t.Parallel()
-	w, status := missedThenAlone(t)
-	w.servers[0].started = w.now() + 1
-	w.controls[1].SawControl(w.now(), 0, false)
-	found := ""
-	if status() == http.StatusOK {
-		found = "it gives 200 to a query that lacks the other shard, though its twin runs"
-	}
-	known.Issue(t, found)
 }

@@ -27,6 +27,7 @@ const (
 	ForDigest
 	ForReceipt
 	ForCustody
+	ForErrand
 )
 
 // MAC makes tags under one key. It is not safe for concurrent use.
