@@ -10,4 +10,4 @@
 
 **Test.** `TestARemarkJustBeforeTheMeasurementThatWasDueIsNoGap`.
 
-**A model tester of this fix** brought the gaps back with one extra row, which shortened the step. "At once" is now a twentieth of the time since the last row, if that is longer.
+**A model tester of this fix** brought the gaps back with one extra row, which shortened the step. "At once" became a twentieth of the time since the last row, if that was longer. Another then showed that after a hole of three days this passed over three hours of failures, where `hold` bridged the hole. So that time now counts only up to the median interval: the file's, or that of the last three if it is longer.

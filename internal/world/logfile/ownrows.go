@@ -72,7 +72,8 @@ func dropEvents(samples []Sample) (kept []Sample) {
 			last = s.Time
 		}
 	}
-	step := median(all)
+	usual := median(all)
+	step := usual
 	var intervals []time.Duration
 	next := 0 // the first sample from i on that is no remark
 	for i, s := range samples {
@@ -87,7 +88,9 @@ func dropEvents(samples []Sample) (kept []Sample) {
 		}
 		since := s.Time.Sub(kept[len(kept)-1].Time)
 		halfway := s.remark == failure && i+1 < len(samples) && alike(since, samples[i+1].Time.Sub(s.Time))
-		follows := next < len(samples) && since+samples[next].Time.Sub(s.Time) <= max(since, step)+max(since, step)/20
+		// An extra row shortens step, and a hole lengthens since. Neither moves a median.
+		atOnce := max(step, min(since, max(usual, median(intervals)))) / 20
+		follows := next < len(samples) && since+samples[next].Time.Sub(s.Time) <= max(since, step)+atOnce
 		if s.remark != noRemark && (since < step-step/20 || follows) && !halfway {
 			continue
 		}

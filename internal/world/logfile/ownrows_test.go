@@ -87,6 +87,7 @@ func TestARemarkJustBeforeTheMeasurementThatWasDueIsNoGap(t *testing.T) {
 	check(t, map[string]layout{
 		"another probe":      {Spec{}, day(begun + "03:59,,,ERR 04:00,4,OK, 04:59,,,ERR 05:00,5,OK,"), read(before + "04:00=4 05:00=5")},
 		"after an extra row": {Spec{}, day(begun + "03:01,3,OK, 03:59,,,ERR 04:00,4,OK, 04:59,,,ERR 05:00,5,OK,"), read(before + "03:01=3 04:00=4 05:00=5")},
+		"after a hole":       {Spec{}, day(begun + "23:00,,,ERR 23:30,4,OK,"), read(before + "04:30=NaN 23:00=NaN 23:30=4")},
 		"two of them":        {Spec{}, day(begun + "03:58,,,ERR 03:59,,,ERR 04:00,4,OK,"), read(before + "04:00=4")},
 		"a little late":      {Spec{}, day(begun + "03:58,,,ERR 04:02,4,OK,"), read(before + "04:02=4")},
 		"both are late":      {Spec{}, day(begun + "04:02,,,ERR 04:04,4,OK,"), read(before + "04:04=4")},
