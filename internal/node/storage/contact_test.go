@@ -111,6 +111,30 @@ func TestANodeHasNoBackupFromEightSecondsAfterABatchUntilOneIsConfirmed(t *testi
 	}
 }
 
+func TestAJumpOfItsClockDoesNotLeaveANodeWithoutABackup(t *testing.T) {
+	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
+		r := newRig(t)
+		r.log(r.reading(self, 0))
+		r.sync()
+		step := func() message.Trouble {
+			r.now = r.now.Add(jump)
+			r.node.Tick(r.now)
+			r.wait(300 * time.Millisecond)
+			r.well()
+			return r.status().Trouble
+		}
+		if trouble := step(); trouble != message.Well {
+			t.Errorf("after a jump of %v its trouble is %v", jump, trouble)
+		}
+		for range 20 {
+			step()
+		}
+		if trouble := step(); trouble != message.NoBackup {
+			t.Errorf("jumps of %v hide that it has no backup: its trouble is %v", jump, trouble)
+		}
+	}
+}
+
 func TestOnlyAControlClockThatIsKnownCanRefuseAReport(t *testing.T) {
 	r := newRig(t)
 	ahead := r.reading(self, 0)

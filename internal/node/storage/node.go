@@ -168,6 +168,9 @@ func (n *Node) pass(d time.Duration) {
 	n.now = n.now.Add(min(max(0, d), longestPause))
 	if n.now.Sub(before) > queuedFor {
 		n.backlogDated, n.backlogUntil = before.Add(queuedFor), n.now.Add(steady.Moment)
+		if n.unconfirmed != 0 { // no backup could be heard meanwhile
+			n.unconfirmed = n.unconfirmed.Add(n.now.Sub(n.backlogDated))
+		}
 	}
 }
 
