@@ -84,14 +84,18 @@ func (n *Node) Copies(s *revision.State) (kept, awaited int) {
 	return kept, awaited
 }
 
+// ToldRevisions reports whether, since its start, others have told the process all the revisions that they know.
+func (n *Node) ToldRevisions() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.gossip.Current()
+}
+
 // KnowsRevisions reports whether the process has caught up with the revisions, and has not been cut off since.
 func (n *Node) KnowsRevisions() bool {
-	n.mu.Lock()
-	current := n.gossip.Current()
-	n.mu.Unlock()
 	// The few nodes that it hears may be as far behind as its own disk.
 	misled := (n.Isolated() || n.Rejoining()) && len(n.RecordsInDoubt(slices.Collect(n.layout.owned.All))) > 0
-	return current && n.Ready() && !n.MayBeBehind() && !misled
+	return n.ToldRevisions() && n.Ready() && !n.MayBeBehind() && !misled
 }
 
 // Poll returns a test of whether a storage node has been asked since now, and had no

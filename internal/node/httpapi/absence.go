@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A token may be revoked while a process is paused. The requests that lay in its sockets
+// A token may be revoked while a process is stopped or paused. The requests that lay in its sockets
 // are the first things that it meets, before any news.
 
 // absences is how far the process has made up for the times that it did not run.
@@ -20,17 +20,22 @@ type absences struct {
 // checkAfterAbsence has a process that has not been running ask the others for their revisions, before it
 // takes a client's token. It asks once: one that reaches nobody goes on answering queries.
 func (s *Server) checkAfterAbsence(c *call) error {
-	if s.stalls == nil || c.role == operator && s.isPeer(c) {
+	if c.role == operator && s.isPeer(c) {
 		return nil
 	}
-	absent := s.stalls.absent(time.Now())
-	if s.absences.madeUp.Load() < absent {
-		s.makeUpFor(absent)
+	if !s.Node.Ready() && !s.Node.ToldRevisions() {
+		return s.notReady()
+	}
+	if s.stalls != nil {
+		s.makeUpFor(s.stalls.absent(time.Now()))
 	}
 	return s.checkAgain(c)
 }
 
 func (s *Server) makeUpFor(absent uint64) {
+	if s.absences.madeUp.Load() >= absent {
+		return
+	}
 	s.absences.asking.Lock()
 	defer s.absences.asking.Unlock()
 	if s.absences.madeUp.Load() >= absent {

@@ -185,6 +185,7 @@ func TestOnlyGenuinePeerTokensAreCachedAndNotTooMany(t *testing.T) {
 func TestAProcessThatIsStartingGivesAnOperatorNoSecrets(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0)
+	w.grantAt(0, "dana", "her-secret")
 	for _, tc := range []struct {
 		method, path, token string
 		status              int
@@ -192,6 +193,9 @@ func TestAProcessThatIsStartingGivesAnOperatorNoSecrets(t *testing.T) {
 		{"GET", "/v1/backup", operatorToken, 503},
 		{"GET", "/v1/webhook/secret", operatorToken, 503},
 		{"GET", "/v1/revisions", operatorToken, 503},
+		{"GET", "/v1/settings", viewerToken, 503},
+		{"GET", "/metrics", viewerToken, 503},
+		{"GET", "/debug/pprof/", "her-secret", 503},
 		{"HEAD", "/v1/tokens/dana/revoke", operatorToken, 405},
 		{"HEAD", "/healthz", "", 200},
 	} {
