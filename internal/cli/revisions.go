@@ -59,7 +59,7 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		return fmt.Errorf("the change is signed and kept in %s, but no control process has confirmed it: publish it with 'levee revisions publish'\n%w", dir, err)
 	}
 	warnUnreached(cmd, *reach)
-	return nil
+	return root.CheckLockouts(func() error { return learnRevisions(ctx, root) })
 }
 
 // rootClient shows the root's pass, and tries each control process, not only those of one shard.

@@ -164,6 +164,9 @@ func (r *Root) Revise(action *api.Action, change revision.Change) error {
 		action.At = api.TimeOf(r.now())
 	}
 	change.Undated = change.Rotate != nil && !r.checked
+	if err := r.noteLockouts(change); err != nil {
+		return err
+	}
 	if err := errors.Join(r.issuer.book.Revise(key, action, change), r.unsaved); err != nil {
 		return err
 	}
