@@ -224,6 +224,18 @@ func (h *header) checkNames(r *record) error {
 	return nil
 }
 
+// checkNotRenamed refuses the header of another table, if that has the Spec's column but for a unit in its name.
+func checkNotRenamed(r *record, spec *Spec) error {
+	bare := func(name string) []string { return slices.DeleteFunc(words(name), isUnit) }
+	wanted := bare(spec.Column)
+	for _, name := range r.cells {
+		if len(wanted) > 0 && len(name) <= longestRemark && slices.EqualFunc(bare(name), wanted, strings.EqualFold) {
+			return fmt.Errorf("this header has %.60q where another has %q: give the column one name, or split the file here", name, spec.Column)
+		}
+	}
+	return nil
+}
+
 // learn takes the unit and the zone that a row of names or of units gives.
 func (h *header) learn(r *record, spec *Spec) error {
 	h.zone = cmp.Or(zoneIn(r.cell(h.at[dateCell])+" "+r.cell(h.at[timeCell])), h.zone)
@@ -234,7 +246,7 @@ func (h *header) learn(r *record, spec *Spec) error {
 }
 
 func (h *header) row(r *record) row {
-	taken := row{line: r.line, header: h, width: r.width}
+	taken := row{line: r.line, header: h, width: r.width, left: r.cell(h.at[valueCell] - 1), right: r.cell(h.at[valueCell] + 1)}
 	for c, i := range h.at {
 		taken.cells[c] = r.cell(i)
 	}

@@ -58,6 +58,17 @@ func (p preamble) inform(h *header, spec *Spec) error {
 	return refusal
 }
 
+// amend is inform for remarks among the data, and returns the header of the rows below them.
+// A note there may well speak of a depth, so only a line that is there to state a unit has one checked.
+func (p preamble) amend(h *header, spec *Spec) (*header, error) {
+	later := *h
+	later.zone, later.hasUnit = "", !slices.ContainsFunc(p, func(r remark) bool { return unitLine.MatchString(r.text) })
+	if err := p.inform(&later, spec); err != nil || later.zone == "" {
+		return h, err
+	}
+	return &later, nil
+}
+
 // about returns what may state the unit of the Spec's column. That is the rest of a line that names the
 // column, as in RDB, and a line of units under one, as Solinst writes. Failing those, it is every
 // line of units that is under no column's name.

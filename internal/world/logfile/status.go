@@ -57,3 +57,21 @@ func (h *header) statusOf(cells []string) (s status) {
 	s.text = strings.Join(said, "\n")
 	return s
 }
+
+// voidFailedZeros makes a gap of a 0 beside a failure that no other measurement has: a logger writes that for nothing.
+func voidFailedZeros(rows []row) {
+	zero := func(r *row) bool {
+		return startsNumber(r.cells[valueCell]) && strings.Trim(r.cells[valueCell], "0.,+-") == ""
+	}
+	usual := map[string]bool{}
+	for i := range rows {
+		if r := &rows[i]; startsNumber(r.cells[valueCell]) && !zero(r) {
+			usual[r.status.text] = true
+		}
+	}
+	for i := range rows {
+		if r := &rows[i]; zero(r) && !usual[r.status.text] && failureWord.MatchString(r.status.text) {
+			r.cells[valueCell] = ""
+		}
+	}
+}

@@ -29,9 +29,11 @@ var (
 )
 
 type row struct {
-	line   int
-	cells  [cellCount]string
-	header *header
+	line  int
+	cells [cellCount]string
+	// left and right are the cells beside the value.
+	left, right string
+	header      *header
 	// filled has bit i%64 set if the row has something in column i.
 	filled uint64
 	status status
@@ -102,13 +104,14 @@ func readTable(text string, spec *Spec) (*table, error) {
 // end takes a section's rows.
 func (t *table) end(s *section, spec *Spec) error {
 	rows := ownRows(s.rows)
+	voidFailedZeros(rows)
 	t.rows = append(t.rows, rows...)
-	return checkTorn(rows, spec)
+	return cmp.Or(checkTorn(rows, spec), checkShifted(rows))
 }
 
 func newSection(h *header, r *record, spec *Spec) (*section, error) {
 	if h.at[valueCell] < 0 {
-		return new(section), nil
+		return new(section), checkNotRenamed(r, spec)
 	}
 	h.names = slices.Clone(r.cells)
 	h.statusAt = statusColumns(h.names, h.at[valueCell])
@@ -134,6 +137,8 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 		return nil
 	case inWords && len(s.rows) == 0:
 		return h.learn(r, spec)
+	case inWords && stamp == "" && isUnit(value):
+		return checkUnit(value, spec)
 	case inWords:
 		t.above.add(r)
 		if stamp != "" && value != "" {
@@ -151,6 +156,12 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 		if err := t.above.inform(h, spec); err != nil {
 			return err
 		}
+	} else if len(t.above) > 0 {
+		later, err := t.above.amend(h, spec)
+		if err != nil {
+			return err
+		}
+		s.header, taken.header = later, later
 	}
 	for _, i := range h.unitsAt {
 		if err := checkUnit(r.cell(i), spec); err != nil && value != "" {

@@ -150,16 +150,20 @@ func (s stamp) inZone(header, stated, order string, zones map[string]*time.Locat
 	if s.zone != "" {
 		return s.instants(order, zones)
 	}
-	s.zone = cmp.Or(header, stated)
-	found, err := s.instants(order, zones)
-	if err != nil || header == "" || stated == "" {
-		return found, err
+	meanings, doubtful := doubtfulCodes[header]
+	if s.zone = stated; !doubtful {
+		s.zone, meanings = cmp.Or(stated, header), []string{header}
 	}
-	s.zone = stated
-	if other, _ := s.instants(order, zones); !slices.ContainsFunc(other, found[0].Equal) {
-		return nil, fmt.Errorf("the file gives its times in %s, but the scenario says %s: correct the zone, or leave it out", header, stated)
+	if header == "" || stated == "" {
+		return s.instants(order, zones)
 	}
-	return found, nil
+	wanted, _ := s.instants(order, zones)
+	for _, s.zone = range meanings {
+		if found, err := s.instants(order, zones); err != nil || slices.ContainsFunc(wanted, found[0].Equal) {
+			return found, err
+		}
+	}
+	return nil, fmt.Errorf("the file gives its times in %s, but the scenario says %s: correct the zone, or leave it out", header, stated)
 }
 
 // readTimes returns each row's instant.

@@ -43,6 +43,29 @@ func checkTorn(rows []row, spec *Spec) error {
 	return nil
 }
 
+// checkShifted refuses a row that is shorter than the one before, and whose cells fit that one's better if they are moved to the right.
+func checkShifted(rows []row) error {
+	apart := func(a, b string) float64 {
+		x, isX := parseNumber(strings.Replace(a, ",", ".", 1), point)
+		y, isY := parseNumber(strings.Replace(b, ",", ".", 1), point)
+		if !isX || !isY {
+			return math.NaN()
+		}
+		return math.Abs(x - y)
+	}
+	for i := 1; i < len(rows); i++ {
+		r, before := &rows[i], &rows[i-1]
+		if r.width >= before.width || r.header != before.header {
+			continue
+		}
+		value, was := r.cells[valueCell], before.cells[valueCell]
+		if jump := apart(value, was); 4*apart(r.left, was) < min(jump, apart(r.left, before.left)) && 4*apart(value, before.right) < jump {
+			return fmt.Errorf("line %d: the row seems to lack a cell before %.40q: put in an empty one, or end the row with one if its last is missing", r.line, r.left)
+		}
+	}
+	return nil
+}
+
 // checkStamps refuses a row that may have been torn within its time: 2024-01-15 04:00 would read as 1 January. That is one
 // which ends in a shorter time than the row before has, and is alone in going back, or in leaving the logger's step.
 func checkStamps(rows []row, times []time.Time) error {

@@ -70,6 +70,12 @@ func lookUp(name string) (unit, bool) {
 	return unit{}, false
 }
 
+// isUnit reports whether a cell has a unit and nothing else, but for brackets.
+func isUnit(cell string) bool {
+	_, known := lookUp(strings.Trim(cell, "()[]{} "))
+	return known
+}
+
 func unitOf(name string) (unit, error) {
 	if u, known := lookUp(name); known {
 		return u, nil

@@ -16,6 +16,12 @@ var (
 		"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10, "CET": 1, "CEST": 2, "MEZ": 1, "MESZ": 2, "EET": 2, "EEST": 3,
 		"JST": 9, "AWST": 8, "AEST": 10, "AEDT": 11, "NZST": 12, "NZDT": 13,
 	}
+	// doubtfulCodes mean several offsets, or may be a word. They settle no zone, but the scenario's must be one of them.
+	doubtfulCodes = map[string][]string{
+		"BST": {"+1", "+6"}, "IST": {"+1", "+2", "+5:30"}, "WET": {"+0"}, "WEST": {"+1"}, "MET": {"+1"}, "MEST": {"+2"}, "MSK": {"+3"},
+		"ADT": {"-3"}, "NST": {"-3:30"}, "NDT": {"-2:30"}, "BRT": {"-3"}, "WAT": {"+1"}, "CAT": {"+2"}, "EAT": {"+3"}, "SAST": {"+2"},
+		"PKT": {"+5"}, "ICT": {"+7"}, "WIB": {"+7"}, "HKT": {"+8"}, "SGT": {"+8"}, "PHT": {"+8"}, "KST": {"+9"}, "ACST": {"+9:30"}, "ACDT": {"+10:30"},
+	}
 	offsetForm = regexp.MustCompile(`^(?i:UTC|GMT)? ?([+-]) ?(\d\d?)(?::?([0-5]\d)(?::00)?|[.,](\d\d?))?$`)
 	// pointMinutes reads what follows an offset's decimal mark. Zones go by quarters of an hour, so 5.5 and 5.30 can only be one.
 	pointMinutes = map[string]int{"": 0, "0": 0, "00": 0, "25": 15, "5": 30, "50": 30, "30": 30, "75": 45, "45": 45}
@@ -58,7 +64,7 @@ func zoneIn(heading string) string {
 		if strings.EqualFold(word, "UTC") || strings.EqualFold(word, "GMT") {
 			return strings.ToUpper(word)
 		}
-		if _, err := zoneOf(word); err == nil && word != "Z" {
+		if _, err := zoneOf(word); err == nil && word != "Z" || doubtfulCodes[word] != nil {
 			return word
 		}
 	}
