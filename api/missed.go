@@ -69,6 +69,13 @@ func (c *Lapses) Note(e Event) {
 	}
 }
 
+// Break says that events have been lost. However short that was, what came late meanwhile was not sent.
+func (c *Lapses) Break() {
+	for i := range c.parts {
+		c.parts[i].at = 0
+	}
+}
+
 // begin takes the answer that opens a stream or follows a break. A part that is new after a break
 // may have begun at any time since the others were last vouched for, unless it says when.
 func (c *Lapses) begin(a *Answer) {

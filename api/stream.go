@@ -86,6 +86,16 @@ type Entries struct {
 // Len counts the entries of all three lists.
 func (e *Entries) Len() int { return len(e.Gaps) + len(e.Pending) + len(e.Readings) }
 
+// BandsOf returns the gaps in range that have only a band, as news for a reader whose window may pass them.
+func BandsOf(gaps []Gap) (bands []Pending) {
+	for _, g := range gaps {
+		if g.Band != nil && g.Value == nil && !g.OutOfRange {
+			bands = append(bands, Pending{Sensor: g.Sensor, Subregion: g.Subregion, Time: g.From, Band: *g.Band, KM: g.KM})
+		}
+	}
+	return bands
+}
+
 // Change is the entries that are new, and those that no longer stand. An entry
 // that has altered is in both, so Gone is taken away first.
 type Change struct {

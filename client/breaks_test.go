@@ -93,3 +93,16 @@ func TestARetiredSensorsReturnInABreakIsNotHiddenByAnotherRetirement(t *testing.
 		}
 	}
 }
+
+func TestHoweverShortABreakIsWhatTheWindowHasPassedUnvouchedIsMissed(t *testing.T) {
+	var v Vigil
+	poll := func(to api.Time) *api.Missed {
+		return v.Polled(&api.Answer{From: to - 3000, Watermark: to - 2500, To: to, Subregions: []api.Part{{Subregion: 2}}})
+	}
+	if m := poll(10_000).Join(poll(10_400)); m != nil {
+		t.Errorf("with all of it vouched for, it has missed %+v", m)
+	}
+	if m := poll(11_400); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 7900, To: 8400}) {
+		t.Errorf("it has missed %+v", m)
+	}
+}

@@ -76,8 +76,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 		expiry := time.NewTimer(api.LabelPatience)
 		defer expiry.Stop()
 		var trouble error // the latest since the last label
-		var lapses api.Lapses
-		var breaks breaks
+		var vigil Vigil
 		for more := true; more; {
 			select {
 			case <-ctx.Done():
@@ -87,8 +86,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 			case a := <-f.arrivals:
 				switch {
 				case a.err == nil:
-					lapses.Note(a.event) // a server knows nothing of the breaks
-					breaks.note(a.event)
+					vigil.Note(a.event) // a server knows nothing of the breaks
 					more = yield(a.event, nil)
 				case final(a.err):
 					yield(api.Event{}, a.err)

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
 	"iter"
 	"net/http"
 	"time"
@@ -20,7 +21,13 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 	watcher := watcher{out: out, kind: f.query.Kind}
 	status := errors.New("interrupted before the first answer")
 	var printed time.Time
+	var unprinted unprinted
+	var missed missedNotices
+	defer missed.flush(cmd.ErrOrStderr())
 	for u, err := range f.updates(cmd.Context(), c) {
+		if f.format != "text" {
+			unprinted.take(u.Event)
+		}
 		switch p := refusal(err); {
 		case p != nil && !p.Temporary():
 			return err
@@ -38,32 +45,55 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 		// Labels come twice a second, give or take, and --every must not miss one by a hair.
 		case time.Since(printed) >= f.every-f.every/8:
 			status, printed, watcher.failing = labelStatus(u.Answer.Label), time.Now(), false
+			printLate(cmd.ErrOrStderr(), f.query.Kind, unprinted.passed(u.Answer))
 			err = printAnswer(out, f.format, f.query.Kind, u.Answer)
 		}
 		if err != nil {
 			return err
 		}
-		if l := u.Event.Label; l != nil && l.Missed != nil {
-			printMissed(cmd.ErrOrStderr(), l.Missed)
+		if l := u.Event.Label; l != nil {
+			missed.add(cmd.ErrOrStderr(), l)
 		}
 	}
 	return status
+}
+
+// missedNotices prints what labels have missed. A poll may miss something each time, so those are joined for a heartbeat.
+type missedNotices struct {
+	held    *api.Missed
+	printed time.Time
+}
+
+func (n *missedNotices) add(stderr io.Writer, l *api.Labeling) {
+	n.held = n.held.Join(l.Missed)
+	// A poll's label is made up, and has no Asked.
+	if polled := l.Asked == 0; !polled || api.Time(time.Since(n.printed).Milliseconds()) >= heartbeat {
+		n.flush(stderr)
+	}
+}
+
+func (n *missedNotices) flush(stderr io.Writer) {
+	if n.held != nil {
+		printMissed(stderr, n.held)
+		n.held, n.printed = nil, time.Now()
+	}
 }
 
 // updates follows the query as a stream. If it cannot be one, as when its window
 // does not move or is very large, it is asked again and again.
 func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[client.Update, error] {
 	return func(yield func(client.Update, error) bool) {
+		var vigil client.Vigil
 		for u, err := range c.Stream(ctx, api.StreamQuery{Query: f.query, AllParts: f.format != "text"}) {
 			if p := refusal(err); p != nil && p.Status == http.StatusBadRequest {
 				break
 			}
-			if !yield(u, err) {
+			if vigil.Note(u.Event); !yield(u, err) {
 				return
 			}
 		}
 		for tick := time.Tick(f.every); ctx.Err() == nil; {
-			if !f.poll(ctx, c, yield) {
+			if !f.poll(ctx, c, &vigil, yield) {
 				return
 			}
 			select {
@@ -75,7 +105,7 @@ func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[cl
 }
 
 // poll asks once. If that takes as long as a stream's label lasts, it says so meanwhile.
-func (f *queryFlags) poll(ctx context.Context, c *client.Client, yield func(client.Update, error) bool) (more bool) {
+func (f *queryFlags) poll(ctx context.Context, c *client.Client, vigil *client.Vigil, yield func(client.Update, error) bool) (more bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -95,5 +125,12 @@ func (f *queryFlags) poll(ctx context.Context, c *client.Client, yield func(clie
 		}
 		<-done
 	}
-	return ctx.Err() == nil && yield(client.Update{Answer: a, Event: api.Event{Label: new(api.Labeling)}}, err)
+	if ctx.Err() != nil || err != nil {
+		return ctx.Err() == nil && yield(client.Update{}, err)
+	}
+	var label api.Labeling
+	if moves := f.query.Last != 0 && f.query.To == 0; moves {
+		label.Missed = vigil.Polled(a)
+	}
+	return yield(client.Update{Answer: a, Event: api.Event{Answer: a}}, nil) && yield(client.Update{Answer: a, Event: api.Event{Label: &label}}, nil)
 }

@@ -50,7 +50,7 @@ func (p *peers) relay(ctx context.Context, shard int, path string, relayed chan<
 					news.resumed = append(news.resumed, part.Subregion)
 				}
 			case e.Change != nil:
-				news.Pending, news.Readings = append(e.Change.Pending, bandsOf(e.Change.Gaps)...), e.Change.Readings
+				news.Pending, news.Readings = append(e.Change.Pending, api.BandsOf(e.Change.Gaps)...), e.Change.Readings
 				news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))
 			case e.Label != nil && e.Label.Missed != nil:
 				news.late.Missed = e.Label.Missed
@@ -67,14 +67,4 @@ func (p *peers) relay(ctx context.Context, shard int, path string, relayed chan<
 		case <-ctx.Done():
 		}
 	}
-}
-
-// bandsOf returns the gaps in range that have only a band, as news. The feed's own window may pass one before it next asks.
-func bandsOf(gaps []api.Gap) (bands []api.Pending) {
-	for _, g := range gaps {
-		if g.Band != nil && g.Value == nil && !g.OutOfRange {
-			bands = append(bands, api.Pending{Sensor: g.Sensor, Subregion: g.Subregion, Time: g.From, Band: *g.Band, KM: g.KM})
-		}
-	}
-	return bands
 }

@@ -1,4 +1,4 @@
-package httpapi
+package api_test
 
 import (
 	"reflect"
@@ -7,9 +7,9 @@ import (
 	"example.com/levee/api"
 )
 
-func TestOnlyAnotherShardsMissingReadingsInRangeAreNews(t *testing.T) {
+func TestOnlyMissingReadingsInRangeAreNews(t *testing.T) {
 	band := api.Band{new(80.0), nil}
-	got := bandsOf([]api.Gap{
+	got := api.BandsOf([]api.Gap{
 		{Sensor: 1, Subregion: 4, From: 5, To: 9},
 		{Sensor: 3, Subregion: 4, From: 6, To: 6, Band: &band},
 		{Sensor: 5, Subregion: 4, From: 7, To: 7, Band: &band, OutOfRange: true},

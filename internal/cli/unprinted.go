@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.com/levee/api"
+)
+
+// unprinted keeps what comes between two whole answers that are printed, since the window may pass it before the second.
+type unprinted struct {
+	// Each entry is true once it has been printed.
+	readings map[api.Reading]bool
+	bands    map[slotOf]band
+}
+
+type slotOf struct {
+	sensor int
+	time   api.Time
+}
+
+type band struct {
+	api.Pending
+	printed bool
+}
+
+func (u *unprinted) note(e api.Entries, printed bool) {
+	if u.readings == nil {
+		u.readings, u.bands = map[api.Reading]bool{}, map[slotOf]band{}
+	}
+	for _, p := range slices.Concat(e.Pending, api.BandsOf(e.Gaps)) {
+		slot := slotOf{p.Sensor, p.Time}
+		u.bands[slot] = band{p, printed || u.bands[slot].printed}
+	}
+	for _, r := range e.Readings {
+		u.readings[r] = printed || u.readings[r]
+		delete(u.bands, slotOf{r.Sensor, r.Time})
+	}
+}
+
+// take notes an event's entries.
+func (u *unprinted) take(e api.Event) {
+	switch {
+	case e.Answer != nil:
+		u.note(entriesOf(e.Answer), false)
+	case e.Change != nil:
+		u.note(e.Change.Entries, false)
+	}
+}
+
+// passed takes an answer that is being printed, and returns what its window has passed and none had.
+func (u *unprinted) passed(a *api.Answer) *api.Entries {
+	var late api.Entries
+	for r, printed := range u.readings {
+		if !printed && r.Time <= a.From {
+			late.Readings = append(late.Readings, r)
+		}
+	}
+	for b := range maps.Values(u.bands) {
+		if !b.printed && b.Time <= a.From {
+			late.Pending = append(late.Pending, b.Pending)
+		}
+	}
+	slices.SortFunc(late.Readings, func(a, b api.Reading) int { return cmp.Or(cmp.Compare(a.Time, b.Time), a.Sensor-b.Sensor) })
+	slices.SortFunc(late.Pending, func(a, b api.Pending) int { return cmp.Or(cmp.Compare(a.Time, b.Time), a.Sensor-b.Sensor) })
+	*u = unprinted{}
+	u.note(entriesOf(a), true)
+	return &late
+}
+
+func entriesOf(a *api.Answer) api.Entries {
+	return api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings}
+}
