@@ -108,6 +108,9 @@ func (p *peer) leads(node *storageNode) bool {
 	return p.owned.Contains(node.addr.Index) && bit/8 < len(p.said.Nodes) && p.said.Nodes[bit/8]>>(bit%8)&1 != 0
 }
 
+// guestOf reports whether others may be using a node's link, and do not follow this process.
+func (ps *peers) guestOf(node *storageNode) bool { return len(ps.all) > 0 && !ps.me.leads(node) }
+
 // precedes puts a process that has caught up before one that would fetch across the link what its peers have.
 func (p *peer) precedes(other *peer) bool {
 	if p.said.Ready != other.said.Ready {

@@ -188,7 +188,8 @@ func (hist *history) readFrom(s int) roster.Period {
 // tendCopies must be called once a heartbeat. Segments wait until recent windows can be answered.
 func (hist *history) tendCopies(node *storageNode) {
 	index := node.addr.Index
-	route := catalog.Route{Working: hist.startup.ready.Load() && !hist.clock.Checking(), Up: !node.down && node.replied > node.connectedIn}
+	route := catalog.Route{Working: hist.startup.ready.Load() && !hist.clock.Checking(), Up: !node.down && node.replied > node.connectedIn,
+		Guest: hist.office.peers.guestOf(node), Trip: node.probing.trip}
 	if node.leader != nil {
 		route.Leader = &node.leader.addr
 	}

@@ -11,7 +11,7 @@ const (
 	MaxListed = 64
 	// MaxAtOnce bounds the segments that one control process works on with one node.
 	MaxAtOnce = 16
-	// PieceSize is the bytes of each piece but a segment's last. MaxAtOnce of them fit in a link's queue.
+	// PieceSize is the most bytes in a piece, and the bytes of each that is fetched but a segment's last. MaxAtOnce of them fit in a link's queue.
 	PieceSize = 16 << 10
 )
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/segment"
@@ -15,6 +16,38 @@ type Route struct {
 	Working, Up bool
 	// Leader is the peer that leads the node, or nil if this process does.
 	Leader *message.Addr
+	// Guest is set unless the peers follow this process for the node. While a node is late, none has a leader, and each is a guest.
+	Guest bool
+	// Trip is the round trip of the node's link.
+	Trip time.Duration
+}
+
+// Each process has its own window on a node's link. A few full ones together queue for longer than
+// the deadline of a probe. So a guest has only one small piece on its way there:
+// a packet's worth, and another for each guestTrip of the round trip. If that is how long a piece queues, it rests.
+const (
+	guestPiece = 950
+	guestTrip  = 200 * time.Millisecond
+)
+
+func (l *link) pieceSize() int {
+	if !l.Guest {
+		return segment.PieceSize
+	}
+	return min(guestPiece*int(1+l.Trip/guestTrip), segment.PieceSize)
+}
+
+func (l *link) pieceOf(id segment.ID, signed []byte, offset int) *segment.Piece {
+	p := segment.PieceOf(id, signed, offset)
+	p.Bytes = p.Bytes[:min(len(p.Bytes), l.pieceSize())]
+	return p
+}
+
+func (l *link) crowded(took time.Duration) bool { return l.Guest && took > l.Trip+guestTrip }
+
+// mayDeliver reports whether the link has room for one more draft.
+func (l *link) mayDeliver() bool {
+	return l.Up && (!l.Guest || !slices.ContainsFunc(l.requests, func(r *request) bool { return r.to == l.node }))
 }
 
 // link is the work on one storage node's copies.
@@ -199,7 +232,7 @@ const (
 func (c *Catalog) needOf(now steady.Time, h held) need {
 	l := h.link
 	switch {
-	case h.stage == drafted && l.Up && h.state != proven:
+	case h.stage == drafted && h.state != proven && l.mayDeliver():
 		return delivery
 	case h.state == unasked && l.led():
 		return listing
@@ -251,7 +284,7 @@ func (c *Catalog) step(now steady.Time, l *link) {
 		case h.stage == unread:
 			h.fetchAt = now.Add(steady.Patience) // a node that is slow on purpose holds the segment up only for so long
 			c.fetch(now, h, c.peersFor(h.item), nil)
-		case h.state == lacking && h.Size <= segment.PieceSize:
+		case h.state == lacking && h.Size <= l.pieceSize():
 			c.refill(now, h)
 		case most == firstCheck:
 			c.firstChecks.Spend(now, 1)

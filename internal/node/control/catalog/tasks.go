@@ -85,11 +85,11 @@ func (c *Catalog) failFetch(now steady.Time, h held) {
 func (c *Catalog) check(now steady.Time, h held, put *segment.Piece) { c.checkWith(now, h, nil, put) }
 
 // checkWith is given the process's own copy once that has been read, so that it is not hashed again for each piece.
-func (c *Catalog) checkWith(now steady.Time, h held, own codec.Signed, put *segment.Piece) {
+func (c *Catalog) checkWith(sent steady.Time, h held, own codec.Signed, put *segment.Piece) {
 	// A peer may deliver the same segment while this reply is on its way, so only an earlier claim counts against the node.
 	question, claimed := &segment.Check{ID: h.ID}, h.state >= listed
 	_, _ = c.Random.Read(question.Nonce[:]) // a generator cannot fail
-	c.ask(now, h.link, h.link.node, h.item, &segment.Request{Check: question, Put: put}, func(now steady.Time, reply *segment.Reply) bool {
+	c.ask(sent, h.link, h.link.node, h.item, &segment.Request{Check: question, Put: put}, func(now steady.Time, reply *segment.Reply) bool {
 		if own == nil || h.stage == expired {
 			own = c.own(h.item)
 		}
@@ -104,11 +104,13 @@ func (c *Catalog) checkWith(now steady.Time, h held, own codec.Signed, put *segm
 		case reply.Want < 0 || reply.Want >= len(own) || put != nil && reply.Want < put.Offset+len(put.Bytes):
 			c.fault(now, h) // it does not keep what it is sent
 			h.link.restUntil = now.Add(steady.Patience)
+		case put != nil && h.link.crowded(now.Sub(sent)):
+			h.link.restUntil = now.Add(steady.Moment) // the node keeps what it has got
 		default:
 			if put == nil && (claimed && h.state >= listed || reply.Altered || reply.Fingerprint != nil) {
 				c.fault(now, h)
 			}
-			c.checkWith(now, h, own, segment.PieceOf(h.ID, own, reply.Want))
+			c.checkWith(now, h, own, h.link.pieceOf(h.ID, own, reply.Want))
 		}
 		return true
 	})
