@@ -16,13 +16,14 @@ import (
 )
 
 type queryFlags struct {
-	query             api.Query
-	subregions        placesValue
-	window            windowFlags
-	sensors, km, gaps string
-	format, proof     string
-	json, csv, watch  bool
-	every             time.Duration
+	query            api.Query
+	subregions       placesValue
+	window           windowFlags
+	narrow           narrowFlags
+	gaps             string
+	format, proof    string
+	json, csv, watch bool
+	every            time.Duration
 }
 
 func queryCommand() *cobra.Command {
@@ -47,8 +48,7 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	flags := cmd.Flags()
 	f.subregions.add(cmd, "where")
 	f.window.add(cmd, "10m")
-	flags.StringVar(&f.sensors, "sensors", "", "only these sensors: `numbers` and inclusive ranges, such as 8101,8200-8210")
-	flags.StringVar(&f.km, "km", "", "only this `range` of distances along the levee, such as 20.1-20.4")
+	f.narrow.add(cmd)
 	flags.StringVar(&f.gaps, "gaps", "", "`all` also lists missing readings that are proven out of range")
 	flags.StringVar(&f.format, "format", "text", "text, json, csv or arrow")
 	flags.BoolVar(&f.json, "json", false, "the same as --format json")
@@ -101,7 +101,11 @@ func (f *queryFlags) parse(args []string) error {
 	if err != nil {
 		return err
 	}
-	f.query, err = api.ParseQuery(setGiven(f.window.narrow(q), map[string]string{"gaps": f.gaps, "sensors": f.sensors, "km": f.km}))
+	params, err := f.narrow.with(map[string]string{"gaps": f.gaps})
+	if err != nil {
+		return err
+	}
+	f.query, err = api.ParseQuery(setGiven(f.window.narrow(q), params))
 	return err
 }
 

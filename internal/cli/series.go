@@ -16,11 +16,12 @@ import (
 )
 
 type seriesFlags struct {
-	window            windowFlags
-	subregions        placesValue
-	step, sensors, km string
-	csv               bool
-	query             api.SeriesQuery
+	window     windowFlags
+	subregions placesValue
+	narrow     narrowFlags
+	step       string
+	csv        bool
+	query      api.SeriesQuery
 }
 
 func seriesCommand() *cobra.Command {
@@ -42,8 +43,7 @@ Exit status, by the worst label: 0 complete, 3 gaps-explained, 4 suspect, 5 unav
 	f.window.add(cmd, "10m")
 	f.subregions.add(cmd, "where")
 	cmd.Flags().StringVar(&f.step, "step", "", "the `duration` of a step (default: a round one, 1m or more, that gives at most 360)")
-	cmd.Flags().StringVar(&f.sensors, "sensors", "", "only these sensors: `numbers` and inclusive ranges, such as 8101,8200-8210")
-	cmd.Flags().StringVar(&f.km, "km", "", "only this `range` of distances along the levee, such as 20.1-20.4")
+	f.narrow.add(cmd)
 	cmd.Flags().BoolVar(&f.csv, "csv", false, "print CSV")
 	asJSON := addJSONFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
@@ -73,7 +73,11 @@ func (f *seriesFlags) parse(args []string) error {
 	if err != nil {
 		return err
 	}
-	f.query, err = api.ParseSeriesQuery(setGiven(f.window.narrow(q), map[string]string{"step": f.step, "sensors": f.sensors, "km": f.km}))
+	params, err := f.narrow.with(map[string]string{"step": f.step})
+	if err != nil {
+		return err
+	}
+	f.query, err = api.ParseSeriesQuery(setGiven(f.window.narrow(q), params))
 	return err
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestSeriesArguments(t *testing.T) {
-	f := seriesFlags{step: "5m", km: "1-2"}
+	f := seriesFlags{step: "5m", narrow: narrowFlags{km: []string{"1-2"}}}
 	if err := f.parse([]string{"pressure > 100"}); err != nil || f.query.Step != 5*time.Minute || f.query.Last != 10*time.Minute || *f.query.Above != 100 || f.query.KM.To != 2 {
 		t.Errorf("%+v, %v", f.query, err)
 	}
