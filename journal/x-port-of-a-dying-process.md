@@ -9,3 +9,6 @@
 **Cost.** A port that another program has is reported 8 s later.
 
 **Test.** `TestAProcessListensOnceADyingOneHasLetGoOfItsPort`.
+
+**A control process's port** had no such wait, since the supervisor opens it. A model tester of the fix showed that on real processes, by making the old process die slowly. It waits too now.
+On one machine it does so only after a kill, so that a second network still takes other ports at once. `TestAControlProcessKeepsThePortThatItsDyingPredecessorHas`.

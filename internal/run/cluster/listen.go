@@ -28,6 +28,8 @@ type apiPorts struct {
 	host, base string
 	first      int
 	urls       []string
+	// killed is set if the last supervisor did not stop in order. Its processes may still have the ports that they had.
+	killed bool
 }
 
 // openUpTo gives so many control processes of one machine their URLs.
@@ -36,14 +38,15 @@ func (a *apiPorts) openUpTo(controls int) error {
 	defer a.mu.Unlock()
 	for i := len(a.urls); i < controls; i++ {
 		// A port that the user did not name gives way to any free one.
-		if a.addresses[i] == "" && (a.first == 0 || a.open(i, net.JoinHostPort(a.host, strconv.Itoa(a.first+i))) != nil) {
-			if err := a.open(i, net.JoinHostPort(a.host, "0")); err != nil {
+		if a.addresses[i] == "" && (a.first == 0 || a.open(i, net.JoinHostPort(a.host, strconv.Itoa(a.first+i)), a.killed) != nil) {
+			if err := a.open(i, net.JoinHostPort(a.host, "0"), false); err != nil {
 				return err
 			}
 		}
 		_, port, _ := net.SplitHostPort(a.addresses[i])
 		a.urls = append(a.urls, a.base+port)
 	}
+	a.killed = false
 	return nil
 }
 
@@ -53,8 +56,12 @@ func (a *apiPorts) listURLs() []string {
 	return slices.Clip(a.urls)
 }
 
-func (a *apiPorts) open(control int, address string) error {
+// open waits for a port that is taken only if a dying process may have it.
+func (a *apiPorts) open(control int, address string, dying bool) error {
 	listener, err := net.Listen("tcp", address)
+	if err != nil && dying {
+		listener, err = listenOnceFree(address)
+	}
 	if err == nil {
 		a.addresses[control], a.unused[control] = listener.Addr().String(), listener
 	}
@@ -72,7 +79,7 @@ func (a *apiPorts) take(control int) (*os.File, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.unused[control] == nil {
-		if err := a.open(control, a.addresses[control]); err != nil {
+		if err := a.open(control, a.addresses[control], true); err != nil {
 			return nil, err
 		}
 	}
@@ -89,7 +96,7 @@ func (a *apiPorts) close() {
 }
 
 func (c *Cluster) openAPI() error {
-	c.api = &apiPorts{identity: c.options.Certificate, addresses: map[int]string{}, unused: map[int]net.Listener{}}
+	c.api = &apiPorts{identity: c.options.Certificate, killed: c.killed, addresses: map[int]string{}, unused: map[int]net.Listener{}}
 	if c.options.Host == "" {
 		return c.openLocalAPI()
 	}
@@ -124,7 +131,7 @@ func (c *Cluster) openLocalAPI() error {
 		c.api.identity, c.info.CA = &id, id.CA
 	}
 	if c.options.Listen != "" {
-		if err := c.api.open(0, listen); err != nil {
+		if err := c.api.open(0, listen, c.killed); err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)
 		}
 	}

@@ -67,6 +67,8 @@ type Cluster struct {
 	// dir is replaced when the plan or the placement changes.
 	dir      atomic.Pointer[deploy.Directory]
 	scenario *scenario.Scenario
+	// killed is set if the last supervisor here did not stop in order.
+	killed bool
 	// resumed is set if the directory held the network, abandoned if a new one failed to start.
 	resumed, abandoned bool
 	lock               io.Closer
@@ -252,7 +254,8 @@ func (c *Cluster) openDirectory() (err error) {
 		return err
 	}
 	o.Record = o.Record || c.Directory().Records()
-	c.published = true // a cluster.json left by a crash names dead processes
+	_, err = os.Stat(dir.File(deploy.InfoFile))
+	c.killed, c.published = err == nil, true // a cluster.json left by a crash names dead processes
 	return c.unpublish()
 }
 
