@@ -1,8 +1,13 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+
+	"example.com/levee/internal/ops/deploy"
 )
 
 func TestALockoutFromAnOlderCopyIsNotConfirmedIfItReplacesNothing(t *testing.T) {
@@ -31,4 +36,43 @@ func TestALockoutFromAnOlderCopyIsNotConfirmedIfItReplacesNothing(t *testing.T) 
 	})
 	levee(t, 0, "revisions", "publish", "--dir", older)
 	r.requireRefused(0, stolen)
+}
+
+func TestARotationMakesTheAuthoritysListOfServersAgain(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 40), map[string]string{}, map[string]*command{}}
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list("a 0 control,storage,radio,sensors", "b 1 control,storage", "c 2 storage"))
+	s.start("a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	for _, harm := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 100) }} {
+		stolen := s.info().Token
+		if err := harm(filepath.Join(s.dir, deploy.InfoFile)); err != nil {
+			t.Fatal(err)
+		}
+		levee(t, 0, "tokens", "rotate", "operator", "--dir", s.dir)
+		eventually(t, "the old token refused, and the new one taken", func() bool {
+			_, old := s.with(0, stolen).Status(t.Context())
+			_, err := s.with(0, s.info().Token).Status(t.Context())
+			return old != nil && err == nil
+		})
+	}
+}
+
+// Its processes have read the revisions, and it has yet to write cluster.json.
+func TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped(t *testing.T) {
+	t.Parallel()
+	supervisor, r := up(t, t.TempDir(), small)
+	supervisor.end(syscall.SIGTERM)
+	starting, err := deploy.Lock(r.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if out := levee(t, 1, "tokens", "rotate", "operator", "--dir", r.dir); !strings.Contains(out, "levee revisions publish") {
+		t.Errorf("it said %s", out)
+	}
+	if err := starting.Close(); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 0, "revisions", "publish", "--dir", r.dir)
 }

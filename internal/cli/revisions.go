@@ -31,15 +31,15 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 	}
 	defer func() { err = errors.Join(err, root.Close()) }()
 	ctx := cmd.Context()
-	_, stopped := client.ReadConfig(dir)
-	if stopped == nil {
+	_, unlisted := client.ReadConfig(dir)
+	if unlisted == nil {
 		if err := learnRevisions(ctx, root); errors.Is(err, deploy.ErrOtherEra) {
 			return fmt.Errorf("nothing was changed, since %w", err)
 		} else if err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The network's revisions could not be read, so this builds on those in %s: %v\n", dir, plainLines(err.Error()))
 		}
 	}
-	checked, before := stopped == nil && root.CheckTime(ctx) == nil, root.State().Len()
+	checked, before := unlisted == nil && root.CheckTime(ctx) == nil, root.State().Len()
 	if err := change(root); err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		fmt.Fprintf(cmd.ErrOrStderr(), "No control process could vouch for the time, so the change is dated by this machine's clock, %v, or by the last action on record if that is later. "+
 			"A token that it replaces ends when the control center learns of it.\n", api.TimeOf(time.Now()))
 	}
-	if stopped != nil {
+	if unlisted != nil && root.Stopped() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "The network is not running. The change takes effect when it starts.")
 		return nil
 	}

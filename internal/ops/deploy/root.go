@@ -63,6 +63,11 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 	if err = errors.Join(err, r.unsaved); err == nil {
 		err = r.learnFromControls()
 	}
+	if _, unread := ReadInfo(d.Path); err == nil && unread != nil && d.Spread() {
+		info := d.BlankInfo().Under(r.Plan, r.ControlURLs()) // no supervisor writes it again
+		info.Access = r.issuer.operator.Access
+		err = files.WriteJSON(d.File(InfoFile), info)
+	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -75,6 +80,15 @@ func (d *Directory) inBackup() bool {
 	plan, planErr := os.Stat(d.Path + "/../" + BackupPlanDir)
 	_, contentsErr := os.Stat(d.Path + "/../" + BackupContentsFile)
 	return errors.Join(err, planErr, contentsErr) == nil && os.SameFile(here, plan)
+}
+
+// Stopped reports whether the network is not running, and will read this directory's revisions when it starts.
+func (r *Root) Stopped() bool {
+	if r.Spread() {
+		return false
+	}
+	held, err := Lock(r.Path)
+	return err == nil && held.Close() == nil
 }
 
 // Close lets the next command in.

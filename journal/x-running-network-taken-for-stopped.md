@@ -1,0 +1,11 @@
+# A rotation took a running network for a stopped one, and locked nobody out
+
+**How it showed.** With the authority's `cluster.json` gone or torn, `levee tokens rotate` and `levee rekey` exited with 0, and said that the change would take effect at the next start. It never did. On one machine the same happened while `levee up` was starting. A model tester of the operator's tools found both, on real processes.
+
+**Cause.** Any failure to read that file meant that the network was stopped.
+
+**Fix.** Only a network of one machine can be taken for stopped, and only if its directory's lock is free once the change is on disk. The authority of several machines writes its `cluster.json` again if that cannot be read.
+
+**Cost.** A rotation during a start exits with 1, and needs `levee revisions publish`.
+
+**Tests.** `TestARotationMakesTheAuthoritysListOfServersAgain` and `TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped`, on real processes.
