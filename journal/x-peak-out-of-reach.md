@@ -8,7 +8,7 @@ A moisture alarm did the same to a lower pressure. It was found by reading the c
 **Fix.** Each record of a danger has its four highest sensors. The alarm asks again once any of those ranks is half as high again as at the last ask about that measure, and as the rule's limit.
 A backlog is held to the same, two minutes at a time.
 
-**Cost.** One optional field, of about 30 bytes. A boil through which sensors pass in turn can ask up to three more times. An alarm that an earlier release opened measures from its next record.
+**Cost.** One optional field, of about 30 bytes. A boil through which sensors pass in turn can ask up to three more times. Six simulated stories of floods, boils and outages, at three seeds each, asked at the same times with and without it. An alarm that an earlier release opened measures from its next record.
 
 **Tests.** `TestAFloodThatGrowsByHalfAsksAgainWhateverAFewSensorsClaim`, `TestWetSoilPutsNoPressureOutOfReach`.
 

@@ -257,6 +257,16 @@ func TestADangerThatIsBroughtBackIsHeldNoLongerThanBefore(t *testing.T) {
 	e.recede()
 }
 
+func TestAnEditJustAfterAVoidOneKeepsNoDangerFromComingBack(t *testing.T) {
+	e := newEditing(t, ruleSet{metAction}, sights["its sensors drowned"])
+	e.steal(ruleSet{wetSoil})()
+	e.watcher.watchDanger(e.layout.subregion(0), 0)
+	e.setRules(metAction.rule("b"))
+	if e.pass(1); e.level() != 2 {
+		t.Errorf("the level is %d", e.level())
+	}
+}
+
 func TestAnAlarmThatAnOperatorClearedStaysClosedWhenRulesTurnOutVoid(t *testing.T) {
 	e := newEditing(t, ruleSet{metAction}, sights["its sensors drowned"])
 	void := e.steal(ruleSet{metWarning})

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/levee/api"
@@ -41,7 +42,8 @@ func (o *dangerMonitor) retry(l evaluation) {
 		voidFrom = roster.TimeOf(t.under[i].At.UTC())
 	}
 	for l.subregion = range o.owned.All {
-		o.reviews[l.subregion-o.owned.First].voidFrom = voidFrom
+		state := &o.reviews[l.subregion-o.owned.First]
+		state.voidFrom = cmp.Or(state.voidFrom, voidFrom) // another subregion's look may have found one just before
 		var changed []api.Action
 		if known {
 			changed = slices.Concat(pastCommon(t.under, now), pastCommon(now, t.under))
