@@ -24,7 +24,7 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 	var unprinted unprinted
 	var missed missedNotices
 	defer missed.flush(cmd.ErrOrStderr())
-	for u, err := range f.updates(cmd.Context(), c) {
+	for u, err := range f.updatesByName(cmd.Context(), c, cmd.ErrOrStderr(), lookUpEvery) {
 		if f.format != "text" {
 			unprinted.take(u.Event)
 		}
