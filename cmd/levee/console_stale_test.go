@@ -25,6 +25,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
 		{"a gap outlasts a break", gapOutlastsABreak},
 		{"a retired sensor is back after a break", retiredSensorIsBackAfterABreak},
+		{"retired sensors leave their place out of sight", retiredSensorsLeaveTheirPlaceOutOfSight},
 		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"labels that stay late begin a new stream", labelsThatStayLateBeginANewStream},
@@ -350,4 +351,17 @@ func reportSaysWhenNobodyWatched(p page, r running) {
 		}
 		return false
 	})
+}
+
+// retiredSensorsLeaveTheirPlaceOutOfSight has one subregion with none retired, one with some, and one with all.
+func retiredSensorsLeaveTheirPlaceOutOfSight(p page, _ running) {
+	got := p.await(`
+		const {cellsOf, showTrust} = await import('./levee.js'), at = (s) => new Date(Date.UTC(2100, 0) + 1000 * s).toISOString();
+		const part = (subregion, expected, retired) => ({subregion, label: 'complete', expected, delivered: expected, retired, silent: 0, readings: 0, pending: 0, banded_gaps: 0, recovered: 0});
+		const cells = cellsOf({from: at(0), watermark: at(110), to: at(120), subregions: [part(0, 80, 0), part(1, 76, 1), part(2, 0, 20)]}, true);
+		showTrust(cells, false);
+		return cells.map((c) => c.dark) + ' ' + document.querySelector('#trust').lastElementChild.textContent;`)
+	if got != "false,false,true Nothing is expected of retired sensors in subregions 1–2." {
+		p.Errorf("it shows: %s", got)
+	}
 }

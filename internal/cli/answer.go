@@ -93,15 +93,23 @@ func remembered(text func(float64) string) func(float64) string {
 func printAccount(w io.Writer, kind string, a *api.Answer) {
 	fmt.Fprintf(w, "accounted  %s: %d of %d %s readings delivered, %d missing but proven out of range\n",
 		count(len(a.Subregions), "subregion"), a.Totals.Delivered, a.Totals.Expected, kind, a.Totals.OutOfRange)
+	if excused := excusedIn(a.Subregions); excused != "" {
+		fmt.Fprintf(w, "retired    %s\n", excused)
+	}
+}
+
+// excusedIn says of which retired sensors nothing was expected, or is empty.
+func excusedIn(parts []api.Part) string {
 	var excused []string
-	for _, p := range a.Subregions {
+	for _, p := range parts {
 		if p.Retired > 0 {
 			excused = append(excused, fmt.Sprintf("%s in subregion %d", count(p.Retired, "sensor"), p.Subregion))
 		}
 	}
-	if excused != nil {
-		fmt.Fprintf(w, "retired    nothing was expected of %s\n", strings.Join(excused, ", "))
+	if excused == nil {
+		return ""
 	}
+	return "nothing was expected of " + strings.Join(excused, ", ")
 }
 
 func nextSection(w *bufio.Writer, previous *table, title string, header ...any) *table {

@@ -95,6 +95,13 @@ func printSeries(out io.Writer, s *api.Series) error {
 	if caveat := s.Caveat(); caveat != "" {
 		fmt.Fprintf(out, "Note that %s.\n", caveat)
 	}
+	var parts []api.Part
+	for _, trend := range s.Subregions {
+		parts = append(parts, api.Part{Subregion: trend.Subregion, Retired: trend.Retired})
+	}
+	if excused := excusedIn(parts); excused != "" {
+		fmt.Fprintf(out, "Note that %s, once retired.\n", excused)
+	}
 	fmt.Fprintf(out, "OVER is readings %s. RISE is the mean's gain in a minute since the step before.\n\n", s.Query.Limits())
 	t := newTable(out, "SUBREGION", "UP TO", "COUNT", "LOWEST", "MEAN", "HIGHEST", "RISE", "OVER", "MISSING", "LABEL")
 	for _, trend := range s.Subregions {
@@ -114,7 +121,7 @@ func printSeries(out io.Writer, s *api.Series) error {
 }
 
 func printSeriesCSV(out io.Writer, s *api.Series) error {
-	records := [][]string{{"subregion", "from", "to", "kind", "unit", "count", "lowest", "mean", "highest", "over", "over_by_band", "missing", "label", "reason"}}
+	records := [][]string{{"subregion", "from", "to", "kind", "unit", "count", "lowest", "mean", "highest", "over", "over_by_band", "missing", "label", "reason", "retired"}}
 	for _, trend := range s.Subregions {
 		for _, step := range trend.Steps {
 			if step.From+1 < trend.Started && trend.Started <= step.To {
@@ -122,7 +129,7 @@ func printSeriesCSV(out io.Writer, s *api.Series) error {
 			}
 			records = append(records, []string{strconv.Itoa(trend.Subregion), step.From.String(), step.To.String(), s.Query.Kind, s.Query.Unit,
 				strconv.Itoa(step.Count), figure(step.Lowest, -1, ""), figure(step.Mean, -1, ""), figure(step.Highest, -1, ""),
-				strconv.Itoa(step.Over), strconv.Itoa(step.OverByBand), strconv.Itoa(step.Missing), string(step.Label), step.Reason})
+				strconv.Itoa(step.Over), strconv.Itoa(step.OverByBand), strconv.Itoa(step.Missing), string(step.Label), step.Reason, strconv.Itoa(trend.Retired)})
 		}
 	}
 	return csv.NewWriter(out).WriteAll(records)

@@ -65,3 +65,20 @@ func TestEveryFormSaysWhenASubregionBegan(t *testing.T) {
 		t.Errorf("%s", &watch)
 	}
 }
+
+func TestASeriesAndAWatchNameTheSensorsThatTheyExcuse(t *testing.T) {
+	series := &api.Series{Label: api.Complete, Subregions: []api.Trend{{Subregion: 3, Retired: 20, Steps: []api.Step{{To: 60_000, Label: api.Complete}}}}}
+	var text, csv, watch strings.Builder
+	w, a := watcher{out: &watch}, &api.Answer{Label: api.Complete, Subregions: []api.Part{{Subregion: 3, Label: api.Complete, Retired: 20}}}
+	if printSeries(&text, series) != nil || printSeriesCSV(&csv, series) != nil || w.update(a) != nil || w.update(a) != nil {
+		t.Fatal("it cannot print")
+	}
+	for _, out := range []string{text.String(), watch.String()} {
+		if strings.Count(out, "nothing was expected of 20 sensors in subregion 3") != 1 {
+			t.Errorf("%s", out)
+		}
+	}
+	if !strings.Contains(csv.String(), ",retired\n") || !strings.HasSuffix(csv.String(), ",complete,,20\n") {
+		t.Errorf("%s", &csv)
+	}
+}

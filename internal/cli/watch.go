@@ -51,6 +51,9 @@ func (w *watcher) update(a *api.Answer) error {
 		if isNew(api.Part{Subregion: p.Subregion, Label: p.Label}) && !wasComplete {
 			fmt.Fprintf(out, "part     subregion %d is %s  %s\n", p.Subregion, plain(string(p.Label)), plain(p.Reason))
 		}
+		if excused := excusedIn([]api.Part{p}); excused != "" && isNew(excused) {
+			fmt.Fprintf(out, "retired  %s\n", excused)
+		}
 	}
 	earlier := w.silences
 	w.silences = map[silent][]api.Gap{}

@@ -23,13 +23,14 @@ var (
 	readingsDesc = prometheus.NewDesc("levee_pressure_readings", "Pressure readings of the last 2 minutes that have arrived.", []string{"subregion"}, nil)
 	overDesc     = prometheus.NewDesc("levee_pressure_readings_over_limit", "Pressure readings of the last 2 minutes beyond the alarm limit, those known only by their band included.", []string{"subregion"}, nil)
 	missingDesc  = prometheus.NewDesc("levee_pressure_readings_missing", "Pressure readings of the last 2 minutes that have not arrived.", []string{"subregion"}, nil)
+	retiredDesc  = prometheus.NewDesc("levee_pressure_sensors_retired", "Retired pressure sensors whose slots of the last 2 minutes are excused.", []string{"subregion"}, nil)
 	labelDesc    = prometheus.NewDesc("levee_subregion_label", "1 for the label of the last 2 minutes' pressure readings, and 0 for the other three.", []string{"subregion", "label"}, nil)
 	dangerDesc   = prometheus.NewDesc("levee_danger_level", "0 for no danger alarm, 1 for a warning, 2 for action.", []string{"subregion"}, nil)
 	stretchDesc  = prometheus.NewDesc("levee_stretch_info", "1 for each subregion of a named stretch.", []string{"subregion", "stretch"}, nil)
 )
 
 func (c leveeCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{pressureDesc, readingsDesc, overDesc, missingDesc, labelDesc, dangerDesc, stretchDesc} {
+	for _, d := range []*prometheus.Desc{pressureDesc, readingsDesc, overDesc, missingDesc, retiredDesc, labelDesc, dangerDesc, stretchDesc} {
 		out <- d
 	}
 }
@@ -64,6 +65,7 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(readingsDesc, float64(step.Count), s)
 		gauge(overDesc, float64(step.Over+step.OverByBand), s)
 		gauge(missingDesc, float64(step.Missing), s)
+		gauge(retiredDesc, float64(trend.Retired), s)
 		if step.Count > 0 {
 			gauge(pressureDesc, *step.Lowest, s, "lowest")
 			gauge(pressureDesc, *step.Mean, s, "mean")

@@ -142,14 +142,31 @@ func (s *Shift) Verdict() Verdict {
 		return Verdict{"warning", "Danger in " + s.Place(all) + ". It stayed at the warning level." + late}
 	case late != "":
 		return Verdict{"warning", "There was danger before this window." + late}
-	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0:
+	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0 || slices.ContainsFunc(s.Series.Subregions, s.wentUnheard):
 		return Verdict{"unknown", "No danger alarm, but part of the levee was out of sight or suspect for some of the time."}
 	case len(s.unwatched()) > 0:
 		return Verdict{"unknown", "No danger alarm, but for some of the time nobody is known to have been watching."}
+	case trust.Retired > 0:
+		return Verdict{"calm", fmt.Sprintf("No danger alarm. Of the pressure readings, %d are missing, and none was expected of retired sensors.", trust.Missing)}
 	case trust.Missing > 0:
 		return Verdict{"calm", fmt.Sprintf("No danger alarm. Of the pressure readings, %d are missing.", trust.Missing)}
 	}
 	return Verdict{"calm", "No danger alarm, and every pressure reading is accounted for."}
+}
+
+// wentUnheard reports whether most readings are missing, or retirements have left none, in a step or in all together.
+// A step that is shorter than the period has too few slots to tell by itself.
+func (s *Shift) wentUnheard(trend api.Trend) bool {
+	unheard := func(heard, missing int) bool { return missing > heard || heard == 0 && trend.Retired > 0 }
+	var heard, missing int
+	for _, step := range s.stepsOf(&trend) {
+		from := max(step.From, s.Plan.StartOf(trend.Subregion).Stamp())
+		if step.To.UTC().Sub(from.UTC()) >= s.Plan.Period && unheard(step.Count+step.OverByBand, step.Missing) {
+			return true
+		}
+		heard, missing = heard+step.Count+step.OverByBand, missing+step.Missing
+	}
+	return unheard(heard, missing)
 }
 
 // Trust sums up the series. A silent slot counts in every subregion where its sensor can have been.

@@ -47,6 +47,26 @@ func TestTheVerdictIsAboutTheWindowAlone(t *testing.T) {
 	}
 }
 
+func TestTheVerdictIsNotCalmWhereSensorsWereSilentOrRetired(t *testing.T) {
+	for _, tc := range []struct {
+		count, missing, retired int
+		tone, says              string
+	}{
+		{0, 108, 0, "unknown", "out of sight"},
+		{0, 0, 20, "unknown", "out of sight"},
+		{100, 8, 0, "calm", "8 are missing."},
+		{100, 0, 1, "calm", "none was expected of retired sensors"},
+	} {
+		s := night(t)
+		trend := &s.Series.Subregions[0]
+		trend.Retired, trend.Steps[0].Count, trend.Steps[0].Missing = tc.retired, tc.count, tc.missing
+		trend.Steps = append(trend.Steps, api.Step{From: 120 * minute, To: 120*minute + 100, Label: api.Complete})
+		if v := s.Verdict(); v.Tone != tc.tone || !strings.Contains(v.Text, tc.says) {
+			t.Errorf("%+v: %+v", tc, v)
+		}
+	}
+}
+
 func TestTheTimelineLeavesOutWhatAFrontPassesAndJoinsBulkActions(t *testing.T) {
 	s := night(t, stage(61*minute, "warning", "1"), stage(61*minute+10_000, "warning", "1-2"), stage(61*minute+20_000, "warning", "1-3"), stage(70*minute, "action", "1-3"))
 	for i, sensor := range []string{"sensor 1", "sensor 2"} {

@@ -26,7 +26,7 @@ function alarmLimits() {
 }
 
 /** @param {Overview} overview @param {boolean} isHighPressure @returns {Cell[]} */
-function cellsOf(overview, isHighPressure) {
+export function cellsOf(overview, isHighPressure) {
   // Slots are counted up to the watermark, and readings up to now.
   const from = Math.max(Date.parse(overview.from), Date.parse(status.start));
   const scale = (Date.parse(overview.to) - from) / Math.max(1, Date.parse(overview.watermark) - from);
@@ -35,11 +35,11 @@ function cellsOf(overview, isHighPressure) {
     // A silent slot is no calm one, so it does not thin the share.
     const heard = s.expected - s.silent;
     const share = heard ? Math.min(1, alarming / (heard * scale)) : 0;
+    const dark = s.label === 'unavailable' || s.silent > heard || (s.retired > 0 && heard === 0);
     return {
       subregion: s.subregion, label: s.label, reason: s.reason ?? '', alarming, share, silent: s.silent, missing: s.expected - s.delivered,
       highest: isHighPressure ? s.highest : null,
-      blind: s.label === 'unavailable' || s.silent > 0,
-      dark: s.label === 'unavailable' || s.silent > heard,
+      blind: dark || s.silent > 0, dark, excusing: s.retired > 0,
     };
   });
 }
@@ -48,7 +48,7 @@ function cellsOf(overview, isHighPressure) {
 const merge = (a, b) => ({
   ...(labels.indexOf(a.label) <= labels.indexOf(b.label) ? a : b),
   alarming: a.alarming + b.alarming, share: Math.max(a.share, b.share), highest: a.highest ?? b.highest,
-  blind: a.blind || b.blind, dark: a.dark || b.dark,
+  blind: a.blind || b.blind, dark: a.dark || b.dark, excusing: a.excusing || b.excusing,
 });
 
 /** @param {Cell[]} cells @param {(s: Cell) => unknown} test */
@@ -101,15 +101,17 @@ function addedText(nodes) {
 }
 
 /** @param {Cell[]} cells @param {string | false} added */
-function showTrust(cells, added) {
+export function showTrust(cells, added) {
   const groups = labels.map((label) => ({ label, members: where(cells, (s) => s.label === label) }));
   const complete = groups[groups.length - 1].members.length;
   const rest = groups.filter((g) => g.label !== 'complete' && g.members.length);
-  update(byId('trust'), [groups, added], () => [
+  const excusing = where(cells, (s) => s.excusing);
+  update(byId('trust'), [groups, excusing, added], () => [
     html('p', { class: 'headline' }, `${number(complete)} of ${number(cells.length)} subregions are complete`),
     html('p', { class: 'labels' }, rest.length
       ? rest.map((g) => html('span', {}, badge(g.label), ` ${places(g.members, 4)}`))
       : [badge('complete'), ' No reading that could be alarming is missing.']),
+    excusing.length > 0 && html('p', {}, `Nothing is expected of retired sensors in ${places(excusing, 4)}.`),
     added && html('p', {}, added),
   ]);
 }

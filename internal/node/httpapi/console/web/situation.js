@@ -7,8 +7,9 @@ import { labels } from './format.js';
 /**
  * One subregion over the last two minutes. Alarming counts readings beyond a limit, those known only by their
  * band included, and missing the slots with no reading. Blind means that more could be alarming, and dark that too little is heard to tell.
+ * Excusing means that it has retired sensors.
  * @typedef {{subregion: number, label: Label, reason: string, alarming: number, share: number, silent: number, missing: number,
- *   highest: number | null, blind: boolean, dark: boolean}} Cell
+ *   highest: number | null, blind: boolean, dark: boolean, excusing: boolean}} Cell
  */
 
 /**
