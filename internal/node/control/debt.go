@@ -61,9 +61,10 @@ func (h *holder) compare() {
 }
 
 // isCopy reports whether the holder has every batch, of every branch, that it owes.
-// One that claims what it has not shown does not count.
+// One that claims what it has not shown does not count, and nor does one whose claim may be only in its memory.
 func (h *holder) isCopy() bool {
-	return !h.debt.stale && !h.node.down && h.node.replied != 0 && !h.lagging && !h.data.Lacks(h.debt.judged[0]) && !h.office.Lacks(h.debt.judged[1])
+	return !h.debt.stale && !h.node.down && h.node.replied != 0 && !h.lagging && h.node.trouble != message.DiskStalled &&
+		!h.data.Lacks(h.debt.judged[0]) && !h.office.Lacks(h.debt.judged[1])
 }
 
 // silentFor reports whether so long has passed since a reply.
