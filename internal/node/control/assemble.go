@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -42,6 +43,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		n.peers.all = append(n.peers.all, newPeer(plan, index))
 	}
 	n.reopening = reopening{plan: plan, index: n.Index, clock: &n.clock, peers: &n.peers, startup: &n.startup, gossip: n.gossip,
+		keptDisk: slices.ContainsFunc(n.layout.subregions, func(sub *subregion) bool { return len(sub.data.Vector()) > 0 }),
 		newcomer: !plan.Origin().HasControl(n.Index) && len(n.layout.subregions[0].data.Vector()) == 0}
 	n.replicator = replicator{out: n.Out, clock: &n.clock, layout: &n.layout}
 	n.sharer = sharer{pinner: &n.pinner, peers: &n.peers, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}

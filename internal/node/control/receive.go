@@ -48,6 +48,8 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.serveFetch(p, node, *m.Fetch, current)
 	case current, m.Vitals != nil:
 		n.receiveFromNode(p, node, m)
+	case p == nil && n.gossip.HearsOneNode(n.clock.Steady()):
+		n.overhear(node, m)
 	}
 }
 

@@ -41,6 +41,8 @@ type reopening struct {
 
 	// newcomer is set for a process that has been added, and has started with an empty disk.
 	newcomer bool
+	// keptDisk is set for one that had read some log before this start.
+	keptDisk bool
 	// upToDate is set once the process has known all revisions, and had their plan.
 	upToDate bool
 	// since is when it first saw a later plan.

@@ -54,6 +54,9 @@ func (n *Node) tickRevisions() {
 	n.comparer.tick()
 	n.savings.tick()
 	n.marker.tick()
+	if n.reopening.keptDisk {
+		n.gossip.MakeDo(n.clock.Steady())
+	}
 	n.gossip.Tick(n.clock.Steady())
 }
 

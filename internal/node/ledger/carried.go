@@ -47,8 +47,11 @@ func (d *subregionState) carriedIn(periods run) []carriedPage {
 
 // Vouched reports whether a digest bears its sensor's tag.
 func (l *Ledger) Vouched(d report.Digest) bool {
-	return d.Possible(l.plan) && d.Digest(l.ring.For(d.Sensor)) == d
+	return d.Possible(l.plan) && l.DigestOf(d.Claim) == d
 }
+
+// DigestOf returns a claim with its sensor's tag.
+func (l *Ledger) DigestOf(c report.Claim) report.Digest { return c.Digest(l.ring.For(c.Sensor)) }
 
 // Owes reports whether the ledger accounts for a slot, and it has been heard of or is owed.
 func (l *Ledger) Owes(slot roster.Slot) (owed bool) {

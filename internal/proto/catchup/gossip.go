@@ -22,7 +22,9 @@ type Gossip struct {
 	peers []*contact
 	// needed is how many more storage nodes must tell all they know before the node is current.
 	needed int
-	due    steady.Time
+	// nodeHeardAt is when the first of them did, or 0.
+	nodeHeardAt steady.Time
+	due         steady.Time
 	// polledAt is when the last poll was sent. levelAt is when the last was sent that
 	// found a peer with just this node's revisions, and vouched is that peer.
 	polledAt, levelAt steady.Time
@@ -43,8 +45,8 @@ type contact struct {
 	// sentUpTo is how many revisions it will have once those that went at sentAt arrive.
 	sentUpTo int
 	sentAt   steady.Time
-	// heard says that it has told all it knew.
-	heard bool
+	// told says that it has told all it knew, and heard that this has counted.
+	told, heard bool
 	// met says that any other message has come from it.
 	met bool
 	// askedAt is when it was last asked, and wait how long until it is asked again. That
@@ -100,8 +102,29 @@ func (g *Gossip) Book() *revision.Book { return g.book }
 // Current reports whether the node may trust its peers. It may have been away, or
 // have an old disk, and any one peer may be a thief who keeps quiet about its own
 // rekey. So since its start, two storage nodes must have told it all that they
-// know, or a control process that is itself current.
+// know, or a control process that is itself current. But see MakeDo.
 func (g *Gossip) Current() bool { return g.needed <= 0 }
+
+// loneNodeWait outlasts a node's return after a power cut, so that a thief gains nothing by calling first.
+const loneNodeWait = steady.Lapse + steady.Stall + steady.Patience
+
+// HearsOneNode reports whether the node has long waited for a second storage node, and so is not current.
+func (g *Gossip) HearsOneNode(now steady.Time) bool {
+	return !g.Current() && g.nodeHeardAt != 0 && now.Sub(g.nodeHeardAt) >= loneNodeWait
+}
+
+// MakeDo is for a control process that has kept its disk, while only one storage node can be reached. Another control
+// process then stands in for the second, though it has just started too. If the network has no other, its own disk does.
+func (g *Gossip) MakeDo(now steady.Time) {
+	if !g.HearsOneNode(now) {
+		return
+	}
+	controls := slices.DeleteFunc(slices.Clone(g.peers), func(c *contact) bool { return c.addr.Role != message.Control })
+	if len(controls) == 0 || slices.ContainsFunc(controls, func(c *contact) bool { return c.told }) {
+		g.needed = 0
+		g.tellCurrent(now)
+	}
+}
 
 // Agreed returns the last state that a peer was seen to share with this node, or nil.
 func (g *Gossip) Agreed(with message.Addr) *revision.State {
@@ -284,7 +307,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	if level && g.levelAt < note.Echo && note.Echo <= g.polledAt {
 		g.levelAt, g.vouched = note.Echo, c
 	}
-	if !c.heard && toldAll {
+	if c.told = c.told || toldAll; !c.heard && toldAll {
 		g.hear(now, c, note)
 	}
 	if c.paidUntil.Sub(now) > steady.Patience {
@@ -313,20 +336,24 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	g.send(now, c, &reply)
 }
 
-// hear takes a peer's word that it knows of no other revision. A node that
-// is current at last tells the peers that may be waiting for that.
+// hear takes a peer's word that it knows of no other revision.
 func (g *Gossip) hear(now steady.Time, c *contact, note *revision.Note) {
 	before := g.Current()
 	switch {
 	case c.addr.Role == message.Storage:
-		c.heard, g.needed = true, g.needed-1
+		c.heard, g.needed, g.nodeHeardAt = true, g.needed-1, cmp.Or(g.nodeHeardAt, now)
 	case note.Current:
 		c.heard, g.needed = true, 0
 	}
 	if !before && g.Current() {
-		for _, other := range g.peers {
-			g.send(now, other, &revision.Note{})
-		}
+		g.tellCurrent(now)
+	}
+}
+
+// tellCurrent is for the peers that may be waiting for that.
+func (g *Gossip) tellCurrent(now steady.Time) {
+	for _, c := range g.peers {
+		g.send(now, c, &revision.Note{})
 	}
 }
 

@@ -336,3 +336,24 @@ func TestAPeerThatConnectsIsAskedUntilItAnswersAndIsNoCopyMeanwhile(t *testing.T
 		t.Error("it is not")
 	}
 }
+
+func TestAControlProcessStandsInForASecondNodeOnlyAfterAWait(t *testing.T) {
+	book, twin, now := revision.NewBook(revision.Signers{Authority: reviser.Key()}), message.ControlAddr(1), steady.Start
+	g := NewGossip(book, sender(func(message.Addr, *message.Message) {}), []message.Addr{twin, addr(0), addr(1), addr(2)}, 2<<10)
+	level := new(revision.Note)
+	level.Stamp(book)
+	currentAfter := func(d time.Duration) bool {
+		now = now.Add(d)
+		g.MakeDo(now)
+		return g.Current()
+	}
+	if g.Take(now, twin, level); currentAfter(time.Hour) {
+		t.Fatal("it is current with no node heard")
+	}
+	if g.Take(now, addr(0), level); currentAfter(loneNodeWait - 1) {
+		t.Fatal("a thief gains by calling first")
+	}
+	if !currentAfter(1) {
+		t.Error("it goes on waiting")
+	}
+}
