@@ -38,6 +38,7 @@ func newBook(plan *roster.Plan, rules []api.Rule, strict bool) (*Book, error) {
 			return nil, fmt.Errorf("danger rule %d: %w", i+1, err)
 		}
 	}
+	b.shareBorders()
 	return b, nil
 }
 

@@ -1,13 +1,18 @@
 package danger
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/levee/api"
+)
 
 // Neighbour returns the readings of a window in the next subregion: west for a side of -1, east for +1.
 type Neighbour func(side int) []Reading
 
 // MetWith is Met, but also tries the lengths that lie across the subregion's borders, so that
 // a boil there is judged whole. Such a length counts for the side that has at least half
-// of its readings beyond the limit, so a flood next door does not spread its alarm.
+// of its readings beyond the limit, so a flood next door does not spread its alarm. If the other
+// side's rules might pass it over, it counts here too, given half of the rule's count.
 func (r *Rule) MetWith(readings []Reading, neighbour Neighbour) bool {
 	if r.Met(readings) {
 		return true
@@ -35,11 +40,37 @@ func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
 	other := r.fromBorder(neighbour(side), -side)
 	for n := r.span - r.cells; n <= most; n++ {
 		here, there := own[n], other[r.span-n]
-		if both := here.plus(there); here.beyond >= there.beyond && r.enough(both.beyond, both.all()) {
+		if both := here.plus(there); r.countsHere(here.beyond, there.beyond, side) && r.enough(both.beyond, both.all()) {
 			return true
 		}
 	}
 	return false
+}
+
+// countsHere reports whether a length across a border is the subregion's own, given how many are beyond the limit on each side.
+func (r *Rule) countsHere(here, there int32, side int) bool {
+	return here >= there || !r.yields[max(0, side)] && r.reachable(here)
+}
+
+// shareBorders tells each rule with a length which of its neighbours it can leave one to.
+func (b *Book) shareBorders() {
+	for s, rules := range b.in {
+		for i, r := range rules {
+			if r.span == 0 {
+				continue
+			}
+			rules[i] = new(*r) // other subregions have it too
+			for side, next := range [2]int{s - 1, s + 1} {
+				rules[i].yields[side] = next < 0 || next == len(b.in) || slices.ContainsFunc(b.in[next], r.coveredBy)
+			}
+		}
+	}
+}
+
+// coveredBy reports whether every length that meets the rule meets another too, which is as grave.
+func (r *Rule) coveredBy(o *Rule) bool {
+	return o.Measures == r.Measures && o.span == r.span && o.Over == r.Over && (o.Level == r.Level || o.Level == api.LevelAction) &&
+		o.beyond.Contains(r.beyond.Min) && o.beyond.Contains(r.beyond.Max) && o.Count <= r.Count && o.Share <= r.Share
 }
 
 // fromBorder returns the tally of the n cells nearest to one border, for each n.
@@ -75,7 +106,7 @@ func (r *Rule) MayCross(own, other Side, side int) bool {
 	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {
 		here, there := near[n], far[r.span-n]
 		known, most := here.plus(there), here.maybe+hidden
-		theirs := there.beyond > most && r.enough(known.beyond, known.all())
+		theirs := !r.countsHere(most, there.beyond, side) && r.enough(known.beyond, known.all())
 		if most > 0 && !theirs && r.enough(most+there.maybe+hiddenThere, known.heard+hidden+hiddenThere) {
 			return true
 		}

@@ -43,6 +43,8 @@ type Rule struct {
 	cells int
 	// span is how many are judged together across a border, of two subregions at most. It is 0 without Within.
 	span int
+	// yields has the sides, west and east, whose subregion has a rule that meets every length which this one does.
+	yields [2]bool
 	// normal is the values that are not carried from an outage, and strays the share of readings that are beyond in calm weather.
 	normal roster.Range
 	strays float64
