@@ -1,7 +1,8 @@
 # One sensor's huge value kept a growing flood from asking again
 
 **How it showed.** A sensor reported 3,000 kPa once, under a danger alarm. The flood then rose from 100 to 155 kPa, and the alarm never asked again, whether the readings came on time or late.
-A moisture alarm did the same to a lower pressure. It was found by reading the code, and shown in a test.
+It was found by reading the code, and shown in a test.
+A moisture alarm did the same to a pressure, which a model tester of the alarms also found, on real processes.
 
 **Cause.** Growth was measured against one number: the peak at the last ask, of whatever sensor and measure.
 

@@ -133,6 +133,8 @@ const (
 	unheard certainty = iota
 	// doubtful: relays that an outage has worn out may be refusing its reports.
 	doubtful
+	// missing: it would be unheard, but where it was last heard has listened for it for long. To wait for an outage next door to end could hide a breach for hours.
+	missing
 	certain
 )
 
@@ -173,18 +175,29 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 		}
 	}
 	since := h.regainedIn(places)
-	inSpells := func(d time.Duration) bool {
-		return !slices.ContainsFunc(cover(h.earshots, h.around, places), func(e *earshot) bool { return e.listenedSince(brokenListening*d) <= heard })
-	}
 	// Reports for a node that is out are relayed through its backups' subregions, where others roam.
 	relays := h.plan.Widen(places, roster.StorageReach)
 	switch {
-	case h.now.Sub(since) < h.twoSlots() && !inSpells(h.twoSlots()):
+	case h.now.Sub(since) < h.twoSlots() && !h.inSpells(places, heard, h.twoSlots()):
+		if h.listenedFor(sensor) {
+			return missing
+		}
 		return unheard
-	case h.now.Sub(max(since, heard)) < relayRecovery+h.plan.Lag && slices.Contains(cover(h.strained, h.around, relays), true) && !inSpells(relayRecovery+h.plan.Lag):
+	case h.now.Sub(max(since, heard)) < relayRecovery+h.plan.Lag && slices.Contains(cover(h.strained, h.around, relays), true) && !h.inSpells(places, heard, relayRecovery+h.plan.Lag):
 		return doubtful
 	}
 	return certain
+}
+
+// inSpells reports whether each of some places has been within earshot since a time, in spells that are as good as an unbroken one of so long.
+func (h *hearing) inSpells(places roster.Span, since roster.Time, d time.Duration) bool {
+	return !slices.ContainsFunc(cover(h.earshots, h.around, places), func(e *earshot) bool { return e.listenedSince(brokenListening*d) <= since })
+}
+
+// listenedFor reports whether the subregion where a sensor was last heard has listened since for as long as worn relays take to recover.
+func (h *hearing) listenedFor(sensor api.Sensor) bool {
+	own, heard, long := roster.Span{First: sensor.Subregion, Last: sensor.Subregion}, h.lastHeard(sensor), max(relayRecovery+h.plan.Lag, h.twoSlots())
+	return sensor.LastHeard != nil && (h.now.Sub(max(h.regainedIn(own), heard)) >= long || h.inSpells(own, heard, long))
 }
 
 func (h *hearing) twoSlots() time.Duration { return 2*h.plan.Period + h.plan.Lag }

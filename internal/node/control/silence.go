@@ -65,7 +65,8 @@ func (w *watcher) watchSilence(sub *subregion) {
 		}
 	}
 	state.lost = w.lostAmong(sub, silent, path)
-	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, s) && !listed(s, state.stopped) })
+	hearing := w.hearing(sub.index)
+	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
 		return alarm.Clustered(w.plan, date, sub.index, of(state), w.beside(sub.index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
 	}
@@ -123,7 +124,7 @@ func (w *watcher) silenceBeside(sub *subregion, s int, path *passages) *silence 
 	}
 	hearing, beside := w.hearing(sub.index), new(silence)
 	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !unexcused(hearing.judge(sensor), w.hasPath(sub, path, sensor)) })
-	beside.stopped = slices.DeleteFunc(slices.Clone(beside.lost), func(sensor api.Sensor) bool { return !w.hasStopped(sub, path, sensor) })
+	beside.stopped = slices.DeleteFunc(slices.Clone(beside.lost), func(sensor api.Sensor) bool { return !w.hasStopped(sub, path, hearing, sensor) })
 	return beside
 }
 
@@ -133,12 +134,12 @@ func (w *watcher) hasPath(sub *subregion, path *passages, sensor api.Sensor) boo
 }
 
 // hasStopped reports whether a silent sensor's neighbours show that its silence is its own.
-func (w *watcher) hasStopped(sub *subregion, path *passages, sensor api.Sensor) bool {
-	return w.stayedClear(sub) && path.surrounds(w.plan, sensor)
+func (w *watcher) hasStopped(sub *subregion, path *passages, h *hearing, sensor api.Sensor) bool {
+	return w.stayedClear(sub) && path.surrounds(w.plan, sensor) && h.judge(sensor) != missing
 }
 
 // unexcused reports whether neither an outage nor worn relays account for a silence.
-func unexcused(c certainty, hasPath bool) bool { return c == certain || c == doubtful && hasPath }
+func unexcused(c certainty, hasPath bool) bool { return c >= missing || c == doubtful && hasPath }
 
 // among returns the sensors that are also in an earlier list, and have not been heard since.
 func among(sensors, earlier []api.Sensor) []api.Sensor {

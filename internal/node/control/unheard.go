@@ -19,16 +19,17 @@ func (n *Node) markUnheard(s int, sensors []api.Sensor) []api.Sensor {
 		if sensor.State != api.SensorSilent {
 			continue
 		}
-		sensors[i].Unheard = hearing.judge(sensor) != certain && !n.watcher.hasJudged(sensor)
+		c := hearing.judge(sensor)
+		sensors[i].Unheard = c != certain && !n.watcher.hasJudged(sensor, c)
 	}
 	return sensors
 }
 
-// hasJudged reports whether no outage accounted for a sensor's silence. On a crowded detour the living count as lost too.
-func (w *watcher) hasJudged(sensor api.Sensor) bool {
+// hasJudged reports whether no outage accounted for a sensor's silence. On a crowded detour, or beside a lasting outage, the living count as lost too.
+func (w *watcher) hasJudged(sensor api.Sensor, c certainty) bool {
 	if !w.layout.owned.Contains(sensor.Subregion) {
 		return false
 	}
 	sub := w.layout.subregion(sensor.Subregion)
-	return listed(sensor, sub.silence.stopped) || listed(sensor, sub.silence.lost) && !w.crowdedOut(sub)
+	return listed(sensor, sub.silence.stopped) || listed(sensor, sub.silence.lost) && !w.crowdedOut(sub) && c != missing
 }

@@ -268,3 +268,24 @@ faults: [{what: power-loss, who: storage 0, at: 1m}]`))
 		t.Errorf("got %+v", silence)
 	}
 }
+
+func TestSensorsThatDrownBesideALastingOutageAlarm(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		faults string
+		by     time.Duration
+	}{
+		"just before the replicas restart": {"{what: kill, who: storage 3, at: 35s}, {what: kill, who: subregion 2, share: 0.2, at: 75s}, " +
+			"{what: restart, who: control 0, at: 85s}, {what: restart, who: control 1, at: 105s}", 85*time.Second + 340*time.Second},
+		"while their own node is out too": {"{what: cut, who: storage 2, from: backhaul, at: 35s, for: 4m}, {what: cut, who: storage 3, from: backhaul, at: 35s}, " +
+			"{what: kill, who: subregion 2, share: 0.5, at: 45s}", 275*time.Second + 340*time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := outage(t, tc.faults)
+			if alarms := s.asking(tc.by, api.Silence); len(alarms) != 1 || !slices.Contains(alarms[0].Subregions, 2) {
+				t.Errorf("got %+v", alarms)
+			}
+		})
+	}
+}
