@@ -14,7 +14,7 @@ is held against every rule too, as the answer to a query sent at `asked`. Rows a
 | Promise 2 | A row's sensor, time, value and subregion match no produced reading. |
 | Promise 3 | A missing in-range reading with a witness record is not listed as a gap, or a gap has no known cause. |
 | Promise 4, survival | An acknowledged reading, with or without witnesses, is missing from a part that is not `unavailable`, even if it is listed as a gap. |
-| Promise 4, label | A part is not `unavailable` although its node was killed, paused, wiped, corrupted or cut off before the query was sent, and its repair began after the answer arrived. A cut from only the radio or only the backups, in either direction, and a stopped radio process, have 3 s and two backhaul round trips; a radio cut has [longer in a sparse network](../docs/storage.md#noticing-a-cut). |
+| Promise 4, label | A part is not `unavailable` although its node was killed, paused, wiped, corrupted or cut off before the query was sent, and its repair began after the answer arrived. A cut from only the radio or only the backups, in either direction, and a stopped radio process, have 3 s and two backhaul round trips. |
 | Promise 5 | The watermark is absent or in the future, a gap is newer than it, or a window wholly after it is not `unavailable`. |
 | The watermark keeps up | It is older than `lag`, or a healthy part has a gap newer than `lag`. |
 | Streams add up | A change takes away an entry that did not stand or adds one that does, or a label is over 2 s old while the control process that serves it has no fault. A recording of real processes does not say which that is, so any counts there. |

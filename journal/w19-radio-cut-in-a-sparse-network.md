@@ -2,20 +2,25 @@
 
 **How it showed.** The brief says that a node which is cut off is `unavailable`. With fewer than 16 sensors in its range, a cut from only the radio took from 9 s to ten minutes to show. Its slots were gaps meanwhile.
 
-**Cause.** Few neighbours often all walk out of range, which looks just like a cut, so the limit grew as they fell. But the 2.5 s limit had never been tried between 4 and 16, where hailing the neighbours is enough.
+**Cause.** Few neighbours often all walk out of range, which looks just like a cut, so the limit grew as they fell.
 
-**Fix.** The 2.5 s hold from 8 neighbours, which is 40 sensors in 500 m. The checker demands the same. Healthy parts `unavailable` in `levee sim storm --subregions 10 --for 15m --seeds 4 --set queries.rate=5`:
+**No rule has both.** A node hears nothing in either case, and sensors get no receipt in either. So whatever shows every cut in 3 s also shows every such lull, and those are e<sup>−*n*</sup> of the time with *n* neighbours.
+The choice is between the promise and the guard that at most 0.1% of healthy parts are `unavailable`. A first fix kept the guard, and gave 2.5 s only from 8 neighbours.
 
-| Sensors (neighbours) | Before | With 2.5 s | Chosen |
-|---|--:|--:|---|
-| 60 (12) | 0.008% | 0.003% | Yes |
-| 40 (8) | 0 | 0.007%; 0.03% with other seeds | Yes |
-| 40, with 30% loss in bursts of 20 s | 0.04% | 0.18% | Yes |
-| 30 (6) | 0 | 0.31% | No |
-| 20 (4) | 0 | 1.6% | No |
+**Fix.** The promise wins: 2.5 s hold at any density, and the checker demands the same. A node that reaches no sensor is cut off, whatever the reason. Only answers and the status take a lull for a cut.
+Alarms, audits and the detector wait for as long as before, since they would otherwise call the node faltering, and excuse its drops.
 
-**Cost.** Those shares. The third misses the guard of 0.1%. Batteries last as long as before.
+**Cost.** Healthy parts that are `unavailable`, in `levee sim storm --subregions 10 --for 15m --seeds 4 --set queries.rate=5 --set layout.sensors=N`:
 
-**What is left.** Below 8 neighbours, the quick limit misses that guard in any weather, so the old one stands: `TestKnownIssueARadioCutShowsLateInASparseNetwork`. No node can tell the two cases apart, since it hears nothing in either.
+| Sensors (neighbours) | Before | After | Parts `complete`, before and after |
+|---|--:|--:|--:|
+| 60 (12) | 0.008% | 0.003% | |
+| 40 (8) | 0 | 0.007%; 0.03% with other seeds | |
+| 40, with 30% loss in bursts of 20 s | 0.04% | 0.18% | |
+| 30 (6) | 0 | 0.29% | 14.9%, 14.7% |
+| 20 (4) | 0 | 1.6% | 0.7%, 0.6% |
+| 10 (2) | 0.8% | 16% | 0.4%, 0.4% |
 
-**Tests.** `TestARadioCutShowsIn3SecondsAmongEightNeighbours`. Two tests of the limit have moved with it, and `TestSensorsBehindAFullPathAreOnlyUnheard` was [replaced](replaced-tests.md).
+The last four miss that guard. With 30 sensors or fewer, few parts were `complete` to begin with. None of those three raised a `node-down` alarm, and their first battery lasts up to 1% less.
+
+**Tests.** `TestARadioCutShowsIn3SecondsAmongEightNeighbours`, `TestARadioCutShowsIn3SecondsInASparseNetwork`, `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted`. Two tests of the limit have moved with it, and `TestSensorsBehindAFullPathAreOnlyUnheard` was [replaced](replaced-tests.md).

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -29,8 +30,8 @@ type Network struct {
 	Retentions []RetentionChange
 	// RoundTrip is the backhaul's longest.
 	RoundTrip time.Duration
-	// RadioCutShows is how soon a cut from the radio must show, by subregion.
-	RadioCutShows []time.Duration
+	// Dense says, by subregion, whether its node nearly always has a sensor in range.
+	Dense []bool
 	// Reach is how many subregions from its home a sensor roams.
 	Reach int
 	// Sharded says that answers and observations merge those of several control processes.
@@ -81,7 +82,7 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
 	}
 	for s := range plan.Subregions() {
-		n.RadioCutShows = append(n.RadioCutShows, radioCutShows(plan, s))
+		n.Dense = append(n.Dense, isDense(plan, s))
 	}
 	first := plan.Origin()
 	n.Owes = func(id int) bool { return id >= first.IDs() && id < plan.IDs() && !plan.Spare(roster.SensorID(id)) }
@@ -94,6 +95,12 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	}
 	n.Retention, n.Retentions = first.Retention, retentionChanges(sc, plan)
 	return n
+}
+
+func isDense(plan *roster.Plan, s int) bool {
+	const enoughInRange = 8
+	area := plan.Length * plan.Width
+	return float64(plan.Sensors[s])*min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range)/area >= enoughInRange
 }
 
 func carries(plan *roster.Plan) bool {

@@ -419,15 +419,15 @@ func TestComingBackElsewhereExcusesOnlyTheLastOfASilence(t *testing.T) {
 	}
 }
 
-func TestARadioCutShowsInThreeSecondsAtTheDefaultDensity(t *testing.T) {
+func TestThirtySensorsIn500MetresAreSparse(t *testing.T) {
 	config := roster.DefaultConfig(0, 2)
 	config.Sensors[1] = 30
 	plan, err := roster.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if dense, sparse := radioCutShows(plan, 0), radioCutShows(plan, 1); dense != 3*time.Second || sparse != 45400*time.Millisecond {
-		t.Errorf("%v, and %v with 30 sensors", dense, sparse)
+	if usual, thirty := isDense(plan, 0), isDense(plan, 1); !usual || thirty {
+		t.Errorf("dense: %v, and %v with 30 sensors", usual, thirty)
 	}
 }
 

@@ -162,7 +162,7 @@ func (h *history) heardByStorage(s int, during interval) bool {
 }
 
 func (h *history) sparse(s int) bool {
-	return s >= len(h.options.RadioCutShows) || h.options.RadioCutShows[s] > cutShows
+	return s >= len(h.options.Dense) || !h.options.Dense[s]
 }
 
 // dueSilence demands an alarm once so many sensors have died in one subregion that, wherever they were

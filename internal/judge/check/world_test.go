@@ -26,7 +26,7 @@ const (
 	ordinary  = 16 // 80.0 kPa, lost but out of range
 )
 
-var dense = Network{Retention: time.Hour, RadioCutShows: slices.Repeat([]time.Duration{cutShows}, subregions)}
+var dense = Network{Retention: time.Hour, Dense: slices.Repeat([]bool{true}, subregions)}
 
 func timeOf(sensor int) api.Time { return start + api.Time(sensor)*second }
 
@@ -176,7 +176,7 @@ func (w *world) check(o Options) *Result {
 
 // checker returns one that knows all but the answer.
 func (w *world) checker(o Options) *Checker {
-	o.Subregions, o.Retention, o.RadioCutShows = subregions, dense.Retention, dense.RadioCutShows
+	o.Subregions, o.Retention, o.Dense = subregions, dense.Retention, dense.Dense
 	c := New(o)
 	for _, e := range w.events {
 		if e.Event != truth.Produced || c.history.covers(e.Sensor) {

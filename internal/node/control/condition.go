@@ -52,11 +52,11 @@ func (a *assessor) conditionIf(sub *subregion, holdsMore func(backup *holder) bo
 		return availability.LogUnread
 	case primary.lacksEarlierStarts():
 		return availability.Restarted
-	case node.trouble == message.RadioQuiet:
+	case node.lasting() == message.RadioQuiet:
 		return availability.RadioCut
-	case node.trouble == message.NoBackup, !slices.ContainsFunc(sub.holders[1:], func(h *holder) bool { return !h.node.down }):
+	case node.lasting() == message.NoBackup, !slices.ContainsFunc(sub.holders[1:], func(h *holder) bool { return !h.node.down }):
 		return availability.NoBackup
-	case node.trouble != message.Well:
+	case node.lasting() != message.Well:
 		return availability.DiskStalled
 	case a.wipes.mayHideOrders(sub):
 		return availability.OrdersUnread
@@ -118,7 +118,7 @@ func (a *assessor) settle(sub *subregion) {
 	if sub.waiting[0].query.round > served {
 		return
 	}
-	standing := ledger.Standing{Facts: a.facts(sub), Doubts: a.history.doubts(sub)}
+	standing := ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.doubts(sub)}
 	released := 0
 	for _, w := range sub.waiting {
 		if w.query.round > served {

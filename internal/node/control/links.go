@@ -97,9 +97,10 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 		l.probes.want(node)
 	}
 	node.answering = node.leader == nil && (node.answering || !relayed)
+	sameStart := node.replied != 0 && (!s.Whole || s.Incarnation == node.incarnation)
 	l.takeClaims(node, s, relayed)
-	node.trouble, node.replied = s.Trouble, round
-	node.faltered = node.faltered || s.Trouble != message.Well
+	node.noteTrouble(l.plan, now, s.Trouble, sameStart)
+	node.replied = round
 	for _, a := range served {
 		if a.Who != self {
 			l.answerAsk(node, a, s.Now)

@@ -80,7 +80,7 @@ func (n *Node) Nodes(now roster.Time) (all []api.Node) {
 		primary := sub.holders[0].node
 		node := api.Node{Subregion: sub.index, Incarnation: incarnationName(primary.incarnation),
 			Audited: sub.audit.audited().Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
-		facts := n.assessor.facts(sub)
+		facts := n.assessor.shownFacts(sub)
 		reason := availability.Of(n.Plan, sub.index, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
 		node.State = string(reason.State())
 		if reason.State() != availability.Up || reason == availability.BeforeAdded {

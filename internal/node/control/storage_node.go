@@ -23,6 +23,8 @@ type storageNode struct {
 	holdings           []message.Holding
 	trouble            message.Trouble
 	replied            fresh.Round
+	// lullEnds is 0 unless its trouble may be only a lull.
+	lullEnds steady.Time
 	// named is the tips of its own log that it last named to this process, in their present session.
 	named signedlog.Vector
 	// left is the latest chains that its present start has written and left.

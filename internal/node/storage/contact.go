@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"math"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -12,23 +11,9 @@ import (
 // notice for itself. Only a round trip counts as contact, which shows a cut in
 // either direction. Ordinary traffic makes enough of them, and the node asks for
 // one when it has had none for a while.
-const (
-	// denseLimit, with queuedFor, is within the promised 3 s. It holds where a
-	// node has denseNeighbours in range on average, and so nearly always some.
-	denseLimit      = 2500 * time.Millisecond
-	denseNeighbours = 8
-	// Where sensors are sparser, the limit is the time in which quietReports reports are due,
-	// and quietLimit at least. That also bounds the wait for a report.
-	quietLimit   = 9 * time.Second
-	quietReports = 9
-	// With fewer than fewNeighbours, the sensors often all walk out of range. The
-	// quiet limit then grows by voidTime for each time over that they fall short.
-	fewNeighbours = 12
-	voidTime      = 45 * time.Second
-	longestQuiet  = 10 * time.Minute
-	// A node hails its neighbours hails times in the second half of the limit.
-	hails = 6
-)
+
+// A node hails its neighbours so many times in the second half of its limit.
+const hails = 6
 
 // radioContact is how lately the node has reached a sensor, and heard a report.
 type radioContact struct {
@@ -37,14 +22,11 @@ type radioContact struct {
 	last, heard, hailed steady.Time
 }
 
-func newRadioContact(now steady.Time, plan *roster.Plan, s int) radioContact {
-	area := plan.Length * plan.Width
-	neighbours := float64(plan.Sensors[s]) * min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range) / area
-	void := time.Duration(min(float64(voidTime)*(fewNeighbours/neighbours-1), float64(longestQuiet)))
-	quiet := max(quietLimit, quietReports*plan.Period/time.Duration(plan.Sensors[s]), void)
-	c := radioContact{limit: quiet, quiet: quiet, last: now.Add(-quiet), heard: now.Add(-quiet)}
-	if neighbours >= denseNeighbours {
-		c.limit = denseLimit
+func newRadioContact(now steady.Time, plan *roster.Plan, s int, canHail bool) radioContact {
+	quiet, lull := plan.RadioQuiet(s)
+	c := radioContact{limit: roster.ContactLimit, quiet: quiet, last: now.Add(-quiet), heard: now.Add(-quiet)}
+	if !canHail { // it can only wait for a report
+		c.limit += lull
 	}
 	return c
 }

@@ -56,7 +56,7 @@ func TestACutFromTheRadioShowsInEitherDirection(t *testing.T) {
 		"it cannot send":             {200, hear, 2500 * time.Millisecond},
 		"it hears no report":         {200, reach, 9 * time.Second},
 		"the sparsest that is dense": {40, hear, 2500 * time.Millisecond},
-		"sparse, and it cannot send": {39, hear, 24300 * time.Millisecond},
+		"sparse, and it cannot send": {20, hear, 2500 * time.Millisecond},
 	} {
 		r, hails := newRig(t), []roster.Time{}
 		r.plan.Sensors[self], r.hail = tc.sensors, func() { hails = append(hails, r.now) }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 )
 
@@ -41,16 +40,15 @@ func TestARadioCutShowsIn3SecondsAmongEightNeighbours(t *testing.T) {
 	}
 }
 
-// Four neighbours often walk out of range together, which is just like a cut.
-func TestKnownIssueARadioCutShowsLateInASparseNetwork(t *testing.T) {
+func TestARadioCutShowsIn3SecondsInASparseNetwork(t *testing.T) {
 	t.Parallel()
 	label := sparseCut(t, 20)
-	var found string
-	if l := label(3 * time.Second); l != api.Unavailable {
-		found = "3 s after the cut the subregion is " + string(l)
+	if before := label(-time.Second); before == api.Unavailable {
+		t.Errorf("before the cut the subregion is %v", before)
 	}
-	known.Issue(t, found)
-	if l := label(95 * time.Second); l != api.Unavailable {
-		t.Errorf("once the 90 s that the manual gives have passed, the subregion is %v", l)
+	for _, after := range []time.Duration{3 * time.Second, 95 * time.Second} {
+		if l := label(after); l != api.Unavailable {
+			t.Errorf("%v after the cut the subregion is %v", after, l)
+		}
 	}
 }

@@ -1,0 +1,35 @@
+package roster
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// ContactLimit is for how long a storage node may reach no sensor before its subregion is unavailable.
+	// With the time that a probe can be queued, it is within the promised 3 s.
+	ContactLimit = 2500 * time.Millisecond
+	// With denseNeighbours in range on average, a node nearly always has some.
+	denseNeighbours = 8
+	// A node may hear no report for the time in which quietReports are due, and leastQuiet at least.
+	leastQuiet   = 9 * time.Second
+	quietReports = 9
+	// With fewer than fewNeighbours, the sensors often all walk out of range. That
+	// time then grows by voidTime for each time over that they fall short.
+	fewNeighbours = 12
+	voidTime      = 45 * time.Second
+	longestQuiet  = 10 * time.Minute
+)
+
+// RadioQuiet returns for how long storage node s may hear no report, and for how long beyond
+// ContactLimit it may reach no sensor, only because they have all walked out of its range.
+func (p *Plan) RadioQuiet(s int) (quiet, lull time.Duration) {
+	area := p.Length * p.Width
+	neighbours := float64(p.Sensors[s]) * min(area, 2*p.Range*p.Width, math.Pi*p.Range*p.Range) / area
+	void := time.Duration(min(float64(voidTime)*(fewNeighbours/neighbours-1), float64(longestQuiet)))
+	quiet = max(leastQuiet, quietReports*p.Period/time.Duration(p.Sensors[s]), void)
+	if neighbours >= denseNeighbours {
+		return quiet, 0
+	}
+	return quiet, quiet - ContactLimit
+}
