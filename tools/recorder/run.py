@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Records drills side by side, judges each record, and exits with 1 if a promise is broken.
 
-LEVEE_BIN names the program. If LEVEE_OLD_BIN names an earlier release, the drill `upgrade` begins with that.
+LEVEE_BIN names the program. The drills `upgrade`, `upgrade-second` and `upgrade-first` begin with the releases that LEVEE_OLD_BIN (0.3.0),
+LEVEE_SECOND_BIN (0.2.0) and LEVEE_FIRST_BIN (0.1.0) name, or else with that program.
 """
 
 import argparse
@@ -36,12 +37,13 @@ def free_ports(first: int) -> int:
 
 def record(name: str, folder: str, port: int, seed: int) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    scenario, script, machines = DRILLS[name]
-    binary = os.environ.get("LEVEE_OLD_BIN" if name == "upgrade" else "LEVEE_BIN", os.environ["LEVEE_BIN"])
-    run = Run(binary, folder, free_ports(port), seed)
+    drill = DRILLS[name]
+    run = Run(os.environ.get(drill.release, os.environ["LEVEE_BIN"]), folder, free_ports(port), seed)
     try:
-        run.start(scenario, machines)
-        script(run)
+        for file, text in drill.files.items():
+            run.write(file, text)
+        run.start(drill.scenario, drill.machines, drill.history)
+        drill.script(run)
     finally:
         run.stop()
 

@@ -2,8 +2,8 @@
 
 import shutil
 
-from common import now
-from drills.kit import drill, scenario, strike, wipe_controls
+from common import millis, now, stamp
+from drills.kit import drill, open_alarms, scenario, strike, wipe_controls
 from recording.run import Run
 
 PROVEN = ["hide", "two-faced", "alter-rows", "replay-rows", "rewrite-log", "forge-rows"]
@@ -11,12 +11,15 @@ SUSPECTED = ["hide-batches", "drop-before-ack", "drop-with-witnesses", "ack-unre
 HARMLESS = ["duplicate-rows", "lying-backup", "refusing-backup"]
 RELAYS = ["masking", "drop-alarming", "drop-in-turns", "drop-and-vouch", "drop-in-bad-weather", "attract-routes", "mask-and-lie", "mask-quietly"]
 RELAYS += ["drop-victim", "drop-blind", "alter-digests", "spoof-receipts", "invent-digests", "spoil-aggregates", "spoof-reports", "frame"]
+HIDES_FOR = 390
+ALARM_WITHIN = 80000  # A replica waits 15 s for a node at its start, the alarm a minute more, and the rest is for starting and looking.
+KEPT_BACK = "has more in its log than the audit has read"
 
 
 def attacked_by(kinds: list[str], apart: int, layout: str) -> str:
     """A flooded levee with one attacker of each kind."""
     # One that hides batches is unavailable while it attacks, and suspect afterwards. A bad backup must stop before its neighbours can have three copies.
-    lasts = {"hide-batches": ", for: 90s", "lying-backup": ", for: 4m", "refusing-backup": ", for: 4m"}
+    lasts = {"hide": f", for: {HIDES_FOR}s", "hide-batches": ", for: 90s", "lying-backup": ", for: 4m", "refusing-backup": ", for: 4m"}
     attackers = "".join(f"  - {{kind: {kind}, subregions: {apart * i + apart // 2}, at: 45s{lasts.get(kind, '')}}}\n" for i, kind in enumerate(kinds))
     return f"""extends: storm
 layout: {{subregions: {apart * len(kinds)}, {layout}}}
@@ -25,39 +28,72 @@ attackers:
 {attackers}"""
 
 
-def labelled(r: Run, kinds: list[str]) -> None:
-    """Expects the labels and alarms of the manual's table at each replica, also after both have lost their disks."""
+def keeps_back(r: Run, c: int, n: int, outages: list[tuple[int, int]]) -> bool:
+    """Whether a `hide` node is unavailable for refusing batches that it logged while no replica ran, with all that the manual promises then."""
+    answer = r.read(c, "/v1/readings", kind="pressure", above=80, subregions=n, **{"from": stamp(r.began)})
+    down = r.until(lambda: open_alarms(r, "node-down", n, c), (outages[-1][1] + ALARM_WITHIN - now()) / 1000 + 1)
+    if not answer or not down:
+        return False
+    withheld = {(g["sensor"], g["from"]) for g in answer["gaps"] if g["cause"] == "withheld" and g.get("recovered")}
+    return (
+        answer["label"] == "unavailable"
+        and KEPT_BACK in answer["subregions"][0]["reason"]
+        and any(began <= millis(a["opened"]) <= ended + ALARM_WITHIN for a in down for began, ended in outages)
+        and bool(withheld)
+        and withheld <= {(x["sensor"], x["time"]) for x in answer["readings"]}
+    )
+
+
+def labelled(r: Run, kinds: list[str], outages: list[tuple[int, int]]) -> None:
+    """Expects the labels and alarms of the manual's table at each replica. `outages` are the times in which no replica ran while `hide` attacked."""
+    for c in r.ports:
+        for i, kind in enumerate(kinds):
+            n = 3 * i + 1
+            wanted = ["complete", "gaps-explained"] if kind in HARMLESS else ["suspect"]
+
+            def part() -> dict[str, str]:
+                return dict(r.read(c, "/v1/overview", kind="pressure", above=80, last="2m", subregions=n).get("subregions", [{}])[0])
+
+            holds = r.until(lambda: part().get("label") in wanted, 8) or kind == "hide" and outages and keeps_back(r, c, n, outages)
+            r.expect("P81", "the label is the table's", holds, f"{kind}, control {c}: {part()}")
+            alarms = [a for a in r.read(c, "/v1/alarms").get("alarms", []) if a["kind"] == "misbehaviour"]
+            proven, named = (any(f"storage {n}" in a[role] for a in alarms) for role in ("proven", "suspects"))
+            holds = proven if kind in PROVEN else named or proven if kind in SUSPECTED else not proven
+            r.expect("P81", "the alarm is the table's", holds, f"{kind}, control {c}: proven {proven}, suspected {named}")
+
+
+def labelled_twice(r: Run, kinds: list[str]) -> list[tuple[int, int]]:
+    """Expects the table's labels and alarms, also after both replicas have lost their disks. Returns when that was."""
     r.at(200)
-    for turn in range(2):
-        for c in r.ports:
-            for i, kind in enumerate(kinds):
-                n = 3 * i + 1
-                wanted = ["complete", "gaps-explained"] if kind in HARMLESS else ["suspect"]
-
-                def part() -> dict[str, str]:
-                    return dict(r.read(c, "/v1/overview", kind="pressure", above=80, last="2m", subregions=n).get("subregions", [{}])[0])
-
-                r.expect("P81", "the label is the table's", r.until(lambda: part().get("label") in wanted, 8), f"{kind}, control {c}: {part()}")
-                alarms = [a for a in r.read(c, "/v1/alarms").get("alarms", []) if a["kind"] == "misbehaviour"]
-                proven, named = (any(f"storage {n}" in a[role] for a in alarms) for role in ("proven", "suspects"))
-                holds = proven if kind in PROVEN else named or proven if kind in SUSPECTED else not proven
-                r.expect("P81", "the alarm is the table's", holds, f"{kind}, control {c}: proven {proven}, suspected {named}")
-        if not turn:
-            wipe_controls(r)
-            r.sleep(60)
+    labelled(r, kinds, [])
+    began = now()
+    wipe_controls(r)
+    outages = [(began, now())]
+    r.sleep(60)
+    labelled(r, kinds, outages)
+    return outages
 
 
 @drill(attacked_by(PROVEN, 3, "sensors: 40, length: 200"))
 def cheats(r: Run) -> None:
-    """Every third node is captured, in each way that leaves proof."""
-    labelled(r, PROVEN)
+    """Every third node is captured, in each way that leaves proof. In the end `hide` logs batches that no replica takes, and later gives them up."""
+    outages = labelled_twice(r, PROVEN)
+    began = now()
+    r.fault("kill control 0", "kill control 1")
+    r.sleep(30)
+    r.fault("restart control 0", "restart control 1")
+    outages.append((began, now()))
+    r.sleep(75)
+    labelled(r, PROVEN, outages)
+    r.at(45 + HIDES_FOR + 30)
+    labelled(r, PROVEN, [])
     r.finish(limit=20)
 
 
 @drill(attacked_by(SUSPECTED + HARMLESS, 3, "sensors: 40, length: 200"))
 def droppers(r: Run) -> None:
     """Every third node is captured, in each way that leaves no proof."""
-    labelled(r, SUSPECTED + HARMLESS)
+    labelled_twice(r, SUSPECTED + HARMLESS)
     r.finish(limit=120)
 
 
@@ -84,8 +120,11 @@ def revocations(r: Run) -> None:
         n, taker = r.rng.randrange(1, 5), turn % 2
         word, _, flags = what.partition(" ")
         r.fault(f"{word} control {1 - taker} {flags}", f"kill storage {n}")
-        r.sleep(r.rng.uniform(2, 8))
-        for sensor in range(80 * n + 4 * turn, 80 * n + 4 * turn + 4):
+        wait, sensors = r.rng.uniform(2, 8), range(80 * n + 4 * turn, 80 * n + 4 * turn + 4)
+        for kind in ("pressure", "moisture"):  # A reading in a neighbour's log has no receipt, so only a row shows that it was logged before.
+            r.hammer(wait + 3, taker, kind=kind, last="1m", sensors="%d-%d" % (sensors[0], sensors[-1]))
+        r.sleep(wait)
+        for sensor in sensors:
             r.post(f"/v1/sensors/{sensor}/revoke", taker)
         r.fault(f"wipe control {taker}", {"cut": "heal", "pause": "resume"}.get(word, "restart") + f" control {1 - taker}", f"restart storage {n}")
         r.sleep(10)

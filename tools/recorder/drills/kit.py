@@ -2,12 +2,24 @@
 
 import os
 from collections.abc import Callable
+from typing import NamedTuple
 
 from common import Json
 from recording.run import Run
 
 Script = Callable[[Run], None]
-DRILLS: dict[str, tuple[str, Script, bool]] = {}
+
+
+class Drill(NamedTuple):
+    scenario: str
+    script: Script
+    machines: bool  # Whether it runs on many.
+    release: str  # The variable that names the program which it begins with.
+    files: dict[str, str]  # They lie beside the scenario.
+    history: Script | None  # What happens before the clients begin. It leaves the network stopped.
+
+
+DRILLS: dict[str, Drill] = {}
 CUTS = [f"cut --from {links} --direction {way}" for links in ("all", "control", "backup", "backhaul", "radio") for way in ("both", "in", "out")]
 
 
@@ -30,11 +42,13 @@ values:
 {more}"""
 
 
-def drill(text: str, machines: bool = False) -> Callable[[Script], Script]:
+def drill(
+    text: str, machines: bool = False, release: str = "LEVEE_BIN", files: dict[str, str] | None = None, history: Script | None = None
+) -> Callable[[Script], Script]:
     """Registers a script, with the scenario of its network, which runs on one machine or on many."""
 
     def register(function: Script) -> Script:
-        DRILLS[function.__name__.replace("_", "-")] = (text, function, machines)
+        DRILLS[function.__name__.replace("_", "-")] = Drill(text, function, machines, release, files or {}, history)
         return function
 
     return register

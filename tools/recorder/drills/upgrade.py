@@ -29,7 +29,7 @@ def bad_input(r: Run) -> None:
         r.expect("P86", "another network's directory is refused", status, "%s: %s" % (other, said))
 
 
-@drill(scenario(subregions=6, flood="2-3", protocol="{seal_after: 1m}"))
+@drill(scenario(subregions=6, flood="2-3", protocol="{seal_after: 1m}"), release="LEVEE_OLD_BIN")
 def upgrade(r: Run) -> None:
     """The old release seals history, and takes orders, rules, a setting, a rekey and growth. The new one opens all that, and rebuilds disks from it."""
     r.at(40)

@@ -4,7 +4,7 @@ import collections
 import json
 
 from common import Json, duration
-from judging.record import LAG, STOPS, Record
+from judging.record import LAG, STOPS, Fault, Record
 from judging.truth import ms
 
 
@@ -64,7 +64,7 @@ def real(rec: Record) -> None:
             )
             if a.get("late") and a["closed"]:
                 rec.must("P47", "a late alarm stays open until it is acknowledged", a["acknowledgements"] or on_alarms, lambda: "%s: %s" % (rec.at(e), a["id"]))
-            if a["kind"] == "silence" and "stopped reporting" in a["reason"]:
+            if a["kind"] == "silence" and "stopped reporting" in a["reason"] and not rec.jammed(a):
                 rec.must(
                     "P48",
                     "sensors are not called stopped for an outage",
@@ -81,6 +81,16 @@ def real(rec: Record) -> None:
             if a.get("peak") and not a["peak"].get("by_band"):
                 true = rec.truth.read.get((a["peak"]["sensor"], ms(a["peak"]["time"])))
                 rec.must("P48", "a peak is a true reading", true and true[1] == a["peak"]["value"], lambda: "%s: %s" % (rec.at(e), a["peak"]))
+
+
+def together(rec: Record, a: Json, f: Fault) -> bool:
+    """Whether an alarm is the `node-down` of a storage node that failed within 5 s of a fault, which makes the two one alarm."""
+    return a["kind"] == "node-down" and any(
+        any(g.what in (*STOPS, "pause", "cut") and abs(g.given - f.given) <= 6000 for g in rec.faults.get("storage %d" % n, ()))
+        # A captured node fails when it likes, so there the alarm's own time must show that.
+        or ("storage %d" % n in rec.truth.captured and abs(ms(a["opened"]) - f.given - 5000) <= 6000)
+        for n in a["affected"]
+    )
 
 
 def processes(rec: Record) -> None:
@@ -126,27 +136,10 @@ def processes(rec: Record) -> None:
                             or rec.changing(sent - 10000, e["r"])
                             or 2 * sum(rec.touched("storage %d" % m, sent - 25000, e["r"]) for m in subregions) > len(subregions)
                         )
-                        # Processes that fail within 5 s of each other are one alarm, which is a `node-down` if a storage node is among them.
-                        together = kind == "control-down" and any(
-                            other.startswith("storage") and g.what in (*STOPS, "pause", "cut") and abs(g.given - f.given) <= 6000
-                            for other, struck in rec.faults.items()
-                            for g in struck
-                        )
-                        # A captured node fails when it likes, so there the alarm's own time must show that.
-                        together = together or (
-                            kind == "control-down"
-                            and any(
-                                a["kind"] == "node-down"
-                                and who in a["processes"]
-                                and abs(ms(a["opened"]) - f.given - 5000) <= 6000
-                                and any(n in rec.truth.captured.values() for n in a["affected"])
-                                for a in opened
-                            )
-                        )
                         rec.must(
                             "P49" if kind != "clock" else "P28",
                             kind + " opens" + " (just after its twin's own start or cut)" * fresh,
-                            any((a["kind"] == kind or together and a["kind"] == "node-down") and who in a["processes"] for a in opened),
+                            any((a["kind"] == kind or kind == "control-down" and together(rec, a, f)) and who in a["processes"] for a in opened),
                             lambda: "%s: %s" % (rec.at(e), who),
                         )
         for a in alarms:
@@ -232,7 +225,7 @@ def recent(rec: Record) -> None:
         names = {name for a in body.get("alarms", []) for name in [a["id"], *a.get("includes", [])]} | {x.get("request_id") for x in body.get("actions", [])}
         if not window:
             dates = {a["id"]: ms(a["closed"]) for a in body.get("alarms", []) if a["closed"]}
-            listed[e["c"], route] = e["s"], dates | {x["request_id"]: ms(x["at"]) for x in body.get("actions", []) if x["what"] == "note"}
+            listed[e["c"], route] = e["s"], dates | {x["request_id"]: ms(x["at"]) for x in body.get("actions", []) if x["what"] == "note" and "request_id" in x}
         elif (before := listed.get((e["c"], route))) and e["r"] - before[0] < 2000 and not rec.any_touched("control", e["s"] - 3000, e["r"], STOPS):
             lacking = [name for name, at in before[1].items() if e["r"] - 45000 < at < e["s"] and name not in names]
             rec.must("P27", "the last minute's list has what happened in it", not lacking, lambda: "%s lacks %s" % (rec.at(e), lacking))

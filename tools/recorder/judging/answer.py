@@ -69,11 +69,17 @@ def head(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> d
     return parts
 
 
+def holds(band: list[float | None] | None, value: float) -> bool:
+    low, high = band or (None, None)
+    return (low is None or low < value) and (high is None or value <= high)
+
+
 def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> None:
     parts, truth = head(rec, e, q, a, asked), rec.truth
     sent, got, here = e["s"], e["r"], lambda text="": "%s: %s" % (rec.at(e), text)
     after, upto, mark = ms(a["from"]), ms(a["to"]), ms(a["watermark"])
     rows: set[Slot] = set()
+    versions: set[tuple[Slot, float]] = set()
     row_counts: collections.Counter[int] = collections.Counter()
     gaps: dict[tuple[int, int], list[tuple[int, int]]] = collections.defaultdict(list)
     listed: dict[int, list[Json]] = collections.defaultdict(list)
@@ -82,22 +88,29 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         t = ms(r["time"])
         key = r["sensor"], t
         true = truth.read.get(key)
-        if not (true and true[:3] == (q.kind, r["value"], r["subregion"]) and abs(true[3] - r["km"]) < 0.003):
+        if not (
+            true
+            and truth.produced(key, q.kind, r["value"], r["subregion"])
+            and (abs(true[3] - r["km"]) < 0.003 or key in truth.unplaced or r["value"] != true[1])
+        ):
             rec.must("P2", "a row was produced", False, here("%s, truly %s" % (r, true)))
         if not (
             after < t <= upto
             and q.holds(r["value"])
             and r["subregion"] in parts
-            and key not in rows
+            and (key, r["value"]) not in versions
             and (q.sensors is None or key[0] in q.sensors)
             and (q.km is None or q.km[0] - 0.002 <= r["km"] <= q.km[1] + 0.002)
         ):
             rec.must("P10", "a row fits the query, once", False, here(r))
         if key[0] in rec.orders and rec.excused(key[0], t - 1000, sent) == "revoke":
             rec.must("P63", "a revoked sensor is ignored", rec.forgotten(t, sent), here(r))
-        rows.add(key)
+        versions.add((key, r["value"]))
         order.append((r["subregion"], t))
         row_counts[r["subregion"]] += t <= mark
+        if key in truth.invented and r["value"] == truth.invented[key]:
+            continue  # It does not stand in for the true version.
+        rows.add(key)
         if got < rec.shown.get(key, INF):
             rec.shown[key] = got
         rec.shown_at.setdefault((e["c"], key), got)
@@ -118,22 +131,23 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
                 rec.must(
                     "P3",
                     "lost-in-transit is not said of a reading that arrived at once",
-                    acked > first + 10000 or rec.forgotten(acked, sent),
+                    acked > first + 10000 or rec.forgotten(acked, sent) or not holds(g.get("band"), truth.read[g["sensor"], first][1]),
                     lambda: here("part is %s, acknowledged after %d ms: %s" % (parts[g["subregion"]]["label"], acked - first, g)),
                 )
             gaps[g["sensor"], g["subregion"]].append((first, last))
             if not g.get("out_of_range"):
                 listed[g["subregion"]].append(g)
         if "band" in g:
-            true, (low, high) = truth.read.get((g["sensor"], first)), g["band"]
+            true = truth.read.get((g["sensor"], first))
+            meant = [v for v in truth.versions((g["sensor"], first)) if holds(g["band"], v)]
             rec.must(
                 "P11",
                 "a band is true",
-                true and (low is None or low < true[1]) and (high is None or true[1] <= high) and true[2] == g["subregion"],
+                true and meant and true[2] == g["subregion"],
                 lambda: here("%s, truly %s" % (g, true)),
             )
             if g.get("out_of_range") and true:
-                rec.must("P11", "out of range is true", not q.holds(true[1]), lambda: here(g))
+                rec.must("P11", "out of range is true", not any(map(q.holds, meant or [true[1]])), lambda: here(g))
 
     def is_gap(sensor: int, subregion: int, t: int) -> bool:
         return any(first <= t <= last for first, last in gaps.get((sensor, subregion), ()))
@@ -142,7 +156,8 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         rec.must(
             "P12",
             "totals",
-            a["totals"]["delivered"] == sum(p["delivered"] for p in parts.values()) and a["totals"]["silent"] <= sum(p["silent"] for p in parts.values()),
+            0 <= sum(p["delivered"] for p in parts.values()) - a["totals"]["delivered"] <= sum(after < t <= upto for _, t in truth.invented)
+            and a["totals"]["silent"] <= sum(p["silent"] for p in parts.values()),
             lambda: here(a["totals"]),
         )
     if not q.subregions and a["label"] != "unavailable":
@@ -178,6 +193,13 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         for t, sensor, value, km in taken:
             key = sensor, t
             if key in rows:
+                continue
+            if key in truth.invented and rec.shown.get(key, INF) >= sent:
+                # Levee may have heard either version, and only the invented one of a sensor that keeps its reading back.
+                told = [truth.invented[key]] if key in truth.attacked else truth.versions(key)
+                if all(map(q.holds, told)) and not q.km and q.wants(sensor, km):
+                    shown = (key, truth.invented[key]) in versions or is_gap(sensor, n, t)
+                    rec.must("P81", "a lying sensor's slot is a row or a gap", shown, lambda: here("part %d, sensor %d at %s" % (n, sensor, rec.clock(t))))
                 continue
             excuse = sensor in rec.orders and rec.excused(sensor, t, sent)
             excuses += bool(excuse)
@@ -219,8 +241,8 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
                     "P51", "an excuse is counted", p["retired"] or is_gap(sensor, n, t), lambda: here("part %d, sensor %d at %s" % (n, sensor, rec.clock(t)))
                 )
         if not (q.sensors or q.km or p.get("implied")):
-            heard = p["delivered"] + p["witnessed_only"]
-            rec.must("P12", "counts are true", heard <= len(taken) <= p["expected"] + excuses, lambda: here("%s, but %d were taken" % (p, len(taken))))
+            heard, twice = p["delivered"] + p["witnessed_only"], sum((sensor, t) in truth.invented for t, sensor, _, _ in taken)
+            rec.must("P12", "counts are true", heard - twice <= len(taken) <= p["expected"] + excuses, lambda: here("%s, but %d were taken" % (p, len(taken))))
             if q.unbounded:
                 rec.must("P12", "delivered are the rows", p["delivered"] == row_counts[n], lambda: here("%s, with %d rows" % (p, row_counts[n])))
     if "to" in q.p and not asked and upto <= mark:

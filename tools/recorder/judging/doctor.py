@@ -158,6 +158,7 @@ def a_stream_is_thinned(c: Record) -> Spoiled:
             "above=80" in s["path"]
             and sum(e["event"] == "label" and '"subregions":[]' in e["body"] for e in events) > 60
             and sum(e["event"] == "change" for e in events[:200]) > 30
+            and any(e["event"] == "change" and json.loads(e["body"])["readings"] for e in events[:200])
         ):
             return [s] + [e for e in events if e["event"] != "change"]
     return None
@@ -208,8 +209,9 @@ def a_flood_has_no_alarm(c: Record) -> Spoiled:
 
 @doctor("P62", actions.tokens)
 def a_revoked_token_works(c: Record) -> Spoiled:
+    confirmed = {p["path"] for p in c.of("post") if p.get("status") == 200}
     for e in reversed(c.of("token-use")):
-        if e.get("status") == 401 and e["s"] > c.settled > 0 and c.restored == INF:
+        if e.get("status") == 401 and e["s"] > c.settled > 0 and c.restored == INF and "/v1/tokens/%s/revoke" % e["name"] in confirmed:
             return [dict(e, status=200, head={"levee-label": "complete"})]
     return None
 
@@ -247,11 +249,22 @@ def fresh_readings_wait(c: Record) -> Spoiled:
     return [dict(e, r=max(e["r"], said["s"]) + 5000) for said in c.said["backlog"] for e in c.of("event")]
 
 
+@doctor("P81", queries.answers)
+def a_lying_sensor_is_left_out(c: Record) -> Spoiled:
+    liars = {sensor for sensor, _ in c.truth.invented}
+    for e, a in replies(c, "/v1/readings") if liars else ():
+        if e["path"].startswith("/v1/readings?kind=pressure&gaps=all&from=") and a["label"] != "unavailable":
+            return [edited(e, dict(a, **{k: [x for x in a[k] if x["sensor"] not in liars] for k in ("readings", "gaps")}))]
+    return None
+
+
 def history_is_lost(promise: str) -> Doctor:
     """Empties the last answers of a drill whose faults let a promise about recovery be judged."""
 
     def spoil(c: Record) -> Spoiled:
         if not c.applied[promise] or promise == "P63" and not any(c.truth.acked.get((s, t)) for s in c.orders for t in c.truth.by_sensor[s]):
+            return None
+        if promise == "P81" and not any(c.truth.read.get(key, ("", 0))[0] == "pressure" and c.truth.read[key][1] > 80 for key in c.truth.attacked):
             return None
         return [edited(w.entry, dict(json.loads(w.entry["body"]), readings=[], gaps=[])) for w in recovery.wholes(c)]
 

@@ -74,6 +74,7 @@ def blame(rec: Record) -> None:
                 a["kind"] == "silence"
                 and "stopped reporting" in a["reason"]
                 and not rec.changes
+                and not rec.jammed(a)
                 and not rec.any_touched(("sensor", "subregion"), 0, e["r"], ("strand",))
             ):
                 rec.must(

@@ -116,6 +116,20 @@ class Record:
     def attacked(self, n: int) -> bool:
         return any(abs(n - m) <= 2 for m in self.truth.captured.values())
 
+    def jammed(self, alarm: Json) -> bool:
+        """Whether a silence alarm has its cause in a jam: three sensors there had had two readings in a row go unheard when it opened."""
+        opened, truth = ms(alarm["opened"]), self.truth
+        if not any(abs(n - said["subregion"]) <= 1 for said in self.said["jammed"] for n in alarm["affected"]):
+            return False
+        unheard = {
+            (sensor, t)
+            for (_, n), taken in truth.taken.items()
+            if any(abs(n - m) <= 1 for m in alarm["affected"])
+            for t, sensor, _, _ in within(taken, opened - LAG - 3 * self.period, opened)
+            if min([truth.acked.get((sensor, t), INF), *truth.witnessed.get((sensor, t), ())]) > opened - 3000
+        }
+        return len({sensor for sensor, t in unheard if (sensor, t + self.period) in unheard}) >= 3
+
     def forgotten(self, made: float, asked: float) -> bool:
         """Whether something was made after the backup began, and is asked about after the restore."""
         return self.backup <= made <= self.restored <= asked
@@ -200,11 +214,20 @@ class Record:
             if words[2] == "sensors":
                 ok = e.get("status") == 200
                 self.orders[int(words[3])].append((words[4], ms(json.loads(e["body"])["at"]) if ok else e["s"], e["r"] if ok else INF))
+        for said in self.said["retired"]:  # By an earlier release, whose replies the rules do not read.
+            self.orders[said["sensor"]].insert(0, ("retire", said["at"], said["s"]))
+        # A revocation counts once it is confirmed. One that was not counts only if the operator log has it in the end.
+        self.revoked: dict[int, int] = {}
+        last = [body for _, body in self.lists("/v1/actions")][-1:] if self.orders else []
+        logged = {int(x["subject"].split()[-1]): ms(x["at"]) for body in last for x in body["actions"] if x["what"] == "revoke"}
+        for sensor, orders in self.orders.items():
+            dates = [at if confirmed < INF else logged.get(sensor) for what, at, confirmed in orders if what == "revoke"]
+            if any(dates):
+                self.revoked[sensor] = min(filter(None, dates))
 
     def locked_out(self, key: Slot, asked: float = INF) -> bool:
         """Whether a reading had been neither acknowledged when its sensor was revoked, nor shown since. Storage still gives it a receipt, but it is a gap (P63)."""
-        revoked = min([at for what, at, _ in self.orders.get(key[0], ()) if what == "revoke"], default=INF)
-        return revoked < self.truth.acked.get(key, INF) and self.shown.get(key, INF) >= asked
+        return self.revoked.get(key[0], INF) < self.truth.acked.get(key, INF) and self.shown.get(key, INF) >= asked
 
     def excused(self, sensor: int, t: float, asked: float) -> str | None:
         state, orders = None, self.orders.get(sensor, ())

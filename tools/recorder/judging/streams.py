@@ -66,8 +66,7 @@ def stream(rec: Record, s: Json, events: list[Json]) -> None:
         for x in body.get("readings", []) + body.get("late", {}).get("readings", []):
             key = x["sensor"], ms(x["time"])
             sent_rows.add(key)
-            true = rec.truth.read.get(key)
-            rec.must("P43", "a pushed row is authentic", true and true[:3] == (q.kind, x["value"], x["subregion"]), lambda: "%s: %s" % (here, x))
+            rec.must("P43", "a pushed row is authentic", rec.truth.produced(key, q.kind, x["value"], x["subregion"]), lambda: "%s: %s" % (here, x))
     for n, (when, passed) in vouched.items():
         for t, sensor, value, _ in within(rec.truth.taken.get((q.kind, n), []), first_from, passed):
             acked = rec.truth.acked.get((sensor, t), INF)

@@ -16,6 +16,8 @@ ms = functools.lru_cache(None)(millis)
 class Truth:
     def __init__(self, folder: str) -> None:
         self.read: dict[Slot, tuple[str, float, int, float]] = {}  # Kind, value, subregion and km.
+        self.invented: dict[Slot, float] = {}  # The second value that a captured sensor has vouched for.
+        self.unplaced: set[Slot] = set()  # The first release recorded no km.
         self.acked: dict[Slot, float] = {}
         self.captured: dict[str, int] = {}
         self.attacked: dict[Slot, str] = {}  # By whom.
@@ -26,7 +28,13 @@ class Truth:
                     continue  # Torn by a kill.
                 e = json.loads(line)
                 if e["event"] == "produced":
-                    self.read[e["sensor"], ms(e["time"])] = (e["kind"], e["value"], e["subregion"], e.get("km", 0))
+                    key = e["sensor"], ms(e["time"])
+                    if "km" not in e and key in self.read and e["value"] != self.read[key][1]:
+                        self.invented[key] = e["value"]
+                        continue
+                    self.read[key] = (e["kind"], e["value"], e["subregion"], e.get("km", 0))
+                    if "km" not in e:
+                        self.unplaced.add(key)
                 elif e["event"] == "acknowledged":
                     key = e["sensor"], ms(e["time"])
                     self.acked[key] = min(self.acked.get(key, INF), millis(e["at"]))
@@ -53,6 +61,12 @@ class Truth:
                 if b is None or self.read[sensor, b][2] == subregion:
                     out[kind, subregion] += [(t, sensor) for t in range(a + period, b or self.end - 2000, period)]
         return {key: sorted(slots) for key, slots in out.items()}
+
+    def versions(self, key: Slot) -> list[float]:
+        return [self.read[key][1], *([self.invented[key]] if key in self.invented else [])] if key in self.read else []
+
+    def produced(self, key: Slot, kind: str, value: float, subregion: int) -> bool:
+        return value in self.versions(key) and (self.read[key][0], self.read[key][2]) == (kind, subregion)
 
     def stored(self, key: Slot) -> float:
         seen = self.witnessed.get(key, ())

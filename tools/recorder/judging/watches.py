@@ -47,7 +47,7 @@ def entries(rec: Record, watch: Json, lines: list[Json], labels: list[Json], end
     for e in lines:
         if row := ROW.match(e["line"]):
             rows.add(key := (int(row[3]), ms(row[1])))
-            rec.must("P99", "a printed reading is authentic", rec.truth.read.get(key, ())[:3] == ("pressure", float(row[4]), int(row[2])), e["line"])
+            rec.must("P99", "a printed reading is authentic", rec.truth.produced(key, "pressure", float(row[4]), int(row[2])), e["line"])
         elif gap := GAP.match(e["line"]):
             gaps[int(gap[2])].append(ms(gap[1]))
         elif window := MISSED.match(e["line"]):

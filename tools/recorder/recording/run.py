@@ -23,13 +23,15 @@ class Run(Api):
         self.receiver = Receiver(self, port + 19)
         self.old_revisions: dict[tuple[str, str], bytes | None] = {}
 
-    def start(self, scenario: str, machines: bool) -> None:
-        made, hook = [self.write("scenario.yaml", scenario), "--seed", str(self.seed)], ["--webhook", self.receiver.url]
+    def start(self, scenario: str, machines: bool, history: Callable[["Run"], None] | None) -> None:
+        made = [self.write("scenario.yaml", scenario), "--seed", str(self.seed)]
         if machines:
             self.plan(*made)
-            self.up(*hook)
-        else:
-            self.up(*made, *hook)
+            made = []
+        if history:
+            self.up(*made)
+            history(self)
+        self.up(*made, "--webhook", self.receiver.url)
         status = self.until(lambda: self.read(0, "/v1/status"), 90)
         self.began = millis(status["start"])
         self.get(0, "/v1/webhook/secret")
