@@ -97,9 +97,46 @@ All 77 ran at f907041b with seed 6301: 1,140 faults, 336,091 answers and 323,988
 | known-orphaned-alarm, stolen | P55 | A known issue: the alarm of a replica that is wiped or rekeyed |
 | overlap | P18, P49 | Eight requests timed out, and a node was called down. Other checks overloaded the machine in just those minutes. Not traced further |
 
-`cheats` failed once before that, with seed 6201. It wants `suspect` for `hide` after both control disks are wiped, and the manual allows `unavailable` there. The drill is unchanged.
+## With seed 7101
+
+A model that had written none of the code played all 77 drills at b567b781, once: 1,137 faults, 338,067 answers and 341,774 stream labels. There was no wrong `complete`, lost reading or missed flood.
+69 passed. The five `known-*` drills and `stolen` failed as above, and two for new causes. `overlap` passed.
+
+It then added seven drills, and P105 to P130, which have no rules under their own numbers yet. The new drills ran at the same commit, with seeds 7102 to 7104.
+
+| Promise | Breach | Drill | Outcome |
+|---|---|---|---|
+| P62 | A replica that has just started serves `/metrics` and `/v1/settings` to a revoked token, for up to 3 s on a satellite link. It serves `/debug/pprof/` too | revoked | [Fixed](x-woken-replica-takes-a-revoked-token.md). The drill passes at 82fc186f |
+| P35 | A window that was `complete` gains a silent gap next door. With 30 sensors in 500 m and no fault, 5 of 285 parts did, and with 120 none of 876 | flapping, jammed | [A known issue](x-late-digest-widens-a-silence.md) |
+| P29 | After its clock jumps, a node "can reach no backup" for over 3 s | storage-clocks | [Fixed](x-jump-leaves-no-backup.md). At 82fc186f none of 20 jumps cost over 0.8 s |
+
+`contradict`, `digest-only`, `loggers`, `upgrade-first` (0.1.0) and `upgrade-second` (0.2.0) found nothing. Their first records broke rules that knew no second version of a slot, no truth without `km`, and no jam.
+[Those rules were changed](replaced-tests.md#the-recorders-own-rules), as was `cheats`.
+
+## Where the manual now promises less
+
+These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
+
+| Promise | The manual now says |
+|---|---|
+| P17, P82 | A captured backup gets more than 12 s in three states. A cheat's debt keeps its subregion `unavailable` on and off after it is wiped |
+| P27 | In an outage, an acknowledgement or note may get the earlier date of two clocks that differ, and other changes are refused |
+| P34 | After its third damage, a store waits ten minutes for each rebuild |
+| P37 | If the list of segments is lost too, the alarm names no hours, and none is marked `suspect` |
+| P39 | A backlog behind tired relays never drains, and is discarded after four hours |
+| P50 | A small cluster may take 5 minutes to alarm near an outage and for a while after it, and so may a third of a subregion whose node is out |
+| P56 | Not each alarming reading is carried out. The figure for 21 to 30 subregions from a link fell from 98.6% to 75%, with a longer measurement |
+| P61 | A wrong token gets 503 from a process that has just started or is cut off |
+| P63 | Later readings that a replica showed before it heard of a revocation stay. Slots are excused only once the order has spread |
+| P68, P69 | `closed`, `eased` and `acknowledged` wait while a shard nearby is dead. An event that was objected to comes out of order, where it had been dropped |
+| P76, P90 | Settings and growth need every control process and most storage nodes, and one of two operators may be refused |
+| P81 | `hide` is as `hide-batches` once it has logged batches that no control process took |
+| P91 | A copy that 0.3.0 restored can pass for the real network. A survivor does not bring the readings of sensors that the backup lacks |
+| P93 | `copies` gives a new batch 3 to 6 s to reach each holder |
+| P100, P101 | A console that has to poll takes a little over 2 s. After a degraded reply the Go client waits 2 s or more for a better one |
 
 ## What is still not checked
 
-- P79 is checked from 2a44dd6 only, and P85 for scenarios but not logger files.
-- No drill has the attackers `contradict`, `digest-only` and `flood`, or sends the messages of a captured node that the simulated attackers do not send.
+- No drill sends the messages of a captured node that the simulated attackers do not send.
+- `upgrade-first` cuts the power 19 times in the servers' first 0.4 s, but cannot tell whether one cut fell within a migration. Neither new upgrade has a webhook before it.
+- P85 is checked for four forms of file and nine doubtful ones. Barometers, zones and USGS files are not among them.

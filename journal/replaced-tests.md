@@ -315,3 +315,24 @@ Each was read by a model that had written neither the fix nor the test. Those th
 | Campaign: the last copy | Slightly looser where a replica has kept its disk but lacks the segment |
 | Recorder: `locked_out` | A little too loose. It also excuses a reading that was logged before a revocation and acknowledged after it, and counts a revocation that was not confirmed |
 | Recorder: `cheats` accepted `unavailable` for `rewrite-log` | **Tightened** to the manual's `suspect` |
+
+## The recorder's own rules
+
+The model that [checked the promises](promise-check.md#with-seed-7101) read the first two, and wrote neither.
+
+| Change | Verdict |
+|---|---|
+| Campaign: `marooned` | It stands for two replicas or more: both disks that had the action are gone, and a repair or a holder's copy ends the excuse. **Looser than P57 in two corners.** With one replica, it would excuse an action that had wrongly been confirmed on that disk alone. And any rollback or damage counts as a loss, even if the action outlasts it |
+| Recorder: `together` | **Tightened.** Any `node-down` that named the control process passed, once any storage node had failed within 6 s. The alarm must now cover that node, and a captured one must be a storage node. It still does not demand that the two are one alarm |
+
+It made the following changes itself, and nobody else has checked them. The 77 records of seed 7101 got the same verdicts under the changed rules.
+
+| Change | Why |
+|---|---|
+| `locked_out` counts only a revocation that was confirmed, or is in the operator log | Stricter. The truth log does not say when a reading was logged, so `revocations` now asks for each sensor's rows until its order. A row that was shown is owed. One that was logged after the last such query is still excused |
+| `cheats` lets `hide` be `unavailable` after a time in which no replica ran | The drill was wrong, and failed by chance with seed 6201. `hide` refuses to send a batch again, so one that no replica took stays unread. The brief lets no unread log count, and the manual has always let a captured node make its own subregion `unavailable`, with an alarm |
+| What `cheats` demands in return | The reason must be the unread log, a `node-down` must open within 80 s of the restart, the node must stay proven, and each withheld row must be shown. Before any such outage, and for the other five attackers, only `suspect` passes. The drill now goes on: it forces that state with 30 s of no replica, ends `hide` at 435 s, and wants `suspect` again 30 s later. The 80 s are the manual's 15 s and a minute, and 5 s to spare. A first limit of 75 s was too short by 1.4 s |
+| A slot may have a second version | Only where the truth log has the captured sensor vouch for one. Either may be a row or a band. The true one is owed once it has been shown, and otherwise a row or gap is, if every version that was told is in range |
+| A row's `km` is not checked where the truth has none | The first release recorded none |
+| The doctor thins only a stream whose changes have rows, and revives only a token whose revocation was confirmed | In one run each of `loggers` and `upgrade-second` it had spoiled nothing, and then blamed the rules |
+| A silence alarm may call sensors stopped in `jammed` | Only next to the jam, and if three sensors there had had two readings in a row go unheard. P97 speaks of storage that is out |
