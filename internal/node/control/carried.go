@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -70,12 +71,17 @@ func (t *terminus) takeFromNode(node *storageNode, load []report.Carried) {
 
 // take is given the peer that passed them on, or nil.
 func (t *terminus) take(from *peer, load []report.Carried) {
-	now := t.clock.Date()
+	presents := []roster.Time{t.clock.Date()}
+	if t.clock.Verdict() == clock.Unchecked {
+		presents = append(presents, t.clock.WallAt(t.clock.Now())) // the date may be that of before a stop
+	}
 	var news []report.Digest
 	for _, c := range load {
-		if d, ok := c.Digest(t.plan, now); ok && !t.repeats.Has(c) && now.Sub(t.plan.TimeOf(d.Slot)).Abs() < ledger.Recent && t.ledger.Vouched(d) {
-			t.repeats.Note(c)
-			news = append(news, d)
+		for _, now := range presents {
+			if d, ok := c.Digest(t.plan, now); ok && !t.repeats.Has(c) && now.Sub(t.plan.TimeOf(d.Slot)).Abs() < ledger.Recent && t.ledger.Vouched(d) {
+				t.repeats.Note(c)
+				news = append(news, d)
+			}
 		}
 	}
 	t.transit.keep(news)
@@ -92,6 +98,9 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 }
 
 func (t *terminus) enter(vouched []report.Digest) {
+	for _, d := range vouched {
+		t.clock.HearCarried(t.plan.TimeOf(d.Slot))
+	}
 	// A replica that misses a digest has its slot as silent. If that were not owed, it would have nothing in its place.
 	t.ledger.EnterCarried(slices.DeleteFunc(slices.Clone(vouched), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) && !t.ledger.Retired(d.Slot) }))
 	t.voidRetirements()

@@ -3,6 +3,7 @@ package sim
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/node/alarm"
 )
 
 // SendTo is Send for a client that stays with one control process.
@@ -11,4 +12,9 @@ func (s *Simulation) SendTo(control int, q api.Query, done func(*loadgen.Exchang
 		s.checker.Exchange(x)
 		done(x)
 	})
+}
+
+// AlarmsOf returns one control process's own, which it lists whatever its clock.
+func (s *Simulation) AlarmsOf(control int) []api.Alarm {
+	return alarm.Group(s.controls[control].control.Episodes())
 }

@@ -56,6 +56,8 @@ type Keeper struct {
 	passed, seconded roster.Time
 	// reached is the newest slot that most of the roster had reported, when that was last looked up.
 	reached roster.Time
+	// carried is the latest time that HearCarried has taken since the last jump.
+	carried roster.Time
 	// jumped is set from a jump until the clock is next found InStep, and checked from then until it jumps or is found Wrong.
 	jumped, checked bool
 
@@ -116,6 +118,8 @@ func (k *Keeper) vouched() roster.Time {
 	switch {
 	case !known:
 		return k.now
+	case k.mostNodes() == Unchecked && k.verdict == Unchecked:
+		return max(k.wall.Add(lead), k.heard.latest, k.carried)
 	case k.mostNodes() == Unchecked && k.sensors.verdict != Fast:
 		return max(k.wall.Add(lead), k.heard.latest) // so few cannot put the date before what is being reported
 	}
@@ -197,7 +201,7 @@ func (k *Keeper) doubt() {
 		k.firstDoubted = k.now
 	}
 	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
-	k.race.unvouched = 0
+	k.race.unvouched, k.carried = 0, 0
 	k.fallen, k.peers, k.lastLeap, k.checked, k.mayHaveStopped = 0, nil, 0, false, false
 	k.sensors, k.heard, k.creep = poll{began: k.wall}, heard{began: k.wall}, creep{}
 }
@@ -224,6 +228,11 @@ func (k *Keeper) hear(id roster.SensorID, taken roster.Time, direct bool) {
 		k.now = max(k.now, min(taken, k.wall))
 	}
 }
+
+// HearCarried takes the time of an authentic digest that has come along the levee. It may have been on its way for long, so it gives no verdict.
+// But a process that reaches no storage may never get one, and its Now has lost all of a stop or a pause.
+// Review then moves that on as far as both the sensor and the wall clock have come.
+func (k *Keeper) HearCarried(taken roster.Time) { k.carried = max(k.carried, min(taken, k.wall)) }
 
 // HearLive follows Hear for a report that no backlog has held up between its storage node and this process.
 func (k *Keeper) HearLive(id roster.SensorID, taken roster.Time) {
@@ -262,7 +271,9 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.sensors.verdict != InStep || k.sensors.began == k.wall { // it sorts the roster
 		k.reached = s.Reported()
 	}
-	k.decide()
+	if k.decide(); k.verdict == Unchecked && !k.awaited() {
+		k.now = max(k.now, k.carried)
+	}
 	if k.reported = 0; k.now.Sub(k.vouched()) > Tolerance {
 		// Sensors report in turn, so most have reported within half a period.
 		k.reported = s.Reported().Add(plan.Period / 2)
