@@ -157,13 +157,13 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	n.revoker.follow()
 	n.revoker.resumeTurns()
 	n.clock.start(now, plan, n.ledger, &n.layout)
-	if err := n.recordSaved(); err != nil {
+	err = n.enterEra(func() error {
+		defer func() { n.clock.start(now, plan, n.ledger, &n.layout) }() // the replay may show that it is later
+		return n.reader.replay()
+	})
+	if err != nil {
 		return nil, err
 	}
-	if err := n.reader.replay(); err != nil {
-		return nil, err
-	}
-	n.clock.start(now, plan, n.ledger, &n.layout) // the replay may show that it is later
 	n.savings = savings{plan: plan, disk: o.Disk, clock: &n.clock, layout: &n.layout}
 	if err := n.savings.resume(now); err != nil {
 		return nil, err

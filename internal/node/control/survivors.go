@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -33,9 +35,9 @@ type saved struct {
 // eraKey holds the last era in which the store has been opened.
 var eraKey = []byte("Era")
 
-// recordSaved must be called before the logs are read. A store that has anything from before the era is the backup's.
+// enterEra has the logs read. A store that has anything from before the era is the backup's.
 // It says so in the logs, since replicas that start empty must know it too when a survivor comes.
-func (n *Node) recordSaved() error {
+func (n *Node) enterEra(read func() error) error {
 	era, opened := n.Revisions.State().MarkedEra, revision.Era(0)
 	if blob := n.Disk.Get(eraKey); blob != nil {
 		if err := codec.DecodeOwn(blob, &opened); err != nil {
@@ -43,7 +45,7 @@ func (n *Node) recordSaved() error {
 		}
 	}
 	if opened >= era {
-		return nil
+		return read()
 	}
 	used := func(sub *subregion) bool { return len(sub.data.Vector())+len(sub.office.Vector()) > 0 }
 	if n.Disk.Get(cursorsKey) != nil || slices.ContainsFunc(n.layout.subregions, used) {
@@ -52,8 +54,32 @@ func (n *Node) recordSaved() error {
 			sub.office.Append(n.office.signer, n.office.incarnation, [][]byte{codec.Encode(r)})
 		}
 	}
+	if err := read(); err != nil {
+		return err
+	}
+	for _, sub := range n.layout.ownedSubregions() {
+		n.lapseDangers(sub)
+	}
 	n.Disk.Write(disk.Change{Key: eraKey, Value: codec.Encode(era)})
 	return nil
+}
+
+// lapseDangers has the backup's dangers ask again if they are met. Nothing shows that they have lasted since, so these may be others.
+func (n *Node) lapseDangers(sub *subregion) {
+	open := sub.alarms.Latest(api.Danger)
+	if open == nil {
+		return
+	}
+	for _, f := range slices.Clone(open.Standing) {
+		// The time starts from the last slot that most sensors had reported. The windows that have the backup's last readings are no news.
+		at := n.clock.Date().Add(n.Plan.Period)
+		if m := open.LastRaise(f.Cause).Measure; m != nil && m.Rule != nil {
+			at = at.Add(time.Duration(m.Rule.Over))
+		}
+		at = min(at, n.clock.WallAt(n.clock.Now()))
+		lapse := &alarm.Event{At: at, Step: alarm.Lapse, During: alarm.Span{From: at, To: at}, Finding: alarm.Finding{Kind: api.Danger, Cause: f.Cause}}
+		n.office.record(sub, record{Event: lapse}, nil)
+	}
 }
 
 // blameable returns the witness records with false tags that may be held against a report's sender. The lost

@@ -22,7 +22,7 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	notices, record := s.newIncidentNotices(), s.Node.Deliveries()
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Partial: notices.partial,
-		Record: record, Words: record, Log: s.Log,
+		Era: int(s.Node.Revisions.State().Era), Record: record, Words: record, Log: s.Log,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },

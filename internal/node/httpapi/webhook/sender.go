@@ -22,6 +22,8 @@ type Options struct {
 	// URL is where to post. If Address is set, that gives it instead, or "" while nothing is to be posted.
 	URL     string
 	Address func() string
+	// Era is that of the network's last restore, or 0. The lost network may have told the receiver more than the backup's records say.
+	Era int
 	// Secret is in the form "whsec_BASE64".
 	Secret string
 	// Stories returns each incident's notices, in order.
@@ -80,8 +82,8 @@ type Sender struct {
 	// busy has the ids of the alarms that have notices on their way.
 	busy    map[string]bool
 	failure string
-	// to is a checksum of the URL.
-	to string
+	// url is a checksum of the URL, and to is that with the era.
+	url, to string
 }
 
 // run is items to be sent in order, and the ids of all the alarms that they may be about.
@@ -144,7 +146,10 @@ func (s *Sender) Run(ctx context.Context) {
 func (s *Sender) runAt(ctx context.Context, address string) {
 	const looksPerHold = 6
 	s.poster.url, s.poster.notBefore = address, time.Time{}
-	s.to = fmt.Sprintf("%.8x", sha256.Sum256([]byte(address)))
+	s.url = fmt.Sprintf("%.8x", sha256.Sum256([]byte(address)))
+	if s.to = s.url; s.options.Era != 0 {
+		s.to += fmt.Sprint("/", s.options.Era)
+	}
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -226,7 +231,7 @@ func (s *Sender) unsent(story []api.Notice) (unsent, overtaken []item) {
 		case s.delivered[n.ID] || s.options.Record.Delivered(n.ID):
 			s.delivered[n.ID], told[id] = true, true
 			if _, found := s.words[id]; !found { // it was delivered by a release that kept no words
-				s.words[id] = word{Notice: n, Of: n.ID, Merged: mergedIn(story, id), To: s.to}
+				s.words[id] = word{Notice: n, Of: n.ID, Merged: mergedIn(story, id), To: s.url}
 				s.keep(id)
 			}
 		case told[id]:

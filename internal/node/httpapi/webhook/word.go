@@ -28,7 +28,7 @@ type word struct {
 	Merged bool `cbor:",omitempty"`
 	// Salt is in the ids of all that follows a correction, so that none of it can be dropped as a repeat of something earlier.
 	Salt string `cbor:",omitempty"`
-	// To is a checksum of the URL that took it, if that is known.
+	// To is a checksum of the URL that took it, with the era in which it did, if that is known.
 	To string `cbor:",omitempty"`
 }
 
@@ -165,15 +165,16 @@ func (ws words) corrected(o outline, run []item, to string) []item {
 		}
 	}
 	if astray || len(run) > asTold {
-		salt = ws.freshSalt(o.alarms...)
+		salt = ws.freshSalt(to, o.alarms...)
 	}
 	ws.name(run, salt)
 	return run
 }
 
 // freshSalt returns one that this process has not used for these alarms. Replicas that have said the same get the same.
-func (ws words) freshSalt(alarms ...string) string {
-	var told []string
+// Another restore of the same backup gets another, by its to.
+func (ws words) freshSalt(to string, alarms ...string) string {
+	told := []string{to}
 	for _, id := range alarms {
 		told = append(told, ws[id].Notice.ID, ws[id].Tried, ws[id].Salt)
 	}
@@ -219,5 +220,5 @@ func (ws words) openAmong(alarms []string) string {
 func (ws words) withdrawal(id string) item {
 	n := ws[id].Notice
 	n.ID, n.Alarm.Closed = n.ID+".withdrawn", new(n.Alarm.Raised)
-	return restated(n, api.Closed, "is withdrawn, since records that came late show it under another id").salted(ws.freshSalt(id))
+	return restated(n, api.Closed, "is withdrawn, since records that came late show it under another id").salted(ws.freshSalt("", id))
 }

@@ -31,6 +31,8 @@ type duty struct {
 	mute bool
 	// path is in its URL.
 	path string
+	// era is its senders'.
+	era int
 	// partial is what its senders say of every alarm.
 	partial bool
 }
@@ -121,7 +123,7 @@ func storiesOf(text string) (stories [][]api.Notice) {
 // hear has a process run for a minute with these stories.
 func (d *duty) hear(p *replica, text string) {
 	stories := storiesOf(text)
-	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
+	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
 		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true },
 		Partial: func(*api.Alarm) bool { return d.partial }})
 	if err != nil {
@@ -154,6 +156,35 @@ func TestWhatLateRecordsUndoIsCorrectedOnce(t *testing.T) {
 			}
 			if got := strings.Join(d.events, ", "); got != c.correction {
 				d.Errorf("from %q to %q, the receiver hears %q", c.told, c.truth, got)
+			}
+		})
+	}
+}
+
+func TestEachRestoreOfABackupTellsTheReceiverWhatIsOpen(t *testing.T) {
+	for name, keptWords := range map[string]bool{"of this release": true, "of an earlier release": false} {
+		onDuty(t, func(d *duty, replicas [2]*replica) {
+			const backedUp = "a:opened a:acknowledged; b:opened b:closed"
+			d.hear(replicas[0], backedUp)
+			restore := func() *replica {
+				p := &replica{receiver{delivered: maps.Clone(replicas[0].delivered)}, map[string][]byte{}}
+				if keptWords {
+					p.notes = maps.Clone(replicas[0].notes)
+				}
+				return p
+			}
+			for d.era = 0; d.era < 3; d.era++ {
+				one, other := restore(), restore()
+				d.events = nil
+				for _, p := range []*replica{one, other, one, other} {
+					d.hear(p, backedUp)
+				}
+				if got := strings.Join(d.events, ", "); d.era > 0 && got != "a opened" || d.era == 0 && got != "" {
+					d.Errorf("a backup %s, in era %d: the receiver hears %q", name, d.era, got)
+				}
+				if d.hear(one, "a:opened a:acknowledged a:closed; b:opened b:closed"); len(d.last) > 0 {
+					d.Errorf("a backup %s, in era %d: the receiver takes %v for open", name, d.era, d.last)
+				}
 			}
 		})
 	}

@@ -1,0 +1,69 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// flooding runs with every pressure sensor of subregion 2 reading high.
+func (b *bench) flooding(lasts time.Duration) {
+	members := b.plan.Members(2)[:b.plan.Sensors[2]]
+	for end := b.now.Add(lasts); b.now < end; {
+		for _, id := range members {
+			b.mute[id] = b.plan.Kind(id) == roster.Pressure
+		}
+		before := b.now
+		b.run(time.Second)
+		for _, id := range members {
+			if p := b.plan.LastDue(id, b.now); b.mute[id] && p > b.plan.LastDue(id, before) {
+				b.unacknowledged = append(b.unacknowledged, &sending{b.reading(id, p, alarming), b.now})
+			}
+		}
+	}
+}
+
+func (b *bench) acknowledgeDanger() {
+	b.t.Helper()
+	for _, e := range b.control(0).Episodes() {
+		if e.Kind == api.Danger {
+			b.asOperator(api.VerbAck, func(a api.Action, by *revision.Bearer) error {
+				return b.control(0).ActOnAlarm(b.now, e, a, by, func() {})
+			})
+		}
+	}
+}
+
+func (b *bench) requireDangerAcknowledged(when string, want bool) {
+	b.t.Helper()
+	if all := b.alarmsOfKind(api.Danger); len(all) != 1 || all[0].Closed != nil || (all[0].Acknowledged != nil) != want {
+		b.t.Fatalf("%s the danger alarms are %+v", when, all)
+	}
+}
+
+// The backup's flood may have ended, and the receiver have been told so, long before this one began.
+func TestADangerThatABackupHadAcknowledgedAsksAgainOnce(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	lost.flooding(2 * time.Minute)
+	lost.acknowledgeDanger()
+	lost.flooding(30 * time.Second)
+	lost.requireDangerAcknowledged("before the backup", true)
+	backup := lost.saved()
+
+	b := lost.beginEra(lost.plan, true)
+	b.now = b.now.Add(10 * time.Minute)
+	b.restoreBut(message.Addr{}, backup)
+	b.flooding(2 * time.Minute)
+	b.requireDangerAcknowledged("after the restore", false)
+
+	b.acknowledgeDanger()
+	b.requireDangerAcknowledged("once it has been seen", true)
+	b.startInEra(center(0), b.disks[center(0)])
+	b.flooding(2 * time.Minute)
+	b.requireDangerAcknowledged("after a restart", true)
+}

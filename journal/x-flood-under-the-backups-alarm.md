@@ -1,0 +1,13 @@
+# After a restore, a new flood hid under the backup's alarm
+
+**How it showed.** A backup was made during an acknowledged flood. That ended, and the webhook heard `closed`. The network was lost, and restored during a second flood. Nobody was asked, and nothing was posted. A model tester of the operator's tools found it, on real processes.
+
+**Cause.** The restored store had the alarm as open, acknowledged and told. Nothing doubted that, though the lost network had gone on with the same operators and receiver.
+
+**Fix.** When a backup's store is first opened, each standing danger lapses, so it asks again if it is met. The webhook's record of what it has told names the era, so every open alarm is told again, under ids of that restore.
+
+**Cost.** After a restore the receiver hears `opened` for each alarm of the backup, also one that then closes at once. In a network that 0.3.0 restored, it does so once at the upgrade.
+
+**What stays.** An alarm that the lost network opened after the backup is on no disk, so nothing can close it at the receiver. That is [the known issue](a14-webhook-after-withdrawal.md) of an alarm that was lost with its disk.
+
+**Tests.** `TestADangerThatABackupHadAcknowledgedAsksAgainOnce` and `TestEachRestoreOfABackupTellsTheReceiverWhatIsOpen`.
