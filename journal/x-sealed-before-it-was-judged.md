@@ -22,6 +22,8 @@ Reading the first fix found three more ways, and writing the second found two. E
 
 **Three tries held the batches instead.** Putting off the whole deletion while any old period was listed failed 22 of 1,500 campaign seeds, for late sealing. Holding only the batches of listed periods still failed 9700072, 9700582 and 9701352, which pass now. No hold can know what another process has judged.
 
+**A hole in the fix** showed in campaign seed 9800554. Any news in a segment listed its period, even a reply to a challenge, or a reading of a sensor that only the next shard follows. With a short `seal_after` that passed for a backlog which never stopped, and a thin window waited its full five minutes. Only what a batch would have listed counts now.
+
 **Cost.** An entry has one more field, and the ledger one more list. Earlier releases ignore both. A replica that comes back on its old disk judges all that was sealed meanwhile, at ten minutes of readings a second, and a late flood may wait at that replica for the pass to end.
 
 **Tests.** `TestALateFloodIsJudgedThoughItIsSealedAndBothReplicasLoseTheirDisks`, and those of `internal/node/control/sealing_judged_test.go`.

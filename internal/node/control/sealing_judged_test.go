@@ -198,3 +198,40 @@ func TestAThinWindowWaitsForTheSegmentsThatMayFillIt(t *testing.T) {
 		t.Error("the calm readings do not count")
 	}
 }
+
+// Each would pass for a backlog that is still coming, and keep a thin window waiting.
+func TestASegmentThatBringsNoNewReadingIsNotJudged(t *testing.T) {
+	first := newSealing(t, twoHigh)
+	twin := first.another(1)
+	twin.run(1)
+	for _, s := range []*sealing{first, twin} {
+		s.log(s.telling(readingOf(21, 5), 6))
+	}
+	first.auditor.challenge(first.sub, first.now())
+	first.answerAll()
+	first.run(3)
+	twin.judge()
+	twin.readEntries(first)
+	if from := twin.history.readFrom(2); from != 0 {
+		t.Errorf("it waits for segments before period %d, though it has their originals", from)
+	}
+	twin.fetchSegments()
+	if _, _, listed := twin.ledger.Listed(ledger.Arrived, 2, 5, 5); listed || twin.ledger.EvidenceFor(readingOf(21, 5).Slot)[0].Denial == nil {
+		t.Errorf("the period is listed: %v; or the segment has brought no denial", listed)
+	}
+}
+
+func TestAnotherShardsSensorsInItsSegmentAreNoBacklog(t *testing.T) {
+	west := newSealing(t, twoHigh, func(c *roster.Config) { c.ShardSize = 3 })
+	east := west.another(west.Plan.Replicas)
+	east.run(1)
+	visitor := readingOf(11, 5)
+	visitor.Subregion = 2
+	west.log(visitor)
+	west.run(3)
+	east.readEntries(west)
+	east.fetchSegments()
+	if _, _, listed := east.ledger.Listed(ledger.Arrived, 3, 5, 5); listed {
+		t.Error("they are")
+	}
+}

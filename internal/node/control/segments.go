@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -178,11 +179,16 @@ func (hist *history) readFrom(s int) roster.Period {
 	if hist.catalog.AllRead(near) {
 		return 0
 	}
-	_, until := hist.catalog.Unread(near, roster.Never)
-	if until == roster.Never {
+	// A later segment is judged when it comes, and its originals are still there.
+	madeBy := max(cmp.Or(hist.bequests.from, roster.Never), hist.sealedBy(hist.layout.subregion(s)))
+	switch _, until := hist.catalog.Unread(near, madeBy); until {
+	case 0:
+		return 0
+	case roster.Never:
 		return roster.MaxPeriods
+	default:
+		return hist.plan.PeriodAt(until.Add(hist.bequests.monitor.longestWindow(s))) + 1
 	}
-	return hist.plan.PeriodAt(until.Add(hist.bequests.monitor.longestWindow(s))) + 1
 }
 
 // tendCopies must be called once a heartbeat. Segments wait until recent windows can be answered.

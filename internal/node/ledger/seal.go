@@ -131,6 +131,9 @@ func (l *Ledger) AdoptAs(id segment.ID, how Adoption) (_ *segment.Segment, confl
 	first := max(l.floor, id.First)
 	var news []*page
 	for period := first; period <= id.Last; period++ {
+		if how.Unjudged && l.gainsFrom(brought.page(period), s, period) {
+			l.arrived(s, period)
+		}
 		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
 	}
 	l.staged = append(l.staged, l.history.addReadings(id, all))
@@ -138,12 +141,18 @@ func (l *Ledger) AdoptAs(id segment.ID, how Adoption) (_ *segment.Segment, confl
 
 	w := writer{ledger: l, sealed: true}
 	for i, p := range news {
-		period := first + roster.Period(i)
-		if w.addedPage(s, period, p); how.Unjudged && !p.empty() {
-			l.arrived(s, period)
-		}
+		w.addedPage(s, first+roster.Period(i), p)
 	}
 	return seg, w.finish()
+}
+
+// gainsFrom reports whether a page has a reading or a band that is new, of a sensor that the ledger follows. More witnesses or replies do not count.
+func (l *Ledger) gainsFrom(brought *page, s int, period roster.Period) bool {
+	known := l.read(s, period)
+	news := brought.without(l.plan, known)
+	followed := func(at slotKey) bool { return l.concerns(roster.Slot{Sensor: at.sensor(), Period: period}) }
+	return slices.ContainsFunc(slices.Concat(news.Rows[:]...), func(r row) bool { return followed(r.key()) }) ||
+		slices.ContainsFunc(news.Notes, func(n note) bool { return followed(n.Key) && known.noteLike(&n) == nil })
 }
 
 // adoptPage keeps a period's own page, if it has one, ahead of its segments or
