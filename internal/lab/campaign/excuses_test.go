@@ -102,3 +102,19 @@ func TestAnOldReadingMayStayOnlyWhileEachOfItsBatchesHasAFreshOne(t *testing.T) 
 		}
 	}
 }
+
+// The second growth adds a control process, which the simulator starts though no other has heard of either.
+func TestAGrowthIsNotTakenByTheProcessThatItAdds(t *testing.T) {
+	t.Parallel()
+	o := tried(t, `layout: {subregions: 4, sensors: 30, length: 100}
+deployment: {shard_size: 3, replicas: 1}
+faults:
+- {what: pause, who: control 0, at: 22s, for: 4m}
+- {what: pause, who: control 1, at: 22s, for: 4m}
+- {what: kill, who: control 0, at: 117s, for: 1m}
+changes: [{at: 53s, subregions: 6}, {at: 88s, subregions: 9}]
+queries: {rate: 0.5, watch: 0.5, max_window: 9m}`)
+	if len(o.Violations) > 0 {
+		t.Error(o)
+	}
+}

@@ -34,12 +34,13 @@ func (s *Simulation) scheduleChanges() {
 }
 
 // noteUntaken tells the checker of the subregions that are due to begin now, if no control process has taken their edition.
+// One that it or a later edition adds does not count. A real command starts those last, and the simulator at once.
 func (s *Simulation) noteUntaken(edition int) {
 	taken := func(c int) bool {
 		book := s.controls[c].credentials.book
 		return book != nil && len(book.State().Amendments) >= edition
 	}
-	if !slices.ContainsFunc(s.signed.ActiveControls(), taken) {
+	if !slices.ContainsFunc(s.Plan.Origin().Under(s.Plan.Amendments()[:edition-1]).ActiveControls(), taken) {
 		for n := s.Plan.SubregionsAt(s.now - 1); n < s.Plan.SubregionsAt(s.now); n++ {
 			s.checker.Untaken(n)
 		}
