@@ -74,7 +74,7 @@ func (l *Ledger) Basis(q query.Query, span roster.Span) (orders []Order, refs []
 				orders = append(orders, book.orders...)
 			}
 			for _, f := range sub.Tracks[member].nearest(window) {
-				refs = append(refs, Reference{Slot: roster.Slot{Sensor: id, Period: f.Period}, Subregion: int(f.Subregion)})
+				refs = append(refs, l.referenceTo(roster.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)))
 			}
 		}
 	}
@@ -82,13 +82,30 @@ func (l *Ledger) Basis(q query.Query, span roster.Span) (orders []Order, refs []
 		for period := window.First; period <= window.Last; period++ {
 			for _, n := range l.read(s, period).Notes {
 				id := n.Key.sensor()
-				if n.missing() && l.plan.Kind(id) == q.Kind && !l.history.sealedPage(s, period).hasNote(l.plan, &note{Key: n.Key, Band: n.Band}) {
+				if l.plan.Kind(id) == q.Kind && l.onlyInLogs(&n, s, period) {
 					refs = append(refs, Reference{Slot: roster.Slot{Sensor: id, Period: period}, Subregion: s, Missing: true, Band: n.Band})
 				}
 			}
 		}
 	}
 	return orders, refs
+}
+
+// onlyInLogs reports whether a note is of a missing reading that no segment tells of.
+func (l *Ledger) onlyInLogs(n *note, s int, period roster.Period) bool {
+	return n.missing() && !l.history.sealedPage(s, period).hasNote(l.plan, &note{Key: n.Key, Band: n.Band})
+}
+
+// referenceTo returns that of a slot which bounds a silence. It too may be known only by its band.
+func (l *Ledger) referenceTo(slot roster.Slot, s int) Reference {
+	if slot.Period >= l.floor && l.subregion(s).hasPage(slot.Period) {
+		for _, n := range l.read(s, slot.Period).Notes {
+			if n.Key.sensor() == slot.Sensor && l.onlyInLogs(&n, s, slot.Period) {
+				return Reference{Slot: slot, Subregion: s, Missing: true, Band: n.Band}
+			}
+		}
+	}
+	return Reference{Slot: slot, Subregion: s}
 }
 
 // SegmentsFor returns the segments of the query's periods that bear on subregions in

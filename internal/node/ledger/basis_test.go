@@ -37,6 +37,23 @@ func TestAMissingReadingThatIsSealedNeedsNoReport(t *testing.T) {
 	}
 }
 
+// Only a missing reading is sought in reports of every date.
+func TestABandThatBoundsASilenceIsAMissingReadingUntilItIsSealed(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	before, after := reading(a.id, 0, 2, 900), reading(a.id, 8, 2, 1)
+	a.enter(a.digest(before, a.id), after)
+	q := query.Query{Kind: a.plan.Kind(a.id), From: a.plan.PeriodStart(3), To: a.plan.PeriodStart(5), Watermark: a.now}
+	want := []ledger.Reference{{Slot: before.Slot, Subregion: 2, Missing: true, Band: before.Claim(a.plan).Band}, {Slot: after.Slot, Subregion: 2}}
+	if _, refs := a.Basis(q, roster.Span{First: 2, Last: 2}); !slices.Equal(refs, want) {
+		t.Errorf("it refers to %+v", refs)
+	}
+	a.adopt(a.drafts()...)
+	want[0] = ledger.Reference{Slot: before.Slot, Subregion: 2}
+	if _, refs := a.Basis(q, roster.Span{First: 2, Last: 2}); !slices.Equal(refs, want) {
+		t.Errorf("once sealed, it refers to %+v", refs)
+	}
+}
+
 func TestSightingsStandInOnlyForReportsThatExpireAndAccountForNoSlotOfTheWindow(t *testing.T) {
 	a := newAccount(t)
 	a.enter(reading(a.id, 2, 2, 1), reading(a.id+1, 2, 2, 1), reading(a.id+2, 3, 2, 1), reading(a.id+4, 4, 2, 1), reading(a.id+6, 1, 2, 1))
