@@ -146,7 +146,7 @@ paths:
       parameters:
         - {name: sensor, in: query, required: true, schema: {type: integer, minimum: 0}}
         - {name: time, in: query, required: true, description: A gap's `from`., schema: {$ref: "#/components/schemas/Time"}}
-        - {name: subregion, in: query, description: The gap's subregion; by default the sensor's home., schema: {type: integer, minimum: 0}}
+        - {name: subregion, in: query, description: The gap's subregion. Without it the slot is sought wherever the sensor can have been., schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: What the control center holds.

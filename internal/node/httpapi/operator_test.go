@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -58,4 +61,23 @@ func TestEvidenceOfAGap(t *testing.T) {
 	if e := must(w.client(2).Evidence(t.Context(), lostSensor, 1, at)); e.Time != at || len(e.Replies) < 2 || !e.Replies[0].Challenge {
 		t.Errorf("got %+v", e)
 	}
+}
+
+func TestEvidenceIsFoundInAnotherShardThanTheSensorsHome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	const home = 4
+	walker := w.plan.Members(home)[1]
+	slot := roster.Slot{Sensor: walker, Period: 3}
+	r := report.Report{Header: report.Header{Slot: slot, Subregion: 3, X: 128, HasReading: true, Value: 850}}
+	r.Earlier, r.HasReading, r.Value = []report.Claim{r.Claim(w.plan)}, false, 0
+	if w.plan.ShardOf(home) == w.plan.ShardOf(r.Subregion) {
+		t.Fatal("the sensor has crossed no border")
+	}
+	w.later(func() { w.storage[3].Hear(w.now(), r.Encode(w.plan, w.ring.For(walker))) })
+	w.eventually("its evidence is given", func() bool {
+		_, body := w.request("GET", fmt.Sprintf("/v1/evidence?sensor=%d&time=%v", walker, w.plan.TimeOf(slot)), viewerToken, "")
+		var e api.Evidence
+		return json.Unmarshal([]byte(body), &e) == nil && e.Subregion == 3 && e.Band != nil
+	})
 }
