@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Missed tells a stream's reader that readings of some subregions, taken after From and up to To,
@@ -32,6 +33,8 @@ type Lapses struct {
 	parts []vouched
 	// present counts those that the latest answer had. A server that has yet to take up a growth has fewer.
 	present int
+	// Waited is for how long the reader tried in vain before its first answer.
+	Waited time.Duration
 }
 
 // vouched has the watermark and the time of the latest label in which a part was available.
@@ -79,7 +82,8 @@ func (c *Lapses) Break() {
 // begin takes the answer that opens a stream or follows a break. A part that is new after a break
 // may have begun at any time since the others were last vouched for, unless it says when.
 func (c *Lapses) begin(a *Answer) {
-	since, at := max(a.From, a.Started-1), a.To
+	waited := Time(c.Waited.Milliseconds())
+	since, at := max(a.From-waited, a.Started-1), a.To-waited
 	if len(c.parts) > 0 {
 		since, at = slices.MinFunc(c.parts, func(p, q vouched) int { return cmp.Compare(p.watermark, q.watermark) }).watermark, 0
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 )
@@ -104,5 +105,22 @@ func TestHoweverShortABreakIsWhatTheWindowHasPassedUnvouchedIsMissed(t *testing.
 	}
 	if m := poll(11_400); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 7900, To: 8400}) {
 		t.Errorf("it has missed %+v", m)
+	}
+}
+
+func TestAStreamThatBeginsInABreakHasMissedItsStart(t *testing.T) {
+	first := func(v Vigil, started api.Time) *api.Missed {
+		return v.Polled(&api.Answer{Started: started, From: 900_000, Watermark: 925_000, To: 930_000, Subregions: []api.Part{{Subregion: 2}}})
+	}
+	var v Vigil
+	if m := first(v, 0); m != nil {
+		t.Errorf("with no failure it has missed %+v", m)
+	}
+	v.Failed(time.Now().Add(-time.Minute))
+	if m := first(v, 0); m == nil || m.From > 840_000 || m.To != 900_000 {
+		t.Errorf("after a minute's tries it has missed %+v", m)
+	}
+	if m := first(v, 880_001); !reflect.DeepEqual(m, &api.Missed{Subregions: []int{2}, From: 880_000, To: 900_000}) {
+		t.Errorf("in a network that began meanwhile it has missed %+v", m)
 	}
 }

@@ -77,6 +77,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 		defer expiry.Stop()
 		var trouble error // the latest since the last label
 		var vigil Vigil
+		began := time.Now()
 		for more := true; more; {
 			select {
 			case <-ctx.Done():
@@ -93,6 +94,7 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 					return
 				default:
 					trouble = a.err
+					vigil.Failed(began)
 				}
 				// Counting from here, the caller's own time is not taken for the server's.
 				// An answer bears a label too, and its connection may break before the next event.

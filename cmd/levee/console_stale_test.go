@@ -26,6 +26,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"a gap outlasts a break", gapOutlastsABreak},
 		{"a retired sensor is back after a break", retiredSensorIsBackAfterABreak},
 		{"retired sensors leave their place out of sight", retiredSensorsLeaveTheirPlaceOutOfSight},
+		{"a stream that begins in a break has missed it", streamThatBeginsInABreakHasMissedIt},
 		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"labels that stay late begin a new stream", labelsThatStayLateBeginANewStream},
@@ -363,5 +364,22 @@ func retiredSensorsLeaveTheirPlaceOutOfSight(p page, _ running) {
 		return cells.map((c) => c.dark) + ' ' + document.querySelector('#trust').lastElementChild.textContent;`)
 	if got != "false,false,true Nothing is expected of retired sensors in subregions 1–2." {
 		p.Errorf("it shows: %s", got)
+	}
+}
+
+// streamThatBeginsInABreakHasMissedIt has its first try fail, as if a minute before the answer.
+func streamThatBeginsInABreakHasMissedIt(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), told = [], end = new AbortController(), real = fetch;
+		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
+		const standing = new Standing(new URLSearchParams('last=77s'), (m) => told.push(m.from <= at(840), m.to === at(900)));
+		window.fetch = (url, ...rest) => (String(url).includes('last=77s') ? Promise.resolve(new Response('')) : real(url, ...rest));
+		await standing.follow(end.signal, () => {}, () => end.abort());
+		window.fetch = real;
+		standing.lapses.began -= 60000;
+		standing.take('answer', {from: at(900), to: at(930), watermark: at(925), subregions: [{subregion: 1, label: 'complete'}], started: at(0), gaps: []});
+		return told;`)
+	if got != "true,true" {
+		p.Errorf("missed: %s", got)
 	}
 }

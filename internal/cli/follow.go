@@ -84,16 +84,23 @@ func (n *missedNotices) flush(stderr io.Writer) {
 func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[client.Update, error] {
 	return func(yield func(client.Update, error) bool) {
 		var vigil client.Vigil
+		began := time.Now()
+		pass := func(u client.Update, err error) bool {
+			if err != nil {
+				vigil.Failed(began)
+			}
+			return yield(u, err)
+		}
 		for u, err := range c.Stream(ctx, api.StreamQuery{Query: f.query, AllParts: f.format != "text"}) {
 			if p := refusal(err); p != nil && p.Status == http.StatusBadRequest {
 				break
 			}
-			if vigil.Note(u.Event); !yield(u, err) {
+			if vigil.Note(u.Event); !pass(u, err) {
 				return
 			}
 		}
 		for tick := time.Tick(f.every); ctx.Err() == nil; {
-			if !f.poll(ctx, c, &vigil, yield) {
+			if !f.poll(ctx, c, &vigil, pass) {
 				return
 			}
 			select {

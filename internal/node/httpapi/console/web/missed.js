@@ -28,6 +28,9 @@ export class Lapses {
     this.excused = new Map();
     /** The subregions that have not been available since the latest break. @type {Set<number>} */
     this.resumed = new Set();
+    /** When this began, and whether a try has failed since. The window moves while there is no answer, too. */
+    this.began = performance.now();
+    this.failed = false;
     /** When the network began. */
     this.started = '';
     /** @type {Missed | undefined} */
@@ -55,8 +58,10 @@ export class Lapses {
   noteAnswer(answer) {
     [this.started, this.resumed] = [answer.started, new Set(answer.subregions.map((p) => p.subregion))];
     // A part that is new after a break may have begun at any time since the others were last vouched for, unless it says when.
-    const since = [...this.vouched.values()].map(([until]) => until).sort()[0] ?? answer.from;
-    const at = this.vouched.size > 0 ? answer.started : answer.to;
+    /** @param {string} time */
+    const atFirstTry = (time) => (this.failed ? new Date(Date.parse(time) - (performance.now() - this.began)).toISOString() : time);
+    const since = [...this.vouched.values()].map(([until]) => until).sort()[0] ?? atFirstTry(answer.from);
+    const at = this.vouched.size > 0 ? answer.started : atFirstTry(answer.to);
     for (const { subregion, started } of answer.subregions) {
       if (!this.vouched.has(subregion)) this.vouched.set(subregion, [started ? justBefore(started) : since, at]);
     }

@@ -230,6 +230,7 @@ export class Standing {
       } catch (error) {
         if (signal.aborted) return;
         if (error instanceof Problem && error.final) throw error;
+        this.lapses.failed = true;
         (this.sum ? lapse : delayed)(messageOf(end.reason ?? error));
       } finally {
         clearTimeout(timer);
