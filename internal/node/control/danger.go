@@ -21,6 +21,8 @@ const (
 	// renewed when a third of its age has passed, but no sooner than renewSoonest.
 	peakEvery    = 5 * time.Second
 	renewSoonest = 20 * time.Second
+	// shortestSilence keeps a silent slot from passing between two looks.
+	shortestSilence = 3 * heartbeat
 	// A long window is tried less often, unless it holds no more readings than this.
 	readEachBeat = 400
 )
@@ -224,8 +226,12 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 
 // silentFor counts a rule's silent slots. Slots are silent only up to the watermark, so the window that must be calm ends there.
 func (o *dangerMonitor) silentFor(l evaluation, r *danger.Rule) int {
+	return o.silentOver(l, r, max(r.Window(), shortestSilence))
+}
+
+func (o *dangerMonitor) silentOver(l evaluation, r *danger.Rule, window time.Duration) int {
 	watermark := watermarkAt(o.plan, l.present)
-	return o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-r.Window()), watermark)
+	return o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-window), watermark)
 }
 
 func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
@@ -257,8 +263,8 @@ func (o *dangerMonitor) watched(l evaluation, r *danger.Rule, where api.KMRange)
 		slices.ContainsFunc(heard, func(h danger.Reading) bool { return h.Placed && near.Contains(o.plan.KM(l.subregion, h.X)) })
 }
 
-// end ends a rule once it has been asked to for calmFor. It leaves alone what
-// another replica raised under rules that this one has yet to read.
+// end ends a rule once it has been asked to for calmFor, and for a period, so that even a short window has
+// passed over a slot of each sensor. It leaves alone what another replica raised under rules that this one has yet to read.
 func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 	key := standingRule{l.subregion, name}
 	began, found := o.calmSince[key]
@@ -266,7 +272,7 @@ func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
 	switch {
 	case !found || began.raised != last.At:
 		o.calmSince[key] = calm{since: l.now, raised: last.At}
-	case l.now.Sub(began.since) >= calmFor && last.Measure.Rules <= o.rules.read():
+	case l.now.Sub(began.since) >= max(calmFor, o.plan.Period) && last.Measure.Rules <= o.rules.read():
 		delete(o.calmSince, key)
 		o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.End, During: l.window(), Finding: alarm.Finding{Kind: api.Danger, Cause: name}})
 	}

@@ -42,7 +42,7 @@ func (o *dangerMonitor) undecided(l evaluation, r *danger.Rule, of *alarm.Episod
 			return false
 		}
 	}
-	silent := o.silentFor(l, r)
+	silent := o.silentOver(l, r, max(r.Window(), o.plan.Period)) // one look may decide, so it must take in every sensor
 	ruledOut := r.RuledOut(o.read(l.subregion, r, r.Window(), watermarkAt(o.plan, l.present)), silent) && o.watched(l, r, last.KM) && !o.mayCross(l, r, last.KM, silent)
 	return !l.clear || !ruledOut && !o.outlives(l, r, of)
 }
@@ -69,7 +69,7 @@ func (o *dangerMonitor) outlives(l evaluation, r *danger.Rule, e *alarm.Episode)
 	}
 	return met != nil && !slices.ContainsFunc(met, func(ev *alarm.Event) bool {
 		old := o.recorded(ev)
-		return old == nil || !o.ceased(l, old, ev.KM, o.silentFor(l, old))
+		return old == nil || !o.ceased(l, old, ev.KM, o.silentOver(l, old, max(old.Window(), o.plan.Period)))
 	})
 }
 

@@ -117,3 +117,32 @@ func TestAClaimTimedForTheHeartbeatPutsOffNoDangersEnd(t *testing.T) {
 		t.Errorf("long after the water, these stand: %+v", e.Standing)
 	}
 }
+
+// A window that is shorter than the period holds no slot of the drowned sensor for most of the time.
+func TestADangerWithAShortWindowDoesNotEndBetweenADrownedSensorsSlots(t *testing.T) {
+	const period = time.Minute
+	for editAt := -10 * time.Second; editAt < period; editAt += 10 * time.Second { // the first has no edit
+		r := newRevisedRig(t, func(c *roster.Config) { c.Period, c.Reach = period, 0 })
+		r.setRules(floodRule("high", api.LevelAction))
+		began := r.now()
+		for at := time.Duration(0); at < 6*period; at += time.Second {
+			r.after(time.Second)
+			for id := roster.SensorID(20); id < 30; id++ {
+				rep := readingOf(id, r.Plan.LastDue(id, r.now()))
+				if id == 21 {
+					rep.Value = 2000
+				}
+				if taken := r.Plan.TimeOf(rep.Slot); r.now().Sub(taken) < time.Second && (id != 21 || taken.Sub(began) <= period) {
+					r.log(rep)
+				}
+			}
+			if editAt >= 0 && at == 3*period+editAt {
+				r.setRules(floodRule("high", api.LevelWarning), floodRule("renamed", api.LevelAction))
+			}
+			r.watcher.watchDanger(r.sub, 0)
+		}
+		if e := r.sub.alarms.Latest(api.Danger); e == nil || e.DangerLevel() != 2 {
+			t.Errorf("with an edit at %v, the episode is %+v", editAt, e)
+		}
+	}
+}
