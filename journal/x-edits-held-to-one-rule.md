@@ -11,7 +11,7 @@ gains one only from a rule whose limit it has passed, and is held by any other r
 | The return from void rules was not seen as a change. Nor was any later edit that ranked below them | A change was told by the highest edition read, which void rules keep | Each record has the rule that it was judged by, and that is compared |
 | After an edit, a rule such as `{above: 200}` that was never met held the alarm open for as long as any sensor of the subregion was dead | One silent slot may meet a count of 1 | A rule whose limit no reading has passed lets go once every rule that was met has ceased |
 
-An edit to a rule of another measure also no longer raises the level.
+An edit also went by the alarm's one peak, of whatever measure, and so raised the level or failed to. A model tester of the alarms found that, on real processes. It now goes by the peaks of its own measure: `TestAnEditGoesByThePeakOfItsOwnMeasure`.
 
 **Cost.** One optional field in each record of a danger, of about 70 bytes. A danger that comes back is a new alarm. If the subregion is out of sight when rules turn out void, one that had really ended comes back too, until it is seen to be calm.
 An alarm that an earlier release opened has no recorded rules, and is held as before.

@@ -267,6 +267,30 @@ func TestAnEditJustAfterAVoidOneKeepsNoDangerFromComingBack(t *testing.T) {
 	}
 }
 
+// Each alarm also stands for high pressure, whose peak is the one that it shows.
+func TestAnEditGoesByThePeakOfItsOwnMeasure(t *testing.T) {
+	rule := func(kind string, level api.Level, above, below *float64) api.Rule {
+		return api.Rule{Name: "other", Threshold: api.Threshold{Kind: kind, Level: level, Above: above, Below: below}}
+	}
+	for name, tc := range map[string]struct {
+		before, after api.Rule
+		level         int
+	}{
+		"a low limit that was passed":   {rule("pressure", api.LevelWarning, nil, new(10.0)), rule("pressure", api.LevelAction, nil, new(10.0)), 2},
+		"a moisture limit that was not": {rule("moisture", api.LevelWarning, new(85.0), nil), rule("moisture", api.LevelAction, new(95.0), nil), 1},
+	} {
+		e := newEditing(t, ruleSet{metWarning}, sights["it is heard"])
+		e.setRules(metWarning.rule("a"), tc.before)
+		e.flows(3, kPa{20: 90, 21: 100, 23: 100, 25: 2})
+		drowned := kPa{20: 0, 21: 0, 23: 0, 25: 0}
+		e.flows(4, drowned)
+		e.setRules(metWarning.rule("a"), tc.after)
+		if e.flows(4, drowned); e.level() != tc.level {
+			t.Errorf("%s: the level is %d", name, e.level())
+		}
+	}
+}
+
 func TestAnAlarmThatAnOperatorClearedStaysClosedWhenRulesTurnOutVoid(t *testing.T) {
 	e := newEditing(t, ruleSet{metAction}, sights["its sensors drowned"])
 	void := e.steal(ruleSet{metWarning})

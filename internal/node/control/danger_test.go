@@ -137,7 +137,7 @@ func TestADangerWithAShortWindowDoesNotEndBetweenADrownedSensorsSlots(t *testing
 				}
 			}
 			if editAt >= 0 && at == 3*period+editAt {
-				r.setRules(floodRule("high", api.LevelWarning), floodRule("renamed", api.LevelAction))
+				r.setRules(api.Rule{Name: "high", Threshold: api.Threshold{Above: new(90.0)}}, floodRule("renamed", api.LevelAction))
 			}
 			r.watcher.watchDanger(r.sub, 0)
 		}
