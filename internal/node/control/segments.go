@@ -195,7 +195,7 @@ func (hist *history) readFrom(s int) roster.Period {
 func (hist *history) tendCopies(node *storageNode) {
 	index := node.addr.Index
 	route := catalog.Route{Working: hist.startup.ready.Load() && !hist.clock.Checking(), Up: !node.down && node.replied > node.connectedIn,
-		Guest: hist.office.peers.guestOf(node), Trip: node.probing.trip}
+		Guest: hist.office.peers.guestOf(node), Allowed: node.probing.allowed()}
 	if node.leader != nil {
 		route.Leader = &node.leader.addr
 	}

@@ -18,23 +18,23 @@ type Route struct {
 	Leader *message.Addr
 	// Guest is set unless the peers follow this process for the node. While a node is late, none has a leader, and each is a guest.
 	Guest bool
-	// Trip is the round trip of the node's link.
-	Trip time.Duration
+	// Allowed is how long a reply may take on the node's link before it is late at all.
+	Allowed time.Duration
 }
 
 // Each process has its own window on a node's link. A few full ones together queue for longer than
 // the deadline of a probe. So a guest has only one small piece on its way there:
-// a packet's worth, and another for each guestTrip of the round trip. If that is how long a piece queues, it rests.
+// a packet's worth, and another for each guestSlack that a reply is allowed. It rests if a piece is later than that by guestSlack.
 const (
 	guestPiece = 950
-	guestTrip  = 200 * time.Millisecond
+	guestSlack = 150 * time.Millisecond
 )
 
 func (l *link) pieceSize() int {
 	if !l.Guest {
 		return segment.PieceSize
 	}
-	return min(guestPiece*int(1+l.Trip/guestTrip), segment.PieceSize)
+	return min(guestPiece*int(1+l.Allowed/guestSlack), segment.PieceSize)
 }
 
 func (l *link) pieceOf(id segment.ID, signed []byte, offset int) *segment.Piece {
@@ -43,7 +43,7 @@ func (l *link) pieceOf(id segment.ID, signed []byte, offset int) *segment.Piece 
 	return p
 }
 
-func (l *link) crowded(took time.Duration) bool { return l.Guest && took > l.Trip+guestTrip }
+func (l *link) crowded(took time.Duration) bool { return l.Guest && took > l.Allowed+guestSlack }
 
 // mayDeliver reports whether the link has room for one more draft.
 func (l *link) mayDeliver() bool {
