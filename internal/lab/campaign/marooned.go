@@ -7,7 +7,7 @@ import (
 	"example.com/levee/internal/proto/codec"
 )
 
-// marooned is an action that no holder had when it was confirmed, while no replica could send anything to anyone.
+// marooned is an action that no holder had when it was confirmed, while none of two or more replicas could send anything to anyone.
 type marooned struct {
 	subregion int
 	action    api.Action
@@ -18,14 +18,17 @@ type marooned struct {
 func (t *trial) confirm(s int, a api.Action) {
 	t.confirmed[s] = append(t.confirmed[s], a)
 	replicas, mute := t.MuteReplicas(s)
-	if mute && !slices.ContainsFunc(t.Plan.Holders(s), func(n int) bool { return t.officeLogHas(t.Disk(n), s, codec.Encode(a)) }) {
+	if mute && len(replicas) > 1 && !slices.ContainsFunc(t.Plan.Holders(s), func(n int) bool { return t.officeLogHas(t.Disk(n), s, codec.Encode(a)) }) {
 		t.marooned = append(t.marooned, &marooned{s, a, replicas})
 	}
 }
 
-func (t *trial) loseMarooned(control int) {
+// loseMarooned is called just before a replica loses its disk, or goes back to a snapshot, which may have the action.
+func (t *trial) loseMarooned(control int, rollback bool) {
 	for _, m := range t.marooned {
-		m.on = slices.DeleteFunc(m.on, func(c int) bool { return c == control })
+		if !rollback || !t.officeLogHas(t.ControlSnapshot(control), m.subregion, codec.Encode(m.action)) {
+			m.on = slices.DeleteFunc(m.on, func(c int) bool { return c == control })
+		}
 	}
 	t.marooned = slices.DeleteFunc(t.marooned, func(m *marooned) bool {
 		return slices.ContainsFunc(t.Plan.Holders(m.subregion), func(n int) bool { return t.officeLogHas(t.Disk(n), m.subregion, codec.Encode(m.action)) })

@@ -17,11 +17,13 @@ func TestAnActionMayGoWithReplicasThatLoseTheirDisksBeforeTheirCutsHeal(t *testi
 		wipe  = "{what: wipe, who: control 1, at: 40s, for: 1s}, "
 	)
 	for faults, lost := range map[string]bool{
-		first + wipe + "{what: cut, who: control 1, at: 20.01s, for: 30s}":                 true,
-		first + wipe + "{what: cut, who: control 1, at: 20.01s, for: 15s}":                 false,
-		first + wipe + "{what: cut, who: control 1, at: 20.01s, for: 30s, from: backhaul}": false,
-		first + wipe + "{what: cut, who: control 1, at: 35s, for: 30s}":                    false,
-		first + "{what: cut, who: control 1, at: 20.01s, for: 30s}":                        false,
+		first + wipe + "{what: cut, who: control 1, at: 20.01s, for: 30s}":                                                        true,
+		first + wipe + "{what: cut, who: control 1, at: 20.01s, for: 15s}":                                                        false,
+		first + wipe + "{what: cut, who: control 1, at: 20.01s, for: 30s, from: backhaul}":                                        false,
+		first + wipe + "{what: cut, who: control 1, at: 35s, for: 30s}":                                                           false,
+		first + "{what: cut, who: control 1, at: 20.01s, for: 30s}":                                                               false,
+		first + "{what: rollback, who: control 1, at: 40s, for: 1s, age: 30s}, {what: cut, who: control 1, at: 20.01s, for: 30s}": true,
+		first + "{what: rollback, who: control 1, at: 40s, for: 1s, age: 1s}, {what: cut, who: control 1, at: 20.01s, for: 30s}":  false,
 	} {
 		sc, err := scenario.Parse(t.Name(), []byte("version: 1\nlayout: {subregions: 3, sensors: 20, length: 100}\ndeployment: {backhaul: {round_trip: 150ms}}\nfaults: ["+faults+"]"))
 		if err != nil {
@@ -42,6 +44,25 @@ func TestAnActionMayGoWithReplicasThatLoseTheirDisksBeforeTheirCutsHeal(t *testi
 			t.Errorf("%s: of %v, that it may be lost is not %v", faults, confirmed, lost)
 		}
 		run.Close()
+	}
+}
+
+func TestALoneReplicasActionIsNeverMarooned(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte("version: 1\nlayout: {subregions: 3, sensors: 20, length: 100}\ndeployment: {replicas: 1}\nfaults: [{what: cut, who: control 0, at: 1s}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := &trial{confirmed: map[int][]api.Action{}}
+	if run.Simulation, err = sim.New(sc, sim.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	defer run.Close()
+	if err := run.RunUntil(t.Context(), 2*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	if run.confirm(1, api.Action{What: api.VerbRetire}); len(run.marooned) > 0 {
+		t.Error("it is")
 	}
 }
 

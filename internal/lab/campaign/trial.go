@@ -187,7 +187,7 @@ func (t *trial) Record(e truth.Event) {
 		t.capturedSensors[e.Who] = true
 	case e.Event == truth.Fault && who.Role == scenario.Control && truth.LosesDisk(e.What):
 		t.controlLost[who.Index] = append(t.controlLost[who.Index], e.At)
-		t.loseMarooned(who.Index)
+		t.loseMarooned(who.Index, e.What == truth.Rollback)
 	case e.Event == truth.Repair && who.Role == scenario.Control && (e.What == truth.Cut || e.What == ""):
 		t.rescueMarooned(who.Index)
 	}

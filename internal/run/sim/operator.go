@@ -190,6 +190,9 @@ func (s *Simulation) Disk(n int) disk.Disk {
 // ControlDisk returns a control process's disk.
 func (s *Simulation) ControlDisk(c int) disk.Disk { return s.controls[c].disk }
 
+// ControlSnapshot returns the disk to which a rollback takes it. There must be one.
+func (s *Simulation) ControlSnapshot(c int) disk.Disk { return s.controls[c].snapshot }
+
 // MuteReplicas returns the control processes that now answer for a subregion, and whether nothing that they send reaches any other process.
 func (s *Simulation) MuteReplicas(subregion int) (replicas []int, mute bool) {
 	replicas = slices.Clone(s.signed.ReplicasOf(s.signed.ShardOf(subregion)))
