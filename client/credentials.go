@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +79,24 @@ func trustIn(ca string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", api.TrustProtocol(ca)}}, nil
 }
 
+// pinnedName returns a name of the server's own certificate, if that stands in for a CA and does not name the address, or else "".
+// A network on one machine is called at localhost, whichever name its owner's certificate is for.
+func pinnedName(ca, address string) string {
+	block, _ := pem.Decode([]byte(ca))
+	if block == nil {
+		return ""
+	}
+	own, err := x509.ParseCertificate(block.Bytes)
+	switch host, _, _ := net.SplitHostPort(address); {
+	case err != nil || own.VerifyHostname(host) == nil:
+	case len(own.DNSNames) > 0:
+		return strings.Replace(own.DNSNames[0], "*", "levee", 1)
+	case len(own.IPAddresses) > 0:
+		return own.IPAddresses[0].String()
+	}
+	return ""
+}
+
 func newCredentials(config Config, trust *tls.Config) *credentials {
 	c := &credentials{source: config.source, rotates: config.Token == config.source.token, renews: config.CA == config.source.ca,
 		ca: config.CA, tls: trust, began: time.Now()}
@@ -110,7 +130,7 @@ func (c *credentials) newAccess(token string, seats map[string]seat) *access {
 	}
 	a := &access{token: token, seats: seats}
 	if c.tls != nil {
-		transport.DialTLSContext = a.dialer(c.tls)
+		transport.DialTLSContext = a.dialer(c.tls, c.ca)
 	}
 	small := transport.Clone()
 	small.ReadBufferSize, small.WriteBufferSize = 4<<10, 1<<10
@@ -189,11 +209,12 @@ func (a *access) closeIdle() {
 }
 
 // dialer follows a control process that has moved.
-func (a *access) dialer(base *tls.Config) func(ctx context.Context, network, address string) (net.Conn, error) {
+func (a *access) dialer(base *tls.Config, ca string) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, first string) (net.Conn, error) {
-		checked := base.Clone()
+		checked, address := base.Clone(), cmp.Or(a.seats[first].address, first)
+		checked.ServerName = pinnedName(ca, address)
 		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
-		return (&tls.Dialer{Config: checked}).DialContext(ctx, network, cmp.Or(a.seats[first].address, first))
+		return (&tls.Dialer{Config: checked}).DialContext(ctx, network, address)
 	}
 }
 

@@ -15,11 +15,16 @@ import (
 // issueCertificate writes one from a CA of its own, so nobody who trusts one trusts the next.
 func issueCertificate(t *testing.T, certFile, keyFile string) (ca string) {
 	t.Helper()
+	return issueCertificateFor(t, "127.0.0.1", certFile, keyFile)
+}
+
+func issueCertificateFor(t *testing.T, name, certFile, keyFile string) (ca string) {
+	t.Helper()
 	issuer, err := transport.NewCA()
 	if err != nil {
 		t.Fatal(err)
 	}
-	id, err := issuer.IssueServer("127.0.0.1")
+	id, err := issuer.IssueServer(name)
 	if err := errors.Join(err, os.WriteFile(certFile, []byte(id.Certificate), 0o600), os.WriteFile(keyFile, []byte(id.Key), 0o600)); err != nil {
 		t.Fatal(err)
 	}
@@ -73,4 +78,18 @@ func aRenewedCertificateIsServed(t *testing.T) {
 	eventually(t, "control 0 down", func() bool { return !sees(1) })
 	r.fault("restart control 0")
 	eventually(t, "the replicas reach each other", func() bool { return sees(0) && sees(1) })
+}
+
+func TestShardsOnOneMachineReachEachOtherUnderACertificateForItsPublicName(t *testing.T) {
+	t.Parallel()
+	certFile, keyFile := filepath.Join(t.TempDir(), "cert"), filepath.Join(t.TempDir(), "key")
+	issueCertificateFor(t, "*.levee.example", certFile, keyFile)
+	_, r := up(t, t.TempDir(), small, "--set", "shard_size=2", "--tls-cert", certFile, "--tls-key", keyFile)
+	r.awaitComplete()
+
+	issueCertificateFor(t, "*.levee.example", certFile+"2", keyFile+"2")
+	other, err := os.ReadFile(certFile + "2")
+	if err != nil || r.seesTwin(0, string(other)) {
+		t.Errorf("a client that trusts another certificate for that name takes this one (%v)", err)
+	}
 }
