@@ -2,10 +2,12 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 )
@@ -177,4 +179,60 @@ func TestARestoredNodeTakesOverFromTheSurvivorThatItHadMovedTo(t *testing.T) {
 	s.ups["d"].end(syscall.SIGTERM)
 	s.start("b")
 	s.awaitComplete(2)
+}
+
+func TestNoBackupIsMadeThatCouldNotBeRestored(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small)
+	r.awaitComplete()
+	authority, saved := r.secondAuthority(), filepath.Join(t.TempDir(), "saved")
+	r.writeFile(filepath.Join(authority, "scenario.yaml"), nil)
+	if out := levee(t, 1, "backup", saved, "--dir", authority); !strings.Contains(out, "scenario.yaml") {
+		t.Errorf("it said %s", out)
+	}
+	levee(t, 0, "restore", backUp(t, r.secondAuthority()), "--dir", t.TempDir())
+}
+
+func TestASurvivorWhoseNodeHasBeenRekeyedAgainJoinsWithItsNewShare(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 50), map[string]string{}, map[string]*command{}}
+	list := s.list("hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage")
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", list)
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	saved := backUp(t, s.dir)
+	takeNewShare := func() {
+		share := filepath.Join(t.TempDir(), "share")
+		levee(t, 0, "init", "--host", "b", "--dir", s.dir, "--out", share)
+		s.ups["b"].end(syscall.SIGTERM)
+		if out, err := exec.CommandContext(t.Context(), "cp", "-a", share+"/.", s.shares["b"]).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		s.start("b")
+	}
+	levee(t, 0, "rekey", "storage", "1", "--dir", s.dir)
+	takeNewShare()
+	var before *api.Answer
+	rekeyed := api.TimeOf(time.Now())
+	eventually(t, "a window after the rekey", func() bool {
+		before = s.awaitComplete()
+		return before.From > rekeyed
+	})
+	s.awaitAllCopies()
+
+	survivor := s.shares["b"]
+	s.loseAndRestore(saved)
+	s.shares["b"] = survivor
+	s.start("hq", "a", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete(0)
+	levee(t, 0, "rekey", "storage", "1", "--dir", s.dir)
+	s.start("b")
+	if out := s.apply(3, list); !strings.Contains(out, "levee init --host") {
+		t.Errorf("it names no step: %s", out)
+	}
+	takeNewShare()
+	s.requireRows(before)
+	s.untilDone("hosts", "apply", list, "--dir", s.dir)
 }

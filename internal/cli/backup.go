@@ -32,6 +32,9 @@ Exit status: 0 whole, 3 saved but perhaps not whole, 1 error, 2 usage.`,
 		if err != nil {
 			return err
 		}
+		if _, err := cluster.ReadField(d); err != nil {
+			return fmt.Errorf("a backup of %s could not be restored: %w\nPut that file back from a control machine or an earlier backup", dir, err)
+		}
 		// Revisions made through the API, such as new tokens, are not in the directory until it learns them.
 		learn := func(root *deploy.Root) error { return learnRevisions(cmd.Context(), root) }
 		contents, err := backup.Make(cmd.Context(), d, c, learn, args[0])

@@ -61,7 +61,7 @@ func (id Identity) Calling(name string, generation int) (*tls.Config, error) {
 	config.ServerName = name
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		if generationOf(s.PeerCertificates[0]) < generation {
-			return fmt.Errorf("its certificate for %s has been replaced", name)
+			return fmt.Errorf("its certificate for %s has been replaced: it needs the share that 'levee init --host NAME --out NEW' makes", name)
 		}
 		return nil
 	}
