@@ -28,3 +28,5 @@ New certificates at each restore would have shut out survivors, which may have t
 Such a copy cannot be told from a restored network that is lost again before its first backup. So the operator decides: a survivor of that joins once its restored share has been copied over its directory, and its programs need the new `cluster.json`.
 `network.json` has the field `descent`, for radios and switchboards. In a network that was restored without it, those two still let in any earlier era.
 Tests: `TestACopyRestoredBeforeTheRealRestoreDoesNotPassForTheLostNetwork` and, on real processes, `TestAMachineOfAnotherRestoreJoinsOnlyWithItsRestoredShare`.
+
+**One more call.** A model tester of the operator's tools read that a machine took the record of an unfinished `hosts apply` from any era. A copy could so have made the real network's next run forget what it waits for. The record now names its era: `TestAMachineTakesARecordOfAnUnfinishedChangeOnlyFromItsOwnEra`.

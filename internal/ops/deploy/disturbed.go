@@ -17,6 +17,7 @@ import (
 
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 )
 
 // A change that is given again finds the subregions that it has broken not up to begin with. So what it has disturbed is kept
@@ -31,6 +32,16 @@ type Disturbed struct {
 	Subregions []int
 	// Lacking are links that were missing before either end was disturbed, so the change is not to blame for them.
 	Lacking []Link `json:",omitempty"`
+	// Era is the root's, in a record that is sent to a machine.
+	Era revision.Era `json:",omitempty"`
+}
+
+// TakeDisturbed replaces a machine's record, unless the new one comes from the other side of a restore.
+func (d *Directory) TakeDisturbed(record Disturbed) error {
+	if record.Era != d.KnownEra() {
+		return ErrOtherEra
+	}
+	return record.Write(d.Path)
 }
 
 // ReadDisturbed returns the record in a folder, which is empty if there is none.
@@ -82,7 +93,9 @@ func (c *HostChange) learnDisturbed(ctx context.Context, w shareWriter) {
 
 // spreadDisturbed replaces every record with the change's own.
 func (c *HostChange) spreadDisturbed(ctx context.Context, w shareWriter) error {
-	text, _ := json.Marshal(c.serving.disturbed) // names and numbers always encode
+	record := c.serving.disturbed
+	record.Era = w.issuer.book.State().Era
+	text, _ := json.Marshal(record) // names and numbers always encode
 	c.callKeepers(ctx, w, http.MethodPut, text, func(io.Reader) {})
 	return c.keepDisturbed()
 }

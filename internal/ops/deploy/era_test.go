@@ -53,6 +53,16 @@ func TestAMachineTakesAShareOnlyFromItsOwnEra(t *testing.T) {
 	}
 }
 
+func TestAMachineTakesARecordOfAnUnfinishedChangeOnlyFromItsOwnEra(t *testing.T) {
+	lost, restored := acrossARestore(t)
+	share := lost.share(machines(4)[0].Name)
+	lost.must(share.TakeDisturbed(Disturbed{Subregions: []int{1}}))
+	err := share.TakeDisturbed(Disturbed{Era: restored.now().Era()})
+	if kept, _ := ReadDisturbed(share.Path); !errors.Is(err, ErrOtherEra) || len(kept.Subregions) != 1 {
+		t.Errorf("it keeps %+v (%v)", kept, err)
+	}
+}
+
 func TestANodesFirstEraOutlastsItsLearningOfARestore(t *testing.T) {
 	lost, restored := acrossARestore(t)
 	state := restored.now().issuer.book.State()

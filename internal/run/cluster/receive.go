@@ -108,7 +108,7 @@ func (c *Cluster) takeDisturbed(w http.ResponseWriter, r *http.Request) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return record.Write(c.Directory().Path)
+	return c.Directory().TakeDisturbed(record)
 }
 
 func (c *Cluster) processIn(r *http.Request) (message.Addr, error) {
