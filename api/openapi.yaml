@@ -260,6 +260,7 @@ paths:
         "200":
           description: The store's files, and the process's revisions in `revisions.json` if it knows any. `levee backup` fetches one for each shard.
           headers:
+            Levee-Shard: {description: The shard whose store it is., schema: {type: integer}}
             Levee-Unsure: {description: The subregions of which the copy may lack something that was confirmed., schema: {type: string}}
           content: {application/x-tar: {}}
         default: {$ref: "#/components/responses/Problem"}

@@ -17,6 +17,9 @@ const (
 // UnsureHeader lists the subregions of which a backup may lack something that was confirmed when it began.
 const UnsureHeader = "Levee-Unsure"
 
+// ShardHeader has the number of the shard that a backup is of.
+const ShardHeader = "Levee-Shard"
+
 // BackupRevisions is the file in a backup's archive that has the process's Revisions, if it knows any.
 const BackupRevisions = "revisions.json"
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"example.com/levee/api"
@@ -15,7 +16,8 @@ import (
 // store as a tar archive, which read must consume. It returns the subregions
 // whose copy may lack readings. It needs an operator's token.
 func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) error) (unsure api.Subregions, err error) {
-	servers := c.fleet.Load().servers
+	fleet := c.fleet.Load()
+	servers := fleet.servers
 	if control < 0 || control >= len(servers) {
 		return nil, fmt.Errorf("there is no control process %d", control)
 	}
@@ -31,6 +33,9 @@ func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) e
 	if resp.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(resp.Body)
 		return nil, problemIn(resp.StatusCode, body)
+	}
+	if got, want := resp.Header.Get(api.ShardHeader), strconv.Itoa(control/fleet.replicas); got != "" && fleet.replicas < len(servers) && got != want {
+		return nil, fmt.Errorf("%s is a process of shard %s, not of shard %s: this list of the servers is out of date", servers[control].base, got, want)
 	}
 	if text := resp.Header.Get(api.UnsureHeader); text != "" {
 		if unsure, err = api.ParseSubregions(text); err != nil {

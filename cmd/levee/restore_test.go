@@ -1,9 +1,11 @@
 package main
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -235,4 +237,22 @@ func TestASurvivorWhoseNodeHasBeenRekeyedAgainJoinsWithItsNewShare(t *testing.T)
 	takeNewShare()
 	s.requireRows(before)
 	s.untilDone("hosts", "apply", list, "--dir", s.dir)
+}
+
+// On one machine the ports are in no revision, so a copy of the directory can have them from another run.
+func TestABackupTakesNoShardsStoreForAnothers(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small, "--set", "shard_size=2")
+	r.awaitComplete()
+	older, info := r.secondAuthority(), r.info()
+	slices.Reverse(info.Control)
+	text, err := json.Marshal(info)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.writeFile(filepath.Join(older, "cluster.json"), text)
+	eventually(t, "the refusal's cause", func() bool {
+		return strings.Contains(levee(t, 1, "backup", filepath.Join(t.TempDir(), "saved"), "--dir", older), "not of shard")
+	})
+	backUp(t, r.dir)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/levee/api"
@@ -57,6 +58,7 @@ func (s *Server) backup(c *call) error {
 			return err
 		}
 	}
+	c.header().Set(api.ShardHeader, strconv.Itoa(s.shard))
 	c.header().Set(api.UnsureHeader, api.Subregions(unsure).String())
 	c.begin(http.StatusOK, "application/x-tar")
 	archive := tar.NewWriter(bodyWriter{c})
