@@ -11,11 +11,11 @@ import (
 )
 
 // wayToStorage reports whether a sensor had a chain of sensors in range to a storage node in
-// any second of the lag after a time, and in every one. Without one no protocol can deliver.
+// any second of a span of time, and in every one. Without one no protocol can deliver.
 // Dead sensors count as links, which only makes a break rarer.
-func wayToStorage(f *field.Field, id roster.SensorID, from roster.Time) (ever, always bool) {
+func wayToStorage(f *field.Field, id roster.SensorID, from roster.Time, span time.Duration) (ever, always bool) {
 	always = true
-	for t := from; t <= from.Add(f.Plan().Lag); t = t.Add(time.Second) {
+	for t := from; t <= from.Add(span); t = t.Add(time.Second) {
 		now := connected(f, id, t)
 		ever, always = ever || now, always && now
 	}

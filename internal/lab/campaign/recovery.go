@@ -107,6 +107,7 @@ func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 
 // checkArrivals holds a recent answer to mostMissing. Readings whose way to storage was broken for a part
 // of the lag may have missed their chance, and count only if they are still missing a minute later.
+// While the way of some of those breaks in that minute too, they get another, up to mostMinutes in all.
 func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answer, expected int) {
 	missing, interrupted, cutOff := t.missing(answer)
 	most := mostMissing * float64(expected-cutOff)
@@ -120,12 +121,29 @@ func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answ
 		return
 	}
 	q.Last, q.From, q.To = 0, answer.From, answer.Watermark
-	t.secondLooks = append(t.secondLooks, secondLook{t.Elapsed() + time.Minute, func() {
-		if later, err := t.Ask(ctx, q); err == nil && later.Label != api.Unavailable {
-			missing, _, _ = t.missing(later)
-		}
-		judge()
-	}})
+	const mostMinutes = 5
+	var lookInAMinute func(nth int)
+	lookInAMinute = func(nth int) {
+		t.secondLooks = append(t.secondLooks, secondLook{t.Elapsed() + time.Minute, func() {
+			if later, err := t.Ask(ctx, q); err == nil && later.Label != api.Unavailable {
+				missing, _, _ = t.missing(later)
+				if nth < mostMinutes && float64(missing) > most {
+					later.Gaps = slices.DeleteFunc(later.Gaps, t.lostItsWayLately)
+					if hadTheirChance, _, _ := t.missing(later); float64(hadTheirChance) <= most {
+						lookInAMinute(nth + 1)
+						return
+					}
+				}
+			}
+			judge()
+		}})
+	}
+	lookInAMinute(1)
+}
+
+func (t *trial) lostItsWayLately(g api.Gap) bool {
+	_, always := wayToStorage(t.field, roster.SensorID(g.Sensor), t.Now().Add(-time.Minute), time.Minute)
+	return !always
 }
 
 // secondLook is a check that has been put off. It waits for the others, which would otherwise get the time too.
@@ -135,10 +153,10 @@ type secondLook struct {
 }
 
 func (t *trial) lookAgain(ctx context.Context) error {
-	looks := t.secondLooks
-	t.secondLooks = nil
-	slices.SortStableFunc(looks, func(a, b secondLook) int { return cmp.Compare(a.at, b.at) })
-	for _, look := range looks {
+	for len(t.secondLooks) > 0 {
+		slices.SortStableFunc(t.secondLooks, func(a, b secondLook) int { return cmp.Compare(a.at, b.at) })
+		look := t.secondLooks[0]
+		t.secondLooks = t.secondLooks[1:]
 		if err := t.RunUntil(ctx, look.at); err != nil {
 			return err
 		}
@@ -193,7 +211,7 @@ func (t *trial) missing(a *api.Answer) (slots, interrupted, cutOff int) {
 			continue
 		}
 		for at := g.From.UTC(); !at.After(g.To.UTC()); at = at.Add(t.Plan.Period) {
-			switch ever, always := wayToStorage(t.field, roster.SensorID(g.Sensor), roster.TimeOf(at)); {
+			switch ever, always := wayToStorage(t.field, roster.SensorID(g.Sensor), roster.TimeOf(at), t.Plan.Lag); {
 			case !ever:
 				cutOff++
 			case !always:

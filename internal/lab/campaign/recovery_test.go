@@ -1,10 +1,13 @@
 package campaign
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/truth"
@@ -61,5 +64,30 @@ faults: [{what: enroll, who: sensor 90, at: 30s}]
 changes: [{at: 60s, replicas: 1}, {at: 2m, replicas: 2}]`)
 	if len(o.Violations) > 0 {
 		t.Error(o)
+	}
+}
+
+func TestOnlyASensorWhoseWayHasBrokenGetsAnotherMinute(t *testing.T) {
+	t.Parallel()
+	for sensors, some := range map[int]bool{8: true, 100: false} {
+		sc, err := scenario.Parse(t.Name(), fmt.Appendf(nil, "version: 1\nlayout: {subregions: 2, sensors: %d, length: 300}", sensors))
+		if err != nil {
+			t.Fatal(err)
+		}
+		run := new(trial)
+		if run.Simulation, err = sim.New(sc, sim.Options{}); err != nil {
+			t.Fatal(err)
+		}
+		if run.field, err = sc.Field(run.Plan); err != nil {
+			t.Fatal(err)
+		}
+		if err := run.RunUntil(t.Context(), time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		lost := func(id roster.SensorID) bool { return run.lostItsWayLately(api.Gap{Sensor: int(id)}) }
+		if slices.ContainsFunc(run.Plan.Members(0)[:sensors], lost) != some {
+			t.Errorf("with %d sensors, that some do is not %v", sensors, some)
+		}
+		run.Close()
 	}
 }
