@@ -33,12 +33,20 @@ func (r *Rule) reachable(beyond int32) bool {
 
 func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
 	own := r.fromBorder(readings, side)
-	most := min(r.span-1, cells)
-	if !r.reachable(own[most].beyond) {
+	if !r.reachable(own[min(r.span-1, cells)].beyond) {
 		return false
 	}
-	other := r.fromBorder(neighbour(side), -side)
-	for n := r.span - r.cells; n <= most; n++ {
+	beside := neighbour(side)
+	if r.meet(own, r.fromBorder(beside, -side), side) {
+		return true
+	}
+	carried := slices.ContainsFunc(readings, isCarried) || slices.ContainsFunc(beside, isCarried)
+	return carried && r.meet(r.fromBorder(logged(readings), side), r.fromBorder(logged(beside), -side), side)
+}
+
+// meet reports whether the two sides of a border meet the rule together, for the first.
+func (r *Rule) meet(own, other [cells + 1]tally, side int) bool {
+	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {
 		here, there := own[n], other[r.span-n]
 		if both := here.plus(there); r.countsHere(here.beyond, there.beyond, side) && r.enough(both.beyond, both.all()) {
 			return true

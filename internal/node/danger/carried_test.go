@@ -82,3 +82,22 @@ func TestAThinWindowDoesNotRiseByChance(t *testing.T) {
 		t.Errorf("of 100 windows, %d calm ones meet it, and %d in a flood", calm, flood)
 	}
 }
+
+// Most sensors are dead, so the carried reading is among many that nobody has heard.
+func TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet(t *testing.T) {
+	one := carried(1, 80, 0, 120)
+	whole := rule(t, api.Threshold{Above: new(80.0), Count: 4, Share: 0.5})
+	flood := append(at(90, 10, 20, 30, 40), one...)
+	if says := whole.Explain(0, flood); !whole.Met(flood) || !strings.Contains(says, "4 of 4 ") {
+		t.Errorf("met is %v. %s", whole.Met(flood), says)
+	}
+	local := rule(t, api.Threshold{Above: new(80.0), Count: 4, Share: 0.5, Within: 50})
+	for name, sides := range map[string][2][]danger.Reading{
+		"here":      {append(at(90, 250, 255), one...), at(90, 0, 5)},
+		"next door": {at(90, 250, 255), append(at(90, 0, 5), one...)},
+	} {
+		if !local.MetWith(sides[0], func(int) []danger.Reading { return sides[1] }) {
+			t.Errorf("one that was carried %s undoes a boil on the border", name)
+		}
+	}
+}

@@ -125,6 +125,9 @@ func (r *Rule) Explain(s int, readings []Reading) string {
 	if r.Rise != nil {
 		return fmt.Sprintf("Mean %s in subregion %d changed by %+.1f %s a minute over %v.", r.Kind, s, trendOf(readings).slope, api.Units[r.Kind], r.Over)
 	}
+	if !r.shownAmongAll(readings) && r.shown(readings) {
+		readings = logged(readings)
+	}
 	t := r.tally(readings)
 	if !r.shown(readings) && r.mayCrowd(readings) {
 		return fmt.Sprintf("At least %d %s readings in subregion %d were %s over %v. They were carried along the levee without their places, and may lie within %v m.",

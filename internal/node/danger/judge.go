@@ -116,7 +116,12 @@ func (r *Rule) Met(readings []Reading) bool {
 }
 
 // shown reports whether the readings whose places are known, as far as the rule needs them, meet it.
+// A carried one only adds: the unheard that it brings with it may all be dead.
 func (r *Rule) shown(readings []Reading) bool {
+	return r.shownAmongAll(readings) || slices.ContainsFunc(readings, isCarried) && r.shownAmongAll(logged(readings))
+}
+
+func (r *Rule) shownAmongAll(readings []Reading) bool {
 	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.all()) })
 }
 
@@ -165,9 +170,7 @@ func (r *Rule) judgeable(t trend) bool { return t.count >= r.Count && t.spread >
 
 func trendOf(readings []Reading) trend {
 	var sumT, sumV, sumTT, sumTV, sumVV float64
-	if slices.ContainsFunc(readings, isCarried) { // they are the high ones alone, and would fake a rise
-		readings = slices.DeleteFunc(slices.Clone(readings), isCarried)
-	}
+	readings = logged(readings) // carried ones are the high ones alone, and would fake a rise
 	for i := range readings {
 		t, v := readings[i].Taken.Sub(readings[0].Taken).Minutes(), middle(readings[i].Value)
 		sumT, sumV, sumTT, sumTV, sumVV = sumT+t, sumV+v, sumTT+t*t, sumTV+t*v, sumVV+v*v
@@ -182,6 +185,14 @@ func trendOf(readings []Reading) trend {
 }
 
 func isCarried(r Reading) bool { return r.Carried }
+
+// logged returns the readings without those that were carried.
+func logged(readings []Reading) []Reading {
+	if !slices.ContainsFunc(readings, isCarried) {
+		return readings
+	}
+	return slices.DeleteFunc(slices.Clone(readings), isCarried)
+}
 
 // middle stands for a band. One with an open end has only its edge.
 func middle(v roster.Range) float64 {

@@ -253,13 +253,24 @@ func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, fr
 		}
 	}
 	slices.Sort(logged)
-	unheard := 0
+	unheard, inService := 0, l.shareInService(s, kind, l.plan.PeriodAt(carried[len(carried)-1].Taken))
 	for i := range carried {
 		heard, _ := slices.BinarySearch(logged, carried[i].Taken+1)
-		sofar := max(0, int(danger.Usual(l.plan, s, kind, carried[i].Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-i-1)
+		sofar := max(0, int(inService*danger.Usual(l.plan, s, kind, carried[i].Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-i-1)
 		carried[i].Among, unheard = int32(sofar-unheard), sofar
 	}
 	return all
+}
+
+// shareInService returns the share of a subregion's own sensors of a kind that are not retired in a period.
+func (l *Ledger) shareInService(s int, kind roster.Kind, p roster.Period) float64 {
+	retired := 0
+	for id := range l.subregion(s).orders {
+		if _, member := l.plan.Home(id); member < l.plan.Sensors[s] && l.plan.Kind(id) == kind && l.Retired(roster.Slot{Sensor: id, Period: p}) {
+			retired++
+		}
+	}
+	return 1 - float64(retired)/float64(max(1, l.plan.SensorsOf(s, kind)))
 }
 
 // LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.

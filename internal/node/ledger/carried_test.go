@@ -111,3 +111,22 @@ func TestCarriedReadingsBringTheUnheardWithThem(t *testing.T) {
 		t.Errorf("%d of the 50 readings are heard, among %d others", len(heard), among)
 	}
 }
+
+func TestCarriedReadingsBringNoRetiredSensorsWithThem(t *testing.T) {
+	a := newAccount(t)
+	for i := range roster.SensorID(25) {
+		if id := a.id + 1 + 2*i; i < 5 {
+			a.carry(reading(id, 5, 2, 900))
+			a.carry(reading(id, 6, 2, 900))
+		} else {
+			a.Obey(ledger.Order{Sensor: id, Verb: ledger.Retire, First: 2})
+		}
+	}
+	among := 0
+	for _, r := range a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1) {
+		among += int(r.Among)
+	}
+	if among != 0 {
+		t.Errorf("every sensor in service is heard, and they are among %d others", among)
+	}
+}

@@ -1,0 +1,11 @@
+# One carried reading made the dead count as calm
+
+**How it showed.** With most of a subregion's sensors dead, four of four logged readings were beyond the limit. One carried digest in that window made a rule with a `share` unmet. A model tester of the alarms found it by reading, and a test showed it.
+
+**Cause.** Only alarming readings are carried, so each brings the subregion's unheard slots with it as calm ones. Those were counted by the roster, dead and retired sensors too.
+
+**Fix.** A rule is also met if the logged readings meet it by themselves, across a border too. Retired sensors are left out of the unheard.
+
+**Cost.** A window with a carried reading may be judged twice. Inside an outage, dead sensors that are not retired still count as calm, as every unheard one does.
+
+**Tests.** `TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet`, `TestCarriedReadingsBringNoRetiredSensorsWithThem`.
