@@ -49,6 +49,21 @@ func (r *revoker) positions(log *signedlog.Archive, id roster.SensorID) (heads s
 	return heads
 }
 
+// lastingPositions adds how far each holder has got. A tip may be on too few disks to last, and without
+// it nothing would show that the batches before it, which have been acknowledged, lead to the revocation.
+func (r *revoker) lastingPositions(sub *subregion, id roster.SensorID) signedlog.Vector {
+	named := r.positions(sub.data, id)
+	heads := slices.Clone(named)
+	for _, h := range sub.holders {
+		for _, tip := range named.Highest() {
+			if held := h.data.Claimed().Of(tip.Incarnation); held.Seq < tip.Seq && !sub.data.Expired(held) && sub.data.Has(held) {
+				heads = append(heads, held)
+			}
+		}
+	}
+	return signedlog.Ordered(heads)
+}
+
 // bringsNews reports whether a batch has an authentic report that is by a sensor or tells of it, and is not yet in seen.
 func (r *revoker) bringsNews(b *signedlog.Batch, id roster.SensorID, seen map[report.ID]bool) (news bool) {
 	about := func(c report.Claim) bool { return c.Sensor == id }

@@ -234,7 +234,7 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 	revocation := revision.Revocation{Sensor: id, First: roster.MaxPeriods, Logged: map[int]signedlog.Vector{}}
 	room := maxPinned // obeying it adds the positions that do not fit
 	for _, s := range r.logsOf(id) {
-		heads := r.positions(r.layout.subregion(s).data, id)
+		heads := r.lastingPositions(r.layout.subregion(s), id)
 		revocation.Logged[s] = heads[:min(len(heads), room)]
 		room -= len(revocation.Logged[s])
 	}

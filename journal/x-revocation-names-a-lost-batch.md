@@ -1,0 +1,15 @@
+# A revoked sensor's rows hung on one batch that no backup had
+
+**How it showed.** A model tester suspected it by reading, and a test confirmed it. A revocation named a batch that only the primary and the control process had. Both lost their disks.
+The rebuilt process then had the sensor's acknowledged readings of that whole chain as silent gaps, and would have sealed it so. The answer was not `complete`, since those slots are owed.
+
+**Cause.** A claim counts only in a batch that leads by hashes to a named one, and only the tips were named.
+
+**Fix.** The order also names the batch at which each holder stood, just after all had been read. A reading that had been acknowledged is at or before a backup's.
+A restore did not have the bug: a process that learns of a revocation adds its own positions.
+
+**Not done.** Taking whatever the holders have, once the named batch seems lost, would let a captured primary fill the numbers before it with a revoked sensor's claims.
+
+**Cost.** Up to three more heads for each chain that is being written, in a revision that is kept for good. No format changes.
+
+**Test.** `TestARevokedSensorsRowsOutliveTheLastBatchThatItsRevocationNames`.
