@@ -63,7 +63,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		probes: &n.probes, dangerMonitor: &n.dangerMonitor, startup: &n.startup, office: &n.office, assessor: &n.assessor,
 		vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}, peers: &n.peers}
 	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{}, lapsing: map[standingRule]calm{},
-		quiet: map[standingRule]alarm.Span{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
+		quiet: map[standingRule]alarm.Span{}, seenTo: map[standingRule]roster.Time{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
 		rules:    rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}},
 		readFrom: n.history.readFrom,
 		logOf:    func(s int) *alarm.Log { return n.layout.subregion(s).alarms },

@@ -46,6 +46,8 @@ type dangerMonitor struct {
 	// quiet is when each looked so, however few readings were known.
 	quiet      map[standingRule]alarm.Span
 	recessions map[class]recession
+	// seenTo is the latest reading up to which followsUnseen has nothing more to find.
+	seenTo map[standingRule]roster.Time
 	// reviews has one entry for each owned subregion.
 	reviews []review
 	// heard is scratch space, good until the next read. reviewed is the same for looking back.
@@ -77,21 +79,24 @@ type evaluation struct {
 	checking bool
 	// recordsUnread says that a holder has more of the subregion's office log.
 	recordsUnread bool
+	// backlog says that more of its readings are still being read. presentOnly has the past wait for them.
+	backlog, presentOnly bool
 }
 
 func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To: l.present} }
 
 // watchDanger has the monitor judge a subregion, for the turn-th time. It holds back only
-// while the process catches up. What arrives meanwhile is judged afterwards.
+// for a moment after a start. What arrives meanwhile is judged afterwards.
 func (w *watcher) watchDanger(sub *subregion, turn int) {
-	// Without a verdict nothing is audited, so the process would never count as caught up.
-	unchecked := w.clock.Verdict() == clock.Unchecked && w.clock.Steady().Sub(w.startup.began) > stragglerWait
-	if !w.startup.ready.Load() && !unchecked {
+	judges, presentOnly := w.startup.judges(sub)
+	if !judges {
 		return
 	}
 	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
 		clear:         w.startup.sees(sub) && w.assessor.sampled(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
 		awake:         w.startup.awake(),
+		backlog:       w.startup.reading(sub) || sub.holders[0].lagging && !sub.holders[0].node.down,
+		presentOnly:   presentOnly,
 		inStep:        w.clock.Verdict() == clock.InStep,
 		recordsUnread: slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.office.Credible() })}, turn)
 }
@@ -101,12 +106,17 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	o.rules.follow()
 	l.present, l.other = o.present(l)
 	log, rules := o.logOf(l.subregion), o.rules.current().In(l.subregion)
-	o.handOverChanged(l, rules)
+	if !l.presentOnly {
+		o.handOverChanged(l, rules)
+	}
 	for _, r := range rules {
 		every := min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat)
 		if (turn+l.subregion)%max(1, every) == 0 {
 			o.judge(o.where(l, r), r, log.Standing(api.Danger, r.Name))
 		}
+	}
+	if l.presentOnly {
+		return
 	}
 	if !l.checking {
 		o.lookBack(l)

@@ -75,7 +75,7 @@ func rulesLike(e *edition, s int, r *danger.Rule) []*danger.Rule {
 // is showing one like it, that takes readings which meet the rule by themselves in another place, which is spread.
 func (o *dangerMonitor) newsOf(l evaluation, r *danger.Rule, open *alarm.Episode) (news bool, spread api.KMRange) {
 	s, shown := l.subregion, open.Showing(levelOf(r), likeOf(r))
-	if len(shown) == 0 || o.returnsUnseen(l, r, open) {
+	if len(shown) == 0 || o.returnsUnseen(l, r, open) || o.followsUnseen(l, r) {
 		return true, api.KMRange{}
 	}
 	away := o.read(s, r, r.Window(), l.present)

@@ -97,3 +97,15 @@ func (n *Node) AlarmEventCount() (count int) {
 	}
 	return count
 }
+
+// Recorded returns the owned subregions of which this start of the process has recorded something.
+func (n *Node) Recorded() (subregions []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		if n.office.written(sub).Seq > 0 {
+			subregions = append(subregions, sub.index)
+		}
+	}
+	return subregions
+}

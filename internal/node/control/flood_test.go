@@ -96,6 +96,7 @@ func TestADangerFollowsTheWaterEvenWhileTheViewIsUnclear(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(21)
 	r.startup.ready.Store(false)
+	r.startup.began = r.steady()
 	if e := r.look(); e != nil {
 		t.Fatalf("before catching up: %+v", e)
 	}

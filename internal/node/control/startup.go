@@ -107,7 +107,7 @@ func (su *startup) checkReady() {
 	}
 	behind := 0
 	for _, sub := range su.layout.subregions {
-		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && sub.audit.audited() == 0 || slices.ContainsFunc(sub.holders, su.unread) || su.sharer.fetching(sub) {
+		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && sub.audit.audited() == 0 || su.reading(sub) {
 			behind++
 		}
 	}
@@ -119,6 +119,26 @@ func (su *startup) checkReady() {
 		su.ready.Store(true)
 		su.log.Info("caught up", "after", su.clock.Steady().Sub(su.began))
 	}
+}
+
+// reading reports whether a subregion's logs are still being read for the first time since the start.
+func (su *startup) reading(sub *subregion) bool {
+	return slices.ContainsFunc(sub.holders, su.unread) || su.sharer.fetching(sub)
+}
+
+// judges reports whether a subregion's readings are held against the danger rules. A flood cannot wait until a slow start has
+// caught up. But the past of a subregion that is still being read can, since its alarms may be among what is unread.
+// A wrong clock's date moves through the backlog, and would take each old flood for a present one.
+func (su *startup) judges(sub *subregion) (judges, presentOnly bool) {
+	switch verdict := su.clock.Verdict(); {
+	case su.ready.Load():
+		return true, false
+	case su.clock.Steady().Sub(su.began) <= stragglerWait || verdict.Wrong():
+		return false, false
+	case verdict == clock.Unchecked: // nothing is then audited, so the process may never count as caught up
+		return true, false
+	}
+	return true, su.reading(sub)
 }
 
 // witnessComing reports whether a fresh report is all that some subregion's answers lack, and one is still to be expected.
