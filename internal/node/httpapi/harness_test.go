@@ -76,6 +76,8 @@ type world struct {
 	cut [4]atomic.Bool
 	// apart keeps the control processes' links to each other down.
 	apart atomic.Bool
+	// unaudited loses every statement, so that a process which starts does not catch up.
+	unaudited atomic.Bool
 	// skew is how far each control process's clock is ahead.
 	skew [4]atomic.Int64
 
@@ -104,6 +106,9 @@ type port struct {
 }
 
 func (p port) Send(to message.Addr, m *message.Message) {
+	if m.Answer != nil && p.unaudited.Load() {
+		return
+	}
 	counted := m.Inquiry != nil && p.from.Index == 0 && to == message.StorageAddr(0)
 	if counted { // control 0 sends under its lock
 		p.mostInquiries.Store(max(p.mostInquiries.Load(), p.inquiries.Add(1)))

@@ -22,11 +22,20 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	notices, record := s.newIncidentNotices(), s.Node.Deliveries()
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Partial: notices.partial,
-		Era: int(s.Node.Revisions.State().Era), Record: record, Words: record, Log: s.Log,
+		Era: int(s.Node.Revisions.State().Era), Record: record, Words: record, Log: s.Log, Now: s.trueTime,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
 	})
+}
+
+// trueTime returns the time by the other clocks, if they show this machine's to be wrong.
+func (s *Server) trueTime() time.Time {
+	now := s.Now()
+	if verdict, by := s.Node.Clock(now); verdict.Wrong() {
+		return now.Add(-by).Stamp().UTC()
+	}
+	return time.Now()
 }
 
 func (s *Server) webhookSecret(c *call) error {
@@ -87,28 +96,49 @@ func (st *incidentNotices) relayed(shard int) []alarm.PlacedEvent {
 }
 
 func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
-	s := st.server
+	s, wasReady := st.server, st.ready
 	if st.ready = s.Node.Ready(); !st.ready {
-		return nil
+		return st.dangers(ctx)
 	}
 	since := s.Node.Deliveries().Since()
-	if !st.refresh(ctx) {
+	if !st.refresh(ctx) && wasReady {
 		return st.notices
 	}
+	own := func(e alarm.Episode) bool { return s.Plan.ShardOf(e.Subregion) == s.shard }
+	standing := func(e alarm.Episode) bool { return slices.ContainsFunc(e.IDs(), s.webhook.Standing) }
+	return st.write(func(incident alarm.Incident) bool {
+		return incident.Closed() >= since && slices.ContainsFunc(incident, own) || slices.ContainsFunc(incident, standing)
+	})
+}
+
+// dangers is what a process tells before it has caught up: the open dangers that it has judged since its start.
+// Any other alarm that it has may have closed long ago, in a record that is still unread.
+func (st *incidentNotices) dangers(ctx context.Context) [][]api.Notice {
+	if len(st.server.Node.Recorded()) == 0 || !st.refresh(ctx) {
+		return st.notices
+	}
+	recorded := st.server.Node.Recorded()
+	return st.write(func(incident alarm.Incident) bool {
+		return slices.ContainsFunc(incident, func(e alarm.Episode) bool {
+			return (e.Kind == api.Danger || e.Kind == alarm.LateDanger) && e.Open() && slices.Contains(recorded, e.Subregion)
+		})
+	})
+}
+
+// write replaces the notices with those of the incidents that are to be told.
+func (st *incidentNotices) write(told func(alarm.Incident) bool) [][]api.Notice {
 	var episodes []alarm.Episode
 	for _, h := range st.shards {
 		episodes = append(episodes, h.Episodes...)
 	}
-	own := func(e alarm.Episode) bool { return s.Plan.ShardOf(e.Subregion) == s.shard }
-	standing := func(e alarm.Episode) bool { return slices.ContainsFunc(e.IDs(), s.webhook.Standing) }
 	before := st.written
 	st.notices, st.written = nil, map[alarm.Edition][]api.Notice{}
 	for _, incident := range alarm.Incidents(episodes) {
-		if incident.Closed() >= since && slices.ContainsFunc(incident, own) || slices.ContainsFunc(incident, standing) {
+		if told(incident) {
 			edition := incident.Edition()
 			story := before[edition]
 			if story == nil {
-				story = incident.Notices(s.Plan.ID())
+				story = incident.Notices(st.server.Plan.ID())
 			}
 			st.notices, st.written[edition] = append(st.notices, story), story
 		}

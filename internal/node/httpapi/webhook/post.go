@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -38,6 +39,9 @@ type poster struct {
 	client    *http.Client
 	inFlight  *semaphore.Weighted
 	attempted func(id string, outcome Outcome, err error)
+	// now may be nil. The guess can be what is wrong, so each failure turns from it to the machine's clock, or back.
+	now       func() time.Time
+	byMachine atomic.Bool
 
 	mu sync.Mutex
 	// notBefore follows from the receiver's Retry-After, which holds for every notice.
@@ -55,9 +59,9 @@ func CheckURL(address string) error {
 	return nil
 }
 
-func newPoster(secret string, attempted func(string, Outcome, error)) (*poster, error) {
+func newPoster(secret string, now func() time.Time, attempted func(string, Outcome, error)) (*poster, error) {
 	signer, err := standardwebhooks.NewWebhook(secret)
-	return &poster{signer: signer, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
+	return &poster{signer: signer, now: now, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
 		Timeout: timeout,
 		// A redirected POST would arrive as a GET, and count as delivered.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -93,7 +97,11 @@ func (p *poster) attempt(ctx context.Context, n *api.Notice) (Outcome, error) {
 		return Failed, err
 	}
 	defer p.inFlight.Release(1)
-	req, err := p.request(ctx, n)
+	byMachine, now := p.byMachine.Load(), time.Now()
+	if !byMachine && p.now != nil {
+		now = p.now()
+	}
+	req, err := p.request(ctx, n, now)
 	if err != nil {
 		return Refused, err
 	}
@@ -106,19 +114,18 @@ func (p *poster) attempt(ctx context.Context, n *api.Notice) (Outcome, error) {
 	if outcome == Delivered {
 		return outcome, nil
 	}
-	if outcome == Failed {
+	if p.byMachine.Store(!byMachine); outcome == Failed {
 		p.pause(retryAfter(resp.Header))
 	}
 	return outcome, fmt.Errorf("the receiver answered HTTP %d", resp.StatusCode)
 }
 
 // request signs anew each time, since receivers reject an old timestamp.
-func (p *poster) request(ctx context.Context, n *api.Notice) (*http.Request, error) {
+func (p *poster) request(ctx context.Context, n *api.Notice, now time.Time) (*http.Request, error) {
 	body, err := json.Marshal(n)
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now()
 	signature, err := p.signer.Sign(n.ID, now, body)
 	if err != nil {
 		return nil, err

@@ -39,6 +39,8 @@ type Options struct {
 	// Hold is how long a notice must stand before it is sent. By then the events
 	// that it gathers are all in, the other replica's too, so both send the same.
 	Hold time.Duration
+	// Now is the best guess at the true time, for signatures. It may be nil.
+	Now func() time.Time
 	// Count is told of each attempt.
 	Count func(Outcome)
 	Log   *slog.Logger
@@ -113,7 +115,7 @@ func New(o Options) (_ *Sender, err error) {
 		})
 	}
 	if err == nil {
-		s.poster, err = newPoster(o.Secret, s.attempted)
+		s.poster, err = newPoster(o.Secret, o.Now, s.attempted)
 	}
 	return s, err
 }

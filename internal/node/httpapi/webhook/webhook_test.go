@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -193,4 +194,34 @@ func TestARestartLosesAndRepeatsNothing(t *testing.T) {
 		rc.run(time.Minute, "a1 a2 a3")
 		rc.expect("a1", "a2", "a3")
 	})
+}
+
+func TestEventsArriveIfEitherTheGuessAtTheTimeOrTheMachinesClockIsRight(t *testing.T) {
+	for _, receiversLead := range []time.Duration{0, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			p, err := newPoster(secret, func() time.Time { return time.Now().Add(time.Hour) }, func(string, Outcome, error) {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			p.url, p.client.Transport = "http://127.0.0.1/hook", strictClock(receiversLead)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for _, id := range []string{"a1", "a2"} {
+				if outcome := p.post(ctx, &api.Notice{ID: id}, objectionPatience); outcome != Delivered {
+					t.Errorf("with the receiver %v ahead, %s is %s", receiversLead, id, outcome)
+				}
+			}
+		})
+	}
+}
+
+// strictClock is a receiver that is so far ahead, and rejects any other timestamp.
+type strictClock time.Duration
+
+func (lead strictClock) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	if r.Header.Get("webhook-timestamp") != strconv.FormatInt(time.Now().Add(time.Duration(lead)).Unix(), 10) {
+		w.WriteHeader(http.StatusBadRequest)
+	}
+	return w.Result(), nil
 }
