@@ -32,7 +32,7 @@ var plants = []plant{
 		{"node/ledger/silence.go", "return r.within(q.run)", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nreturn r.within(q.run)"},
 	}},
 	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"node/control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
-	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"node/storage/contact.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
+	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"proto/roster/quiet.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
 	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, q.Kind, from, to)", "l.mayYetReach, s, q.Kind, from, from)"}}},
@@ -44,7 +44,7 @@ var plants = []plant{
 	}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{
-		{"node/control/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
+		{"node/control/danger.go", "!met && l.clear && (o.ceased(l, r, last.KM, silent) || o.outlives(l, r, open))", "!met && silent >= 0"},
 	}},
 	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
@@ -56,7 +56,7 @@ var plants = []plant{
 		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
 	}},
 	{"silence/unheard-is-drowned", "without silent sensors", []edit{
-		{"node/control/silence.go", "return c == certain ||", "return true ||"},
+		{"node/control/silence.go", "return c >= missing ||", "return true ||"},
 		{"node/control/earshot.go", "return r == availability.Available || r == availability.RadioCut", "return true"},
 	}},
 	{"silence/never-within-earshot", "die together", []edit{{"node/control/earshot.go", "e.looked == 0,", "true,"}}},
