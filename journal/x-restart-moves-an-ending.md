@@ -9,7 +9,9 @@
 That still let a restart move the end if the two clocks differed, or the root's change arrived over a minute late. So it now saves both dates, unless another process has dated the ending already.
 A later start takes the later of them, since one may be slow. If that is after its own checked time, it came from a fast clock, and the other counts.
 
-**Cost.** If both those clocks were wrong, one of them slow, and the process restarts before it is checked, the token's last actions may be withdrawn, as in 0.3.0. Their alarms ask again.
+A model tester of that fix published a rotation long after its signing, at a replica with a wrong clock. Its restart then moved the end back to the signing, and withdrew a confirmed retirement. So once other servers have found the clock wrong, the date by theirs takes the place of both.
+
+**Cost.** If both those clocks were wrong, one of them slow, and the process restarts before it is checked, the token's last actions may be withdrawn, as in 0.3.0. Their alarms ask again. So may those since the signing, if one was wrong at a process that reached nobody.
 A clock that is fast by less than the time until the restart makes the end late by that much. Nothing can tell that from the other clock being slow.
 
-**Test.** `TestARestartDoesNotMoveAnUndatedEndLater`, with each clock an hour off either way.
+**Tests.** `TestARestartDoesNotMoveAnUndatedEndLater`, with each clock an hour off either way, and `TestAWrongClockAndItsRestartDoNotMoveAnEndBackToItsSigning`.

@@ -32,6 +32,8 @@ type sighting struct {
 	knew *revision.State
 	// earlier is how an earlier start would have dated it, or nil.
 	earlier *sighted
+	// guessed is set while what has been saved rests on the root's date.
+	guessed bool
 }
 
 // sighted is this process's dating of an ending. Until its clock is checked, that is the later of the dates by
@@ -57,8 +59,8 @@ func sightedKey(ending revision.ID) []byte { return append([]byte(sightedPrefix)
 
 // sight keeps a restart from moving an ending later. One of two clocks is better evidence than the time of a later start.
 func (d *endingDater) sight(id revision.ID) sighting {
-	s, key := sighting{ending: id, moment: d.clock.moment(), knew: d.state}, sightedKey(id)
-	if saved := new(sighted); codec.DecodeOwn(d.disk.Get(key), saved) == nil {
+	s := sighting{ending: id, moment: d.clock.moment(), knew: d.state}
+	if saved := new(sighted); codec.DecodeOwn(d.disk.Get(sightedKey(id)), saved) == nil {
 		s.earlier = saved
 		return s
 	}
@@ -66,9 +68,23 @@ func (d *endingDater) sight(id revision.ID) sighting {
 		return s // it reached another process first
 	}
 	own, roots := d.state.DatingOf(id, d.clock.WallAt(s.now).Stamp()).Until, d.state.DatingOf(id, d.state.SignedAt(id)).Until
-	d.disk.Write(disk.Change{Key: key, Value: codec.Encode(sighted{revision.Dating{Ending: id, Until: max(own, roots)}, min(own, roots)})})
-	d.office.afterSync(func() {})
+	d.save(sighted{revision.Dating{Ending: id, Until: max(own, roots)}, min(own, roots)})
+	s.guessed = true
 	return s
+}
+
+func (d *endingDater) save(s sighted) {
+	d.disk.Write(disk.Change{Key: sightedKey(s.Ending), Value: codec.Encode(s)})
+	d.office.afterSync(func() {})
+}
+
+// correct saves the date by the other servers' clocks, once those have found this one wrong. The root's is no
+// better than a guess, since it may have signed the ending long before it could publish it.
+func (d *endingDater) correct(s *sighting) {
+	if s.guessed && d.clock.Verdict().Wrong() {
+		s.guessed = false
+		d.save(sighted{Dating: s.knew.DatingOf(s.ending, d.clock.dateOf(s.moment).Add(-d.clock.Offset()).Stamp())})
+	}
 }
 
 func (d *endingDater) tick() {
@@ -80,6 +96,9 @@ func (d *endingDater) tick() {
 			}
 		}
 	}
+	for i := range d.waiting {
+		d.correct(&d.waiting[i])
+	}
 	for len(d.waiting) > 0 && d.clock.MayDate(d.waiting[0].now) {
 		s := d.waiting[0]
 		d.waiting = d.waiting[1:]
@@ -88,7 +107,7 @@ func (d *endingDater) tick() {
 			dating.Until = s.earlier.until(dating.Until)
 		}
 		// A later start must not go by the unchecked date once a checked one is known.
-		d.disk.Write(disk.Change{Key: sightedKey(s.ending), Value: codec.Encode(sighted{Dating: dating})})
+		d.save(sighted{Dating: dating})
 		if d.book.State().Needs(dating) {
 			if err := d.book.Revise(d.signer, nil, revision.Change{Dating: &dating}); err != nil {
 				d.log.Error("cannot date the end of a token", "err", err)

@@ -94,6 +94,40 @@ func restartAfterAnUndatedEnd(t *testing.T, root, control time.Duration) {
 	}
 }
 
+// The root signs a minute before it can publish. Control 0 then has a wrong clock, which a restart puts right.
+func TestAWrongClockAndItsRestartDoNotMoveAnEndBackToItsSigning(t *testing.T) {
+	for _, offBy := range []time.Duration{-10 * time.Minute, time.Hour} {
+		b := running(t)
+		must := func(err error) {
+			t.Helper()
+			if b.run(20 * time.Second); err != nil {
+				t.Fatal(err)
+			}
+		}
+		must(b.control(0).Revise(&api.Action{At: b.now.Stamp()}, revision.Change{AddToken: &revision.Token{Name: "dana"}}))
+		b.passRevisions(0, 1)
+		dana, signed := new(b.control(1).Revisions.State().Tokens[revision.TokenHash{}].Bearer), b.now
+		b.mute[21], b.mute[23] = true, true
+		wrong, store := &skewed{b.control(0), offBy}, b.disks[center(0)]
+		b.nodes[center(0)] = wrong
+		store.OnSync = func(ticket uint64) {
+			b.work = append(b.work, func() { store.Flush(ticket); wrong.Synced(b.now, ticket) })
+		}
+		b.run(20 * time.Second)
+		must(b.control(1).ActOnSensor(b.now, 23, api.Action{At: b.now.Stamp(), What: api.VerbRetire, Subject: "before"}, dana, func() {}))
+		b.run(20 * time.Second)
+		must(wrong.Revise(&api.Action{At: signed.Stamp()}, revision.Change{RevokeToken: "dana", Undated: true}))
+		must(b.control(1).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire, Subject: "after"}, dana, func() {}))
+		b.start(center(0), b.afterPowerCut(center(0)))
+		must(b.control(0).Revisions.Add(wrong.Revisions.State().Signed()...))
+		b.passRevisions(0, 1)
+		b.run(5 * time.Second)
+		if got := withdrawn(b.control(1).Actions()); len(got) != 1 || got[0] != "after" {
+			t.Errorf("with the clock %v ahead, it has withdrawn %q", offBy, got)
+		}
+	}
+}
+
 // withdrawn returns the subjects of the actions that a log has withdrawn.
 func withdrawn(log []api.Action) (subjects []string) {
 	for _, a := range log {
