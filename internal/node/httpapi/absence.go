@@ -44,7 +44,14 @@ func (s *Server) makeUpFor(absent uint64) {
 	absent = s.stalls.absent(time.Now())
 	ctx, cancel := context.WithTimeout(context.Background(), s.verdictPatience())
 	defer cancel()
-	// To a process that has just woken, every other seems down.
-	s.hearOthers(ctx, func(int) bool { return true })
+	// Those that answer may have been away for as long, so storage must stand in for any that does not.
+	var allAnswered atomic.Bool
+	var polling sync.WaitGroup
+	polling.Go(func() {
+		answered := s.Node.Poll(s.Now())
+		await(ctx, s.verdictPatience(), func() bool { return answered(s.Now()) || allAnswered.Load() })
+	})
+	allAnswered.Store(len(s.revisionSync.withAll(ctx)) == 0)
+	polling.Wait()
 	s.absences.madeUp.Store(absent)
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -252,5 +253,42 @@ func TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The processes that took the revocation have died, and the one that answers has not heard of it either.
+func TestProcessesThatWakeTogetherAskStorageBeforeTheyTakeAToken(t *testing.T) {
+	t.Parallel()
+	var w *world
+	wake := sync.OnceFunc(func() { w.keepRunning() })
+	w = newWorld(t, 0, func(o *Options) { o.Wake = func() {} })
+	run := func(lasts time.Duration) {
+		for began := w.now(); w.now().Sub(began) < lasts; {
+			w.step(100 * time.Millisecond)
+		}
+	}
+	w.grantAt(0, "eve", "stolen")
+	run(time.Minute)
+	w.cut[1].Store(true)
+	w.cut[3].Store(true)
+	w.revokeAt(0, "eve")
+	run(time.Second)
+	for _, c := range []int{0, 2} {
+		w.cut[c].Store(true)
+		w.kill(c)
+	}
+	w.cut[1].Store(false)
+	woken := w.servers[1]
+	woken.stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
+	// The network stands still until a storage node is asked.
+	woken.Now = func() roster.Time {
+		wake()
+		return w.now()
+	}
+	reply := httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/webhook/secret", nil)
+	request.Header.Set("Authorization", "Bearer stolen")
+	if woken.ServeHTTP(reply, request); reply.Code != http.StatusUnauthorized {
+		t.Errorf("got %d", reply.Code)
 	}
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -19,22 +20,16 @@ import (
 // no other cannot know that a token is good, and could not put the change on a second disk.
 func (s *Server) authorize(c *call) error {
 	controls := s.peers.states.all()
-	heard := s.hearOthers(c.Context(), func(index int) bool { return controls[index].State != api.ControlIsDown })
+	ended := s.revisionSync.withEach(c.Context(), func(index int) bool { return controls[index].State != api.ControlIsDown })
+	heard := slices.ContainsFunc(slices.Collect(maps.Values(ended)), func(err error) bool { return err == nil || errors.Is(err, errUnsaved) })
+	if !heard {
+		answered := s.Node.Poll(s.Now())
+		heard = c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
+	}
 	if err := s.checkAgain(c); err != nil || heard {
 		return err
 	}
 	return problem(http.StatusServiceUnavailable, "control %d reaches no other process, so it cannot tell whether the token has been revoked: nothing was done, so ask another", s.Index)
-}
-
-// hearOthers learns the revisions of the wanted control processes, or else of a storage node. It reports whether any answered.
-func (s *Server) hearOthers(ctx context.Context, wanted func(index int) bool) bool {
-	for _, err := range s.revisionSync.withEach(ctx, wanted) {
-		if err == nil || errors.Is(err, errUnsaved) {
-			return true
-		}
-	}
-	answered := s.Node.Poll(s.Now())
-	return await(ctx, s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
 }
 
 // await polls done until it is true. It reports false if patience runs out or the caller hangs up
