@@ -118,7 +118,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W18: a replica never got the carried digests that it had missed](w18-carried-digests-missed.md) | Fixed |
 | [W18: a cell's distance could lie in the next cell](w18-cell-of-a-km.md) | Fixed |
 | [W19: many masking relays hide for longer among lost reports](w19-many-relays-among-lost-reports.md) | Open |
-| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
+| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Fixed |
 
 | Tests and checks | State |
 |---|---|
@@ -132,16 +132,22 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 
 | Found while the others were fixed | State |
 |---|---|
+| [The campaign missed readings of a levee that was still split](x-a-levee-that-stayed-split.md) | Fixed |
 | [A surviving machine that an earlier restore had added could not join](x-added-survivor-refused.md) | Fixed |
 | [A stretch's list showed only a part of an alarm](x-alarm-cut-at-a-shard.md) | Fixed |
 | [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
 | [A backup from an older copy on one machine was refused with the wrong advice](x-backup-from-an-older-copy-advice.md) | Fixed |
+| [A backup could take one shard's store for another's](x-backup-of-the-wrong-shard.md) | Fixed |
+| [`backup` exited with 0 for a backup that `restore` refused](x-backup-without-a-scenario.md) | Fixed |
 | [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
 | [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
+| [A boil on the border of a stretch with its own limit raised no alarm](x-border-between-two-rules.md) | Fixed |
 | [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
 | [Four seeds of a fresh campaign](x-campaign-windows.md) | Fixed in part |
 | [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
 | [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed |
+| [One carried reading made the dead count as calm](x-carried-reading-thins-a-share.md) | Fixed |
+| [On one machine, a certificate for its public name cut the shards from each other](x-certificate-for-a-public-name.md) | Fixed |
 | [A replica that woke carried out a change that had been overtaken](x-change-carried-out-on-waking.md) | Fixed |
 | [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
 | [A backup that claimed only at the heartbeat kept a neighbour `unavailable`](x-claim-timed-for-the-heartbeat.md) | Fixed |
@@ -152,16 +158,23 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [In a wide outage, the console stayed on a blind replica](x-console-stays-on-a-blind-replica.md) | Fixed |
 | [The console said "No contact" while an unfit process answered](x-console-stays-on-a-dead-process.md) | Fixed |
 | [The console's test could follow a living sensor, and wait for it to be silent](x-console-test-follows-a-living-sensor.md) | Fixed |
-| [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed in part |
+| [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |
 | [Over a slow link the client kept a cut-off replica's reply](x-degraded-reply-over-a-slow-link.md) | Fixed |
+| [Growth added a subregion that its radio could not serve, and said nothing](x-dense-growth.md) | Fixed |
 | [A band that the ledger had dropped kept a log from being sealed](x-dropped-band-stops-sealing.md) | Fixed |
 | [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
 | [Rules that a stalled replica had taken replaced later ones](x-earlier-rules-win-a-tie.md) | Fixed |
+| [Void rules closed a hidden danger for good, and an edit held a calm one open](x-edits-held-to-one-rule.md) | Fixed |
 | [A failed measurement in a logger file was no gap if a status stood beside it](x-empty-cell-beside-a-status.md) | Fixed |
-| [Every replica that was left gave 503, though none knew better](x-every-replica-sends-clients-on.md) | Fixed in part |
+| [A retirement overrode the enrolment that came after it](x-enrolment-before-its-retirement.md) | Fixed |
+| [Every replica that was left gave 503, though none knew better](x-every-replica-sends-clients-on.md) | Fixed |
+| [Evidence was empty for a sensor that had walked into another shard](x-evidence-in-another-shard.md) | Fixed |
 | [A primary that feigned restarts dropped alarming readings with no alarm](x-feigned-restarts-mute-the-detector.md) | Fixed in part |
+| [After a long stop, a second flood hid under the first one's acknowledgement](x-flood-after-a-long-stop.md) | Fixed |
+| [A flood waited for a starting process to catch up](x-flood-behind-a-slow-start.md) | Fixed |
 | [A shard that could not tell the time kept its flood to itself](x-flood-behind-an-unchecked-clock.md) | Fixed |
+| [After a restore, a new flood hid under the backup's alarm](x-flood-under-the-backups-alarm.md) | Fixed |
 | [The console gave a followed sensor's old state as its present one](x-followed-sensor-shown-as-present.md) | Fixed |
 | [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
 | [A disk that was full at a store's first start was taken for damage](x-full-disk-at-first-start.md) | Fixed |
@@ -169,14 +182,20 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A replica with a slow clock exported old pressures](x-gauges-by-a-wrong-clock.md) | Fixed |
 | [A subregion that was added again after the survivors had joined never got its copies](x-growth-after-the-survivors.md) | Fixed |
 | [`grow` and `hosts apply` at once left a node on a removed machine](x-growth-during-a-change-of-machines.md) | Fixed |
+| [The simulator let a growth be taken by the process that it added](x-growth-taken-by-its-own-process.md) | Fixed |
 | [A healthy replica marked its lists, and the client kept the cut-off replica's](x-healthy-replica-marks-lists.md) | Fixed |
 | [A replica on a new disk forgot that a spare had been heard](x-heard-spare-forgotten.md) | Fixed |
+| [After a jump of its clock, a node said for seconds that it could reach no backup](x-jump-leaves-no-backup.md) | Fixed |
 | [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
 | [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
+| [A part that was `complete` gains a silent gap when a late digest comes](x-late-digest-widens-a-silence.md) | Open |
 | [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
 | [A lock was still held after it had been closed](x-lock-held-by-a-child.md) | Fixed |
 | [A storage node did not start while its killed predecessor still had the lock](x-lock-of-a-dying-process.md) | Fixed |
+| [A rotation or rekey from an older copy of the authority replaced nothing](x-lockout-replaces-nothing.md) | Fixed |
 | [A logger's -9999.9 and 9999 were read as measurements](x-logger-codes.md) | Fixed |
+| [What a logger file said below its first rows was passed over](x-logger-file-changes-below-its-first-rows.md) | Fixed |
+| [After a restart in a wide outage, the one node that was left was ignored](x-lone-node-after-a-restart.md) | Fixed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
 | [A rule with a long `within` did not cross borders](x-long-within.md) | Fixed |
 | [A survivor brought back the lost network's retirements and acknowledgements](x-lost-networks-actions.md) | Fixed |
@@ -195,53 +214,72 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [One node's packet made every subregion `unavailable`](x-one-packet-releases-megabytes.md) | Fixed |
 | [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
+| [One sensor's huge value kept a growing flood from asking again](x-peak-out-of-reach.md) | Fixed in part |
 | [`--watch` left a label standing for 16 s](x-polling-watch.md) | Fixed |
 | [A machine that was started just after a kill failed for its own port](x-port-of-a-dying-process.md) | Fixed |
 | [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
+| [An honest proof failed, for want of a band beside its window](x-proof-lacks-a-band-beside-its-window.md) | Fixed |
 | [A proof failed the full check if one shard was cut off while a reading was withheld in the next](x-proof-with-a-cut-off-shard.md) | Fixed |
 | [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
 | [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
 | [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
+| [After a repeated rekey, the runbook left the node's survivor locked out](x-rekeyed-survivor-locked-out.md) | Fixed |
 | [Another instrument's `ERR` cut hours of gaps into a logger's record](x-remark-just-before-a-measurement.md) | Fixed |
 | [An alarm that late readings opened again was not told as `opened`](x-reopened-alarm-untold.md) | Fixed |
 | [A proof verified after its rows were reordered](x-reordered-proof.md) | Fixed |
+| [A second `--sensors` or `--km` dropped the first, and the answer was `complete`](x-repeated-flag.md) | Fixed |
 | [A repeated request covered what had come since](x-repeated-request.md) | Fixed |
 | [A repeated request brought a revoked token back](x-repeated-token-request.md) | Fixed |
 | [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
 | [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
 | [A restart moved a token's end later, and its thief kept a token](x-restart-moves-an-ending.md) | Fixed in part |
 | [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
+| [Restarts of other control processes ran up a cheat's debt](x-restarts-ran-up-a-debt.md) | Fixed |
 | [A restored network could not be brought up on wholly new machines](x-restore-to-wholly-new-machines.md) | Fixed |
-| [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed in part |
+| [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed |
 | [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
+| [A place whose sensors were all retired was shown as calm](x-retired-sensors-shown-as-calm.md) | Fixed |
+| [A revoked sensor's rows hung on one batch that no backup had](x-revocation-names-a-lost-batch.md) | Fixed |
 | [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed in part |
 | [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |
 | [A survivor brought back no unsealed reading of a revoked sensor](x-revoked-sensor-and-survivors.md) | Fixed |
 | [The simulated log rewriter left its subregion `unavailable`](x-rewriter-unavailable.md) | Fixed |
 | [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed |
 | [A rule that took another's name lowered or closed its alarm](x-rule-takes-anothers-name.md) | Fixed |
+| [A rotation took a running network for a stopped one, and locked nobody out](x-running-network-taken-for-stopped.md) | Fixed |
 | [A late flood that was sealed before it was judged raised no alarm](x-sealed-before-it-was-judged.md) | Fixed |
+| [Processes that sealed at once made a node on a narrow link look dead](x-sealers-crowd-a-narrow-link.md) | Fixed |
 | [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
 | [`sensors revoke` did not say which control processes lacked the order](x-sensors-revoke-names-nobody.md) | Fixed |
 | [A replica that could not reach another shard sent clients away from its own flood](x-sent-away-from-its-own-flood.md) | Fixed |
 | [After a growth a series was unavailable where the same query was complete](x-series-after-a-growth.md) | Fixed |
 | [A clock that stood for just under 4 s gave `complete` for an old window](x-short-stop-old-window.md) | Fixed |
+| [A danger closed between two slots of its drowned sensor](x-short-window-closes-a-danger.md) | Fixed |
 | [Nodes that had just been cut off raised a silence alarm](x-silence-after-the-last-reply.md) | Fixed |
 | [A node that was only cut off raised a silence alarm with nobody dead](x-silence-behind-a-cut-off-node.md) | Fixed |
+| [Sensors that drowned beside a dead node raised no alarm until its repair](x-silence-beside-a-lasting-outage.md) | Fixed |
 | [After a slow boot, a primary never took its readings from a neighbour's log](x-slow-boot-adopts-nothing.md) | Fixed |
 | [A long query across a shard's border was 100 times slower, and starved live watches](x-slow-query-across-a-border.md) | Fixed |
 | [A power cut left small files empty](x-small-files-unsynced.md) | Fixed |
+| [A node whose disk had stalled still counted as a copy](x-stalled-disk-counted-as-a-copy.md) | Fixed |
 | [A stalled shard carried out actions that had been given up](x-stalled-shard-carries-out-actions.md) | Fixed |
+| [A shard that restarted in an outage raised its flood's alarm late, by the outage's age](x-stopped-shard-judges-the-past.md) | Fixed |
 | [After a clock stepped back by 1.7 s, a live answer stayed `unavailable`](x-stream-after-a-small-step-back.md) | Fixed |
 | [In a wide outage a stream spent half its time at a replica that heard nobody](x-stream-at-the-worse-replica.md) | Fixed |
 | [Subregions that began during a stream's break were neither sent nor missed](x-subregions-that-begin-in-a-break.md) | Fixed |
 | [A survivor kept the lost horizons in a network that an earlier release had restored](x-survivor-first-era.md) | Fixed |
+| [`hosts apply` deleted a survivor's store that had never been read](x-survivors-store-deleted.md) | Fixed |
 | [Two tests of the API failed on a busy machine](x-tests-on-a-stalled-machine.md) | Fixed |
 | [Torn last rows and unknown units were still read](x-torn-rows-and-unknown-units.md) | Fixed in part |
 | [Two dead shards hid a live one](x-two-dead-shards.md) | Fixed |
 | [Two processes could be given one port](x-two-processes-at-one-port.md) | Fixed |
 | [A void excuse came back once its report had expired](x-void-from-a-segment.md) | Fixed |
+| [A watch that began in a break never named it](x-watch-begun-in-a-break.md) | Fixed |
+| [A watch kept a stretch's old subregions](x-watch-of-a-redefined-stretch.md) | Fixed |
+| [A watch that polled, or printed JSON, let readings pass unseen](x-watch-that-polls.md) | Fixed |
 | [The webhook's last word on a standing alarm was `closed`](x-webhook-closed-across-a-cut.md) | Fixed |
+| [A wrong clock made every webhook event look stale](x-webhook-signed-by-a-wrong-clock.md) | Fixed |
+| [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed |
 
 ## The link and replication
 
