@@ -31,6 +31,9 @@ func ParseWindow(v url.Values) (Window, error) {
 	case v.Has("to") && q.From >= q.To:
 		return Window{}, q.backwards()
 	}
+	if v.Has("from") && q.From == 0 {
+		q.From = 1 // or it would pass for one that was left out, and get a default
+	}
 	return Window{q.Last, q.From, q.To}, nil
 }
 
@@ -51,7 +54,7 @@ func (w Window) AddTo(v url.Values) url.Values {
 // At returns the window with Last replaced by the times that it means now.
 func (w Window) At(now Time) Window {
 	if w.Last != 0 {
-		return Window{From: max(0, now-Time(w.Last.Milliseconds()))}
+		return Window{From: max(1, now-Time(w.Last.Milliseconds()))}
 	}
 	return w
 }

@@ -232,6 +232,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A repeated request brought a revoked token back](x-repeated-token-request.md) | Fixed |
 | [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
 | [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
+| [A report from 1970 covered only the last 12 hours](x-report-from-1970.md) | Fixed |
 | [A restart moved a token's end later, and its thief kept a token](x-restart-moves-an-ending.md) | Fixed in part |
 | [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
 | [Restarts of other control processes ran up a cheat's debt](x-restarts-ran-up-a-debt.md) | Fixed |
