@@ -5,10 +5,10 @@ And a process that did judge before it had caught up, as one with an unchecked c
 
 **Cause.** Both the judging and the webhook waited for the whole process to be ready.
 
-**Fix.** From 15 s after its start, a process with a clock in step judges every subregion's present, and the past of each that it has read. Nothing ends meanwhile.
+**Fix.** From 15 s after its start, a process judges every subregion's present, and the past of each that it has read. Nothing ends meanwhile.
 The webhook tells the open dangers of the subregions where this start has recorded something. Other alarms wait, since their closing may be unread.
 
-**What stays.** The process refuses requests until it has caught up, so only the webhook and its log show the alarm. With a wrong clock it still waits, since its date then moves through the backlog.
+**What stays.** The process refuses requests until it has caught up, so only the webhook and its log show the alarm. With a wrong clock it first needs fresh reports, since until then its date moves through the backlog.
 
 **Cost.** A process on an empty disk that has not yet read a standing alarm's records can ask about that flood once more.
 

@@ -12,4 +12,4 @@ A restore did not have the bug: a process that learns of a revocation adds its o
 
 **Cost.** Up to three more heads for each chain that is being written, in a revision that is kept for good. No format changes.
 
-**Test.** `TestARevokedSensorsRowsOutliveTheLastBatchThatItsRevocationNames`.
+**Test.** `TestARevokedSensorsRowsOutliveTheLastBatchThatItsRevocationNames`, and `TestARevokedSensorsRowsInABackupReachAnEmptyProcess` for a restore.

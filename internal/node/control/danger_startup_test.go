@@ -1,9 +1,12 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -40,21 +43,27 @@ func (b *bench) crawl() {
 }
 
 func TestAPresentFloodDoesNotWaitForTheBacklogAfterAStart(t *testing.T) {
-	t.Parallel()
-	b := running(t, oneReplica)
-	b.killControls()
-	b.run(20 * time.Minute)
-	b.crawl()
-	b.restartControls()
-	b.flooding(90 * time.Second)
-	if b.control(0).Ready() {
-		t.Fatal("the backlog has been read")
-	}
-	b.requireDangerAcknowledged("during the backlog", false)
-
-	b.heal()
-	b.flooding(2 * time.Minute)
-	if b.requireDangerAcknowledged("after the backlog", false); !b.control(0).Ready() {
-		t.Error("it has not caught up")
+	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			t.Parallel()
+			b := running(t, oneReplica)
+			b.killControls()
+			b.run(20 * time.Minute)
+			b.crawl()
+			b.work = nil
+			s := b.startSkewed(0, b.afterPowerCut(center(0)), skew)
+			expect := func(ready bool) {
+				t.Helper()
+				dangers := slices.DeleteFunc(s.Episodes(), func(e alarm.Episode) bool { return e.Kind != api.Danger })
+				if s.Ready() != ready || len(dangers) != 1 || !dangers[0].Open() {
+					t.Fatalf("ready is %v, with the dangers %+v", s.Ready(), dangers)
+				}
+			}
+			b.flooding(90 * time.Second)
+			expect(false)
+			b.tamper = nil
+			b.flooding(2 * time.Minute)
+			expect(true)
+		})
 	}
 }

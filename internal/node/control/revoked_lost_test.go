@@ -44,3 +44,29 @@ func TestARevokedSensorsRowsOutliveTheLastBatchThatItsRevocationNames(t *testing
 		t.Errorf("the proof has %+v", a.Readings)
 	}
 }
+
+// The order is from after the backup, so all that it names has been lost.
+func TestARevokedSensorsRowsInABackupReachAnEmptyProcess(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	r := lost.skip(21)
+	lost.hear(2, r)
+	lost.run(lost.plan.Lag)
+	q := lost.above80(2)
+	q.To = lost.plan.TimeOf(r.Slot)
+	backup := lost.saved()
+	lost.run(30 * time.Second)
+	if err := lost.revoke(21); err != nil {
+		t.Fatal(err)
+	}
+	revisions := lost.control(0).Revisions.State().Signed()
+
+	b := lost.beginEra(lost.plan, true)
+	if err := b.era.Adopt(revisions...); err != nil {
+		t.Fatal(err)
+	}
+	b.restoreBut(message.Addr{}, backup)
+	b.run(2 * time.Minute)
+	b.expect(b.askAt(1, q), api.Complete, 1, 0)
+	b.expect(b.fromStorageAlone(q), api.Complete, 1, 0)
+}

@@ -128,17 +128,23 @@ func (su *startup) reading(sub *subregion) bool {
 
 // judges reports whether a subregion's readings are held against the danger rules. A flood cannot wait until a slow start has
 // caught up. But the past of a subregion that is still being read can, since its alarms may be among what is unread.
-// A wrong clock's date moves through the backlog, and would take each old flood for a present one.
 func (su *startup) judges(sub *subregion) (judges, presentOnly bool) {
 	switch verdict := su.clock.Verdict(); {
 	case su.ready.Load():
 		return true, false
-	case su.clock.Steady().Sub(su.began) <= stragglerWait || verdict.Wrong():
+	case su.clock.Steady().Sub(su.began) <= stragglerWait || verdict.Wrong() && su.dateLags():
 		return false, false
 	case verdict == clock.Unchecked: // nothing is then audited, so the process may never count as caught up
 		return true, false
 	}
 	return true, su.reading(sub)
+}
+
+// dateLags reports whether a wrong clock's date has yet to reach the other clocks. Until a fresh report
+// comes it moves through the backlog, and would take each old flood for a present one.
+func (su *startup) dateLags() bool {
+	others := su.clock.WallAt(su.clock.Now()).Add(-su.clock.Offset())
+	return others.Sub(su.clock.Date()) > su.plan.Period+su.plan.Lag
 }
 
 // witnessComing reports whether a fresh report is all that some subregion's answers lack, and one is still to be expected.
