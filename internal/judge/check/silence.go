@@ -97,7 +97,17 @@ func (h *history) crowdedOut(a *api.Alarm, s int) bool {
 			taken, unheard = taken+1, unheard+count(!before(r.witnessed[0], from+2*h.period))
 		}
 	}
-	return strings.Contains(a.Reason, "storage node is out") && (out(true) || out(false) && 4*unheard >= taken)
+	return strings.Contains(a.Reason, "storage node is out") && (out(true) || (out(false) || h.outThroughout(s, interval{a.Raised - 2*h.period, a.Raised})) && 4*unheard >= taken)
+}
+
+// outThroughout reports whether a node was out in every second of a time, though for one fault after another.
+func (h *history) outThroughout(s int, during interval) bool {
+	for at := during.to; at >= during.from; at -= second {
+		if !h.subregions[s].nodeFault(interval{at, at}, (*fault).disables) {
+			return false
+		}
+	}
+	return true
 }
 
 // realStop checks, once, that an alarm which says that sensors have stopped does not mean ones that merely could not get through.

@@ -32,3 +32,27 @@ faults:
 		t.Fatal(outcome, err)
 	}
 }
+
+// The detour at the end of a thin levee loses two thirds of the reports, though its load is low. One fault follows another at the node.
+func TestASilenceBehindALossyDetourSaysThatTheNodeIsOut(t *testing.T) {
+	t.Parallel()
+	o := tried(t, `seed: 9802745
+layout: {subregions: 4, sensors: 45, length: 300, spares: 2}
+mobility: {min_speed: 0.5, max_speed: 1.5, roam: 90}
+radio: {loss: 0.15, fringe: 0.28, report_loss: 0.12, flood_loss: 0}
+values: {boils: [{km: 0.45, at: 56.959s, for: 1m}]}
+protocol: {witnesses: 4, encoding: exception, retention: 3m}
+deployment: {replicas: 1}
+attackers: [{kind: drop-before-ack, share: 1, subregions: 0, at: 31.016s, for: 3m10.95s}]
+faults:
+- {what: cut, who: storage 3, at: 52.645s, for: 3m50.425s}
+- {what: rollback, who: storage 3, at: 56.095s, for: 1m19.137s, age: 35.542s}
+- {what: rollback, who: storage 3, at: 2m16.086s, for: 14.539s, age: 2.294s}
+- {what: corrupt, who: storage 3, at: 4m7.565s, for: 52.435s}
+- {what: pause, who: storage 1, at: 56.453s, for: 1m54.912s}
+- {what: wipe, who: storage 0, at: 4m30.464s, for: 1s}
+queries: {rate: 0.5, example: 0.4, watch: 0.5, census: 0.5, odd: 0.2, max_window: 9m}`)
+	if len(o.Violations) > 0 {
+		t.Error(o)
+	}
+}

@@ -83,7 +83,7 @@ func (w *watcher) watchSilence(sub *subregion) {
 		}
 	}
 	f := alarm.SilenceFinding(w.plan, sub.index, count, stopped, w.stayedClear(sub))
-	if stopped == 0 && w.crowdedOut(sub) {
+	if stopped == 0 && (w.crowdedOut(sub) || sub.holders[0].node.down && !path.ownClear) {
 		f = alarm.CrowdedOutFinding(sub.index, count)
 	}
 	f.KM = lastHeardAt(state.lost)
