@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -79,20 +80,18 @@ func trustIn(ca string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", api.TrustProtocol(ca)}}, nil
 }
 
-// pinnedName returns a name of the server's own certificate, if that stands in for a CA and does not name the address, or else "".
+// pinnedName returns a name of the certificate that a server has shown for another, if that very certificate is trusted, or else "".
 // A network on one machine is called at localhost, whichever name its owner's certificate is for.
-func pinnedName(ca, address string) string {
-	block, _ := pem.Decode([]byte(ca))
-	if block == nil {
-		return ""
-	}
-	own, err := x509.ParseCertificate(block.Bytes)
-	switch host, _, _ := net.SplitHostPort(address); {
-	case err != nil || own.VerifyHostname(host) == nil:
-	case len(own.DNSNames) > 0:
-		return strings.Replace(own.DNSNames[0], "*", "levee", 1)
-	case len(own.IPAddresses) > 0:
-		return own.IPAddresses[0].String()
+func pinnedName(ca string, refusal error) string {
+	other, found := errors.AsType[x509.HostnameError](refusal)
+	for block, rest := pem.Decode([]byte(ca)); found && block != nil; block, rest = pem.Decode(rest) {
+		switch shown := other.Certificate; {
+		case !bytes.Equal(block.Bytes, shown.Raw):
+		case len(shown.DNSNames) > 0:
+			return strings.Replace(shown.DNSNames[0], "*", "levee", 1)
+		case len(shown.IPAddresses) > 0:
+			return shown.IPAddresses[0].String()
+		}
 	}
 	return ""
 }
@@ -212,9 +211,13 @@ func (a *access) closeIdle() {
 func (a *access) dialer(base *tls.Config, ca string) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, first string) (net.Conn, error) {
 		checked, address := base.Clone(), cmp.Or(a.seats[first].address, first)
-		checked.ServerName = pinnedName(ca, address)
 		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
-		return (&tls.Dialer{Config: checked}).DialContext(ctx, network, address)
+		conn, err := (&tls.Dialer{Config: checked}).DialContext(ctx, network, address)
+		if name := pinnedName(ca, err); name != "" {
+			checked.ServerName = name
+			return (&tls.Dialer{Config: checked}).DialContext(ctx, network, address)
+		}
+		return conn, err
 	}
 }
 

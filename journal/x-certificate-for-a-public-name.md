@@ -4,8 +4,10 @@
 
 **Cause.** Processes and commands call each other at `localhost`, and held the certificate against that name.
 
-**Fix.** `cluster.json` has that very certificate in place of a CA. A client that trusts such a one checks the server under the certificate's own name, if it does not name the address.
+**Fix.** `cluster.json` has that very certificate in place of a CA. If a server shows a certificate that the client trusts by itself, but for another name, the client calls again under that name.
 
-**Cost.** None.
+**What failed.** My first version took the name from the first trusted certificate, for every server. A model tester of the fix showed that a client with two then lost its second server, and that a renewal could cut the shards apart again.
+
+**Cost.** A second handshake for each such connection.
 
 **Test.** `TestShardsOnOneMachineReachEachOtherUnderACertificateForItsPublicName`, on real processes.

@@ -92,4 +92,11 @@ func TestShardsOnOneMachineReachEachOtherUnderACertificateForItsPublicName(t *te
 	if err != nil || r.seesTwin(0, string(other)) {
 		t.Errorf("a client that trusts another certificate for that name takes this one (%v)", err)
 	}
+
+	issueCertificateFor(t, "old.example", certFile+"3", keyFile+"3")
+	if old, err := os.ReadFile(certFile + "3"); err != nil {
+		t.Fatal(err)
+	} else {
+		eventually(t, "a client that trusts another certificate first", func() bool { return r.seesTwin(0, string(old)+"\n"+r.info().CA) })
+	}
 }
