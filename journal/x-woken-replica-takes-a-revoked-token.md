@@ -6,9 +6,15 @@ The model that ran the check of the promises then had `/metrics` and `/v1/settin
 
 **Cause.** After a pause, a request waited only for the clock to be vouched for. The revisions mostly came first, but need not. Requests that need no clock did not wait at all.
 
-**Fix.** A process that finds that it has not been running for half a second asks the other control processes for their revisions before it takes a client's token. Unless all of them answer, it asks a storage node too: a model tester of the fix woke two together, which at first vouched for each other. A list's token is also checked again after its last wait.
-One that starts takes no client's token until it has been told the revisions, or has given up waiting for them.
+**Fix.** A process that finds that it has not been running for half a second asks for revisions before it takes a client's token. Every other control process must answer, or a storage node. If none does within a deadline it answers queries, but for 16 s gives nothing that only an operator may read.
+A list's token is checked again after its last wait. A process that starts takes no client's token until it has been told the revisions, or has given up waiting for them.
 
-**Cost.** The first requests after a stall wait for one exchange, and for up to one deadline if some process does not answer. `/metrics` gives 503 for the first moments of a process, and until it is ready if it reaches nobody.
+**What failed.** A model tester of the fix found three holes in it, on real processes.
 
-**Tests.** `TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken`, `TestProcessesThatWakeTogetherAskStorageBeforeTheyTakeAToken`, `TestAProcessThatIsStartingGivesAnOperatorNoSecrets`.
+- Any one control process was enough, so two that woke together vouched for each other. My first mend polled the links, on which a control process answers too.
+- The one wait ended before storage had called again over a satellite, and the token got a backup.
+- That wait could outlast the 2 s in which a request counts as having lain in a socket, so a retirement that its sender had given up was carried out. That is now noted as the request is read.
+
+**Cost.** The first requests after a stall wait for one exchange, and for up to one deadline if some process does not answer. `/metrics` gives 503 for the first moments of a process, and for 16 s if it reaches nobody.
+
+**Tests.** `TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken`, `TestProcessesThatWakeTogetherGiveNoSecretUntilStorageHasAnswered`, `TestAnActionThatMetAStallIsRefusedHoweverLongItsTokenIsChecked`, `TestAProcessThatIsStartingGivesAnOperatorNoSecrets`.

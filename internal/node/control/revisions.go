@@ -101,7 +101,7 @@ func (n *Node) KnowsRevisions() bool {
 	return n.ToldRevisions() && n.Ready() && !n.MayBeBehind() && !misled
 }
 
-// Poll returns a test of whether a storage node has been asked since now, and had no
+// Poll returns a test of whether another process has been asked since now, and had no
 // revision that this process lacks. The test also does the asking.
 func (n *Node) Poll(now roster.Time) (answered func(now roster.Time) bool) {
 	n.lock(now)
@@ -111,5 +111,17 @@ func (n *Node) Poll(now roster.Time) (answered func(now roster.Time) bool) {
 		n.lock(now)
 		defer n.mu.Unlock()
 		return n.gossip.LevelSince(n.clock.Steady(), since) && n.gossip.Current()
+	}
+}
+
+// PollStorage is Poll, for which no control process will do.
+func (n *Node) PollStorage(now roster.Time) (answered func(now roster.Time) bool) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	since := n.clock.Steady()
+	return func(now roster.Time) bool {
+		n.lock(now)
+		defer n.mu.Unlock()
+		return n.gossip.LevelWithStorage(n.clock.Steady(), since)
 	}
 }

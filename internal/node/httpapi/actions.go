@@ -103,7 +103,6 @@ func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, er
 		return 0, err
 	}
 	taken, began := s.Now(), time.Now()
-	c.revisedBefore = s.Node.Revisions.State()
 	if err := s.refuseStale(c); err != nil {
 		return 0, err
 	}

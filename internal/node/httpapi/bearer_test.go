@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -257,11 +256,9 @@ func TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken(t *testing.T) {
 }
 
 // The processes that took the revocation have died, and the one that answers has not heard of it either.
-func TestProcessesThatWakeTogetherAskStorageBeforeTheyTakeAToken(t *testing.T) {
+func TestProcessesThatWakeTogetherGiveNoSecretUntilStorageHasAnswered(t *testing.T) {
 	t.Parallel()
-	var w *world
-	wake := sync.OnceFunc(func() { w.keepRunning() })
-	w = newWorld(t, 0, func(o *Options) { o.Wake = func() {} })
+	w := newWorld(t, 0)
 	run := func(lasts time.Duration) {
 		for began := w.now(); w.now().Sub(began) < lasts; {
 			w.step(100 * time.Millisecond)
@@ -277,18 +274,26 @@ func TestProcessesThatWakeTogetherAskStorageBeforeTheyTakeAToken(t *testing.T) {
 		w.cut[c].Store(true)
 		w.kill(c)
 	}
+	for s := range w.dead {
+		w.dead[s].Store(true) // they have yet to call again
+	}
 	w.cut[1].Store(false)
-	woken := w.servers[1]
-	woken.stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
-	// The network stands still until a storage node is asked.
-	woken.Now = func() roster.Time {
-		wake()
-		return w.now()
+	w.cut[3].Store(false)
+	w.servers[1].stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
+	w.keepRunning()
+	secret := func(token string) int {
+		reply, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/webhook/secret", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		w.servers[1].ServeHTTP(reply, request)
+		return reply.Code
 	}
-	reply := httptest.NewRecorder()
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/webhook/secret", nil)
-	request.Header.Set("Authorization", "Bearer stolen")
-	if woken.ServeHTTP(reply, request); reply.Code != http.StatusUnauthorized {
-		t.Errorf("got %d", reply.Code)
+	if status := secret("stolen"); status != http.StatusServiceUnavailable {
+		t.Fatalf("before storage has called, it gives %d", status)
 	}
+	for s := range w.dead {
+		w.dead[s].Store(false)
+	}
+	w.eventually("it refuses the token", func() bool { return secret("stolen") == http.StatusUnauthorized })
+	w.grantAt(1, "dana", "her-secret")
+	w.eventually("it takes a good one", func() bool { return secret("her-secret") == http.StatusOK })
 }

@@ -33,8 +33,9 @@ type call struct {
 	permit *admit.Permit
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
-	// revisedBefore is what the process knew when a change was asked for.
+	// revisedBefore is what the process knew when the request was read, and metStall is set if it had just been stalled then.
 	revisedBefore *revision.State
+	metStall      bool
 	// status is zero until the response has begun.
 	status int
 	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.
@@ -129,7 +130,9 @@ func (s *Server) handler(r route) http.HandlerFunc {
 	observe := s.metrics.route(r.path)
 	return func(w http.ResponseWriter, req *http.Request) {
 		began := time.Now()
-		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(s.Node.Revisions.State(), tokenOf(req))}
+		state := s.Node.Revisions.State()
+		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(state, tokenOf(req)), revisedBefore: state}
+		c.metStall = s.stalls != nil && s.stalls.draining(began)
 		// A cached answer would keep its label after a node has died.
 		w.Header()["Cache-Control"] = noStore
 		w.Header()["X-Content-Type-Options"] = noSniff
@@ -162,7 +165,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return err
 	}
 	if r.needs > anyone && c.role > anyone {
-		if err := s.checkAfterAbsence(c); err != nil {
+		if err := s.checkAfterAbsence(c, r); err != nil {
 			return err
 		}
 	}

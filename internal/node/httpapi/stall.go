@@ -60,7 +60,7 @@ func (w *stallDetector) absent(now time.Time) uint64 {
 // the body, and does so only if it is still waiting.
 func (s *Server) refuseStale(c *call) error {
 	awaited := strings.EqualFold(c.Request.Header.Get("Expect"), "100-continue") && c.ContentLength != 0
-	if !awaited && s.stalls != nil && s.stalls.draining(time.Now()) {
+	if !awaited && (c.metStall || s.stalls != nil && s.stalls.draining(time.Now())) {
 		return problem(http.StatusServiceUnavailable, "control %d was stalled, and cannot tell how long this request waited: nothing was done, so send it again", s.Index)
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/proto/roster"
 )
 
 func TestAnActionGivenUpAtAStalledReplicaIsNotCarriedOut(t *testing.T) {
@@ -83,5 +84,24 @@ func TestAnActionThatAnotherShardHasGivenUpNeverReachesAStalledProcess(t *testin
 		}
 		shard.client.Close()
 		stalled.Close()
+	}
+}
+
+// Asking the others about the token can outlast the time in which requests count as having waited.
+func TestAnActionThatMetAStallIsRefusedHoweverLongItsTokenIsChecked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.grantAt(0, "dana", "her-secret")
+	s := w.servers[0]
+	s.stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
+	now := s.Now
+	s.Now = func() roster.Time {
+		s.stalls.mu.Lock()
+		defer s.stalls.mu.Unlock()
+		s.stalls.ran, s.stalls.resumed = time.Now().Add(time.Hour), time.Time{}
+		return now()
+	}
+	if resp, body := w.request("POST", "/v1/sensors/1/retire", "her-secret", "{}"); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("%s: %s", resp.Status, body)
 	}
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -26,11 +27,24 @@ func (g *Gossip) Canvassed(now, since steady.Time, controls []message.Addr) bool
 	if !awaited && (nodes == 0 || 2*level > nodes) {
 		return true
 	}
+	g.canvass(now, since, steady.Lapse)
+	return false
+}
+
+// LevelWithStorage is LevelSince for a node that has been away, as other control processes may have been too.
+func (g *Gossip) LevelWithStorage(now, since steady.Time) bool {
+	if slices.ContainsFunc(g.peers, func(c *contact) bool { return c.addr.Role == message.Storage && c.levelAt >= since }) {
+		return true
+	}
+	g.canvass(now, since, steady.Moment)
+	return false
+}
+
+func (g *Gossip) canvass(now, since steady.Time, again time.Duration) {
 	for _, c := range g.peers {
-		if c.levelAt < since && (c.canvassedAt < since || now.Sub(c.canvassedAt) >= steady.Lapse) {
+		if c.levelAt < since && (c.canvassedAt < since || now.Sub(c.canvassedAt) >= again) {
 			c.canvassedAt = now
 			g.send(now, c, &revision.Note{Ask: true, Poll: now})
 		}
 	}
-	return false
 }
