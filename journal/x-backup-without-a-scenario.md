@@ -4,7 +4,9 @@
 
 **Cause.** The backup checked the keys, the plan and the stores, and copied whatever other files were there.
 
-**Fix.** It first reads the scenario as the restore will, and fails with the cause.
+**Fix.** It first reads the scenario, and fails with the cause.
+
+**What failed.** At first that opened the logger files which the scenario names. A model tester of the fix moved one, and no backup could be made, though none holds those files.
 
 **Cost.** None.
 

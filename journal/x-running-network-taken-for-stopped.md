@@ -4,7 +4,7 @@
 
 **Cause.** Any failure to read that file meant that the network was stopped.
 
-**Fix.** Only a network of one machine can be taken for stopped, and only if its directory's lock is free once the change is on disk. The authority of several machines writes its `cluster.json` again if that cannot be read.
+**Fix.** Only a network of one machine can be taken for stopped, and only if its directory's lock is free once the change is on disk. A model tester of the fix rotated from a copy, whose lock is always free. So the lock has the path that the network last ran in, and a directory elsewhere counts only if that is gone. The authority of several machines writes its `cluster.json` again if that cannot be read.
 
 **Cost.** A rotation during a start exits with 1, and needs `levee revisions publish`.
 

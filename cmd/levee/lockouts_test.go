@@ -75,4 +75,10 @@ func TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped(t *testing.T) {
 		t.Fatal(err)
 	}
 	levee(t, 0, "revisions", "publish", "--dir", r.dir)
+
+	copied := filepath.Join(t.TempDir(), "copy")
+	if err := os.CopyFS(copied, os.DirFS(r.dir)); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 1, "tokens", "rotate", "operator", "--dir", copied)
 }

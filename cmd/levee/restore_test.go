@@ -193,6 +193,14 @@ func TestNoBackupIsMadeThatCouldNotBeRestored(t *testing.T) {
 		t.Errorf("it said %s", out)
 	}
 	levee(t, 0, "restore", backUp(t, r.secondAuthority()), "--dir", t.TempDir())
+
+	// No backup has a file that is replayed, so none depends on it.
+	text, err := os.ReadFile(small)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.writeFile(filepath.Join(authority, "scenario.yaml"), append(text, "radio: {trace: moved.k7}\n"...))
+	backUp(t, authority)
 }
 
 func TestASurvivorWhoseNodeHasBeenRekeyedAgainJoinsWithItsNewShare(t *testing.T) {

@@ -32,7 +32,7 @@ Exit status: 0 whole, 3 saved but perhaps not whole, 1 error, 2 usage.`,
 		if err != nil {
 			return err
 		}
-		if _, err := cluster.ReadField(d); err != nil {
+		if err := cluster.CheckScenario(d); err != nil {
 			return fmt.Errorf("a backup of %s could not be restored: %w\nPut that file back from a control machine or an earlier backup", dir, err)
 		}
 		// Revisions made through the API, such as new tokens, are not in the directory until it learns them.

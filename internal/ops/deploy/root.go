@@ -84,11 +84,27 @@ func (d *Directory) inBackup() bool {
 
 // Stopped reports whether the network is not running, and will read this directory's revisions when it starts.
 func (r *Root) Stopped() bool {
-	if r.Spread() {
-		return false
+	if last, _ := os.ReadFile(r.File(lockFile)); r.Spread() || len(last) > 0 && !sameFolder(string(last), r.Path) {
+		return false // a copy's lock says nothing of the network
 	}
 	held, err := Lock(r.Path)
 	return err == nil && held.Close() == nil
+}
+
+// NoteRunsHere writes the directory's own path in its lock, which the caller holds, so that a copy can tell that it is one.
+func (d *Directory) NoteRunsHere() error {
+	path, err := filepath.Abs(d.Path)
+	if last, _ := os.ReadFile(d.File(lockFile)); err != nil || string(last) == path {
+		return err
+	}
+	return os.WriteFile(d.File(lockFile), []byte(path), 0o600)
+}
+
+// sameFolder is also true if the first is gone, as after a move.
+func sameFolder(first, second string) bool {
+	a, err := os.Stat(first)
+	b, _ := os.Stat(second)
+	return errors.Is(err, os.ErrNotExist) || err == nil && os.SameFile(a, b)
 }
 
 // Close lets the next command in.

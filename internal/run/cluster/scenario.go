@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"example.com/levee/internal/ops/deploy"
@@ -37,6 +38,15 @@ func ReadScenario(d *deploy.Directory) (*scenario.Scenario, error) {
 		err = fmt.Errorf("%s has other sensors than %s: restore it from a backup", d.File(deploy.ScenarioFile), deploy.ManifestFile)
 	}
 	return sc, err
+}
+
+// CheckScenario fails if a directory's own scenario is missing or damaged. It opens no file that the scenario names.
+func CheckScenario(d *deploy.Directory) error {
+	text, err := os.ReadFile(d.File(deploy.ScenarioFile))
+	if err == nil {
+		_, err = scenario.Parse(d.File(deploy.ScenarioFile), text)
+	}
+	return err
 }
 
 // ReadField is the deploy.FieldReader of a cluster.

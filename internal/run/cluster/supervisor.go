@@ -234,6 +234,9 @@ func (c *Cluster) openDirectory() (err error) {
 		return err
 	}
 	c.dir.Store(dir)
+	if err := dir.NoteRunsHere(); err != nil {
+		c.notify("a copy of this directory will not know that it is one: %v", err) // the disk may be full
+	}
 	c.scenario, err = ReadScenario(dir)
 	if err != nil {
 		return err
