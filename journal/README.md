@@ -258,6 +258,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A danger closed between two slots of its drowned sensor](x-short-window-closes-a-danger.md) | Fixed |
 | [Nodes that had just been cut off raised a silence alarm](x-silence-after-the-last-reply.md) | Fixed |
 | [A node that was only cut off raised a silence alarm with nobody dead](x-silence-behind-a-cut-off-node.md) | Fixed |
+| [A silence behind a dead node did not say that the node was out](x-silence-behind-a-lossy-detour.md) | Fixed |
 | [Sensors that drowned beside a dead node raised no alarm until its repair](x-silence-beside-a-lasting-outage.md) | Fixed |
 | [After a slow boot, a primary never took its readings from a neighbour's log](x-slow-boot-adopts-nothing.md) | Fixed |
 | [A long query across a shard's border was 100 times slower, and starved live watches](x-slow-query-across-a-border.md) | Fixed |
