@@ -24,3 +24,5 @@ Alarms, audits and the detector wait for as long as before, since they would oth
 The last four miss that guard. With 30 sensors or fewer, few parts were `complete` to begin with. None of those three raised a `node-down` alarm, and their first battery lasts up to 1% less.
 
 **Tests.** `TestARadioCutShowsIn3SecondsAmongEightNeighbours`, `TestARadioCutShowsIn3SecondsInASparseNetwork`, `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted`. Two tests of the limit have moved with it, and `TestSensorsBehindAFullPathAreOnlyUnheard` was [replaced](replaced-tests.md).
+
+**Backups.** A model tester of the fix found that a lull also made `levee backup` exit with 3: in 11 of 12 runs with 40 subregions of 14 sensors. A node that hears no sensor has still shown its whole log, so a backup passes over a lull. `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted` shows that too.

@@ -16,7 +16,7 @@ import (
 // ledger may lack something that storage had confirmed when it began.
 func (t *PendingQuery) Unsure() (subregions []int) {
 	for i, s := range t.query.Subregions {
-		if f := t.parts[i].Facts; f.Storage != availability.Available || f.UnreadFrom < f.UnreadUntil {
+		if f := t.parts[i].Facts; f.Storage != availability.Available && !slices.Contains(t.lulls, s) || f.UnreadFrom < f.UnreadUntil {
 			subregions = append(subregions, s)
 		}
 	}

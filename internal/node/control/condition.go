@@ -119,12 +119,14 @@ func (a *assessor) settle(sub *subregion) {
 		return
 	}
 	standing := ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.doubts(sub)}
-	released := 0
+	released, lull := 0, standing.Facts.Storage == availability.RadioCut && a.condition(sub) == availability.Available
 	for _, w := range sub.waiting {
 		if w.query.round > served {
 			break
 		}
-		released++
+		if released++; lull {
+			w.query.lulls = append(w.query.lulls, sub.index)
+		}
 		w.query.parts[w.part] = standing
 		w.query.parts[w.part].Facts.Audited = a.auditedFor(&w.query.query, standing.Facts.Audited)
 		// After a start the date is late until the clock has been checked, but the query's watermark is not.

@@ -24,6 +24,8 @@ type PendingQuery struct {
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
 	// is called.
 	parts []ledger.Standing
+	// lulls has those of the subregions that are unavailable only for a lull of their radio.
+	lulls []int
 	// awaiting counts the subregions not yet released, and one more until Begin ends. ready is
 	// called once, when it reaches 0.
 	awaiting int
