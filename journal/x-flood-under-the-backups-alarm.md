@@ -6,8 +6,11 @@
 
 **Fix.** When a backup's store is first opened, each standing danger lapses, so it asks again if it is met. The webhook's record of what it has told names the era, so every open alarm is told again, under ids of that restore.
 
+**A hole in that.** A storage node that survived brought the lost network's later records, which came after the lapse and undid it. A model tester of the fixes found it, on real processes.
+So a danger that is met after a restore now asks unless someone has been asked about one like it since, whatever records come and whenever. A backlog is held to the same.
+
 **Cost.** After a restore the receiver hears `opened` for each alarm of the backup, also one that then closes at once. In a network that 0.3.0 restored, it does so once at the upgrade.
 
 **What stays.** An alarm that the lost network opened after the backup is on no disk, so nothing can close it at the receiver. That is [the known issue](a14-webhook-after-withdrawal.md) of an alarm that was lost with its disk.
 
-**Tests.** `TestADangerThatABackupHadAcknowledgedAsksAgainOnce` and `TestEachRestoreOfABackupTellsTheReceiverWhatIsOpen`.
+**Tests.** `TestADangerThatABackupHadAcknowledgedAsksAgainOnce`, `TestASurvivorsAcknowledgementCoversNoFloodAfterTheRestore` and `TestEachRestoreOfABackupTellsTheReceiverWhatIsOpen`.

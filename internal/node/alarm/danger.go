@@ -55,11 +55,29 @@ func DangerExtent(level api.Level, peak *api.Peak) Extent {
 // graverDanger reports whether a finding calls for the operator's attention again. One flood
 // meets one rule after another, and that alone is no news. Nor is a peak that is a quarter
 // higher: the highest of ever more readings creeps up that far by chance.
-func (e *Episode) graverDanger(f Finding) bool {
+func (e *Episode) graverDanger(f Finding, like *api.Peak) bool {
 	if len(e.Standing) == 0 {
 		return true
 	}
-	return f.Level > e.DangerLevel() || MarkedlyHigher(f.Size, e.lastAsk().Size)
+	return f.Level > e.DangerLevel() || MarkedlyHigher(f.Size, e.lastAskLike(like).Size)
+}
+
+// lastAskLike returns the latest ask about the measure and direction of a peak, or else the latest of all.
+func (e *Episode) lastAskLike(like *api.Peak) Ask {
+	for i := len(e.Events) - 1; i >= 0; i-- {
+		if ev := &e.Events[i]; ev.shows(0, like) && slices.Contains(e.Asks, ev.ask()) {
+			return ev.ask()
+		}
+	}
+	return e.lastAsk()
+}
+
+// peak returns that of a danger's Raise, or nil.
+func (ev *Event) peak() *api.Peak {
+	if ev.Measure == nil {
+		return nil
+	}
+	return ev.Measure.Peak
 }
 
 // MarkedlyHigher reports whether a danger's size has grown enough to ask for attention again.

@@ -204,11 +204,11 @@ func (e *Episode) standing(cause string) int {
 	return slices.IndexFunc(e.Standing, func(f Finding) bool { return f.Cause == cause })
 }
 
-// outgrownBy reports whether a finding would ask for attention again.
-func (e *Episode) outgrownBy(f Finding) bool {
+// outgrownBy reports whether a finding would ask for attention again. Only a danger has a peak.
+func (e *Episode) outgrownBy(f Finding, peak *api.Peak) bool {
 	switch {
 	case f.Kind == api.Danger:
-		return e.graverDanger(f)
+		return e.graverDanger(f, peak)
 	case len(e.Asks) == 0:
 		return true
 	case f.Sequel:
@@ -229,7 +229,7 @@ func (e *Episode) lastSaid(cause string) Finding {
 }
 
 func (e *Episode) raise(ev *Event) {
-	finding, asks := ev.Finding, e.outgrownBy(ev.Finding) || ev.Round > 0 && !e.hasTold(ev)
+	finding, asks := ev.Finding, e.outgrownBy(ev.Finding, ev.peak()) || ev.Round > 0 && !e.hasTold(ev)
 	if i := e.standing(ev.Cause); i >= 0 {
 		if !asks && ev.Kind != api.Danger {
 			finding.Extent = ev.least(e.Standing[i].Extent)

@@ -63,9 +63,10 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		probes: &n.probes, dangerMonitor: &n.dangerMonitor, startup: &n.startup, office: &n.office, assessor: &n.assessor,
 		vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}, peers: &n.peers}
 	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{}, lapsing: map[standingRule]calm{},
-		quiet: map[standingRule]alarm.Span{}, seenTo: map[standingRule]roster.Time{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
+		quiet: map[standingRule]alarm.Span{}, awake: map[int]bool{}, seenTo: map[standingRule]roster.Time{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
 		rules:    rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}},
 		readFrom: n.history.readFrom,
+		restored: func() roster.Time { return restoredAt(n.reader.auditor.public) },
 		logOf:    func(s int) *alarm.Log { return n.layout.subregion(s).alarms },
 		record:   func(s int, e *alarm.Event) { n.office.record(n.layout.subregion(s), record{Event: e}, nil) }}
 	n.office = office{plan: plan, disk: n.Disk, peers: &n.peers, replicator: &n.replicator, log: n.Log, signer: signer, clock: &n.clock,

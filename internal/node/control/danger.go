@@ -38,13 +38,17 @@ type dangerMonitor struct {
 	record func(s int, e *alarm.Event)
 	// readFrom is history.readFrom.
 	readFrom func(s int) roster.Period
+	// restored is restoredAt.
+	restored func() roster.Time
 
 	// calmSince is when each standing rule began to look ceased, since it was last raised.
 	calmSince map[standingRule]calm
 	// lapsing is the same by the readings that are known, whatever the silent slots may hide.
 	lapsing map[standingRule]calm
 	// quiet is when each looked so, however few readings were known.
-	quiet      map[standingRule]alarm.Span
+	quiet map[standingRule]alarm.Span
+	// awake says that a subregion's last look was, so that quiet has missed nothing.
+	awake      map[int]bool
 	recessions map[class]recession
 	// seenTo is the latest reading up to which followsUnseen has nothing more to find.
 	seenTo map[standingRule]roster.Time
@@ -109,6 +113,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	if !l.presentOnly {
 		o.handOverChanged(l, rules)
 	}
+	o.recallQuiet(l, rules)
 	for _, r := range rules {
 		every := min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat)
 		if (turn+l.subregion)%max(1, every) == 0 {
@@ -221,8 +226,13 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 		}
 		o.watchRecession(l, r, open)
 	}
+	// A rule that stands can grow without being met.
+	var grown *growth
+	if !met && l.clear && !l.checking && last.Level == levelOf(r) {
+		grown = o.growthOf(l, r, open)
+	}
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
-	if hold, news := o.holdOf(l, r, open, silent); (met || l.clear) && (news || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
+	if hold, news := o.holdOf(l, r, open, silent); (met || l.clear) && (news || grown != nil || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
 		f, _ := o.finding(l, r)
 		if !met {
 			f.KM = last.KM
@@ -230,6 +240,9 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 		f.Reason += silenceText(silent, met, hold)
 		ev := o.raising(l, r, f, hold)
 		ev.Measure.Unmet = !met
+		if grown != nil {
+			grown.ask(ev, r, open)
+		}
 		o.record(l.subregion, ev)
 	}
 }
@@ -293,7 +306,7 @@ func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Epi
 	last, level := open.LastRaise(r.Name), levelOf(r)
 	if last.Level != level {
 		old := o.changedFrom(l, last, r)
-		return old != nil && (last.Level > level || levelOf(old) < level && passed(r, open.Events))
+		return old != nil && (last.Level > level || levelOf(old) < level && o.reached(l, r, open))
 	}
 	// A record that is dated ahead holds nothing back.
 	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()
@@ -333,7 +346,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 				ev.Reason, places = ev.Reason+newAt(spread), append(places, spread)
 			}
 		} else if g := o.growthOf(l, r, open); g != nil {
-			ev.Round, ev.Reason, ev.Measure.Leaders = open.NextRound(), ev.Reason+g.text(r), g.leaders
+			g.ask(ev, r, open)
 		}
 	}
 	if len(places) > 1 {

@@ -75,7 +75,7 @@ func rulesLike(e *edition, s int, r *danger.Rule) []*danger.Rule {
 // is showing one like it, that takes readings which meet the rule by themselves in another place, which is spread.
 func (o *dangerMonitor) newsOf(l evaluation, r *danger.Rule, open *alarm.Episode) (news bool, spread api.KMRange) {
 	s, shown := l.subregion, open.Showing(levelOf(r), likeOf(r))
-	if len(shown) == 0 || o.returnsUnseen(l, r, open) || o.followsUnseen(l, r) {
+	if len(shown) == 0 || o.returnsUnseen(l, r, open) || o.followsUnseen(l, r) || o.followsRestore(s, r, l.present) {
 		return true, api.KMRange{}
 	}
 	away := o.read(s, r, r.Window(), l.present)
@@ -93,14 +93,42 @@ func (o *dangerMonitor) newsOf(l evaluation, r *danger.Rule, open *alarm.Episode
 
 // watchQuiet notes for how long nothing that is known has come near to a standing rule, however little that is. A long quiet is kept until the rule is met.
 func (o *dangerMonitor) watchQuiet(l evaluation, r *danger.Rule, met bool) {
-	key := standingRule{l.subregion, r.Name}
+	if met || !l.awake {
+		delete(o.quiet, standingRule{l.subregion, r.Name})
+	} else {
+		o.noteQuiet(l.subregion, r, l.present, false)
+	}
+}
+
+// noteQuiet takes in the window that ends at a given time.
+func (o *dangerMonitor) noteQuiet(s int, r *danger.Rule, end roster.Time, met bool) {
+	key := standingRule{s, r.Name}
 	switch quiet := o.quiet[key]; {
-	case met || !l.awake:
-		delete(o.quiet, key)
-	case r.Rise != nil || !r.HalfMet(o.read(l.subregion, r, r.Window(), l.present)):
-		o.quiet[key] = alarm.Span{From: cmp.Or(quiet.From, l.present), To: l.present}
+	case !met && (r.Rise != nil || !r.HalfMet(o.read(s, r, r.Window(), end))):
+		o.quiet[key] = alarm.Span{From: cmp.Or(quiet.From, end), To: end}
 	case quiet.To.Sub(quiet.From) < quietFor:
 		delete(o.quiet, key)
+	}
+}
+
+// recallQuiet has a process that has started or been paused take from the ledger what watchQuiet would have noted since operators were last asked.
+func (o *dangerMonitor) recallQuiet(l evaluation, rules []*danger.Rule) {
+	s, log, was := l.subregion, o.logOf(l.subregion), o.awake[l.subregion]
+	if o.awake[s] = l.awake; was || !l.awake {
+		return
+	}
+	for _, r := range rules {
+		if log.Standing(api.Danger, r.Name) == nil {
+			continue
+		}
+		delete(o.quiet, standingRule{s, r.Name})
+		from := max(log.LastAskedAbout(levelOf(r), likeOf(r), l.present), l.present.Add(-min(unseenWithin, o.plan.Retention-r.Window())))
+		read, step := o.readFrom(s), max(r.Window()/8, time.Second)
+		for t := from.Add(step); t < l.present; t = t.Add(step) {
+			if o.plan.PeriodAt(t) >= read {
+				o.noteQuiet(s, r, t, o.met(s, r, o.read(s, r, r.Window(), t), t))
+			}
+		}
 	}
 }
 

@@ -78,6 +78,20 @@ func passed(r *danger.Rule, events []alarm.Event) bool {
 	return slices.ContainsFunc(events, func(ev alarm.Event) bool { return ev.Measure != nil && r.Passes(ev.Measure.Peak) })
 }
 
+// reached reports whether an episode has shown what a rule's limit asks for. No peak shows a rise, so that takes a rise rule that was met.
+func (o *dangerMonitor) reached(l evaluation, r *danger.Rule, e *alarm.Episode) bool {
+	if r.Rise == nil {
+		return passed(r, e.Events)
+	}
+	return slices.ContainsFunc(e.Events, func(ev alarm.Event) bool {
+		if ev.Step != alarm.Raise || ev.Measure == nil || ev.Measure.Unmet {
+			return false
+		}
+		met := o.judgedBy(l, &ev)
+		return met != nil && met.Kind == r.Kind && met.Rise != nil && max(*met.Rise, ev.Measure.Rise) >= *r.Rise
+	})
+}
+
 // handOverChanged looks at each standing name whose rule has changed since it was raised. Any other rule for the old measure may be the old
 // one renamed. If that is undecided it stands as well, unmet, until it ends as any other does. Without that the name's new rule would lower or end the danger.
 func (o *dangerMonitor) handOverChanged(l evaluation, rules []*danger.Rule) {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -298,5 +299,32 @@ func TestAnAlarmThatAnOperatorClearedStaysClosedWhenRulesTurnOutVoid(t *testing.
 	void()
 	if e.pass(2); e.level() != 0 {
 		t.Errorf("it is back at level %d", e.level())
+	}
+}
+
+func TestAnEditGivesADangerTheLevelOnlyOfARiseThatItHasShown(t *testing.T) {
+	rise := func(level api.Level, by float64) api.Rule {
+		return api.Rule{Name: "a", Threshold: api.Threshold{Level: level, Rise: &by, Count: 10, Over: api.Duration(time.Minute)}}
+	}
+	all := func(value float64) kPa { return kPa{21: value, 23: value, 25: value, 27: value, 29: value} }
+	for name, tc := range map[string]struct {
+		before, after api.Rule
+		gain          float64
+		level         int
+	}{
+		"a steady pressure": {metWarning.rule("a"), rise(api.LevelAction, 20), 0, 1},
+		"a slower rise":     {rise(api.LevelWarning, 5), rise(api.LevelAction, 50), 2, 1},
+		"the same rise":     {rise(api.LevelWarning, 5), rise(api.LevelAction, 5), 2, 2},
+	} {
+		e := &editing{rig: newRevisedRig(t, func(c *roster.Config) { c.Reach = 0 })}
+		e.setRules(tc.before)
+		for p := range 12 {
+			e.flows(1, all(100+tc.gain*float64(p)))
+		}
+		e.flows(2, all(0))
+		e.setRules(tc.after)
+		if e.flows(2, all(0)); e.level() != tc.level {
+			t.Errorf("%s: the level is %d", name, e.level())
+		}
 	}
 }

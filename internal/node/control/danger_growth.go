@@ -65,6 +65,11 @@ func (o *dangerMonitor) growthIn(l evaluation, r *danger.Rule, spell *danger.Spe
 	return nil
 }
 
+// ask has a Raise call for attention to the growth.
+func (g *growth) ask(ev *alarm.Event, r *danger.Rule, open *alarm.Episode) {
+	ev.Round, ev.Reason, ev.Measure.Leaders = open.NextRound(), ev.Reason+g.text(r), g.leaders
+}
+
 // text says what the peak does not. It takes nil for no growth.
 func (g *growth) text(r *danger.Rule) string {
 	if g == nil || g.rank == 0 {

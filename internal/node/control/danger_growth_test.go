@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"example.com/levee/api"
@@ -118,5 +119,34 @@ func TestWetSoilPutsNoPressureOutOfReach(t *testing.T) {
 	before := r.dangerAsks()
 	if r.flows(3, kPa{20: 99, 21: 130}); r.dangerAsks() != before+1 {
 		t.Errorf("from 83 to 130 kPa, it asks %d times", r.dangerAsks()-before)
+	}
+}
+
+func TestAnAskAboutAnotherMeasureMakesNoSteadyPressureAskAgain(t *testing.T) {
+	soaked, low := floodRule("soaked", api.LevelWarning), floodRule("low", api.LevelWarning)
+	soaked.Kind = "moisture"
+	low.Above, low.Below = nil, new(10.0)
+	for name, values := range map[string]kPa{"moisture": {21: 200, 20: 99}, "a low pressure": {21: 200, 23: 2}} {
+		r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{floodRule("high", api.LevelWarning), soaked, low} })
+		r.flows(3, kPa{21: 200})
+		if r.flows(20, values); r.dangerAsks() != 2 {
+			t.Errorf("with %s it has asked %d times", name, r.dangerAsks())
+		}
+	}
+}
+
+func TestADangerThatStandsUnmetAsksOnceWhenItGrows(t *testing.T) {
+	many, soaked := floodRule("many", api.LevelWarning), floodRule("soaked", api.LevelWarning)
+	many.Count, soaked.Kind = 7, "moisture"
+	for name, other := range map[string]kPa{"alone": {}, "beside wet soil": {20: 99}, "after a huge value": {29: 3000}} {
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many, soaked} })
+		boil := kPa{21: 100, 23: 100, 25: 100, 27: 100}
+		maps.Copy(boil, other)
+		r.flows(3, boil)
+		r.flows(20, kPa{21: 100, 23: 100})
+		before := r.dangerAsks()
+		if r.flows(20, kPa{21: 200, 23: 100}); r.dangerAsks() != before+1 {
+			t.Errorf("%s, from 100 to 200 kPa, it asks %d times", name, r.dangerAsks()-before)
+		}
 	}
 }

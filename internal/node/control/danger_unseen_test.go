@@ -66,3 +66,54 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 		})
 	}
 }
+
+// carrying runs with every pressure sensor of subregion 2 reading high, and only its digest arriving.
+func (b *bench) carrying(lasts time.Duration) {
+	for end := b.now.Add(lasts); b.now < end; {
+		before := b.now
+		b.run(time.Second)
+		for _, id := range b.plan.Members(2)[:b.plan.Sensors[2]] {
+			if p := b.plan.LastDue(id, b.now); b.plan.Kind(id) == roster.Pressure && p > b.plan.LastDue(id, before) {
+				b.carryTo(4, b.reading(id, p, alarming))
+			}
+		}
+	}
+}
+
+func TestARestartForgetsNoQuietBetweenTwoCarriedFloods(t *testing.T) {
+	quiet := func(b *bench) { b.run(6 * time.Minute) }
+	flood := func(b *bench) { b.carrying(time.Minute) }
+	for name, tc := range map[string]struct {
+		story []func(*bench)
+		asks  bool
+	}{
+		"no restart":             {[]func(*bench){quiet}, true},
+		"late in the quiet":      {[]func(*bench){quiet, (*bench).restartControls, func(b *bench) { b.run(30 * time.Second) }}, true},
+		"as the second begins":   {[]func(*bench){quiet, (*bench).restartControls}, true},
+		"during one that lasts":  {[]func(*bench){flood, flood, flood, flood, flood, flood, (*bench).restartControls}, false},
+		"after too short a lull": {[]func(*bench){func(b *bench) { b.run(2 * time.Minute) }, (*bench).restartControls}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t)
+			b.kill(store(2))
+			for _, id := range b.plan.Members(2) {
+				b.mute[id] = true
+			}
+			b.carrying(3 * time.Minute)
+			b.acknowledgeDanger()
+			b.carrying(30 * time.Second)
+			b.requireDangerAcknowledged("during the first flood", true)
+			for _, part := range tc.story {
+				part(b)
+			}
+			b.carrying(150 * time.Second)
+			b.requireDangerAcknowledged("in the end", !tc.asks)
+
+			b.acknowledgeDanger()
+			b.restartControls()
+			b.carrying(2 * time.Minute)
+			b.requireDangerAcknowledged("once it has been seen", true)
+		})
+	}
+}

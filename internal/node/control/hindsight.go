@@ -183,7 +183,8 @@ func (o *dangerMonitor) measureOf(s int, e *edition, r *danger.Rule, spell *dang
 // tell records what a spell adds to the subregion's alarms. It reports whether readings that are still to come may show it to be a new danger.
 func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) (unsure bool) {
 	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
-	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() && log.ToldOf(r.Level, likeOf(r), alarm.Span{From: spell.Last, To: spell.Last}) == nil {
+	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() &&
+		(log.ToldOf(r.Level, likeOf(r), alarm.Span{From: spell.Last, To: spell.Last}) == nil || o.outlastsRestore(s, r, spell)) {
 		then := l
 		then.present = spell.Last
 		o.raise(then, r) // it is recent enough to stand
@@ -194,6 +195,7 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	anew := false
 	if told != nil {
 		anew, unsure = o.followsCalm(s, e, r, spell)
+		anew = anew || o.outlastsRestore(s, r, spell)
 	}
 	switch known, grown := told.Peak(), o.growthIn(l, r, spell, told); {
 	case told == nil || anew || grown != nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):

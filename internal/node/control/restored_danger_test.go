@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,4 +67,38 @@ func TestADangerThatABackupHadAcknowledgedAsksAgainOnce(t *testing.T) {
 	b.startInEra(center(0), b.disks[center(0)])
 	b.flooding(2 * time.Minute)
 	b.requireDangerAcknowledged("after a restart", true)
+}
+
+// The survivor has records of the lost network's flood that are later than the backup.
+func TestASurvivorsAcknowledgementCoversNoFloodAfterTheRestore(t *testing.T) {
+	for _, inBackup := range []bool{true, false} {
+		for _, survivorFirst := range []bool{true, false} {
+			t.Run(fmt.Sprintf("in the backup %v, survivor first %v", inBackup, survivorFirst), func(t *testing.T) {
+				t.Parallel()
+				lost := running(t)
+				backup := lost.saved()
+				lost.flooding(2 * time.Minute)
+				lost.acknowledgeDanger()
+				if lost.flooding(30 * time.Second); inBackup {
+					backup = lost.saved()
+				}
+				lost.flooding(6 * time.Minute)
+				lost.requireDangerAcknowledged("before the loss", true)
+
+				b := lost.beginEra(lost.plan, true)
+				b.now = b.now.Add(3 * time.Minute)
+				b.restoreBut(store(3), backup)
+				if !survivorFirst {
+					b.flooding(2 * time.Minute)
+				}
+				b.startInEra(store(3), b.disks[store(3)])
+				b.flooding(2 * time.Minute)
+				b.requireDangerAcknowledged("after the restore", false)
+
+				b.acknowledgeDanger()
+				b.flooding(2 * time.Minute)
+				b.requireDangerAcknowledged("once it has been seen", true)
+			})
+		}
+	}
 }
