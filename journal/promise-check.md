@@ -102,7 +102,7 @@ All 77 ran at f907041b with seed 6301: 1,140 faults, 336,091 answers and 323,988
 A model that had written none of the code played all 77 drills at b567b781, once: 1,137 faults, 338,067 answers and 341,774 stream labels. There was no wrong `complete`, lost reading or missed flood.
 69 passed. The five `known-*` drills and `stolen` failed as above, and two for new causes. `overlap` passed.
 
-It then added seven drills, and P105 to P130, which have no rules under their own numbers yet. The new drills ran at the same commit, with seeds 7102 to 7104.
+It then added seven drills, and P105 to P130. The new drills ran at the same commit, with seeds 7102 to 7104.
 
 | Promise | Breach | Drill | Outcome |
 |---|---|---|---|
@@ -112,6 +112,22 @@ It then added seven drills, and P105 to P130, which have no rules under their ow
 
 `contradict`, `digest-only`, `loggers`, `upgrade-first` (0.1.0) and `upgrade-second` (0.2.0) found nothing. Their first records broke rules that knew no second version of a slot, no truth without `km`, and no jam.
 [Those rules were changed](replaced-tests.md#the-recorders-own-rules), as was `cheats`.
+
+## With seed 7201
+
+Another model that had written none of the code [tightened the rules](replaced-tests.md#their-second-reading), and played the 17 drills that the latest fixes touch most. Each verdict is under the tightened rules.
+There was no wrong `complete`, lost reading or missed flood.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| abf77cf7 | `sparse-cut`, `jammed`, `contradict`, `cheats`, `flapping`, `shards`, `operator`, `practice`, `second-flood`, `upgrade-first` | |
+| 652669f7 | `partitions`, `survivor`, `upgrade`, `revoked`, `moves`, `replaced` | `backup` |
+
+`backup` broke P131. Its backup begins as a replica returns from a cut, and a danger that was open throughout got no `opened` after the restore, though it got `grew` 6 s later.
+Another alarm's `opened` came under its old id, which a receiver drops, after the lost network had posted `closed`. A second run with that seed showed this one again, and not the first.
+
+P105, P113, P115 to P117, P123, P128 and P131 now have rules. Checks in `second-flood`, `loggers` and `upgrade` now count under P106, P129 and P130. Each covers only a part of its promise.
+The late digest did not show with this seed, so its own name in the verdict was tried only on doctored answers.
 
 ## Where the manual now promises less
 
@@ -140,3 +156,5 @@ These are its changes from 2a44dd6 to b567b781, besides the README's known issue
 - No drill sends the messages of a captured node that the simulated attackers do not send.
 - `upgrade-first` cuts the power 19 times in the servers' first 0.4 s, but cannot tell whether one cut fell within a migration. Neither new upgrade has a webhook before it.
 - P85 is checked for four forms of file and nine doubtful ones. Barometers, zones and USGS files are not among them.
+- P107 to P112, P114, P118 to P122 and P124 to P127 have no rules under their own numbers. No drill reads `levee series --csv`.
+- The other 67 drills have not been played under the rules of seed 7201.

@@ -336,3 +336,24 @@ It made the following changes itself, and nobody else has checked them. The 77 r
 | A row's `km` is not checked where the truth has none | The first release recorded none |
 | The doctor thins only a stream whose changes have rows, and revives only a token whose revocation was confirmed | In one run each of `loggers` and `upgrade-second` it had spoiled nothing, and then blamed the rules |
 | A silence alarm may call sensors stopped in `jammed` | Only next to the jam, and if three sensors there had had two readings in a row go unheard. P97 speaks of storage that is out |
+
+### Their second reading
+
+Another model, which had written none of the product or the recorder, held those changes against the promises and the manual. Nobody has checked its own changes, but `doctor.py` tries the new rules on spoiled records.
+
+| Change | Verdict |
+|---|---|
+| A slot may have a second version | **Looser than P1 and P4, and tightened.** A stored true version was owed only once it had been shown, so a second version could hide it from every answer. It is now owed from its receipt, unless the other version is ever a row and so can account for that. A slot with a receipt must have a row if both versions are in range, a second version that was shown must stay, and two rows of a slot must make the part `suspect` |
+| The same, in the truth and the counts | **Tightened.** Any sensor's second line without `km` passed for a second version, and now only a captured one's does. `totals` could be short by every such slot of the window, of any kind or place. With no filter it must now be short by exactly the slots that have two rows |
+| A row's `km` is not checked where the truth has none | **Looser than P2, and tightened.** Any `km` passed, also in this release for a reading at km 0. The excuse now ends at the first line that has a `km`, and the row must lie in its subregion. So must a second version's |
+| A silence alarm may call sensors stopped in `jammed` | Right in kind: the jammers' own reports do not get through. **Looser than the manual, and tightened.** That says "stopped" only while reports get through from both sides, which the rule now demands of the alarm's opening. The whole alarm must be next to the jam, not just one of its subregions, and it may count no more sensors than went unheard. A later change from "unheard" back to "stopped" is still judged only by its count |
+| `cheats` | The old drill was wrong, and the new one's labels, alarm and 80 s follow from the manual. **One demand was looser, and is tightened.** The withheld rows that it asked for came from the same answer, so one that had lost all but one passed. Every alarming row that was shown before the outage is now owed. `hide` no longer attacks during the last queries, but is looked at once more while it does |
+| `locked_out`, `together` | Stricter, as they say |
+| The doctor's conditions, and notes without a `request_id` in the last minute's list | They loosen nothing about this release. Only an earlier one wrote such notes |
+
+It also made these stricter.
+
+| Change | Why |
+|---|---|
+| A cut from only the radio must show within 3 s and two round trips in every drill | The rules still gave a sparse network up to ten minutes. `known-sparse-cut` is now `sparse-cut`, with the same scenario and script |
+| Each gap that a `complete` window gains needs its own excuse, and the rows must be the same | An excuse for the first gap had covered all the others |

@@ -17,8 +17,10 @@ RULES = [
     queries.answers,
     queries.availability,
     isolation.failures,
+    isolation.doubts,
     isolation.blame,
     recovery.readings,
+    recovery.kept_back,
     recovery.records,
     recovery.receipts,
     streams.streams,
@@ -31,6 +33,7 @@ RULES = [
     danger.danger,
     danger.carried,
     alarms.kept,
+    alarms.ids,
     alarms.real,
     alarms.processes,
     alarms.caused,
@@ -43,7 +46,10 @@ RULES = [
     readiness.overload,
     readiness.slow_links,
     webhook.webhook,
+    webhook.endings,
+    webhook.retold,
     commands.commands,
+    commands.report,
 ]
 
 

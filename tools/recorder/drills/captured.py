@@ -30,17 +30,20 @@ attackers:
 
 def keeps_back(r: Run, c: int, n: int, outages: list[tuple[int, int]]) -> bool:
     """Whether a `hide` node is unavailable for refusing batches that it logged while no replica ran, with all that the manual promises then."""
+    asked = now()
     answer = r.read(c, "/v1/readings", kind="pressure", above=80, subregions=n, **{"from": stamp(r.began)})
     down = r.until(lambda: open_alarms(r, "node-down", n, c), (outages[-1][1] + ALARM_WITHIN - now()) / 1000 + 1)
     if not answer or not down:
         return False
     withheld = {(g["sensor"], g["from"]) for g in answer["gaps"] if g["cause"] == "withheld" and g.get("recovered")}
+    rows = {(x["sensor"], x["time"]) for x in answer["readings"]}
+    r.say("kept-back", c=c, subregion=n, asked=asked, outage=outages[-1][0], rows=sorted(rows))
     return (
         answer["label"] == "unavailable"
         and KEPT_BACK in answer["subregions"][0]["reason"]
         and any(began <= millis(a["opened"]) <= ended + ALARM_WITHIN for a in down for began, ended in outages)
         and bool(withheld)
-        and withheld <= {(x["sensor"], x["time"]) for x in answer["readings"]}
+        and withheld <= rows
     )
 
 

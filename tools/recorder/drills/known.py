@@ -52,15 +52,3 @@ def known_one_source(r: Run) -> None:
     r.post("/v1/notes")
     r.fault("heal storage 0-4", "heal control 0", "heal control 1")
     r.finish(60)
-
-
-@drill(SMALL.replace("sensors: 60", "sensors: 20").replace("share: 0.35", "share: 0.8"))
-def known_sparse_cut(r: Run) -> None:
-    """In a sparse network, a node is cut from only its radio. The brief gives that no longer to show than any other cut."""
-    r.at(45)
-    r.fault("cut storage 2 --from radio")
-    r.sleep(5)
-    part = r.read(0, "/v1/overview", kind="pressure", last="1m", subregions=2)
-    r.expect("P4", "a cut from only the radio shows in a sparse network too", part.get("label") == "unavailable", part.get("label"))
-    r.fault("heal storage 2")
-    r.finish(60)

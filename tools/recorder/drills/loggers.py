@@ -71,7 +71,8 @@ def as_the_files_say(r: Run, c: int) -> None:
             text = "control %d, subregion %d, row %d: %s, %s" % (c, n, row, a.get("label"), values)
             if kpa(row) is None:
                 gaps = [g for g in a.get("gaps", []) if millis(g["from"]) > r.began]
-                r.expect("P85", "a missing cell is a gap, never a value", a.get("label") == "gaps-explained" and gaps and not values, text)
+                promise = "P129" if HOLES[row // 4] else "P85"
+                r.expect(promise, "a missing cell is a gap, never a value", a.get("label") == "gaps-explained" and gaps and not values, text)
             else:
                 r.expect("P85", "a row has its cell's value", values == {kpa(row)}, text)
 

@@ -180,3 +180,15 @@ def restarts(r: Run) -> None:
     r.sleep(10)
     wipe_controls(r)
     r.finish(limit=60)
+
+
+@drill(scenario(subregions=5, sensors=20, flood="1-2").replace("share: 0.35", "share: 0.8"))
+def sparse_cut(r: Run) -> None:
+    """In a sparse network, a node is cut from only its radio. The brief gives that no longer to show than any other cut."""
+    r.at(45)
+    r.fault("cut storage 2 --from radio")
+    r.sleep(5)
+    part = r.read(0, "/v1/overview", kind="pressure", last="1m", subregions=2)
+    r.expect("P4", "a cut from only the radio shows in a sparse network too", part.get("label") == "unavailable", part.get("label"))
+    r.fault("heal storage 2")
+    r.finish(60)

@@ -46,7 +46,7 @@ def upgrade(r: Run) -> None:
     r.binary = os.environ["LEVEE_BIN"]
     bad_input(r)
     r.up()
-    r.expect("P79", "the stores of an earlier release open", r.whole(90))
+    r.expect("P130", "the stores of an earlier release open", r.whole(90))
     in_force(r, retention="1440h", subregions=7)
     r.levee("settings set retention=61d")
     strike(r, "storage 2", "wipe", 1)

@@ -105,6 +105,10 @@ def tokens(rec: Record) -> None:
                 status != 401 or not told(added[name], e) or rec.touched("control %d" % e["c"], added[name]["s"], e["r"], ("cut",)),
                 lambda: "%s: %s, added %d ms before: %s" % (rec.at(e), name, e["s"] - added[name]["r"], e["body"][:200].strip()),
             )
+            if rec.touched("control %d" % e["c"], e["s"] - 15000, e["r"], ("restart", "cut")):
+                if set(json.loads(added[name]["body"]).get("unreached_controls") or ()) <= {e["c"]}:  # So every other process knows the token.
+                    text = lambda: "%s: %s, added %d ms before" % (rec.at(e), name, e["s"] - added[name]["r"])
+                    rec.must("P116", "a process that is new or cut off calls no good token wrong", status != 401, text)
     for s, last in rec.stream_lives:
         change = revoked.get(s["name"])
         if change and s["c"] not in (json.loads(change["body"]).get("unreached_controls") or ()):

@@ -49,6 +49,17 @@ def kept(rec: Record) -> None:
             rec.final = alarms
 
 
+def ids(rec: Record) -> None:
+    """An alarm cannot have opened after its id was first seen, in any list or post."""
+    seen = [(e, a) for e in rec.of("get") if e["path"] == "/v1/alarms" and e.get("status") == 200 for a in json.loads(e["body"])["alarms"]]
+    seen += [(e, json.loads(e["body"])["alarm"]) for e in rec.of("hook")]
+    first: dict[str, int] = {}
+    for e, a in sorted(seen, key=lambda x: x[0]["r"]):
+        since = first.setdefault(a["id"], e["r"])
+        text = lambda: "%s was seen at %s, and at %s had opened at %s" % (a["id"], rec.clock(since), rec.clock(e["r"]), rec.clock(ms(a["opened"])))
+        rec.must("P105", "an id is not used again", ms(a["opened"]) <= since + 3000, text)
+
+
 def real(rec: Record) -> None:
     """What an alarm says is true."""
     on_alarms = [p for p in rec.of("post") if p["path"].startswith("/v1/alarms/") and p.get("status") == 200]
@@ -64,7 +75,7 @@ def real(rec: Record) -> None:
             )
             if a.get("late") and a["closed"]:
                 rec.must("P47", "a late alarm stays open until it is acknowledged", a["acknowledgements"] or on_alarms, lambda: "%s: %s" % (rec.at(e), a["id"]))
-            if a["kind"] == "silence" and "stopped reporting" in a["reason"] and not rec.jammed(a):
+            if a["kind"] == "silence" and "stopped reporting" in a["reason"] and not rec.jammed(a, e["r"]):
                 rec.must(
                     "P48",
                     "sensors are not called stopped for an outage",

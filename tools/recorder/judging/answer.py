@@ -74,6 +74,14 @@ def holds(band: list[float | None] | None, value: float) -> bool:
     return (low is None or low < value) and (high is None or value <= high)
 
 
+def in_place(rec: Record, key: Slot, row: Json) -> bool:
+    """Whether a row has its true km. Where the truth has none, it must lie in its subregion."""
+    _, value, n, km = rec.truth.read[key]
+    if key in rec.truth.unplaced or row["value"] != value:
+        return bool(n * rec.length - 0.003 < row["km"] < (n + 1) * rec.length + 0.003)
+    return bool(abs(km - row["km"]) < 0.003)
+
+
 def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> None:
     parts, truth = head(rec, e, q, a, asked), rec.truth
     sent, got, here = e["s"], e["r"], lambda text="": "%s: %s" % (rec.at(e), text)
@@ -88,11 +96,7 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         t = ms(r["time"])
         key = r["sensor"], t
         true = truth.read.get(key)
-        if not (
-            true
-            and truth.produced(key, q.kind, r["value"], r["subregion"])
-            and (abs(true[3] - r["km"]) < 0.003 or key in truth.unplaced or r["value"] != true[1])
-        ):
+        if not (true and truth.produced(key, q.kind, r["value"], r["subregion"]) and in_place(rec, key, r)):
             rec.must("P2", "a row was produced", False, here("%s, truly %s" % (r, true)))
         if not (
             after < t <= upto
@@ -109,6 +113,7 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         order.append((r["subregion"], t))
         row_counts[r["subregion"]] += t <= mark
         if key in truth.invented and r["value"] == truth.invented[key]:
+            rec.second_shown.setdefault(key, got)
             continue  # It does not stand in for the true version.
         rows.add(key)
         if got < rec.shown.get(key, INF):
@@ -153,10 +158,14 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         return any(first <= t <= last for first, last in gaps.get((sensor, subregion), ()))
 
     if "totals" in a and not any(p.get("implied") for p in parts.values()):
+        # A part counts each version of a slot, and `totals` the slot. A query with no filter lists all that it counts.
+        doubled = [key for key in truth.invented if after < key[1] <= min(upto, mark) and truth.read[key][0] == q.kind and truth.read[key][2] in parts]
+        both = sum(key in rows and (key, truth.invented[key]) in versions for key in doubled)
+        most = both if q.unbounded and not (q.sensors or q.km) else len(doubled)
         rec.must(
             "P12",
             "totals",
-            0 <= sum(p["delivered"] for p in parts.values()) - a["totals"]["delivered"] <= sum(after < t <= upto for _, t in truth.invented)
+            both <= sum(p["delivered"] for p in parts.values()) - a["totals"]["delivered"] <= most
             and a["totals"]["silent"] <= sum(p["silent"] for p in parts.values()),
             lambda: here(a["totals"]),
         )
@@ -192,14 +201,13 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         rec.applied["P8"] += 1
         for t, sensor, value, km in taken:
             key = sensor, t
+            if key in truth.invented:
+                second = (key, truth.invented[key]) in versions
+                two_versions(rec, e, q, p, key, key in rows, second, is_gap(sensor, n, t))
+                # Levee need not have heard the true one. A receipt shows that it has, unless that can be for the other.
+                if min(rec.shown.get(key, INF), INF if key in rec.second_rows else truth.acked.get(key, INF)) >= sent:
+                    continue
             if key in rows:
-                continue
-            if key in truth.invented and rec.shown.get(key, INF) >= sent:
-                # Levee may have heard either version, and only the invented one of a sensor that keeps its reading back.
-                told = [truth.invented[key]] if key in truth.attacked else truth.versions(key)
-                if all(map(q.holds, told)) and not q.km and q.wants(sensor, km):
-                    shown = (key, truth.invented[key]) in versions or is_gap(sensor, n, t)
-                    rec.must("P81", "a lying sensor's slot is a row or a gap", shown, lambda: here("part %d, sensor %d at %s" % (n, sensor, rec.clock(t))))
                 continue
             excuse = sensor in rec.orders and rec.excused(sensor, t, sent)
             excuses += bool(excuse)
@@ -248,7 +256,24 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
     if "to" in q.p and not asked and upto <= mark:
         question = tuple(sorted((k, v) for k, v in q.p.items() if k != "format"))
         for n, p in parts.items():
-            rec.pinned[question, n].append((e, p, frozenset((r["sensor"], r["time"]) for r in a["readings"] if r["subregion"] == n), listed[n][:1]))
+            rec.pinned[question, n].append((e, p, frozenset((r["sensor"], r["time"]) for r in a["readings"] if r["subregion"] == n), listed[n]))
+
+
+def two_versions(rec: Record, e: Json, q: Query, p: Json, key: Slot, true: bool, second: bool, gap: bool) -> None:
+    """A slot for which a captured sensor has vouched twice. The flags say which versions are rows of the answer, and whether the slot is a gap."""
+    truth = rec.truth
+    what = lambda: "%s: part %d is %s, sensor %d at %s" % (rec.at(e), p["subregion"], p["label"], key[0], rec.clock(key[1]))
+    if true and second:
+        rec.must("P81", "two versions make a part suspect", p["label"] == "suspect", what)
+    if q.km or not q.wants(key[0], 0):
+        return
+    if q.holds(truth.invented[key]) and rec.second_shown.get(key, INF) < e["s"]:
+        rec.must("P1", "a second version that was shown stays", second, what)
+    # Levee may have heard either version, and only the invented one of a sensor that keeps its reading back.
+    if all(map(q.holds, [truth.invented[key]] if key in truth.attacked else truth.versions(key))):
+        rec.must("P81", "a lying sensor's slot is a row or a gap", true or second or gap, what)
+    if all(map(q.holds, truth.versions(key))) and truth.acked.get(key, INF) < e["s"]:
+        rec.must("P4", "a slot with a receipt has a row, in one version or the other", true or second, what)
 
 
 def summary(rec: Record, e: Json, q: Query, a: Json) -> None:

@@ -1,7 +1,12 @@
 """The rules for commands, proofs, files, and what a drill has looked at itself."""
 
+import re
+
 from common import INF
-from judging.record import Record
+from judging.record import STOPS, Record
+
+DAY = 86400000
+UNWATCHED = re.compile(r"(?:could see|control process watched) (.*?) from (?:\d+ \w+ )?(\d\d:\d\d:\d\d) to (?:\d+ \w+ )?(\d\d:\d\d:\d\d)")
 
 
 def commands(rec: Record) -> None:
@@ -43,3 +48,15 @@ def commands(rec: Record) -> None:
     rec.must("drill", "the drill ended", rec.settled < INF)
     if rec.settled < INF:  # A writer of the truth stops at its first failure, as on a full disk, and every rule about stored readings then holds idly.
         rec.must("drill", "the truth has acknowledgements to the end", max(rec.truth.acked.values(), default=0) > rec.settled)
+
+
+def report(rec: Record) -> None:
+    """The report names the middle of each time of 10 s or more in which a shard had no replica. It gives times of day, to the second."""
+    of_day = lambda text: sum(int(part) * size for part, size in zip(text.split(":"), (3600000, 60000, 1000)))
+    for e in rec.of("report") if not rec.changes else ():
+        named = [(re.findall(r"\d+", place)[:1], of_day(a), of_day(b)) for place, a, b in UNWATCHED.findall(e.get("body", ""))]
+        for n in range(0, rec.first_subregions, rec.shard_size):
+            for began, ended in rec.outages(rec.replicas(n), (*STOPS, "pause")):
+                if began + 10000 <= ended < e["s"]:
+                    holds = any(first == [str(n)] and ((began + ended) / 2 - a) % DAY <= (b - a) % DAY for first, a, b in named)
+                    rec.must("P128", "the report names a time with no replica", holds, "subregion %d, %s to %s" % (n, rec.clock(began), rec.clock(ended)))

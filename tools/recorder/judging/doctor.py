@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from common import INF, Json, millis, stamp
-from judging import actions, alarms, console, danger, isolation, queries, recovery, streams, watches, webhook
+from judging import actions, alarms, commands, console, danger, isolation, queries, recovery, streams, watches, webhook
 from judging.record import Record
 
 Spoiled = list[Json] | None
@@ -256,6 +256,66 @@ def a_lying_sensor_is_left_out(c: Record) -> Spoiled:
         if e["path"].startswith("/v1/readings?kind=pressure&gaps=all&from=") and a["label"] != "unavailable":
             return [edited(e, dict(a, **{k: [x for x in a[k] if x["sensor"] not in liars] for k in ("readings", "gaps")}))]
     return None
+
+
+@doctor(("P1", "P4"), queries.answers)
+def a_second_version_hides_a_stored_row(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/readings") if c.truth.invented else ():
+        for row in a["readings"] if "km=" not in e["path"] and a["label"] != "unavailable" else ():
+            key = row["sensor"], millis(row["time"])
+            if key in c.truth.invented and key not in c.second_rows and c.truth.acked.get(key, INF) < e["s"] and row["time"] <= a["watermark"]:
+                return [edited(e, as_gap(a, row))]
+    return None
+
+
+@doctor("P97", isolation.blame)
+def a_jam_is_made_larger(c: Record) -> Spoiled:
+    for e, body in whole_lists(c, "/v1/alarms") if c.said["jammed"] and not any(c.untaken.values()) else ():
+        if any("stopped reporting" in a["reason"] for a in body["alarms"]):
+            return [dict(e, body=e["body"].replace("At least ", "At least 10"))]
+    return None
+
+
+@doctor("P105", alarms.ids)
+def an_id_is_used_again(c: Record) -> Spoiled:
+    for e, body in whole_lists(c, "/v1/alarms"):
+        if body["alarms"]:
+            return [e, dict(edited(e, dict(body, alarms=[dict(body["alarms"][0], opened=stamp(e["r"] + 9000))])), s=e["r"] + 10000, r=e["r"] + 10001)]
+    return None
+
+
+def without_events(c: Record, *events: str) -> list[Json]:
+    return [e for e, _ in c.lists("/v1/alarms")] + [e for e in c.of("hook") if json.loads(e["body"])["event"] not in events]
+
+
+@doctor("P113", webhook.endings)
+def no_end_is_announced(c: Record) -> Spoiled:
+    return without_events(c, "closed", "merged") if c.applied["P113"] else None
+
+
+@doctor("P131", webhook.retold)
+def no_alarm_is_told_again(c: Record) -> Spoiled:
+    return without_events(c, "opened") if c.applied["P131"] else None
+
+
+@doctor("P115", isolation.doubts)
+def a_list_hides_its_doubts(c: Record) -> Spoiled:
+    return [edited(e, dict(body, unreachable=[])) for e, body in replies(c, "/v1/alarms")] if c.applied["P115"] > 10 else None
+
+
+@doctor("P116", actions.tokens)
+def a_good_token_is_called_wrong(c: Record) -> Spoiled:
+    return [dict(e, status=401, body="") for e in c.of("token-use")] if c.applied["P116"] else None
+
+
+@doctor("P117", isolation.doubts)
+def a_proxy_is_sent_on_in_vain(c: Record) -> Spoiled:
+    return [dict(e, status=503) for e in c.of("get") if e["path"].startswith("/v1/readings?")] if c.applied["P117"] else None
+
+
+@doctor("P128", commands.report)
+def the_report_names_no_break(c: Record) -> Spoiled:
+    return [dict(e, body="") for e in c.of("report")] if c.applied["P128"] else None
 
 
 def history_is_lost(promise: str) -> Doctor:

@@ -5,10 +5,11 @@ import re
 from collections.abc import Iterator
 
 from common import Json
-from judging.record import STOPS, Record
+from judging.record import Record
 from judging.truth import ms
 
 PATIENCE = 10000  # As for P17.
+NOTICED = 6000  # A process is down after 5 s of silence.
 
 
 def parts(rec: Record) -> Iterator[tuple[Json, Json]]:
@@ -54,8 +55,24 @@ def failures(rec: Record) -> None:
 
 def dead_shards(rec: Record, sent: int, got: int) -> set[int]:
     """The subregions whose replicas were all stopped throughout a request."""
-    stopped = lambda c: any(f.what in (*STOPS, "pause") and f.began < sent and got < f.ending for f in rec.faults.get("control %d" % c, ()))
+    stopped = lambda c: rec.stopped("control %d" % c, sent, got)
     return {n for n in range(rec.first_subregions) if all(map(stopped, rec.replicas(n)))} if rec.sharded and not rec.changes else set()
+
+
+def doubts(rec: Record) -> None:
+    """A list names what it cannot have compared, and no proxy is sent on for a shard that no replica can reach."""
+    for e in rec.of("get") if not rec.changes else ():
+        sent, got = e["s"], e["r"]
+        if e["path"] in ("/v1/alarms", "/v1/actions") and e.get("status") == 200:
+            out = lambda role, n: rec.stopped("%s %d" % (role, n), sent - NOTICED, got)
+            due = {n for n in range(rec.first_subregions) if out("storage", n) + (away := sum(out("control", c) for c in rec.replicas(n))) > 1 and away}
+            if due:
+                named = json.loads(e["body"]).get("unreachable", [])
+                rec.must("P115", "a list names a subregion with a replica and its node out", due <= set(named), lambda: "%s names %s" % (rec.at(e), named))
+        elif e["path"].startswith("/v1/readings?") and "levee-label" in e.get("head", {}) and (dead := dead_shards(rec, sent - NOTICED, got)):
+            theirs = {"control %d" % c for n in dead for c in rec.replicas(n)}
+            if not any(rec.touched(who, sent - 30000, got) for who in rec.faults if who not in theirs):
+                rec.must("P117", "a shard with no replica sends no proxy on", e["status"] != 503, lambda: rec.at(e))
 
 
 def blame(rec: Record) -> None:
@@ -74,7 +91,7 @@ def blame(rec: Record) -> None:
                 a["kind"] == "silence"
                 and "stopped reporting" in a["reason"]
                 and not rec.changes
-                and not rec.jammed(a)
+                and not rec.jammed(a, e["r"])
                 and not rec.any_touched(("sensor", "subregion"), 0, e["r"], ("strand",))
             ):
                 rec.must(

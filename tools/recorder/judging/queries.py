@@ -11,6 +11,8 @@ from judging.query import Query, from_csv
 from judging.record import Record
 from judging.truth import ms, within
 
+NEXT_DOOR = "a window that was complete gains no silent gap for a reading taken elsewhere (the known issue of a late digest)"
+
 
 def answers(rec: Record) -> None:
     for e in sorted(
@@ -35,35 +37,48 @@ def answers(rec: Record) -> None:
             answer(rec, e, q, json.loads(e["body"]))
         if e["s"] > rec.settled and rec.retention == INF and "from" in q.p and ms(q.p["from"]) < rec.start and "to" not in q.p:
             rec.must("P31", "labels return", e["head"]["levee-label"] != "unavailable" or rec.truth.captured or only_before_growth(rec, q, e), rec.at(e))
+    complete_windows(rec)
+
+
+def complete_windows(rec: Record) -> None:
     for (question, n), history in rec.pinned.items():
         completes = sorted((h for h in history if h[1]["label"] == "complete" and not h[1]["retired"]), key=lambda h: h[0]["r"])
-        for e, p, rows, gap in history:
+        for e, p, rows, listed in history:
             # A restore undoes what was first complete after the backup began, unless the backup had to hold the whole window.
             done = next((h for h in completes if not rec.forgotten(h[0]["r"], e["s"]) or rec.backed_up(question)), None)
-            if not done:
+            if not done or e["s"] <= done[0]["r"] or p["label"] == "unavailable":
                 continue
-            if (
-                gap
-                and (gap[0]["sensor"], ms(gap[0]["from"])) not in rec.truth.read
-                and e["s"] - rec.retention > max(t for t in [0] + rec.truth.by_sensor[gap[0]["sensor"]] if t < ms(gap[0]["from"])) > 0
-            ):
-                continue  # Its last place has expired, so a silent sensor is charged more widely.
-            true = gap and rec.truth.read.get((gap[0]["sensor"], ms(gap[0]["from"])))
-            if true and true[2] != n and rec.touched("storage %d" % true[2], e["s"] - 60000, e["r"]) and rows == done[2]:
-                continue  # A replica that cannot read the log of the place where it was taken must count the slot next door too.
-            if true and true[2] != n and rec.said["slow-refill"] and rec.touched("control %d" % e["c"], e["s"] - 60000, e["r"], ("wipe",)) and rows == done[2]:
-                if not vouches_for(e, true[2]):
-                    continue  # So must one that has yet to read that log, over a narrow link.
-            if e["s"] > done[0]["r"] and p["label"] != "unavailable":
-                rec.must(
-                    "P75" if rec.changes else "P35",
-                    "a window that was complete stays as it was",
-                    rows == done[2] and (p["label"] == "complete" or p["label"] == "suspect" and rec.attacked(n)),
-                    lambda: (
-                        "%s: part %d is %s with %d rows, %s; control %d had it complete with %d at %s"
-                        % (rec.at(e), n, p["label"], len(rows), gap, done[0]["c"], len(done[2]), rec.clock(done[0]["r"]))
-                    ),
-                )
+            gained, same = [g for g in listed if not charged_more_widely(rec, e, g)], rows == done[2]
+            others = [g for g in gained if not silent_next_door(rec, g)]
+            known = same and p["label"] == "gaps-explained" and gained and not others
+            rec.must(
+                "P75" if rec.changes else "P35",
+                NEXT_DOOR if known else "a window that was complete stays as it was",
+                same and (p["label"] == "complete" or p["label"] == "suspect" and rec.attacked(n) or listed and not gained),
+                lambda: (
+                    "%s: part %d is %s with %d rows, %s; control %d had it complete with %d at %s"
+                    % (rec.at(e), n, p["label"], len(rows), (others or gained)[:1], done[0]["c"], len(done[2]), rec.clock(done[0]["r"]))
+                ),
+            )
+
+
+def charged_more_widely(rec: Record, e: Json, gap: Json) -> bool:
+    """Whether a replica has to list a slot in further subregions, since it cannot tell where the sensor was."""
+    sensor, first = gap["sensor"], ms(gap["from"])
+    true = rec.truth.read.get((sensor, first))
+    if not true:  # Its last place has expired.
+        return bool(e["s"] - rec.retention > max(t for t in [0] + rec.truth.by_sensor[sensor] if t < first) > 0)
+    if true[2] == gap["subregion"]:
+        return False
+    # It cannot read the log of the place where the reading was taken, or has yet to, over a narrow link.
+    refilling = rec.said["slow-refill"] and rec.touched("control %d" % e["c"], e["s"] - 60000, e["r"], ("wipe",))
+    return rec.touched("storage %d" % true[2], e["s"] - 60000, e["r"]) or bool(refilling) and not vouches_for(e, true[2])
+
+
+def silent_next_door(rec: Record, gap: Json) -> bool:
+    """Whether a gap is silent, and each of its readings was taken in another subregion. That is how the known issue of a late digest shows."""
+    taken = [rec.truth.read.get((gap["sensor"], t)) for t in range(ms(gap["from"]), ms(gap["to"]) + 1, rec.period)]
+    return "band" not in gap and gap["cause"] == "undetermined" and all(true and true[2] != gap["subregion"] for true in taken)
 
 
 def vouches_for(e: Json, n: int) -> bool:

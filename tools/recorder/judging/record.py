@@ -44,9 +44,8 @@ class Record:
         self.shard_size = int(m[1]) if (m := re.search(r"shard_size: (\d+)", scenario)) else 200
         self.shard_replicas = int(m[1]) if (m := re.search(r"replicas: (\d+)", scenario)) else 2
         self.retention = 180000 if "retention: 3m" in scenario else INF
-        sensors = status["sensors"] / status["subregions"]
-        near = sensors / 5  # storage.md, Noticing a cut.
-        self.radio_grace = 2 * self.trip + (3000 if near >= 16 else 500 + max(9000, 9 * self.period / sensors, 45000 * (12 / near - 1)))
+        self.radio_grace = 2 * self.trip + 3000
+        self.length = (int(m[1]) if (m := re.search(r"length: (\d+)", scenario)) else 500) / 1000  # Of a subregion, in km.
         self.said: dict[str, list[Json]] = collections.defaultdict(list)
         for e in self.of("say"):
             self.said[e["what"]].append(e)
@@ -62,8 +61,10 @@ class Record:
         for e, body in self.lists("/v1/alarms") if truth.captured else ():
             for who in [who for a in body["alarms"] for who in a["proven"] if who.startswith("storage")]:
                 self.proven.setdefault(int(who.split()[1]), e["r"])
+        self.second_rows = self.read_second_rows()
         # What rules note for later ones.
         self.shown: dict[Slot, float] = {}
+        self.second_shown: dict[Slot, float] = {}
         self.shown_at: dict[tuple[int, Slot], float] = {}
         self.pinned: dict[Any, list[Any]] = collections.defaultdict(list)
         self.stream_lives: list[tuple[Json, int]] = []
@@ -116,19 +117,22 @@ class Record:
     def attacked(self, n: int) -> bool:
         return any(abs(n - m) <= 2 for m in self.truth.captured.values())
 
-    def jammed(self, alarm: Json) -> bool:
-        """Whether a silence alarm has its cause in a jam: three sensors there had had two readings in a row go unheard when it opened."""
+    def jammed(self, alarm: Json, listed: float) -> bool:
+        """Whether a silence alarm may call sensors stopped for a jam, by alarms.md, "Drowned, or only unheard".
+
+        When it opened, three had had two readings in a row go unheard, while reports got through from both sides of them. It counts no more than have gone unheard.
+        """
         opened, truth = ms(alarm["opened"]), self.truth
-        if not any(abs(n - said["subregion"]) <= 1 for said in self.said["jammed"] for n in alarm["affected"]):
+        if not any(all(abs(n - said["subregion"]) <= 1 for n in alarm["affected"]) for said in self.said["jammed"]):
             return False
-        unheard = {
-            (sensor, t)
-            for (_, n), taken in truth.taken.items()
-            if any(abs(n - m) <= 1 for m in alarm["affected"])
-            for t, sensor, _, _ in within(taken, opened - LAG - 3 * self.period, opened)
-            if min([truth.acked.get((sensor, t), INF), *truth.witnessed.get((sensor, t), ())]) > opened - 3000
-        }
-        return len({sensor for sensor, t in unheard if (sensor, t + self.period) in unheard}) >= 3
+        near = [taken for (_, n), taken in truth.taken.items() if any(abs(n - m) <= 1 for m in alarm["affected"])]
+        slots = {(sensor, t): km for taken in near for t, sensor, _, km in within(taken, opened - LAG - 3 * self.period, listed)}
+        heard = lambda key: min([truth.acked.get(key, INF), *truth.witnessed.get(key, ())])
+        unheard = {key for key in slots if key[1] <= opened and heard(key) > opened - 3000}
+        through = [km for key, km in slots.items() if truth.acked.get(key, INF) < opened]
+        stopped = {s for s, t in unheard if (s, t + self.period) in unheard and min(through, default=INF) < slots[s, t] < max(through)}
+        claimed = re.search(r"At least (\d+)", alarm["reason"])
+        return len(stopped) >= 3 and bool(claimed and int(claimed[1]) <= len({s for s, t in slots if heard((s, t)) > t + LAG - 3000}))
 
     def forgotten(self, made: float, asked: float) -> bool:
         """Whether something was made after the backup began, and is asked about after the restore."""
@@ -143,6 +147,12 @@ class Record:
             if kind == p["kind"]
             for t, sensor, _, _ in within(taken, ms(p["from"]), ms(p["to"]))
         )
+
+    def read_second_rows(self) -> set[Slot]:
+        """The slots whose invented version is a row of any answer in JSON. Those include each replica's last, which asks for everything."""
+        replies = [e for e in self.of("get") if e["path"].startswith("/v1/readings?") and "csv" not in e["path"]] if self.truth.invented else []
+        rows = (r for e in replies if e.get("status") == 200 for r in json.loads(e["body"])["readings"])
+        return {key for r in rows if self.truth.invented.get(key := (r["sensor"], ms(r["time"]))) == r["value"]}
 
     def read_faults(self) -> None:
         self.faults: dict[str, list[Fault]] = collections.defaultdict(list)
@@ -190,6 +200,18 @@ class Record:
     def touched(self, who: str, after: float, until: float, kinds: Sequence[str] | None = None) -> bool:
         """Whether a process may have had a fault at some time in between."""
         return any(f.given <= until and f.ended >= after and (kinds is None or f.what in kinds) for f in self.faults.get(who, ()))
+
+    def stopped(self, who: str, after: float, until: float) -> bool:
+        """Whether a process surely did not run at any time in between."""
+        return any(f.what in (*STOPS, "pause") and f.began < after and until < f.ending for f in self.faults.get(who, ()))
+
+    def outages(self, controls: Iterable[int], kinds: Sequence[str]) -> list[tuple[float, float]]:
+        """The times in which each of some control processes surely had one of these faults."""
+        times = [(-INF, INF)]
+        for c in controls:
+            mine = [f for f in self.faults.get("control %d" % c, ()) if f.what in kinds]
+            times = [(max(a, f.began), min(b, f.ending)) for a, b in times for f in mine if max(a, f.began) < min(b, f.ending)]
+        return times
 
     def any_touched(self, role: str | tuple[str, ...], after: float, until: float, kinds: Sequence[str] | None = None) -> bool:
         return any(self.touched(who, after, until, kinds) for who in self.faults if who.startswith(role))

@@ -66,7 +66,8 @@ def readings(rec: Record) -> None:
             owed(rec, whole, "P66", "a rekey loses no reading", kept(max(rekeys)))
         for sensor, orders in rec.orders.items():
             for _, at, confirmed in (o for o in orders if o[0] == "revoke" and o[2] < INF and not rec.forgotten(o[2], rec.settled)):
-                owed(rec, whole, "P63", "a revocation keeps what was logged before", [key for key in kept(at) + seen if key[0] == sensor])
+                owed(rec, whole, "P63", "a revocation keeps what was logged before", [key for key in kept(at) if key[0] == sensor])
+                owed(rec, whole, "P123", "a revoked sensor's row that was shown stays", [key for key in seen if key[0] == sensor])
                 later = [rec.clock(t) for s, t in whole.rows if s == sensor and t > confirmed + 1000]
                 rec.must("P63", "a revoked sensor is ignored in the end", not later, "%s: sensor %d at %s" % (rec.at(whole.entry), sensor, later))
         last_copies(rec, whole)
@@ -109,6 +110,16 @@ def attacked(rec: Record, whole: Whole) -> None:
                 key in whole.rows or key in banded,
                 lambda: "%s: sensor %d in %d at %s, attacked by %s" % (rec.at(whole.entry), key[0], n, rec.clock(key[1]), by),
             )
+
+
+def kept_back(rec: Record) -> None:
+    """While a `hide` node is unavailable for batches that no replica took, every alarming row that was shown before that outage still is."""
+    for said in rec.said["kept-back"]:
+        rows = {(sensor, ms(time)) for sensor, time in said["rows"]}
+        due = [(s, t) for t, s, value, _ in rec.truth.taken["pressure", said["subregion"]] if value > 80 and rec.shown.get((s, t), INF) < said["outage"]]
+        lacking = [(s, rec.clock(t)) for s, t in due if (s, t) not in rows]
+        text = "control %d at %s lacks %d of %d, such as %s" % (said["c"], rec.clock(said["asked"]), len(lacking), len(due), lacking[:4])
+        rec.must("P81", "a node that keeps batches back takes no row away", due and not lacking, text)
 
 
 def records(rec: Record) -> None:

@@ -7,7 +7,7 @@ import glob
 import json
 from typing import Any
 
-from common import INF, millis
+from common import INF, Json, millis
 
 Slot = tuple[int, int]  # A sensor and a time.
 ms = functools.lru_cache(None)(millis)
@@ -21,6 +21,7 @@ class Truth:
         self.acked: dict[Slot, float] = {}
         self.captured: dict[str, int] = {}
         self.attacked: dict[Slot, str] = {}  # By whom.
+        produced: list[Json] = []
         witnesses: dict[Slot, dict[str, int]] = collections.defaultdict(dict)
         for name in glob.glob(folder + "/**/truth/*.jsonl", recursive=True):
             for line in open(name):
@@ -28,13 +29,7 @@ class Truth:
                     continue  # Torn by a kill.
                 e = json.loads(line)
                 if e["event"] == "produced":
-                    key = e["sensor"], ms(e["time"])
-                    if "km" not in e and key in self.read and e["value"] != self.read[key][1]:
-                        self.invented[key] = e["value"]
-                        continue
-                    self.read[key] = (e["kind"], e["value"], e["subregion"], e.get("km", 0))
-                    if "km" not in e:
-                        self.unplaced.add(key)
+                    produced.append(e)
                 elif e["event"] == "acknowledged":
                     key = e["sensor"], ms(e["time"])
                     self.acked[key] = min(self.acked.get(key, INF), millis(e["at"]))
@@ -44,6 +39,7 @@ class Truth:
                     self.attacked[e["sensor"], ms(e["time"])] = e["by"]
                 elif e["event"] == "witnessed":
                     witnesses[e["sensor"], ms(e["time"])].setdefault(e["by"], millis(e["at"]))
+        self.read_values(produced)
         self.witnessed = {key: sorted(by.values()) for key, by in witnesses.items()}
         self.taken: dict[tuple[str, int], list[tuple[int, int, float, float]]] = collections.defaultdict(list)
         self.by_sensor: dict[int, list[int]] = collections.defaultdict(list)
@@ -51,6 +47,19 @@ class Truth:
             self.taken[kind, subregion].append((t, sensor, value, km))
             self.by_sensor[sensor].append(t)
         self.end = max(t for _, t in self.read)
+
+    def read_values(self, produced: list[Json]) -> None:
+        """A line has no km if that is 0, if a captured sensor made the value up, or if it is from the first release, before any line that has one."""
+        placed_from = min((ms(e["time"]) for e in produced if "km" in e), default=INF)
+        for e in sorted(produced, key=lambda e: "km" not in e):
+            key = e["sensor"], ms(e["time"])
+            if "km" not in e and key in self.read and "sensor %d" % key[0] in self.captured:
+                if e["value"] != self.read[key][1]:
+                    self.invented[key] = e["value"]
+                continue
+            self.read[key] = (e["kind"], e["value"], e["subregion"], e.get("km", 0))
+            if key[1] < placed_from:
+                self.unplaced.add(key)
 
     def untaken(self, period: int) -> dict[tuple[str, int], list[tuple[int, int]]]:
         """The slots in which a sensor that had reported took no reading, where it surely stayed in one subregion."""

@@ -68,3 +68,43 @@ def webhook(rec: Record) -> None:
             continue  # It was only on the disk of a process that reached no other, and is dated from the last contact.
         if not notices[-1]["alarm"]["closed"] and opened < min(rec.settled, rec.backup):
             rec.must("P55", "an alarm that was announced as open is still listed", name in names, "%s: %s" % (name, notices[-1]["text"]))
+
+
+def accepted(rec: Record) -> list[tuple[int, Json]]:
+    """Each event that the receiver took, and when it first did."""
+    first: dict[str, tuple[int, Json]] = {}
+    for e in rec.of("hook"):
+        if e["status"] == 200:
+            first.setdefault(e["head"]["webhook-id"], (e["r"], json.loads(e["body"])))
+    return list(first.values())
+
+
+def endings(rec: Record) -> None:
+    """An alarm that was announced, and has closed or is part of another, has had its `closed` or `merged`."""
+    notices = [notice for _, notice in accepted(rec)]
+    announced = {n["alarm"]["id"] for n in notices}
+    ended = {n["alarm"]["id"] for n in notices if n["event"] == "closed"}
+    ended |= {name for n in notices if n["event"] == "merged" for name in n["alarm"].get("includes", [])}
+    last = [body["alarms"] for e, body in rec.lists("/v1/alarms") if e["s"] > rec.settled][-1:]
+    for a in last[0] if last else ():
+        if max(ms(a["raised"]), ms(a["closed"] or a["raised"])) <= rec.settled:
+            for name in announced.intersection(a.get("includes", []) + [a["id"]] * bool(a["closed"])):
+                rec.must("P113", "an announced alarm ends with closed or merged", name in ended, "%s, of %s" % (name, a["id"]))
+
+
+def retold(rec: Record) -> None:
+    """An alarm that was open throughout a backup is announced under a new id after the restore."""
+    ends = [e["r"] for e in rec.of("command") if e["line"].startswith("backup") and not e["status"] and rec.backup <= e["s"] < rec.restored]
+    if not ends or rec.settled == INF:
+        return
+    last = {n["alarm"]["id"]: n["event"] for at, n in accepted(rec) if at < rec.restored}
+    later = [n for at, n in accepted(rec) if at > rec.restored]
+    for name in {n["alarm"]["id"] for n in later if not n["alarm"]["closed"] and last.get(n["alarm"]["id"]) == "closed"}:
+        events = [n["event"] for n in later if n["alarm"]["id"] == name]
+        rec.must("P131", "an alarm that the lost network closed is opened again", "opened" in events, "%s was told as %s" % (name, events))
+    lists = [(e, {a["id"] for a in body["alarms"] if not a["closed"]}) for e, body in rec.lists("/v1/alarms")]
+    before = [names for e, names in lists if e["r"] < rec.backup - 2000][-1:]
+    after = [names for e, names in lists if ends[-1] < e["s"] < rec.restored][:1]
+    again = [n["alarm"] for n in later if n["event"] == "opened"]
+    for name in before[0] & after[0] if before and after else ():
+        rec.must("P131", "an open alarm is told again after a restore", any(name in [a["id"], *a.get("includes", [])] for a in again), name)
