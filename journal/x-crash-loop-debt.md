@@ -42,3 +42,6 @@ One captured node cannot mute a silence that way, since its neighbours must fail
 **Tests.** `TestNeighboursThatRestartEverySecondRaiseNoSilenceAlarm`, `TestSensorsThatDrownInACrashLoopAlarm`.
 
 **Failed tries.** I had a node that saves up call itself `impaired`, had that put its subregion out of earshot, and had a start's first resend flushed at once. With all three the alarm still opened, and at restarts 2.2 s apart too, so none was kept.
+
+**One loop behind a crowded detour.** A model tester of that fix had a single node loop in subregions of 1,000 m, on real processes. Its neighbours had no room for its reports, and a silence alarm opened for 154 living sensors. There a lone loop now counts as out too,
+so a silence behind it needs as many sensors as behind a dead node. `TestOneNodeThatLoopsBehindACrowdedDetourRaisesNoSilenceAlarm`.

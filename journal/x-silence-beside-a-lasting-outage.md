@@ -10,3 +10,6 @@ So it was when both nodes had been out, and only 2 came back. A model tester of 
 **Cost.** Living sensors that walk deep into a long outage could now raise a silence alarm, which calls them unheard. None did in 16 simulated runs with an outage that lasts, in 12 of which the subregion beside it was out too, for 4 to 25 minutes.
 
 **Test.** `TestSensorsThatDrownBesideALastingOutageAlarm`.
+
+**What that broke.** A model tester of the fix restarted the replicas under an alarm that said "stopped reporting", beside a dead node. Five minutes later it called the same sensors unheard, and after the repair it asked again. What a process has judged is only in its memory.
+A finding now lowers neither the level nor the count of the standing one, while an outage keeps the process from judging sensors that were silent by then. `TestARestartBesideADeadNodeTakesBackNoWarningOfABreach`.

@@ -72,13 +72,14 @@ func (w *watcher) withinEarshot(sub *subregion) bool {
 	return listens(w.assessor.sampled(sub)) && !w.loopsUnaided(sub) && !sub.holders[0].debt.silentFor(w.clock.Steady(), w.replyLasts())
 }
 
-// loopsUnaided reports whether a subregion's node keeps restarting while a neighbour does too, or is down. Alone it
+// loopsUnaided reports whether a subregion's node keeps restarting while a neighbour does too, is down, or has no room for its reports. Otherwise it
 // stays within earshot: its neighbours log what it does not, and a captured one could otherwise mute a silence.
 func (w *watcher) loopsUnaided(sub *subregion) bool {
 	loops := func(node *storageNode) bool {
 		return node.restarts >= loopRestarts && w.clock.Steady().Sub(node.restartedAt[node.restarts%loopRestarts]) <= loopWithin
 	}
-	return loops(sub.holders[0].node) && slices.ContainsFunc(sub.holders[1:], func(h *holder) bool { return h.node.down || loops(h.node) })
+	return loops(sub.holders[0].node) &&
+		(detourLoad(w.plan, sub.index) > patientLoad || slices.ContainsFunc(sub.holders[1:], func(h *holder) bool { return h.node.down || loops(h.node) }))
 }
 
 func (w *watcher) replyLasts() time.Duration { return max(steady.Lapse, w.plan.Lag) }

@@ -92,7 +92,24 @@ func (w *watcher) watchSilence(sub *subregion) {
 		w.recordSilence(sub, sub.alarms.RaiseAgain(date, f))
 		return
 	}
-	w.recordSilence(sub, sub.alarms.Raise(date, f))
+	if !w.knowsLess(sub, hearing, silent, f) {
+		w.recordSilence(sub, sub.alarms.Raise(date, f))
+	}
+}
+
+// knowsLess reports whether a finding would take back some of the standing one, only because an
+// outage now keeps this process from judging those sensors for itself. That is so after a start.
+func (w *watcher) knowsLess(sub *subregion, h *hearing, silent []api.Sensor, f alarm.Finding) bool {
+	open := sub.alarms.Standing(api.Silence, "")
+	if open == nil {
+		return false
+	}
+	last := open.LastRaise("")
+	less := f.Size < last.Size && len(silent) >= last.Size || f.Level < last.Level && 4*f.Size < 5*last.Size
+	return less && slices.ContainsFunc(silent, func(s api.Sensor) bool {
+		c := h.judge(s)
+		return (c == unheard || c == missing) && h.lastHeard(s) < last.At && !listed(s, sub.silence.stopped)
+	})
 }
 
 // recordSilence takes nil for nothing to record.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 func TestANodeThatHasKeptRestartingIsAvailableSoonAfterItStops(t *testing.T) {
@@ -78,5 +80,18 @@ func TestSensorsThatDrownInACrashLoopAlarm(t *testing.T) {
 				t.Errorf("the alarms are %+v", alarms)
 			}
 		})
+	}
+}
+
+// Its neighbour cannot take all of so long a subregion's reports.
+func TestOneNodeThatLoopsBehindACrowdedDetourRaisesNoSilenceAlarm(t *testing.T) {
+	t.Parallel()
+	const restarts, apart, from = 500, 600 * time.Millisecond, 40 * time.Second
+	sc, err := scenario.Parse(t.Name(), []byte("extends: calm\nlayout: {subregions: 3, length: 1000}\nqueries: {rate: 0, watch: 0, census: 0}\n"+loopOf([]int{0}, restarts, apart, from)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if alarms := tellWith(t, sc, sim.Options{}).alarmsAt(from+restarts*apart, api.Silence); len(alarms) != 0 {
+		t.Errorf("with nobody dead: %+v", alarms)
 	}
 }
