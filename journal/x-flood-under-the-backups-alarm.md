@@ -11,6 +11,9 @@ So a danger that is met after a restore now asks unless someone has been asked a
 
 **Cost.** After a restore the receiver hears `opened` for each alarm of the backup, also one that then closes at once. In a network that 0.3.0 restored, it does so once at the upgrade.
 
+**Two holes in the telling.** The recorder's drill `backup` showed them, under a rule that a second model had added. A notice that the backup had yet to deliver went out under the id that the lost network had used, and was dropped. So every id of a restored network now ends with its era.
+And any notice that went out first counted as having told the alarm again. Only `opened` or `closed` does now. `TestARestoredNetworkUsesNoIdOfTheLostOne`, `TestALaterNoticeDoesNotStandInForTellingAnAlarmAgain`.
+
 **What stays.** An alarm that the lost network opened after the backup is on no disk, so nothing can close it at the receiver. That is [the known issue](a14-webhook-after-withdrawal.md) of an alarm that was lost with its disk.
 
 **Tests.** `TestADangerThatABackupHadAcknowledgedAsksAgainOnce`, `TestASurvivorsAcknowledgementCoversNoFloodAfterTheRestore` and `TestEachRestoreOfABackupTellsTheReceiverWhatIsOpen`.

@@ -262,7 +262,11 @@ func (s *Sender) deliver(ctx context.Context, r run) {
 			continue // what would have announced the other alarm has been refused
 		}
 		before := s.trying(it)
-		outcome := s.poster.post(ctx, &it.Notice, patience)
+		notice := it.Notice
+		if s.options.Era != 0 { // the lost network may have used the id
+			notice.ID += fmt.Sprint(".", s.options.Era)
+		}
+		outcome := s.poster.post(ctx, &notice, patience)
 		if outcome == Failed {
 			break // the process is stopping, or the address has changed
 		}

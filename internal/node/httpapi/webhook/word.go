@@ -28,7 +28,7 @@ type word struct {
 	Merged bool `cbor:",omitempty"`
 	// Salt is in the ids of all that follows a correction, so that none of it can be dropped as a repeat of something earlier.
 	Salt string `cbor:",omitempty"`
-	// To is a checksum of the URL that took it, with the era in which it did, if that is known.
+	// To is a checksum of the URL that was last told that the alarm opened or closed, with the era in which it was, if that is known.
 	To string `cbor:",omitempty"`
 }
 
@@ -91,6 +91,9 @@ func (ws words) take(it *item, to string) []string {
 		w := ws.of(id, it)
 		w.Merged, w.Tried = true, ""
 		ws[id] = w
+	}
+	if it.Event != api.Opened && it.Alarm.Closed == nil {
+		to = cmp.Or(ws[it.Alarm.ID].To, to) // the alarm may still have to be told again
 	}
 	ws[it.Alarm.ID] = word{Notice: it.Notice, Of: it.of, Salt: it.salt, To: to}
 	return alarms

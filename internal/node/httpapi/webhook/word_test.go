@@ -190,6 +190,31 @@ func TestEachRestoreOfABackupTellsTheReceiverWhatIsOpen(t *testing.T) {
 	}
 }
 
+// The lost network went on to post the very notices that the backup had yet to.
+func TestARestoredNetworkUsesNoIdOfTheLostOne(t *testing.T) {
+	onDuty(t, func(d *duty, replicas [2]*replica) {
+		d.hear(replicas[0], "a:opened a:closed")
+		d.events, d.era = nil, 1
+		if d.hear(replicas[1], "a:opened"); len(d.last) != 1 {
+			d.Errorf("the receiver hears %q, and takes %v for open", d.events, d.last)
+		}
+	})
+}
+
+func TestALaterNoticeDoesNotStandInForTellingAnAlarmAgain(t *testing.T) {
+	story := storiesOf("a:opened a:spread")[0]
+	ws := words{}
+	ws.take(&item{Notice: story[0], of: story[0].ID}, "before")
+	ws.take(&item{Notice: story[1], of: story[1].ID}, "after")
+	run := ws.corrected(outlineOf(story), nil, "after")
+	if len(run) != 1 || run[0].Event != api.Opened {
+		t.Fatalf("it goes on with %+v", run)
+	}
+	if ws.take(&run[0], "after"); len(ws.corrected(outlineOf(story), nil, "after")) > 0 {
+		t.Error("it tells the alarm a third time")
+	}
+}
+
 func TestANewReceiverHearsOnceOfEachAlarmThatIsOpen(t *testing.T) {
 	onDuty(t, func(first *duty, replicas [2]*replica) {
 		second := &duty{T: first.T, bodies: map[string]string{}, last: map[string]string{}, path: "/new"}
