@@ -8,6 +8,9 @@ and so was `(BST)` in a header. `0.0` beside `ERR` was a measurement. A row that
 **Fix.** A name that differs only by a unit is refused. Units and zones among the rows count as they do above them. The scenario's zone must be one of a known code's meanings.
 A 0 beside a failure that no other measurement has is a gap. A row that is shorter than the one before is refused if its cells fit that one far better when moved to the right.
 
+Another model tester found holes in that fix. A code or a repeated value beside `ERR` no longer makes `ERR` usual, and a failure counts in any column but another instrument's status.
+A unit may have several words, a remark such as `# p in psi` states one, and a short row is held against the eight on either side.
+
 **Cost.** A file whose tables give one name in two units must be split. A column that is renamed outright still looks like another instrument's table, and a code that is not listed like a word.
 
-**Tests.** `TestWhatAFileSaysBelowItsFirstRowsCounts`, `TestAZoneCodeOfSeveralMeaningsMustAgreeWithTheScenario`, `TestAZeroBesideAFailureIsAGap`, `TestARowThatLacksAnEarlierCellIsRefused`.
+**Tests.** `TestWhatAFileSaysBelowItsFirstRowsCounts`, `TestAZoneCodeOfSeveralMeaningsMustAgreeWithTheScenario`, `TestAZeroBesideAFailureIsAGap`, `TestARowThatLacksAnEarlierCellIsRefused`, `TestOneOddRowHidesNoMisreading`.

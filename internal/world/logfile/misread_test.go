@@ -83,3 +83,27 @@ func TestALoggersCodeIsAGapUnlessItsNeighboursBearItOut(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOddRowHidesNoMisreading(t *testing.T) {
+	const failed, shifted, whole = "@3,0.0,ERR\n", "@2,92.2,12.6\n", "@3,8.1,92.1,12.6\n"
+	const plain, later = "time,p\n@1,50\n@2,51\n", "@3,9.2\n"
+	for name, c := range map[string]struct{ text, want string }{
+		"a failed 0 after a code":     {"time,p,status\n@1,92.1,OK\n@2,-9999.0,ERR\n" + failed, "03:00=NaN"},
+		"a failed 0 after a repeat":   {"time,p,status\n@1,92.1,OK\n@2,92.1,ERR\n" + failed, "03:00=NaN"},
+		"a failure in a message":      {"time,p,message\n@1,92.1,OK\n@2,92.2,OK\n" + failed, "03:00=NaN"},
+		"another's failure":           {"time,p,rain_flag\n@1,0.2,OK\n@2,0.1,OK\n" + failed, "03:00=0"},
+		"a wind from the east":        {"time,p,wind\n@1,0.2,N\n@2,0.1,E\n@3,0.0,E\n", "03:00=0"},
+		"a shifted row after NAN":     {"time,temp,p,batt\n@1,NAN,92.1,12.6\n" + shifted + whole, "line 3: the row seems to lack a cell"},
+		"a shifted first row":         {"time,temp,p,batt\n" + shifted + whole, "line 2: the row seems to lack a cell"},
+		"a unit of two words":         {plain + "time,p (m H2O)\n" + later, "give the column one name"},
+		"a unit of three words":       {plain + "time,p (ft of water)\n" + later, "give the column one name"},
+		"a remark that gives a unit":  {plain + "# p in psi\n" + later, "in psi"},
+		"a remark that gives a depth": {plain + "# p lowered to 2 m\n" + later, "03:00=9.2"},
+	} {
+		text := strings.NewReplacer("@1", "2024-01-01 01:00", "@2", "2024-01-01 02:00", "@3", "2024-01-01 03:00").Replace(c.text)
+		got, err := read(t, text, Spec{Column: "p", Unit: "kPa", Zone: "UTC"})
+		if !strings.Contains(fmt.Sprint(got, err), c.want) {
+			t.Errorf("%s: got %q, %v; want %q", name, got, err, c.want)
+		}
+	}
+}

@@ -62,11 +62,29 @@ func (p preamble) inform(h *header, spec *Spec) error {
 // A note there may well speak of a depth, so only a line that is there to state a unit has one checked.
 func (p preamble) amend(h *header, spec *Spec) (*header, error) {
 	later := *h
-	later.zone, later.hasUnit = "", !slices.ContainsFunc(p, func(r remark) bool { return unitLine.MatchString(r.text) })
+	later.zone, later.hasUnit = "", !slices.ContainsFunc(p, func(r remark) bool { return r.statesUnit(h) })
 	if err := p.inform(&later, spec); err != nil || later.zone == "" {
 		return h, err
 	}
 	return &later, nil
+}
+
+// statesUnit reports whether it is a line of units, or gives one after the column's name: "p in psi", "p (psi)".
+func (r remark) statesUnit(h *header) bool {
+	if unitLine.MatchString(r.text) {
+		return true
+	}
+	if h.at[valueCell] >= len(h.names) {
+		return false
+	}
+	rest, _ := after(r.text, h.names[h.at[valueCell]])
+	all := words(rest)
+	for i := 1; i < len(all); i++ {
+		if index([]string{"in", "to", "now"}, all[i-1]) >= 0 && all[i] != "in" && isUnit(all[i]) {
+			return true
+		}
+	}
+	return isUnit(rest)
 }
 
 // about returns what may state the unit of the Spec's column. That is the rest of a line that names the

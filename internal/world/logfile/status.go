@@ -20,6 +20,8 @@ type status struct {
 	text string
 	// failed is set if one of its own does.
 	failed bool
+	// failures has the cells that tell of one, whatever the row measured, but for other instruments' statuses.
+	failures string
 	// numbers has the other columns that hold a number, apart from the time, as in a row's filled.
 	numbers uint64
 }
@@ -44,6 +46,9 @@ func (h *header) statusOf(cells []string) (s status) {
 	empty := h.at[valueCell] >= len(cells) || cells[h.at[valueCell]] == ""
 	var said []string
 	for i, cell := range cells {
+		if (h.statusAt&(1<<(i%64)) != 0 || !startsNumber(cell)) && failureWord.MatchString(cell) && !h.isOthersStatus(i) {
+			s.failures += cell + "\n"
+		}
 		switch bit := uint64(1) << (i % 64); {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
 		case h.statusAt&bit != 0:
@@ -58,20 +63,34 @@ func (h *header) statusOf(cells []string) (s status) {
 	return s
 }
 
+func (h *header) isOthersStatus(i int) bool {
+	return i < len(h.names) && h.statusAt&(1<<(i%64)) == 0 && index(nameWord.FindAllString(h.names[i], -1), statusWords...) >= 0
+}
+
 // voidFailedZeros makes a gap of a 0 beside a failure that no other measurement has: a logger writes that for nothing.
-func voidFailedZeros(rows []row) {
-	zero := func(r *row) bool {
-		return startsNumber(r.cells[valueCell]) && strings.Trim(r.cells[valueCell], "0.,+-") == ""
-	}
-	usual := map[string]bool{}
+// It may as well write a code or repeat its last value, so neither is such a measurement.
+func voidFailedZeros(rows []row, spec *Spec) {
+	zero := func(cell string) bool { return startsNumber(cell) && strings.Trim(cell, "0.,+-") == "" }
+	usual, last := map[string]bool{}, ""
 	for i := range rows {
-		if r := &rows[i]; startsNumber(r.cells[valueCell]) && !zero(r) {
-			usual[r.status.text] = true
+		if cell := rows[i].cells[valueCell]; startsNumber(cell) && !zero(cell) && !mayBeCode(cell, spec) && cell != last {
+			usual[rows[i].status.failures], last = true, cell
 		}
 	}
 	for i := range rows {
-		if r := &rows[i]; zero(r) && !usual[r.status.text] && failureWord.MatchString(r.status.text) {
+		if r := &rows[i]; zero(r.cells[valueCell]) && r.status.failures != "" && !usual[r.status.failures] {
 			r.cells[valueCell] = ""
 		}
 	}
+}
+
+// mayBeCode reports whether a number is written like a code for a missing one.
+func mayBeCode(cell string, spec *Spec) bool {
+	plain := func(number string) string {
+		if number = strings.Replace(number, ",", ".", 1); strings.Contains(number, ".") {
+			return strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
+		}
+		return number
+	}
+	return missingCode.MatchString(plain(cell)) || slices.ContainsFunc(spec.Missing, func(code string) bool { return plain(code) == plain(cell) })
 }

@@ -43,7 +43,7 @@ func checkTorn(rows []row, spec *Spec) error {
 	return nil
 }
 
-// checkShifted refuses a row that is shorter than the one before, and whose cells fit that one's better if they are moved to the right.
+// checkShifted refuses a row that is shorter than one near it, and whose cells fit that one's better if they are moved to the right.
 func checkShifted(rows []row) error {
 	apart := func(a, b string) float64 {
 		x, isX := parseNumber(strings.Replace(a, ",", ".", 1), point)
@@ -53,14 +53,18 @@ func checkShifted(rows []row) error {
 		}
 		return math.Abs(x - y)
 	}
-	for i := 1; i < len(rows); i++ {
-		r, before := &rows[i], &rows[i-1]
-		if r.width >= before.width || r.header != before.header {
-			continue
-		}
-		value, was := r.cells[valueCell], before.cells[valueCell]
-		if jump := apart(value, was); 4*apart(r.left, was) < min(jump, apart(r.left, before.left)) && 4*apart(value, before.right) < jump {
-			return fmt.Errorf("line %d: the row seems to lack a cell before %.40q: put in an empty one, or end the row with one if its last is missing", r.line, r.left)
+	const near = 8
+	for i := range rows {
+		r := &rows[i]
+		for j := max(0, i-near); j < min(len(rows), i+near+1); j++ {
+			whole := &rows[j]
+			if r.width >= whole.width || r.header != whole.header {
+				continue
+			}
+			value, was := r.cells[valueCell], whole.cells[valueCell]
+			if jump := apart(value, was); 4*apart(r.left, was) < min(jump, apart(r.left, whole.left)) && 4*apart(value, whole.right) < jump {
+				return fmt.Errorf("line %d: the row seems to lack a cell before %.40q: put in an empty one, or end the row with one if its last is missing", r.line, r.left)
+			}
 		}
 	}
 	return nil
