@@ -41,16 +41,20 @@ type Lapses struct {
 type vouched struct {
 	subregion     int
 	watermark, at Time
+	// opened is the watermark of the answer that first had it, if it was available there.
+	opened Time
 }
 
 // Note takes the next event. It adds to a label's Missed, once for each lapse, as soon as the part is available again.
-func (c *Lapses) Note(e Event) {
+// It returns the spans that the window has passed ahead of the watermark while labels kept coming. A slot
+// that is silent there was never listed as a gap, so they are for Unfilled.
+func (c *Lapses) Note(e Event) (unseen []Gap) {
 	if e.Answer != nil {
 		c.begin(e.Answer)
 	}
 	l := e.Label
 	if l == nil {
-		return
+		return nil
 	}
 	missed, listed := Missed{From: l.From, To: l.From}, l.Subregions
 	for i := range c.present {
@@ -64,12 +68,15 @@ func (c *Lapses) Note(e Event) {
 		// While labels keep coming, whatever is too late for even the shortest window is sent as late.
 		if p.watermark < l.From && l.Asked.UTC().Sub(p.at.UTC()) > LabelPatience {
 			missed.Subregions, missed.From = append(missed.Subregions, p.subregion), min(missed.From, p.watermark)
+		} else if seen := max(p.watermark, p.opened); seen < l.From {
+			unseen = append(unseen, Gap{Subregion: p.subregion, From: seen + 1, To: l.From})
 		}
 		p.watermark, p.at = l.Watermark, l.Asked
 	}
 	if len(missed.Subregions) > 0 {
 		l.Missed = l.Missed.Join(&missed)
 	}
+	return unseen
 }
 
 // Break says that events have been lost. However short that was, what came late meanwhile was not sent.
@@ -88,7 +95,11 @@ func (c *Lapses) begin(a *Answer) {
 		since, at = slices.MinFunc(c.parts, func(p, q vouched) int { return cmp.Compare(p.watermark, q.watermark) }).watermark, 0
 	}
 	for _, p := range a.Subregions[min(len(c.parts), len(a.Subregions)):] {
-		c.parts = append(c.parts, vouched{p.Subregion, cmp.Or(max(0, p.Started-1), since), at})
+		part := vouched{subregion: p.Subregion, watermark: cmp.Or(max(0, p.Started-1), since), at: at}
+		if p.Label != Unavailable {
+			part.opened = a.Watermark
+		}
+		c.parts = append(c.parts, part)
 	}
 	c.present = len(a.Subregions)
 }
@@ -99,7 +110,7 @@ type Unfilled struct {
 	from, to map[int]Time
 }
 
-// Note takes gaps that the reader has been sent.
+// Note takes gaps that the reader has been sent, or spans in which it could not be sent any.
 func (u *Unfilled) Note(gaps ...Gap) {
 	for _, g := range gaps {
 		if u.from == nil {

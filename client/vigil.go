@@ -25,7 +25,7 @@ func (v *Vigil) Note(e api.Event) {
 			v.lapses.Waited = time.Since(v.began)
 		}
 	}
-	v.lapses.Note(e)
+	v.breaks.gaps.Note(v.lapses.Note(e)...)
 	v.breaks.note(e)
 }
 

@@ -27,6 +27,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"a retired sensor is back after a break", retiredSensorIsBackAfterABreak},
 		{"retired sensors leave their place out of sight", retiredSensorsLeaveTheirPlaceOutOfSight},
 		{"a stream that begins in a break has missed it", streamThatBeginsInABreakHasMissedIt},
+		{"what passed ahead of the watermark is missed after a break", unseenSlotIsMissedAfterABreak},
 		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"labels that stay late begin a new stream", labelsThatStayLateBeginANewStream},
@@ -378,6 +379,22 @@ func streamThatBeginsInABreakHasMissedIt(p page, _ running) {
 		window.fetch = real;
 		standing.lapses.began -= 60000;
 		standing.take('answer', {from: at(900), to: at(930), watermark: at(925), subregions: [{subregion: 1, label: 'complete'}], started: at(0), gaps: []});
+		return told;`)
+	if got != "true,true" {
+		p.Errorf("missed: %s", got)
+	}
+}
+
+func unseenSlotIsMissedAfterABreak(p page, _ running) {
+	got := p.await(`
+		const {Lapses} = await import('./missed.js'), told = [];
+		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
+		const lapses = new Lapses((m) => told.push(m.from <= at(100), m.to === at(183)));
+		for (let s = 70; s < 220; s++) {
+			const answer = {from: at(s - 17), to: at(s), watermark: at(s >= 105 && s <= 118 ? 100 : s - 5), subregions: [{subregion: 1, label: 'complete'}], started: at(0), gaps: []};
+			if (s === 70 || s === 200) lapses.noteAnswer(answer);
+			else lapses.noteLabel(answer);
+		}
 		return told;`)
 	if got != "true,true" {
 		p.Errorf("missed: %s", got)

@@ -67,3 +67,18 @@ func TestEachBreakInAnotherShardsNewsSaysToQueryItsExcusedSlots(t *testing.T) {
 		}
 	}
 }
+
+func TestABreakInAnotherShardsNewsSaysToQueryWhatPassedAheadOfTheWatermark(t *testing.T) {
+	var l levee
+	var feed Feed
+	for _, round := range [][2]api.Time{{100, 90}, {112, 90}, {115, 115}} {
+		if _, label := feed.Confirm(feed.Begin(), l.answer(round[0], round[1])); label.Missed != nil {
+			t.Errorf("with no break it gave %+v", label.Missed)
+		}
+	}
+	feed.Resume([]int{1})
+	_, label := feed.Confirm(feed.Begin(), l.answer(120, 120))
+	if want := (&api.Missed{Subregions: []int{1}, From: 90, To: 100}); !reflect.DeepEqual(label.Missed, want) {
+		t.Errorf("got %+v, want %+v", label.Missed, want)
+	}
+}

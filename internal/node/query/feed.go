@@ -98,9 +98,9 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	change := f.standing.ChangeTo(&next)
 	f.standing, change.Late = next, late
 	label := f.label(a.To)
-	label.Missed, f.missed = f.missed.Join(f.breaks.missed(r, &next)), nil
 	f.lapses.Note(api.Event{Answer: &next})
-	f.lapses.Note(api.Event{Label: label})
+	f.breaks.gaps.Note(f.lapses.Note(api.Event{Label: label})...)
+	label.Missed, f.missed = label.Missed.Join(f.missed).Join(f.breaks.missed(r, &next)), nil
 	return unlessEmpty(change), label
 }
 

@@ -84,6 +84,8 @@ export class Lapses {
       if (retired > 0 && !this.excused.has(subregion)) this.excused.set(subregion, until < from ? until : from);
       if (label === 'unavailable') continue;
       if (until < from && Date.parse(to) - Date.parse(at) > patience) this.add({ subregions: [subregion], from: until, to: from });
+      // A slot that the window passes ahead of the watermark is never listed as a gap.
+      else if (until < from) this.noteGaps([{ subregion, from: until, to: from }]);
       if (!this.resumed.delete(subregion)) continue;
       const [gap, excused] = [this.unfilled.get(subregion), this.excused.get(subregion)];
       if (excused && excused < from) this.add({ subregions: [subregion], from: excused, to: from });

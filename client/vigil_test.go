@@ -1,0 +1,36 @@
+package client
+
+import (
+	"reflect"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+func TestASlotThatTheWindowPassedAheadOfTheWatermarkIsMissedAfterABreak(t *testing.T) {
+	const second, silent, lag = api.Time(1000), api.Time(100_000), api.Time(18_000)
+	for window, want := range map[api.Time]*api.Missed{
+		17 * second: {Subregions: []int{0}, From: silent - 1, To: 183 * second},
+		30 * second: nil, // this window would have listed a gap
+	} {
+		var v Vigil
+		var got *api.Missed
+		for at := 70 * second; at < 220*second; at += second {
+			watermark := at - 5*second
+			if watermark >= silent && at <= silent+lag {
+				watermark = silent - 1
+			}
+			if at == 70*second || at == 200*second {
+				v.Note(api.Event{Answer: &api.Answer{From: at - window - 1, To: at, Watermark: watermark, Subregions: []api.Part{{Label: api.Complete}}}})
+			}
+			l := &api.Labeling{From: at - window, To: at, Asked: at, Watermark: watermark}
+			if v.Note(api.Event{Label: l}); l.Missed != nil && at != 200*second {
+				t.Errorf("window %d: missed %+v at %d, with no break", window, l.Missed, at)
+			}
+			got = got.Join(l.Missed)
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("window %d: got %+v, want %+v", window, got, want)
+		}
+	}
+}
