@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -80,6 +81,27 @@ func TestASurvivorsStoreThatCannotJoinIsKeptAndHandedOver(t *testing.T) {
 // It may not have handed over everything yet, and nothing that the restored node has can show that.
 func TestASurvivorsStoreThatHasJoinedIsKeptToo(t *testing.T) {
 	t.Parallel()
+	keptAfterJoining(t, func(*site) {})
+}
+
+func TestASurvivorsStoreIsKeptThoughItsShareWasCopiedByHand(t *testing.T) {
+	t.Parallel()
+	keptAfterJoining(t, func(s *site) { s.copyShareOver("e") })
+}
+
+// copyShareOver restarts a machine with its present share, and the stores that it had.
+func (s *site) copyShareOver(host string) {
+	s.Helper()
+	share := filepath.Join(s.TempDir(), "share")
+	levee(s.T, 0, "init", "--host", host, "--dir", s.dir, "--out", share)
+	s.ups[host].end(syscall.SIGTERM)
+	if out, err := exec.CommandContext(s.Context(), "cp", "-a", share+"/.", s.shares[host]).CombinedOutput(); err != nil {
+		s.Fatalf("%v: %s", err, out)
+	}
+	s.start(host)
+}
+
+func keptAfterJoining(t *testing.T, meanwhile func(*site)) {
 	s, saved, before := movedAfterItsBackup(t)
 	survivor := s.shares["e"]
 	s.loseAndRestore(saved)
@@ -87,6 +109,7 @@ func TestASurvivorsStoreThatHasJoinedIsKeptToo(t *testing.T) {
 	s.start("hq", "a", "b", "c", "d", "e")
 	s.running = open(t, s.dir)
 	s.requireRows(before)
+	meanwhile(s)
 
 	list := s.list(listWithB()...)
 	s.untilDone("hosts", "apply", list, "--dir", s.dir)

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -212,17 +211,8 @@ func TestASurvivorWhoseNodeHasBeenRekeyedAgainJoinsWithItsNewShare(t *testing.T)
 	s.running = open(t, s.dir)
 	s.awaitComplete()
 	saved := backUp(t, s.dir)
-	takeNewShare := func() {
-		share := filepath.Join(t.TempDir(), "share")
-		levee(t, 0, "init", "--host", "b", "--dir", s.dir, "--out", share)
-		s.ups["b"].end(syscall.SIGTERM)
-		if out, err := exec.CommandContext(t.Context(), "cp", "-a", share+"/.", s.shares["b"]).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-		s.start("b")
-	}
 	levee(t, 0, "rekey", "storage", "1", "--dir", s.dir)
-	takeNewShare()
+	s.copyShareOver("b")
 	var before *api.Answer
 	rekeyed := api.TimeOf(time.Now())
 	eventually(t, "a window after the rekey", func() bool {
@@ -242,7 +232,7 @@ func TestASurvivorWhoseNodeHasBeenRekeyedAgainJoinsWithItsNewShare(t *testing.T)
 	if out := s.apply(3, list); !strings.Contains(out, "levee init --host") {
 		t.Errorf("it names no step: %s", out)
 	}
-	takeNewShare()
+	s.copyShareOver("b")
 	s.requireRows(before)
 	s.untilDone("hosts", "apply", list, "--dir", s.dir)
 }

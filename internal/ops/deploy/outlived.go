@@ -23,8 +23,8 @@ import (
 const (
 	// outlivedDir has the folders that have been set aside, as ERA/N.
 	outlivedDir = "lost-network"
-	// outlivedFile marks a folder that is to be set aside once its process has stopped.
-	outlivedFile = "outlived"
+	// sortedFile, in ERA, says that every folder has been looked at. A node that stayed may keep its old keys, and is moved like any other.
+	sortedFile = "sorted"
 )
 
 // Outlived is a storage node's folder that has been set aside.
@@ -36,31 +36,37 @@ type Outlived struct {
 	Joined bool
 }
 
-// markOutlived must be called before the manifest enters an era, with the processes that the machine has in that.
-func (d *Directory) markOutlived(staying []message.Addr) (err error) {
-	for _, who := range slices.Concat(d.On(d.manifest.Share), d.LeftBehind()) {
-		if who.Role == message.Storage && !slices.Contains(staying, who) && exists(d.DataDir(who)) {
-			err = errors.Join(err, files.Write(d.FileOf(who, outlivedFile), nil))
-		}
-	}
-	return err
-}
-
 // SetAsideOutlived must be called once the processes that run elsewhere have stopped, and before any folder is discarded.
+// A folder has outlived its network if its keys are from before the era.
 func (d *Directory) SetAsideOutlived(era revision.Era) error {
-	for _, who := range d.LeftBehind() {
-		folder := d.File(ProcessDir(who))
-		// A share that was copied over the directory has marked nothing. A store that came for a move has no log.
-		neverJoined := exists(d.FileOf(who, LogFile)) && eraOf(folder) < era
-		if who.Role != message.Storage || !exists(d.DataDir(who)) || !neverJoined && !exists(d.FileOf(who, outlivedFile)) {
+	aside := filepath.Join(d.Path, outlivedDir, fmt.Sprint(era))
+	if era == 0 || !d.Spread() || exists(filepath.Join(aside, sortedFile)) {
+		return nil
+	}
+	left, survivor := d.LeftBehind(), false
+	for _, who := range slices.Concat(left, d.On(d.manifest.Share)) {
+		if who.Role != message.Storage || !exists(d.DataDir(who)) || !exists(d.FileOf(who, keysFile)) {
 			continue
 		}
-		aside := filepath.Join(d.Path, outlivedDir, fmt.Sprint(era), strconv.Itoa(who.Index))
-		if err := errors.Join(os.MkdirAll(filepath.Dir(aside), 0o700), os.Rename(folder, aside), files.SyncFilesystem(d.Path)); err != nil {
+		if k, _ := d.ReadKeys(who); revision.LastEra(k.Revisions) >= era { // damaged ones give 0
+			continue
+		}
+		survivor = true
+		err := os.MkdirAll(aside, 0o700)
+		if err == nil && slices.Contains(left, who) {
+			err = os.Rename(d.File(ProcessDir(who)), filepath.Join(aside, strconv.Itoa(who.Index)))
+		}
+		if err != nil {
 			return fmt.Errorf("cannot set aside the lost network's store of %s: %w", who, err)
 		}
 	}
-	return nil
+	if !survivor {
+		return nil
+	}
+	if err := files.SyncFilesystem(d.Path); err != nil {
+		return err
+	}
+	return files.Write(filepath.Join(aside, sortedFile), nil)
 }
 
 // Outlived returns the folders that have been set aside.

@@ -39,13 +39,11 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	if err := d.checkEra(u); err != nil {
 		return nil, err
 	}
-	var staying []message.Addr
 	for _, k := range u.Keys {
 		who, err := k.Identity.Names()
 		if err != nil {
 			return nil, err
 		}
-		staying = append(staying, who)
 		if held, err := d.ReadKeys(who); err == nil && !k.replaces(held) {
 			continue
 		}
@@ -63,8 +61,6 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	var held manifest
 	if u.Manifest.Era == d.manifest.Era { // or else those known here are the lost network's
 		u.Manifest.Changes = d.changes.get().With(u.Manifest.Changes)
-	} else if d.Spread() {
-		err = errors.Join(err, d.markOutlived(staying))
 	}
 	whole := files.ReadChecked(d.File(ManifestFile), &held) == nil
 	if whole && held.follows(u.Manifest) { // its sender has been overtaken by another operator
