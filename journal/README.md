@@ -118,7 +118,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W18: a replica never got the carried digests that it had missed](w18-carried-digests-missed.md) | Fixed |
 | [W18: a cell's distance could lie in the next cell](w18-cell-of-a-km.md) | Fixed |
 | [W19: many masking relays hide for longer among lost reports](w19-many-relays-among-lost-reports.md) | Open |
-| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Fixed |
+| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
 
 | Tests and checks | State |
 |---|---|
@@ -233,6 +233,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
 | [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
 | [A report from 1970 covered only the last 12 hours](x-report-from-1970.md) | Fixed |
+| [In an outage, a restart let a second flood pass under the first one's acknowledgement](x-restart-forgets-a-quiet.md) | Fixed |
 | [A restart moved a token's end later, and its thief kept a token](x-restart-moves-an-ending.md) | Fixed in part |
 | [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
 | [Restarts of other control processes ran up a cheat's debt](x-restarts-ran-up-a-debt.md) | Fixed |
@@ -245,6 +246,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |
 | [A survivor brought back no unsealed reading of a revoked sensor](x-revoked-sensor-and-survivors.md) | Fixed |
 | [The simulated log rewriter left its subregion `unavailable`](x-rewriter-unavailable.md) | Fixed |
+| [A rise rule that took a warning's name made it an action](x-rise-rule-promotes-a-steady-danger.md) | Fixed |
 | [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed |
 | [A rule that took another's name lowered or closed its alarm](x-rule-takes-anothers-name.md) | Fixed |
 | [A rotation took a running network for a stopped one, and locked nobody out](x-running-network-taken-for-stopped.md) | Fixed |
@@ -281,6 +283,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A watch that polled, or printed JSON, let readings pass unseen](x-watch-that-polls.md) | Fixed |
 | [The webhook's last word on a standing alarm was `closed`](x-webhook-closed-across-a-cut.md) | Fixed |
 | [A wrong clock made every webhook event look stale](x-webhook-signed-by-a-wrong-clock.md) | Fixed |
+| [A watch whose window was about as long as `lag` missed a backlog](x-window-as-long-as-the-lag.md) | Fixed |
 | [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed |
 
 ## The link and replication

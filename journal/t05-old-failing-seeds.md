@@ -15,7 +15,7 @@
 Every path from behind it crosses those few sensors, and their transmit budget is what the batteries' life rests on. So only the plan can mend it, and `docs/planning.md` says how.
 
 **Capacity, or a fault?** A later trace counted the airtime by kind of frame. In seed 1900176 four relays carry 67 sensors. They spend 70 to 80% of their budget, on links that take about 200 B for a report and 130 B for its receipt and detours. The backlog gets under 1% of that.
-Seed 2000485 has such a place too. Seeds 1900079 and 9301875 have none: with `tree` routing or a fringe of 0.44, and `plain` records, nearly every stretch has a relay at 70% with no fault at all.
+Seed 2000485 has such a place too, and seed 9940047 passes with five times the budget or with `roam` at 500 m in place of 45 m. Seeds 1900079 and 9301875 have none: with `tree` routing or a fringe of 0.44, and `plain` records, nearly every stretch has a relay at 70% with no fault at all.
 
 These changes were tried. The figures are the readings that no node has after 40 minutes, of 44,800, with the test's settings.
 

@@ -7,7 +7,7 @@
 **No rule has both.** A node hears nothing in either case, and sensors get no receipt in either. So whatever shows every cut in 3 s also shows every such lull, and those are e<sup>−*n*</sup> of the time with *n* neighbours.
 The choice is between the promise and the guard that at most 0.1% of healthy parts are `unavailable`. A first fix kept the guard, and gave 2.5 s only from 8 neighbours.
 
-**Fix.** The promise wins: 2.5 s hold at any density, and the checker demands the same. A node that reaches no sensor is cut off, whatever the reason. Only answers and the status take a lull for a cut.
+**Fix.** The promise wins from 4 neighbours on: 2.5 s hold, and the checker demands the same. A node that reaches no sensor is cut off, whatever the reason. Only answers and the status take a lull for a cut.
 Alarms, audits and the detector wait for as long as before, since they would otherwise call the node faltering, and excuse its drops.
 
 **Cost.** Healthy parts that are `unavailable`, in `levee sim storm --subregions 10 --for 15m --seeds 4 --set queries.rate=5 --set layout.sensors=N`:
@@ -19,9 +19,12 @@ Alarms, audits and the detector wait for as long as before, since they would oth
 | 40, with 30% loss in bursts of 20 s | 0.04% | 0.18% | |
 | 30 (6) | 0 | 0.29% | 14.9%, 14.7% |
 | 20 (4) | 0 | 1.6% | 0.7%, 0.6% |
-| 10 (2) | 0.8% | 16% | 0.4%, 0.4% |
+| 10 (2), with 2.5 s | 0.8% | 16% | 0.4%, 0.4% |
 
 The last four miss that guard. With 30 sensors or fewer, few parts were `complete` to begin with. None of those three raised a `node-down` alarm, and their first battery lasts up to 1% less.
+
+**Undone below 4 neighbours.** At first 2.5 s held at any density. With two neighbours, a healthy subregion was then `unavailable` a sixth of the time, and the two reproductions of N3 and N4, which run at that density, failed for that alone.
+There the limit is as long as before. The design promises 3 s only at the default density, and until a cut shows its slots are gaps. `TestKnownIssueARadioCutShowsLateAmongFewerThanFourNeighbours`.
 
 **Tests.** `TestARadioCutShowsIn3SecondsAmongEightNeighbours`, `TestARadioCutShowsIn3SecondsInASparseNetwork`, `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted`. Two tests of the limit have moved with it, and `TestSensorsBehindAFullPathAreOnlyUnheard` was [replaced](replaced-tests.md).
 

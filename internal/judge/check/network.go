@@ -32,6 +32,8 @@ type Network struct {
 	RoundTrip time.Duration
 	// Dense says, by subregion, whether its node nearly always has a sensor in range.
 	Dense []bool
+	// RadioCutShows is how soon a cut from the radio must show, by subregion. Without it, that is 3 s.
+	RadioCutShows []time.Duration
 	// Reach is how many subregions from its home a sensor roams.
 	Reach int
 	// Sharded says that answers and observations merge those of several control processes.
@@ -82,7 +84,7 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
 	}
 	for s := range plan.Subregions() {
-		n.Dense = append(n.Dense, isDense(plan, s))
+		n.Dense, n.RadioCutShows = append(n.Dense, isDense(plan, s)), append(n.RadioCutShows, radioCutShows(plan, s))
 	}
 	first := plan.Origin()
 	n.Owes = func(id int) bool { return id >= first.IDs() && id < plan.IDs() && !plan.Spare(roster.SensorID(id)) }
@@ -99,8 +101,12 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 
 func isDense(plan *roster.Plan, s int) bool {
 	const enoughInRange = 8
+	return inRangeOfNode(plan, s) >= enoughInRange
+}
+
+func inRangeOfNode(plan *roster.Plan, s int) float64 {
 	area := plan.Length * plan.Width
-	return float64(plan.Sensors[s])*min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range)/area >= enoughInRange
+	return float64(plan.Sensors[s]) * min(area, 2*plan.Range*plan.Width, math.Pi*plan.Range*plan.Range) / area
 }
 
 func carries(plan *roster.Plan) bool {

@@ -16,7 +16,7 @@ func (node *storageNode) noteTrouble(plan *roster.Plan, now steady.Time, trouble
 	case trouble != message.RadioQuiet, !sameStart, now >= node.lullEnds && node.trouble != message.Well:
 		node.lullEnds = 0
 	case node.trouble == message.Well && node.addr.Index < plan.Subregions():
-		if _, lull := plan.RadioQuiet(node.addr.Index); lull > 0 {
+		if _, _, lull := plan.RadioQuiet(node.addr.Index); lull > 0 {
 			node.lullEnds = now.Add(lull)
 		}
 	}

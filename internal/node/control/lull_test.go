@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 
 func TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted(t *testing.T) {
 	r := newRig(t)
-	_, lull := r.Plan.RadioQuiet(2)
+	sparse := r.Plan.Copy()
+	sparse.Sensors = slices.Repeat([]int{20}, sparse.Subregions())
+	_, _, lull := sparse.RadioQuiet(2)
 	now := r.steady()
 	for i, step := range []struct {
 		after     time.Duration
@@ -33,7 +36,7 @@ func TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted(t *testing.T) 
 		{0, message.RadioQuiet, true, availability.RadioCut},
 	} {
 		now, r.primary.faltered = now.Add(step.after), false
-		r.primary.noteTrouble(r.Plan, now, step.trouble, !step.restarted)
+		r.primary.noteTrouble(sparse, now, step.trouble, !step.restarted)
 		shown := step.judged
 		if step.trouble == message.RadioQuiet {
 			shown = availability.RadioCut

@@ -23,8 +23,8 @@ type radioContact struct {
 }
 
 func newRadioContact(now steady.Time, plan *roster.Plan, s int, canHail bool) radioContact {
-	quiet, lull := plan.RadioQuiet(s)
-	c := radioContact{limit: roster.ContactLimit, quiet: quiet, last: now.Add(-quiet), heard: now.Add(-quiet)}
+	quiet, limit, lull := plan.RadioQuiet(s)
+	c := radioContact{limit: limit, quiet: quiet, last: now.Add(-quiet), heard: now.Add(-quiet)}
 	if !canHail { // it can only wait for a report
 		c.limit += lull
 	}

@@ -11,6 +11,8 @@ const (
 	ContactLimit = 2500 * time.Millisecond
 	// With denseNeighbours in range on average, a node nearly always has some.
 	denseNeighbours = 8
+	// With fewer than leastNeighbours it so often has none that ContactLimit would keep a healthy subregion unavailable for much of the time.
+	leastNeighbours = 4
 	// A node may hear no report for the time in which quietReports are due, and leastQuiet at least.
 	leastQuiet   = 9 * time.Second
 	quietReports = 9
@@ -21,15 +23,18 @@ const (
 	longestQuiet  = 10 * time.Minute
 )
 
-// RadioQuiet returns for how long storage node s may hear no report, and for how long beyond
-// ContactLimit it may reach no sensor, only because they have all walked out of its range.
-func (p *Plan) RadioQuiet(s int) (quiet, lull time.Duration) {
+// RadioQuiet returns for how long storage node s may hear no report, and may reach no sensor, before its subregion is
+// unavailable. For lull more than that limit, it may be only because they have all walked out of its range.
+func (p *Plan) RadioQuiet(s int) (quiet, limit, lull time.Duration) {
 	area := p.Length * p.Width
 	neighbours := float64(p.Sensors[s]) * min(area, 2*p.Range*p.Width, math.Pi*p.Range*p.Range) / area
 	void := time.Duration(min(float64(voidTime)*(fewNeighbours/neighbours-1), float64(longestQuiet)))
 	quiet = max(leastQuiet, quietReports*p.Period/time.Duration(p.Sensors[s]), void)
-	if neighbours >= denseNeighbours {
-		return quiet, 0
+	switch {
+	case neighbours >= denseNeighbours:
+		return quiet, ContactLimit, 0
+	case neighbours >= leastNeighbours:
+		return quiet, ContactLimit, quiet - ContactLimit
 	}
-	return quiet, quiet - ContactLimit
+	return quiet, quiet, 0
 }

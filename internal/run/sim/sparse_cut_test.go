@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 )
 
@@ -50,5 +51,19 @@ func TestARadioCutShowsIn3SecondsInASparseNetwork(t *testing.T) {
 		if l := label(after); l != api.Unavailable {
 			t.Errorf("%v after the cut the subregion is %v", after, l)
 		}
+	}
+}
+
+// Three neighbours often walk out of range together, which is just like a cut.
+func TestKnownIssueARadioCutShowsLateAmongFewerThanFourNeighbours(t *testing.T) {
+	t.Parallel()
+	label := sparseCut(t, 16)
+	var found string
+	if l := label(3 * time.Second); l != api.Unavailable {
+		found = "3 s after the cut the subregion is " + string(l)
+	}
+	known.Issue(t, found)
+	if l := label(127 * time.Second); l != api.Unavailable {
+		t.Errorf("once the 124 s that the manual gives have passed, the subregion is %v", l)
 	}
 }
