@@ -4,8 +4,8 @@
 
 **Cause.** Only alarming readings are carried, so each brings the subregion's unheard slots with it as calm ones. Those were counted by the roster, dead and retired sensors too.
 
-**Fix.** A rule is also met if the logged readings meet it by themselves, across a border too. Retired sensors are left out of the unheard.
+**Fix.** A rule is also met if the logged readings meet it by themselves, across a border too. Retired sensors are left out of the unheard, unless spares have taken their place: a model tester of the fix replaced most of a subregion's, and at first got a false alarm in an outage.
 
 **Cost.** A window with a carried reading may be judged twice. Inside an outage, dead sensors that are not retired still count as calm, as every unheard one does.
 
-**Tests.** `TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet`, `TestCarriedReadingsBringNoRetiredSensorsWithThem`.
+**Tests.** `TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet`, `TestCarriedReadingsBringNoRetiredSensorsWithThem`, `TestASpareTakesARetiredSensorsPlaceAmongTheUnheard`.

@@ -262,15 +262,19 @@ func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, fr
 	return all
 }
 
-// shareInService returns the share of a subregion's own sensors of a kind that are not retired in a period.
+// shareInService returns the share of a subregion's own sensors of a kind that are not retired in a period, or have a spare in their place.
 func (l *Ledger) shareInService(s int, kind roster.Kind, p roster.Period) float64 {
 	retired := 0
 	for id := range l.subregion(s).orders {
-		if _, member := l.plan.Home(id); member < l.plan.Sensors[s] && l.plan.Kind(id) == kind && l.Retired(roster.Slot{Sensor: id, Period: p}) {
+		switch slot := (roster.Slot{Sensor: id, Period: p}); {
+		case l.plan.Kind(id) != kind:
+		case !l.plan.Spare(id) && l.Retired(slot):
 			retired++
+		case l.plan.Spare(id) && l.Owes(slot):
+			retired--
 		}
 	}
-	return 1 - float64(retired)/float64(max(1, l.plan.SensorsOf(s, kind)))
+	return 1 - float64(max(0, retired))/float64(max(1, l.plan.SensorsOf(s, kind)))
 }
 
 // LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/levee/api"
@@ -128,5 +129,31 @@ func TestCarriedReadingsBringNoRetiredSensorsWithThem(t *testing.T) {
 	}
 	if among != 0 {
 		t.Errorf("every sensor in service is heard, and they are among %d others", among)
+	}
+}
+
+func TestASpareTakesARetiredSensorsPlaceAmongTheUnheard(t *testing.T) {
+	among := func(retired, enrolled int) (others int) {
+		a := newAccount(t)
+		a.carry(reading(a.id+1, 5, 2, 900))
+		a.carry(reading(a.id+1, 6, 2, 900))
+		for _, id := range slices.Backward(a.plan.Members(2)) {
+			switch spare := a.plan.Spare(id); {
+			case a.plan.Kind(id) != roster.Pressure:
+			case spare && enrolled > 0:
+				a.Obey(ledger.Order{Sensor: id, Verb: ledger.Enroll, First: 2})
+				enrolled--
+			case !spare && retired > 0:
+				a.Obey(ledger.Order{Sensor: id, Verb: ledger.Retire, First: 2})
+				retired--
+			}
+		}
+		for _, r := range a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1) {
+			others += int(r.Among)
+		}
+		return others
+	}
+	if all, fewer, replaced := among(0, 0), among(1, 0), among(1, 1); fewer >= all || replaced != all {
+		t.Errorf("they are among %d others, %d with one retired, and %d with that replaced", all, fewer, replaced)
 	}
 }
