@@ -6,6 +6,9 @@
 
 **Fix.** A rule is also met if the logged readings meet it by themselves, across a border too. Retired sensors are left out of the unheard, unless spares have taken their place: a model tester of the fix replaced most of a subregion's, and at first got a false alarm in an outage.
 
+**What failed.** At first the logged readings always counted by themselves. But alarming ones go first in an outage, and the next tester had a steady 12% seepage raised to `action`: in 2 of 6 simulated outages under a rule of 25%.
+They now count alone only while they have four readings beyond the limit for each that was carried, and none of the six alarms. `TestWhatIsLoggedOfAnOutageMeetsNoShareByItself`.
+
 **Cost.** A window with a carried reading may be judged twice. Inside an outage, dead sensors that are not retired still count as calm, as every unheard one does.
 
 **Tests.** `TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet`, `TestCarriedReadingsBringNoRetiredSensorsWithThem`, `TestASpareTakesARetiredSensorsPlaceAmongTheUnheard`.

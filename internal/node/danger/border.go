@@ -40,8 +40,7 @@ func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
 	if r.meet(own, r.fromBorder(beside, -side), side) {
 		return true
 	}
-	carried := slices.ContainsFunc(readings, isCarried) || slices.ContainsFunc(beside, isCarried)
-	return carried && r.meet(r.fromBorder(logged(readings), side), r.fromBorder(logged(beside), -side), side)
+	return r.fewCarried(readings, beside) && r.meet(r.fromBorder(logged(readings), side), r.fromBorder(logged(beside), -side), side)
 }
 
 // meet reports whether the two sides of a border meet the rule together, for the first.

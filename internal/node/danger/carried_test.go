@@ -101,3 +101,11 @@ func TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet(t *testing.T) {
 		}
 	}
 }
+
+// A tenth of the readings are high, and the detour has brought those first.
+func TestWhatIsLoggedOfAnOutageMeetsNoShareByItself(t *testing.T) {
+	half := rule(t, api.Threshold{Above: new(80.0), Count: 4, Share: 0.5})
+	if half.Met(append(at(90, 10, 20, 30, 40), carried(4, 80, 0, 120)...)) {
+		t.Error("it is met")
+	}
+}

@@ -116,9 +116,24 @@ func (r *Rule) Met(readings []Reading) bool {
 }
 
 // shown reports whether the readings whose places are known, as far as the rule needs them, meet it.
-// A carried one only adds: the unheard that it brings with it may all be dead.
+// A stray carried one only adds: the unheard that it brings with it may all be dead.
 func (r *Rule) shown(readings []Reading) bool {
-	return r.shownAmongAll(readings) || slices.ContainsFunc(readings, isCarried) && r.shownAmongAll(logged(readings))
+	return r.shownAmongAll(readings) || r.fewCarried(readings) && r.shownAmongAll(logged(readings))
+}
+
+// fewCarried reports whether there are carried readings, but few beside the logged ones that are beyond the limit.
+// More mean an outage, and what is logged of one is no fair sample, since alarming readings go first.
+func (r *Rule) fewCarried(sides ...[]Reading) bool {
+	const loggedForEach = 4
+	if !slices.ContainsFunc(sides, func(readings []Reading) bool { return slices.ContainsFunc(readings, isCarried) }) {
+		return false
+	}
+	var carried, beyond int32
+	for _, readings := range sides {
+		rest := logged(readings)
+		carried, beyond = carried+int32(len(readings)-len(rest)), beyond+r.tally(rest).beyond
+	}
+	return loggedForEach*carried <= beyond
 }
 
 func (r *Rule) shownAmongAll(readings []Reading) bool {
