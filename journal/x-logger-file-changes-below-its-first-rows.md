@@ -14,3 +14,5 @@ A unit may have several words, a remark such as `# p in psi` states one, and a s
 **Cost.** A file whose tables give one name in two units must be split. A column that is renamed outright still looks like another instrument's table, and a code that is not listed like a word.
 
 **Tests.** `TestWhatAFileSaysBelowItsFirstRowsCounts`, `TestAZoneCodeOfSeveralMeaningsMustAgreeWithTheScenario`, `TestAZeroBesideAFailureIsAGap`, `TestARowThatLacksAnEarlierCellIsRefused`, `TestOneOddRowHidesNoMisreading`.
+
+**Whose failure.** The next model tester had a thermometer say `ERR` once, after which a failed 0 was read as a measurement. Other columns now count only in a file with no status of its own, each by itself, and not for a bare code such as `E1`. `TestOneOddRowHidesNoMisreading` has those files.

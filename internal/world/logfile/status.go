@@ -1,6 +1,7 @@
 package logfile
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,7 +12,9 @@ var (
 	// statusWords name a column of status. plainWords may stand beside them, and name no instrument.
 	statusWords = []string{"status", "state", "flag", "flags", "err", "error", "errors", "fault", "quality", "qc"}
 	plainWords  = []string{"code", "data", "sensor", "probe", "logger"}
-	failureWord = regexp.MustCompile(`(?i)^e\d*$|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
+	// failureCode says as much as a failureWord in a column of status. Elsewhere it may be a name or a direction.
+	failureCode = regexp.MustCompile(`(?i)^e\d*$`)
+	failureWord = regexp.MustCompile(failureCode.String() + `|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
 )
 
 // status is what a row says of how this instrument fared.
@@ -20,7 +23,7 @@ type status struct {
 	text string
 	// failed is set if one of its own does.
 	failed bool
-	// failures has the cells that tell of one, whatever the row measured, but for other instruments' statuses.
+	// failures has the cells that tell of one, whatever the row measured. Other columns count only in a file with no status of its own.
 	failures string
 	// numbers has the other columns that hold a number, apart from the time, as in a row's filled.
 	numbers uint64
@@ -46,8 +49,9 @@ func (h *header) statusOf(cells []string) (s status) {
 	empty := h.at[valueCell] >= len(cells) || cells[h.at[valueCell]] == ""
 	var said []string
 	for i, cell := range cells {
-		if (h.statusAt&(1<<(i%64)) != 0 || !startsNumber(cell)) && failureWord.MatchString(cell) && !h.isOthersStatus(i) {
-			s.failures += cell + "\n"
+		standsIn := h.statusAt == 0 && !startsNumber(cell) && !failureCode.MatchString(cell) && !h.isOthersStatus(i)
+		if (h.statusAt&(1<<(i%64)) != 0 || standsIn) && failureWord.MatchString(cell) {
+			s.failures += fmt.Sprintln(i, cell)
 		}
 		switch bit := uint64(1) << (i % 64); {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
