@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -80,17 +79,23 @@ func trustIn(ca string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", api.TrustProtocol(ca)}}, nil
 }
 
-// pinnedName returns a name of the certificate that a server has shown for another, if that very certificate is trusted, or else "".
+// pinnedName returns a name that a trusted certificate shares with the one which a server has shown for another address, or "".
 // A network on one machine is called at localhost, whichever name its owner's certificate is for.
 func pinnedName(ca string, refusal error) string {
 	other, found := errors.AsType[x509.HostnameError](refusal)
 	for block, rest := pem.Decode([]byte(ca)); found && block != nil; block, rest = pem.Decode(rest) {
-		switch shown := other.Certificate; {
-		case !bytes.Equal(block.Bytes, shown.Raw):
-		case len(shown.DNSNames) > 0:
-			return strings.Replace(shown.DNSNames[0], "*", "levee", 1)
-		case len(shown.IPAddresses) > 0:
-			return shown.IPAddresses[0].String()
+		pinned, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			continue
+		}
+		names := pinned.DNSNames
+		for _, ip := range pinned.IPAddresses {
+			names = append(names, ip.String())
+		}
+		for _, name := range names {
+			if name = strings.Replace(name, "*", "levee", 1); other.Certificate.VerifyHostname(name) == nil {
+				return name
+			}
 		}
 	}
 	return ""

@@ -4,10 +4,10 @@
 
 **Cause.** Processes and commands call each other at `localhost`, and held the certificate against that name.
 
-**Fix.** `cluster.json` has that very certificate in place of a CA. If a server shows a certificate that the client trusts by itself, but for another name, the client calls again under that name.
+**Fix.** `cluster.json` has that very certificate in place of a CA. If a server shows a certificate for another name than its address, and a trusted one has that name too, the client calls again under it.
 
-**What failed.** My first version took the name from the first trusted certificate, for every server. A model tester of the fix showed that a client with two then lost its second server, and that a renewal could cut the shards apart again.
+**What failed.** My first version took the name from the first trusted certificate, for every server. A model tester of the fix showed that a client with two then lost its second server, and that a renewal could cut the shards apart again. My second took only that very certificate, and the next tester's renewal locked out a copy of `cluster.json`.
 
 **Cost.** A second handshake for each such connection.
 
-**Test.** `TestShardsOnOneMachineReachEachOtherUnderACertificateForItsPublicName`, on real processes.
+**Tests.** `TestShardsOnOneMachineReachEachOtherUnderACertificateForItsPublicName`, on real processes, and `TestAServerIsCheckedUnderANameOnlyIfATrustedCertificateHasItToo`.

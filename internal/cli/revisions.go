@@ -48,7 +48,7 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 			"A token that it replaces ends when the control center learns of it.\n", api.TimeOf(time.Now()))
 	}
 	if unlisted != nil && root.Stopped() {
-		fmt.Fprintln(cmd.ErrOrStderr(), "The network is not running. The change takes effect when it starts.")
+		fmt.Fprintf(cmd.ErrOrStderr(), "The network is not running in %s. The change takes effect when it starts there. If it runs from a copy, nobody is locked out: give the command in that.\n", dir)
 		return nil
 	}
 	reach, err := publishRevisions(ctx, root)
