@@ -357,3 +357,15 @@ It also made these stricter.
 |---|---|
 | A cut from only the radio must show within 3 s and two round trips in every drill | The rules still gave a sparse network up to ten minutes. `known-sparse-cut` is now `sparse-cut`, with the same scenario and script |
 | Each gap that a `complete` window gains needs its own excuse, and the rows must be the same | An excuse for the first gap had covered all the others |
+
+## After the last fixes
+
+| Change | Why | Read by |
+|---|---|---|
+| A `node-down` alarm may outlast a drill's last repair, if the drill restarted its nodes ten times in ten minutes. That holds for 125 s after the last restart, and the record must show it closed. `disks` records for 30 s longer | The manual has that alarm close after two minutes, and the rule wanted 109 s. It closed after 121 s | The author of fixes, who had not written the change |
+| Two tests of doubted lists give a retirement 4.5 s, not 2 | [It is now held for 4 s](x-enrolment-before-its-retirement.md) in their state | A tester, who found it looser by just that hold |
+| The checker and the manual give a radio cut 3 s from 4 neighbours on, not 8 | [The limit moved](w19-radio-cut-in-a-sparse-network.md) | A tester found the first version, for any density, stricter |
+| A stream names excused slots after every break, whatever their count | The old test demanded no `MISSED` while the count stayed, [which was the bug](x-retired-backlog-in-a-break.md) | A tester, who found it stricter about a missing one, and silent on a needless one |
+| The tests of the status 503 with shards | [The rule changed](x-every-replica-sends-clients-on.md) | A tester, who found them at least as strict |
+| The campaign's `noteUntaken` and `checkArrivals`, and the checker's `outThroughout` | [Each was wrong about one seed](campaign-from-9800000.md) | A tester, who agreed. `checkArrivals` is generous, since a second's break earns a minute, and `outThroughout` may take a slow node for one that is out |
+| `TestADangerFollowsTheWaterEvenWhileTheViewIsUnclear` demands no alarm only in a process's first 15 s | It had demanded none before the process was ready, [which was the bug](x-flood-behind-a-slow-start.md) | A tester, who found the old one right only for the old behaviour. No test shows that a wrong clock takes no old flood for a present one then |

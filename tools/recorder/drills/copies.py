@@ -69,6 +69,7 @@ def disks(r: Run) -> None:
     r.sleep(45)
     r.fault("wipe storage 3", "heal storage 3", "restart storage 3")
     r.finish(60)
+    r.sleep(30)  # The alarm for storage 4 closes two minutes after its last restart.
 
 
 @drill(scenario(subregions=12, sensors=40, flood="0-11").replace("sensors: 40", "sensors: 40, length: 200"))

@@ -104,8 +104,20 @@ def together(rec: Record, a: Json, f: Fault) -> bool:
     )
 
 
+def faltered(rec: Record, a: Json, sent: float) -> bool:
+    """Whether each node of an alarm was restarted ten times in ten minutes, and last within two minutes and 5 s (detection.md)."""
+
+    def lately(n: int) -> bool:
+        times = sorted(f.ended for f in rec.faults.get("storage %d" % n, ()) if f.what == "restart" and f.given < sent)
+        return len(times) >= 10 and times[-1] - times[-10] <= 600000 and sent < times[-1] + 125000
+
+    return a["kind"] == "node-down" and bool(a["subregions"]) and all(map(lately, a["subregions"]))
+
+
 def processes(rec: Record) -> None:
     """A process that is out, or has a wrong clock, has an alarm until its repair."""
+    last = [body for path in ("/v1/alarms", "/v1/alarms?last=1m") for e, body in rec.lists(path) if e["s"] > rec.settled]
+    closed = {a["id"] for body in last for a in body["alarms"] if a["closed"]}
     subregions = sorted({n for _, n in rec.truth.taken})
     for e, body in rec.lists("/v1/alarms"):
         alarms, c, sent = body["alarms"], e["c"], e["s"]
@@ -167,6 +179,7 @@ def processes(rec: Record) -> None:
                 for a in opened
                 if a["kind"] in ("node-down", "control-down", "clock")
                 and not (a["subregions"] and all("storage %d" % n in rec.truth.captured for n in a["subregions"]))
+                and not (faltered(rec, a, sent) and a["id"] in closed)
             ]
             rec.must("P49", "closes after the repair", not stuck, lambda: "%s: %s" % (rec.at(e), stuck))
 
