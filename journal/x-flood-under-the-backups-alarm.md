@@ -13,6 +13,7 @@ So a danger that is met after a restore now asks unless someone has been asked a
 
 **Two holes in the telling.** The recorder's drill `backup` showed them, under a rule that a second model had added. A notice that the backup had yet to deliver went out under the id that the lost network had used, and was dropped. So every id of a restored network now ends with its era.
 And any notice that went out first counted as having told the alarm again. Only `opened` or `closed` does now. `TestARestoredNetworkUsesNoIdOfTheLostOne`, `TestALaterNoticeDoesNotStandInForTellingAnAlarmAgain`.
+The next tester then had a survivor bring an alarm that had closed before the loss, and it was posted again as new. Those keep their ids: `TestAnAlarmThatWasOverBeforeARestoreIsNotToldAgain`.
 
 **What stays.** An alarm that the lost network opened after the backup is on no disk, so nothing can close it at the receiver. That is [the known issue](a14-webhook-after-withdrawal.md) of an alarm that was lost with its disk.
 

@@ -226,13 +226,13 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 		}
 		o.watchRecession(l, r, open)
 	}
-	// A rule that stands can grow without being met.
+	// A rule that stands can grow without being met. That rests on readings that are known, so it needs no clear view.
 	var grown *growth
-	if !met && l.clear && !l.checking && last.Level == levelOf(r) {
+	if !met && (l.clear || l.awake && l.inStep) && !l.checking && last.Level == levelOf(r) {
 		grown = o.growthOf(l, r, open)
 	}
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
-	if hold, news := o.holdOf(l, r, open, silent); (met || l.clear) && (news || grown != nil || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
+	if hold, news := o.holdOf(l, r, open, silent); (grown != nil || (met || l.clear) && (news || o.renewalDue(l, r, open))) && o.peak(l, r) != nil {
 		f, _ := o.finding(l, r)
 		if !met {
 			f.KM = last.KM

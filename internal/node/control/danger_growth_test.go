@@ -150,3 +150,20 @@ func TestADangerThatStandsUnmetAsksOnceWhenItGrows(t *testing.T) {
 		}
 	}
 }
+
+func TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode(t *testing.T) {
+	many := floodRule("many", api.LevelWarning)
+	many.Count = 7
+	r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
+	r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
+	r.flows(20, kPa{21: 100, 23: 100})
+	before := r.dangerAsks()
+	for range 3 {
+		r.log(r.nextReports(kPa{21: 200, 23: 100})...)
+		r.primary.down = true
+		r.watcher.watchDanger(r.sub, 0)
+	}
+	if r.dangerAsks() != before+1 {
+		t.Errorf("from 100 to 200 kPa, it asks %d times", r.dangerAsks()-before)
+	}
+}

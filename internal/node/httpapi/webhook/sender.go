@@ -207,7 +207,11 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 			exists[id] = true
 		}
 		unsent, overtaken := s.unsent(story)
-		offer(run{s.words.corrected(o, unsent, s.to), o.alarms})
+		items := s.words.corrected(o, unsent, s.to)
+		for i := range items {
+			items[i].past = s.overBeforeRestore(o)
+		}
+		offer(run{items, o.alarms})
 		offer(run{overtaken, o.alarms})
 	}
 	for id, w := range s.words {
@@ -217,6 +221,15 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 	}
 	s.dueAt = dueAt
 	return runs
+}
+
+// overBeforeRestore reports whether only the lost network has had any of an incident's alarms as open.
+// The receiver has mostly had their notices then, and must be able to drop them.
+func (s *Sender) overBeforeRestore(o outline) bool {
+	return !slices.ContainsFunc(o.last, func(n api.Notice) bool {
+		w := s.words[n.Alarm.ID]
+		return n.Alarm.Closed == nil || *n.Alarm.Closed >= api.Time(s.options.Era) || w.standing() && cmp.Or(w.To, s.to) == s.to
+	})
 }
 
 // mayMislead reports whether a notice calms the receiver about an alarm that may be worse than this process knows.
@@ -263,7 +276,7 @@ func (s *Sender) deliver(ctx context.Context, r run) {
 		}
 		before := s.trying(it)
 		notice := it.Notice
-		if s.options.Era != 0 { // the lost network may have used the id
+		if s.options.Era != 0 && !it.past { // the lost network may have used the id
 			notice.ID += fmt.Sprint(".", s.options.Era)
 		}
 		outcome := s.poster.post(ctx, &notice, patience)

@@ -201,6 +201,18 @@ func TestARestoredNetworkUsesNoIdOfTheLostOne(t *testing.T) {
 	})
 }
 
+func TestAnAlarmThatWasOverBeforeARestoreIsNotToldAgain(t *testing.T) {
+	onDuty(t, func(d *duty, replicas [2]*replica) {
+		d.hear(replicas[0], "a:opened a:closed; b:opened b:closed")
+		d.events, d.era = nil, 2
+		d.hear(replicas[1], "b:opened")
+		d.hear(replicas[1], "a:opened a:closed; b:opened b:closed") // a survivor has brought the rest
+		if got := strings.Join(d.events, ", "); got != "b opened, b closed" {
+			d.Errorf("the receiver hears %q", got)
+		}
+	})
+}
+
 func TestALaterNoticeDoesNotStandInForTellingAnAlarmAgain(t *testing.T) {
 	story := storiesOf("a:opened a:spread")[0]
 	ws := words{}
