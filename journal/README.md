@@ -222,6 +222,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A proof failed the full check if one shard was cut off while a reading was withheld in the next](x-proof-with-a-cut-off-shard.md) | Fixed |
 | [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
 | [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
+| [A primary's own refusals keep its excuse alive](x-refusals-renew-their-excuse.md) | Open |
 | [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
 | [After a repeated rekey, the runbook left the node's survivor locked out](x-rekeyed-survivor-locked-out.md) | Fixed |
 | [Another instrument's `ERR` cut hours of gaps into a logger's record](x-remark-just-before-a-measurement.md) | Fixed |

@@ -18,3 +18,5 @@ And the ranks were looked at only while the rule was met, so a danger that stood
 
 **Still open.** Four sensors of one subregion that all claim huge values hide growth as one did. The alarm still asks for a higher level or a new place.
 Any fixed number can be outbid, and each further rank costs an honest boil another ask, since a sensor that walks into it looks just like growth under a liar. `TestKnownIssueFourSensorsPutAFloodsGrowthOutOfReach` shows it.
+
+**Behind a dead node.** Growth under a rule that stands unmet was at first looked for only while the subregion was available. A model tester killed its node, and 90 kPa became 200 with nobody asked. It now needs only a checked clock: `TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode`.

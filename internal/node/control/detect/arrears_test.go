@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -69,4 +70,32 @@ func TestOneRefusalIsEnoughAgainOnceThePrimaryMustHaveCaughtUp(t *testing.T) {
 	if l.run(time.Minute); !slices.Contains(l.named(), "storage 1") {
 		t.Errorf("got %+v", l.alarms())
 	}
+}
+
+// Each refused reading passes for one that a link has left behind, and so renews the excuse. No note says that the primary's radio took it.
+func TestKnownIssueAPrimarysOwnRefusalsKeepItsExcuseAlive(t *testing.T) {
+	named := func(trouble time.Duration) bool {
+		l := newLevee(t, 52)
+		l.run(time.Minute)
+		l.unwell = true
+		l.run(trouble)
+		l.unwell = false
+		l.deliver = func(r *report.Report) {
+			if r.Alarming(l.plan) {
+				l.detector.Report(l.now, watched+1, r, nil, nil)
+			} else {
+				l.detector.Report(l.now, watched, r, nil, nil)
+			}
+		}
+		l.run(20 * time.Minute)
+		return slices.Contains(l.named(), "storage 1")
+	}
+	if !named(0) {
+		t.Fatal("a primary that has had no trouble is not named either")
+	}
+	found := ""
+	if !named(15 * time.Second) {
+		found = "20 minutes after 15 s of trouble, a primary that refuses every alarming reading has not been named"
+	}
+	known.Issue(t, found)
 }
