@@ -129,6 +129,17 @@ Another alarm's `opened` came under its old id, which a receiver drops, after th
 P105, P113, P115 to P117, P123, P128 and P131 now have rules. Checks in `second-flood`, `loggers` and `upgrade` now count under P106, P129 and P130. Each covers only a part of its promise.
 The late digest did not show with this seed, so its own name in the verdict was tried only on doctored answers.
 
+## With seed 7301
+
+A model that had written none of the code played all 84 drills at b5c8d240: 1,179 faults, 379,145 answers and 348,457 stream labels. There was no wrong `complete`, lost reading or missed flood. Nine failed:
+
+| Drill | Promise | Cause |
+|---|---|---|
+| droppers | P81 | [A bug](x-refusals-renew-their-excuse.md), which is open |
+| disks, rekeys | P49 | The rules were wrong, and are [replaced](replaced-tests.md#after-the-last-fixes) |
+| sparse-cut | | The recorder's test of itself was wrong |
+| The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
@@ -151,10 +162,11 @@ These are its changes from 2a44dd6 to b567b781, besides the README's known issue
 | P93 | `copies` gives a new batch 3 to 6 s to reach each holder |
 | P100, P101 | A console that has to poll takes a little over 2 s. After a degraded reply the Go client waits 2 s or more for a better one |
 
+Since then, a control process that hears only one storage node [needs no second one](x-lone-node-after-a-restart.md) before it trusts it.
+
 ## What is still not checked
 
 - No drill sends the messages of a captured node that the simulated attackers do not send.
 - `upgrade-first` cuts the power 19 times in the servers' first 0.4 s, but cannot tell whether one cut fell within a migration. Neither new upgrade has a webhook before it.
 - P85 is checked for four forms of file and nine doubtful ones. Barometers, zones and USGS files are not among them.
 - P107 to P112, P114, P118 to P122 and P124 to P127 have no rules under their own numbers. No drill reads `levee series --csv`.
-- The other 67 drills have not been played under the rules of seed 7201.

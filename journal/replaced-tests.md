@@ -363,6 +363,8 @@ It also made these stricter.
 | Change | Why | Read by |
 |---|---|---|
 | A `node-down` alarm may outlast a drill's last repair, if the drill restarted its nodes ten times in ten minutes. That holds for 125 s after the last restart, and the record must show it closed. `disks` records for 30 s longer | The manual has that alarm close after two minutes, and the rule wanted 109 s. It closed after 121 s | The author of fixes, who had not written the change |
+| A control process's alarm may be a joint `node-down` from an earlier fault, if under 5 s lay between each repair and the next fault | That alarm had never closed, and named the process throughout | The same |
+| The recorder does not doctor away a flood that is too small for its rule to demand | It says nothing about P46 | The same |
 | Two tests of doubted lists give a retirement 4.5 s, not 2 | [It is now held for 4 s](x-enrolment-before-its-retirement.md) in their state | A tester, who found it looser by just that hold |
 | The checker and the manual give a radio cut 3 s from 4 neighbours on, not 8 | [The limit moved](w19-radio-cut-in-a-sparse-network.md) | A tester found the first version, for any density, stricter |
 | A stream names excused slots after every break, whatever their count | The old test demanded no `MISSED` while the count stayed, [which was the bug](x-retired-backlog-in-a-break.md) | A tester, who found it stricter about a missing one, and silent on a needless one |

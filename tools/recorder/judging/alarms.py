@@ -114,6 +114,15 @@ def faltered(rec: Record, a: Json, sent: float) -> bool:
     return a["kind"] == "node-down" and bool(a["subregions"]) and all(map(lately, a["subregions"]))
 
 
+def spell(rec: Record, who: str, f: Fault) -> list[Fault]:
+    """A fault, and those before it between which the process cannot have answered for the 5 s that close its alarm."""
+    faults = [f]
+    for g in sorted(rec.faults[who], key=lambda g: -g.given):
+        if g.what in (*STOPS, "pause") and g.given < faults[-1].given < g.ended + 5000:
+            faults.append(g)
+    return faults
+
+
 def processes(rec: Record) -> None:
     """A process that is out, or has a wrong clock, has an alarm until its repair."""
     last = [body for path in ("/v1/alarms", "/v1/alarms?last=1m") for e, body in rec.lists(path) if e["s"] > rec.settled]
@@ -162,7 +171,10 @@ def processes(rec: Record) -> None:
                         rec.must(
                             "P49" if kind != "clock" else "P28",
                             kind + " opens" + " (just after its twin's own start or cut)" * fresh,
-                            any((a["kind"] == kind or kind == "control-down" and together(rec, a, f)) and who in a["processes"] for a in opened),
+                            any(
+                                (a["kind"] == kind or kind == "control-down" and any(together(rec, a, g) for g in spell(rec, who, f))) and who in a["processes"]
+                                for a in opened
+                            ),
                             lambda: "%s: %s" % (rec.at(e), who),
                         )
         for a in alarms:

@@ -1,6 +1,7 @@
 """Shows that the checker can fail: each function spoils one true entry of a record, and names the promise that must then break."""
 
 import base64
+import collections
 import json
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -201,6 +202,11 @@ def a_flood_has_no_alarm(c: Record) -> Spoiled:
         return None  # Such a drill looks for its alarms itself.
     if 2 * len(c.truth.acked) < len(c.truth.read):
         return None  # So does one that ends before most readings have their receipts.
+    flooded = collections.Counter(
+        n for key, (kind, value, n, _) in c.truth.read.items() if kind == "pressure" and value > 80 and c.truth.acked.get(key, INF) < c.settled - 10000
+    )
+    if max(flooded.values(), default=0) < 11:
+        return None  # The default rules count 8, and the judge wants 3 to spare.
     for e, body in whole_lists(c, "/v1/alarms"):
         if e["s"] > c.settled and "?" not in e["path"] and c.backup - c.start > 120000 and any(a["kind"] == "danger" for a in body["alarms"]):
             return [edited(e, dict(body, alarms=[a for a in body["alarms"] if a["kind"] != "danger"]))]
