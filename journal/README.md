@@ -242,6 +242,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed |
 | [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
 | [A place whose sensors were all retired was shown as calm](x-retired-sensors-shown-as-calm.md) | Fixed |
+| [A wiped replica takes a token that only its dead twin knows to be revoked](x-revision-on-a-dead-twin.md) | Open |
 | [A revoked sensor's rows hung on one batch that no backup had](x-revocation-names-a-lost-batch.md) | Fixed |
 | [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed in part |
 | [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |

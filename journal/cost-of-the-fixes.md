@@ -18,15 +18,16 @@ Each bug's own file has what its fix costs during faults.
 
 The time to surface rests on 370 readings a run, so its p99 is about the fourth slowest, and the difference may be chance. A list or a status now waits for another server's time, and takes about 50 ms where it took 1 ms.
 
-After the later fixes, `2a44dd6` and `01e4b007` ran Peak in the same way, for 60 s:
+After the later fixes, `2a44dd6` and `69ce0374` ran Peak in the same way, for 60 s. That machine was less quiet, so both took more cores than above:
 
 | Figure | 0.3.0 | 0.4.0 |
 |---|--:|--:|
-| Time to surface, p99 of 127 readings | 0.70 s (0.92) | 0.79 s (0.85) |
-| Query wait, p50 | 2.5 ms (2.5) | 2.6 ms (2.8) |
-| Query wait, p99 | 90.6 ms (90.6) | 90.6 ms (91.1) |
-| Cores | 2.53 (2.54) | 2.54 (2.72) |
-| Memory | 2.77 GB (2.77) | 2.85 GB (2.86) |
+| Time to surface, p99 of 127 readings | 0.69 s (0.74) | 0.76 s (0.77) |
+| Query wait, p50 | 4.8 ms (6.2) | 4.7 ms (5.2) |
+| Query wait, p99 | 93.2 ms (94.7) | 92.2 ms (94.7) |
+| Cores | 3.78 (3.88) | 3.83 (3.92) |
+| Cores, in the quietest pair of runs | 2.76 | 3.20 |
+| Memory | 2.76 GB (2.77) | 2.85 GB (2.86) |
 | Healthy parts `unavailable` | 0 | 0 |
 
 | Run | Command |

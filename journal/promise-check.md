@@ -140,6 +140,17 @@ A model that had written none of the code played all 84 drills at b5c8d240: 1,17
 | sparse-cut | | The recorder's test of itself was wrong |
 | The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
 
+## With seed 7401
+
+Another such model played all 84 at 69ce0374, after the last fix: 1,205 faults, 380,863 answers and 264,371 stream labels. There was no wrong `complete`, lost reading or missed flood. Eight failed:
+
+| Drill | Promise | Cause |
+|---|---|---|
+| lost-confirmation | P62 | [A bug](x-revision-on-a-dead-twin.md), which is open |
+| sparse-cut | P17, P31 | [A lull of the radio](w19-radio-cut-in-a-sparse-network.md), now a known issue |
+| contradict | P21 | A step's mean had a captured sensor's invented value. The model judged the rule wrong, since that for rows allows it. By the times of receipts, the true value was not yet stored. The rule is unchanged |
+| The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.

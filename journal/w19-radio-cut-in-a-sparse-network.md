@@ -24,7 +24,7 @@ Alarms, audits and the detector wait for as long as before, since they would oth
 The last four miss that guard. With 30 sensors or fewer, few parts were `complete` to begin with. None of those three raised a `node-down` alarm, and their first battery lasts up to 1% less.
 
 **Undone below 4 neighbours.** At first 2.5 s held at any density. With two neighbours, a healthy subregion was then `unavailable` a sixth of the time, and the two reproductions of N3 and N4, which run at that density, failed for that alone.
-There the limit is as long as before. The design promises 3 s only at the default density, and until a cut shows its slots are gaps. `TestKnownIssueARadioCutShowsLateAmongFewerThanFourNeighbours`.
+There the limit is as long as before. The design promises 3 s only at the default density, and until a cut shows its slots are gaps. `TestKnownIssueARadioCutShowsLateAmongFewerThanFourNeighbours`. The price from 4 to 8 is a known issue too: `TestKnownIssueASparseSubregionIsAtTimesUnavailableWithNoFault`.
 
 **Tests.** `TestARadioCutShowsIn3SecondsAmongEightNeighbours`, `TestARadioCutShowsIn3SecondsInASparseNetwork`, `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted`. Two tests of the limit have moved with it, and `TestSensorsBehindAFullPathAreOnlyUnheard` was [replaced](replaced-tests.md).
 

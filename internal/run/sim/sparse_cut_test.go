@@ -67,3 +67,18 @@ func TestKnownIssueARadioCutShowsLateAmongFewerThanFourNeighbours(t *testing.T) 
 		t.Errorf("once the 124 s that the manual gives have passed, the subregion is %v", l)
 	}
 }
+
+// Four neighbours at times all walk out of range, which is just like a cut.
+func TestKnownIssueASparseSubregionIsAtTimesUnavailableWithNoFault(t *testing.T) {
+	t.Parallel()
+	sc := small(t, "")
+	sc.Layout.Sensors, sc.Layout.Length, sc.Mobility.Roam = 20, 500, 400
+	s, found := tellWith(t, sc, sim.Options{}), ""
+	for at := time.Minute; at < 30*time.Minute && found == ""; at += 5 * time.Second {
+		s.runUntil(at)
+		if a, err := s.Ask(t.Context(), api.Query{Kind: "pressure", Last: time.Minute}); err == nil && a.Label == api.Unavailable {
+			found = "the answer is unavailable at " + at.String()
+		}
+	}
+	known.Issue(t, found)
+}
