@@ -4,7 +4,7 @@
 
 | Seeds | Cause | What was done |
 |---|---|---|
-| 1900079, 1900176, and 1900170, 2000485, 2000495 | Sensors that do not roam leave a thin place where it is, and the few there run out of transmit budget | Open: see below. The last three now pass by chance |
+| 1900079, 1900176, and 1900170, 2000485, 2000495 | Sensors that do not roam leave a thin place where it is, and the few there run out of transmit budget | Open: see below. The last three pass or fail by chance |
 | 1900593, 2003006, 2003936, 8100757 | In a sparse subregion the way to storage breaks for moments, and a few readings come late | Readings whose way was broken get a second look a minute later. It delays no other check |
 | 1802737 | 5.9 MB cannot cross the link in four minutes | The next disk waits up to two minutes more, but only while a holder's link is full |
 | 2001392 | An action was on two control disks, with all its storage out, and both were wiped at once | Excused only if no replica had 15 s to copy it from another |
