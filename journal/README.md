@@ -251,7 +251,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A rise rule that took a warning's name made it an action](x-rise-rule-promotes-a-steady-danger.md) | Fixed |
 | [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed |
 | [A rule that took another's name lowered or closed its alarm](x-rule-takes-anothers-name.md) | Fixed |
-| [A rotation took a running network for a stopped one, and locked nobody out](x-running-network-taken-for-stopped.md) | Fixed |
+| [A rotation took a running network for a stopped one, and locked nobody out](x-running-network-taken-for-stopped.md) | Fixed in part |
 | [A late flood that was sealed before it was judged raised no alarm](x-sealed-before-it-was-judged.md) | Fixed |
 | [Processes that sealed at once made a node on a narrow link look dead](x-sealers-crowd-a-narrow-link.md) | Fixed |
 | [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
@@ -286,7 +286,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The webhook's last word on a standing alarm was `closed`](x-webhook-closed-across-a-cut.md) | Fixed |
 | [A wrong clock made every webhook event look stale](x-webhook-signed-by-a-wrong-clock.md) | Fixed |
 | [A watch whose window was about as long as `lag` missed a backlog](x-window-as-long-as-the-lag.md) | Fixed |
-| [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed |
+| [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed in part |
 
 ## The link and replication
 

@@ -11,3 +11,5 @@
 **Cost.** A rotation during a start exits with 1, and needs `levee revisions publish`.
 
 **Tests.** `TestARotationMakesTheAuthoritysListOfServersAgain` and `TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped`, on real processes.
+
+**Still open.** `TestKnownIssueARotationSucceedsInADirectoryWhoseNetworkRunsFromACopy`.

@@ -18,3 +18,5 @@ A list's token is checked again after its last wait. A process that starts takes
 **Cost.** The first requests after a stall wait for one exchange, and for up to one deadline if some process does not answer. `/metrics` gives 503 for the first moments of a process, and for 16 s if it reaches nobody.
 
 **Tests.** `TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken`, `TestProcessesThatWakeTogetherGiveNoSecretUntilStorageHasAnswered`, `TestAnActionThatMetAStallIsRefusedHoweverLongItsTokenIsChecked`, `TestAProcessThatIsStartingGivesAnOperatorNoSecrets`.
+
+**Still open.** `TestKnownIssueAWokenReplicaThatReachesNobodyYetServesARevokedTokensReads`.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/known"
 )
 
 func TestALockoutFromAnOlderCopyIsNotConfirmedIfItReplacesNothing(t *testing.T) {
@@ -81,4 +82,23 @@ func TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped(t *testing.T) {
 		t.Fatal(err)
 	}
 	levee(t, 1, "tokens", "rotate", "operator", "--dir", copied)
+}
+
+func TestKnownIssueARotationSucceedsInADirectoryWhoseNetworkRunsFromACopy(t *testing.T) {
+	t.Parallel()
+	supervisor, old := up(t, t.TempDir(), small)
+	supervisor.end(syscall.SIGTERM)
+	copied := filepath.Join(t.TempDir(), "copy")
+	if err := os.CopyFS(copied, os.DirFS(old.dir)); err != nil {
+		t.Fatal(err)
+	}
+	_, r := up(t, copied)
+	rotation := begin(t, "tokens", "rotate", "operator", "--dir", old.dir)
+	<-rotation.exited
+	found := ""
+	if rotation.ProcessState.Success() {
+		r.awaitComplete()
+		found = "it exits with 0, and the running network takes the old token"
+	}
+	known.Issue(t, found)
 }

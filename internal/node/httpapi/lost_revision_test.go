@@ -41,3 +41,22 @@ func TestKnownIssueAWipedReplicaTakesATokenThatOnlyItsDeadTwinKnowsToBeRevoked(t
 	}
 	known.Issue(t, found)
 }
+
+func TestKnownIssueAWokenReplicaThatReachesNobodyYetServesARevokedTokensReads(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.grantAt(0, "eve", "stolen")
+	w.runFor(time.Minute)
+	w.cut[0].Store(true)
+	w.revokeAt(1, "eve")
+	w.runFor(time.Second)
+	for other := 1; other <= 3; other++ {
+		w.kill(other)
+	}
+	w.servers[0].stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
+	found := ""
+	if head, _ := w.request("GET", "/v1/settings", "stolen", ""); head.StatusCode == http.StatusOK {
+		found = "it takes the token"
+	}
+	known.Issue(t, found)
+}
