@@ -16,7 +16,21 @@ And the ranks were looked at only while the rule was met, so a danger that stood
 
 **Tests.** `TestAFloodThatGrowsByHalfAsksAgainWhateverAFewSensorsClaim`, `TestWetSoilPutsNoPressureOutOfReach`, `TestAnAskAboutAnotherMeasureMakesNoSteadyPressureAskAgain`, `TestADangerThatStandsUnmetAsksOnceWhenItGrows`.
 
-**Still open.** Four sensors of one subregion that all claim huge values hide growth as one did. The alarm still asks for a higher level or a new place.
-Any fixed number can be outbid, and each further rank costs an honest boil another ask, since a sensor that walks into it looks just like growth under a liar. `TestKnownIssueFourSensorsPutAFloodsGrowthOutOfReach` shows it.
-
 **Behind a dead node.** Growth under a rule that stands unmet was at first looked for only while the subregion was available. A model tester killed its node, and 90 kPa became 200 with nobody asked. It now needs only a checked clock: `TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode`.
+
+## Four sensors hid growth as one had
+
+**How it showed.** It followed from the fix: any fixed number of ranks can be outbid. A test showed 100 kPa become 200 unasked, under four sensors at 3,000.
+
+**Fix.** An ask keeps each sensor's highest reading beyond the limit. Far below that ask's peak, a sensor that reads half as high again as its own mark asks, on time or late. No other sensor can move that mark.
+An ask whose highest reading is far below an earlier one says what it is, since the alarm's peak does not.
+
+**What no rule can tell apart.** Growth under liars gives the same readings as a sensor that walks into the lesser of two steady boils. So one such ask stands for rises to about its size for 30 minutes, and liars can put off an ask by that long only by making one about that size.
+A reading within a half of the peak that was asked about is covered by that ask, whoever claimed the peak. Otherwise every steady boil would keep asking.
+
+**Cost.** A boil of 120 kPa or more asks twice an hour while something else in its subregion reads half as high again, be that a second boil or a broken sensor. One that falls from 180 kPa or more may ask once on the way down.
+Asks with such a peak hold up to 256 marks of about 6 bytes. An alarm that an earlier release opened has none, and may ask once more.
+
+**Not chosen.** The lowest reading of each place is out of reach of high claims, but not where no honest sensor is, and it is below the limit at every boil's edge. A fixed ladder of sizes can be used up in advance.
+
+**Tests.** `TestNoNumberOfSensorsPutsAFloodsGrowthOutOfReach`, `TestSensorsThatPassThroughABoilAskTwiceAnHourAtMost`.

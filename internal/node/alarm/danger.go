@@ -24,6 +24,9 @@ type Measure struct {
 	Rule *api.Threshold `cbor:",omitempty"`
 	// Leaders lets growth show below the Peak. Earlier releases recorded none.
 	Leaders Leaders `cbor:",omitempty"`
+	// Marks is kept by a Raise that asks for attention. Risen is the size, far below the Peak, that it asks about.
+	Marks []Leader `cbor:",omitempty"`
+	Risen int      `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`
 }
@@ -81,7 +84,9 @@ func (ev *Event) peak() *api.Peak {
 }
 
 // MarkedlyHigher reports whether a danger's size has grown enough to ask for attention again.
-func MarkedlyHigher(size, before int) bool { return size >= before+max(3, before/2) }
+func MarkedlyHigher(size, before int) bool { return size >= markedlyAbove(before) }
+
+func markedlyAbove(size int) int { return size + max(3, size/2) }
 
 func byGravity(a, b Finding) int {
 	return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(a.Size, b.Size))

@@ -228,8 +228,13 @@ func (e *Episode) lastSaid(cause string) Finding {
 	return Finding{}
 }
 
+// AsksAt reports whether a further Raise would call for attention.
+func (e *Episode) AsksAt(ev *Event) bool {
+	return e.outgrownBy(ev.Finding, ev.peak()) || ev.Round > 0 && !e.hasTold(ev)
+}
+
 func (e *Episode) raise(ev *Event) {
-	finding, asks := ev.Finding, e.outgrownBy(ev.Finding, ev.peak()) || ev.Round > 0 && !e.hasTold(ev)
+	finding, asks := ev.Finding, e.AsksAt(ev)
 	if i := e.standing(ev.Cause); i >= 0 {
 		if !asks && ev.Kind != api.Danger {
 			finding.Extent = ev.least(e.Standing[i].Extent)

@@ -67,12 +67,8 @@ func (e *Episode) LeadersAsked(like *api.Peak) (asked Leaders) {
 
 // LeadersAsked returns those of all the episodes' asks about such a danger.
 func (in Incident) LeadersAsked(like *api.Peak) (asked Leaders) {
-	for _, e := range in {
-		for i := range e.Events {
-			if ev := &e.Events[i]; ev.shows(0, like) && ev.Measure != nil && slices.Contains(e.Asks, ev.ask()) {
-				asked = asked.With(ev.Measure.Leaders...)
-			}
-		}
+	for _, ev := range in.Calls(like) {
+		asked = asked.With(ev.Measure.Leaders...)
 	}
 	return asked
 }

@@ -243,7 +243,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 		if grown != nil {
 			grown.ask(ev, r, open)
 		}
-		o.record(l.subregion, ev)
+		o.recordRaise(l, r, ev)
 	}
 }
 
@@ -352,7 +352,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 	if len(places) > 1 {
 		ev.Places = places
 	}
-	o.record(l.subregion, ev)
+	o.recordRaise(l, r, ev)
 }
 
 func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) *alarm.Event {

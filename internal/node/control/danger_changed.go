@@ -164,6 +164,7 @@ func (o *dangerMonitor) recorded(ev *alarm.Event) *danger.Rule {
 func heir(l evaluation, last *alarm.Event, r *danger.Rule, rules uint64) *alarm.Event {
 	f, m := last.Finding, *last.Measure
 	f.Cause, f.Level, m.Rules, m.Rule, m.Unmet = r.Name, min(f.Level, levelOf(r)), rules, new(r.Threshold), true
+	m.Risen = 0 // or it would rest anew
 	return &alarm.Event{At: l.date, Step: alarm.Raise, During: l.window(), Finding: f, Measure: &m}
 }
 

@@ -9,15 +9,16 @@ import (
 	"example.com/levee/internal/node/danger"
 )
 
-// growth is a rank among the highest sensors that has grown markedly since operators were asked.
+// growth is a rank among the highest sensors that has grown markedly since operators were asked, or a sensor far below those that has.
 type growth struct {
 	// leaders has the earlier ones too, so that sensors which pass through one boil in turn ask only a few times.
 	leaders alarm.Leaders
 	rank    int
+	risen   *alarm.Leader
 }
 
-// leadersOf returns the sensors that have read highest. A danger of low readings does not grow.
-func leadersOf(r *danger.Rule, readings []danger.Reading) alarm.Leaders {
+// sizesOf has one item for each reading, or none: a danger of low readings does not grow.
+func sizesOf(r *danger.Rule, readings []danger.Reading) []alarm.Leader {
 	if r.Below != nil {
 		return nil
 	}
@@ -25,24 +26,50 @@ func leadersOf(r *danger.Rule, readings []danger.Reading) alarm.Leaders {
 	for i, h := range readings {
 		all[i] = alarm.Leader{Sensor: int(h.Sensor), Size: max(0, int(h.Value.Min.Float()))}
 	}
-	return alarm.Leaders{}.With(all...)
+	return all
+}
+
+// leadersOf returns the sensors that have read highest.
+func leadersOf(r *danger.Rule, readings []danger.Reading) alarm.Leaders {
+	return alarm.Leaders{}.With(sizesOf(r, readings)...)
+}
+
+// limitOf returns the size from which a single sensor's rise is measured at the least. A rule for a rise has none, and takes the alarm limit.
+func (o *dangerMonitor) limitOf(r *danger.Rule) int {
+	if r.Above != nil {
+		return int(*r.Above)
+	}
+	return int(o.plan.Scales[r.Measures].Normal.Max.Float())
+}
+
+func (o *dangerMonitor) marksOf(r *danger.Rule, readings []danger.Reading) []alarm.Leader {
+	return alarm.Marks(sizesOf(r, readings), o.limitOf(r))
 }
 
 // growthOver returns nil if some readings show none.
-func growthOver(before alarm.Leaders, r *danger.Rule, readings []danger.Reading) *growth {
+func (o *dangerMonitor) growthOver(before alarm.Leaders, calls alarm.Calls, r *danger.Rule, readings []danger.Reading) *growth {
 	limit, leaders := 0, before.With(leadersOf(r, readings)...)
 	if r.Above != nil {
 		limit = int(*r.Above)
 	}
 	if rank := leaders.Outgrow(before, limit); rank >= 0 {
-		return &growth{leaders, rank}
+		return &growth{leaders: leaders, rank: rank}
 	}
-	return nil
+	var risen *alarm.Leader
+	for i, h := range sizesOf(r, readings) {
+		if (risen == nil || h.Size > risen.Size) && calls.Overlook(h, readings[i].Taken, o.limitOf(r)) {
+			risen = new(h)
+		}
+	}
+	if risen == nil {
+		return nil
+	}
+	return &growth{leaders: leadersOf(r, readings), risen: risen}
 }
 
 // growthOf returns how a danger has grown since an open episode last asked about it, or nil.
 func (o *dangerMonitor) growthOf(l evaluation, r *danger.Rule, open *alarm.Episode) *growth {
-	return growthOver(open.LeadersAsked(likeOf(r)), r, o.recent(l, r))
+	return o.growthOver(open.LeadersAsked(likeOf(r)), alarm.Incident{*open}.Calls(likeOf(r)), r, o.recent(l, r))
 }
 
 // growthIn is growthOf for a backlog's spell, which some episodes have told of. It takes no more readings
@@ -51,13 +78,13 @@ func (o *dangerMonitor) growthIn(l evaluation, r *danger.Rule, spell *danger.Spe
 	if o.judgedAsItCame(l, spell) {
 		return nil
 	}
-	asked := told.LeadersAsked(likeOf(r))
+	asked, calls := told.LeadersAsked(likeOf(r)), told.Calls(likeOf(r))
 	for rest := spell.All; len(rest) > 0; {
 		n := slices.IndexFunc(rest, func(h danger.Reading) bool { return h.Taken.Sub(rest[0].Taken) >= recentFor(r) })
 		if n < 0 {
 			n = len(rest)
 		}
-		if g := growthOver(asked, r, rest[:n]); g != nil {
+		if g := o.growthOver(asked, calls, r, rest[:n]); g != nil {
 			return g
 		}
 		rest = rest[n:]
@@ -68,10 +95,34 @@ func (o *dangerMonitor) growthIn(l evaluation, r *danger.Rule, spell *danger.Spe
 // ask has a Raise call for attention to the growth.
 func (g *growth) ask(ev *alarm.Event, r *danger.Rule, open *alarm.Episode) {
 	ev.Round, ev.Reason, ev.Measure.Leaders = open.NextRound(), ev.Reason+g.text(r), g.leaders
+	ev.Measure.Risen = g.risenTo()
+}
+
+// risenTo returns 0 unless a sensor far below the peak has risen. It takes nil for no growth.
+func (g *growth) risenTo() int {
+	if g == nil || g.risen == nil {
+		return 0
+	}
+	return g.risen.Size
+}
+
+// recordRaise has one that asks for attention keep what later growth is measured from. It says so if that is far below the peak on show.
+func (o *dangerMonitor) recordRaise(l evaluation, r *danger.Rule, ev *alarm.Event) {
+	open := o.logOf(l.subregion).Latest(api.Danger)
+	if opens := open == nil || !open.Open(); opens || open.AsksAt(ev) {
+		ev.Measure.Marks = o.marksOf(r, o.recent(l, r))
+		if !opens && ev.Size > 0 && slices.ContainsFunc(alarm.Incident{*open}.Calls(likeOf(r)), func(c *alarm.Event) bool { return alarm.MarkedlyHigher(c.Size, ev.Size) }) {
+			ev.Reason += fmt.Sprintf(" The highest is now %d %s.", ev.Size, api.Units[r.Kind])
+		}
+	}
+	o.record(l.subregion, ev)
 }
 
 // text says what the peak does not. It takes nil for no growth.
 func (g *growth) text(r *danger.Rule) string {
+	if g.risenTo() > 0 {
+		return fmt.Sprintf(" It may have grown below its peak: sensor %d has risen to %d %s.", g.risen.Sensor, g.risen.Size, api.Units[r.Kind])
+	}
 	if g == nil || g.rank == 0 {
 		return ""
 	}

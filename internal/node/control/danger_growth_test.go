@@ -3,11 +3,12 @@ package control
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -98,14 +99,101 @@ func TestAFloodThatGrowsByHalfAsksAgainWhateverAFewSensorsClaim(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFourSensorsPutAFloodsGrowthOutOfReach(t *testing.T) {
-	r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{floodRule("high", api.LevelWarning)} })
-	r.flows(3, kPa{21: 100, 23: 3000, 25: 3000, 27: 3000, 29: 3000})
-	found := ""
-	if r.flows(20, kPa{21: 200}); r.dangerAsks() == 1 {
-		found = "from 100 to 200 kPa, it does not ask again"
+// crowd is a subregion of 100 pressure sensors, in which some lie and the water lifts some others.
+type crowd struct {
+	*rig
+	sensors []roster.SensorID
+	lies    []float64
+}
+
+func newCrowd(t *testing.T, lies []float64) *crowd {
+	c := &crowd{lies: lies, rig: newRig(t, func(c *roster.Config) {
+		c.Reach, c.Sensors, c.Danger = 0, slices.Repeat([]int{200}, 5), []api.Rule{floodRule("high", api.LevelWarning)}
+	})}
+	c.sensors = slices.DeleteFunc(slices.Clone(c.Plan.Members(2)[:200]), func(id roster.SensorID) bool { return c.Plan.Kind(id) != roster.Pressure })
+	return c
+}
+
+// next returns the next period's reports, in which the honest sensor of some number reads so much.
+func (c *crowd) next(wet int, level float64) (reports []*report.Report) {
+	p := roster.Period(c.now().Add(1).Sub(c.Plan.Start) / c.Plan.Period)
+	c.at(c.Plan.PeriodStart(p+1) - 1)
+	for i, id := range c.sensors {
+		rep := readingOf(id, p)
+		if rep.Subregion = 2; i < len(c.lies) {
+			rep.Value = roster.ValueOf(c.lies[i])
+		} else if i == len(c.lies)+wet%(len(c.sensors)-len(c.lies)) {
+			rep.Value = roster.ValueOf(level)
+		}
+		reports = append(reports, rep)
 	}
-	known.Issue(t, found)
+	return reports
+}
+
+func (c *crowd) stands(periods, wet int, level float64) {
+	for range periods {
+		c.log(c.next(wet, level)...)
+		c.watcher.watchDanger(c.sub, 0)
+	}
+}
+
+func TestNoNumberOfSensorsPutsAFloodsGrowthOutOfReach(t *testing.T) {
+	for name, lies := range map[string][]float64{
+		"four":                    slices.Repeat([]float64{3000}, 4),
+		"all but the one":         slices.Repeat([]float64{3000}, 99),
+		"four at each size":       slices.Repeat([]float64{140, 200, 300, 450, 700, 1000, 1500, 3000}, 4),
+		"one high, and some near": {3000, 180, 180, 180, 180},
+	} {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, late %v", name, late), func(t *testing.T) {
+				c := newCrowd(t, lies)
+				c.stands(20, 0, 100)
+				c.stands(20, 0, 140)
+				for step, level := range []float64{155, 240} {
+					if asks := c.dangerAsks(); asks != 1+step {
+						t.Fatalf("before %v kPa it has asked %d times", level, asks)
+					}
+					if late {
+						backlog := slices.Concat(c.next(0, level), c.next(0, level), c.next(0, level))
+						c.stands(20, 0, 100)
+						c.log(backlog...)
+						c.stands(20, 0, 100)
+					} else {
+						c.stands(20, 0, level)
+					}
+				}
+				if asks := c.dangerAsks(); asks != 3 {
+					t.Errorf("in the end it has asked %d times", asks)
+				}
+			})
+		}
+	}
+}
+
+// Another sensor walks into a steady boil in each period, for 70 minutes.
+func TestSensorsThatPassThroughABoilAskTwiceAnHourAtMost(t *testing.T) {
+	for name, k := range map[string]struct {
+		lies []float64
+		once bool
+		asks int
+	}{
+		"by itself":                 {lies: slices.Repeat([]float64{150}, 4), asks: 1},
+		"below a higher one":        {lies: slices.Repeat([]float64{300}, 4), asks: 4},
+		"after some claimed higher": {lies: slices.Repeat([]float64{3000}, 4), once: true, asks: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, k.lies)
+			if c.stands(1, 0, 150); k.once {
+				c.lies = slices.Repeat([]float64{150}, 4)
+			}
+			for wet := range int(70 * time.Minute / c.Plan.Period) {
+				c.stands(1, wet, 150)
+			}
+			if asks := c.dangerAsks(); asks != k.asks {
+				t.Errorf("it has asked %d times", asks)
+			}
+		})
+	}
 }
 
 func TestWetSoilPutsNoPressureOutOfReach(t *testing.T) {

@@ -177,7 +177,8 @@ func (o *dangerMonitor) judgedAsItCame(l evaluation, spell *danger.Spell) bool {
 }
 
 func (o *dangerMonitor) measureOf(s int, e *edition, r *danger.Rule, spell *danger.Spell) *alarm.Measure {
-	return &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Leaders: leadersOf(r, spell.All), Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
+	return &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Leaders: leadersOf(r, spell.All), Marks: o.marksOf(r, spell.All),
+		Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
 }
 
 // tell records what a spell adds to the subregion's alarms. It reports whether readings that are still to come may show it to be a new danger.
@@ -204,10 +205,11 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 		if len(shown) > 0 && !anew && grown == nil {
 			round = 0 // it asks only if it is graver
 		}
-		m.Rise = danger.RiseAt(o.plan, s, km, spell.Worst)
+		m.Rise, m.Risen = danger.RiseAt(o.plan, s, km, spell.Worst), grown.risenTo()
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst) + grown.text(r), KM: km, Extent: extent}})
 	case m.Peak.Beats(known):
+		m.Marks = nil
 		o.record(s, told[0].Amendment(l.date, m))
 	}
 	return unsure
