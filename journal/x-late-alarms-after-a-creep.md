@@ -14,9 +14,14 @@ The keeper now reads the monotonic clock too. Unless the wall clock is in step, 
 **Servers that all start fast** had the same effect, as was found by reading that fix. Storage's word now waits up to 10 s for a report, as after a jump, if the clock starts over 15 s ahead of what the disk shows to have passed.
 So after a long stop with no sensor heard, the clock is `unchecked` for those 10 s.
 
-**Still open.** If every server is fast together and no sensor is heard for longer, or they all race together, the time for waits still goes with them. Once they are put right, waits take twice as long, for twice the error, or until the process restarts.
-The checker found no wrong answer with errors of an hour and of 40 days. `TestKnownIssueAlarmsAreLateAfterServersWereAllFastWithNoSensorHeard`.
+**Servers that are all fast together**, with no sensor heard for longer or in a race, still take the time for waits with them. Once they were put right, waits took twice as long, for twice the error.
+A test of that showed worse: the detector took every reading for an old one meanwhile, and never named a primary that dropped all alarming readings.
+A process whose time for waits is over 10 s ahead of a clock that servers and sensors vouch for now starts again by itself, which was the remedy by hand. That mends every use of that time at once, where a faster pace would have left the detector blind for longer.
+The first replica goes after 10 s, and the next a period and 20 s later. Each waits up to 40 s more for another to be ready. A lone replica refuses requests for the moment of its start.
+
+The test of a race also raised a silence alarm for living sensors, before the sensors had outvoted the servers. A clock that has gained over 2 s on the monotonic clock in small steps now counts as out of step for that alarm, for three periods, if most sensors seem behind it.
 
 **Failed try.** Holding that time back while the clock was in step changed the alarms that a restored process showed. Much else relies on the two being close. To wait for a sensor without limit would stop orders and answers in a shard whose sensors are dead.
 
-**Tests.** `TestAlarmsAreOnTimeAfterServersThatAllStartedFastArePutRight`, `TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight`, `TestAClockThatRacedAheadRaisesNoDiskAlarm`, `TestAlarmsAreOnTimeAfterAClockThatRacedAheadIsPutRight`, `TestTheTimeDoesNotFollowAClockThatRaces`.
+**Tests.** `TestAlarmsAreOnTimeAfterServersThatAllStartedFastArePutRight`, `TestAlarmsAreOnTimeAfterAClockThatCreptAheadIsPutRight`, `TestAClockThatRacedAheadRaisesNoDiskAlarm`, `TestAlarmsAreOnTimeAfterAClockThatRacedAheadIsPutRight`, `TestTheTimeDoesNotFollowAClockThatRaces`,
+`TestAlarmsAreOnTimeAfterServersWereAllFastWithNoSensorHeard`, `TestReplicasThatWereFastWithAllOthersRecoverInTurnAndNameADropper`, `TestADropperIsNamedAfterAllServersRacedAheadTogether`.

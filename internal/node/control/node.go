@@ -48,6 +48,8 @@ type Options struct {
 	// Swamped reports whether many queries have their replies, and wait only for a core.
 	// More probes would then not help. It may move Due, and may be nil.
 	Swamped func() bool
+	// Reopen, if set, has the host open the process again. It is a callback.
+	Reopen func()
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -68,6 +70,7 @@ type Node struct {
 	schedule  schedule
 	startup   startup
 	stranding stranding
+	overrun   overrun
 	errands   errands
 
 	// Reading the logs.

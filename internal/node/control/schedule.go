@@ -105,6 +105,7 @@ func (n *Node) everyHeartbeat() {
 	n.clock.Review(n.Plan, n.ledger)
 	n.clock.publish()
 	n.watcher.watchClock()
+	n.watchOverrun()
 	n.expirer.watchAgreement()
 	n.watcher.watchDisks()
 	n.sharer.offerOrphaned()

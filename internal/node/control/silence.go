@@ -27,9 +27,9 @@ type silence struct {
 	looked bool
 }
 
-// aheadOfSensors reports whether a clock that is out of step has taken the date past what most sensors have reported. All would then seem silent.
+// aheadOfSensors reports whether a clock that is out of step, or has just raced, has taken the date past what most sensors have reported. All would then seem silent.
 func (w *watcher) aheadOfSensors() bool {
-	return w.clock.Verdict() != clock.InStep && w.clock.Date().Sub(w.ledger.Reported()) > w.plan.Period
+	return (w.clock.Verdict() != clock.InStep || w.clock.Raced(3*w.plan.Period)) && w.clock.Date().Sub(w.ledger.Reported()) > w.plan.Period
 }
 
 // watchSilence raises one alarm for a cluster of lost sensors. Only hearing

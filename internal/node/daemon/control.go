@@ -79,7 +79,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
-		Wall: d.now, Monotonic: steadyNow, Grace: d.lag.grace, Swamped: d.swamped,
+		Wall: d.now, Monotonic: steadyNow, Grace: d.lag.grace, Swamped: d.swamped, Reopen: func() { go d.reopen() },
 	})
 	if err != nil {
 		return nil, err
@@ -110,9 +110,18 @@ func (d *Control) Start(ctx context.Context) {
 		for !d.node.MustReopen(d.now()) {
 			time.Sleep(100 * time.Millisecond)
 		}
-		d.process.Reopen(d.process.Revisions.State().Plan(d.process.Plan))
+		d.reopen()
 	})
 	d.followUp()
+}
+
+// reopen has the program started again, under the latest plan.
+func (d *Control) reopen() {
+	plan := d.process.Plan
+	if d.process.Revisions != nil {
+		plan = d.process.Revisions.State().Plan(plan)
+	}
+	d.process.Reopen(plan)
 }
 
 // Links returns the process's links, for calls of the caller's own.

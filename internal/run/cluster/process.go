@@ -152,8 +152,12 @@ func (p *Process) Abort(cause error) {
 func (p *Process) Reopen(next *roster.Plan) {
 	layout := p.Layout
 	layout.Plan = next
-	p.Log.Info("the plan has been amended", "edition", next.Edition())
-	p.say(sign{LastWords: &exitReason{Cause: "the plan has been amended", Amended: true, Removed: !layout.Has(p.Self)}})
+	cause := "the plan has been amended"
+	if next.Edition() == p.Plan.Edition() {
+		cause = "it starts again"
+	}
+	p.Log.Info(cause, "edition", next.Edition())
+	p.say(sign{LastWords: &exitReason{Cause: cause, Amended: true, Removed: !layout.Has(p.Self)}})
 	if p.truth != nil {
 		_ = p.truth.Close()
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 )
 
 // untilNodeDownAfterBoot has every server start with its clock so far ahead for a minute. It returns how long a later outage's alarm takes.
@@ -33,12 +32,53 @@ func TestAlarmsAreOnTimeAfterServersThatAllStartedFastArePutRight(t *testing.T) 
 	}
 }
 
-func TestKnownIssueAlarmsAreLateAfterServersWereAllFastWithNoSensorHeard(t *testing.T) {
+const deafAtBoot = "  - {what: cut, who: storage 0-2, from: radio, at: 115s, for: 30s}\n"
+
+func TestAlarmsAreOnTimeAfterServersWereAllFastWithNoSensorHeard(t *testing.T) {
 	t.Parallel()
-	const deaf = "  - {what: cut, who: storage 0-2, from: radio, at: 115s, for: 30s}\n"
-	found := ""
-	if usual, got := untilNodeDownAfterBoot(t, 0, deaf), untilNodeDownAfterBoot(t, time.Hour, deaf); got > usual+2*time.Second {
-		found = fmt.Sprintf("the alarm took %v, and usually takes %v", got, usual)
+	if usual, got := untilNodeDownAfterBoot(t, 0, deafAtBoot), untilNodeDownAfterBoot(t, time.Hour, deafAtBoot); got > usual+2*time.Second {
+		t.Errorf("the alarm took %v, and usually takes %v", got, usual)
 	}
-	known.Issue(t, found)
+}
+
+// fastTogether has two replicas, and a primary that drops every alarming reading from 6m.
+// All servers are put ahead by so many steps of 1.5 s, four a second from 2m, and are right again at 3m.
+func fastTogether(t *testing.T, steps int, faults string) story {
+	for i := range steps {
+		at := 2*time.Minute + time.Duration(i)*250*time.Millisecond
+		for _, who := range []string{"storage 0-2", "control 0", "control 1"} {
+			faults += fmt.Sprintf("  - {what: skew-clock, who: %s, offset: %v, at: %v, for: %v}\n", who, time.Duration(i+1)*1500*time.Millisecond, at, 3*time.Minute-at)
+		}
+	}
+	return calmStory(t, `layout: {subregions: 3, sensors: 60, length: 200}
+queries: {rate: 0, watch: 0, census: 0}
+values: {seepage: [{subregions: 1, share: 0.2, at: 6m}]}
+attackers: [{kind: drop-before-ack, subregions: 1, at: 6m}]
+faults:
+`+faults)
+}
+
+func TestReplicasThatWereFastWithAllOthersRecoverInTurnAndNameADropper(t *testing.T) {
+	t.Parallel()
+	s := fastTogether(t, 0, deafAtBoot+"  - {what: power-loss, who: cluster, at: 2m, for: 2s}\n"+allSlow(-time.Hour, 121*time.Second, time.Minute)+
+		"  - {what: skew-clock, who: control 1, offset: 1h, at: 121s, for: 1m}\n")
+	answered := false
+	for at := 3*time.Minute + 2*time.Second; at < 6*time.Minute; at += 500 * time.Millisecond {
+		s.runUntil(at)
+		_, err := s.Ask(s.Context(), api.Query{Kind: "pressure", Subregions: []int{1}, Last: 10 * time.Second})
+		if answered && err != nil {
+			t.Fatalf("at %v: %v", at, err)
+		}
+		answered = err == nil
+	}
+	if !answered || len(s.alarmsAt(9*time.Minute, api.Misbehaviour)) != 1 {
+		t.Errorf("answered is %v, and the alarms are %+v", answered, s.troubles(0))
+	}
+}
+
+func TestADropperIsNamedAfterAllServersRacedAheadTogether(t *testing.T) {
+	t.Parallel()
+	if s := fastTogether(t, 200, ""); len(s.alarmsAt(9*time.Minute, api.Misbehaviour)) != 1 {
+		t.Errorf("the alarms are %+v", s.troubles(0))
+	}
 }

@@ -126,6 +126,14 @@ func (k *Keeper) vouched() roster.Time {
 	return k.wall.Add(lead)
 }
 
+// mostOverrun is how far ahead Now may be, for longer waits to make up for it.
+const mostOverrun = 10 * time.Second
+
+// Overrun reports whether Now is far ahead of a wall clock that the servers and the sensors vouch for.
+func (k *Keeper) Overrun() bool {
+	return k.verdict == InStep && k.Witnessed() && k.now.Sub(k.wall) > mostOverrun
+}
+
 // Verdict returns what is known of the wall clock.
 func (k *Keeper) Verdict() Verdict { return k.verdict }
 
@@ -201,7 +209,7 @@ func (k *Keeper) doubt() {
 		k.firstDoubted = k.now
 	}
 	k.doubted, k.verdict, k.votes = k.now, Unchecked, [verdicts]int{Unchecked: k.voters}
-	k.race.unvouched, k.carried = 0, 0
+	k.race.unvouched, k.race.lately, k.race.racedAt, k.carried = 0, 0, 0, 0
 	k.fallen, k.peers, k.lastLeap, k.checked, k.mayHaveStopped = 0, nil, 0, false, false
 	k.sensors, k.heard, k.creep = poll{began: k.wall}, heard{began: k.wall}, creep{}
 }

@@ -16,6 +16,14 @@ type race struct {
 	behind time.Duration
 	// unvouched is what it has gained since another server last agreed with it.
 	unvouched time.Duration
+	// lately is what it has gained beyond a tenth of the time that has passed, and racedAt when that was last marked, or 0.
+	lately  time.Duration
+	racedAt steady.Time
+}
+
+// Raced reports whether the wall clock has run far too fast within some time. If the other servers' have too, only the sensors can tell, and they take a while.
+func (k *Keeper) Raced(within time.Duration) bool {
+	return k.race.racedAt != 0 && k.race.last.Sub(k.race.racedAt) < within
 }
 
 // gain returns how much of the wall clock's advance has not really passed. Without a monotonic clock that is none.
@@ -25,6 +33,9 @@ func (r *race) gain(advance time.Duration, monotonic func() steady.Time) time.Du
 	}
 	at := monotonic()
 	lost := r.behind + max(0, at.Sub(r.last)) - advance
+	if r.lately = max(0, r.lately+max(0, -lost)-max(0, at.Sub(r.last))/10); r.lately > Tolerance {
+		r.lately, r.racedAt = Tolerance, at
+	}
 	r.last, r.behind = at, min(max(0, lost), raceSlack)
 	r.unvouched += max(0, -lost)
 	return max(0, -lost)
