@@ -10,6 +10,8 @@ The webhook tells the open dangers of the subregions where this start has record
 
 **What stays.** The process refuses requests until it has caught up, so only the webhook and its log show the alarm. With a wrong clock it first needs fresh reports, since until then its date moves through the backlog.
 
+Rules within the alarm limits, whose readings no sensor carries, were suspected of waiting still. They do not, since the primary is asked for a new chain: `TestARuleWithinTheAlarmLimitsDoesNotWaitForTheBacklogAfterAStart`.
+
 **Cost.** A process on an empty disk that has not yet read a standing alarm's records can ask about that flood once more.
 
 **Tests.** `TestAPresentFloodDoesNotWaitForTheBacklogAfterAStart`, `TestADangerIsToldBeforeTheProcessHasCaughtUpAndOtherAlarmsAfterwards`.

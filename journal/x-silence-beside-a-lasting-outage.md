@@ -13,3 +13,6 @@ So it was when both nodes had been out, and only 2 came back. A model tester of 
 
 **What that broke.** A model tester of the fix restarted the replicas under an alarm that said "stopped reporting", beside a dead node. Five minutes later it called the same sensors unheard, and after the repair it asked again. What a process has judged is only in its memory.
 A finding now lowers neither the level nor the count of the standing one, while an outage keeps the process from judging sensors that were silent by then. `TestARestartBesideADeadNodeTakesBackNoWarningOfABreach`.
+
+**And what that broke.** It also held back a finding that was graver but smaller, as was found by reading it. In a test, six sensors that were seen to stop under an unanswered alarm for 13 unheard ones were told of 2.5 minutes late.
+Such a finding is now recorded at once, with the standing count. `TestASilenceThatIsGraverButSmallerIsNotHeldBackAfterARestart`.

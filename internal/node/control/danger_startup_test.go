@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -65,5 +66,20 @@ func TestAPresentFloodDoesNotWaitForTheBacklogAfterAStart(t *testing.T) {
 			b.flooding(2 * time.Minute)
 			expect(true)
 		})
+	}
+}
+
+// Sensors carry no reading that is within the alarm limits. It passes the backlog on a new chain.
+func TestARuleWithinTheAlarmLimitsDoesNotWaitForTheBacklogAfterAStart(t *testing.T) {
+	t.Parallel()
+	b := running(t, oneReplica, func(c *roster.Config) {
+		c.Danger = []api.Rule{{Name: "damp", Threshold: api.Threshold{Above: new(70.0), Count: 3}}}
+	})
+	b.run(20 * time.Minute)
+	b.crawl()
+	b.work = nil
+	b.start(center(0), disk.NewMemory())
+	if b.floodingTo(750, 30*time.Second); b.control(0).Ready() || len(b.alarmsOfKind(api.Danger)) != 1 {
+		t.Errorf("ready is %v, with the alarms %+v", b.control(0).Ready(), b.alarms(0))
 	}
 }

@@ -12,7 +12,9 @@ import (
 )
 
 // flooding runs with every pressure sensor of subregion 2 reading high.
-func (b *bench) flooding(lasts time.Duration) {
+func (b *bench) flooding(lasts time.Duration) { b.floodingTo(alarming, lasts) }
+
+func (b *bench) floodingTo(value roster.Value, lasts time.Duration) {
 	members := b.plan.Members(2)[:b.plan.Sensors[2]]
 	for end := b.now.Add(lasts); b.now < end; {
 		for _, id := range members {
@@ -22,7 +24,7 @@ func (b *bench) flooding(lasts time.Duration) {
 		b.run(time.Second)
 		for _, id := range members {
 			if p := b.plan.LastDue(id, b.now); b.mute[id] && p > b.plan.LastDue(id, before) {
-				b.unacknowledged = append(b.unacknowledged, &sending{b.reading(id, p, alarming), b.now})
+				b.unacknowledged = append(b.unacknowledged, &sending{b.reading(id, p, value), b.now})
 			}
 		}
 	}

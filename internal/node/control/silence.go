@@ -92,9 +92,17 @@ func (w *watcher) watchSilence(sub *subregion) {
 		w.recordSilence(sub, sub.alarms.RaiseAgain(date, f))
 		return
 	}
-	if !w.knowsLess(sub, hearing, silent, f) {
-		w.recordSilence(sub, sub.alarms.Raise(date, f))
+	if w.knowsLess(sub, hearing, silent, f) {
+		last := sub.alarms.Standing(api.Silence, "").LastRaise("")
+		if f.Level <= last.Level {
+			return
+		}
+		// What is graver is told at once, and keeps the standing count and place.
+		km := f.KM.Join(last.KM)
+		f = alarm.SilenceFinding(w.plan, sub.index, last.Size, stopped, w.stayedClear(sub))
+		f.KM = km
 	}
+	w.recordSilence(sub, sub.alarms.Raise(date, f))
 }
 
 // knowsLess reports whether a finding would take back some of the standing one, only because an
