@@ -1,15 +1,19 @@
-# A part that was `complete` gains a silent gap when a late digest comes
+# A part that was `complete` gained a silent gap when a late digest came
 
-**How it shows.** In a storm with 30 sensors in 500 m and no fault, 5 of 285 `complete` parts had a silent gap 16 s later. With 120 sensors, none of 876 did. The model that ran the check of the promises found it, on real processes.
-The first answer is right, and the second too cautious. No reading is lost or hidden.
+**How it showed.** In a storm with 30 sensors in 500 m and no fault, 5 of 285 `complete` parts had a silent gap 16 s later. With 120 sensors, none of 876 did. The model that ran the check of the promises found it, on real processes.
+The first answer was right, and the second too cautious. No reading was lost or hidden.
 
-**Cause.** A run of heard slots keeps only its first and last position. A digest of the next slot becomes the last, and names only a subregion. The silence after it then starts from that subregion's edge.
+**Cause.** A run of heard slots keeps only its first and last position. A digest of the next slot became the last, and names only a subregion. The silence after it then started from that subregion's edge.
 
-**Not fixed.** Two ways were worked through, and neither was built.
+**Two ways that were not built.** To keep the last exact position in the run changes every checkpoint, and old ones would need rebuilding. To narrow a digest's position as it arrives depends on the order of arrival, so replicas and verifiers would differ.
 
-- To keep the last exact position as well changes checkpoints, segments and proofs, which must each give the same gaps.
-- To narrow the digest's position by the one before fits the present formats. But the result depends on the order of arrival, and on reports that a proof leaves out, so replicas and verifiers would differ.
+**Fix.** Where a silence ends in a digest, the query reads the pages beyond that end, for up to 32 periods. It takes the nearest digest in each other subregion, and the nearest reading. That depends only on what is known, and not on when it came.
+A fix that contradicts another is left out, so a liar's slot is still charged somewhere. Of 2,000 random walks with late digests, 1,138 gained a gap before the fix and none after.
 
-Either takes subregions off a gap, where a mistake is a wrong `complete`. That is a worse bug than this one.
+**Cost.** A proof has the reports of those fixes, and one new field: the first period that counts, since those about to expire cannot be shown. Proofs without it verify by the old rule.
+A query over three sealed days, with such a silence in every hour, decoded 360 segments instead of 216. Nothing else that is stored changes.
 
-**Test.** `TestKnownIssueALateDigestChargesASilenceToOneMoreSubregion`.
+**What is left.** A sensor so slow that it needs over 32 periods to cross its reach can still be charged more widely after that many periods with no reading, and so can one whose last reading has expired. Both are what the manual says, and err towards a gap.
+
+**Tests.** `TestWhatArrivesLateChargesNoSlotToAnotherSubregion`, `TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable`.
+The model in `TestSilenceIsChargedExactlyWhereTheSensorCanHaveBeen` has the new rule, and still demands equality. It lets a proof refer to eight slots of a sensor outside its window, where it allowed two.

@@ -103,6 +103,25 @@ func TestAProofHoldsThoughASilentSensorsLastReportHasExpired(t *testing.T) {
 	}
 }
 
+// Sensor 11 reports from the far end of subregion 1, is only witnessed for two periods, and falls silent.
+func TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable(t *testing.T) {
+	b := running(t, oneReplica)
+	far := b.skip(11)
+	far.X, far.Value = 0, ordinary
+	b.hear(1, far)
+	lost := []*report.Report{b.skip(11), b.skip(11)}
+	b.mute[11] = true
+	b.run(3 * b.plan.Period)
+	from, to := b.plan.TimeOf(lost[1].Slot).Add(b.plan.Period), b.now
+	b.run(b.plan.Lag)
+	for _, r := range lost {
+		b.witness(r, 12, 13)
+		b.run(3 * time.Second)
+		a, _ := b.proven(from, to)
+		b.expect(a, api.Complete, 0, 0)
+	}
+}
+
 // Anyone can have a forged report logged, and a captured sensor can date its own as it likes.
 func TestAProofFindsTheReportThatTellsOfALostReadingWhateverElseNamesIt(t *testing.T) {
 	telling := func(b *bench, of *report.Report, later roster.Period) *report.Report {

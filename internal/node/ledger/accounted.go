@@ -42,17 +42,17 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 }
 
 // mayYetReach returns the periods of a silence that reachable gives, or may give once more is
-// heard. A digest places its sensor only within a subregion, so a nearer fix can rule out less
-// than the one that it replaces. Only a slot with no silent one beside it is settled.
-func (l *Ledger) mayYetReach(id roster.SensorID, q silentRun, s int) run {
-	r := l.reachable(id, q, s)
+// heard. A digest places its sensor only within a subregion, so it can rule out less than
+// a reading that is too far beyond it to count. Only a slot with no silent one beside it is settled.
+func (l *Ledger) mayYetReach(id roster.SensorID, q silentRun, s int, window run) run {
 	if q.after != nil && q.First < q.Last {
-		return q.run
+		return q.run.within(window)
 	}
+	r := l.reachable(id, q, s, window)
 	if q.after == nil {
 		r = run{min(r.First, q.First+1), q.Last}
 	}
-	return r
+	return r.within(window)
 }
 
 // inRange reports whether a missing or withheld reading may have a value that the query wants.

@@ -26,6 +26,8 @@ type Section struct {
 	Rivals map[roster.SensorID][]signedlog.Hash `cbor:",omitempty"`
 	// Sightings are the control center's word too. They stand in for reports that have expired.
 	Sightings []Sighting `cbor:",omitempty"`
+	// BeyondFrom is the ledger's. A proof that lacks it went by a silence's two ends alone.
+	BeyondFrom *roster.Period `cbor:",omitempty"`
 	// Carried are the digests that came along the levee, and are in no log.
 	Carried []report.Digest `cbor:",omitempty"`
 	// Batches are the storage nodes' signed logs of the sensors' reports.
@@ -73,7 +75,7 @@ func (l *Ledger) Basis(q query.Query, span roster.Span) (orders []Order, refs []
 			if book := sub.orders[id]; book != nil {
 				orders = append(orders, book.orders...)
 			}
-			for _, f := range sub.Tracks[member].nearest(window) {
+			for _, f := range l.bounds(id, sub.Tracks[member], window) {
 				refs = append(refs, l.referenceTo(roster.Slot{Sensor: id, Period: f.Period}, int(f.Subregion)))
 			}
 		}
@@ -162,6 +164,19 @@ func (l *Ledger) DraftsFor(q query.Query, span roster.Span, refs []Reference) (d
 		}
 	}
 	return drafts
+}
+
+// bounds returns the fixes outside a window that decide where a sensor's silences in it are charged.
+func (l *Ledger) bounds(id roster.SensorID, t track, window run) []fix {
+	fixes := t.nearest(window)
+	for q := range t.silentRunsIn(window) {
+		for _, f := range l.beyond(id, q, window) {
+			if (f.Period < window.First || f.Period > window.Last) && !slices.Contains(fixes, f) {
+				fixes = append(fixes, f)
+			}
+		}
+	}
+	return fixes
 }
 
 // nearest returns the fixes outside a window that bound a silence reaching into it.

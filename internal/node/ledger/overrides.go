@@ -16,6 +16,8 @@ type Overrides struct {
 	WithheldByKM bool
 	// FirstStands keeps the first versions of a slot that arrive, and places its sensor by the first.
 	FirstStands bool
+	// BeyondFrom replaces what the method of that name gives.
+	BeyondFrom *roster.Period
 	// Excused returns the periods of a silence that are not owed in subregion s. It replaces the orders.
 	Excused func(q Silence, s int) (first, last roster.Period)
 }

@@ -33,8 +33,8 @@ func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to ros
 	return l.silencesWhere(found, l.reachable, s, kind, from, to)
 }
 
-// charge returns the periods of a sensor's silence that count in subregion s.
-type charge func(id roster.SensorID, q silentRun, s int) run
+// charge returns the periods of a sensor's silence that count in subregion s, within a window.
+type charge func(id roster.SensorID, q silentRun, s int, window run) run
 
 func (l *Ledger) silencesWhere(found []silence, where charge, s int, kind roster.Kind, from, to roster.Time) []silence {
 	for home := range l.plan.Around(s).All {
@@ -54,7 +54,7 @@ func (l *Ledger) silencesWhere(found []silence, where charge, s int, kind roster
 func (l *Ledger) silencesOf(found []silence, where charge, sub *subregionState, w *sensorIndex, s int, window run) []silence {
 	book := sub.orders[w.id]
 	for q := range sub.Tracks[w.member].silentRunsIn(window) {
-		charged := where(w.id, q, s).within(window)
+		charged := where(w.id, q, s, window)
 		if l.overrides.Excused != nil {
 			book = l.overrides.book(l.plan, w.id, q, s)
 		} else {
@@ -75,7 +75,7 @@ func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from,
 			}
 			window := l.slotsOf(id, from, to)
 			for q := range sub.Tracks[book.member].silentRunsIn(window) {
-				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s)).within(window)
+				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s, window))
 				if slices.ContainsFunc(book.excused, func(r run) bool { return !r.within(charged).empty() }) {
 					found = append(found, id)
 				}
@@ -145,9 +145,9 @@ func (l *Ledger) travel(a, b sighting) time.Duration {
 	return time.Duration(min(metres/l.plan.TopSpeed, forever) * float64(time.Second))
 }
 
-// reachable returns the periods of a silence in which the sensor, at its top
+// reachable returns the periods of a silence, within a window, in which the sensor, at its top
 // speed, can have been in subregion s.
-func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int) run {
+func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int, window run) run {
 	if !l.plan.CanBeIn(id, s) && !l.overrides.AnyTerritory {
 		return run{0, -1}
 	}
@@ -157,12 +157,27 @@ func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int) run {
 		left = l.sightingOf(id, q.before)
 	}
 	here := l.wholeOf(s, 0)
-	r := run{l.plan.LastDue(id, left.at.Add(l.travel(left, here))-1) + 1, roster.MaxPeriods - 1}
-	if q.after != nil {
-		// A second fix narrows things down, unless the two cannot both be true.
-		if back := l.sightingOf(id, q.after); l.travel(left, back) <= back.at.Sub(left.at) {
-			r.Last = l.plan.LastDue(id, back.at.Add(-l.travel(here, back)))
+	since := func(seen sighting) run {
+		return run{l.plan.LastDue(id, seen.at.Add(l.travel(seen, here))-1) + 1, roster.MaxPeriods - 1}
+	}
+	r, taken := since(left).within(q.run).within(window), append(make([]sighting, 0, 4), left)
+	// Each further fix narrows things down, unless it and one that was taken cannot both be true. So every slot is charged somewhere.
+	narrow := func(f *fix) {
+		seen := l.sightingOf(id, f)
+		if slices.ContainsFunc(taken, func(o sighting) bool { return l.travel(o, seen) > seen.at.Sub(o.at).Abs() }) {
+			return
+		}
+		if taken = append(taken, seen); f.Period < q.First {
+			r = r.within(since(seen))
+		} else {
+			r.Last = min(r.Last, l.plan.LastDue(id, seen.at.Add(-l.travel(here, seen))))
 		}
 	}
-	return r.within(q.run)
+	if q.after != nil {
+		narrow(q.after)
+	}
+	for _, f := range l.beyond(id, q, r) {
+		narrow(&f)
+	}
+	return r
 }

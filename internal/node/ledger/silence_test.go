@@ -12,7 +12,6 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -85,34 +84,4 @@ func TestEveryReadingIsARowOrAGapWhereItWasTaken(t *testing.T) {
 			}
 		}
 	})
-}
-
-// The sensor reports from the far end of subregion 0, and cannot reach subregion 1 within two periods.
-func TestKnownIssueALateDigestChargesASilenceToOneMoreSubregion(t *testing.T) {
-	config := roster.DefaultConfig(1e15, 3)
-	config.Sensors, config.Spares = []int{1, 1, 1}, 0
-	plan, err := roster.NewPlan(config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	now := plan.PeriodStart(4)
-	l, err := Open(now, plan, disk.NewMemory(), keys.Authority{}, roster.Span{Last: 2})
-	if err != nil {
-		t.Fatal(err)
-	}
-	charged := func() bool {
-		a := new(api.Answer)
-		l.AppendPart(a, query.Query{Kind: plan.Kind(0), Values: roster.AllValues, To: plan.PeriodStart(3) - 1, Watermark: now}, 1, Standing{Facts: availability.Sound()})
-		return slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor == 0 })
-	}
-	h := report.Header{Slot: roster.Slot{Sensor: 0}, HasReading: true, Value: 900}
-	if l.Enter([]Verified{{Report: &report.Report{Header: h}}}); charged() {
-		t.Fatal("the silence is charged next door from the start")
-	}
-	h.Period++
-	found := ""
-	if l.Enter([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}}); charged() {
-		found = "the digest has put subregion 1 within reach"
-	}
-	known.Issue(t, found)
 }

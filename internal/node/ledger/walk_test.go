@@ -84,21 +84,43 @@ func (w *walks) canWalk(from, to seen) bool {
 	return max(from.west-to.east, to.west-from.east)-2 <= w.plan.TopSpeed*to.at.Sub(from.at).Seconds()
 }
 
-// reaches reports whether a sensor that is silent in a period can have been in subregion s.
+// reaches reports whether a sensor that is silent in a period can have been in subregion s. The
+// nearest fix on each side counts, and past a digest the nearest in each other subregion and the nearest
+// reading, within 32 periods. One that contradicts another which counts does not.
 func (w *walks) reaches(k *walker, p roster.Period, s int) bool {
-	before, here := w.whole(walkHome, w.plan.Start), w.whole(s, w.plan.TimeOf(roster.Slot{Sensor: k.id, Period: p}))
-	for earlier := p; earlier >= 0; earlier-- {
-		if at, heard := k.heard[earlier]; heard {
-			before = at
-			break
+	before, after := w.outwards(k, p, -1), w.outwards(k, p, 1)
+	if len(before) == 0 {
+		before = []seen{w.whole(walkHome, w.plan.Start)}
+	}
+	fits := func(a, b seen) bool { return w.canWalk(a, b) || w.canWalk(b, a) }
+	here, counted := w.whole(s, w.plan.TimeOf(roster.Slot{Sensor: k.id, Period: p})), []seen{}
+	ends := min(1, len(after))
+	for _, at := range slices.Concat(before[:1], after[:ends], before[1:], after[ends:]) {
+		if !slices.ContainsFunc(counted, func(o seen) bool { return !fits(o, at) }) {
+			counted = append(counted, at)
 		}
 	}
-	for later := p; later < walkPeriods; later++ {
-		if after, heard := k.heard[later]; heard {
-			return w.canWalk(before, here) && (w.canWalk(here, after) || !w.canWalk(before, after))
+	return !slices.ContainsFunc(counted, func(o seen) bool { return !fits(o, here) })
+}
+
+// outwards returns the fixes that count on one side of a silent period, the nearest first.
+func (w *walks) outwards(k *walker, p, step roster.Period) (fixes []seen) {
+	for left := walkPeriods; left >= 0; left, p = left-1, p+step {
+		at, heard := k.heard[p]
+		if !heard {
+			continue
+		}
+		if len(fixes) == 0 {
+			left = 32
+		}
+		if at.east-at.west < w.plan.Length {
+			return append(fixes, at)
+		}
+		if !slices.ContainsFunc(fixes, func(o seen) bool { return o.subregion == at.subregion }) {
+			fixes = append(fixes, at)
 		}
 	}
-	return w.canWalk(before, here)
+	return fixes
 }
 
 func (k *walker) heardIn(first, last roster.Period) bool {
@@ -187,7 +209,8 @@ func (w *walks) fromBasis(q query.Query, reports []ledger.Verified) *ledger.Ledg
 	refs = slices.DeleteFunc(refs, func(ref ledger.Reference) bool {
 		return ref.Missing && w.plan.PeriodAt(q.From) <= ref.Period && ref.Period <= w.plan.PeriodAt(q.To)
 	})
-	if len(refs) > 2*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
+	// On each side, a digest in each of the three subregions and a reading.
+	if len(refs) > 2*4*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
 		w.Fatalf("more than a proof needs: %v, %v", orders, refs)
 	}
 	return w.open(slices.DeleteFunc(slices.Clone(reports), func(t ledger.Verified) bool {

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -128,6 +129,8 @@ func (v *verifier) rebuild(secret keys.Authority, section int, e evidence, withh
 		oldrules.Version1(l, v.plan, v.ordersV1[section])
 	case 2:
 		oldrules.Version2(l)
+	default:
+		l.Override(ledger.Overrides{BeyondFrom: cmp.Or(s.BeyondFrom, oldrules.Never)})
 	}
 	for _, b := range e.batches {
 		reports := l.Verify(b)

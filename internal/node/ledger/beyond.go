@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// A digest places its sensor only within a subregion, so it can rule out less than a fix that is further
+// from the silence. Where a silence ends in a digest, the fixes beyond that end therefore count too.
+// Otherwise a late digest would charge the silence to a subregion that had been ruled out.
+
+// beyondPeriods is how far past an end they are sought. At the default speed a sensor crosses all its reach in fewer.
+const beyondPeriods = 32
+
+// BeyondFrom returns the first period whose fixes count beyond the end of a silence. It leaves out
+// those that will soon expire, since a proof could not show them.
+func (l *Ledger) BeyondFrom() roster.Period {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.beyondFrom()
+}
+
+func (l *Ledger) beyondFrom() roster.Period {
+	switch {
+	case l.overrides.BeyondFrom != nil:
+		return *l.overrides.BeyondFrom
+	case l.floor == 0:
+		return 0
+	}
+	return l.floor + expiringPeriods
+}
+
+// beyond returns the fixes past the ends of a silence, the earlier ones first. It returns none if they
+// cannot bear on a window, since the sensor has had time to go anywhere.
+func (l *Ledger) beyond(id roster.SensorID, q silentRun, window run) (fixes []fix) {
+	window = window.within(q.run)
+	vague := func(end *fix) bool { return end != nil && !end.Exact }
+	near := func(periods roster.Period) bool {
+		return l.plan.TopSpeed*float64(periods)*l.plan.Period.Seconds() < float64(2*l.plan.Reach)*l.plan.Length
+	}
+	bears := vague(q.before) && near(window.First-q.before.Period) || vague(q.after) && near(q.after.Period-window.Last)
+	if window.empty() || !bears {
+		return nil
+	}
+	if vague(q.before) {
+		fixes = l.appendPast(fixes, id, q.before, -1)
+	}
+	if vague(q.after) {
+		fixes = l.appendPast(fixes, id, q.after, +1)
+	}
+	return fixes
+}
+
+// appendPast steps away from an end, and appends the nearest digest in each other subregion, and then the nearest reading.
+// Nothing further off can rule out more than that reading does.
+func (l *Ledger) appendPast(fixes []fix, id roster.SensorID, end *fix, step roster.Period) []fix {
+	home, member := l.plan.Home(id)
+	heard, at, seen := l.subregion(home).Tracks[member], slotKeyOf(l.plan, id), []int{int(end.Subregion)}
+	for i := range roster.Period(beyondPeriods) {
+		period := end.Period + (i+1)*step
+		if period < l.beyondFrom() || !heard.heardIn(run{period, period}) {
+			continue
+		}
+		digests := len(fixes)
+		for s := range l.plan.Around(home).All {
+			p := l.read(s, period)
+			if rs := p.Rows[l.plan.Kind(id)].at(at); len(rs) > 0 {
+				return append(fixes[:digests], fix{Period: period, Subregion: uint16(s), X: rs[0].x(), Exact: true})
+			}
+			if first, last := p.notesAt(at); first < last && !slices.Contains(seen, s) {
+				fixes, seen = append(fixes, fix{Period: period, Subregion: uint16(s)}), append(seen, s)
+			}
+		}
+	}
+	return fixes
+}
