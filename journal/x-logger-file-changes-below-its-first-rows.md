@@ -15,4 +15,4 @@ A unit may have several words, a remark such as `# p in psi` states one, and a s
 
 **Tests.** `TestWhatAFileSaysBelowItsFirstRowsCounts`, `TestAZoneCodeOfSeveralMeaningsMustAgreeWithTheScenario`, `TestAZeroBesideAFailureIsAGap`, `TestARowThatLacksAnEarlierCellIsRefused`, `TestOneOddRowHidesNoMisreading`.
 
-**Whose failure.** The next model tester had a thermometer say `ERR` once, after which a failed 0 was read as a measurement. Other columns now count only in a file with no status of its own, each by itself, and not for a bare code such as `E1`. `TestOneOddRowHidesNoMisreading` has those files.
+**Whose failure.** The next model tester had a thermometer say `ERR` once, after which a failed 0 was read as a measurement. A first fix let other columns count only in a file with no status of its own. [That was too much](x-failed-zero-beside-a-message.md).

@@ -1,7 +1,6 @@
 package logfile
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,7 +10,7 @@ var (
 	nameWord = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\d+`)
 	// statusWords name a column of status. plainWords may stand beside them, and name no instrument.
 	statusWords = []string{"status", "state", "flag", "flags", "err", "error", "errors", "fault", "quality", "qc"}
-	plainWords  = []string{"code", "data", "sensor", "probe", "logger"}
+	plainWords  = []string{"code", "data", "sensor", "probe", "logger", "device", "instrument", "unit", "system", "reading", "measurement", "meas", "value", "message", "msg", "text"}
 	// failureCode says as much as a failureWord in a column of status. Elsewhere it may be a name or a direction.
 	failureCode = regexp.MustCompile(`(?i)^e\d*$`)
 	failureWord = regexp.MustCompile(failureCode.String() + `|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
@@ -23,10 +22,22 @@ type status struct {
 	text string
 	// failed is set if one of its own does.
 	failed bool
-	// failures has the cells that tell of one, whatever the row measured. Other columns count only in a file with no status of its own.
-	failures string
+	// failures has the cells that tell of one, whatever the row measured, but for other instruments' statuses.
+	failures []complaint
 	// numbers has the other columns that hold a number, apart from the time, as in a row's filled.
 	numbers uint64
+}
+
+// complaint is a cell that tells of a failure.
+type complaint struct {
+	column int
+	text   string
+	// own is set in one of this instrument's columns of status.
+	own bool
+}
+
+func tellsOfFailure(cell string) bool {
+	return failureWord.MatchString(strings.ReplaceAll(cell, "_", " "))
 }
 
 // statusColumns finds those that are named as a status, and after no other instrument: "status" or "level_flag", but not "rain_flag".
@@ -49,17 +60,16 @@ func (h *header) statusOf(cells []string) (s status) {
 	empty := h.at[valueCell] >= len(cells) || cells[h.at[valueCell]] == ""
 	var said []string
 	for i, cell := range cells {
-		standsIn := h.statusAt == 0 && !startsNumber(cell) && !failureCode.MatchString(cell) && !h.isOthersStatus(i)
-		if (h.statusAt&(1<<(i%64)) != 0 || standsIn) && failureWord.MatchString(cell) {
-			s.failures += fmt.Sprintln(i, cell)
+		if own := h.statusAt&(1<<(i%64)) != 0; (own || !startsNumber(cell) && !h.isOthersStatus(i)) && tellsOfFailure(cell) {
+			s.failures = append(s.failures, complaint{i % 64, cell, own})
 		}
 		switch bit := uint64(1) << (i % 64); {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
 		case h.statusAt&bit != 0:
-			said, s.failed = append(said, cell), s.failed || empty && failureWord.MatchString(cell)
+			said, s.failed = append(said, cell), s.failed || empty && tellsOfFailure(cell)
 		case startsNumber(cell):
 			s.numbers |= bit
-		case empty && failureWord.MatchString(cell):
+		case empty && tellsOfFailure(cell):
 			said = append(said, cell)
 		}
 	}
@@ -75,14 +85,30 @@ func (h *header) isOthersStatus(i int) bool {
 // It may as well write a code or repeat its last value, so neither is such a measurement.
 func voidFailedZeros(rows []row, spec *Spec) {
 	zero := func(cell string) bool { return startsNumber(cell) && strings.Trim(cell, "0.,+-") == "" }
-	usual, last := map[string]bool{}, ""
+	var numbers, words [64]int // failures are neither
+	usual, count, last := map[complaint]bool{}, map[complaint]int{}, ""
 	for i := range rows {
-		if cell := rows[i].cells[valueCell]; startsNumber(cell) && !zero(cell) && !mayBeCode(cell, spec) && cell != last {
-			usual[rows[i].status.failures], last = true, cell
+		r := &rows[i]
+		for column := range numbers {
+			numbers[column] += int(r.status.numbers >> column & 1)
+			words[column] += int((r.filled &^ r.status.numbers) >> column & 1)
+		}
+		cell := r.cells[valueCell]
+		measured := startsNumber(cell) && !zero(cell) && !mayBeCode(cell, spec) && cell != last
+		if measured {
+			last = cell
+		}
+		for _, c := range r.status.failures {
+			usual[c], count[c] = usual[c] || measured, count[c]+1
+			words[c.column]--
 		}
 	}
+	// A column that has more numbers than words is another instrument's, and a code in every row is a name.
+	voids := func(c complaint) bool {
+		return !usual[c] && (c.own || numbers[c.column] <= words[c.column] && (count[c] < len(rows) || !failureCode.MatchString(c.text)))
+	}
 	for i := range rows {
-		if r := &rows[i]; zero(r.cells[valueCell]) && r.status.failures != "" && !usual[r.status.failures] {
+		if r := &rows[i]; zero(r.cells[valueCell]) && slices.ContainsFunc(r.status.failures, voids) {
 			r.cells[valueCell] = ""
 		}
 	}
