@@ -46,7 +46,7 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 // a reading that is too far beyond it to count. Only a slot with no silent one beside it is settled.
 func (l *Ledger) mayYetReach(id roster.SensorID, q silentRun, s int, window run) run {
 	if q.after != nil && q.First < q.Last {
-		return q.run.within(window)
+		return q.within(window)
 	}
 	r := l.reachable(id, q, s, window)
 	if q.after == nil {

@@ -121,39 +121,43 @@ func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Attestation,
 	return s, nil
 }
 
-// open returns the answer that a file shows and the statement that the Authority signed.
+// open returns the statement that the Authority signed, if the file shows its answer.
 // Every file takes this one path, so nothing that a JSON reader would see can escape the checks.
-func open(text []byte, authority ed25519.PublicKey) (*api.Answer, *Attestation, error) {
-	if err := checkText(text); err != nil {
-		return nil, nil, fmt.Errorf("the file is not a whole proof: %w", err)
+func open(text []byte, authority ed25519.PublicKey) (*Attestation, error) {
+	fields, err := checkText(text)
+	if err != nil {
+		return nil, fmt.Errorf("the file is not a whole proof: %w", err)
 	}
 	var f file
 	// A field that a reader would see and this check would skip is refused.
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.DisallowUnknownFields()
-	err := d.Decode(&f)
+	err = d.Decode(&f)
 	switch {
 	case err != nil:
-		return nil, nil, fmt.Errorf("the file is not a whole proof: %.200w", err)
+		return nil, fmt.Errorf("the file is not a whole proof: %.200w", err)
 	case len(bytes.TrimSpace(text[d.InputOffset():])) > 0:
-		return nil, nil, errors.New("the file has more text after the proof")
+		return nil, errors.New("the file has more text after the proof")
 	case len(f.Proof.Signed) == 0:
-		return nil, nil, errors.New("the file has no signature: save an answer with `levee query --proof FILE`")
+		return nil, errors.New("the file has no signature: save an answer with `levee query --proof FILE`")
 	case f.Proof.Version < 1 || f.Proof.Version > version:
-		return nil, nil, fmt.Errorf("the proof has format %d, and this program reads 1 to %d", f.Proof.Version, version)
+		return nil, fmt.Errorf("the proof has format %d, and this program reads 1 to %d", f.Proof.Version, version)
 	case !bytes.Equal(f.Proof.Authority, authority):
-		return nil, nil, errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
+		return nil, errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
 	}
 	s, err := openSigned(f.Proof.Signed, authority)
 	switch {
 	case err != nil:
-		return nil, nil, err
+		return nil, err
 	case f.Proof.Version != s.Version:
-		return nil, nil, fmt.Errorf("the version was changed: the file says %d, but the Authority signed %d", f.Proof.Version, s.Version)
+		return nil, fmt.Errorf("the version was changed: the file says %d, but the Authority signed %d", f.Proof.Version, s.Version)
 	case f.Proof.Query != s.Query:
-		return nil, nil, fmt.Errorf("the query was changed: the file says %q, but the Authority answered %q", f.Proof.Query, s.Query)
+		return nil, fmt.Errorf("the query was changed: the file says %q, but the Authority answered %q", f.Proof.Query, s.Query)
 	}
-	return &f.Answer, s, nil
+	if err := (comparison{claim: "the file", source: "the signed answer", ordered: true}).answers(&f.Answer, &s.Answer); err != nil {
+		return nil, err
+	}
+	return s, fields.matches(s)
 }
 
 // decode reads a statement of any version. One of version 1 does not name it.

@@ -23,21 +23,22 @@ const maxDepth = 4
 var finerThanMilliseconds = regexp.MustCompile(`^\d+-\d+-\d+T[\d:]+[.,]\d{3}0*[1-9]`)
 
 // checkText refuses what a reader would see in a file and decoding would pass
-// over, and what would cost the decoder too much.
-func checkText(text []byte) error {
+// over, and what would cost the decoder too much. It counts the file's fields too.
+func checkText(text []byte) (census, error) {
 	switch {
 	case len(text) > MaxSize:
-		return ErrTooLarge
+		return nil, ErrTooLarge
 	case !utf8.Valid(text):
-		return errors.New("it is not UTF-8")
+		return nil, errors.New("it is not UTF-8")
 	}
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.UseNumber()
-	return checkValue(d, "", 0)
+	c := census{}
+	return c, c.checkValue(d, place{}, 0)
 }
 
 // checkValue reads the value of a field, or of an item in a list.
-func checkValue(d *json.Decoder, field string, depth int) error {
+func (c census) checkValue(d *json.Decoder, at place, depth int) error {
 	if depth > maxDepth {
 		return errors.New("it is nested more deeply than a proof")
 	}
@@ -45,11 +46,14 @@ func checkValue(d *json.Decoder, field string, depth int) error {
 	if err != nil {
 		return err
 	}
+	if err := c.count(at, token == nil); err != nil {
+		return err
+	}
 	switch token {
 	case json.Delim('{'):
-		err = checkFields(d, depth+1)
+		err = c.checkFields(d, at, depth+1)
 	case json.Delim('['):
-		err = checkItems(d, field, depth+1)
+		err = c.checkItems(d, at, depth+1)
 	default:
 		if text, _ := token.(string); finerThanMilliseconds.MatchString(text) {
 			return fmt.Errorf("the time %.40q was changed: a proof's are whole milliseconds", text)
@@ -62,7 +66,7 @@ func checkValue(d *json.Decoder, field string, depth int) error {
 	return err
 }
 
-func checkFields(d *json.Decoder, depth int) error {
+func (c census) checkFields(d *json.Decoder, at place, depth int) error {
 	const maxFields = 64
 	for seen := map[string]bool{}; d.More(); {
 		token, err := d.Token()
@@ -80,26 +84,26 @@ func checkFields(d *json.Decoder, depth int) error {
 			return errors.New("it has an object with more fields than any in a proof")
 		}
 		seen[name] = true
-		if err := checkValue(d, name, depth); err != nil {
+		if err := c.checkValue(d, place{of: at.field, field: name}, depth); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func checkItems(d *json.Decoder, field string, depth int) error {
+func (c census) checkItems(d *json.Decoder, at place, depth int) error {
 	// An empty entry takes 3 bytes of text, and thirty times that once decoded.
 	const maxItems = 2_000_000
 	items := 0
 	for ; d.More(); items++ {
 		if items == maxItems {
-			return fmt.Errorf("its list %.40q is longer than any in a proof", field)
+			return fmt.Errorf("its list %.40q is longer than any in a proof", at.field)
 		}
-		if err := checkValue(d, "", depth); err != nil {
+		if err := c.checkValue(d, place{of: at.of, field: at.field, item: true}, depth); err != nil {
 			return err
 		}
 	}
-	if field == "band" && items != 2 {
+	if at.field == "band" && !at.item && items != 2 {
 		return fmt.Errorf("a band has %d items instead of two edges", items)
 	}
 	return nil

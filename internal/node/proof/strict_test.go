@@ -45,3 +45,25 @@ func TestAFilesListsMustKeepTheirOrder(t *testing.T) {
 		}
 	}
 }
+
+// Each of these decodes to the same answer, and a reader would see another.
+func TestAZeroThatWasRemovedAddedOrMadeNullIsRefused(t *testing.T) {
+	for from, to := range map[string]string{
+		`"subregion":0,`: ``,
+		`"subregion":0`:  `"subregion":null`,
+		`"witnesses":`:   `"out_of_range":false,"witnesses":`,
+		`"sensor":`:      `"km":null,"sensor":`,
+	} {
+		_, err := verify(t, bytes.Replace(stored(t, "proof-all.json"), []byte(from), []byte(to), 1))
+		if err == nil || !strings.Contains(err.Error(), "added, removed or made null") {
+			t.Errorf("%s became %q: %v", from, to, err)
+		}
+	}
+	genuine := newStory().text()
+	for _, field := range []string{`"pending":[],`, `"out_of_range":0,`} {
+		_, err := proof.Verify(bytes.Replace(genuine, []byte(field), nil, 1), authorityKey(), nil)
+		if err == nil || !strings.Contains(err.Error(), "added, removed or made null") {
+			t.Errorf("without %s: %v", field, err)
+		}
+	}
+}

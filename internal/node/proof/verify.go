@@ -53,11 +53,8 @@ type verifier struct {
 // checks every signature and each withheld gap. If secret is not nil, it also
 // works the answer out again from the sensors' own reports.
 func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*Verdict, error) {
-	shown, s, err := open(text, authority)
+	s, err := open(text, authority)
 	if err != nil {
-		return nil, err
-	}
-	if err := (comparison{claim: "the file", source: "the signed answer", ordered: true}).answers(shown, &s.Answer); err != nil {
 		return nil, err
 	}
 	a := &s.Answer
