@@ -20,9 +20,13 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 		return nil, err
 	}
 	notices, record := s.newIncidentNotices(), s.Node.Deliveries()
+	var eras []int
+	for _, era := range s.Node.Revisions.State().Descent() {
+		eras = append(eras, int(era))
+	}
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Partial: notices.partial,
-		Era: int(s.Node.Revisions.State().Era), Record: record, Words: record, Log: s.Log, Now: s.trueTime,
+		Era: eras[0], Earlier: eras[1:], Record: record, Words: record, Log: s.Log, Now: s.trueTime,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },

@@ -24,6 +24,8 @@ type Options struct {
 	Address func() string
 	// Era is that of the network's last restore, or 0. The lost network may have told the receiver more than the backup's records say.
 	Era int
+	// Earlier has the eras before that one, the latest first. The first of all, 0, may be left out.
+	Earlier []int
 	// Secret is in the form "whsec_BASE64".
 	Secret string
 	// Stories returns each incident's notices, in order.
@@ -209,7 +211,7 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 		unsent, overtaken := s.unsent(story)
 		items := s.words.corrected(o, unsent, s.to)
 		for i := range items {
-			items[i].past = s.overBeforeRestore(o)
+			items[i].past = s.pastEra(o)
 		}
 		offer(run{items, o.alarms})
 		offer(run{overtaken, o.alarms})
@@ -223,13 +225,20 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 	return runs
 }
 
-// overBeforeRestore reports whether only the lost network has had any of an incident's alarms as open.
+// pastEra returns the era in which an incident began and ended, if only that era's lost network has had its alarms as open.
 // The receiver has mostly had their notices then, and must be able to drop them.
-func (s *Sender) overBeforeRestore(o outline) bool {
-	return !slices.ContainsFunc(o.last, func(n api.Notice) bool {
-		w := s.words[n.Alarm.ID]
-		return n.Alarm.Closed == nil || *n.Alarm.Closed >= api.Time(s.options.Era) || w.standing() && cmp.Or(w.To, s.to) == s.to
-	})
+func (s *Sender) pastEra(o outline) *int {
+	end := s.options.Era
+	for _, era := range append(slices.Clone(s.options.Earlier), 0) {
+		if !slices.ContainsFunc(o.last, func(n api.Notice) bool {
+			w := s.words[n.Alarm.ID]
+			return n.Alarm.Opened < api.Time(era) || n.Alarm.Closed == nil || *n.Alarm.Closed >= api.Time(end) || w.standing() && cmp.Or(w.To, s.to) == s.to
+		}) {
+			return &era
+		}
+		end = era
+	}
+	return nil
 }
 
 // mayMislead reports whether a notice calms the receiver about an alarm that may be worse than this process knows.
@@ -276,8 +285,8 @@ func (s *Sender) deliver(ctx context.Context, r run) {
 		}
 		before := s.trying(it)
 		notice := it.Notice
-		if s.options.Era != 0 && !it.past { // the lost network may have used the id
-			notice.ID += fmt.Sprint(".", s.options.Era)
+		if era := *cmp.Or(it.past, &s.options.Era); era != 0 { // a lost network may have used the id
+			notice.ID += fmt.Sprint(".", era)
 		}
 		outcome := s.poster.post(ctx, &notice, patience)
 		if outcome == Failed {

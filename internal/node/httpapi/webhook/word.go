@@ -50,8 +50,8 @@ type item struct {
 	overtaken bool
 	// restates is set if it is no notice of a story, and only has the alarm of one.
 	restates bool
-	// past is set if its alarm was over before the network was restored.
-	past bool
+	// past is its alarm's era, if that was over before the network was restored.
+	past *int
 }
 
 // key stays the same while the item waits.

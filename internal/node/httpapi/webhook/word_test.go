@@ -31,8 +31,11 @@ type duty struct {
 	mute bool
 	// path is in its URL.
 	path string
-	// era is its senders'.
-	era int
+	// era and earlier are its senders'.
+	era     int
+	earlier []int
+	// opened is added to the times of every alarm.
+	opened api.Time
 	// partial is what its senders say of every alarm.
 	partial bool
 }
@@ -123,7 +126,15 @@ func storiesOf(text string) (stories [][]api.Notice) {
 // hear has a process run for a minute with these stories.
 func (d *duty) hear(p *replica, text string) {
 	stories := storiesOf(text)
-	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
+	for _, story := range stories {
+		for i := range story {
+			a := &story[i].Alarm
+			if a.Opened += d.opened; a.Closed != nil {
+				a.Closed = new(*a.Closed + d.opened)
+			}
+		}
+	}
+	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Earlier: d.earlier, Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
 		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true },
 		Partial: func(*api.Alarm) bool { return d.partial }})
 	if err != nil {
@@ -211,6 +222,19 @@ func TestAnAlarmThatWasOverBeforeARestoreIsNotToldAgain(t *testing.T) {
 			d.Errorf("the receiver hears %q", got)
 		}
 	})
+}
+
+func TestAnAlarmThatWasOverBeforeASecondRestoreIsNotToldAgain(t *testing.T) {
+	for opened, want := range map[api.Time]string{5: "", 15: "", 9: "a opened, a closed"} { // the last spans the first restore
+		onDuty(t, func(d *duty, replicas [2]*replica) {
+			d.opened, d.era = opened, 10
+			d.hear(replicas[0], "a:opened a:closed")
+			d.events, d.era, d.earlier = nil, 20, []int{10, 0}
+			if d.hear(replicas[1], "a:opened a:closed"); strings.Join(d.events, ", ") != want || len(d.last) > 0 {
+				d.Errorf("of an alarm that opened at %d, the receiver hears %q, and takes %v for open", opened, d.events, d.last)
+			}
+		})
+	}
 }
 
 func TestALaterNoticeDoesNotStandInForTellingAnAlarmAgain(t *testing.T) {
