@@ -12,7 +12,7 @@ therefore salts that alarm's ids with what it has said, so that the notice after
 
 **Cost.** A stored note for each alarm, and two more writes for each event. After a correction, replicas that had said different things each tell that alarm's further events, under different ids.
 
-**Left.** A replica that says something false and then loses its disk cannot correct it, and nor can a restored network what was said after its backup.
+**Left.** A replica that loses its disk [corrects what it can](x-last-word-lost-with-a-disk.md), but not an alarm that it alone knew, and nor can a restored network what was said after its backup.
 
 **Tests.** `TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne`, `TestWhatLateRecordsUndoIsCorrectedOnce` and `TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore`.
 

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -19,12 +20,13 @@ const (
 
 var (
 	deliverSinceKey = []byte("Webhook/since")
+	beganKey        = []byte("Webhook/began")
 	deliverToKey    = []byte("Webhook/address")
 	obeyedKey       = []byte("Webhook/obeyed")
 )
 
 // Deliveries is this process's record of what it has told the webhook. It is
-// on the process's own disk alone: losing it only repeats events.
+// on the process's own disk alone. See Began for when that is lost.
 type Deliveries struct{ node *Node }
 
 // Deliveries returns that record.
@@ -53,6 +55,34 @@ func (d Deliveries) Since() (since roster.Time) {
 		n.office.sync()
 	}
 	return since
+}
+
+// began is a stored format.
+type began struct {
+	Origin uint64
+	Era    revision.Era
+	At     roster.Time
+}
+
+// Began returns when the process first started on this disk, which it tells from a copy. Before then it may have said
+// what the record lacks. The first call on a disk fixes that, given the time since the start, and must come before Since.
+// It is 0 for a disk that an earlier release used, and for a backup's, since a restore tells the receiver again anyway.
+func (d Deliveries) Began(running time.Duration) roster.Time {
+	n := d.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var was began
+	kept := codec.DecodeOwn(n.Disk.Get(beganKey), &was) == nil
+	now := began{Origin: n.Origin, Era: n.Revisions.State().Era}
+	if kept && was.Origin == now.Origin && was.Era == now.Era {
+		return was.At
+	}
+	if kept && was.Era == now.Era || !kept && n.Disk.Get(deliverSinceKey) == nil {
+		now.At = n.clock.Now().Add(-running)
+	}
+	n.Disk.Write(disk.Change{Key: beganKey, Value: codec.Encode(now)})
+	n.office.sync()
+	return now.At
 }
 
 // Delivered reports whether SetDelivered has been called with the id.

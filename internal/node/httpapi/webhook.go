@@ -26,7 +26,7 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	}
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Partial: notices.partial,
-		Era: eras[0], Earlier: eras[1:], Record: record, Words: record, Log: s.Log, Now: s.trueTime,
+		Era: eras[0], Earlier: eras[1:], Began: func() api.Time { return notices.began }, Record: record, Words: record, Log: s.Log, Now: s.trueTime,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
@@ -77,8 +77,11 @@ type incidentNotices struct {
 	silent []bool
 	// fallen has the shards that have given fewer events than before, as after the loss of a disk, so that their count hides news.
 	// Until it has passed the old one, their history is replayed from the relayed events, whose number is kept here.
-	fallen  map[int]int
-	ready   bool
+	fallen map[int]int
+	ready  bool
+	// began is as in webhook.Options, and is known once the process has been ready since started.
+	began   api.Time
+	started time.Time
 	notices [][]api.Notice
 	// written has the same notices, so that only an incident with news is written again.
 	written map[alarm.Edition][]api.Notice
@@ -88,7 +91,7 @@ type incidentNotices struct {
 // down, an alarm that spans both would otherwise be told as closed once this shard's part of it is.
 func (s *Server) newIncidentNotices() *incidentNotices {
 	shards := s.Plan.Shards()
-	st := &incidentNotices{server: s, shards: make([]history, shards), heard: make([]bool, shards), silent: make([]bool, shards), fallen: map[int]int{}}
+	st := &incidentNotices{server: s, started: time.Now(), shards: make([]history, shards), heard: make([]bool, shards), silent: make([]bool, shards), fallen: map[int]int{}}
 	for shard := range st.shards {
 		st.shards[shard].Episodes = alarm.Replay(st.relayed(shard))
 	}
@@ -103,6 +106,9 @@ func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 	s, wasReady := st.server, st.ready
 	if st.ready = s.Node.Ready(); !st.ready {
 		return st.dangers(ctx)
+	}
+	if !wasReady {
+		st.began = s.Node.Deliveries().Began(time.Since(st.started)).Stamp()
 	}
 	since := s.Node.Deliveries().Since()
 	if !st.refresh(ctx) && wasReady {

@@ -26,6 +26,8 @@ type Options struct {
 	Era int
 	// Earlier has the eras before that one, the latest first. The first of all, 0, may be left out.
 	Earlier []int
+	// Began returns when this process began its Record, or 0 if nothing that it said can be missing there. It may be nil, and is called after Stories.
+	Began func() api.Time
 	// Secret is in the form "whsec_BASE64".
 	Secret string
 	// Stories returns each incident's notices, in order.
@@ -210,6 +212,9 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 		}
 		unsent, overtaken := s.unsent(story)
 		items := s.words.corrected(o, unsent, s.to)
+		if len(items) == 0 && s.options.Began != nil {
+			items = s.words.inherited(story, s.options.Began(), s.options.Hold, s.to)
+		}
 		for i := range items {
 			items[i].past = s.pastEra(o)
 		}
@@ -280,7 +285,7 @@ func (s *Sender) deliver(ctx context.Context, r run) {
 		if it.overtaken {
 			patience = 0
 		}
-		if it.restates && it.Event == api.Merged && !slices.ContainsFunc(it.Alarm.Includes, s.Standing) {
+		if it.restates && it.Event == api.Merged && it.began == 0 && !slices.ContainsFunc(it.Alarm.Includes, s.Standing) {
 			continue // what would have announced the other alarm has been refused
 		}
 		before := s.trying(it)

@@ -30,6 +30,8 @@ type word struct {
 	Salt string `cbor:",omitempty"`
 	// To is a checksum of the URL that was last told that the alarm opened or closed, with the era in which it was, if that is known.
 	To string `cbor:",omitempty"`
+	// Began is that of the last record in which the alarm was told again as inherited.
+	Began api.Time `cbor:",omitempty"`
 }
 
 // ended reports whether the receiver is known to have heard that the alarm is over.
@@ -52,6 +54,8 @@ type item struct {
 	restates bool
 	// past is its alarm's era, if that was over before the network was restored.
 	past *int
+	// began is set if it tells an inherited alarm again.
+	began api.Time
 }
 
 // key stays the same while the item waits.
@@ -97,7 +101,11 @@ func (ws words) take(it *item, to string) []string {
 	if it.Event != api.Opened && it.Alarm.Closed == nil {
 		to = cmp.Or(ws[it.Alarm.ID].To, to) // the alarm may still have to be told again
 	}
-	ws[it.Alarm.ID] = word{Notice: it.Notice, Of: it.of, Salt: it.salt, To: to}
+	began := ws[it.Alarm.ID].Began
+	if it.began != 0 && it.Event != api.Merged {
+		began = it.began
+	}
+	ws[it.Alarm.ID] = word{Notice: it.Notice, Of: it.of, Salt: it.salt, To: to, Began: began}
 	return alarms
 }
 

@@ -77,6 +77,7 @@ func note(open map[string]string, n *api.Notice) {
 type replica struct {
 	receiver
 	notes map[string][]byte
+	began api.Time
 }
 
 func (p *replica) EachWord(visit func([]byte)) {
@@ -91,7 +92,7 @@ func onDuty(t *testing.T, test func(d *duty, replicas [2]*replica)) {
 	synctest.Test(t, func(t *testing.T) {
 		var replicas [2]*replica
 		for i := range replicas {
-			replicas[i] = &replica{receiver{delivered: map[string]bool{}}, map[string][]byte{}}
+			replicas[i] = &replica{receiver{delivered: map[string]bool{}}, map[string][]byte{}, 0}
 		}
 		test(&duty{T: t, bodies: map[string]string{}, last: map[string]string{}}, replicas)
 	})
@@ -134,7 +135,8 @@ func (d *duty) hear(p *replica, text string) {
 			}
 		}
 	}
-	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Earlier: d.earlier, Secret: secret, Record: p, Words: p, Hold: 3 * time.Second, Count: func(Outcome) {},
+	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Earlier: d.earlier, Secret: secret, Record: p, Words: p,
+		Began: func() api.Time { return p.began }, Hold: 3 * time.Second, Count: func(Outcome) {},
 		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true },
 		Partial: func(*api.Alarm) bool { return d.partial }})
 	if err != nil {
@@ -178,7 +180,7 @@ func TestEachRestoreOfABackupTellsTheReceiverWhatIsOpen(t *testing.T) {
 			const backedUp = "a:opened a:acknowledged; b:opened b:closed"
 			d.hear(replicas[0], backedUp)
 			restore := func() *replica {
-				p := &replica{receiver{delivered: maps.Clone(replicas[0].delivered)}, map[string][]byte{}}
+				p := &replica{receiver{delivered: maps.Clone(replicas[0].delivered)}, map[string][]byte{}, 0}
 				if keptWords {
 					p.notes = maps.Clone(replicas[0].notes)
 				}
