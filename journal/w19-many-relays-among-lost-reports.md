@@ -4,6 +4,7 @@
 
 **Cause.** The test may not trust an estimate of the weather, and must allow for loss that water itself causes. [That leaves about a quarter of the evidence](whether-before-who.md#what-limits-the-end-to-end-storm) that a test with the true rate would have, and only such a test meets the target.
 
-**Not fixed, and no new way was tried.** The known way, a smaller allowance for water, is what [accused honest relays in floods](fair-evidence.md). The brief fears that as much.
+**Tried, and not fixed.** With no allowance for water at all, the median went from 41 drops to 33 in 12 runs, and still only one alarmed by drop 25. So no tuning of the allowance meets the target, and a smaller one is what [accused honest relays in floods](fair-evidence.md).
+What is left is to trust a gauge of the weather, which the attackers can move by dropping ordinary reports, or to allow more false alarms. The brief fears those as much.
 
 **Test.** `TestKnownIssueManyRelaysHideForLongerAmongLostReports`.

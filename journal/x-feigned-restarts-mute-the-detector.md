@@ -10,7 +10,7 @@
 
 **Test.** `TestANodeThatKeepsFalteringHasAnAlarmUntilItStops`.
 
-**Not chosen.** To ration the excuse would accuse an honest node in a crash loop of misbehaviour. So a cheat can still have nine moments in ten minutes excused, each with the 20 s before it, and no alarm of any kind: `TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops`.
+**Not chosen.** To ration the excuse would accuse an honest node in a crash loop of misbehaviour.
 
 **A model tester of the fix** lagged for a moment at just the look by which the detector goes, and not at the one that counts. Both looks now count.
 That tester also found that a lasting radio cut asked nobody once this alarm had been acknowledged, since the two had one level. It now has none: `TestALastingFaultAsksAgainUnderAnAlarmForFaltering`.
@@ -26,3 +26,16 @@ That tester also found that a lasting radio cut asked nobody once this alarm had
 **Cost.** A crash loop has its alarm sooner. Two restarts with no reply between them are still one.
 
 **Test.** `TestTheTenthRestartInTenMinutesOpensAnAlarm`.
+
+## Nine restarts still excused any drops
+
+**How it showed.** It followed from the fix. In a test, the first sending of every alarming reading was lost around each of nine restarts, and no alarm opened.
+
+**Fix.** A real crash takes readings whatever they say. So one more comparison of alarming and ordinary readings passes over no trouble. If it wins while no misbehaviour alarm stands, and the node has faltered in the last ten minutes, the same `node-down` alarm opens.
+It accuses nobody, since nothing bounds honest luck during trouble.
+
+**Cost.** One more round of the comparison every 8 s for each subregion. Its evidence is in memory, so a control restart loses it. A crash at the very moment at which alarming readings begin may raise the alarm.
+
+**What no rule can tell apart.** A cheat that drops every reading for a moment and restarts has crashed, as far as anything outside it can show. Only the count of ten bounds that, and the sensors send those readings again.
+
+**Test.** `TestAFewRestartsHaveAnAlarmIfItIsAlarmingReadingsThatTheyTake`.

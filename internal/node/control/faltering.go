@@ -12,6 +12,7 @@ import (
 
 // The detector holds no loss against a node that was in trouble at about that time. A captured one can
 // feign a moment's trouble at will, so falterLimit within stuckWithin are an incident, however short each is.
+// So are fewer, if it is alarming readings that they take.
 // Each restart counts. Other trouble can show in several ways in turn, so it counts only falterGap after the last that did.
 const falterLimit, falterGap = 10, 10 * time.Second
 
@@ -53,11 +54,18 @@ func (w *watcher) watchFaltering(sub *subregion) {
 	if told {
 		f.counted = nil
 	}
-	if len(f.counted) >= falterLimit {
-		sub.catchingUp.fitful, f.last = true, now
-		// It has no level, since the subregion is available. So any lasting trouble asks again.
-		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: stuckCause(w.index),
-			Reason: fmt.Sprintf("Storage %d keeps failing for a moment: it has restarted, been out of reach or been in trouble at least %d times in ten minutes. "+
-				"Readings that are dropped in subregion %d meanwhile raise no alarm, so a captured node might do this on purpose.", sub.index, falterLimit, sub.index)})
+	var reason string
+	switch {
+	case len(f.counted) >= falterLimit:
+		reason = fmt.Sprintf("Storage %d keeps failing for a moment: it has restarted, been out of reach or been in trouble at least %d times in ten minutes. "+
+			"Readings that are dropped in subregion %d meanwhile raise no alarm, so a captured node might do this on purpose.", sub.index, falterLimit, sub.index)
+	case len(f.counted) > 0 && w.detector.Excused(sub.index):
+		reason = fmt.Sprintf("Storage %d has failed for a moment, and far more alarming readings than ordinary ones were lost in subregion %d at about those times. "+
+			"A crash takes both alike, so a captured node might be feigning it.", sub.index, sub.index)
+	default:
+		return
 	}
+	sub.catchingUp.fitful, f.last = true, now
+	// It has no level, since the subregion is available. So any lasting trouble asks again.
+	w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: stuckCause(w.index), Reason: reason})
 }

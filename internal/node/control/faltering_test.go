@@ -1,12 +1,11 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -58,10 +57,9 @@ func TestANodeThatKeepsFalteringHasAnAlarmUntilItStops(t *testing.T) {
 	}
 }
 
-// An honest node that crashes now and then loses readings in just this way.
-func TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops(t *testing.T) {
-	// In three spells of three periods, the first sending of every alarming reading is lost.
-	attack := func(feign bool) (r *rig, drops, restarts int) {
+func TestAFewRestartsHaveAnAlarmIfItIsAlarmingReadingsThatTheyTake(t *testing.T) {
+	// In three spells of three periods, the first sending of every alarming reading is lost. A crash takes the others too, and alarming readings go on between crashes.
+	attack := func(feign, crash bool) (r *rig, drops, restarts int) {
 		r = newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{200}, 5) })
 		watch := r.faltersEvery(1, func(*rig) {})
 		for p := roster.Period(60); p < 120; p++ {
@@ -69,8 +67,12 @@ func TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops(t *testing.T) {
 			r.at(r.Plan.PeriodStart(p+1) - 1)
 			for _, id := range r.Plan.Members(2)[:200] {
 				rep := &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: 2, HasReading: true, Value: 500}}
-				if dropping && id%4 == 1 && roster.Period(id/4%3) == p%3 {
-					rep.Value, rep.Attempt = 900, 1
+				high := (dropping || crash) && id%4 == 1 && roster.Period(id/4%3) == p%3
+				if high {
+					rep.Value = 900
+				}
+				if dropping && (high || crash) {
+					rep.Attempt = 1
 					drops++
 				}
 				r.watcher.detector.Report(r.now(), 2, rep, nil, nil)
@@ -83,14 +85,15 @@ func TestKnownIssueAFewFeignedRestartsExcuseAPrimarysDrops(t *testing.T) {
 		}
 		return r, drops, restarts
 	}
-	if r, drops, _ := attack(false); !r.stands(api.Misbehaviour) {
+	if r, drops, _ := attack(false, false); !r.stands(api.Misbehaviour) {
 		t.Fatalf("with no restart, %d drops raise %+v", drops, r.Episodes())
 	}
-	found := ""
-	if r, drops, restarts := attack(true); len(r.Episodes()) == 0 {
-		found = fmt.Sprintf("%d drops around %d restarts in ten minutes raise no alarm", drops, restarts)
+	if r, drops, restarts := attack(true, false); len(r.Episodes()) == 0 || slices.ContainsFunc(r.Episodes(), func(e alarm.Episode) bool { return e.Kind != api.NodeDown }) {
+		t.Errorf("%d drops around %d restarts in ten minutes raise %+v", drops, restarts, r.Episodes())
 	}
-	known.Issue(t, found)
+	if r, _, restarts := attack(true, true); len(r.Episodes()) != 0 {
+		t.Errorf("%d crashes raise %+v", restarts, r.Episodes())
+	}
 }
 
 func TestALastingFaultAsksAgainUnderAnAlarmForFaltering(t *testing.T) {

@@ -1,36 +1,46 @@
 package sim_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
 
-// The boil lies over storage 1, and its water swallows many of the reports that set out from it.
-func TestKnownIssueWaterThatSwallowsReportsAtAGatewayHasItsNodeAccused(t *testing.T) {
-	t.Parallel()
-	sc, err := scenario.Parse(t.Name(), []byte(`
+// wetGateway has a boil over storage 1, whose water swallows a share of the reports that set out from it.
+func wetGateway(t *testing.T, share float64, more string) story {
+	sc, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `
 extends: storm
 layout: {subregions: 3}
 queries: {rate: 0, watch: 0, census: 0}
-radio: {flood_report_loss: 0.6}
-values: {boils: [{km: 0.75, width: 100, lift: 60, at: 3m}]}`))
+radio: {flood_report_loss: %v}
+values: {boils: [{km: 0.75, width: 100, lift: 60, at: 3m}]}
+%s`, share, more))
 	if err != nil {
 		t.Fatal(err)
 	}
-	simulation, err := sim.New(sc, sim.Options{})
-	if err != nil {
-		t.Fatal(err)
+	return tellWith(t, sc, sim.Options{})
+}
+
+func TestWaterThatSwallowsReportsAtAGatewayAccusesNobody(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.3, 0.6} {
+		s := wetGateway(t, share, "")
+		if accused := s.alarmsAt(10*time.Minute, api.Misbehaviour); len(accused) > 0 {
+			t.Errorf("with %v swallowed: %s", share, accused[0].Reason)
+		}
+		s.danger(10 * time.Minute)
 	}
-	defer simulation.Close()
-	s, found := story{t, simulation}, ""
-	if accused := s.alarmsAt(10*time.Minute, api.Misbehaviour); len(accused) > 0 {
-		found = accused[0].Reason
+}
+
+func TestAPrimaryThatDropsUnderSuchWaterIsStillNamed(t *testing.T) {
+	t.Parallel()
+	s := wetGateway(t, 0.3, "attackers: [{kind: drop-before-ack, subregions: 1, at: 4m}]")
+	if accused := s.alarmsAt(7*time.Minute, api.Misbehaviour); len(accused) != 1 || !slices.Contains(accused[0].Suspects, "storage 1") {
+		t.Errorf("the alarms are %+v", accused)
 	}
-	known.Issue(t, found)
-	s.danger(10 * time.Minute)
 }

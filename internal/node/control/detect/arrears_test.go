@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -72,30 +71,30 @@ func TestOneRefusalIsEnoughAgainOnceThePrimaryMustHaveCaughtUp(t *testing.T) {
 	}
 }
 
-// Each refused reading passes for one that a link has left behind, and so renews the excuse. No note says that the primary's radio took it.
-func TestKnownIssueAPrimarysOwnRefusalsKeepItsExcuseAlive(t *testing.T) {
-	named := func(trouble time.Duration) bool {
-		l := newLevee(t, 52)
+// Each refused reading could pass for one that a link has left behind. No note says that the primary's radio took it.
+func TestAPrimarysOwnRefusalsDoNotKeepItsExcuseAlive(t *testing.T) {
+	for _, k := range []struct {
+		trouble time.Duration
+		// left of every ten alarming readings are logged by the neighbour alone.
+		left  int
+		named bool
+	}{{0, 10, true}, {15 * time.Second, 10, true}, {15 * time.Second, 7, true}, {15 * time.Second, 3, false}} {
+		l, sent := newLevee(t, 52), 0
 		l.run(time.Minute)
 		l.unwell = true
-		l.run(trouble)
+		l.run(k.trouble)
 		l.unwell = false
 		l.deliver = func(r *report.Report) {
+			logger := watched
 			if r.Alarming(l.plan) {
-				l.detector.Report(l.now, watched+1, r, nil, nil)
-			} else {
-				l.detector.Report(l.now, watched, r, nil, nil)
+				if sent++; sent%10 < k.left {
+					logger++
+				}
 			}
+			l.detector.Report(l.now, logger, r, nil, nil)
 		}
-		l.run(20 * time.Minute)
-		return slices.Contains(l.named(), "storage 1")
+		if l.run(10 * time.Minute); slices.Contains(l.named(), "storage 1") != k.named {
+			t.Errorf("%+v: ten minutes later it has named %v", k, l.named())
+		}
 	}
-	if !named(0) {
-		t.Fatal("a primary that has had no trouble is not named either")
-	}
-	found := ""
-	if !named(15 * time.Second) {
-		found = "20 minutes after 15 s of trouble, a primary that refuses every alarming reading has not been named"
-	}
-	known.Issue(t, found)
 }

@@ -21,7 +21,7 @@ type censusRow struct {
 	number int64
 	counts [strips][classes]count
 	// spots counts the readings more finely by place.
-	spots [strips * spotsPerStrip]struct{ readings, alarming uint16 }
+	spots [spots]spotCounts
 	// rescued counts, by strip, the ordinary readings that only a resend brought to their primary.
 	rescued [strips]uint16
 }
@@ -100,12 +100,14 @@ func (c *census) row(t roster.Time) *censusRow {
 // add counts a sending once more, or with -1 once less.
 func (c *census) add(s sending, times int) {
 	if r := c.row(s.at); r != nil {
-		n := &r.counts[s.from.strip()][s.class]
-		n.sent += uint16(times)
-		if s.lost {
-			n.lost += uint16(times)
+		spot := &r.spots[s.from.spot()]
+		for _, n := range [...]*count{&r.counts[s.from.strip()][s.class], &spot.counts[s.class]} {
+			n.sent += uint16(times)
+			if s.lost {
+				n.lost += uint16(times)
+			}
 		}
-		if spot := &r.spots[s.from.spot()]; s.class == alarming || s.class == erraticAlarming {
+		if s.class == alarming || s.class == erraticAlarming {
 			spot.readings, spot.alarming = spot.readings+uint16(times), spot.alarming+uint16(times)
 		} else if s.class != courier {
 			spot.readings += uint16(times)

@@ -79,20 +79,22 @@ func (k *contrast) round(plan *roster.Plan, c *census, from roster.Time) (r roun
 		sent := c.sum(from.Add(cellTime-back), from.Add(cellTime), first, first+width-1, of).Sent
 		return float64(max(0, sent-1)) * plan.Period.Seconds() / back.Seconds() * Puddle / (plan.Length * float64(width) / strips)
 	}
-	urgent := c.urgent(from.Add(cellTime))
+	urgent, wet := c.urgent(from.Add(cellTime)), c.wetness(from.Add(cellTime))
 	usual, ordinary := perPuddle(alarmingReadings, lookBack, 0, strips), perPuddle(gauged, lookBack, 0, strips)
 	for first := 0; first < strips; first += cellStrips {
 		luck := Luck{
 			Loss: loss, Alarming: max(usual, perPuddle(alarmingReadings, lookBack/4, first, cellStrips)), Ordinary: ordinary,
 			Urgent: urgent, Patchiness: c.patchiness(from.Add(cellTime), first),
 		}
-		cell := func(of []class) sample { return c.sum(from, from.Add(cellTime), first, first+cellStrips-1, of) }
-		targets, controls := cell(k.targets), cell(k.controls)
-		r.Targets, r.Controls = r.Targets.plus(targets), r.Controls.plus(controls)
-		r.toll += luck.toll() * float64(targets.Sent)
-		honest := surprise(targets, controls, luck.odds(0))
-		for i, g := range dropRates {
-			r.nats[i] += honest - surprise(targets, controls, luck.odds(g.share))
+		allControls := c.split(&wet, from, first, k.controls)
+		for part, targets := range c.split(&wet, from, first, k.targets) {
+			controls := allControls[part]
+			r.Targets, r.Controls = r.Targets.plus(targets), r.Controls.plus(controls)
+			r.toll += luck.toll() * float64(targets.Sent)
+			honest := surprise(targets, controls, luck.odds(0))
+			for i, g := range dropRates {
+				r.nats[i] += honest - surprise(targets, controls, luck.odds(g.share))
+			}
 		}
 	}
 	if r.Targets.Lost > 0 {

@@ -76,6 +76,7 @@ type subregion struct {
 
 	census     census
 	comparator comparator
+	unexcused  unexcused
 
 	drops, spoils trialWindow
 	// dismissed is the time up to which evidence has been used or discarded.
@@ -181,13 +182,16 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 	}
 	switch {
 	case log == home:
-		s.inPrimary |= 1 << (s.heard - 1 - r.Period)
 		if content == alarming {
-			home.refusals.accepted = max(home.refusals.accepted, d.plan.TimeOf(r.Slot))
+			home.refusals.accept(d.plan.TimeOf(r.Slot), !s.stored(r.Period))
 		}
+		s.inPrimary |= 1 << (s.heard - 1 - r.Period)
 	case d.owned.Contains(home.index) && now.Sub(d.plan.TimeOf(r.Slot)) < traceFor && slices.Contains(d.plan.Backups(log.index), home.index):
 		// A primary may be after the carriers of alarming digests too, so
 		// those say nothing about the link.
+		if content == alarming && !s.stored(r.Period) && news {
+			home.refusals.lacking = min(home.refusals.lacking+1, 2*tooManyLacking)
+		}
 		if content != witnessing {
 			home.refusals.watch(overheardReport{r.Slot, log, max(log.logged, home.logged)}, content == alarming)
 		}
@@ -248,6 +252,7 @@ func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Fi
 	for index := range d.owned.All {
 		s := d.subregion(index)
 		d.compare(s)
+		d.compareUnexcused(now, s)
 		d.checkRefusals(now, s)
 		if now.Sub(s.spoiledAt) > quietFor {
 			s.spoils = trialWindow{}
@@ -306,6 +311,7 @@ func (d *Detector) Dismiss(index int, cleared roster.Time) {
 func (s *subregion) dismiss(until roster.Time) {
 	s.dismissed = until
 	s.comparator.dismiss(until)
+	s.unexcused.bets.dismiss(until)
 	for _, k := range []*trialWindow{&s.drops, &s.spoils} {
 		k.trials = slices.Clone(k.since(until + 1))
 	}

@@ -21,6 +21,8 @@ type refusals struct {
 	linkDoubted roster.Time
 	// accepted is the time of the newest alarming reading in the primary's log.
 	accepted roster.Time
+	// lacking rises with each alarming reading that a neighbour logs first, and falls with each that the primary logs.
+	lacking int
 	// count is the refusals of the present verdict, and others is the nodes that
 	// could each have staged some of them.
 	count  int
@@ -42,6 +44,17 @@ const (
 	alarmingPatience = 20 * time.Second
 	linkDoubtFor     = 5 * time.Minute
 )
+
+// A link that is behind leaves out only what the primary's own radio has lost, which is less than it hears. So from
+// tooManyLacking on, further alarming readings that are left behind say nothing for the link.
+const tooManyLacking = 8
+
+// accept takes an alarming reading from the primary's log.
+func (f *refusals) accept(taken roster.Time, news bool) {
+	if f.accepted = max(f.accepted, taken); news {
+		f.lacking = max(0, f.lacking-1)
+	}
+}
 
 func (f *refusals) watch(s overheardReport, alarming bool) {
 	list := &f.overheard[0]
@@ -71,9 +84,11 @@ func (y overheardReport) inArrears(now roster.Time, primary *subregion) bool {
 // need show that: nearly all ordinary readings then carry an alarming digest, and are not watched.
 const floodRate = 0.75
 
+func (s *subregion) flooded() bool { return s.census.urgent(s.logged) >= floodRate }
+
 // linkInDoubt reports whether the link could explain why the primary lacks the report.
 func (s *subregion) linkInDoubt(now roster.Time, y overheardReport) bool {
-	return s.census.urgent(s.logged) >= floodRate || y.inArrears(now, s) || s.refusals.linkDoubted != 0 && now.Sub(s.refusals.linkDoubted) < linkDoubtFor
+	return s.flooded() || y.inArrears(now, s) || s.refusals.linkDoubted != 0 && now.Sub(s.refusals.linkDoubted) < linkDoubtFor
 }
 
 // doubtLink notes a report that is left behind. One in arrears shows that the catching up is not over.
@@ -107,7 +122,11 @@ func (d *Detector) checkRefusals(now roster.Time, s *subregion) {
 		other := transceiver.OfStorage(y.logger.index)
 		detail := fmt.Sprintf("The other explanation is that storage %d kept it back.", y.logger.index)
 		if s.linkInDoubt(now, y) {
-			s.doubtLink(now, y)
+			if f.lacking < tooManyLacking {
+				s.doubtLink(now, y)
+			} else if s.flooded() {
+				f.linkDoubted = now
+			}
 			// A primary can feign a broken link, but its radio has acknowledged
 			// the reading's other copies.
 			r := d.traceOf[traceID{Slot: y.slot}]

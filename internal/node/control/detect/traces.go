@@ -176,7 +176,7 @@ func (d *Detector) open(r *reportTrace) {
 		r.trial.Bar = float32(-math.Log(d.income.over(r.stake) * float64(d.owned.Len()) * relayShare))
 	}
 	r.origin = r.origin.within(s.index)
-	r.loss = s.honestLoss(r.at, r.origin.strip())
+	r.loss = max(s.honestLoss(r.at, r.origin.strip()), s.census.patchLoss(r.at, s.logged.Add(-settle), r.origin.spot()))
 	s.drops.add(r.trial)
 }
 
