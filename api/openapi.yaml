@@ -896,6 +896,7 @@ components:
           description: The control processes that do not have the change on disk yet.
           type: array
           items: {type: integer}
+        unstored: {type: boolean, description: "Storage is out, so only control processes have the change. Only `/v1/revisions/add` gives it."}
     Revised:
       allOf: [{$ref: "#/components/schemas/Action"}, {$ref: "#/components/schemas/Reach"}]
     Revisions:

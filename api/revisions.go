@@ -16,6 +16,8 @@ type Reach struct {
 	// Unreached are the control processes that do not have it yet. Each learns it
 	// from the first storage node or control process that it can reach.
 	Unreached []int `json:"unreached_controls,omitempty"`
+	// Unstored says that storage is out, so that only control processes have it. It is given only for the root's changes.
+	Unstored bool `json:"unstored,omitempty"`
 }
 
 // The roles of a token.

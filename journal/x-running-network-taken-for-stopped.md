@@ -6,10 +6,8 @@
 
 **Fix.** Only a network of one machine can be taken for stopped, and only if its directory's lock is free once the change is on disk. A model tester of the fix rotated from a copy, whose lock is always free. So the lock has the path that the network last ran in, and a directory elsewhere counts only if that is gone. The authority of several machines writes its `cluster.json` again if that cannot be read.
 
-**What cannot be known.** A directory that has been copied is the same as one that has not. So if the network has gone on in the copy, the command can only say in which directory its change takes effect.
+**What cannot be known.** A directory that has been copied is the same as one that has not. The command therefore claims no success while the network is not running there: it signs the change, prints any new token, and exits with 3.
 
-**Cost.** A rotation during a start exits with 1, and needs `levee revisions publish`.
+**Cost.** A rotation during a start exits with 1, and needs `levee revisions publish`. A script that rotates or rekeys a stopped network must accept status 3.
 
-**Tests.** `TestARotationMakesTheAuthoritysListOfServersAgain` and `TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped`, on real processes.
-
-**Still open.** `TestKnownIssueARotationSucceedsInADirectoryWhoseNetworkRunsFromACopy`.
+**Tests.** `TestARotationMakesTheAuthoritysListOfServersAgain`, `TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped` and `TestARotationIsNotConfirmedInADirectoryWhoseNetworkDoesNotRunThere`, on real processes.

@@ -6,7 +6,7 @@ The model that ran the check of the promises then had `/metrics` and `/v1/settin
 
 **Cause.** After a pause, a request waited only for the clock to be vouched for. The revisions mostly came first, but need not. Requests that need no clock did not wait at all.
 
-**Fix.** A process that finds that it has not been running for half a second asks for revisions before it takes a client's token. Every other control process must answer, or a storage node. If none does within a deadline it answers queries, but for 16 s gives nothing that only an operator may read.
+**Fix.** A process that finds that it has not been running for half a second asks for revisions before it takes a client's token. Every other control process must answer, or a storage node. If none does within a deadline it takes only the built-in tokens, and for 16 s gives nothing that only an operator may read.
 A list's token is checked again after its last wait. A process that starts takes no client's token until it has been told the revisions, or has given up waiting for them.
 
 **What failed.** A model tester of the fix found three holes in it, on real processes.
@@ -19,4 +19,6 @@ A list's token is checked again after its last wait. A process that starts takes
 
 **Tests.** `TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken`, `TestProcessesThatWakeTogetherGiveNoSecretUntilStorageHasAnswered`, `TestAnActionThatMetAStallIsRefusedHoweverLongItsTokenIsChecked`, `TestAProcessThatIsStartingGivesAnOperatorNoSecrets`.
 
-**Still open.** `TestKnownIssueAWokenReplicaThatReachesNobodyYetServesARevokedTokensReads`.
+**A replica that reaches nobody** at first served every token's queries, so that a flood could be seen. The built-in tokens are enough for that. It now refuses named ones until it has been answered, after a start as after a pause.
+That costs them their answers at a process that has been away, lacks storage and lacks another control process. A built-in token that was rotated meanwhile still gets its queries there, as at a process that is only cut off, and the rotation names that process.
+`TestAReplicaThatWasAwayTakesNoNamedTokenUntilItHearsAnother`.

@@ -3,12 +3,13 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
-	"example.com/levee/internal/platform/known"
 )
 
 func TestALockoutFromAnOlderCopyIsNotConfirmedIfItReplacesNothing(t *testing.T) {
@@ -75,7 +76,7 @@ func TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped(t *testing.T) {
 	if err := starting.Close(); err != nil {
 		t.Fatal(err)
 	}
-	levee(t, 0, "revisions", "publish", "--dir", r.dir)
+	levee(t, 3, "revisions", "publish", "--dir", r.dir)
 
 	copied := filepath.Join(t.TempDir(), "copy")
 	if err := os.CopyFS(copied, os.DirFS(r.dir)); err != nil {
@@ -84,21 +85,53 @@ func TestANetworkThatIsStartingIsNotTakenForOneThatIsStopped(t *testing.T) {
 	levee(t, 1, "tokens", "rotate", "operator", "--dir", copied)
 }
 
-func TestKnownIssueARotationSucceedsInADirectoryWhoseNetworkRunsFromACopy(t *testing.T) {
+func TestARotationIsNotConfirmedInADirectoryWhoseNetworkDoesNotRunThere(t *testing.T) {
 	t.Parallel()
 	supervisor, old := up(t, t.TempDir(), small)
+	stolen := old.info().Token
 	supervisor.end(syscall.SIGTERM)
 	copied := filepath.Join(t.TempDir(), "copy")
 	if err := os.CopyFS(copied, os.DirFS(old.dir)); err != nil {
 		t.Fatal(err)
 	}
-	_, r := up(t, copied)
-	rotation := begin(t, "tokens", "rotate", "operator", "--dir", old.dir)
-	<-rotation.exited
-	found := ""
-	if rotation.ProcessState.Success() {
-		r.awaitComplete()
-		found = "it exits with 0, and the running network takes the old token"
+	supervisor, _ = up(t, copied)
+	out := levee(t, 3, "tokens", "rotate", "operator", "--dir", old.dir)
+	levee(t, 3, "rekey", "storage", "1", "--dir", old.dir)
+	supervisor.end(syscall.SIGTERM)
+
+	_, r := up(t, old.dir)
+	r.awaitComplete()
+	r.requireRefused(0, stolen)
+	if !strings.Contains(out, "nobody is locked out") || !strings.Contains(out, r.info().Token) {
+		t.Errorf("it said %s", out)
 	}
-	known.Issue(t, found)
+	levee(t, 0, "revisions", "publish", "--dir", old.dir)
+}
+
+// A control process that loses its disk goes on taking the built-in tokens, so it must be able to learn of their ends from storage.
+func TestARotationIsConfirmedOnlyOnceStorageHasIt(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 50), map[string]string{}, map[string]*command{}}
+	list := s.list("a 0 control,radio,sensors", "b 1 control", "c 2 storage", "d 3 storage", "e 4 storage")
+	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", list)
+	s.start("a", "b", "c", "d", "e")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	stolen := s.info().Token
+	for _, host := range []string{"c", "d", "e"} {
+		s.ups[host].end(syscall.SIGTERM)
+	}
+	eventually(t, "storage out", func() bool {
+		status, err := s.client.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.State != api.StateDown })
+	})
+	if out := levee(t, 3, "tokens", "rotate", "operator", "--dir", s.dir); !strings.Contains(out, "levee revisions publish") || !strings.Contains(out, s.info().Token) {
+		t.Errorf("it said %s", out)
+	}
+	s.requireRefused(0, stolen)
+	levee(t, 3, "revisions", "publish", "--dir", s.dir)
+	s.start("c", "d", "e")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	levee(t, 0, "revisions", "publish", "--dir", s.dir)
 }

@@ -48,8 +48,8 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 			"A token that it replaces ends when the control center learns of it.\n", api.TimeOf(time.Now()))
 	}
 	if unlisted != nil && root.Stopped() {
-		fmt.Fprintf(cmd.ErrOrStderr(), "The network is not running in %s. The change takes effect when it starts there. If it runs from a copy, nobody is locked out: give the command in that.\n", dir)
-		return nil
+		return exitError{statusPending, fmt.Errorf("the change is signed, but nobody is locked out yet: the network is not running in %s, and takes it when it starts there. "+
+			"If it runs from a copy, give the command in that", dir)}
 	}
 	reach, err := publishRevisions(ctx, root)
 	if errors.Is(err, client.ErrOldCertificate) {
@@ -59,7 +59,19 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		return fmt.Errorf("the change is signed and kept in %s, but no control process has confirmed it: publish it with 'levee revisions publish'\n%w", dir, err)
 	}
 	warnUnreached(cmd, *reach)
+	if reach.Unstored && root.Spread() && root.HasUncheckedLockouts() { // on one machine, every process reads the root's own file
+		return exitError{statusPending, errors.New("the change is in force, but storage is out, so a control process that loses its disk may forget it: " +
+			"confirm it with 'levee revisions publish' once a storage node is back")}
+	}
 	return root.CheckLockouts(func() error { return learnRevisions(ctx, root) })
+}
+
+// statusPending is for a change that is signed and goes on by itself, but is not confirmed.
+const statusPending = 3
+
+func isPending(err error) bool {
+	exit, ok := errors.AsType[exitError](err)
+	return ok && exit.status == statusPending
 }
 
 // rootClient shows the root's pass, and tries each control process, not only those of one shard.

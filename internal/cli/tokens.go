@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -137,12 +138,12 @@ func rotateToken(cmd *cobra.Command, name string, note *api.Note, asJSON bool) e
 		access, err = root.Rotate(action, name)
 		return err
 	})
-	if err != nil {
+	if err != nil && !isPending(err) {
 		return err
 	}
 	rotated := api.NewToken{Token: api.Token{Name: name, Role: name, BuiltIn: true}, Secret: access.ViewerToken}
 	if name == revision.OperatorToken {
 		rotated.Duty, rotated.Secret = true, access.Token
 	}
-	return printToken(cmd, asJSON, &rotated, fmt.Sprintf("The new %s token is also in cluster.json:", name))
+	return errors.Join(printToken(cmd, asJSON, &rotated, fmt.Sprintf("The new %s token is also in cluster.json:", name)), err)
 }

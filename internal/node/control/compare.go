@@ -35,9 +35,10 @@ type comparer struct {
 	awayAt steady.Time
 	// meetUntil is a while after a replica's link last came up.
 	meetUntil steady.Time
-	// origin is the disk's. metSaved and exchanged are set once metKey and exchangedKey have it.
-	origin              []byte
-	metSaved, exchanged bool
+	// origin is the disk's. metSaved is set once metKey has it.
+	origin   []byte
+	metSaved bool
+	refill
 }
 
 type comparison struct {
@@ -81,6 +82,7 @@ func (c *comparer) tick() {
 		c.whole(sub)
 	}
 	c.saveMet()
+	c.saveExchanged()
 	c.wipes.saveIfDue()
 }
 

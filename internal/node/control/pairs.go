@@ -16,12 +16,9 @@ import (
 // metKey holds the origin of the disk on which the process has met every replica.
 var metKey = []byte("Met")
 
-// exchangedKey holds that on which it has exchanged revisions with every control process. Any two can confirm one.
-var exchangedKey = []byte("Met all")
-
 func (c *comparer) loadMet(origin uint64) {
 	c.origin = binary.BigEndian.AppendUint64(nil, origin)
-	c.exchanged = bytes.Equal(c.disk.Get(exchangedKey), c.origin)
+	c.loadExchanged()
 	if c.metSaved = bytes.Equal(c.disk.Get(metKey), c.origin); c.metSaved {
 		for i := range c.of {
 			c.of[i].met = true
@@ -36,30 +33,6 @@ func (c *comparer) saveMet() {
 		c.disk.Write(disk.Change{Key: metKey, Value: c.origin})
 		c.metSaved = true
 	}
-	if c.startup.sawBeginning(c.layout.keeper()) {
-		c.noteExchanged()
-	}
-}
-
-func (c *comparer) noteExchanged() {
-	if !c.exchanged {
-		c.disk.Write(disk.Change{Key: exchangedKey, Value: c.origin})
-		c.exchanged = true
-	}
-}
-
-// ExchangedWithAll tells the process that it has had every other control process's revisions since its start.
-func (n *Node) ExchangedWithAll() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.comparer.noteExchanged()
-}
-
-// MayHaveLostRevisions reports whether its disk is new or a copy, and some control process has yet to give it its revisions.
-func (n *Node) MayHaveLostRevisions() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return !n.comparer.exchanged
 }
 
 // mayBeAmongReplicas reports whether a replica that has not been compared may have confirmed

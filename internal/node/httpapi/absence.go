@@ -16,6 +16,8 @@ const (
 	controlsFirst = 100 * time.Millisecond
 	// secretsWait is how long storage may take to call a process that has been away, as after a start.
 	secretsWait = 16 * time.Second
+	// started counts the time before the process's start as its first absence.
+	started = 1
 )
 
 // absences is how far the process has made up for the times that it did not run.
@@ -29,7 +31,7 @@ type absences struct {
 }
 
 // checkAfterAbsence has a process that has not been running ask the others for their revisions, before it takes a client's token.
-// If nobody answers it goes on answering queries, but keeps what only an operator may read for a while. Changes have their own check.
+// If nobody answers it takes only the built-in ones, and keeps what only an operator may read for a while. Changes have their own check.
 func (s *Server) checkAfterAbsence(c *call, r route) error {
 	if c.role == operator && s.isPeer(c) {
 		return nil
@@ -37,21 +39,40 @@ func (s *Server) checkAfterAbsence(c *call, r route) error {
 	if !s.Node.Ready() && !s.Node.ToldRevisions() {
 		return s.notReady()
 	}
+	if err := s.checkAfterLoss(c); err != nil {
+		return err
+	}
+	absent, named, secret := s.absent(), c.name != "", r.needs == operator && r.method == http.MethodGet
 	unsure := false
-	if s.stalls != nil {
-		absent, secret := s.stalls.absent(time.Now()), r.needs == operator && r.method == http.MethodGet
-		if s.absences.asked.Load() < absent || secret && s.absences.heard.Load() < absent {
-			unsure = !s.makeUpFor(absent, secret) && secret
-		}
+	switch {
+	case s.absences.heard.Load() >= absent:
+	case absent == started && s.Node.ToldRevisions():
+		s.absences.heard.CompareAndSwap(0, started)
+	case named:
+		unsure = !s.makeUpFor(absent, true, false)
+	case absent > started && (secret || s.absences.asked.Load() < absent):
+		unsure = !s.makeUpFor(absent, secret, true) && secret
 	}
 	if err := s.checkAgain(c); err != nil || !unsure {
 		return err
 	}
-	return problem(http.StatusServiceUnavailable, "control %d was stalled, and has yet to hear whether the token has been revoked: ask another, or try again shortly", s.Index)
+	advice := "ask another, or try again shortly"
+	if named {
+		advice = "ask another, or use a built-in token from cluster.json"
+	}
+	return problem(http.StatusServiceUnavailable, "control %d was stopped or stalled, and has yet to hear whether the token has been revoked: %s", s.Index, advice)
 }
 
-// makeUpFor asks once after an absence, or again if told to. It reports whether it has been answered, or has waited for long enough.
-func (s *Server) makeUpFor(absent uint64, again bool) bool {
+// absent returns how often the process has not been running.
+func (s *Server) absent() uint64 {
+	if s.stalls == nil {
+		return started
+	}
+	return started + s.stalls.absent(time.Now())
+}
+
+// makeUpFor asks once after an absence, or again if told to. It reports whether it has been answered, or may give up and has waited for long enough.
+func (s *Server) makeUpFor(absent uint64, again, mayGiveUp bool) bool {
 	a, came := &s.absences, time.Now()
 	a.asking.Lock()
 	defer a.asking.Unlock()
@@ -59,11 +80,11 @@ func (s *Server) makeUpFor(absent uint64, again bool) bool {
 	if first {
 		a.firstAsked = time.Now()
 	}
-	if a.heard.Load() >= absent || time.Since(a.firstAsked) > secretsWait {
+	if a.heard.Load() >= absent || mayGiveUp && time.Since(a.firstAsked) > secretsWait {
 		return true
 	}
 	if first || again && a.lastAsked.Before(came) {
-		absent = s.stalls.absent(time.Now())
+		absent = s.absent()
 		if s.askAfterAbsence() {
 			a.heard.Store(absent)
 		}

@@ -122,6 +122,13 @@ func (w *controlStates) noteExchange(index int, all []int) bool {
 	return !slices.ContainsFunc(all, func(other int) bool { return !w.exchanged[other] })
 }
 
+// unexchanged returns those of some processes that have yet to give their revisions.
+func (w *controlStates) unexchanged(some []int) []int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(some, func(index int) bool { return w.exchanged[index] })
+}
+
 func isOut(c api.Control) bool { return c.State == api.ControlIsDown || c.State == api.ControlNotReady }
 
 // watches reports whether a process can be left to tell of a dead one. It counts the silence from its own start.
@@ -164,10 +171,7 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		answers := s.awaitControl(ctx, index, answeredAt, func() { tell(false) })
 		if tell(answers); answers {
 			if answeredAt = time.Now(); shared != s.Node.Revisions.State() {
-				shared, _ = s.revisionSync.with(ctx, index) // or at the next turn
-				if shared != nil && s.peers.states.noteExchange(index, s.peers.others()) {
-					s.Node.ExchangedWithAll()
-				}
+				shared = s.exchangeWith(ctx, index) // or at the next turn
 			}
 		}
 		every := askOtherEvery

@@ -26,7 +26,7 @@ func (c *call) markDoubtful(why api.Doubts) {
 	}
 }
 
-// markIfBehind marks any reply without a label that comes from a process which is cut off, or may have just woken.
+// markIfBehind marks any reply without a label that comes from a process which is cut off, may have just woken, or may have lost revisions.
 func (s *Server) markIfBehind(c *call, r route) {
 	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
 	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path)
@@ -40,6 +40,9 @@ func (s *Server) markIfBehind(c *call, r route) {
 	case name == "alarm-news", name == "alarm-history": // each is asked for again and again, so what one reply lacks comes with the next
 	case s.mayHaveSlept(c):
 		c.markDoubtful(api.ClockUnconfirmed)
+	}
+	if public && len(s.unheardSinceLoss()) > 0 {
+		c.markDoubtful(api.MayLackRecords)
 	}
 	if public && s.listLacksShard(c, r) {
 		c.markDoubtful(api.Severed)
@@ -83,7 +86,11 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 // knowsTokens reads the clock first, since that is how a process finds that it has been paused.
 func (s *Server) knowsTokens() bool {
 	s.Node.Clock(s.Now())
-	return s.Node.KnowsRevisions() && len(s.presentDoubts()) == 0
+	return s.knowsRevisions() && len(s.presentDoubts()) == 0
+}
+
+func (s *Server) knowsRevisions() bool {
+	return s.Node.KnowsRevisions() && len(s.unheardSinceLoss()) == 0
 }
 
 // refuseUnheardOf refuses for now a token that the process may have yet to learn of, or returns nil.

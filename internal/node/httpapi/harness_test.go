@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +20,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -66,7 +68,9 @@ type world struct {
 	storage  []*storage.Node
 	controls []*control.Node
 	// disks are the control processes'.
-	disks   []disk.Disk
+	disks []disk.Disk
+	// books has the revisions with which one next starts, if any.
+	books   [4]*revision.Book
 	servers []*Server
 	web     []*httptest.Server
 	killed  [4]atomic.Bool
@@ -236,7 +240,7 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 
 func (w *world) openControl(i, restarts int) *control.Node {
 	return must(control.Open(w.clockOf(i), control.Options{
-		Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1)<<40 + signedlog.Incarnation(restarts), Revisions: newBook(),
+		Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1)<<40 + signedlog.Incarnation(restarts), Revisions: cmp.Or(w.books[i], newBook()),
 		Disk: w.disks[i], Out: port{w, message.ControlAddr(i)},
 	}))
 }

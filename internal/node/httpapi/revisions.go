@@ -25,7 +25,7 @@ func (s *Server) exchange(c *call) error {
 	if err := s.revisionSync.add(note.Revisions); err != nil {
 		return badRequest(err)
 	}
-	reply.Current = s.Node.KnowsRevisions()
+	reply.Current = s.knowsRevisions()
 	if state := reply.Stamp(s.Node.Revisions); reply.Digest != note.Digest {
 		reply.Have, reply.InStorage = state.IDs(), s.Node.Spread(state)
 		if note.List {
@@ -56,9 +56,11 @@ func (s *Server) takeRevisions(c *call) error {
 	if err := s.revisionSync.add(given.Revisions); err != nil {
 		return badRequest(err)
 	}
+	state := s.Node.Revisions.State()
 	reach, err := s.publish(c)
 	if err != nil {
 		return err
 	}
+	reach.Unstored = !s.Node.Spread(state) && !s.revisionSync.storedByAny(c.Context(), state)
 	return c.writeJSON(http.StatusOK, &reach)
 }

@@ -102,6 +102,7 @@ type Server struct {
 	webhookAddress   *webhookAddress
 	stalls           *stallDetector // nil until Serve
 	absences         absences
+	refill           refill
 	// life is a random id of this start of the process.
 	life           uint64
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]

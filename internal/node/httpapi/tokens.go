@@ -115,6 +115,9 @@ func (s *Server) grant(c *call, token revision.Token, action api.Action) (revisi
 		return revision.Grant{}, problem(http.StatusConflict, "there are %d tokens, which is the limit: revoke some", maxTokens)
 	}
 	err := s.commit(c, &action, revision.Change{AddToken: &token})
+	if g, good := s.Node.Revisions.State().Tokens[token.Hash]; good && g.Added == action && len(s.unheardSinceLoss()) > 0 {
+		s.refill.granted.Store(g.Bearer.Grant, nil)
+	}
 	return revision.Grant{Token: token, Added: action}, err
 }
 

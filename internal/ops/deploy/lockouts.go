@@ -26,6 +26,12 @@ func (r *Root) uncheckedLockouts() (map[string]int, error) {
 	return unchecked, nil
 }
 
+// HasUncheckedLockouts reports whether a rotation or rekey that was signed here may have yet to be confirmed.
+func (r *Root) HasUncheckedLockouts() bool {
+	unchecked, err := r.uncheckedLockouts()
+	return err != nil || len(unchecked) > 0
+}
+
 // noteLockouts must be called before a change is signed.
 func (r *Root) noteLockouts(change revision.Change) error {
 	lockouts := change.Lockouts()
