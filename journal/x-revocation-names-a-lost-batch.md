@@ -8,8 +8,11 @@ The rebuilt process then had the sensor's acknowledged readings of that whole ch
 **Fix.** The order also names the batch at which each holder stood, just after all had been read. A reading that had been acknowledged is at or before a backup's.
 A restore did not have the bug: a process that learns of a revocation adds its own positions.
 
+**A row that reaches a backup later.** Reading that fix gave a lead, and a test confirmed it. A row that no backup had at the order could reach one afterwards, and be acknowledged, while the newest batch never did. It then became a gap in the same way.
+So the order also names each batch that tells of the sensor and that no backup has yet. So does a replica that adds what it has shown. The bound is 256 batches in a log, among its last 4,096, since a captured primary can make any number.
+
 **Not done.** Taking whatever the holders have, once the named batch seems lost, would let a captured primary fill the numbers before it with a revoked sensor's claims.
 
-**Cost.** Up to three more heads for each chain that is being written, in a revision that is kept for good. No format changes.
+**Cost.** Up to three more heads for each chain that is being written, and those of such batches, in a revision that is kept for good. No format changes.
 
-**Test.** `TestARevokedSensorsRowsOutliveTheLastBatchThatItsRevocationNames`, and `TestARevokedSensorsRowsInABackupReachAnEmptyProcess` for a restore.
+**Tests.** `TestARevokedSensorsRowsOutliveTheLastBatchThatItsRevocationNames`, `TestARowThatReachesABackupAfterItsSensorsRevocationOutlivesTheNewestBatch`, and `TestARevokedSensorsRowsInABackupReachAnEmptyProcess` for a restore.

@@ -22,6 +22,6 @@ Nothing that can be read tells which, so a gap is the only true answer. To confi
 
 **Not closed, by reading.** A reading that a captured sensor has dated ahead can be shown by the unaware replica, and fall among the excused slots. That needs the taker to miss its second reading of the logs as well.
 
-**Rejected.** Waiting for every replica would let a dead one keep the subregion from ever being `complete`. Reading again whenever a primary returns would let in hours of claims after a confirmed order.
+**Rejected.** Waiting for every replica would let a dead one keep the subregion from ever being `complete`. Reading again whenever a primary returns would let in hours of claims after a confirmed order. Taking only the chain that the primary wrote before it died would too: one that is only cut off keeps its chain, and a captured one can add to any.
 
 **Tests.** `TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack` and `TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares`.

@@ -24,6 +24,8 @@ const (
 	tablePutOff = 'O'
 	// fewBranches is how many tips of a log a revocation names without looking at what is in them.
 	fewBranches = 64
+	// A revocation looks at up to lookBack batches of a log that no backup has, and names up to mostUnbacked of them.
+	lookBack, mostUnbacked = 4096, 256
 )
 
 // positions returns heads that cover all that a log, as it is held, says of a sensor.
@@ -49,11 +51,10 @@ func (r *revoker) positions(log *signedlog.Archive, id roster.SensorID) (heads s
 	return heads
 }
 
-// lastingPositions adds how far each holder has got. A tip may be on too few disks to last, and without
+// lastingPositions adds to some positions how far each holder has got, and the batches that have yet to reach a backup. A tip may be on too few disks to last, and without
 // it nothing would show that the batches before it, which have been acknowledged, lead to the revocation.
-func (r *revoker) lastingPositions(sub *subregion, id roster.SensorID) signedlog.Vector {
-	named := r.positions(sub.data, id)
-	heads := slices.Clone(named)
+func (r *revoker) lastingPositions(sub *subregion, id roster.SensorID, named signedlog.Vector) signedlog.Vector {
+	heads := slices.Concat(named, r.unbacked(sub, id, named))
 	for _, h := range sub.holders {
 		for _, tip := range named.Highest() {
 			if held := h.data.Claimed().Of(tip.Incarnation); held.Seq < tip.Seq && !sub.data.Expired(held) && sub.data.Has(held) {
@@ -62,6 +63,28 @@ func (r *revoker) lastingPositions(sub *subregion, id roster.SensorID) signedlog
 		}
 	}
 	return signedlog.Ordered(heads)
+}
+
+// unbacked returns the batches before some tips that tell of a sensor, and that no backup has. They may get there later, and the tips never.
+func (r *revoker) unbacked(sub *subregion, id roster.SensorID, tips signedlog.Vector) (heads signedlog.Vector) {
+	looked := 0
+	for _, h := range tips {
+		var backed uint64
+		for _, backup := range sub.holders[1:] {
+			backed = max(backed, backup.data.Claimed().Of(h.Incarnation).Seq)
+		}
+		for ; h.Seq > backed && looked < lookBack && len(heads) < mostUnbacked; looked++ {
+			b := sub.data.Batch(h)
+			if b == nil {
+				break
+			}
+			if r.bringsNews(b, id, map[report.ID]bool{}) {
+				heads = append(heads, h)
+			}
+			h = b.Parent
+		}
+	}
+	return heads
 }
 
 // bringsNews reports whether a batch has an authentic report that is by a sensor or tells of it, and is not yet in seen.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -30,6 +31,9 @@ func (r *rig) read(batches ...*signedlog.Batch) {
 	}
 }
 
+// backUp has a backup say that it holds all of the log.
+func (r *rig) backUp() { r.sub.holders[1].data.Claim(catchup.Holding(r.sub.data)) }
+
 func (r *rig) revoke21() {
 	if _, err := r.revoker.revoke(21, []int{2}, api.Action{What: "revoke"}); err != nil {
 		r.t.Fatal(err)
@@ -52,6 +56,7 @@ func TestOnlyWhatLeadsToARevocationsPositionsCountsInAnyOrder(t *testing.T) {
 	second, beside := r.child(first.Head, readingOf(21, 2)), r.child(root, readingOf(21, 3))
 	third := r.child(second.Head)
 	r.read(first, second, third, beside)
+	r.backUp()
 	r.revoke21()
 	rival := r.child(root, readingOf(21, 4))
 	later := []*signedlog.Batch{rival, r.child(rival.Head, readingOf(21, 5)), r.child(first.Head, readingOf(21, 6)), r.child(third.Head, readingOf(21, 7))}
@@ -103,6 +108,7 @@ func TestChainsThatSayNothingNewOfASensorDoNotSwellItsRevocation(t *testing.T) {
 	}
 	r.log(readingOf(21, 2))
 	last := r.log(readingOf(21, 3))
+	r.backUp()
 	r.revoke21()
 	var named signedlog.Vector
 	for _, revocation := range r.Revisions.State().Revocations() {
@@ -110,6 +116,21 @@ func TestChainsThatSayNothingNewOfASensorDoNotSwellItsRevocation(t *testing.T) {
 	}
 	if len(named) != 2 || named[0] != last.Head || named[1].Incarnation != 100 {
 		t.Errorf("it names %v", named)
+	}
+}
+
+func TestBatchesThatNoBackupHasSwellARevocationOnlySoFar(t *testing.T) {
+	r := newRig(t)
+	for range 2 * mostUnbacked {
+		r.log(readingOf(21, 1))
+	}
+	r.revoke21()
+	named := 0
+	for _, revocation := range r.Revisions.State().Revocations() {
+		named += len(revocation.Logged[2])
+	}
+	if named != mostUnbacked {
+		t.Errorf("it names %d batches", named)
 	}
 }
 

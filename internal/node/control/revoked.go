@@ -126,8 +126,10 @@ func (r *revoker) beyond(revocation revision.Revocation) revision.Revocation {
 	own := revision.Revocation{Sensor: revocation.Sensor, First: revocation.First, Logged: map[int]signedlog.Vector{}}
 	// Those that it names may not be all: it may be from before a growth, or from a lost network where the id had another home.
 	for _, s := range r.logsOf(own.Sensor) {
-		log := r.layout.subregion(s).data
-		own.Logged[s] = slices.DeleteFunc(r.positions(log, own.Sensor), func(h signedlog.Head) bool { return r.covers(revocation, log, h) })
+		sub := r.layout.subregion(s)
+		covered := func(h signedlog.Head) bool { return r.covers(revocation, sub.data, h) }
+		further := slices.DeleteFunc(r.positions(sub.data, own.Sensor), covered)
+		own.Logged[s] = slices.DeleteFunc(r.lastingPositions(sub, own.Sensor, further), covered)
 	}
 	return own
 }
@@ -234,7 +236,7 @@ func (r *revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 	revocation := revision.Revocation{Sensor: id, First: roster.MaxPeriods, Logged: map[int]signedlog.Vector{}}
 	room := maxPinned // obeying it adds the positions that do not fit
 	for _, s := range r.logsOf(id) {
-		heads := r.lastingPositions(r.layout.subregion(s), id)
+		heads := r.lastingPositions(r.layout.subregion(s), id, r.positions(r.layout.subregion(s).data, id))
 		revocation.Logged[s] = heads[:min(len(heads), room)]
 		room -= len(revocation.Logged[s])
 	}
