@@ -10,7 +10,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -164,11 +163,17 @@ func TestAnAcknowledgementUnderDisputedClocksIsJudgedByWhenItWasTaken(t *testing
 	}
 }
 
-func TestKnownIssueARevokedTokensAcknowledgementStandsIfASlowClockDatesItAndBothReplicasRestart(t *testing.T) {
-	t.Parallel()
-	found := ""
-	if standsAfterOutage(t, -50*time.Second, 20*time.Second, 0, 1) {
-		found = "it came 20 s after the token's end, is dated 50 s early, and is not withdrawn"
+// Nothing then shows which clock was right. The end lies between the two dates, or after both.
+func TestAnAcknowledgementThatNoReplicaCanDateIsJudgedByTheLaterClock(t *testing.T) {
+	for _, c := range []struct {
+		by, endedBefore time.Duration
+		stands          bool
+	}{{-50 * time.Second, 20 * time.Second, false}, {-50 * time.Second, -20 * time.Second, true}, {50 * time.Second, -20 * time.Second, false}, {50 * time.Second, -70 * time.Second, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			if stands := standsAfterOutage(t, c.by, c.endedBefore, 0, 1); stands != c.stands {
+				t.Errorf("it stands: %v", stands)
+			}
+		})
 	}
-	known.Issue(t, found)
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // A part of the network that has missed a token's revocation still takes its actions. Those
@@ -37,6 +38,9 @@ type withdrawer struct {
 	// timed has those whose true dates this process has yet to file, and trueDates those that any has.
 	timed     []timedAction
 	trueDates map[api.Action]api.Time
+	// undated has the acknowledgements that await one. uncheckedAt is when the process could last not have told one itself.
+	undated     []undatedAction
+	uncheckedAt steady.Time
 	// saved has each replica's word on how much of a subregion's office log an era's backup had.
 	saved map[savedLog][]signedlog.Vector
 	// The first judged of the actions stand under the revisions in state.
@@ -100,6 +104,7 @@ func (w *withdrawer) lost(a askedAction) bool {
 // review judges what is new, or everything if the revisions have changed.
 func (w *withdrawer) review() {
 	w.redate()
+	w.giveUpDating()
 	if state := w.book.State(); state != w.state {
 		w.state, w.judged = state, 0
 	}
