@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/levee/internal/proto/roster"
 )
 
 // A token may be revoked while a process is stopped or paused. The requests that lay in its sockets
@@ -28,6 +30,8 @@ type absences struct {
 	asked, heard atomic.Uint64
 	// firstAsked and lastAsked are when the first round since the last absence began, and the latest ended.
 	firstAsked, lastAsked time.Time
+	// answered is the first round's poll of storage, since a reply over a full link may come only in a later round.
+	answered func(roster.Time) bool
 }
 
 // checkAfterAbsence has a process that has not been running ask the others for their revisions, before it takes a client's token.
@@ -84,8 +88,10 @@ func (s *Server) makeUpFor(absent uint64, again, mayGiveUp bool) bool {
 		return true
 	}
 	if first || again && a.lastAsked.Before(came) {
-		absent = s.absent()
-		if s.askAfterAbsence() {
+		if absent = s.absent(); a.asked.Load() < absent {
+			a.answered = s.Node.PollStorage(s.Now())
+		}
+		if s.askAfterAbsence(a.answered) {
 			a.heard.Store(absent)
 		}
 		a.asked.Store(absent)
@@ -96,13 +102,12 @@ func (s *Server) makeUpFor(absent uint64, again, mayGiveUp bool) bool {
 
 // askAfterAbsence reports whether every other control process has told its revisions, or a storage node has. Some
 // control processes will not do, since they may have been away for as long.
-func (s *Server) askAfterAbsence() bool {
+func (s *Server) askAfterAbsence(answered func(roster.Time) bool) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), s.verdictPatience())
 	defer cancel()
 	var heard atomic.Bool
 	var polling sync.WaitGroup
 	polling.Go(func() {
-		answered := s.Node.PollStorage(s.Now())
 		if await(ctx, controlsFirst, heard.Load) {
 			return
 		}
