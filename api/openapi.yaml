@@ -1045,6 +1045,7 @@ components:
           required: *actionRequired
           properties: *actionProperties
         unreached_controls: {$ref: "#/components/schemas/Numbers"}
+        unstored: {type: boolean, description: "Not given for rules."}
     Series:
       description: Its steps cover as much of the window as lies between the network's start and the watermark.
       type: object
