@@ -78,7 +78,7 @@ func TestTokensSayWhoActedAndEndEverywhere(t *testing.T) {
 
 	second := r.info().Token
 	supervisor.end(syscall.SIGTERM)
-	levee(t, 0, "tokens", "rotate", "operator", "--dir", r.dir)
+	levee(t, 3, "tokens", "rotate", "operator", "--dir", r.dir)
 	_, r = up(t, r.dir)
 	r.awaitComplete()
 	r.requireRefused(0, second)
