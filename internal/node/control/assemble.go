@@ -49,7 +49,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.sharer = sharer{pinner: &n.pinner, peers: &n.peers, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: &n.office, replicator: &n.replicator}
 	n.intake = intake{clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: &n.auditor, follower: &n.follower,
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
-	n.reader = reader{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
+	n.reader = reader{restoration: &n.restoration, plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker, withdrawer: &n.withdrawer}
 	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, reader: &n.reader,
 		transit: transit{plan: plan, disk: n.Disk}, repeats: report.Repeats{Size: 1 << 14}}
@@ -66,7 +66,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		quiet: map[standingRule]alarm.Span{}, awake: map[int]bool{}, seenTo: map[standingRule]roster.Time{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
 		rules:    rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}},
 		readFrom: n.history.readFrom,
-		restored: func() roster.Time { return restoredAt(n.reader.auditor.public) },
+		restored: n.restoration.before,
 		logOf:    func(s int) *alarm.Log { return n.layout.subregion(s).alarms },
 		record:   func(s int, e *alarm.Event) { n.office.record(n.layout.subregion(s), record{Event: e}, nil) }}
 	n.office = office{plan: plan, disk: n.Disk, peers: &n.peers, replicator: &n.replicator, log: n.Log, signer: signer, clock: &n.clock,
@@ -86,7 +86,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
 		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening, marker: &n.marker}
 	n.bequests = bequests{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, startup: &n.startup, monitor: &n.dangerMonitor}
-	n.history = history{plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
+	n.history = history{restoration: &n.restoration, plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
 		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer, bequests: &n.bequests}
 	n.sealer = sealer{plan: plan, clock: &n.clock, ledger: n.ledger, catalog: segments, disk: n.Disk, signer: signer,
 		rank: rank, layout: &n.layout, bequests: &n.bequests, alarmed: n.history.alarmed, ceilingFor: n.expirer.ceilingFor, authorise: n.expirer.authorise}
@@ -104,10 +104,11 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	}
 	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
+	n.restoration = restoration{book: n.Revisions, resumed: map[revision.Era]roster.Time{}, recorded: map[int]revision.Era{}}
 	n.marker = marker{plan: n.Plan, clock: &n.clock, book: n.Revisions, disk: n.Disk, layout: &n.layout, signer: signer}
 	n.public.PresentEra = n.marker.presentEra
 	n.marker.open()
-	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
+	n.pinner = pinner{restoration: &n.restoration, gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
 		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}, lockouts: map[roster.SensorID]*lockout{},
 		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}

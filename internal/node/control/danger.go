@@ -38,8 +38,8 @@ type dangerMonitor struct {
 	record func(s int, e *alarm.Event)
 	// readFrom is history.readFrom.
 	readFrom func(s int) roster.Period
-	// restored is restoredAt.
-	restored func() roster.Time
+	// restored is restoration.before.
+	restored func(roster.Time) roster.Time
 
 	// calmSince is when each standing rule began to look ceased, since it was last raised.
 	calmSince map[standingRule]calm

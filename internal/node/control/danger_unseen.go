@@ -20,13 +20,13 @@ const (
 // followsRestore reports whether a danger of some time comes after a restore, since which nobody has been asked about one like it.
 // It goes by the asks, since a survivor can bring any of the lost network's records at any time.
 func (o *dangerMonitor) followsRestore(s int, r *danger.Rule, t roster.Time) bool {
-	restored := o.restored()
-	return restored != 0 && t >= restored && o.logOf(s).LastAskedAbout(levelOf(r), likeOf(r), t) < restored
+	restored := o.restored(t)
+	return restored != 0 && o.logOf(s).LastAskedAbout(levelOf(r), likeOf(r), t) < restored
 }
 
 // outlastsRestore is followsRestore for a backlog's spell. The windows that have the lost network's last readings are no news.
 func (o *dangerMonitor) outlastsRestore(s int, r *danger.Rule, spell *danger.Spell) bool {
-	return o.followsRestore(s, r, spell.Last) && spell.Last.Add(-r.Window()) >= o.restored()
+	return o.followsRestore(s, r, spell.Last) && o.restored(spell.Last.Add(-r.Window())) != 0
 }
 
 // followsUnseen reports whether a rule's readings have resumed after a long time without any, and nobody has been asked since.

@@ -105,12 +105,13 @@ type Node struct {
 	bequests bequests
 
 	// Changes to the network.
-	gossip     *catchup.Gossip
-	pinner     pinner
-	revoker    revoker
-	withdrawer withdrawer
-	endings    endingDater
-	reopening  reopening
+	gossip      *catchup.Gossip
+	pinner      pinner
+	revoker     revoker
+	withdrawer  withdrawer
+	restoration restoration
+	endings     endingDater
+	reopening   reopening
 }
 
 // Open starts a new incarnation on whatever the disk holds.

@@ -35,6 +35,7 @@ type record struct {
 	Asker    *asker         `cbor:"6,keyasint,omitempty"`
 	Saved    *saved         `cbor:"7,keyasint,omitempty"`
 	TrueDate *trueDate      `cbor:"9,keyasint,omitempty"`
+	Resumed  *resumed       `cbor:"10,keyasint,omitempty"`
 	Segment  *catalog.Entry `cbor:"20,keyasint,omitempty"`
 }
 

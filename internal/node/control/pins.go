@@ -30,11 +30,12 @@ const maxPinned = 4096
 
 // pinner decides which batches under old keys count, and pins them.
 type pinner struct {
-	gossip *catchup.Gossip
-	signer ed25519.PrivateKey
-	public *keys.Public
-	probes *prober
-	log    *slog.Logger
+	restoration *restoration
+	gossip      *catchup.Gossip
+	signer      ed25519.PrivateKey
+	public      *keys.Public
+	probes      *prober
+	log         *slog.Logger
 }
 
 // pinning is the pinner's record of one subregion.
@@ -87,7 +88,7 @@ func (p *pinner) admits(h *holder, b *signedlog.Batch) bool {
 // accounted for may then give way to its namesake of that network, which has confirmed other batches. Nothing tells the two apart.
 func (p *pinner) survivorMayCome(sub *subregion) bool {
 	horizon, _ := sub.data.Horizon()
-	restored := restoredAt(p.public)
+	restored := p.restoration.at()
 	return restored != 0 && horizon.Time < restored.Add(lostLingers)
 }
 

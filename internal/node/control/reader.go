@@ -12,17 +12,18 @@ import (
 
 // reader takes the batches of the logs into the ledger, and saves how far it has got.
 type reader struct {
-	plan       *roster.Plan
-	disk       disk.Disk
-	clock      *timekeeping
-	layout     *layout
-	ledger     *ledger.Ledger
-	detector   *detect.Detector
-	office     *office
-	auditor    *auditor
-	history    *history
-	revoker    *revoker
-	withdrawer *withdrawer
+	restoration *restoration
+	plan        *roster.Plan
+	disk        disk.Disk
+	clock       *timekeeping
+	layout      *layout
+	ledger      *ledger.Ledger
+	detector    *detect.Detector
+	office      *office
+	auditor     *auditor
+	history     *history
+	revoker     *revoker
+	withdrawer  *withdrawer
 }
 
 // enter takes a batch that is new to the archive into the ledger, and returns its authentic reports.
@@ -110,6 +111,9 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 		}
 		if rd.layout.owned.Contains(sub.index) {
 			rd.withdrawer.note(sub, b.Head, r)
+		}
+		if r.Resumed != nil {
+			rd.restoration.note(sub, *r.Resumed)
 		}
 		if r.Segment != nil {
 			rd.history.readEntry(*r.Segment)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -102,5 +103,35 @@ func TestASurvivorsAcknowledgementCoversNoFloodAfterTheRestore(t *testing.T) {
 				b.requireDangerAcknowledged("once it has been seen", true)
 			})
 		}
+	}
+}
+
+// Only the machine on which `levee restore` ran had a wrong clock.
+func TestAFloodAfterARestoreAsksWhateverTheRestoresClockSaid(t *testing.T) {
+	for _, wrong := range []time.Duration{-time.Hour, time.Hour, 30 * 365 * 24 * time.Hour} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			t.Parallel()
+			lost := running(t)
+			lost.flooding(2 * time.Minute)
+			lost.acknowledgeDanger()
+			lost.flooding(30 * time.Second)
+			backup := lost.saved()
+			lost.flooding(6 * time.Minute)
+
+			now := lost.now
+			lost.now = now.Add(wrong)
+			b := lost.beginEra(lost.plan, true)
+			b.now = now.Add(3 * time.Minute)
+			b.restoreBut(store(3), backup)
+			b.startInEra(store(3), b.disks[store(3)])
+			b.flooding(2 * time.Minute)
+			b.requireDangerAcknowledged("after the restore", false)
+
+			b.acknowledgeDanger()
+			b.flooding(time.Minute)
+			b.startInEra(center(0), disk.NewMemory())
+			b.flooding(2 * time.Minute)
+			b.requireDangerAcknowledged("once it has been seen, and a replica has lost its disk", true)
+		})
 	}
 }

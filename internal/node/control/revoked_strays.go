@@ -23,7 +23,7 @@ type revokedBefore struct {
 
 // takeRevokedStray sends a batch of reports back once the ledger has the revoked sensors' readings that count in it.
 func (n *Node) takeRevokedStray(node *storageNode, b *signedlog.Batch) {
-	if restoredAt(n.public) == 0 || !n.layout.owned.Contains(b.Log.Subregion) || !n.startup.ready.Load() {
+	if n.restoration.at() == 0 || !n.layout.owned.Contains(b.Log.Subregion) || !n.startup.ready.Load() {
 		return
 	}
 	counts := n.revoker.precedes(b)

@@ -116,6 +116,7 @@ func (n *Node) everyHeartbeat() {
 	}
 	if n.Ready() {
 		n.watcher.watchLosses()
+		n.dateRestore()
 		n.terminus.recall()
 		n.terminus.voidRetirements()
 		n.reader.recordVoids(n.ledger.UnfiledVoids())

@@ -29,18 +29,19 @@ const (
 
 // history joins the catalog of segments to the ledger, the logs and the alarms.
 type history struct {
-	plan     *roster.Plan
-	index    int
-	disk     disk.Disk
-	clock    *timekeeping
-	layout   *layout
-	ledger   *ledger.Ledger
-	catalog  *catalog.Catalog
-	startup  *startup
-	office   *office
-	auditor  *auditor
-	expirer  *expirer
-	bequests *bequests
+	restoration *restoration
+	plan        *roster.Plan
+	index       int
+	disk        disk.Disk
+	clock       *timekeeping
+	layout      *layout
+	ledger      *ledger.Ledger
+	catalog     *catalog.Catalog
+	startup     *startup
+	office      *office
+	auditor     *auditor
+	expirer     *expirer
+	bequests    *bequests
 	// untold has, by subregion, the period before which a report may have been let go with no horizon saying so.
 	untold map[int]roster.Period
 }
@@ -97,7 +98,7 @@ func (hist *history) watchSealing(sub *subregion) {
 
 func (hist *history) adopt(e catalog.Entry) {
 	id := e.ID
-	seg, conflicts := hist.ledger.AdoptAs(id, ledger.Adoption{RestoredBefore: hist.plan.PeriodAt(restoredAt(hist.expirer.public)) + 1, Unjudged: hist.bequests.inherits(e)})
+	seg, conflicts := hist.ledger.AdoptAs(id, ledger.Adoption{RestoredBefore: hist.plan.PeriodAt(hist.restoration.at()) + 1, Unjudged: hist.bequests.inherits(e)})
 	if seg == nil || !hist.layout.owned.Contains(id.Subregion) {
 		return
 	}

@@ -10,21 +10,14 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
-	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
 // lostLingers is how long after a restore the lost network's sensors may still have been running.
 const lostLingers = time.Hour
-
-// restoredAt returns when the network was last restored, or 0 if it never was.
-func restoredAt(public *keys.Public) roster.Time {
-	return roster.Time(0).Add(time.Duration(public.Era().Number) * time.Millisecond)
-}
 
 // saved is a record of how much of its office log the backup had, from which an era began. It is a stored format.
 type saved struct {
@@ -89,7 +82,7 @@ func (rd *reader) blameable(t ledger.Verified) []report.Claim {
 		return nil
 	}
 	unknown := func(c report.Claim) bool { return !c.Possible(rd.plan) }
-	if slices.ContainsFunc(t.Spoiled, unknown) && rd.plan.TimeOf(t.Slot) < restoredAt(rd.auditor.public).Add(lostLingers) {
+	if slices.ContainsFunc(t.Spoiled, unknown) && rd.plan.TimeOf(t.Slot) < rd.restoration.at().Add(lostLingers) {
 		return nil
 	}
 	return t.Spoiled
@@ -98,7 +91,7 @@ func (rd *reader) blameable(t ledger.Verified) []report.Claim {
 // takeStray files again the entries in a batch that no longer fits its chain, since the lost network had expired earlier
 // ones. Only chains of entries are ever cut. The node keeps the batch until it shows it again, by when they have spread.
 func (hist *history) takeStray(out message.Sender, node *storageNode, b *signedlog.Batch) {
-	if restoredAt(hist.expirer.public) == 0 || !b.Log.Office || !hist.layout.owned.Contains(b.Log.Subregion) || !hist.startup.ready.Load() {
+	if hist.restoration.at() == 0 || !b.Log.Office || !hist.layout.owned.Contains(b.Log.Subregion) || !hist.startup.ready.Load() {
 		return
 	}
 	spread := true

@@ -11,7 +11,7 @@ func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 	if p.Now != 0 {
 		n.takeTime(p.Now)
 	}
-	status := &message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
+	status := &message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Rejoining: n.now < n.rejoinedBy, Now: n.hostNow}
 	if status.Holdings, status.Whole = n.holdings.since(p.Version, n.describe); status.Whole {
 		status.Incarnation, status.Chain = n.Incarnation, n.chain
 	}

@@ -29,6 +29,8 @@ type rejoining struct {
 	strays   []*logCopy
 	relogged *catchup.Ration
 	showing  showing
+	// rejoinedBy is when all that its strays said will be in logs that it has named, as far as can be told so far.
+	rejoinedBy steady.Time
 }
 
 // rejoin must be called once the copies are open, and before anything reads them.
@@ -40,14 +42,28 @@ func (n *Node) rejoin() error {
 	n.relogged = catchup.WriteRation(n.Plan, n.Index)
 	n.relogged.PerSecond, n.relogged.Saved = n.relogged.PerSecond/straysDivisor, steady.Patience
 	for _, c := range n.copies {
-		for range c.Strays() {
-			if !c.Log.Office {
-				n.strays = append(n.strays, c)
-			}
-			break
+		if !c.Log.Office && c.hasStrays() {
+			n.strays = append(n.strays, c)
 		}
 	}
+	n.watchStrays()
 	return nil
+}
+
+func (c *logCopy) hasStrays() bool {
+	for range c.Strays() {
+		return true
+	}
+	return false
+}
+
+// watchStrays must be called at the start, and then once a Timeout. What has taken the last one's place may take a Stall to be synced.
+func (n *Node) watchStrays() {
+	if n.era != 0 && slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.hasStrays() || c.KeepsAny() }) {
+		n.rejoinedBy = steady.Never
+	} else if n.rejoinedBy == steady.Never {
+		n.rejoinedBy = n.now.Add(steady.Stall)
+	}
 }
 
 // fitCopies fits those for the era that have not been. The disk may have logs of subregions that
