@@ -94,12 +94,12 @@ func (l *Log) PlacesTold(level int, like *api.Peak, during Span) (places []Place
 }
 
 // LastAskedAbout returns the latest time of which a call for attention to such a danger has told, or 0. It leaves out
-// those that tell only of what came well after a given time.
+// those that tell only of what came well after a given time, and those whose rule was not met: one spike is no flood that has been told of.
 func (l *Log) LastAskedAbout(level int, like *api.Peak, until roster.Time) (last roster.Time) {
 	for _, e := range l.Episodes() {
 		for i := range e.Events {
 			ev := &e.Events[i]
-			if shownAs(e.Kind) == api.Danger && ev.shows(level, like) && ev.During.From.Add(-hindsight) <= until &&
+			if shownAs(e.Kind) == api.Danger && ev.shows(level, like) && ev.During.From.Add(-hindsight) <= until && (ev.Measure == nil || !ev.Measure.Unmet) &&
 				(e.Kind == LateDanger || ev.Round > 0 || slices.Contains(e.Asks, ev.ask())) {
 				last = max(last, ev.Judged())
 			}

@@ -325,7 +325,7 @@ func (o *dangerMonitor) recent(l evaluation, r *danger.Rule) []danger.Reading {
 }
 
 func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
-	return r.Peak(o.plan, l.subregion, o.recent(l, r))
+	return o.heightsNow(l, r).peak(o.plan, l.subregion, r)
 }
 
 // finding also returns the places of which its KM is made up.
@@ -358,7 +358,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) *alarm.Event {
 	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Rule: new(r.Threshold), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
 	m.Rise = danger.RiseAt(o.plan, l.subregion, f.KM, o.recent(l, r))
-	m.Leaders = leadersOf(r, o.recent(l, r))
+	m.Leaders = leadersOf(r, o.heightsNow(l, r).all())
 	if m.Rise > 0 && r.Rise == nil {
 		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute at km %v.", m.Rise, api.Units[r.Kind], &f.KM)
 	}

@@ -69,17 +69,17 @@ func (o *dangerMonitor) growthOver(before alarm.Leaders, calls alarm.Calls, r *d
 
 // growthOf returns how a danger has grown since an open episode last asked about it, or nil.
 func (o *dangerMonitor) growthOf(l evaluation, r *danger.Rule, open *alarm.Episode) *growth {
-	return o.growthOver(open.LeadersAsked(likeOf(r)), alarm.Incident{*open}.Calls(likeOf(r)), r, o.recent(l, r))
+	return o.growthOver(open.LeadersAsked(likeOf(r)), alarm.Incident{*open}.Calls(likeOf(r)), r, o.heightsNow(l, r).all())
 }
 
 // growthIn is growthOf for a backlog's spell, which some episodes have told of. It takes no more readings
 // together than a look in time does, so that it finds nothing in those that have had one.
-func (o *dangerMonitor) growthIn(l evaluation, r *danger.Rule, spell *danger.Spell, told alarm.Incident) *growth {
+func (o *dangerMonitor) growthIn(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell, told alarm.Incident) *growth {
 	if o.judgedAsItCame(l, spell) {
 		return nil
 	}
 	asked, calls := told.LeadersAsked(likeOf(r)), told.Calls(likeOf(r))
-	for rest := spell.All; len(rest) > 0; {
+	for rest := o.heightsIn(l.subregion, e, r, spell).all(); len(rest) > 0; {
 		n := slices.IndexFunc(rest, func(h danger.Reading) bool { return h.Taken.Sub(rest[0].Taken) >= recentFor(r) })
 		if n < 0 {
 			n = len(rest)
@@ -110,7 +110,7 @@ func (g *growth) risenTo() int {
 func (o *dangerMonitor) recordRaise(l evaluation, r *danger.Rule, ev *alarm.Event) {
 	open := o.logOf(l.subregion).Latest(api.Danger)
 	if opens := open == nil || !open.Open(); opens || open.AsksAt(ev) {
-		ev.Measure.Marks = o.marksOf(r, o.recent(l, r))
+		ev.Measure.Marks = o.marksOf(r, o.heightsNow(l, r).all())
 		if !opens && ev.Size > 0 && slices.ContainsFunc(alarm.Incident{*open}.Calls(likeOf(r)), func(c *alarm.Event) bool { return alarm.MarkedlyHigher(c.Size, ev.Size) }) {
 			ev.Reason += fmt.Sprintf(" The highest is now %d %s.", ev.Size, api.Units[r.Kind])
 		}

@@ -255,3 +255,46 @@ func TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode(t *testing.T) {
 		t.Errorf("from 100 to 200 kPa, it asks %d times", r.dangerAsks()-before)
 	}
 }
+
+// The boil meets its rule at the east end of subregion 2, and one sensor in 3 stands in it too.
+func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
+	for name, k := range map[string]struct {
+		cell uint8
+		late bool
+		peak float64
+	}{"on time": {1, false, 250}, "late": {1, true, 250}, "far from it": {200, false, 95}} {
+		local := floodRule("local", api.LevelWarning)
+		local.Count, local.Within = 4, 50
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{local} })
+		next := func(beside float64) (own []*report.Report, other *report.Report) {
+			own = r.nextReports(kPa{21: 95, 23: 95, 25: 95})
+			for _, rep := range own {
+				rep.X = 254
+			}
+			other = readingOf(31, own[0].Period)
+			other.X, other.Value = k.cell, roster.ValueOf(beside)
+			return own, other
+		}
+		log := func(own []*report.Report, other *report.Report) {
+			r.log(own...)
+			r.logIn(3, r.entries(other)...)
+			r.watcher.watchDanger(r.sub, 0)
+		}
+		steady := func() {
+			for range 20 {
+				log(next(95))
+			}
+		}
+		steady()
+		own, other := next(250)
+		if k.late {
+			steady()
+		}
+		log(own, other)
+		steady()
+		asks := map[float64]int{95: 1, 250: 2}[k.peak]
+		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != asks || peak.Value != k.peak || k.peak == 250 && peak.Subregion != 3 {
+			t.Errorf("%s: it has asked %d times, and the peak is %+v", name, r.dangerAsks(), peak)
+		}
+	}
+}

@@ -177,7 +177,8 @@ func (o *dangerMonitor) judgedAsItCame(l evaluation, spell *danger.Spell) bool {
 }
 
 func (o *dangerMonitor) measureOf(s int, e *edition, r *danger.Rule, spell *danger.Spell) *alarm.Measure {
-	return &alarm.Measure{Peak: r.Peak(o.plan, s, spell.All), Leaders: leadersOf(r, spell.All), Marks: o.marksOf(r, spell.All),
+	h := o.heightsIn(s, e, r, spell)
+	return &alarm.Measure{Peak: h.peak(o.plan, s, r), Leaders: leadersOf(r, h.all()), Marks: o.marksOf(r, h.all()),
 		Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
 }
 
@@ -198,7 +199,7 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 		anew, unsure = o.followsCalm(s, e, r, spell)
 		anew = anew || o.outlastsRestore(s, r, spell)
 	}
-	switch known, grown := told.Peak(), o.growthIn(l, r, spell, told); {
+	switch known, grown := told.Peak(), o.growthIn(l, e, r, spell, told); {
 	case told == nil || anew || grown != nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
 		km := hull(o.places(s, r, spell.Worst))
 		shown, round := log.PlacesTold(levelOf(r), likeOf(r), during)

@@ -43,6 +43,22 @@ func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
 	return r.fewCarried(readings, beside) && r.meet(r.fromBorder(logged(readings), side), r.fromBorder(logged(beside), -side), side)
 }
 
+// Reaches reports whether a subregion has enough readings beyond the limit near one border, for a length across it to be its own.
+func (r *Rule) Reaches(readings []Reading, side int) bool {
+	return r.span > 0 && r.reachable(r.fromBorder(readings, side)[min(r.span-1, cells)].beyond)
+}
+
+// Adjoining keeps those of the other side's readings that are beyond the limit, and can lie in such a length.
+func (r *Rule) Adjoining(beside []Reading, side int) []Reading {
+	return slices.DeleteFunc(beside, func(h Reading) bool {
+		depth := int(h.X)
+		if side < 0 {
+			depth = cells - 1 - depth
+		}
+		return !h.Placed || depth >= r.span-1 || r.tallyOf(&h).beyond == 0
+	})
+}
+
 // meet reports whether the two sides of a border meet the rule together, for the first.
 func (r *Rule) meet(own, other [cells + 1]tally, side int) bool {
 	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {

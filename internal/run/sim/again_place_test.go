@@ -89,3 +89,21 @@ values: {`+values+"}"))
 		})
 	}
 }
+
+// The spike is so much higher than the first flood that it asks, though it meets no rule.
+func TestASpikeInAnOutageCoversNoSecondFlood(t *testing.T) {
+	t.Parallel()
+	s := calmStory(t, `layout: {subregions: 6, sensors: 60, length: 150}
+queries: {rate: 0, watch: 0, census: 0}
+danger: [{above: 80, share: 0.3, count: 10, over: 1m}]
+faults: [{what: power-loss, who: storage 0-3, at: 2m30s}]
+values:
+  pressure: {mean: 30, spread: 1}
+  boils: [{km: 0.225, width: 140, lift: 55, at: 30s, for: 2m30s}, {km: 0.225, width: 140, lift: 55, at: 10m}]
+  spikes: [{sensor: 81, value: 400, at: 6m}]`)
+	s.answer(2*time.Minute+20*time.Second, api.Danger, api.VerbAck)
+	s.answer(8*time.Minute, api.Danger, api.VerbAck)
+	s.asksNothing(10*time.Minute, api.Danger)
+	s.answer(13*time.Minute, api.Danger, api.VerbAck)
+	s.asksNothing(15*time.Minute, api.Danger)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 )
 
 // untilNodeDownAfterBoot has every server start with its clock so far ahead for a minute. It returns how long a later outage's alarm takes.
@@ -81,4 +82,20 @@ func TestADropperIsNamedAfterAllServersRacedAheadTogether(t *testing.T) {
 	if s := fastTogether(t, 200, ""); len(s.alarmsAt(9*time.Minute, api.Misbehaviour)) != 1 {
 		t.Errorf("the alarms are %+v", s.troubles(0))
 	}
+}
+
+// The cut of the radio is recorded an hour ahead, and later records of its kind must replay after it.
+func TestKnownIssueAnAlarmIsDatedAheadAfterOneThatFastServersRecorded(t *testing.T) {
+	t.Parallel()
+	s := calmStory(t, oneReplica+"  - {what: power-loss, who: cluster, at: 2m, for: 2s}\n  - {what: cut, who: storage 0-2, from: radio, at: 115s, for: 45s}\n"+
+		"  - {what: kill, who: storage 1, at: 7m}\n"+allSlow(-time.Hour, 121*time.Second, 90*time.Second))
+	open := s.asking(8*time.Minute, api.NodeDown)
+	if len(open) != 1 {
+		t.Fatalf("the alarms are %+v", open)
+	}
+	found := ""
+	if opened := s.into(open[0].Opened); opened > 8*time.Minute {
+		found = fmt.Sprintf("an outage at 7m has an alarm that opened at %v", opened)
+	}
+	known.Issue(t, found)
 }
