@@ -84,26 +84,36 @@ func (j *judge) realSilence(a *api.Alarm, at api.Time) {
 
 // crowdedOut reports whether an alarm says only that sensors cannot get round their dead node, and is right. That node must have been
 // out for two slots, and a quarter of their readings must have found no witness. One that is only cut off takes witnesses of which nobody hears.
+// One that is slow is out only if it has acknowledged none of those slots.
 func (h *history) crowdedOut(a *api.Alarm, s int) bool {
+	lately := interval{a.Raised - 2*h.period, a.Raised}
+	_, acknowledged := h.subregions[s].countTaken(lately, func(r *reading) bool { return before(r.acknowledged, a.Raised) })
+	stops := func(f *fault) bool { return f.disables() && (f.what != slowFault || acknowledged == 0) }
 	out := func(cut bool) bool {
 		return h.subregions[s].nodeFault(interval{a.Opened, a.Raised}, func(f *fault) bool {
-			return f.disables() && f.from <= a.Raised-2*h.period && (f.what == truth.Cut) == cut
+			return stops(f) && f.from <= lately.from && (f.what == truth.Cut) == cut
 		})
 	}
-	taken, unheard, from := 0, 0, a.Raised-h.twoSlots()
-	for kind := range h.subregions[s].series {
-		all := &h.subregions[s].series[kind]
-		for _, r := range all.readings[all.after(from):all.after(from+2*h.period)] {
-			taken, unheard = taken+1, unheard+count(!before(r.witnessed[0], from+2*h.period))
-		}
-	}
-	return strings.Contains(a.Reason, "storage node is out") && (out(true) || (out(false) || h.outThroughout(s, interval{a.Raised - 2*h.period, a.Raised})) && 4*unheard >= taken)
+	missed := interval{a.Raised - h.twoSlots(), a.Raised - h.twoSlots() + 2*h.period}
+	taken, unheard := h.subregions[s].countTaken(missed, func(r *reading) bool { return !before(r.witnessed[0], missed.to) })
+	return strings.Contains(a.Reason, "storage node is out") && (out(true) || (out(false) || h.outThroughout(s, lately, stops)) && 4*unheard >= taken)
 }
 
-// outThroughout reports whether a node was out in every second of a time, though for one fault after another.
-func (h *history) outThroughout(s int, during interval) bool {
+// countTaken counts the readings of a time, and those of them that pass a test.
+func (p *subregionHistory) countTaken(during interval, such func(*reading) bool) (taken, passed int) {
+	for kind := range p.series {
+		all := &p.series[kind]
+		for _, r := range all.readings[all.after(during.from):all.after(during.to)] {
+			taken, passed = taken+1, passed+count(such(r))
+		}
+	}
+	return taken, passed
+}
+
+// outThroughout reports whether a node had such a fault in every second of a time, though one after another.
+func (h *history) outThroughout(s int, during interval, such func(*fault) bool) bool {
 	for at := during.to; at >= during.from; at -= second {
-		if !h.subregions[s].nodeFault(interval{at, at}, (*fault).disables) {
+		if !h.subregions[s].nodeFault(interval{at, at}, such) {
 			return false
 		}
 	}

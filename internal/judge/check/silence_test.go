@@ -121,6 +121,26 @@ func TestAnAlarmMayBlameADetourOnlyIfTheNodeHasBeenOut(t *testing.T) {
 	}
 }
 
+func TestASlowNodeIsOutOnlyIfItAcknowledgesNothing(t *testing.T) {
+	const opened = start + 8*minute
+	for _, killed := range []bool{false, true} {
+		for lastReceipt, broken := range map[api.Time]int{start + minute: 0, forever: 1} {
+			w := new(world)
+			w.reporting(1, start+minute)
+			w.reporting(2, lastReceipt)
+			w.storageFault(slowFault, 3, 3, start+minute)
+			if killed {
+				w.repair("storage 3", 3, opened-10*second)
+				w.storageFault(truth.Kill, 3, 3, opened-10*second)
+			}
+			w.observe(opened+second, []api.Alarm{{ID: "silence-3-1", Kind: api.Silence, Opened: opened, Raised: opened, Affected: []int{3}, Reason: "Their storage node is out."}})
+			if r := w.checker(Options{}).Result(); r.Broken[silenceIsReal] != broken {
+				t.Errorf("with receipts until %v, and killed %v: %s", lastReceipt, killed, r.Details())
+			}
+		}
+	}
+}
+
 func TestAnAlarmMayNotBlameADetourThatWorks(t *testing.T) {
 	const opened = start + 8*minute
 	w := new(world)

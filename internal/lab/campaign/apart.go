@@ -10,16 +10,27 @@ import (
 	"example.com/levee/internal/world/field"
 )
 
-// wayToStorage reports whether a sensor had a chain of sensors in range to a storage node in
-// any second of a span of time, and in every one. Without one no protocol can deliver.
+// wayToStorage reports whether a sensor had a chain of sensors in range to a storage node in any
+// second of a span of time, and whether that broke. Without one no protocol can deliver.
 // Dead sensors count as links, which only makes a break rarer.
-func wayToStorage(f *field.Field, id roster.SensorID, from roster.Time, span time.Duration) (ever, always bool) {
-	always = true
-	for t := from; t <= from.Add(span); t = t.Add(time.Second) {
-		now := connected(f, id, t)
-		ever, always = ever || now, always && now
+func wayToStorage(f *field.Field, id roster.SensorID, from roster.Time, span time.Duration) (ever, broke bool) {
+	return wayDuring(func(t roster.Time) bool { return connected(f, id, t) }, from, span)
+}
+
+// wayDuring is wayToStorage for a way that is open at some times. It broke only if it was gone for longer than
+// a sensor waits between its first tries, counting the seconds just outside the span, where a break may go on.
+func wayDuring(open func(roster.Time) bool, from roster.Time, span time.Duration) (ever, broke bool) {
+	const betweenTries = 2 * time.Second
+	var gone time.Duration
+	for t := from.Add(-betweenTries); t <= from.Add(span+betweenTries); t = t.Add(time.Second) {
+		within := from <= t && t <= from.Add(span)
+		if open(t) {
+			ever = ever || within
+		} else {
+			gone, broke = gone+time.Second, broke || within
+		}
 	}
-	return ever, always
+	return ever, broke && gone > betweenTries
 }
 
 func connected(f *field.Field, id roster.SensorID, t roster.Time) bool {

@@ -107,7 +107,7 @@ func (t *trial) checkLabels(ctx context.Context, sc *scenario.Scenario) error {
 
 // checkArrivals holds a recent answer to mostMissing. Readings whose way to storage was broken for a part
 // of the lag may have missed their chance, and count only if they are still missing a minute later.
-// While the way of some of those breaks in that minute too, they get another, up to mostMinutes in all.
+// While the way of some of those breaks in that minute too, they get another, up to mostMinutes in all. One whole minute ends that.
 func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answer, expected int) {
 	missing, interrupted, cutOff := t.missing(answer)
 	most := mostMissing * float64(expected-cutOff)
@@ -122,13 +122,18 @@ func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answ
 	}
 	q.Last, q.From, q.To = 0, answer.From, answer.Watermark
 	const mostMinutes = 5
+	hadAMinute := map[int]bool{}
+	stillWaits := func(g api.Gap) bool {
+		hadAMinute[g.Sensor] = hadAMinute[g.Sensor] || !t.lostItsWayLately(g)
+		return !hadAMinute[g.Sensor]
+	}
 	var lookInAMinute func(nth int)
 	lookInAMinute = func(nth int) {
 		t.secondLooks = append(t.secondLooks, secondLook{t.Elapsed() + time.Minute, func() {
 			if later, err := t.Ask(ctx, q); err == nil && later.Label != api.Unavailable {
 				missing, _, _ = t.missing(later)
 				if nth < mostMinutes && float64(missing) > most {
-					later.Gaps = slices.DeleteFunc(later.Gaps, t.lostItsWayLately)
+					later.Gaps = slices.DeleteFunc(later.Gaps, stillWaits)
 					if hadTheirChance, _, _ := t.missing(later); float64(hadTheirChance) <= most {
 						lookInAMinute(nth + 1)
 						return
@@ -142,8 +147,8 @@ func (t *trial) checkArrivals(ctx context.Context, q api.Query, answer *api.Answ
 }
 
 func (t *trial) lostItsWayLately(g api.Gap) bool {
-	_, always := wayToStorage(t.field, roster.SensorID(g.Sensor), t.Now().Add(-time.Minute), time.Minute)
-	return !always
+	_, broke := wayToStorage(t.field, roster.SensorID(g.Sensor), t.Now().Add(-time.Minute), time.Minute)
+	return broke
 }
 
 // secondLook is a check that has been put off. It waits for the others, which would otherwise get the time too.
@@ -211,10 +216,10 @@ func (t *trial) missing(a *api.Answer) (slots, interrupted, cutOff int) {
 			continue
 		}
 		for at := g.From.UTC(); !at.After(g.To.UTC()); at = at.Add(t.Plan.Period) {
-			switch ever, always := wayToStorage(t.field, roster.SensorID(g.Sensor), roster.TimeOf(at), t.Plan.Lag); {
+			switch ever, broke := wayToStorage(t.field, roster.SensorID(g.Sensor), roster.TimeOf(at), t.Plan.Lag); {
 			case !ever:
 				cutOff++
-			case !always:
+			case broke:
 				slots, interrupted = slots+1, interrupted+1
 			default:
 				slots++

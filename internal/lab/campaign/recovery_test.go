@@ -91,3 +91,21 @@ func TestOnlyASensorWhoseWayHasBrokenGetsAnotherMinute(t *testing.T) {
 		run.Close()
 	}
 }
+
+func TestABreakThatIsOverByTheNextTryExcusesNothing(t *testing.T) {
+	// Each has a mark for each second: 2 before the span, the span, and 2 after it.
+	for way, want := range map[string][2]bool{
+		"##" + "########" + "##": {true, false},
+		"##" + "###..###" + "##": {true, false},
+		".." + "########" + "..": {true, false},
+		"##" + "###...##" + "##": {true, true},
+		"##" + "#.#.#.##" + "##": {true, true},
+		".." + ".#######" + "##": {true, true},
+		"##" + "........" + "##": {false, true},
+	} {
+		open := func(at roster.Time) bool { return way[2+at.Sub(sim.Start)/time.Second] == '#' }
+		if ever, broke := wayDuring(open, sim.Start, 7*time.Second); [2]bool{ever, broke} != want {
+			t.Errorf("%s: there was a way is %v, and it broke is %v", way, ever, broke)
+		}
+	}
+}
