@@ -124,3 +124,32 @@ func TestAnAnswerThatNoLabelFollowsLapsesEvenAfterALapse(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAStreamWhoseFirstTryFailsHasMissedItsStart(t *testing.T) {
+	t.Parallel()
+	var tries atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if tries.Add(1) == 1 {
+			time.Sleep(api.LabelPatience + time.Second)
+			return
+		}
+		now := api.TimeOf(time.Now())
+		window := fmt.Sprintf(`"label":"complete","from":%q,"watermark":%q,"to":%q,"subregions":[{"subregion":0,"label":"complete"}]`, now-30_000, now-5000, now)
+		fmt.Fprintf(w, "event: answer\ndata: {%s}\n\nevent: label\ndata: {%[1]s,\"asked\":%q}\n\n", window, now)
+	}))
+	defer server.Close()
+	c, err := client.New(client.Config{Servers: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for u, err := range c.Stream(t.Context(), api.StreamQuery{}) {
+		if l := u.Event.Label; err == nil && l != nil {
+			if l.Missed == nil || l.Missed.From >= l.From || l.Missed.To != l.From {
+				t.Errorf("with a first window from %v, it has missed %+v", l.From, l.Missed)
+			}
+			return
+		}
+	}
+	t.Error("the stream ended without a label")
+}

@@ -86,6 +86,7 @@ func TestShardsOnOneMachineReachEachOtherUnderACertificateForItsPublicName(t *te
 	issueCertificateFor(t, "*.levee.example", certFile, keyFile)
 	_, r := up(t, t.TempDir(), small, "--set", "shard_size=2", "--tls-cert", certFile, "--tls-key", keyFile)
 	r.awaitComplete()
+	eventually(t, "a client that trusts this certificate", func() bool { return r.seesTwin(0, r.info().CA) })
 
 	issueCertificateFor(t, "*.levee.example", certFile+"2", keyFile+"2")
 	other, err := os.ReadFile(certFile + "2")

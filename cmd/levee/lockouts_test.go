@@ -58,6 +58,7 @@ func TestARotationMakesTheAuthoritysListOfServersAgain(t *testing.T) {
 			_, err := s.with(0, s.info().Token).Status(t.Context())
 			return old != nil && err == nil
 		})
+		s.requireRefused(0, stolen)
 	}
 }
 

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -8,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
@@ -54,5 +58,35 @@ func TestAWatchFollowsAStretchThatIsRedefinedAndEndsWhenItIsGone(t *testing.T) {
 	}
 	if refusal(last) == nil || !strings.Contains(last.Error(), "Pump") {
 		t.Errorf("it ends with %v", last)
+	}
+}
+
+func TestTheWatchCommandLooksItsStretchUpAgain(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" {
+			replying(http.StatusOK, api.Status{Stretches: api.Stretches{{Name: "Sluice", Subregions: api.Span(40, 40)}}})(w, r)
+			return
+		}
+		a := sampleAnswer(api.Complete)
+		sendEvent(w, api.AnswerEvent, a)
+		sendEvent(w, api.LabelEvent, labelOf(a))
+	}))
+	defer server.Close()
+	c, err := client.New(client.Config{Servers: []string{server.URL}, Token: "token"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	// The limit only keeps a broken watch from hanging.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cmd := new(cobra.Command)
+	cmd.SetContext(ctx)
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	f := queryFlags{format: "text", subregions: placesValue{"Pump"}, query: api.Query{Kind: "pressure", Last: time.Minute, Subregions: []int{40}}}
+	if err := f.follow(cmd, c); refusal(err) == nil || !strings.Contains(err.Error(), "Pump") {
+		t.Errorf("once its stretch is gone, it ends with %v", err)
 	}
 }

@@ -51,25 +51,30 @@ func (b *bench) requireDangerAcknowledged(when string, want bool) {
 
 // The backup's flood may have ended, and the receiver have been told so, long before this one began.
 func TestADangerThatABackupHadAcknowledgedAsksAgainOnce(t *testing.T) {
-	t.Parallel()
-	lost := running(t)
-	lost.flooding(2 * time.Minute)
-	lost.acknowledgeDanger()
-	lost.flooding(30 * time.Second)
-	lost.requireDangerAcknowledged("before the backup", true)
-	backup := lost.saved()
+	// After ten minutes without readings any danger asks again, restored or not.
+	for _, stopped := range []time.Duration{3 * time.Minute, 10 * time.Minute} {
+		t.Run(stopped.String(), func(t *testing.T) {
+			t.Parallel()
+			lost := running(t)
+			lost.flooding(2 * time.Minute)
+			lost.acknowledgeDanger()
+			lost.flooding(30 * time.Second)
+			lost.requireDangerAcknowledged("before the backup", true)
+			backup := lost.saved()
 
-	b := lost.beginEra(lost.plan, true)
-	b.now = b.now.Add(10 * time.Minute)
-	b.restoreBut(message.Addr{}, backup)
-	b.flooding(2 * time.Minute)
-	b.requireDangerAcknowledged("after the restore", false)
+			b := lost.beginEra(lost.plan, true)
+			b.now = b.now.Add(stopped)
+			b.restoreBut(message.Addr{}, backup)
+			b.flooding(2 * time.Minute)
+			b.requireDangerAcknowledged("after the restore", false)
 
-	b.acknowledgeDanger()
-	b.requireDangerAcknowledged("once it has been seen", true)
-	b.startInEra(center(0), b.disks[center(0)])
-	b.flooding(2 * time.Minute)
-	b.requireDangerAcknowledged("after a restart", true)
+			b.acknowledgeDanger()
+			b.requireDangerAcknowledged("once it has been seen", true)
+			b.startInEra(center(0), b.disks[center(0)])
+			b.flooding(2 * time.Minute)
+			b.requireDangerAcknowledged("after a restart", true)
+		})
+	}
 }
 
 // The survivor has records of the lost network's flood that are later than the backup.
