@@ -371,3 +371,37 @@ It also made these stricter.
 | The tests of the status 503 with shards | [The rule changed](x-every-replica-sends-clients-on.md) | A tester, who found them at least as strict |
 | The campaign's `noteUntaken` and `checkArrivals`, and the checker's `outThroughout` | [Each was wrong about one seed](campaign-from-9800000.md) | A tester, who agreed. `checkArrivals` is generous, since a second's break earns a minute, and `outThroughout` may take a slow node for one that is out |
 | `TestADangerFollowsTheWaterEvenWhileTheViewIsUnclear` demands no alarm only in a process's first 15 s | It had demanded none before the process was ready, [which was the bug](x-flood-behind-a-slow-start.md) | A tester, who found the old one right only for the old behaviour. No test shows that a wrong clock takes no old flood for a present one then |
+
+## Every test that has lost lines since `2a44dd6`
+
+A model that wrote none of them read the changes to all 63 such files at `abfed583`, and those up to `106a6d59`. What is not listed here or above is as strict as it was. Nobody has checked that model's own changes.
+
+| Change | Verdict |
+|---|---|
+| Campaign: `checkArrivals` | **Tightened.** A way to storage counts as broken only if it was gone for over 2 s, the time between a sensor's first tries. A sensor that has had one whole minute gets no further one. A longer break still earns a minute, since the backlog may wait for that long |
+| Checker: `crowdedOut` and `outThroughout` | **Tightened.** A slow node is out only if it acknowledged none of its subregion's readings of the last two periods |
+| The checker's limit for a radio cut | **Tightened.** Its test had become one of density, so nothing pinned the 3 s. It is pinned again, on both sides of 4 neighbours |
+| `TestARestoredNetworkHasItsPast…` | **Tightened.** With a replica dead too, it no longer demanded that the backup names the dead node's subregion |
+| `TestSensorsBehindAFullPath…` | **Tightened.** The old seed's alarm is due by 5m again, and opens at 4m52s |
+| The bound on a proof's references rose from 2 a sensor to 8 | **Tightened.** Only digests need more. Readings are held to 2 again |
+| Campaign: `marooned` | Both corners that are listed above are closed |
+| Campaign: `longInDebt`; the checker's `lead`; five revisions for two revocations | They stand. The first puts off only an alarm's closing, which is then demanded. The second needs a fault that is new |
+| `TestAnActionOnAnAlarmIsDropped…` calls `MayAcknowledge` itself | As strict, since a test of the API demands the refusal too |
+| `TestAnUncheckedClockServes…` lets one of several shards answer | Looser, because the system allows more. `TestAProcessThatStartsCutOff…` holds it to the other shards' clocks |
+| The console's test follows a sensor that was killed, not the first that is listed | As strict. A living one could come back during the test |
+| Known issues that became tests; status 3 for a rotation in a stopped network | Stricter |
+
+Under the two tighter rules, the six seeds that had led to those excuses pass. So did 383 fresh ones with a sparse layout or a long slowness, and 36 runs with a slow node at the end of a thin levee.
+
+### Tests without their fixes
+
+Of the commits from `b567b781` to `abfed583`, 72 changed both code and a test. In 57 the whole fix was taken out, and in the others as much as still compiled, or its deciding line. The tests then failed, but for these.
+
+| Test | Why it passed | Now |
+|---|---|---|
+| `TestAStreamThatBeginsInABreak…`, `TestAWatchFollowsAStretch…`, `TestAMachineTakesARecord…` | Each tries a new function, and not that the product calls it | `TestAStreamWhoseFirstTryFails…`, `TestTheWatchCommandLooks…` and `TestASupervisorTakesNoRecord…` fail without the call |
+| `TestADangerThatABackupHadAcknowledged…` | Its network stops for ten minutes, after which any danger now asks again | It also runs with three. That fails once both rules for a restore are out, and either is enough |
+| `TestHoweverShortABreak…` | A later fix covers its case too | Unchanged. It fails without both |
+| `TestSensorsThatDrownInACrashLoopAlarm`, `TestEveryPairOfEdits…`, `TestASecondBoilAsks…`, `TestAnAlarmThatAnOperatorCleared…`, `TestARevokedSensorsRowsInABackup…` | They hold what was right before | Unchanged. Each fix has another test that fails |
+
+`a2b84f5a` has a test of its helper only, and `b5c8d240` only that of a known issue, so neither was shown to fail. `e76b39b6` came with no test.

@@ -35,7 +35,12 @@ func TestARestoredNetworkHasItsPastAndListsWhatItLacks(t *testing.T) {
 	ended := api.TimeOf(time.Now())
 	levee(t, 1, "backup", saved, "--dir", r.dir)
 	r.fault("kill storage 2")
-	levee(t, 3, "backup", saved+"2", "--dir", r.dir) // it names more subregions once control 0 is missed
+	said := levee(t, 3, "backup", saved+"2", "--dir", r.dir)
+	named, _, _ := strings.Cut(said[strings.LastIndex(said, "\nSubregions ")+1:], " were unavailable")
+	// It names more subregions once control 0 is missed.
+	if unsure, err := api.ParseSubregions(strings.TrimPrefix(named, "Subregions ")); err != nil || !slices.Contains(unsure, 2) {
+		t.Errorf("a backup without storage 2 and control 0 said %q", said)
+	}
 	eventually(t, "readings after the backup", func() bool {
 		return len(r.ask(api.Query{Kind: "pressure", From: ended + 4000, To: ended + 60_000}).Readings) > 0
 	})

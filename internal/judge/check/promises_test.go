@@ -419,6 +419,20 @@ func TestComingBackElsewhereExcusesOnlyTheLastOfASilence(t *testing.T) {
 	}
 }
 
+func TestARadioCutShowsInThreeSecondsFromFourNeighboursOn(t *testing.T) {
+	for sensors, want := range map[int]time.Duration{200: 3 * time.Second, 20: 3 * time.Second, 19: 98 * time.Second, 15: 135 * time.Second} {
+		config := roster.DefaultConfig(0, 2)
+		config.Sensors[1] = sensors
+		plan, err := roster.NewPlan(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := radioCutShows(plan, 1); got.Round(time.Second) != want {
+			t.Errorf("%v with %d sensors", got, sensors)
+		}
+	}
+}
+
 func TestThirtySensorsIn500MetresAreSparse(t *testing.T) {
 	config := roster.DefaultConfig(0, 2)
 	config.Sensors[1] = 30

@@ -210,7 +210,13 @@ func (w *walks) fromBasis(q query.Query, reports []ledger.Verified) *ledger.Ledg
 		return ref.Missing && w.plan.PeriodAt(q.From) <= ref.Period && ref.Period <= w.plan.PeriodAt(q.To)
 	})
 	// On each side, a digest in each of the three subregions and a reading.
-	if len(refs) > 2*4*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
+	readings := slices.DeleteFunc(slices.Clone(refs), func(ref ledger.Reference) bool {
+		return !slices.ContainsFunc(w.walkers, func(k *walker) bool {
+			at, heard := k.heard[ref.Period]
+			return k.id == ref.Sensor && heard && at.east-at.west < w.plan.Length
+		})
+	})
+	if len(readings) > 2*len(w.walkers) || len(refs) > 2*4*len(w.walkers) || slices.ContainsFunc(orders, func(o ledger.Order) bool { return w.plan.Kind(o.Sensor) != q.Kind }) {
 		w.Fatalf("more than a proof needs: %v, %v", orders, refs)
 	}
 	return w.open(slices.DeleteFunc(slices.Clone(reports), func(t ledger.Verified) bool {

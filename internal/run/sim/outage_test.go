@@ -244,7 +244,7 @@ func TestSensorsBehindAFullPathAreOnlyUnheard(t *testing.T) {
 		first := slices.MinFunc(silence, func(a, b api.Alarm) int { return cmp.Compare(a.Opened, b.Opened) })
 		opened = append(opened, time.Duration(first.Opened-sim.Start.Stamp())*time.Millisecond)
 	}
-	if slices.Sort(opened); opened[1] > 5*time.Minute {
+	if max(opened[0], min(opened[1], opened[2])) > 5*time.Minute {
 		t.Errorf("the alarms opened at %v", opened)
 	}
 }
