@@ -69,20 +69,20 @@ func (e *Episode) Showing(level int, like *api.Peak) (places []api.KMRange) {
 	return places
 }
 
-// PlacesTold returns where such a danger has been shown, around some time. A late episode's places hold for all
+// PlacesTold returns where such a danger has been asked about, around some time. A late episode's places hold for all
 // of that time, since its backlog may have more to come. If there is one, round is the Round with which a late finding asks again.
 func (l *Log) PlacesTold(level int, like *api.Peak, during Span) (places []Place, round int) {
 	for _, e := range l.Episodes() {
 		switch {
 		case !e.Lasted().overlaps(during.widen(hindsight)):
 		case e.Kind == api.Danger:
-			places = append(places, slices.DeleteFunc(e.placesShown(level, like), func(p Place) bool { return !p.overlaps(during.widen(hindsight)) })...)
+			places = append(places, slices.DeleteFunc(e.placesShown(level, like), func(p Place) bool { return !p.asked || !p.overlaps(during.widen(hindsight)) })...)
 		case e.Kind == LateDanger:
 			if e.Lasted().overlaps(during) {
 				round = e.NextRound()
 			}
 			for i := range e.Events {
-				if ev := &e.Events[i]; ev.shows(level, like) {
+				if ev := &e.Events[i]; ev.shows(level, like) && slices.Contains(e.Asks, ev.ask()) {
 					for _, km := range ev.lengths() {
 						places = append(places, Place{KM: km, Span: during})
 					}

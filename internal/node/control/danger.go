@@ -233,13 +233,13 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 	}
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
 	if hold, news := o.holdOf(l, r, open, silent); (grown != nil || (met || l.clear) && (news || o.renewalDue(l, r, open))) && o.peak(l, r) != nil {
-		f, _ := o.finding(l, r)
+		f, places := o.finding(l, r)
 		if !met {
-			f.KM = last.KM
+			f.KM, places = last.KM, last.Places
 		}
 		f.Reason += silenceText(silent, met, hold)
 		ev := o.raising(l, r, f, hold)
-		ev.Measure.Unmet = !met
+		ev.Measure.Unmet, ev.Places = !met, several(places)
 		if grown != nil {
 			grown.ask(ev, r, open)
 		}
@@ -349,9 +349,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 			g.ask(ev, r, open)
 		}
 	}
-	if len(places) > 1 {
-		ev.Places = places
-	}
+	ev.Places = several(places)
 	o.recordRaise(l, r, ev)
 }
 

@@ -179,10 +179,11 @@ func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spe
 	}
 	shown, _ := log.PlacesTold(levelOf(r), likeOf(r), alarm.Span{From: spell.First, To: spell.Last})
 	for _, other := range o.spellsAway(s, r, spell, shown) {
-		during, km := alarm.Span{From: other.First, To: other.Last}, hull(o.places(s, r, other.Worst))
+		during, places := alarm.Span{From: other.First, To: other.Last}, o.places(s, r, other.Worst)
+		km := hull(places)
 		_, round := log.PlacesTold(levelOf(r), likeOf(r), during)
 		m := o.measureOf(s, e, r, &other)
-		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
+		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Places: several(places), Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, other.Worst) + newAt(km), KM: km, Extent: alarm.DangerExtent(r.Level, m.Peak)}})
 	}
 }

@@ -298,3 +298,37 @@ func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
 		}
 	}
 }
+
+// Two boils lie at the ends of subregion 2. A third comes and goes half way between, and its readings are late.
+func TestALateBoilBetweenTwoThatWereAskedAboutAsks(t *testing.T) {
+	for _, allLate := range []bool{false, true} {
+		c := newCrowd(t, nil)
+		var ends, middle []*report.Report
+		for period := range 40 {
+			var prompt []*report.Report
+			for i, rep := range c.next(0, 83) {
+				to := &prompt
+				if rep.X = uint8(i * 255 / len(c.sensors)); rep.X < 16 || rep.X > 240 {
+					if rep.Value = roster.ValueOf(100); allLate {
+						to = &ends
+					}
+				} else if rep.X/16 == 8 && period/4 == 5 {
+					rep.Value, to = roster.ValueOf(100), &middle
+				}
+				*to = append(*to, rep)
+			}
+			c.log(prompt...)
+			c.watcher.watchDanger(c.sub, 0)
+		}
+		arrive := func(backlog []*report.Report) int {
+			for some := range slices.Chunk(backlog, 100) {
+				c.log(some...)
+			}
+			c.stands(20, 0, 83)
+			return c.dangerAsks()
+		}
+		if before, after := arrive(ends), arrive(middle); before == 0 || after != before+1 {
+			t.Errorf("all late %v: it asks %d times for the ends, and %d times in all", allLate, before, after)
+		}
+	}
+}

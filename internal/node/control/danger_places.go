@@ -106,6 +106,14 @@ func hull(places []api.KMRange) (km api.KMRange) {
 	return km
 }
 
+// several returns the places that a record must list, since their hull has more.
+func several(places []api.KMRange) []api.KMRange {
+	if len(places) < 2 {
+		return nil
+	}
+	return places
+}
+
 // margin is how many km from its place a reading may belong to a danger.
 func (o *dangerMonitor) margin(r *danger.Rule) float64 { return max(r.Within, o.plan.Range) / 1000 }
 

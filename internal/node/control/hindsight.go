@@ -201,13 +201,14 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	}
 	switch known, grown := told.Peak(), o.growthIn(l, e, r, spell, told); {
 	case told == nil || anew || grown != nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
-		km := hull(o.places(s, r, spell.Worst))
+		places := o.places(s, r, spell.Worst)
+		km := hull(places)
 		shown, round := log.PlacesTold(levelOf(r), likeOf(r), during)
 		if len(shown) > 0 && !anew && grown == nil {
 			round = 0 // it asks only if it is graver
 		}
 		m.Rise, m.Risen = danger.RiseAt(o.plan, s, km, spell.Worst), grown.risenTo()
-		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Finding: alarm.Finding{
+		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Places: several(places), Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst) + grown.text(r), KM: km, Extent: extent}})
 	case m.Peak.Beats(known):
 		m.Marks = nil

@@ -33,11 +33,11 @@ func (r *Rule) reachable(beyond int32) bool {
 
 func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
 	own := r.fromBorder(readings, side)
-	if !r.reachable(own[min(r.span-1, cells)].beyond) {
+	if !r.reachable(own[min(r.span-1, cells)].beyond + r.loose(readings)) {
 		return false
 	}
 	beside := neighbour(side)
-	if r.meet(own, r.fromBorder(beside, -side), side) {
+	if r.meet(own, r.fromBorder(beside, -side), side) || r.mayCrowdAcross(readings, beside, side) {
 		return true
 	}
 	return r.fewCarried(readings, beside) && r.meet(r.fromBorder(logged(readings), side), r.fromBorder(logged(beside), -side), side)

@@ -23,22 +23,45 @@ func strayShare(scale *roster.Scale, beyond roster.Range) float64 {
 	return share
 }
 
-// mayCrowd reports whether the rule would be met if the carried readings that have no place all lay in one length.
-func (r *Rule) mayCrowd(readings []Reading) bool {
-	var loose int32
+// loose counts the carried readings that are beyond the limit and have no place.
+func (r *Rule) loose(readings []Reading) (loose int32) {
 	for i := range readings {
 		if reading := &readings[i]; reading.Carried && !reading.Placed {
 			loose += r.tallyOf(reading).beyond
 		}
 	}
+	return loose
+}
+
+// mayCrowd reports whether the rule would be met if those all lay in one length.
+func (r *Rule) mayCrowd(readings []Reading) bool {
+	loose := r.loose(readings)
 	if loose == 0 || r.cells == cells {
 		return false
 	}
 	strays := r.strays * float64(r.tally(readings).all()) * float64(cells-r.cells) / cells
 	least := int32(unlikelyCount(strays, byChance))
-	return r.anywhere(readings, func(here, _ tally) bool {
-		return here.beyond+loose >= least && r.enough(here.beyond+loose, max(here.all(), here.beyond+loose))
-	})
+	return r.anywhere(readings, func(here, _ tally) bool { return r.crowds(here, loose, least) })
+}
+
+func (r *Rule) crowds(placed tally, loose, least int32) bool {
+	return placed.beyond+loose >= least && r.enough(placed.beyond+loose, max(placed.all(), placed.beyond+loose))
+}
+
+// mayCrowdAcross is mayCrowd for the lengths across one border, with those of both sides.
+func (r *Rule) mayCrowdAcross(readings, beside []Reading, side int) bool {
+	loose, looseThere := r.loose(readings), r.loose(beside)
+	if loose+looseThere == 0 {
+		return false
+	}
+	strays := r.strays * float64(r.tally(readings).all()+r.tally(beside).all()) * float64(2*cells-r.span) / (2 * cells)
+	least, own, other := int32(unlikelyCount(strays, byChance)), r.fromBorder(readings, side), r.fromBorder(beside, -side)
+	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {
+		if here, there := own[n], other[r.span-n]; r.countsHere(here.beyond+loose, there.beyond+looseThere, side) && r.crowds(here.plus(there), loose+looseThere, least) {
+			return true
+		}
+	}
+	return false
 }
 
 const (

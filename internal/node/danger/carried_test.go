@@ -109,3 +109,23 @@ func TestWhatIsLoggedOfAnOutageMeetsNoShareByItself(t *testing.T) {
 		t.Error("it is met")
 	}
 }
+
+func TestALengthAcrossABorderIsJudgedByCarriedReadings(t *testing.T) {
+	for name, tc := range map[string]struct {
+		above     float64
+		own, east []danger.Reading
+		met       bool
+	}{
+		"the larger side":            {120, carried(15, 120, 0, 120), carried(11, 120, 0, 120), true},
+		"the smaller side":           {120, carried(11, 120, 0, 120), carried(15, 120, 0, 120), false},
+		"too few together":           {120, carried(9, 120, 0, 120), carried(6, 120, 0, 120), false},
+		"as many as chance gives":    {80, carried(10, 80, 0, 120), carried(9, 80, 0, 120), false},
+		"the others are logged":      {120, carried(12, 120, 0, 120), at(130, 0, 1, 2, 3, 4), true},
+		"the others are logged afar": {120, carried(12, 120, 0, 120), at(130, 200, 201, 202, 203, 204), false},
+	} {
+		r := rule(t, api.Threshold{Above: &tc.above, Count: 16, Within: 50})
+		if met := r.MetWith(tc.own, func(side int) []danger.Reading { return map[int][]danger.Reading{+1: tc.east}[side] }); met != tc.met {
+			t.Errorf("%s: met is %v", name, met)
+		}
+	}
+}
