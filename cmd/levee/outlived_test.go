@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/revision"
 )
 
 var withoutB = []string{"hq 0 control,radio,sensors", "a 1 storage,control", "c 3 storage", "d 4 storage", "e 5 storage"}
@@ -121,4 +123,48 @@ func keptAfterJoining(t *testing.T, meanwhile func(*site)) {
 		<-c.exited
 		return strings.Contains(c.output.String(), "e keeps the lost network's store of storage 1")
 	})
+}
+
+// The share that is copied over the survivor is from before its node was moved, so it has that node's keys of the new era.
+func TestASurvivorsStoreIsKeptThoughAStaleShareGaveItNewKeys(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 80), map[string]string{}, map[string]*command{}}
+	stays := []string{"hq 0 control,radio,sensors", "a 1 storage,control", "c 3 storage"}
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(stays[0], stays[1], "b 2 storage", stays[2]))
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	survivor := s.shares["b"]
+	s.loseAndRestore(backUp(t, s.dir))
+	s.start("hq", "a", "c")
+	stays = append(stays, "d 4 storage")
+	s.apply(3, s.list(stays...))
+	s.start("d")
+	s.untilDone("hosts", "apply", s.list(stays...), "--dir", s.dir)
+
+	copyShare := func() {
+		if out, err := exec.CommandContext(t.Context(), "cp", "-a", filepath.Join(s.dir, "hosts/b")+"/.", survivor).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		s.shares["b"] = survivor
+		s.start("b")
+	}
+	copyShare()
+	eventually(t, "the survivor's node knowing of the restore", func() bool {
+		var kept []revision.Signed
+		return files.ReadJSON(filepath.Join(survivor, "storage/1/revisions.json"), &kept) == nil && revision.LastEra(kept) != 0
+	})
+	list := s.list(append(stays, "b 2 storage")...)
+	s.apply(3, list)
+	s.ups["b"].end(syscall.SIGTERM)
+	copyShare()
+	eventually(t, "the store being set aside", func() bool {
+		c := begin(t, "hosts", "apply", list, "--dir", s.dir)
+		<-c.exited
+		stores, _ := filepath.Glob(filepath.Join(survivor, "storage/1/data"))
+		return len(stores) == 0
+	})
+	if kept, _ := filepath.Glob(filepath.Join(survivor, "lost-network/*/1/data")); len(kept) != 1 {
+		t.Errorf("the survivor keeps %q", kept)
+	}
 }

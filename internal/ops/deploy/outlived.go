@@ -25,6 +25,8 @@ const (
 	outlivedDir = "lost-network"
 	// sortedFile, in ERA, says that every folder has been looked at. A node that stayed may keep its old keys, and is moved like any other.
 	sortedFile = "sorted"
+	// outlivedPrefix, followed by an era, names a file that marks a folder as being from before that.
+	outlivedPrefix = "before-era-"
 )
 
 // Outlived is a storage node's folder that has been set aside.
@@ -37,7 +39,6 @@ type Outlived struct {
 }
 
 // SetAsideOutlived must be called once the processes that run elsewhere have stopped, and before any folder is discarded.
-// A folder has outlived its network if its keys are from before the era.
 func (d *Directory) SetAsideOutlived(era revision.Era) error {
 	aside := filepath.Join(d.Path, outlivedDir, fmt.Sprint(era))
 	if era == 0 || !d.Spread() || exists(filepath.Join(aside, sortedFile)) {
@@ -48,7 +49,7 @@ func (d *Directory) SetAsideOutlived(era revision.Era) error {
 		if who.Role != message.Storage || !exists(d.DataDir(who)) || !exists(d.FileOf(who, keysFile)) {
 			continue
 		}
-		if k, _ := d.ReadKeys(who); revision.LastEra(k.Revisions) >= era { // damaged ones give 0
+		if !d.ranBefore(who, era) {
 			continue
 		}
 		survivor = true
@@ -67,6 +68,25 @@ func (d *Directory) SetAsideOutlived(era revision.Era) error {
 		return err
 	}
 	return files.Write(filepath.Join(aside, sortedFile), nil)
+}
+
+// MarkOutlived must be called before any process starts. A share that is copied over a survivor's directory brings new keys,
+// and its nodes then learn of the restore. After that nothing else would tell their folders from restored ones.
+func (d *Directory) MarkOutlived() (err error) {
+	for _, who := range slices.Concat(d.LeftBehind(), d.On(d.manifest.Share)) {
+		mark := d.FileOf(who, fmt.Sprint(outlivedPrefix, d.Era()))
+		if who.Role == message.Storage && d.Spread() && exists(d.DataDir(who)) && !exists(mark) && d.ranBefore(who, d.Era()) {
+			err = errors.Join(err, files.Write(mark, nil), files.Sync(d.File(ProcessDir(who))))
+		}
+	}
+	return err
+}
+
+// ranBefore reports whether a folder has outlived its network. A damaged file counts as one of era 0.
+func (d *Directory) ranBefore(who message.Addr, era revision.Era) bool {
+	k, _ := d.ReadKeys(who)
+	ran := exists(d.FileOf(who, LogFile)) // a store that came for a move has no log
+	return revision.LastEra(k.Revisions) < era || ran && eraOf(d.File(ProcessDir(who))) < era || exists(d.FileOf(who, fmt.Sprint(outlivedPrefix, era)))
 }
 
 // Outlived returns the folders that have been set aside.
