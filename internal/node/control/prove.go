@@ -34,6 +34,16 @@ func Sources(plan *roster.Plan, subregions []int) (logs []int) {
 	return logs
 }
 
+// AllSources adds to Sources the logs that can tell of a sensor which might have come to the subregions, and was elsewhere.
+func AllSources(plan *roster.Plan, subregions []int) []int {
+	var places []int
+	for _, s := range subregions {
+		places = slices.AppendSeq(places, plan.Widen(roster.Span{First: s, Last: s}, 2*plan.Reach).All)
+	}
+	slices.Sort(places)
+	return Sources(plan, slices.Compact(places))
+}
+
 // Provable refuses a window whose evidence has expired, or soon will.
 func Provable(plan *roster.Plan, q *query.Query, now roster.Time) error {
 	if oldest := now.Add(2*plan.Period - plan.Retention); max(q.From, plan.Start) < oldest {
@@ -65,7 +75,9 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	n, q := t.node, &t.query
 	section := ledger.Section{Subregions: q.Subregions}
 	asked := *q
-	c := collector{plan: n.Plan, layout: &n.layout, disk: n.Disk, logs: Sources(n.Plan, q.Subregions), asOf: map[int]signedlog.Snapshot{},
+	near := Sources(n.Plan, q.Subregions)
+	logs := slices.DeleteFunc(AllSources(n.Plan, q.Subregions), func(s int) bool { return !n.layout.followed.Contains(s) })
+	c := collector{plan: n.Plan, layout: &n.layout, disk: n.Disk, logs: logs, asOf: map[int]signedlog.Snapshot{},
 		taken: map[signedlog.Hash]bool{}, section: &section, genuine: n.genuineClaims}
 
 	// The ledger changes only under this lock, so the answer is exactly what
@@ -87,7 +99,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
 	// A segment that is unread or lost may arrive before takeKept holds the batches against the ledger.
 	if slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) ||
-		slices.ContainsFunc(c.logs, func(s int) bool { return len(n.history.catalog.Lost(s)) > 0 }) {
+		slices.ContainsFunc(near, func(s int) bool { return len(n.history.catalog.Lost(s)) > 0 }) {
 		kept = nil
 	}
 	var drafts []*segment.Segment
@@ -104,8 +116,18 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 		}
 	}
 	window := tellings{verify: n.verify, first: n.Plan.PeriodAt(q.From), last: n.Plan.PeriodAt(q.To), seen: map[telling]bool{}}
-	for _, log := range nearestFirst(c.logs, section.Span()) {
+	for _, log := range nearestFirst(near, section.Span()) {
 		c.take(log, window.first, window.last+witnessPeriods, window.adds)
+	}
+	homes := n.Plan.Widen(section.Span(), n.Plan.Reach)
+	window.only = func(slot roster.Slot) bool {
+		home, _ := n.Plan.Home(slot.Sensor)
+		return homes.Contains(home)
+	}
+	for _, log := range slices.DeleteFunc(slices.Clone(logs), func(s int) bool { return slices.Contains(near, s) }) {
+		c.take(log, window.first, window.last+witnessPeriods, func(b *signedlog.Batch) bool {
+			return slices.ContainsFunc(slotsIn(n.Plan, b), window.only) && window.adds(b)
+		})
 	}
 	c.takeKept(kept, window.first, window.last, n.knows)
 	c.follow(refs, latest)

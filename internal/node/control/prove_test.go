@@ -122,6 +122,37 @@ func TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable(t *testing.T) 
 	}
 }
 
+// Sensor 31 could come to subregion 2. It has walked to subregion 4, and only storage 6 hears of that.
+func TestAProofHasWhatAFarLogSaysOfASensorThatWasElsewhere(t *testing.T) {
+	for _, witnessed := range []bool{false, true} {
+		b := running(t, oneReplica, func(c *roster.Config) { c.Sensors = slices.Repeat(c.Sensors[:1], 8) })
+		west := b.skip(31)
+		west.X, west.Value = 0, ordinary
+		b.hear(3, west)
+		b.mute[31] = true
+		b.run(6 * time.Minute)
+		east := b.skip(31)
+		b.mute[31], east.Subregion, east.Value = true, 4, ordinary
+		told := east
+		if witnessed {
+			told = b.reading(41, east.Period, 0)
+			told.HasReading, told.Block.Plain = false, []report.Digest{east.Claim(b.plan).Digest(b.ring.For(31))}
+		}
+		for s := 3; s <= 5; s++ {
+			b.kill(store(s))
+		}
+		b.hear(6, told)
+		b.run(time.Minute)
+		taken := b.plan.TimeOf(east.Slot)
+		for _, from := range []roster.Time{taken.Add(-b.plan.Period), taken.Add(2 * b.plan.Period)} {
+			a, _ := b.proven(from, taken.Add(3*b.plan.Period))
+			if slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor == 31 }) {
+				t.Errorf("the sensor is charged to subregion 2: %+v", a.Gaps)
+			}
+		}
+	}
+}
+
 // Anyone can have a forged report logged, and a captured sensor can date its own as it likes.
 func TestAProofFindsTheReportThatTellsOfALostReadingWhateverElseNamesIt(t *testing.T) {
 	telling := func(b *bench, of *report.Report, later roster.Period) *report.Report {

@@ -16,6 +16,8 @@ type tellings struct {
 	verify      func(*signedlog.Batch) []ledger.Verified
 	first, last roster.Period
 	seen        map[telling]bool
+	// only picks the slots that count, unless it is nil.
+	only func(roster.Slot) bool
 }
 
 // telling is a reading, or a band with the sensor that told of it.
@@ -29,8 +31,8 @@ type telling struct {
 
 // adds notes what a batch says, and reports whether any of it is new.
 func (ts *tellings) adds(b *signedlog.Batch) (news bool) {
-	note := func(period roster.Period, t telling) {
-		if ts.first <= period && period <= ts.last && !ts.seen[t] {
+	note := func(slot roster.Slot, t telling) {
+		if ts.first <= slot.Period && slot.Period <= ts.last && !ts.seen[t] && (ts.only == nil || ts.only(slot)) {
 			ts.seen[t], news = true, true
 		}
 	}
@@ -38,12 +40,12 @@ func (ts *tellings) adds(b *signedlog.Batch) (news bool) {
 		h := r.Header
 		switch h.Attempt = 0; {
 		case h.HasReading:
-			note(h.Period, telling{reading: h})
+			note(h.Slot, telling{reading: h})
 		case r.Revoked: // a verifier sees for itself what a revocation rules out of each log
-			note(h.Period, telling{reading: h, ignoredIn: b.Log})
+			note(h.Slot, telling{reading: h, ignoredIn: b.Log})
 		}
 		for _, c := range slices.Concat(r.Earlier, r.Witnessed) {
-			note(c.Period, telling{band: c, by: r.Sensor})
+			note(c.Slot, telling{band: c, by: r.Sensor})
 		}
 	}
 	return news

@@ -100,7 +100,7 @@ func (s *Server) proof(c *call) error {
 	if err := c.permit.Work(c.Context()); err != nil {
 		return err
 	}
-	for _, n := range control.Sources(s.Plan, q.resolved.Subregions) {
+	for _, n := range control.AllSources(s.Plan, q.resolved.Subregions) {
 		statement.AddKeys(n, s.Node.StorageKeys(n))
 	}
 	if err := checkWindow(); err != nil {
