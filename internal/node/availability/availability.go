@@ -25,6 +25,8 @@ type Facts struct {
 	UnreadFrom, UnreadUntil roster.Time
 	// Undecided, unless it is 0, is the time from which sensors that the plan lacks may turn out to owe slots here.
 	Undecided roster.Time `cbor:",omitzero"`
+	// From LostFrom up to LostUntil, a lost network had sensors here that the plan lacks.
+	LostFrom, LostUntil roster.Time `cbor:",omitzero"`
 }
 
 // Sound returns the facts of a subregion against which nothing stands.
@@ -34,6 +36,9 @@ func Sound() Facts {
 
 // UnreadIn reports whether sealed history of the times from < t <= to is still to be read.
 func (f Facts) UnreadIn(from, to roster.Time) bool { return from < f.UnreadUntil && f.UnreadFrom <= to }
+
+// LostIn reports whether sensors that the plan lacks took readings in from < t <= to. Only a part with no other gap need say so.
+func (f Facts) LostIn(from, to roster.Time) bool { return from < f.LostUntil && f.LostFrom <= to }
 
 // Window is the times From < t <= To, accounted for up to Watermark.
 type Window struct{ From, To, Watermark roster.Time }

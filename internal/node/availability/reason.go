@@ -31,8 +31,9 @@ const (
 
 	// OrdersUnread is a condition of storage.
 	OrdersUnread
-	// GrowthUndecided stands in the way of one query.
+	// These stand in the way of one query.
 	GrowthUndecided
+	GrowthLost
 )
 
 // State is how status shows a storage node.
@@ -71,6 +72,7 @@ var reasons = map[Reason]struct {
 	BeforeAdded:   {Unknown, "subregion {n} was added to the network later, and had not begun by then"},
 	AfterEnd:      {Up, "the window reaches past the last period that this network can number"},
 
+	GrowthLost:      {Up, "the network was restored from a backup that lacks sensors which were added later, so their readings in this window are missing"},
 	GrowthUndecided: {Impaired, "a 'levee grow' broke off, and a control process that is out of reach may have added subregions near subregion {n}: bring that process back, or replace it"},
 }
 

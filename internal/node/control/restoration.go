@@ -27,8 +27,10 @@ type restoration struct {
 }
 
 // named returns the era's own date, or 0 if the network has never been restored.
-func (r *restoration) named() roster.Time {
-	return roster.Time(0).Add(time.Duration(r.book.State().Era) * time.Millisecond)
+func (r *restoration) named() roster.Time { return dateOf(r.book.State().Era) }
+
+func dateOf(era revision.Era) roster.Time {
+	return roster.Time(0).Add(time.Duration(era) * time.Millisecond)
 }
 
 // at returns a time by which the lost network had ended, or 0. It is named until the network has dated itself.
@@ -42,6 +44,17 @@ func (r *restoration) before(t roster.Time) roster.Time {
 		}
 	}
 	return 0
+}
+
+// lostSensors returns the time in which lost networks had sensors that could come to a subregion, and that their backups lack.
+func (r *restoration) lostSensors(plan *roster.Plan, subregion int) (from, until roster.Time) {
+	for _, g := range r.book.State().LostGrowths {
+		if g.Spares > 0 || subregion+plan.Reach >= plan.Origin().Subregions()+g.Added {
+			began := plan.PeriodStart(g.From)
+			from, until = min(began, cmp.Or(from, began)), max(until, cmp.Or(r.resumed[g.Until], dateOf(g.Until)))
+		}
+	}
+	return from, until
 }
 
 func (r *restoration) note(sub *subregion, e resumed) {

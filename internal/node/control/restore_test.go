@@ -28,13 +28,18 @@ type restoredBench struct {
 	firstEras map[message.Addr]revision.Era
 }
 
+var eraRoot, _ = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+
+func (b *bench) emptyBook() *revision.Book {
+	return revision.NewBook(revision.Signers{Root: &eraRoot.PublicKey, Authority: b.authority.Key()})
+}
+
 // beginEra stops every process. An era that is not marked is one that an earlier release began.
 func (b *bench) beginEra(plan *roster.Plan, marked bool, lacking ...int) restoredBench {
-	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	era := revision.NewBook(revision.Signers{Root: &key.PublicKey, Authority: b.authority.Key()})
+	era := b.emptyBook()
 	change := revision.NewRestore(era.State(), b.now.Stamp())
 	change.Restore.Marked, change.Restore.Lacking = marked, lacking
-	if err := era.Revise(key, nil, change); err != nil {
+	if err := era.Revise(eraRoot, nil, change); err != nil {
 		b.t.Fatal(err)
 	}
 	clear(b.nodes)

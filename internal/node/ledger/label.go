@@ -65,6 +65,8 @@ func (t *partBuilder) label() (api.Label, string) {
 			found = append(found, "nothing is known of "+count(t.part.Silent, "slot"))
 		}
 		return api.GapsExplained, strings.Join(found, ", and ")
+	case t.Facts.LostIn(t.From, t.To):
+		return api.Unavailable, t.Facts.Explain(availability.GrowthLost, t.part.Subregion)
 	}
 	return api.Complete, ""
 }

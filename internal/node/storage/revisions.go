@@ -56,6 +56,7 @@ func (n *Node) followPlan() {
 		grown := len(next.Growth) > len(n.Plan.Growth)
 		if *n.Plan = *next.Copy(); grown {
 			n.indexAgain()
+			n.keepGrowths()
 		}
 		n.gossip.SetPeers(message.Controls(next.ControlsOf(n.Index)))
 	}
