@@ -7,6 +7,7 @@ from typing import Any
 from common import INF, Json, duration
 from judging.query import Query
 from judging.record import LAG, RANK, Record
+from judging.sums import choices, fits
 from judging.truth import Slot, ms, within
 
 
@@ -280,36 +281,19 @@ def summary(rec: Record, e: Json, q: Query, a: Json) -> None:
     """An overview or a series: counts and extremes, held against the truth where they claim to be whole."""
     parts, mark = head(rec, e, q, a), ms(a["watermark"])
     for n, p in parts.items():
-        taken = rec.truth.taken.get((q.kind, n), [])
         if q.route == "/v1/overview":
             if p["label"] == "complete" and not (q.sensors or q.km):
-                owed = [v for t, s, v, _ in within(taken, ms(a["from"]), min(mark, ms(a["to"]))) if q.holds(v) and not rec.excused(s, t, e["s"])]
-                most = [v for _, _, v, _ in within(taken, ms(a["from"]), ms(a["to"])) if q.holds(v)]
-                rec.must(
-                    "P21",
-                    "an overview is true",
-                    len(owed) <= p["readings"] <= len(most) and (not owed or max(owed) <= p["highest"] <= max(most)),
-                    lambda: "%s: %s, truly %d" % (rec.at(e), p, len(owed)),
-                )
+                slots = choices(rec, q, e["s"], n, ms(a["from"]), ms(a["to"]), mark)
+                rec.must("P21", "an overview is true", fits(slots, p["readings"], p), lambda: "%s: %s, of %d slots" % (rec.at(e), p, len(slots)))
             continue
         for step in p["steps"]:
             rec.must("P21", "a series ends at the watermark", ms(step["to"]) <= mark or step["label"] == "unavailable", rec.at(e))
             if rec.surely_out(n, e["s"], e["r"]):
                 rec.must("P4", "a step is unavailable while out", step["label"] == "unavailable", rec.at(e))
-            slots = within(taken, ms(step["from"]), ms(step["to"]))
             if step["label"] == "complete":
-                owed = [v for t, s, v, _ in slots if not rec.excused(s, t, e["s"])]
-                rec.must(
-                    "P21",
-                    "a complete step is true",
-                    len(owed) <= step["count"] <= len(slots)
-                    and (
-                        len(owed) < len(slots)
-                        or not owed
-                        or ((step["lowest"], step["highest"]) == (min(owed), max(owed)) and abs(step["mean"] - sum(owed) / len(owed)) < 0.011)
-                    ),
-                    lambda: "%s: part %d, %s, truly %d" % (rec.at(e), n, step, len(owed)),
-                )
+                slots = choices(rec, Query("?kind=" + q.kind), e["s"], n, ms(step["from"]), ms(step["to"]), ms(step["to"]))
+                text = lambda: "%s: part %d, %s, of %d slots" % (rec.at(e), n, step, len(slots))
+                rec.must("P21", "a complete step is true", fits(slots, step["count"], step), text)
 
 
 def kept_while_unavailable(rec: Record, e: Json, q: Query, n: int, taken: list[Any], rows: set[Slot]) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 from common import INF, Json, millis, stamp
 from judging import actions, alarms, commands, console, danger, isolation, queries, recovery, streams, watches, webhook
 from judging.record import Record
+from judging.truth import within
 
 Spoiled = list[Json] | None
 Doctor = Callable[[Record], Spoiled]
@@ -272,6 +273,56 @@ def a_second_version_hides_a_stored_row(c: Record) -> Spoiled:
             if key in c.truth.invented and key not in c.second_rows and c.truth.acked.get(key, INF) < e["s"] and row["time"] <= a["watermark"]:
                 return [edited(e, as_gap(a, row))]
     return None
+
+
+@doctor("P21", queries.answers)
+def a_mean_is_changed(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/series") if not c.orders and not c.truth.invented else ():
+        for step in (step for p in a["subregions"] for step in p["steps"] if step["label"] == "complete" and step["count"]):
+            step["mean"] += 0.03
+            return [edited(e, a)]
+    return None
+
+
+@doctor("P21", queries.answers)
+def an_overview_hides_its_peak(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/overview"):
+        for p in a["subregions"] if "km=" not in e["path"] and "sensors=" not in e["path"] and a["to"] <= a["watermark"] else ():
+            if p["label"] == "complete" and p["readings"] and not c.orders and not c.truth.invented:
+                p["highest"] -= 0.1
+                return [edited(e, a)]
+    return None
+
+
+def with_one_version(c: Record, route: str, invented: bool) -> Spoiled:
+    """An answer that has both versions of a slot, and then a `complete` series or overview of that instant which has one."""
+    for e, a in replies(c, "/v1/readings") if c.truth.invented else ():
+        for (sensor, time), rows in collections.Counter((r["sensor"], r["time"]) for r in a["readings"]).items():
+            key = sensor, millis(time)
+            kind, value, n, _ = c.truth.read[key]
+            if rows == 2 and time <= a["watermark"] and len(within(c.truth.taken[kind, n], key[1] - 1, key[1])) == 1:
+                value, window = c.truth.invented[key] if invented else value, {"from": stamp(key[1] - 1), "to": time, "label": "complete"}
+                figures = dict(window, lowest=value, highest=value)
+                counts = dict(readings=1, expected=1, delivered=1, witnessed_only=0, silent=0)
+                part = dict(figures, **counts, subregion=n, retired=0, steps=[dict(figures, count=1, mean=value)])
+                later = dict(e, path=f"{route}?kind={kind}&subregions={n}", s=e["r"] + 1, r=e["r"] + 2)
+                return [e, edited(later, dict(window, watermark=a["watermark"], subregions=[part]))]
+    return None
+
+
+@doctor("P21", queries.answers)
+def a_step_has_only_the_invented_version(c: Record) -> Spoiled:
+    return with_one_version(c, "/v1/series", invented=True)
+
+
+@doctor("P21", queries.answers)
+def an_overview_has_only_the_invented_version(c: Record) -> Spoiled:
+    return with_one_version(c, "/v1/overview", invented=True)
+
+
+@doctor("P21", queries.answers)
+def a_step_has_only_the_true_version(c: Record) -> Spoiled:
+    return with_one_version(c, "/v1/series", invented=False)
 
 
 @doctor("P97", isolation.blame)
