@@ -98,3 +98,12 @@ def in_force(r: Run, **wanted: object) -> None:
 
 def wipe_controls(r: Run) -> None:
     r.fault("wipe control 0", "wipe control 1", "restart control 0", "restart control 1")
+
+
+def sensors_in(r: Run, replica: int, state: str) -> set[int]:
+    return {s["sensor"] for s in r.read(replica, "/v1/sensors", state=state).get("sensors", [])}
+
+
+def stays(r: Run, holds: Callable[[int], object], seconds: float) -> bool:
+    """Whether something holds at every replica, at every look for so long."""
+    return not r.until(lambda: not all(map(holds, list(r.ports))), seconds)

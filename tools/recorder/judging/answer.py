@@ -294,6 +294,11 @@ def summary(rec: Record, e: Json, q: Query, a: Json) -> None:
                 slots = choices(rec, Query("?kind=" + q.kind), e["s"], n, ms(step["from"]), ms(step["to"]), ms(step["to"]))
                 text = lambda: "%s: part %d, %s, of %d slots" % (rec.at(e), n, step, len(slots))
                 rec.must("P21", "a complete step is true", fits(slots, step["count"], step), text)
+                for t, sensor in within(rec.untaken.get((q.kind, n), []), ms(step["from"]), ms(step["to"])):
+                    excuse = sensor in rec.orders and rec.excused(sensor, t, e["s"])
+                    rec.must("P21", "a complete step has no silent slot", excuse, text)
+                    if excuse in ("retire", "revoke"):
+                        rec.must("P133", "a series counts its retired sensors", p.get("retired"), text)
 
 
 def kept_while_unavailable(rec: Record, e: Json, q: Query, n: int, taken: list[Any], rows: set[Slot]) -> None:

@@ -203,8 +203,9 @@ def a_flood_has_no_alarm(c: Record) -> Spoiled:
         return None  # Such a drill looks for its alarms itself.
     if 2 * len(c.truth.acked) < len(c.truth.read):
         return None  # So does one that ends before most readings have their receipts.
+    limit = min((x["above"] for _, body in c.lists("/v1/rules") for x in body["rules"] if "above" in x and not body["applied"]), default=80)
     flooded = collections.Counter(
-        n for key, (kind, value, n, _) in c.truth.read.items() if kind == "pressure" and value > 80 and c.truth.acked.get(key, INF) < c.settled - 10000
+        n for key, (kind, value, n, _) in c.truth.read.items() if kind == "pressure" and value > limit and c.truth.acked.get(key, INF) < c.settled - 10000
     )
     if max(flooded.values(), default=0) < 11:
         return None  # The default rules count 8, and the judge wants 3 to spare.
@@ -292,6 +293,12 @@ def an_overview_hides_its_peak(c: Record) -> Spoiled:
                 p["highest"] -= 0.1
                 return [edited(e, a)]
     return None
+
+
+@doctor("P133", queries.answers)
+def a_series_hides_its_retired_sensors(c: Record) -> Spoiled:
+    spoiled = [edited(e, dict(a, subregions=[dict(p, retired=0) for p in a["subregions"]])) for e, a in replies(c, "/v1/series")]
+    return spoiled if c.applied["P133"] else None
 
 
 def with_one_version(c: Record, route: str, invented: bool) -> Spoiled:

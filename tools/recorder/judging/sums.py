@@ -17,7 +17,8 @@ def choices(rec: Record, q: Query, sent: int, n: int, after: int, upto: int, mar
         if key in truth.invented:
             # Two versions make a part suspect, so it has one, and none but that can have been shown or be owed for a receipt.
             true_owed = min(rec.shown.get(key, INF), INF if key in rec.second_rows else truth.acked.get(key, INF)) < sent
-            may = [(value,)] * (rec.second_shown.get(key, INF) >= sent) + [(truth.invented[key],)] * (not true_owed)
+            second_owed = rec.second_shown.get(key, INF) < sent
+            may = [(v,) for v, other_owed in ((value, second_owed), (truth.invented[key], true_owed)) if not other_owed]
             if t > mark:
                 may = [(value,), (truth.invented[key],), (value, truth.invented[key])]
         if t > mark or sensor in rec.orders and rec.excused(sensor, t, sent):

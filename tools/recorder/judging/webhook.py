@@ -32,6 +32,8 @@ def webhook(rec: Record) -> None:
             abs(int(head["webhook-timestamp"]) * 1000 - e["r"]) < 300000,
             "at %s, %s is dated %s" % (rec.clock(e["r"]), notice["id"], rec.clock(int(head["webhook-timestamp"]) * 1000)),
         )
+        if rec.any_touched("control", e["r"], e["r"], ("skew-clock",)):
+            rec.must("P134", "a wrong clock does not date an event", abs(int(head["webhook-timestamp"]) * 1000 - e["r"]) < 300000, notice["id"])
         rec.must("P70", "text is one line, and no operator's", "\n" not in notice["text"] and MARK not in notice["text"], notice["id"])
         rec.must("P69", "one id, one body", bodies.setdefault(notice["id"], e["body"]) == e["body"], notice["id"])
         if e["status"] == 200 and notice["id"] not in [n["id"] for n in told[notice["alarm"]["id"]]]:

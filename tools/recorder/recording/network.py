@@ -26,6 +26,7 @@ class Network(Tape):
         self.hosts: dict[str, str] = {}  # The rest of each machine's line in the hosts file. It is empty on one machine.
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.ports: dict[int, str] = {}  # Each control process's URL.
+        self.said = ""  # What the last command printed.
         self.token, self.viewer, self.ca, self.subregions = "", "", "", 0
 
     def read_cluster(self) -> bool:
@@ -110,6 +111,7 @@ class Network(Tape):
             process.kill()
             said += process.communicate()[0]
         self.put("command", s=began, r=now(), line=line, status=process.returncode, said=said[-2000:], may_refuse=may_refuse)
+        self.said = said
         self.read_cluster()
         return process.returncode
 

@@ -13,6 +13,7 @@ class Receiver(http.server.ThreadingHTTPServer):
     def __init__(self, tape: Tape, port: int) -> None:
         super().__init__(("127.0.0.1", port), Handler)
         self.tape, self.status, self.url = tape, 200, "http://127.0.0.1:%d/hook" % port
+        self.paths: list[tuple[int, str]] = []  # When each post came, and to which path.
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
 
@@ -24,6 +25,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(length)
         if len(body) < length:
             return
+        self.server.paths.append((now(), self.path))
         self.server.tape.put("hook", r=now(), status=status, body=body.decode(), head={k.lower(): v for k, v in self.headers.items()})
         self.send_response(status)
         self.send_header("Content-Length", "0")
