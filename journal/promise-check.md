@@ -151,6 +151,47 @@ Another such model played all 84 at 69ce0374, after the last fix: 1,205 faults, 
 | contradict | P21 | A step's mean had a captured sensor's invented value. The model judged the rule wrong, since that for rows allows it. By the times of receipts, the true value was not yet stored. The rule is unchanged |
 | The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
 
+## With seed 8101
+
+A model that had written none of the code played all 84 drills at abfed583, once, in 16 minutes: 1,204 faults, 380,835 answers and 294,589 stream labels. There was no wrong `complete`, lost reading or missed flood. Eight failed:
+
+| Drill | Promise | Cause |
+|---|---|---|
+| leaders | P69 | A bug. A replica posted a stale `eased` after its twin's `closed`, and lost its disk before it could correct that. It repeated in 3 of 3 runs in which the posts came in that order, and in neither of two with the disk kept. At 18233cde the same steps end with `closed`, in 2 of 2 runs |
+| contradict, digest-only | P21 | The rule was wrong. Both records pass its replacement |
+| The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
+
+### The rule for P21
+
+It compared series and overviews with true values only. A captured sensor's invented value is alarming, so its batch is flushed at once, while the true one waits up to 3 s for the next.
+The digests that a true report carries date its arrival, and the subregion's receipts date the batches:
+
+| Seed | Receipt for the invented value | The true one arrives | The `complete` step | The subregion's next receipt |
+|---|--:|--:|--:|--:|
+| 7401 | +122.146 s | +122.156 s | +125.033 s | +125.206 s |
+| 8101 | +251.234 s | +251.397 s | +253.373 s | +254.433 s |
+
+So the true value was not yet stored. In `digest-only`, the sensor had kept it back, and its invented band was out of the overview's range.
+
+Now each slot of a `complete` step or overview gives exactly one version, and not while the other is owed as a row. Count, lowest, highest and mean must fit one such choice.
+That is stricter elsewhere: it checks an overview's lowest value, a step's figures where slots are excused, and that a step has no silent slot. It held 232,801 times in the 84 records, and notices five new ways of doctoring them.
+
+### Fifteen new drills
+
+They give P107 to P112, P114, P118 to P122 and P124 to P127 rules of their own. P132 to P139 are new, and all but P137 have one. At abfed583, with seed 8102, 14 pass.
+`next-door` failed: its alarm came after 318 s, also with seed 8103, where the manual said 5 minutes. The code adds the `lag`. The manual now says so, and P138 and its rule were changed to match.
+The first drafts of `carried` and `deaf-move` failed to bring about their faults. In `rejudged`, the recorder doctored away a flood that was under the scenario's only limit.
+
+To see whether the new rules can fail, 13 of the drills were played against 0.3.0. Each broke at least one of them. No rule for P108, P111, P124, P132 or P136 has been seen to fail.
+
+### A second reading of three changes
+
+| Change | Finding |
+|---|---|
+| A faltering node's alarm may outlast the last repair (e1d6efed) | Looser only by the manual's two minutes and 5 s, after ten restarts, and the record must show the alarm closed. It does not ask whether that alarm gives faltering as its reason |
+| A control process's alarm may be a joint one from an earlier fault (69ce0374) | As strict as the manual. The alarm must be open and name the process, and cannot have closed between the faults |
+| A flood of under 11 readings is not doctored away (69ce0374) | No rule about Levee changes. Its comment takes the least count for 8, but half the drills have 6 or 7. That could only skip a self-test with 9 or 10 such readings |
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
@@ -180,4 +221,6 @@ Since then, a control process that hears only one storage node [needs no second 
 - No drill sends the messages of a captured node that the simulated attackers do not send.
 - `upgrade-first` cuts the power 19 times in the servers' first 0.4 s, but cannot tell whether one cut fell within a migration. Neither new upgrade has a webhook before it.
 - P85 is checked for four forms of file and nine doubtful ones. Barometers, zones and USGS files are not among them.
-- P107 to P112, P114, P118 to P122 and P124 to P127 have no rules under their own numbers. No drill reads `levee series --csv`.
+- P137 has no rule. No drill reads `levee series --csv`.
+- These parts of promises have none: readings that were sealed before they were judged (P108), what `grow` says of rules (P109), a minute of catching up (P110), a growth that broke off (P119), a removed replica's certificate (P120),
+  a moved process that is not reached (P121), a copy's links and shares, and the lost network's directory (P122), a rebooted sensor's keys (P124), a live replica's word on settings (P126), ten minutes with no readings (P132), the console (P133), the status 1 (P136), and watches that poll or print JSON (P139).
