@@ -12,3 +12,5 @@ They now count alone only while they have four readings beyond the limit for eac
 **Cost.** A window with a carried reading may be judged twice. Inside an outage, dead sensors that are not retired still count as calm, as every unheard one does.
 
 **Tests.** `TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet`, `TestCarriedReadingsBringNoRetiredSensorsWithThem`, `TestASpareTakesARetiredSensorsPlaceAmongTheUnheard`.
+
+**Spares that replace nobody** were left out of the share, so 40 of them beside 60 sensors made 30% look like half, and raised a false alarm in an outage. A model tester of the core promises found it, on real processes. They now count: `TestASpareTakesARetiredSensorsPlaceAmongTheUnheard`.

@@ -9,3 +9,13 @@
 **Cost.** A late alarm of an earlier release still covers all between its places.
 
 **Test.** `TestALateBoilBetweenTwoThatWereAskedAboutAsks`.
+
+## A second boil that was 20 to 50 s late
+
+**How it showed.** The same tester had the control processes down for 48 s, in which a second boil met a rule of 30 s and went. Nobody was asked, though a shorter or a longer stop did ask.
+
+**Cause.** Windows under 88 s old were left to the look at the present, which goes back only as far as the rule.
+
+**Fix.** Such a window that meets the rule in a new place now asks, as if in time.
+
+**Test.** `TestASecondBoilAsksOnceHoweverLateItsReadingsAre`.

@@ -34,3 +34,15 @@ Asks with such a peak hold up to 256 marks of about 6 bytes. An alarm that an ea
 **Not chosen.** The lowest reading of each place is out of reach of high claims, but not where no honest sensor is, and it is below the limit at every boil's edge. A fixed ladder of sizes can be used up in advance.
 
 **Tests.** `TestNoNumberOfSensorsPutsAFloodsGrowthOutOfReach`, `TestSensorsThatPassThroughABoilAskTwiceAnHourAtMost`.
+
+## Growth in a backlog, under a rule that stands unmet
+
+**How it showed.** One sensor read 300 kPa under such a rule while the control processes were down. The alarm stayed acknowledged, with a peak of 110. A model tester of the core promises found it, on real processes.
+
+**Cause.** A backlog was searched for growth only where it met the rule.
+
+**Fix.** While a rule stands, all of a backlog's readings since its alarm opened are held against its asks.
+
+**Cost.** One more pass over those readings. Until the next renewal, the alarm's words are of that past moment.
+
+**Test.** `TestADangerThatStandsUnmetAsksOnceWhenABacklogShowsGrowth`.

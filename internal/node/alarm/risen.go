@@ -67,9 +67,12 @@ func (calls Calls) Overlook(reading Leader, taken roster.Time, limit int) bool {
 	own := func(mark Leader) bool {
 		return mark.Sensor == reading.Sensor && !MarkedlyHigher(reading.Size, mark.Size)
 	}
-	covers := func(ev *Event) bool { return near(ev.Size) || slices.ContainsFunc(ev.Measure.Marks, own) }
+	// A late ask can tell of a time that began before the last.
+	covers := func(ev *Event) bool {
+		return (ev == calls[last] || ev.During.To >= taken) && (near(ev.Size) || slices.ContainsFunc(ev.Measure.Marks, own))
+	}
 	rests := func(ev *Event) bool {
 		return ev.Measure.Risen > 0 && near(ev.Measure.Risen) && ev.During.widen(risenRest).overlaps(Span{taken, taken})
 	}
-	return MarkedlyHigher(calls[last].Size, reading.Size) && !slices.ContainsFunc(calls[last:], covers) && !slices.ContainsFunc(calls, rests)
+	return MarkedlyHigher(calls[last].Size, reading.Size) && !slices.ContainsFunc(calls, covers) && !slices.ContainsFunc(calls, rests)
 }

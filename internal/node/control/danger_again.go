@@ -174,17 +174,28 @@ func (o *dangerMonitor) followsCalm(s int, e *edition, r *danger.Rule, spell *da
 // tellSpread records each part of a backlog's spell in which the rule was met away from the places that were being shown.
 func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) {
 	s, log := l.subregion, o.logOf(l.subregion)
-	if o.judgedAsItCame(l, spell) {
-		return
-	}
 	shown, _ := log.PlacesTold(levelOf(r), likeOf(r), alarm.Span{From: spell.First, To: spell.Last})
 	for _, other := range o.spellsAway(s, r, spell, shown) {
+		if o.judgedAsItCame(l, spell) {
+			o.raiseSpread(l, e, r, other.Last)
+			continue
+		}
 		during, places := alarm.Span{From: other.First, To: other.Last}, o.places(s, r, other.Worst)
 		km := hull(places)
 		_, round := log.PlacesTold(levelOf(r), likeOf(r), during)
 		m := o.measureOf(s, e, r, &other)
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Places: several(places), Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, other.Worst) + newAt(km), KM: km, Extent: alarm.DangerExtent(r.Level, m.Peak)}})
+	}
+}
+
+// raiseSpread judges a recent window as if in time. Its readings may have been too late for a look at the present, which goes back only as far as the rule.
+func (o *dangerMonitor) raiseSpread(l evaluation, e *edition, r *danger.Rule, end roster.Time) {
+	if open := o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil && e == o.rules.current() {
+		l.present = end
+		if _, spread := o.newsOf(l, r, open); spread != (api.KMRange{}) {
+			o.raise(l, r)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/levee/api"
@@ -65,7 +64,7 @@ func (h heights) all() []danger.Reading {
 	for _, b := range h.beyond {
 		all = append(all, b.readings...)
 	}
-	slices.SortStableFunc(all, func(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) })
+	slices.SortStableFunc(all, byTaken)
 	return all
 }
 

@@ -1,12 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/proto/roster"
 )
 
 // growth is a rank among the highest sensors that has grown markedly since operators were asked, or a sensor far below those that has.
@@ -78,19 +80,51 @@ func (o *dangerMonitor) growthIn(l evaluation, e *edition, r *danger.Rule, spell
 	if o.judgedAsItCame(l, spell) {
 		return nil
 	}
+	g, _ := o.growthAmong(told, r, o.heightsIn(l.subregion, e, r, spell).all())
+	return g
+}
+
+// growthAmong takes readings in order of time, and also returns that of the last which shows the growth.
+func (o *dangerMonitor) growthAmong(told alarm.Incident, r *danger.Rule, readings []danger.Reading) (*growth, roster.Time) {
 	asked, calls := told.LeadersAsked(likeOf(r)), told.Calls(likeOf(r))
-	for rest := o.heightsIn(l.subregion, e, r, spell).all(); len(rest) > 0; {
+	for rest := readings; len(rest) > 0; {
 		n := slices.IndexFunc(rest, func(h danger.Reading) bool { return h.Taken.Sub(rest[0].Taken) >= recentFor(r) })
 		if n < 0 {
 			n = len(rest)
 		}
 		if g := o.growthOver(asked, calls, r, rest[:n]); g != nil {
-			return g
+			return g, rest[n-1].Taken
 		}
 		rest = rest[n:]
 	}
-	return nil
+	return nil, 0
 }
+
+// tellUnmetGrowth looks at a backlog's readings for a rule that has stood since before them. It makes no spell while it is not met.
+func (o *dangerMonitor) tellUnmetGrowth(l evaluation, r *danger.Rule, readings []danger.Reading) {
+	log := o.logOf(l.subregion)
+	open := log.Standing(api.Danger, r.Name)
+	if open == nil || open.LastRaise(r.Name).Level != levelOf(r) {
+		return
+	}
+	last, began := open.LastRaise(r.Name), open.Events[0].Judged()
+	readings = slices.DeleteFunc(slices.Clone(readings), func(h danger.Reading) bool { return h.Taken <= began })
+	slices.SortStableFunc(readings, byTaken)
+	told := slices.DeleteFunc(slices.Clone(log.Episodes()), func(e alarm.Episode) bool { return e.Kind != alarm.LateDanger || e.Lasted().To < began })
+	g, shown := o.growthAmong(append(told, *open), r, readings)
+	if g == nil {
+		return
+	}
+	l.present = shown
+	f, _ := o.finding(l, r)
+	f.KM = last.KM
+	ev := o.raising(l, r, f, last.Measure.Hold)
+	ev.Measure.Unmet, ev.Places = true, last.Places
+	g.ask(ev, r, open)
+	o.recordRaise(l, r, ev)
+}
+
+func byTaken(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) }
 
 // ask has a Raise call for attention to the growth.
 func (g *growth) ask(ev *alarm.Event, r *danger.Rule, open *alarm.Episode) {

@@ -332,3 +332,50 @@ func TestALateBoilBetweenTwoThatWereAskedAboutAsks(t *testing.T) {
 		}
 	}
 }
+
+func TestADangerThatStandsUnmetAsksOnceWhenABacklogShowsGrowth(t *testing.T) {
+	many := floodRule("many", api.LevelWarning)
+	many.Count = 7
+	for level, asks := range map[float64]int{140: 0, 300: 1} {
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
+		r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
+		r.flows(20, kPa{21: 100, 23: 100})
+		before, backlog := r.dangerAsks(), r.nextReports(kPa{21: level, 23: 100})
+		for _, rep := range backlog { // each has that time judged again
+			r.flows(15, kPa{21: 100, 23: 100})
+			r.log(rep)
+		}
+		r.flows(15, kPa{21: 100, 23: 100})
+		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != before+asks || asks > 0 && peak.Value != level {
+			t.Errorf("at %v kPa it asks %d times, with the peak %v", level, r.dangerAsks()-before, peak)
+		}
+	}
+}
+
+// A boil lies at one end of subregion 2. Another comes and goes in the middle, within one period.
+func TestASecondBoilAsksOnceHoweverLateItsReadingsAre(t *testing.T) {
+	for late := range 12 {
+		c := newCrowd(t, nil)
+		var middle []*report.Report
+		for period := range 50 {
+			var prompt []*report.Report
+			for i, rep := range c.next(0, 83) {
+				to := &prompt
+				if rep.X = uint8(i * 255 / len(c.sensors)); rep.X < 16 {
+					rep.Value = roster.ValueOf(100)
+				} else if rep.X/16 == 8 && period == 20 {
+					rep.Value, to = roster.ValueOf(100), &middle
+				}
+				*to = append(*to, rep)
+			}
+			if period == 20+late {
+				prompt = append(prompt, middle...)
+			}
+			c.log(prompt...)
+			c.watcher.watchDanger(c.sub, 0)
+		}
+		if asks := c.dangerAsks(); asks != 2 {
+			t.Errorf("%d periods late, it has asked %d times", late, asks)
+		}
+	}
+}

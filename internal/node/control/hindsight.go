@@ -154,7 +154,8 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time,
 		return false
 	}
 	from, atLeast := ends.From, 0
-	if l.present.Sub(ends.From) > o.lateAfter()+o.plan.Period {
+	old := l.present.Sub(ends.From) > o.lateAfter()+o.plan.Period
+	if old {
 		from = max(from.Add(-reviewAtOnce), began)
 		if patient {
 			atLeast = int(mostlyHeard * danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))
@@ -168,6 +169,9 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time,
 			unsure = o.tell(l, e, r, &spells[i]) && atLeast > 0 || unsure
 			o.tellSpread(l, e, r, &spells[i])
 		}
+	}
+	if old && e == o.rules.current() {
+		o.tellUnmetGrowth(l, r, o.reviewed)
 	}
 	return unsure
 }

@@ -262,7 +262,7 @@ func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, fr
 	return all
 }
 
-// shareInService returns the share of a subregion's own sensors of a kind that are not retired in a period, or have a spare in their place.
+// shareInService returns how many sensors of a kind a subregion has in service in a period, spares too, as a share of its own.
 func (l *Ledger) shareInService(s int, kind roster.Kind, p roster.Period) float64 {
 	retired := 0
 	for id := range l.subregion(s).orders {
@@ -274,7 +274,7 @@ func (l *Ledger) shareInService(s int, kind roster.Kind, p roster.Period) float6
 			retired--
 		}
 	}
-	return 1 - float64(max(0, retired))/float64(max(1, l.plan.SensorsOf(s, kind)))
+	return 1 - float64(retired)/float64(max(1, l.plan.SensorsOf(s, kind)))
 }
 
 // LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.

@@ -156,4 +156,7 @@ func TestASpareTakesARetiredSensorsPlaceAmongTheUnheard(t *testing.T) {
 	if all, fewer, replaced := among(0, 0), among(1, 0), among(1, 1); fewer >= all || replaced != all {
 		t.Errorf("they are among %d others, %d with one retired, and %d with that replaced", all, fewer, replaced)
 	}
+	if all, more := among(0, 0), among(0, 1); more <= all {
+		t.Errorf("they are among %d others, and %d with a spare added", all, more)
+	}
 }
