@@ -26,6 +26,8 @@ The relay test's gauge there starts at 70%, and falls as ordinary readings come,
 | With both | 0 | 0 |
 
 **Cost.** Attacks in a boil take longer to find: the median drop went from 11 to 14 with 3 relays, from 19 to 24 with 12, and from 22 to 35 with 40. All 24 were still found (`levee study masking --only '; boil;' --seeds 8 --days 0`).
+At a flood's front, 20 of 24 alarmed by drop 25 where all had. In an even flood, 48 attacks came out exactly as before.
+The study of floods, with the same seeds, now gives 1 false alarm in 490 hours. That is seed 670187, an outage, which gives the same alarm without this fix and was not traced.
 The detector keeps 48 KiB more for each subregion.
 
 **Tests.** `TestWaterThatSwallowsReportsAtAGatewayAccusesNobody`, `TestAPrimaryThatDropsUnderSuchWaterIsStillNamed`.

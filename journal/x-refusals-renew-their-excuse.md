@@ -9,7 +9,7 @@
 **Fix.** A link that is behind leaves out only what the primary's radio has lost, which is less than it hears. So the detector counts up for each alarming reading that a neighbour logs first, and down for each that the primary logs.
 From eight on, alarming readings renew nothing. A flood still puts the link in doubt for as long as it lasts, and five minutes more.
 
-**Cost.** An honest primary could be accused if most alarming readings miss its radio and no ordinary one does, while its link stays behind for longer than it was excused.
+**Cost.** An honest primary could be accused if most alarming readings miss its radio and no ordinary one does, while its link stays behind for longer than it was excused. None was in 490 flooded hours of `levee study floods --seed 670000 --seeds 36`, 63 of them with an outage, nor in 300 campaign seeds.
 The count is in memory, so a control restart gives a cheat five minutes more.
 
 **What no rule can tell apart.** A cheat that also leaves an ordinary reading behind now and then, or logs most alarming ones, writes the log of an honest node behind a slow link. It is named by two sensors' notes, or by the other tests.
