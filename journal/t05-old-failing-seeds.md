@@ -4,7 +4,7 @@
 
 | Seeds | Cause | What was done |
 |---|---|---|
-| 1900079, 1900176, and 1900170, 2000485, 2000495 | Sensors that do not roam leave a thin place where it is, and the few there run out of transmit budget | Open: see below. The last three pass or fail by chance |
+| 1900079, 1900176, and 1900170, 2000485, 2000495 | Sensors that do not roam leave a thin place where it is, and the few there run out of transmit budget | Open for 1900176: see below. The others pass since [less is spent on stale courses](x-budgets-spent-on-stale-courses.md), though 1900170 and 2000485 still fall behind in longer runs |
 | 1900593, 2003006, 2003936, 8100757 | In a sparse subregion the way to storage breaks for moments, and a few readings come late | Readings whose way was broken get a second look a minute later. It delays no other check |
 | 1802737 | 5.9 MB cannot cross the link in four minutes | The next disk waits up to two minutes more, but only while a holder's link is full |
 | 2001392 | An action was on two control disks, with all its storage out, and both were wiped at once | Excused only if no replica had 15 s to copy it from another |
@@ -12,9 +12,9 @@
 | 2002371 | A true second alarm came with a backlog, after the first was cleared | The operator clears once more, as for a first alarm that comes late |
 
 **Open.** Where sensors stay within about 60 m of home, a thin place's backlog may never drain, even with 140 in 500 m. Its slots are gaps, and after about four hours sensors discard their oldest readings, which had no receipt.
-Every path from behind it crosses those few sensors, and their transmit budget is what the batteries' life rests on. So only the plan can mend it, and `docs/planning.md` says how.
+Every path from behind it crosses those few sensors, and their transmit budget is what the batteries' life rests on. `docs/planning.md` says how to plan round it.
 
-**Capacity, or a fault?** A later trace counted the airtime by kind of frame. In seed 1900176 four relays carry 67 sensors. They spend 70 to 80% of their budget, on links that take about 200 B for a report and 130 B for its receipt and detours. The backlog gets under 1% of that.
+**Capacity, or a fault?** [The latest count](x-budgets-spent-on-stale-courses.md) finds room that this protocol does not use. An earlier trace counted the airtime by kind of frame. In seed 1900176 four relays carry 67 sensors. They spend 70 to 80% of their budget, on links that take about 200 B for a report and 130 B for its receipt and detours. The backlog gets under 1% of that.
 Seed 2000485 has such a place too, and seed 9940047 passes with five times the budget or with `roam` at 500 m in place of 45 m. Seeds 1900079 and 9301875 have none: with `tree` routing or a fringe of 0.44, and `plain` records, nearly every stretch has a relay at 70% with no fault at all.
 
 These changes were tried. The figures are the readings that no node has after 40 minutes, of 44,800, with the test's settings.

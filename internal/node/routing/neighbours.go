@@ -27,6 +27,8 @@ type neighbour struct {
 	y, vx, vy float32
 	load      uint8
 	pressure  Pressure
+	// astray says that it has since failed to answer where that places it.
+	astray bool
 }
 
 func neighbourAt(now roster.Time, b *Beacon) neighbour {

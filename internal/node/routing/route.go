@@ -82,7 +82,7 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 		n := &r.neighbours.last[i]
 		p := n.at(now)
 		if left2, away2 := p.distance2(goal), p.distance2(here); left2 < within*within && away2 < r.plan.Range*r.plan.Range {
-			candidates = append(candidates, candidate{i, math.Sqrt(left2) / reach, math.Sqrt(away2) / reach})
+			candidates = append(candidates, candidate{i, math.Sqrt(left2) / reach, r.longest(now, n, math.Sqrt(away2)) / reach})
 			loads += int(n.load)
 		}
 	}
@@ -163,7 +163,7 @@ func (r *Router) price(now roster.Time, j *job, c candidate, usualLoad float64) 
 		price += lastResortPrice
 	}
 	doubt := newDoubt + periodDoubt*float64(now-n.heard)/float64(r.plan.Period)
-	return price + edgePrice*max(0, c.away-(1-doubt))/doubt
+	return price + r.coursePrice(now, n) + edgePrice*max(0, c.away-(1-doubt))/doubt
 }
 
 // historyPrice is the part of a relay's price that comes from how it has served this sensor

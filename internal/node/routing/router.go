@@ -177,6 +177,7 @@ func (r *Router) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 		r.urgentMeter.charge(now, int(f.Airtime/transceiver.ByteTime))
 	}
 	r.calls.note(now, f.To, acknowledged)
+	r.noteCall(now, f, acknowledged)
 	r.jam.note(now, !acknowledged && f.Airtime == 0)
 	if KindOf(f.Payload) == KindReport {
 		r.sentReport(now, f, acknowledged)
