@@ -87,6 +87,8 @@ type pendingRecord struct {
 	// enrols is set if the record is an enrolment, and retires if it is a retirement.
 	enrols, retires bool
 	confirmed       func()
+	// order is the record's, if it has one.
+	order *ledger.Order
 }
 
 // abandonAfter ends the wait for a confirmation. The record stays in the log,
@@ -138,7 +140,7 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 		o.afterSync(func() { o.read(sub, b) })
 	}
 	if confirmed != nil {
-		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed,
+		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed, order: r.Order,
 			retires: r.Order != nil && r.Order.Verb == ledger.Retire, replicas: o.peers.answeringFor(sub), starts: map[*storageNode]signedlog.Incarnation{}})
 	}
 	if enrols {

@@ -33,6 +33,13 @@ var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll
 // process's time may then be late, and an order dated by it would change the past.
 var ErrNoTime = errors.New("this control process cannot tell the time, so it takes no order: ask again, or ask another")
 
+// ErrOrderWaits refuses the repeat of an order that is one of many still on their way to storage. Each repeat is
+// filed again, so on a narrow link they would queue behind each other until none was confirmed in time.
+var ErrOrderWaits = errors.New("the same order is filed already, and waits among many to be confirmed: ask again")
+
+// manyWaiting is more unconfirmed records than an operator causes who gives one order at a time.
+const manyWaiting = 64
+
 // ReadOrders calls done, under the lock, once the holders of a sensor's home have been read afresh, as far as they answer. An order
 // follows those that are known, so it must come after that: another replica may just have confirmed one, by a clock that is a little ahead.
 func (n *Node) ReadOrders(now roster.Time, home int, done func()) {
@@ -80,6 +87,9 @@ func (n *Node) ActOnSensorInTurn(now roster.Time, id roster.SensorID, a *api.Act
 	} else if *a, order = first, ordered; verb == ledger.Retire && !n.ledger.Excuses(order) {
 		return fmt.Errorf("this request_id has been carried out, and that retirement of sensor %d no longer stands: give a new one to retire it again", id)
 	}
+	if n.office.waitsAmongMany(order) {
+		return ErrOrderWaits
+	}
 	r := record{Action: new(*a), Order: &order}
 	if verb == ledger.Retire {
 		r.Asker = n.withdrawer.asker(by)
@@ -116,6 +126,13 @@ func dateInTurn(a api.Action, log []api.Action) api.Time {
 		}
 	}
 	return at
+}
+
+// waitsAmongMany reports whether many records are unconfirmed, and one of them orders the same and has not been countermanded.
+func (o *office) waitsAmongMany(order ledger.Order) bool {
+	return len(o.unconfirmed) >= manyWaiting && slices.ContainsFunc(o.unconfirmed, func(f *pendingRecord) bool {
+		return f.order != nil && f.order.Sensor == order.Sensor && f.order.Verb == order.Verb && !o.ledger.Overtaken(*f.order)
+	})
 }
 
 // recordOrder files an order at its sensor's home. A query waits only for its own subregion's

@@ -145,7 +145,7 @@ func unconfirmed(what string) error {
 // record starts an action and waits until it is confirmed.
 func (s *Server) record(c *call, what string, act func(now roster.Time, confirmed func()) error) (struct{}, error) {
 	done := make(chan struct{})
-	if err := act(s.Now(), func() { close(done) }); errors.Is(err, control.ErrNoTime) {
+	if err := act(s.Now(), func() { close(done) }); errors.Is(err, control.ErrNoTime) || errors.Is(err, control.ErrOrderWaits) {
 		return struct{}{}, problem(http.StatusServiceUnavailable, "%v", err)
 	} else if err != nil {
 		return struct{}{}, problem(http.StatusConflict, "%v", err)

@@ -168,7 +168,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 			})
 			if err == nil {
 				s.checker.Taken(given)
-			} else if !errors.Is(err, control.ErrNoTime) {
+			} else if !errors.Is(err, control.ErrNoTime) && !errors.Is(err, control.ErrOrderWaits) {
 				settled = true
 			}
 		})
