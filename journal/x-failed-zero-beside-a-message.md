@@ -4,8 +4,10 @@
 
 **Cause.** The fix for [another instrument's failure](x-logger-file-changes-below-its-first-rows.md) let any column of status silence all others. A word also did not end at an underscore.
 
-**Fix.** A failure counts in any column but another instrument's. That is one named as another's status, or one that has more numbers than words. Each failure is held against the measurements by itself, and a code that stands in every row is a name.
+**A failed try.** A column with more numbers than words was taken for another instrument's. The next model tester had `ERR` stand among numeric codes, and the 0 was read again. It also made a failure of `NO_ERROR`.
 
-**Cost.** A true 0 becomes a gap beside a word like a failure that no other measurement has, such as a wind's only `E`.
+**Fix.** A failure counts in any column that is not named as another instrument's status, unless the row's own status says that all is well. Each failure is held against the measurements by itself, and a code that stands in every row is a name.
+
+**Cost.** In a file with no status of its own, a true 0 becomes a gap beside another column's failure. That is the safe side.
 
 **Test.** `TestOneOddRowHidesNoMisreading`.

@@ -14,6 +14,7 @@ var (
 	// failureCode says as much as a failureWord in a column of status. Elsewhere it may be a name or a direction.
 	failureCode = regexp.MustCompile(`(?i)^e\d*$`)
 	failureWord = regexp.MustCompile(failureCode.String() + `|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
+	wellWord    = regexp.MustCompile(`(?i)^(ok(ay)?|good|valid|normal|no[ _-]?(err(or)?s?|faults?|failures?))$`)
 )
 
 // status is what a row says of how this instrument fared.
@@ -23,6 +24,7 @@ type status struct {
 	// failed is set if one of its own does.
 	failed bool
 	// failures has the cells that tell of one, whatever the row measured, but for other instruments' statuses.
+	// Where its own says that all is well, no other column counts.
 	failures []complaint
 	// numbers has the other columns that hold a number, apart from the time, as in a row's filled.
 	numbers uint64
@@ -37,7 +39,7 @@ type complaint struct {
 }
 
 func tellsOfFailure(cell string) bool {
-	return failureWord.MatchString(strings.ReplaceAll(cell, "_", " "))
+	return !wellWord.MatchString(cell) && failureWord.MatchString(strings.ReplaceAll(cell, "_", " "))
 }
 
 // statusColumns finds those that are named as a status, and after no other instrument: "status" or "level_flag", but not "rain_flag".
@@ -59,19 +61,24 @@ func statusColumns(names []string, value int) (columns uint64) {
 func (h *header) statusOf(cells []string) (s status) {
 	empty := h.at[valueCell] >= len(cells) || cells[h.at[valueCell]] == ""
 	var said []string
+	well := false
 	for i, cell := range cells {
 		if own := h.statusAt&(1<<(i%64)) != 0; (own || !startsNumber(cell) && !h.isOthersStatus(i)) && tellsOfFailure(cell) {
-			s.failures = append(s.failures, complaint{i % 64, cell, own})
+			s.failures = append(s.failures, complaint{i, cell, own})
 		}
 		switch bit := uint64(1) << (i % 64); {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
 		case h.statusAt&bit != 0:
 			said, s.failed = append(said, cell), s.failed || empty && tellsOfFailure(cell)
+			well = well || wellWord.MatchString(cell)
 		case startsNumber(cell):
 			s.numbers |= bit
 		case empty && tellsOfFailure(cell):
 			said = append(said, cell)
 		}
+	}
+	if well {
+		s.failures = slices.DeleteFunc(s.failures, func(c complaint) bool { return !c.own })
 	}
 	s.text = strings.Join(said, "\n")
 	return s
@@ -85,27 +92,20 @@ func (h *header) isOthersStatus(i int) bool {
 // It may as well write a code or repeat its last value, so neither is such a measurement.
 func voidFailedZeros(rows []row, spec *Spec) {
 	zero := func(cell string) bool { return startsNumber(cell) && strings.Trim(cell, "0.,+-") == "" }
-	var numbers, words [64]int // failures are neither
 	usual, count, last := map[complaint]bool{}, map[complaint]int{}, ""
 	for i := range rows {
-		r := &rows[i]
-		for column := range numbers {
-			numbers[column] += int(r.status.numbers >> column & 1)
-			words[column] += int((r.filled &^ r.status.numbers) >> column & 1)
-		}
-		cell := r.cells[valueCell]
+		cell := rows[i].cells[valueCell]
 		measured := startsNumber(cell) && !zero(cell) && !mayBeCode(cell, spec) && cell != last
 		if measured {
 			last = cell
 		}
-		for _, c := range r.status.failures {
+		for _, c := range rows[i].status.failures {
 			usual[c], count[c] = usual[c] || measured, count[c]+1
-			words[c.column]--
 		}
 	}
-	// A column that has more numbers than words is another instrument's, and a code in every row is a name.
+	// A code that stands in every row is a name.
 	voids := func(c complaint) bool {
-		return !usual[c] && (c.own || numbers[c.column] <= words[c.column] && (count[c] < len(rows) || !failureCode.MatchString(c.text)))
+		return !usual[c] && (c.own || count[c] < len(rows) || !failureCode.MatchString(c.text))
 	}
 	for i := range rows {
 		if r := &rows[i]; zero(r.cells[valueCell]) && slices.ContainsFunc(r.status.failures, voids) {
