@@ -14,3 +14,4 @@ They now count alone only while they have four readings beyond the limit for eac
 **Tests.** `TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet`, `TestCarriedReadingsBringNoRetiredSensorsWithThem`, `TestASpareTakesARetiredSensorsPlaceAmongTheUnheard`.
 
 **Spares that replace nobody** were left out of the share, so 40 of them beside 60 sensors made 30% look like half, and raised a false alarm in an outage. A model tester of the core promises found it, on real processes. They now count: `TestASpareTakesARetiredSensorsPlaceAmongTheUnheard`.
+Revoked sensors still counted as in service, as the same tester found by reading, and so thinned it. They no longer do.

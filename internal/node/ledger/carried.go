@@ -268,7 +268,7 @@ func (l *Ledger) shareInService(s int, kind roster.Kind, p roster.Period) float6
 	for id := range l.subregion(s).orders {
 		switch slot := (roster.Slot{Sensor: id, Period: p}); {
 		case l.plan.Kind(id) != kind:
-		case !l.plan.Spare(id) && l.Retired(slot):
+		case !l.plan.Spare(id) && (l.Retired(slot) || l.lockedOut(slot)):
 			retired++
 		case l.plan.Spare(id) && l.Owes(slot):
 			retired--

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -114,21 +115,26 @@ func TestCarriedReadingsBringTheUnheardWithThem(t *testing.T) {
 }
 
 func TestCarriedReadingsBringNoRetiredSensorsWithThem(t *testing.T) {
-	a := newAccount(t)
-	for i := range roster.SensorID(25) {
-		if id := a.id + 1 + 2*i; i < 5 {
-			a.carry(reading(id, 5, 2, 900))
-			a.carry(reading(id, 6, 2, 900))
-		} else {
-			a.Obey(ledger.Order{Sensor: id, Verb: ledger.Retire, First: 2})
+	for _, revoked := range []bool{false, true} {
+		a := newAccount(t)
+		for i := range roster.SensorID(25) {
+			switch id := a.id + 1 + 2*i; {
+			case i < 5:
+				a.carry(reading(id, 5, 2, 900))
+				a.carry(reading(id, 6, 2, 900))
+			case revoked:
+				a.Revoke(revision.Revocation{Sensor: id, First: 2})
+			default:
+				a.Obey(ledger.Order{Sensor: id, Verb: ledger.Retire, First: 2})
+			}
 		}
-	}
-	among := 0
-	for _, r := range a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1) {
-		among += int(r.Among)
-	}
-	if among != 0 {
-		t.Errorf("every sensor in service is heard, and they are among %d others", among)
+		among := 0
+		for _, r := range a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1) {
+			among += int(r.Among)
+		}
+		if among != 0 {
+			t.Errorf("revoked %v: every sensor in service is heard, and they are among %d others", revoked, among)
+		}
 	}
 }
 
