@@ -9,3 +9,5 @@
 **Cost.** After an outage, such a crowd of orders is confirmed up to 30 s later. A program that keeps giving new orders faster than the link carries them is not held back. The repeats that are let through still grow with the number of orders, and more than 160 at once was not tried.
 
 **Tests.** `TestRepeatsOfManyOrdersDoNotKeepANarrowLinkFull`, `TestOnlyTheRepeatOfAnOrderThatWaitsAmongManyIsRefused`.
+
+**On real processes.** With two of three nodes paused, 40 enrolments at once were not confirmed, and their repeats were refused. Given again 32 s after the repair, all 40 succeeded.

@@ -1,0 +1,9 @@
+# An action was listed before it was confirmed, and went with its only disk
+
+**How it showed.** In campaign seed 10104220 the only control process listed an acknowledgement 4 ms after it was given, and lost its disk in that instant. The acknowledgement never came back. The campaign found it.
+
+**Cause.** A process shows an action once that is on its own disk. A trace shows that the record was handed to three narrow links, and reached no holder. The operator had no confirmation, and the repeat was confirmed and kept. So nothing that was confirmed is lost, but someone else may have seen the action in a list.
+
+**Open.** No fix was built. Hiding the action from the log alone would leave it in the alarm. Holding back its whole effect until a second disk has it would change how repeats, clears and orders in turn are judged, and a lone replica could show no acknowledgement while storage is out. The checker's rule is unchanged, so that seed fails.
+
+**Test.** `TestKnownIssueAnActionThatWasListedButNotConfirmedGoesWithItsOnlyDisk`.
