@@ -9,6 +9,8 @@
 **What failed.** At first the logged readings always counted by themselves. But alarming ones go first in an outage, and the next tester had a steady 12% seepage raised to `action`: in 2 of 6 simulated outages under a rule of 25%.
 They now count alone only while they have four readings beyond the limit for each that was carried, and none of the six alarms. `TestWhatIsLoggedOfAnOutageMeetsNoShareByItself`.
 
+That left a miss, which the next tester found by reading: where few sensors live, two or three carried readings undid the rule again, with no outage at all. They now count against the logged ones only if the subregion's node is not well, or its last outage may still be draining. `TestCarriedReadingsUndoNoShareWhileTheNodeWorks`.
+
 **Cost.** A window with a carried reading may be judged twice. Inside an outage, dead sensors that are not retired still count as calm, as every unheard one does.
 
 **Tests.** `TestACarriedReadingNeverUndoesWhatTheLoggedOnesMeet`, `TestCarriedReadingsBringNoRetiredSensorsWithThem`, `TestASpareTakesARetiredSensorsPlaceAmongTheUnheard`.

@@ -65,7 +65,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{}, lapsing: map[standingRule]calm{},
 		quiet: map[standingRule]alarm.Span{}, awake: map[int]bool{}, seenTo: map[standingRule]roster.Time{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
 		rules:    rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}},
-		readFrom: n.history.readFrom,
+		readFrom: n.history.readFrom, undisturbed: n.watcher.undisturbed,
 		restored: n.restoration.before,
 		logOf:    func(s int) *alarm.Log { return n.layout.subregion(s).alarms },
 		record:   func(s int, e *alarm.Event) { n.office.record(n.layout.subregion(s), record{Event: e}, nil) }}

@@ -38,6 +38,8 @@ type dangerMonitor struct {
 	record func(s int, e *alarm.Event)
 	// readFrom is history.readFrom.
 	readFrom func(s int) roster.Period
+	// undisturbed is watcher.undisturbed.
+	undisturbed func(s int, since roster.Time) bool
 	// restored is restoration.before.
 	restored func(roster.Time) roster.Time
 
@@ -180,8 +182,18 @@ func (o *dangerMonitor) met(s int, r *danger.Rule, heard []danger.Reading, end r
 
 // read returns a subregion's readings in a window that ends at a given time.
 func (o *dangerMonitor) read(s int, r *danger.Rule, window time.Duration, end roster.Time) []danger.Reading {
-	o.heard = o.ledger.AppendHeard(o.heard[:0], s, r.Measures, end.Add(-window), end)
+	o.heard = o.appendWindow(o.heard[:0], s, r.Measures, end.Add(-window), end)
 	return o.heard
+}
+
+// appendWindow is the ledger's AppendHeard, with the strays marked.
+func (o *dangerMonitor) appendWindow(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
+	if all = o.ledger.AppendHeard(all, s, kind, from, to); slices.ContainsFunc(all, isCarried) && o.undisturbed(s, from) {
+		for i := range all {
+			all[i].Stray = all[i].Carried
+		}
+	}
+	return all
 }
 
 // neighbour reads the window that ends at a given time in the subregions beside s.
@@ -190,7 +202,7 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 		if !o.ledger.Covers(s + side) {
 			return nil
 		}
-		return o.ledger.AppendHeard(nil, s+side, r.Measures, end.Add(-r.Window()), end)
+		return o.appendWindow(nil, s+side, r.Measures, end.Add(-r.Window()), end)
 	}
 }
 

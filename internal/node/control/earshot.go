@@ -116,14 +116,25 @@ func (w *watcher) watchEarshot(sub *subregion) {
 
 // strained reports whether a followed subregion's sensors may be resending what an outage held
 // up. Their backlog takes about as long to drain as it took to fill, or three times that after an overloaded detour.
-func (w *watcher) strained(sub *subregion) bool {
+func (w *watcher) strained(sub *subregion) bool { return w.strainedSince(sub, w.clock.Date()) }
+
+func (w *watcher) strainedSince(sub *subregion, since roster.Time) bool {
 	times := time.Duration(1)
 	if detourLoad(w.plan, sub.index) > promptLoad {
 		times = 3
 	}
 	return sub.health.outFor(w.clock.Now(), downAfter) || slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.NodeDown && (e.Open() || w.clock.Date().Sub(e.Closed) < times*min(e.Closed.Sub(e.Opened), longestBacklog))
+		return e.Kind == api.NodeDown && (e.Open() || since.Sub(e.Closed) < times*min(e.Closed.Sub(e.Opened), longestBacklog))
 	})
+}
+
+// undisturbed reports whether a subregion's node is well, and no outage of it can have held up readings that were taken since a time.
+func (w *watcher) undisturbed(s int, since roster.Time) bool {
+	if !w.layout.followed.Contains(s) {
+		return false
+	}
+	sub := w.layout.subregion(s)
+	return w.startup.sees(sub) && w.assessor.sampled(sub) == availability.Available && !w.strainedSince(sub, since)
 }
 
 // certainty is how much a sensor's silence says.

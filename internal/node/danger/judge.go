@@ -24,6 +24,8 @@ type Reading struct {
 	// alone would meet any share, so it brings with it the Among others that nobody has heard.
 	Carried bool
 	Among   int32
+	// Stray is set for a carried one whose storage node has been working, so that what it logged is a fair sample.
+	Stray bool
 }
 
 // tally counts readings: all, those that are beyond a limit, those that may be, and those that carried ones are among.
@@ -121,7 +123,7 @@ func (r *Rule) shown(readings []Reading) bool {
 	return r.shownAmongAll(readings) || r.fewCarried(readings) && r.shownAmongAll(logged(readings))
 }
 
-// fewCarried reports whether there are carried readings, but few beside the logged ones that are beyond the limit.
+// fewCarried reports whether there are carried readings, but only strays, or few beside the logged ones that are beyond the limit.
 // More mean an outage, and what is logged of one is no fair sample, since alarming readings go first.
 func (r *Rule) fewCarried(sides ...[]Reading) bool {
 	const loggedForEach = 4
@@ -130,8 +132,13 @@ func (r *Rule) fewCarried(sides ...[]Reading) bool {
 	}
 	var carried, beyond int32
 	for _, readings := range sides {
-		rest := logged(readings)
-		carried, beyond = carried+int32(len(readings)-len(rest)), beyond+r.tally(rest).beyond
+		for i := range readings {
+			if reading := &readings[i]; !reading.Carried {
+				beyond += r.tallyOf(reading).beyond
+			} else if !reading.Stray {
+				carried++
+			}
+		}
 	}
 	return loggedForEach*carried <= beyond
 }
