@@ -92,8 +92,22 @@ func TestParsingAtItsEdges(t *testing.T) {
 	if _, err := api.ParseDuration("1.2.3d"); err == nil {
 		t.Error("1.2.3 is a number of days")
 	}
-	if v := (api.Query{RequireComplete: true, Last: time.Minute, To: 1}).Values(); v.Get("require") != "complete" || v.Has("to") {
+	if v := (api.Query{RequireComplete: true, Last: time.Minute}).Values(); v.Get("require") != "complete" || v.Has("from") || v.Has("to") {
 		t.Errorf("the parameters are %v", v)
+	}
+}
+
+func TestAQueryWithTwoWindowsReachesTheServerWithBothAndIsRefused(t *testing.T) {
+	for _, q := range []api.Query{{From: 1}, {To: 2}, {From: 1, To: 2}} {
+		q.Kind, q.Last = "pressure", time.Minute
+		_, plain := api.ParseQuery(q.Values())
+		_, stream := api.ParseStreamQuery(api.StreamQuery{Query: q}.Values())
+		_, series := api.ParseSeriesQuery(api.SeriesQuery{Query: q}.Values())
+		for _, err := range []error{plain, stream, series} {
+			if err == nil || !strings.Contains(err.Error(), "but not both") {
+				t.Errorf("%+v: got %v", q, err)
+			}
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ type Query struct {
 	Sensors SensorSet
 	KM      *KMRange
 	// The window is the Last stretch of the server's clock, or if that is
-	// zero, From < time <= To. A To of zero means until now.
+	// zero, From < time <= To. A To of zero means until now. Last together with From or To is refused.
 	Last     time.Duration
 	From, To Time
 	// AllGaps also lists missing readings whose band proves them out of range.
@@ -69,10 +69,11 @@ func (q Query) Values() url.Values {
 	}
 	if q.Last != 0 {
 		v.Set("last", q.Last.String())
-	} else {
+	}
+	if q.Last == 0 || q.From != 0 {
 		v.Set("from", q.From.String())
 	}
-	if q.Last == 0 && q.To != 0 {
+	if q.To != 0 {
 		v.Set("to", q.To.String())
 	}
 	if q.AllGaps {
