@@ -25,9 +25,7 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 	var missed missedNotices
 	defer missed.flush(cmd.ErrOrStderr())
 	for u, err := range f.updatesByName(cmd.Context(), c, cmd.ErrOrStderr(), lookUpEvery) {
-		if f.format != "text" {
-			unprinted.take(u.Event)
-		}
+		unprinted.take(u.Event)
 		switch p := refusal(err); {
 		case p != nil && !p.Temporary():
 			return err
@@ -36,11 +34,13 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 			watcher.lost(cmd.ErrOrStderr(), err)
 			continue
 		case u.Event.Change != nil && f.format == "text":
+			unprinted.note(api.Entries{Pending: u.Event.Change.Pending, Readings: u.Event.Change.Readings}, watcher.begun())
 			err = watcher.add(u.Event.Change)
 		case u.Event.Change != nil && u.Event.Change.Late != nil:
 			printLate(cmd.ErrOrStderr(), f.query.Kind, u.Event.Change.Late)
 		case u.Event.Label == nil:
 		case f.format == "text":
+			printLate(out, f.query.Kind, unprinted.passed(u.Answer))
 			status, err = labelStatus(u.Answer.Label), watcher.update(u.Answer)
 		// Labels come twice a second, give or take, and --every must not miss one by a hair.
 		case time.Since(printed) >= f.every-f.every/8:

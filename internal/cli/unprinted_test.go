@@ -20,19 +20,27 @@ import (
 
 // countdown ends a watch once it has written so many answers.
 type countdown struct {
+	strings.Builder
+	// Each mark that is written is one answer.
+	mark string
 	left int
 	end  context.CancelFunc
 }
 
 func (c *countdown) Write(b []byte) (int, error) {
-	if c.left -= strings.Count(string(b), "\n"); c.left <= 0 {
+	if c.left -= strings.Count(string(b), c.mark); c.left <= 0 {
 		c.end()
 	}
-	return len(b), nil
+	return c.Builder.Write(b)
 }
 
 // watchJSON returns the standard error of a watch that prints so many answers.
 func watchJSON(t *testing.T, serve http.HandlerFunc, answers int) string {
+	t.Helper()
+	return watchAs(t, "json", serve, &countdown{mark: "\n", left: answers})
+}
+
+func watchAs(t *testing.T, format string, serve http.HandlerFunc, out *countdown) string {
 	t.Helper()
 	server := httptest.NewServer(serve)
 	defer server.Close()
@@ -46,9 +54,10 @@ func watchJSON(t *testing.T, serve http.HandlerFunc, answers int) string {
 	var stderr strings.Builder
 	cmd := new(cobra.Command)
 	cmd.SetContext(ctx)
-	cmd.SetOut(&countdown{answers, end})
+	out.end = end
+	cmd.SetOut(out)
 	cmd.SetErr(&stderr)
-	f := queryFlags{format: "json", every: time.Nanosecond, query: api.Query{Kind: "pressure", Last: time.Minute}}
+	f := queryFlags{format: format, every: time.Nanosecond, query: api.Query{Kind: "pressure", Last: time.Minute}}
 	_ = f.follow(cmd, c) // it is the last label's status
 	return stderr.String()
 }
@@ -104,5 +113,32 @@ func TestAJSONWatchPrintsWhatCameAndLeftBetweenTwoAnswers(t *testing.T) {
 	}, 2)
 	if strings.Count(stderr, "late  ") != 2 || !strings.Contains(stderr, "sensor 7  172") || !strings.Contains(stderr, "sensor 9 ") {
 		t.Errorf("it says:\n%s", stderr)
+	}
+}
+
+func TestATextWatchPrintsOnceWhatNoLabelsAnswerHas(t *testing.T) {
+	out := &countdown{mark: "label  ", left: 2}
+	watchAs(t, "text", func(w http.ResponseWriter, _ *http.Request) {
+		a := sampleAnswer(api.GapsExplained)
+		row := func(sensor int) api.Entries {
+			return api.Entries{Readings: []api.Reading{{Sensor: sensor, Subregion: 40, Time: a.From + 9, Value: 172}}}
+		}
+		pass := func(came api.Entries) {
+			sendEvent(w, api.ChangeEvent, api.Change{Entries: came})
+			sendEvent(w, api.ChangeEvent, api.Change{Gone: came})
+			a.From += 5000
+			sendEvent(w, api.LabelEvent, labelOf(a))
+		}
+		a.Readings, a.Gaps, a.Pending = row(701).Readings, nil, nil
+		sendEvent(w, api.AnswerEvent, a)
+		sendEvent(w, api.ChangeEvent, api.Change{Gone: entriesOf(a), Late: new(row(702))})
+		pass(row(703))
+		a.Label, a.Subregions = api.Complete, sampleAnswer(api.Complete).Subregions
+		pass(row(704))
+	}, out)
+	for sensor := 701; sensor <= 704; sensor++ {
+		if n := strings.Count(out.String(), fmt.Sprintf("sensor %d  172", sensor)); n != 1 {
+			t.Errorf("the reading of sensor %d is printed %d times:\n%s", sensor, n, out)
+		}
 	}
 }

@@ -72,17 +72,20 @@ func (w *watcher) update(a *api.Answer) error {
 	return out.Flush()
 }
 
-// add prints a change's readings and pending entries without waiting for the next label.
+// begun reports whether a label has been printed.
+func (w *watcher) begun() bool { return w.shown != nil }
+
+// add prints a change's readings and pending entries without waiting for the next label. It waits only for
+// the first, which brings the whole answer, and not even for that with the late ones, which no answer has.
 func (w *watcher) add(c *api.Change) error {
-	if w.shown == nil { // the first label is still to come, and brings the whole answer
-		return nil
-	}
 	out := bufio.NewWriter(w.out)
-	w.printNew(out, c.Pending, c.Readings, func(key any) bool {
-		shown := w.shown[key]
-		w.shown[key] = true
-		return !shown
-	})
+	if w.begun() {
+		w.printNew(out, c.Pending, c.Readings, func(key any) bool {
+			shown := w.shown[key]
+			w.shown[key] = true
+			return !shown
+		})
+	}
 	if c.Late != nil {
 		printLate(out, w.kind, c.Late)
 	}
