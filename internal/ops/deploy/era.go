@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -125,8 +126,23 @@ func (d *Directory) CheckOwnStore(who message.Addr, k Keys) error {
 	}
 	kept := k.emptyBook()
 	addKept(kept, d.FileOf(who, revisionsFile))
-	if state := kept.State(); state.Number > 0 && state.Era < d.manifest.Era {
+	state := kept.State()
+	// A restored folder has no revisions either until it has run. The other has old keys or, if the share was copied over it, a mark.
+	unrevised := revision.LastEra(k.Revisions) < d.manifest.Era || exists(d.FileOf(who, unrevisedFile))
+	if state.Era < d.manifest.Era && (state.Number > 0 || unrevised && len(contentsOf(d.DataDir(who))) > 0) {
 		return fmt.Errorf("%s is from before this network was restored: put back the folder that 'levee restore' made", d.File(ProcessDir(who)))
 	}
 	return nil
+}
+
+// NoteRevisions marks the folder of a control process that starts with none, for CheckOwnStore. A restore is a revision.
+func (d *Directory) NoteRevisions(who message.Addr, s *revision.State) error {
+	switch path := d.FileOf(who, unrevisedFile); {
+	case who.Role != message.Control || exists(path) == (s.Number == 0):
+		return nil
+	case s.Number > 0:
+		return os.Remove(path)
+	default:
+		return errors.Join(files.Write(path, nil), files.Sync(filepath.Dir(path)))
+	}
 }

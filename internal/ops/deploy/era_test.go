@@ -3,6 +3,7 @@ package deploy
 import (
 	"crypto/tls"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -118,6 +119,49 @@ func TestAControlProcessDoesNotStartInAFolderOfTheLostNetwork(t *testing.T) {
 			t.Errorf("in the lost network's folder: %v, it says %v", ranIn == lost, err)
 		}
 	}
+}
+
+func TestAControlProcessDoesNotStartInAFolderOfALostNetworkWithNoRevisions(t *testing.T) {
+	lost, restored := acrossARestore(t)
+	who := message.ControlAddr(0)
+	share := restored.share(restored.now().HostOf(who))
+	own, err := share.ReadKeys(who)
+	lost.must(err)
+	old, err := lost.share(share.Share()).ReadKeys(who)
+	lost.must(err)
+	check := func(folder string, k Keys, refused bool) {
+		t.Helper()
+		if err := share.CheckOwnStore(who, k); (err != nil) != refused {
+			t.Errorf("in %s it says %v", folder, err)
+		}
+	}
+	fill := func() {
+		lost.must(errors.Join(os.MkdirAll(share.DataDir(who), 0o700), files.Write(filepath.Join(share.DataDir(who), "LOCK"), nil)))
+	}
+	fill()
+	check("a restored folder", own, false)
+	check("the lost folder", old, true)
+	lost.must(share.NoteRevisions(who, old.emptyBook().State()))
+	check("the lost folder with the share copied over it", own, true)
+	lost.must(os.RemoveAll(share.DataDir(who)))
+	check("that folder once it is wiped", own, false)
+	lost.must(share.NoteRevisions(who, restored.now().issuer.book.State()))
+	fill()
+	check("the wiped folder once it has run", own, false)
+}
+
+func TestANetworkWithNoRevisionsStartsOnceItIsRestored(t *testing.T) {
+	lost := newAuthority(t, planned(t, t.TempDir(), 8, nil).Path)
+	who, saved := message.ControlAddr(0), t.TempDir()
+	lost.must(errors.Join(lost.now().NoteRevisions(who, lost.now().issuer.book.State()), lost.now().SavePlan(saved)))
+	plan, err := Open(saved)
+	lost.must(err)
+	d, err := plan.Restore(t.Context(), t.TempDir(), ReadField, func(_ int, dir string) error {
+		return errors.Join(os.MkdirAll(dir, 0o700), files.Write(filepath.Join(dir, "LOCK"), nil))
+	})
+	lost.must(err)
+	k, err := d.ReadKeys(who)
+	lost.must(errors.Join(err, d.CheckOwnStore(who, k)))
 }
 
 func TestOnlyAMachineOfNoLaterEraGetsALine(t *testing.T) {

@@ -36,6 +36,8 @@ const (
 	StoreDir     = "data"
 	SnapshotDir  = "snapshot"
 	firstEraFile = "first-era"
+	// unrevisedFile says that a control process last started in a network with no revisions.
+	unrevisedFile = "unrevised"
 )
 
 // ProcessDir returns a process's folder, relative to the cluster's directory.

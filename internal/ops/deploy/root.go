@@ -223,7 +223,8 @@ func (d *Directory) beginEra(lacking []int) error {
 	err = r.Revise(nil, change)
 	d.manifest.Descent = r.State().Descent()
 	for i := 0; err == nil && i < d.Count(message.Control); i++ { // the root has all theirs: see CheckOwnStore
-		err = os.RemoveAll(d.FileOf(message.ControlAddr(i), revisionsFile))
+		who := message.ControlAddr(i)
+		err = errors.Join(os.RemoveAll(d.FileOf(who, revisionsFile)), os.RemoveAll(d.FileOf(who, unrevisedFile)))
 	}
 	return errors.Join(err, r.Close())
 }

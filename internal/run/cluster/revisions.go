@@ -42,6 +42,9 @@ func (p *Process) openRevisions() (err error) {
 		}
 	}()
 	err = p.Revisions.Adopt(p.Keys.Revisions...)
+	if err := p.NoteRevisions(p.Self, p.Revisions.State()); err != nil {
+		p.Log.Error("cannot note whether the network has revisions", "error", err)
+	}
 	p.Directory = p.Under(p.Revisions.State())
 	return err
 }
