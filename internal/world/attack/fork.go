@@ -35,6 +35,8 @@ type fork struct {
 	// stalled is set while no backup confirms the first history. A push that was lost, or
 	// put off, is made good only by a fetch, so fetches are then answered with the first.
 	stalled bool
+	// unled is set while the honest node may have no leader, and so push nothing. reading is set while it is asked for those batches.
+	unled, reading bool
 }
 
 type twin struct {
@@ -81,6 +83,19 @@ func (f *fork) judge(b *signedlog.Batch) {
 		f.shown = f.reseal(b, cut)
 		f.twins[b.Head.Hash], f.firsts[f.shown.Head.Hash] = twin{f.shown.Head.Hash, cut}, b.Head.Hash
 	}
+}
+
+// catchUp judges the batches that were never pushed. Left as they are, they would follow a parent that nobody is ever shown.
+func (f *fork) catchUp(asker message.Addr) {
+	if !f.unled || !f.alone || len(f.twins) == 0 {
+		return
+	}
+	f.reading = true
+	for after := (signedlog.Head{}); after != f.judged; {
+		after = f.judged
+		f.t.inner.Receive(f.t.now, asker, &message.Message{Fetch: &message.Fetch{Log: f.log, After: after}})
+	}
+	f.reading = false
 }
 
 func (f *fork) unwanted(encoded []byte) (report.Header, bool) {

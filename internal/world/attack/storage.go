@@ -80,11 +80,13 @@ func (t *capturedStorage) Tick(now roster.Time) {
 
 func (t *capturedStorage) Connected(now roster.Time, peer message.Addr) {
 	t.advance(now)
+	t.fork.unled = true
 	t.inner.Connected(now, peer)
 }
 
 func (t *capturedStorage) Disconnected(now roster.Time, peer message.Addr) {
 	t.advance(now)
+	t.fork.unled = true
 	t.inner.Disconnected(now, peer)
 }
 
@@ -173,8 +175,9 @@ func (t *capturedStorage) pad(encoded []byte) {
 
 func (t *capturedStorage) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	t.advance(now)
+	t.fork.catchUp(from)
 	if m.Probe != nil {
-		t.leader = from
+		t.leader, t.fork.unled = from, t.fork.unled && m.Probe.Standby
 	}
 	if m.Inquiry != nil {
 		inFull := *m.Inquiry
@@ -202,6 +205,12 @@ func (t *capturedStorage) forBackup(m *message.Message) bool {
 
 // Send implements message.Sender for the honest node.
 func (t *capturedStorage) Send(to message.Addr, m *message.Message) {
+	if t.fork.reading && m.Batches != nil {
+		for _, b := range m.Batches.Batches {
+			t.fork.judge(b)
+		}
+		return
+	}
 	m = t.fork.outward(m)
 	switch {
 	case m.Answer != nil && m.Answer.Statement != nil:
