@@ -4,11 +4,15 @@
 
 **Cause.** The lost network's growth is void, so the restored plan owes no slot for those sensors. The survivor filled every slot that is owed.
 
-**Fix.** The void growth still says when it began, and where its sensors could go. From then until the restore, a part there that would be `complete` is `unavailable`, with its rows and that reason.
-A node also keeps the growths in its store, so that they come with a store that is handed to a namesake.
+**A failed try.** At first a survivor's void growth said where and when a part could not be `complete`. The next model tester had a survivor that was cut off during the growth, and one whose store came without its revisions. Both filled the window, and knew of no growth. A spare that was only enrolled would have been missed in the same way.
+
+**Fix.** From the backup until the restore, a part that would be `complete` is `unavailable`, with its rows and that reason. The backup is dated by its own store, and the restore [by the restored network](x-restore-under-a-wrong-clock.md).
+After an earlier release's restore there is no such date, so only a growth that a survivor brings counts there.
 
 **Not chosen.** To take the readings back would need two rosters for one id, since the restored network gives those ids out again. To make every such part `unavailable` would take away the label of "the last ten minutes" after a restore, which has the outage's gaps anyway.
 
-**Cost.** Those windows are never `complete`, even if no added spare was ever used. One stored key on a storage node, and two optional fields in a proof.
+**Cost.** Those windows are never `complete`, even if every node has survived and nothing had changed. One record in each office log for each restore, and an optional field in a proof.
+The backup's date can be 3 s late, or half a period for a backup of an earlier release. A spare that was enrolled and first measured within that time is not covered.
 
-**Test.** `TestAWindowInWhichALostNetworkHadMoreSensorsIsNeverComplete`.
+**Tests.** `TestAWindowInWhichALostNetworkHadMoreSensorsIsNeverComplete`, `TestASurvivorsGrowthTellsOfThoseSensorsAfterAnEarlierReleasesRestore`.
+Two older tests had demanded any label but `unavailable` of a window with such sensors, and so had accepted the wrong `complete`. They now accept only gaps or this reason.

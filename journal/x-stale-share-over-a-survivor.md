@@ -8,6 +8,8 @@
 
 **Fix.** Before `levee up` starts any process, it marks each folder that has run and does not know of the directory's era.
 
+The next model tester lost a store in another way. A node that the lost network had added is no part of the restored plan, so its folder was passed over, and deleted once the growth had been repeated onto another machine. A folder that has never run in the era is now set aside whenever it is found.
+
 **Cost.** One empty file in such a folder. A survivor's first start fails if its disk has no room for that.
 
-**Test.** `TestASurvivorsStoreIsKeptThoughAStaleShareGaveItNewKeys`.
+**Tests.** `TestASurvivorsStoreIsKeptThoughAStaleShareGaveItNewKeys`, `TestAFolderThatNeverJoinedIsSetAsideThoughTheOthersHaveBeenSorted`.

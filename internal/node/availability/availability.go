@@ -3,6 +3,7 @@
 package availability
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,9 +26,12 @@ type Facts struct {
 	UnreadFrom, UnreadUntil roster.Time
 	// Undecided, unless it is 0, is the time from which sensors that the plan lacks may turn out to owe slots here.
 	Undecided roster.Time `cbor:",omitzero"`
-	// From LostFrom up to LostUntil, a lost network had sensors here that the plan lacks.
-	LostFrom, LostUntil roster.Time `cbor:",omitzero"`
+	// Lost has the times in which a lost network may have had sensors here that its backup knows nothing of.
+	Lost []Span `cbor:",omitempty"`
 }
+
+// Span is the times From <= t < Until.
+type Span struct{ From, Until roster.Time }
 
 // Sound returns the facts of a subregion against which nothing stands.
 func Sound() Facts {
@@ -37,8 +41,10 @@ func Sound() Facts {
 // UnreadIn reports whether sealed history of the times from < t <= to is still to be read.
 func (f Facts) UnreadIn(from, to roster.Time) bool { return from < f.UnreadUntil && f.UnreadFrom <= to }
 
-// LostIn reports whether sensors that the plan lacks took readings in from < t <= to. Only a part with no other gap need say so.
-func (f Facts) LostIn(from, to roster.Time) bool { return from < f.LostUntil && f.LostFrom <= to }
+// LostIn reports whether such sensors may have taken readings in from < t <= to. Only a part with no gap need say so.
+func (f Facts) LostIn(from, to roster.Time) bool {
+	return slices.ContainsFunc(f.Lost, func(s Span) bool { return from < s.Until && s.From <= to })
+}
 
 // Window is the times From < t <= To, accounted for up to Watermark.
 type Window struct{ From, To, Watermark roster.Time }

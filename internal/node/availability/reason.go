@@ -33,7 +33,7 @@ const (
 	OrdersUnread
 	// These stand in the way of one query.
 	GrowthUndecided
-	GrowthLost
+	AfterBackup
 )
 
 // State is how status shows a storage node.
@@ -72,7 +72,7 @@ var reasons = map[Reason]struct {
 	BeforeAdded:   {Unknown, "subregion {n} was added to the network later, and had not begun by then"},
 	AfterEnd:      {Up, "the window reaches past the last period that this network can number"},
 
-	GrowthLost:      {Up, "the network was restored from a backup that lacks sensors which were added later, so their readings in this window are missing"},
+	AfterBackup:     {Up, "the window lies between a backup and its restore, when sensors may have been added or enrolled that nothing left knows of"},
 	GrowthUndecided: {Impaired, "a 'levee grow' broke off, and a control process that is out of reach may have added subregions near subregion {n}: bring that process back, or replace it"},
 }
 

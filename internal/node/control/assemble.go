@@ -104,7 +104,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	}
 	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
-	n.restoration = restoration{book: n.Revisions, resumed: map[revision.Era]roster.Time{}, recorded: map[int]revision.Era{}}
+	n.restoration = restoration{book: n.Revisions, resumed: map[revision.Era]roster.Time{}, recorded: map[int]revision.Era{}, backedUp: map[revision.Era]roster.Time{}}
 	n.marker = marker{plan: n.Plan, clock: &n.clock, book: n.Revisions, disk: n.Disk, layout: &n.layout, signer: signer}
 	n.public.PresentEra = n.marker.presentEra
 	n.marker.open()

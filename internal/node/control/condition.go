@@ -72,8 +72,7 @@ func (a *assessor) facts(sub *subregion) availability.Facts {
 	if floor := a.history.ledger.Floor(); floor > 0 { // the retention may have been shorter
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
-	lostFrom, lostUntil := a.history.restoration.lostSensors(a.plan, sub.index)
-	return availability.Facts{LostFrom: lostFrom, LostUntil: lostUntil, Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: sub.audit.audited(),
+	return availability.Facts{Lost: a.history.restoration.lost(a.plan, sub.index), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: sub.audit.audited(),
 		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub)}
 }
 

@@ -118,7 +118,7 @@ func TestTheLostNetworksAddedSensorsAreNotThoseOfALaterGrowth(t *testing.T) {
 			for _, s := range []int{home, 2} {
 				q := b.above80(s)
 				q.From = plan.Start
-				if a := b.askAt(0, q); len(a.Readings) > 0 || a.Label == api.Unavailable || a.Label == api.Suspect || a.Subregions[0].Retired > 0 {
+				if a := b.askAt(0, q); len(a.Readings) > 0 || !readButForLostSensors(a) || a.Subregions[0].Retired > 0 {
 					t.Errorf("subregion %d is %s, with %d retired and the rows %+v", s, a.Label, a.Subregions[0].Retired, a.Readings)
 				}
 			}

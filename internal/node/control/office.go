@@ -35,7 +35,8 @@ type record struct {
 	Asker    *asker         `cbor:"6,keyasint,omitempty"`
 	Saved    *saved         `cbor:"7,keyasint,omitempty"`
 	TrueDate *trueDate      `cbor:"9,keyasint,omitempty"`
-	Resumed  *resumed       `cbor:"10,keyasint,omitempty"`
+	Resumed  *eraDate       `cbor:"10,keyasint,omitempty"`
+	BackedUp *eraDate       `cbor:"11,keyasint,omitempty"`
 	Segment  *catalog.Entry `cbor:"20,keyasint,omitempty"`
 }
 

@@ -112,6 +112,9 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 		if rd.layout.owned.Contains(sub.index) {
 			rd.withdrawer.note(sub, b.Head, r)
 		}
+		if r.BackedUp != nil {
+			rd.restoration.noteBackup(*r.BackedUp)
+		}
 		if r.Resumed != nil {
 			rd.restoration.note(sub, *r.Resumed)
 		}

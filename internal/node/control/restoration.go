@@ -2,8 +2,11 @@ package control
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -12,8 +15,8 @@ import (
 // An era's number is the time of its restore, by the clock of the operator's machine, which nothing could check.
 // So the restored network dates itself, once a control process has caught up and storage has vouched for its clock.
 
-// resumed is a record of when a control process first started in an era. It is a stored format.
-type resumed struct {
+// eraDate is a record of when a control process first started in an era, or of when the era's backup was made. It is a stored format.
+type eraDate struct {
 	Era revision.Era
 	At  roster.Time
 }
@@ -24,6 +27,9 @@ type restoration struct {
 	// resumed has the earliest record of each era, and recorded the latest era of which each subregion's log has one.
 	resumed  map[revision.Era]roster.Time
 	recorded map[int]revision.Era
+	// backedUp has the earliest record of each era's backup. started is when this process did, once its clock has been checked.
+	backedUp map[revision.Era]roster.Time
+	started  roster.Time
 }
 
 // named returns the era's own date, or 0 if the network has never been restored.
@@ -46,32 +52,72 @@ func (r *restoration) before(t roster.Time) roster.Time {
 	return 0
 }
 
-// lostSensors returns the time in which lost networks had sensors that could come to a subregion, and that their backups lack.
-func (r *restoration) lostSensors(plan *roster.Plan, subregion int) (from, until roster.Time) {
-	for _, g := range r.book.State().LostGrowths {
+// lost returns the times between each backup and its restore. A survivor can fill every slot of those that the plan owes, and know nothing of
+// sensors that were added or enrolled meanwhile. An earlier release's restore has no date for its backup, so there a survivor must bring the growth.
+func (r *restoration) lost(plan *roster.Plan, subregion int) (all []availability.Span) {
+	state := r.book.State()
+	add := func(from roster.Time, era revision.Era) {
+		until := r.resumed[era]
+		if until == 0 && era == state.MarkedEra {
+			until = r.started
+		}
+		all = append(all, availability.Span{From: from, Until: cmp.Or(until, dateOf(era))})
+	}
+	for _, era := range slices.Sorted(maps.Keys(r.backedUp)) {
+		add(r.backedUp[era], era)
+	}
+	for _, g := range state.LostGrowths {
 		if g.Spares > 0 || subregion+plan.Reach >= plan.Origin().Subregions()+g.Added {
-			began := plan.PeriodStart(g.From)
-			from, until = min(began, cmp.Or(from, began)), max(until, cmp.Or(r.resumed[g.Until], dateOf(g.Until)))
+			add(plan.PeriodStart(g.From), g.Until)
 		}
 	}
-	return from, until
+	return all
 }
 
-func (r *restoration) note(sub *subregion, e resumed) {
+func (r *restoration) noteBackup(e eraDate) {
+	r.backedUp[e.Era] = min(e.At, cmp.Or(r.backedUp[e.Era], e.At))
+}
+
+// dateBackup must be called when a backup's store has first been read. The clock of the machine that made the backup is no more checked than the restore's.
+func (n *Node) dateBackup(era revision.Era) {
+	at := n.Plan.Start
+	if spells := n.Attended(); len(spells) > 0 {
+		at = roster.TimeOf(spells[len(spells)-1].To.UTC()).Add(downAfter)
+	}
+	if reported := n.ledger.Reported(); reported > at {
+		at = reported.Add(n.Plan.Period)
+	}
+	for _, sub := range n.layout.ownedSubregions() {
+		n.office.record(sub, record{BackedUp: &eraDate{era, at}}, nil)
+	}
+}
+
+// Eras returns each era of the network or of a lost one, the latest first, with when it began.
+func (n *Node) Eras() (eras []revision.Era, began []roster.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	eras = n.Revisions.State().Eras()
+	for _, era := range eras {
+		began = append(began, cmp.Or(n.restoration.resumed[era], dateOf(era)))
+	}
+	return eras, began
+}
+
+func (r *restoration) note(sub *subregion, e eraDate) {
 	r.resumed[e.Era] = min(e.At, cmp.Or(r.resumed[e.Era], e.At))
 	r.recorded[sub.index] = max(r.recorded[sub.index], e.Era)
 }
 
-// dateRestore must be called once a heartbeat while the process is ready. An era that an earlier release began keeps its own date.
+// dateRestore must be called once a heartbeat. An era that an earlier release began keeps its own date.
 func (n *Node) dateRestore() {
 	r, era := &n.restoration, n.Revisions.State().MarkedEra
 	if era == 0 || n.clock.Verdict() != clock.InStep {
 		return
 	}
-	at := cmp.Or(r.resumed[era], n.clock.Date().Add(-n.clock.Steady().Sub(n.startup.began)))
+	r.started = n.clock.Date().Add(-n.clock.Steady().Sub(n.startup.began))
 	for _, sub := range n.layout.ownedSubregions() {
-		if r.recorded[sub.index] != era {
-			n.office.record(sub, record{Resumed: &resumed{era, at}}, nil)
+		if r.recorded[sub.index] != era && n.Ready() {
+			n.office.record(sub, record{Resumed: &eraDate{era, cmp.Or(r.resumed[era], r.started)}}, nil)
 		}
 	}
 }

@@ -265,7 +265,7 @@ func TestASurvivorsSegmentsCountThoughTheyTellOfSensorsThatTheBackupLacks(t *tes
 	b.startInEra(store(2), b.disks[store(2)])
 	b.run(time.Minute)
 	b.expectNoMisbehaviour()
-	if a, _ := b.proven(b.plan.Start, b.plan.TimeOf(flood.Slot)); len(a.Readings) != 1 || a.Readings[0].Sensor != 21 || a.Label == api.Unavailable {
+	if a, _ := b.proven(b.plan.Start, b.plan.TimeOf(flood.Slot)); len(a.Readings) != 1 || a.Readings[0].Sensor != 21 || !readButForLostSensors(a) {
 		t.Errorf("it is %s, with the rows %+v and gaps %+v", a.Label, a.Readings, a.Gaps)
 	}
 }

@@ -114,9 +114,9 @@ func (n *Node) everyHeartbeat() {
 			n.watcher.watchControl(removed, false) // which ends its alarm
 		}
 	}
+	n.dateRestore()
 	if n.Ready() {
 		n.watcher.watchLosses()
-		n.dateRestore()
 		n.terminus.recall()
 		n.terminus.voidRetirements()
 		n.reader.recordVoids(n.ledger.UnfiledVoids())

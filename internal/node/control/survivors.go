@@ -41,7 +41,8 @@ func (n *Node) enterEra(read func() error) error {
 		return read()
 	}
 	used := func(sub *subregion) bool { return len(sub.data.Vector())+len(sub.office.Vector()) > 0 }
-	if n.Disk.Get(cursorsKey) != nil || slices.ContainsFunc(n.layout.subregions, used) {
+	restored := n.Disk.Get(cursorsKey) != nil || slices.ContainsFunc(n.layout.subregions, used)
+	if restored {
 		for _, sub := range n.layout.ownedSubregions() {
 			r := record{Saved: &saved{era, sub.office.Vector()}}
 			sub.office.Append(n.office.signer, n.office.incarnation, [][]byte{codec.Encode(r)})
@@ -49,6 +50,9 @@ func (n *Node) enterEra(read func() error) error {
 	}
 	if err := read(); err != nil {
 		return err
+	}
+	if restored {
+		n.dateBackup(era)
 	}
 	for _, sub := range n.layout.ownedSubregions() {
 		n.lapseDangers(sub)

@@ -20,17 +20,21 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 		return nil, err
 	}
 	notices, record := s.newIncidentNotices(), s.Node.Deliveries()
-	var eras []int
-	for _, era := range s.Node.Revisions.State().Descent() {
-		eras = append(eras, int(era))
-	}
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Whole: notices.whole, Partial: notices.partial,
-		Era: eras[0], Earlier: eras[1:], Began: func() api.Time { return notices.began }, Record: record, Words: record, Log: s.Log, Now: s.trueTime,
+		Era: int(s.Node.Revisions.State().Era), Restores: s.restores, Began: func() api.Time { return notices.began }, Record: record, Words: record, Log: s.Log, Now: s.trueTime,
 		// A record reaches the other replica by way of a storage node.
 		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
 	})
+}
+
+func (s *Server) restores() (all []webhook.Restore) {
+	eras, began := s.Node.Eras()
+	for i, era := range eras {
+		all = append(all, webhook.Restore{Era: int(era), At: began[i].Stamp()})
+	}
+	return all
 }
 
 // trueTime returns the time by the other clocks, if they show this machine's to be wrong.

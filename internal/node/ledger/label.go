@@ -66,7 +66,7 @@ func (t *partBuilder) label() (api.Label, string) {
 		}
 		return api.GapsExplained, strings.Join(found, ", and ")
 	case t.Facts.LostIn(t.From, t.To):
-		return api.Unavailable, t.Facts.Explain(availability.GrowthLost, t.part.Subregion)
+		return api.Unavailable, t.Facts.Explain(availability.AfterBackup, t.part.Subregion)
 	}
 	return api.Complete, ""
 }

@@ -122,7 +122,6 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	news := o.followRevisions()
-	o.keepGrowths()
 	o.Incarnation = signedlog.ChainFor(o.Incarnation, o.Keys.Signer, o.Public.Storage[o.Index])
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: steady.Start, hostNow: now, chain: o.Incarnation, holdings: newHoldings(o.Incarnation), radio: newRadioContact(steady.Start, o.Plan, o.Index, o.Hail != nil)}

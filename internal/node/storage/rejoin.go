@@ -7,7 +7,6 @@ import (
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
@@ -18,9 +17,6 @@ import (
 
 // joinedKey holds the last era that the store has been fitted for, and fittedKey the subregions whose copies were. Earlier releases left them out.
 var joinedKey, fittedKey = []byte("Joined"), []byte("Fitted")
-
-// growthsKey holds the revisions by which the plan has grown.
-var growthsKey = []byte("Growths")
 
 // straysDivisor is to strays as adoptionDivisor is to one neighbour.
 const straysDivisor = 4
@@ -35,17 +31,6 @@ type rejoining struct {
 	showing  showing
 	// rejoinedBy is when all that its strays said will be in logs that it has named, as far as can be told so far.
 	rejoinedBy steady.Time
-}
-
-// keepGrowths keeps them in the store too, since a survivor's can be handed to a namesake that has never heard of them.
-func (o *Options) keepGrowths() {
-	var kept []revision.Signed
-	if codec.DecodeOwn(o.Disk.Get(growthsKey), &kept) == nil && o.Revisions.State().Era != 0 {
-		_ = o.Revisions.Add(kept...) // they were genuine when they were written
-	}
-	if all := o.Revisions.State().Growths(); len(all) > len(kept) {
-		o.Disk.Write(disk.Change{Key: growthsKey, Value: codec.Encode(all)})
-	}
 }
 
 // rejoin must be called once the copies are open, and before anything reads them.

@@ -56,7 +56,6 @@ func (n *Node) followPlan() {
 		grown := len(next.Growth) > len(n.Plan.Growth)
 		if *n.Plan = *next.Copy(); grown {
 			n.indexAgain()
-			n.keepGrowths()
 		}
 		n.gossip.SetPeers(message.Controls(next.ControlsOf(n.Index)))
 	}

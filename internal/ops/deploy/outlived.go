@@ -41,15 +41,16 @@ type Outlived struct {
 // SetAsideOutlived must be called once the processes that run elsewhere have stopped, and before any folder is discarded.
 func (d *Directory) SetAsideOutlived(era revision.Era) error {
 	aside := filepath.Join(d.Path, outlivedDir, fmt.Sprint(era))
-	if era == 0 || !d.Spread() || exists(filepath.Join(aside, sortedFile)) {
+	if era == 0 || !d.Spread() {
 		return nil
 	}
-	left, survivor := d.LeftBehind(), false
+	left, sorted, survivor := d.LeftBehind(), exists(filepath.Join(aside, sortedFile)), false
 	for _, who := range slices.Concat(left, d.On(d.manifest.Share)) {
 		if who.Role != message.Storage || !exists(d.DataDir(who)) || !exists(d.FileOf(who, keysFile)) {
 			continue
 		}
-		if !d.ranBefore(who, era) {
+		// A node that the lost network had added is in the plan only once the restored one has grown as far.
+		if !d.ranBefore(who, era) || sorted && (!slices.Contains(left, who) || !d.neverJoined(who, era)) {
 			continue
 		}
 		survivor = true
@@ -85,8 +86,12 @@ func (d *Directory) MarkOutlived() (err error) {
 // ranBefore reports whether a folder has outlived its network. A damaged file counts as one of era 0.
 func (d *Directory) ranBefore(who message.Addr, era revision.Era) bool {
 	k, _ := d.ReadKeys(who)
-	ran := exists(d.FileOf(who, LogFile)) // a store that came for a move has no log
-	return revision.LastEra(k.Revisions) < era || ran && eraOf(d.File(ProcessDir(who))) < era || exists(d.FileOf(who, fmt.Sprint(outlivedPrefix, era)))
+	return revision.LastEra(k.Revisions) < era || d.neverJoined(who, era) || exists(d.FileOf(who, fmt.Sprint(outlivedPrefix, era)))
+}
+
+// neverJoined reports whether a folder's node has run, and not in an era. A store that came for a move has no log.
+func (d *Directory) neverJoined(who message.Addr, era revision.Era) bool {
+	return exists(d.FileOf(who, LogFile)) && eraOf(d.File(ProcessDir(who))) < era
 }
 
 // Outlived returns the folders that have been set aside.

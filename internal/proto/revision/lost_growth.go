@@ -14,16 +14,6 @@ type LostGrowth struct {
 	Added int
 }
 
-// Growths returns the revisions that have a growth, void or not.
-func (s *State) Growths() (all []Signed) {
-	for _, e := range s.entries {
-		if e.growth() != nil {
-			all = append(all, e.signed)
-		}
-	}
-	return all
-}
-
 func (e *entry) growth() *roster.Growth {
 	if e.Change.Amend == nil {
 		return nil

@@ -80,6 +80,18 @@ func (s *State) Descent() Descent {
 	return descent
 }
 
+// Eras returns that of every restore so far, the latest first. Survivors bring those of lost networks that the backup is older than.
+func (s *State) Eras() (all []Era) {
+	for _, e := range s.entries {
+		if e.Change.Restore != nil {
+			all = append(all, e.Change.Restore.Era)
+		}
+	}
+	slices.Sort(all)
+	slices.Reverse(all)
+	return all
+}
+
 // Excludes reports whether an era is that of another restore, of which this network's backup knew nothing.
 // It may be a copy that was restored for practice. An empty Descent is not known, and excludes none.
 func (d Descent) Excludes(era int) bool { return len(d) > 0 && !slices.Contains(d, Era(era)) }

@@ -24,8 +24,8 @@ type Options struct {
 	Address func() string
 	// Era is that of the network's last restore, or 0. The lost network may have told the receiver more than the backup's records say.
 	Era int
-	// Earlier has the eras before that one, the latest first. The first of all, 0, may be left out.
-	Earlier []int
+	// Restores returns that restore and all before it, the latest first. It may be nil if there is none.
+	Restores func() []Restore
 	// Began returns when this process began its Record, or 0 if nothing that it said can be missing there. It may be nil, and is called after Stories.
 	Began func() api.Time
 	// Secret is in the form "whsec_BASE64".
@@ -48,6 +48,12 @@ type Options struct {
 	// Count is told of each attempt.
 	Count func(Outcome)
 	Log   *slog.Logger
+}
+
+// Restore is an era, and when it began.
+type Restore struct {
+	Era int
+	At  api.Time
 }
 
 // Record remembers, over a restart, which notices have been delivered.
@@ -182,6 +188,10 @@ func (s *Sender) runAt(ctx context.Context, address string) {
 
 // due returns, for each incident that is not busy, the notices to send now.
 func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
+	var restores []Restore
+	if s.options.Restores != nil {
+		restores = s.options.Restores()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, dueAt, exists := time.Now(), map[string]time.Time{}, map[string]bool{}
@@ -216,7 +226,7 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 			items = s.words.inherited(story, s.options.Began(), s.options.Hold, s.to)
 		}
 		for i := range items {
-			items[i].past = s.pastEra(o)
+			items[i].past = s.pastEra(o, restores)
 		}
 		offer(run{items, o.alarms})
 		offer(run{overtaken, o.alarms})
@@ -232,16 +242,18 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 
 // pastEra returns the era in which an incident began and ended, if only that era's lost network has had its alarms as open.
 // The receiver has mostly had their notices then, and must be able to drop them.
-func (s *Sender) pastEra(o outline) *int {
-	end := s.options.Era
-	for _, era := range append(slices.Clone(s.options.Earlier), 0) {
+func (s *Sender) pastEra(o outline, restores []Restore) *int {
+	for i, next := range restores {
+		var during Restore
+		if i+1 < len(restores) {
+			during = restores[i+1]
+		}
 		if !slices.ContainsFunc(o.last, func(n api.Notice) bool {
 			w := s.words[n.Alarm.ID]
-			return n.Alarm.Opened < api.Time(era) || n.Alarm.Closed == nil || *n.Alarm.Closed >= api.Time(end) || w.standing() && cmp.Or(w.To, s.to) == s.to
+			return n.Alarm.Opened < during.At || n.Alarm.Closed == nil || *n.Alarm.Closed >= next.At || w.standing() && cmp.Or(w.To, s.to) == s.to
 		}) {
-			return &era
+			return &during.Era
 		}
-		end = era
 	}
 	return nil
 }

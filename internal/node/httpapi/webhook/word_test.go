@@ -124,6 +124,15 @@ func storiesOf(text string) (stories [][]api.Notice) {
 	return stories
 }
 
+func (d *duty) restores() (all []Restore) {
+	for _, era := range append([]int{d.era}, d.earlier...) {
+		if era != 0 {
+			all = append(all, Restore{era, api.Time(era)})
+		}
+	}
+	return all
+}
+
 // hear has a process run for a minute with these stories.
 func (d *duty) hear(p *replica, text string) {
 	stories := storiesOf(text)
@@ -135,7 +144,7 @@ func (d *duty) hear(p *replica, text string) {
 			}
 		}
 	}
-	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Earlier: d.earlier, Secret: secret, Record: p, Words: p,
+	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Restores: d.restores, Secret: secret, Record: p, Words: p,
 		Began: func() api.Time { return p.began }, Hold: 3 * time.Second, Count: func(Outcome) {},
 		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true },
 		Partial: func(*api.Alarm) bool { return d.partial }})
@@ -231,7 +240,7 @@ func TestAnAlarmThatWasOverBeforeASecondRestoreIsNotToldAgain(t *testing.T) {
 		onDuty(t, func(d *duty, replicas [2]*replica) {
 			d.opened, d.era = opened, 10
 			d.hear(replicas[0], "a:opened a:closed")
-			d.events, d.era, d.earlier = nil, 20, []int{10, 0}
+			d.events, d.era, d.earlier = nil, 20, []int{10}
 			if d.hear(replicas[1], "a:opened a:closed"); strings.Join(d.events, ", ") != want || len(d.last) > 0 {
 				d.Errorf("of an alarm that opened at %d, the receiver hears %q, and takes %v for open", opened, d.events, d.last)
 			}
