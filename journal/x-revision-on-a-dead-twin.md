@@ -20,3 +20,5 @@ Only a refusal to confirm rules in an outage would change the promise, and it wo
 **Not closed, by reading.** A process that is wiped before its own subregions have begun takes itself for new.
 
 **Tests.** `TestAReplicaThatHasLostItsRevisionsTakesNoNamedTokenUntilItHasMetItsTwin`, `TestOneFailureCostsNoNamedToken`, and on real processes `TestARotationIsConfirmedOnlyOnceStorageHasIt`.
+
+**From a copy.** On one machine a rotation needed no storage, since every process reads the root's own file. A model tester of the fix rotated from a copy of the directory, whose file none reads, and the thief came back. A copy now gets status 3 too: `TestARotationFromACopyIsConfirmedOnlyOnceStorageHasIt`.

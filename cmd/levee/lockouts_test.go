@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -135,4 +136,28 @@ func TestARotationIsConfirmedOnlyOnceStorageHasIt(t *testing.T) {
 	s.running = open(t, s.dir)
 	s.awaitComplete()
 	levee(t, 0, "revisions", "publish", "--dir", s.dir)
+}
+
+func TestARotationFromACopyIsConfirmedOnlyOnceStorageHasIt(t *testing.T) {
+	t.Parallel()
+	supervisor, stopped := up(t, t.TempDir(), small, "--subregions", "3")
+	supervisor.end(syscall.SIGTERM)
+	copied := filepath.Join(t.TempDir(), "copy")
+	if err := os.CopyFS(copied, os.DirFS(stopped.dir)); err != nil {
+		t.Fatal(err)
+	}
+	_, r := up(t, stopped.dir)
+	r.awaitComplete()
+	info, err := os.ReadFile(filepath.Join(r.dir, deploy.InfoFile))
+	if err = errors.Join(err, os.WriteFile(filepath.Join(copied, deploy.InfoFile), info, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 0, "fault", "kill", "storage", "0-2", "--dir", r.dir)
+	eventually(t, "storage out", func() bool {
+		status, err := r.client.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.State != api.StateDown })
+	})
+	if out := levee(t, 3, "tokens", "rotate", "operator", "--dir", copied); !strings.Contains(out, "storage is out") {
+		t.Errorf("it said %s", out)
+	}
 }

@@ -59,7 +59,7 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		return fmt.Errorf("the change is signed and kept in %s, but no control process has confirmed it: publish it with 'levee revisions publish'\n%w", dir, err)
 	}
 	warnUnreached(cmd, *reach)
-	if reach.Unstored && root.Spread() && root.HasUncheckedLockouts() { // on one machine, every process reads the root's own file
+	if reach.Unstored && !root.RunsHere() && root.HasUncheckedLockouts() {
 		return exitError{statusPending, errors.New("the change is in force, but storage is out, so a control process that loses its disk may forget it: " +
 			"confirm it with 'levee revisions publish' once a storage node is back")}
 	}

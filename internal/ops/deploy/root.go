@@ -91,6 +91,12 @@ func (r *Root) Stopped() bool {
 	return err == nil && held.Close() == nil
 }
 
+// RunsHere reports whether the network's processes read this directory's own revisions, as on one machine, and not in a copy.
+func (r *Root) RunsHere() bool {
+	last, _ := os.ReadFile(r.File(lockFile))
+	return !r.Spread() && len(last) > 0 && sameFolder(string(last), r.Path)
+}
+
 // NoteRunsHere writes the directory's own path in its lock, which the caller holds, so that a copy can tell that it is one.
 func (d *Directory) NoteRunsHere() error {
 	path, err := filepath.Abs(d.Path)
