@@ -23,6 +23,7 @@ One restart loses nothing. The cost is a new field and a new kind of record in t
 **If both replicas restart** before storage is back, the true time cannot be known. In one history control 1 is 50 s slow, and takes the acknowledgement at 12:00:50. In the other control 0 is 50 s fast, and it is taken at 12:00:00.
 The clocks read the same in both, so the disks are the same. Both machines are then off until 12:10, start with right clocks, and learn that the token ended at 12:00:30. Only the first came after the end.
 Both used to stand, and both are now withdrawn, since an alarm that asks again does less harm than one that a thief has silenced. If no true time has been filed when storage has been back for 15 s, the latest time is filed in its place.
+A model tester of that fix had a clock 40 days fast, and a revocation long after the outage withdrew the acknowledgement. The time that is filed is now no later than when the record was read.
 The cost is that an honest acknowledgement is withdrawn if its token ends between the two clocks' times. `TestAnAcknowledgementThatNoReplicaCanDateIsJudgedByTheLaterClock`.
 
 **Tests.** `TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement` now has each acknowledgement taken. `TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne`, `TestARoughDateIsNeverByAClockThatIsKnownToBeBehind`, `TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee`.

@@ -22,3 +22,5 @@ A list's token is checked again after its last wait. A process that starts takes
 **A replica that reaches nobody** at first served every token's queries, so that a flood could be seen. The built-in tokens are enough for that. It now refuses named ones until it has been answered, after a start as after a pause.
 That costs them their answers at a process that has been away, lacks storage and lacks another control process. A built-in token that was rotated meanwhile still gets its queries there, as at a process that is only cut off, and the rotation names that process.
 `TestAReplicaThatWasAwayTakesNoNamedTokenUntilItHearsAnother`.
+
+**A start beside a peer that was away too.** A model tester of that fix restarted a replica beside one that had only been paused, and the first took the second's word. A start now needs a storage node or every other control process, as a pause does: `TestAReplicaThatStartsTakesNoNamedTokenOnTheWordOfOneThatWasAwayToo`.

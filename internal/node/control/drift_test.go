@@ -168,7 +168,8 @@ func TestAnAcknowledgementThatNoReplicaCanDateIsJudgedByTheLaterClock(t *testing
 	for _, c := range []struct {
 		by, endedBefore time.Duration
 		stands          bool
-	}{{-50 * time.Second, 20 * time.Second, false}, {-50 * time.Second, -20 * time.Second, true}, {50 * time.Second, -20 * time.Second, false}, {50 * time.Second, -70 * time.Second, true}} {
+	}{{-50 * time.Second, 20 * time.Second, false}, {-50 * time.Second, -20 * time.Second, true}, {50 * time.Second, -20 * time.Second, false}, {50 * time.Second, -70 * time.Second, true},
+		{2 * time.Minute, -50 * time.Second, false}, {2 * time.Minute, -80 * time.Second, true}} { // the replicas restart 60 s after it
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			if stands := standsAfterOutage(t, c.by, c.endedBefore, 0, 1); stands != c.stands {

@@ -77,7 +77,8 @@ func (w *withdrawer) giveUpDating() {
 		if now.Sub(max(a.since, w.uncheckedAt)) < settleAfter {
 			return false
 		}
-		w.office.record(a.sub, record{TrueDate: &trueDate{*a.Action, a.Asker.Latest}}, nil)
+		held := w.clock.Date().Add(-now.Sub(a.since)) // it cannot have been taken after its record was read
+		w.office.record(a.sub, record{TrueDate: &trueDate{*a.Action, min(a.Asker.Latest, held.Stamp())}}, nil)
 		return true
 	})
 }

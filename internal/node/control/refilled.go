@@ -42,7 +42,7 @@ func (c *comparer) loadExchanged() {
 
 // saveExchanged needs no sync: a process that loses the one record only doubts, and the other is a lower bound.
 func (c *comparer) saveExchanged() {
-	if c.startup.sawBeginning(c.layout.keeper()) {
+	if c.startup.sawBeginning(c.layout.keeper()) || c.startup.plan.Controls() == 1 && c.startup.ready.Load() {
 		c.noteExchanged()
 	}
 	book := c.gossip.Book()

@@ -94,6 +94,13 @@ func (n *Node) ToldRevisions() bool {
 	return n.gossip.Current()
 }
 
+// ToldByStorage is ToldRevisions, if a storage node is among those. Another control process may have been away for as long as this one.
+func (n *Node) ToldByStorage() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.gossip.Current() && n.gossip.HeardNode()
+}
+
 // KnowsRevisions reports whether the process has caught up with the revisions, and has not been cut off since.
 func (n *Node) KnowsRevisions() bool {
 	// The few nodes that it hears may be as far behind as its own disk.

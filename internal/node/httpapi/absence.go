@@ -50,7 +50,7 @@ func (s *Server) checkAfterAbsence(c *call, r route) error {
 	unsure := false
 	switch {
 	case s.absences.heard.Load() >= absent:
-	case absent == started && s.Node.ToldRevisions():
+	case absent == started && s.Node.ToldByStorage():
 		s.absences.heard.CompareAndSwap(0, started)
 	case named:
 		unsure = !s.makeUpFor(absent, true, false)

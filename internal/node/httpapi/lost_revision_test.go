@@ -199,3 +199,24 @@ func TestAReplicaThatWasAwayTakesNoNamedTokenUntilItHearsAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaThatStartsTakesNoNamedTokenOnTheWordOfOneThatWasAwayToo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.grantAt(0, "eve", "stolen")
+	w.runFor(time.Minute)
+	w.cut[0].Store(true)
+	w.cut[1].Store(true)
+	w.revokeAt(2, "eve")
+	w.runFor(time.Second)
+	w.takeAway(2, 3)
+	w.storageOut(true)
+	w.cut[0].Store(false)
+	w.cut[1].Store(false)
+	w.restartWithRevisions(0)
+	w.connect(0)
+	w.runFor(time.Minute)
+	w.keepRunning()
+	w.expect("/v1/settings", "stolen", http.StatusServiceUnavailable)
+	w.expect("/v1/settings", operatorToken, http.StatusOK)
+}

@@ -105,6 +105,9 @@ func (g *Gossip) Book() *revision.Book { return g.book }
 // know, or a control process that is itself current. But see MakeDo.
 func (g *Gossip) Current() bool { return g.needed <= 0 }
 
+// HeardNode reports whether a storage node has told all that it knows, since the start.
+func (g *Gossip) HeardNode() bool { return g.nodeHeardAt != 0 }
+
 // loneNodeWait outlasts a node's return after a power cut, so that a thief gains nothing by calling first.
 const loneNodeWait = steady.Lapse + steady.Stall + steady.Patience
 
