@@ -13,7 +13,9 @@ A fix that contradicts another is left out, so a liar's slot is still charged so
 **Cost.** A proof has the reports of those fixes, and one new field: the first period that counts, since those about to expire cannot be shown. Proofs without it verify by the old rule.
 A query over three sealed days, with such a silence in every hour, decoded 360 segments instead of 216. Nothing else that is stored changes.
 
-**What is left.** A sensor so slow that it needs over 32 periods to cross its reach can still be charged more widely after that many periods with no reading, and so can one whose last reading has expired. Both are what the manual says, and err towards a gap.
+**What is left.** A sensor so slow that it needs over 32 periods to cross its reach can still be charged more widely after that many periods with no reading, and so can one whose last reading has expired. Both err towards a gap.
+A model tester of the fix showed the second on real processes, with fixed sensors, where it reaches every later window. To keep that reading past its retention is the first way above. To trust that a fixed sensor never crosses a border would turn an error of its position into a wrong `complete`.
+`TestKnownIssueASilenceAfterADigestWidensOnceTheLastReadingExpires`.
 
-**Tests.** `TestWhatArrivesLateChargesNoSlotToAnotherSubregion`, `TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable`.
-The model in `TestSilenceIsChargedExactlyWhereTheSensorCanHaveBeen` has the new rule, and still demands equality. It lets a proof refer to eight slots of a sensor outside its window, where it allowed two.
+**Tests.** `TestWhatArrivesLateChargesNoSlotToAnotherSubregion`, `TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable`, `TestAVerifierCountsTheFixesBeyondADigestThatTheLedgerDid`.
+The model in `TestSilenceIsChargedExactlyWhereTheSensorCanHaveBeen` has the new rule, and still demands equality. It lets a proof refer to digests too, beside two readings of a sensor outside its window.

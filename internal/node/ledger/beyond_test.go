@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -72,4 +74,54 @@ func TestWhatArrivesLateChargesNoSlotToAnotherSubregion(t *testing.T) {
 			before = after
 		}
 	}
+}
+
+// lastWitnessed returns a ledger in which sensor 0 reports from the far end of subregion 0 in period 4, is witnessed in the next four, and falls silent.
+// charged reports whether its next slots are gaps in subregion 1.
+func lastWitnessed(t *testing.T) (l *Ledger, charged func() bool) {
+	config := roster.DefaultConfig(1e15, 3)
+	config.Sensors, config.Spares = []int{1, 1, 1}, 0
+	plan, err := roster.NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := plan.PeriodStart(20)
+	if l, err = Open(now, plan, disk.NewMemory(), keys.Authority{}, roster.Span{Last: 2}); err != nil {
+		t.Fatal(err)
+	}
+	h := report.Header{Slot: roster.Slot{Period: 4}, HasReading: true, Value: 900}
+	l.Enter([]Verified{{Report: &report.Report{Header: h}}})
+	for h.Period++; h.Period <= 8; h.Period++ {
+		l.Enter([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
+	}
+	return l, func() bool {
+		a := new(api.Answer)
+		l.AppendPart(a, query.Query{Kind: plan.Kind(0), Values: roster.AllValues, From: plan.PeriodStart(9), To: plan.PeriodStart(12), Watermark: now}, 1, Standing{Facts: availability.Sound()})
+		return slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor == 0 })
+	}
+}
+
+// A verifier has no floor, and may have reports that the ledger no longer counted.
+func TestAVerifierCountsTheFixesBeyondADigestThatTheLedgerDid(t *testing.T) {
+	for floor := range roster.Period(6) {
+		l, charged := lastWitnessed(t)
+		l.Expire(l.plan.PeriodStart(floor))
+		verifier, chargedAgain := lastWitnessed(t)
+		verifier.Override(Overrides{BeyondFrom: new(l.BeyondFrom())})
+		if mayBeDeleted := floor+expiringPeriods > 4; charged() != mayBeDeleted || chargedAgain() != mayBeDeleted {
+			t.Errorf("with the floor at %d, the ledger says %v and the verifier %v", floor, charged(), chargedAgain())
+		}
+	}
+}
+
+func TestKnownIssueASilenceAfterADigestWidensOnceTheLastReadingExpires(t *testing.T) {
+	l, charged := lastWitnessed(t)
+	if charged() {
+		t.Fatal("the silence is charged next door from the start")
+	}
+	found := ""
+	if l.Expire(l.plan.PeriodStart(5)); charged() {
+		found = "subregion 1 has gained a gap in a window that has not expired"
+	}
+	known.Issue(t, found)
 }
