@@ -6,13 +6,13 @@
 
 **A failed try.** At first a survivor's void growth said where and when a part could not be `complete`. The next model tester had a survivor that was cut off during the growth, and one whose store came without its revisions. Both filled the window, and knew of no growth. A spare that was only enrolled would have been missed in the same way.
 
-**Fix.** From the backup until the restore, a part that would be `complete` is `unavailable`, with its rows and that reason. The backup is dated by its own store, and the restore [by the restored network](x-restore-under-a-wrong-clock.md).
+**Fix.** From the backup until the restore, a part that would be `complete` is `unavailable`, with its rows and that reason. The backup is dated by the control process as it begins, and the restore [by the restored network](x-restore-under-a-wrong-clock.md).
 After an earlier release's restore there is no such date, so only a growth that a survivor brings counts there.
 
 **Not chosen.** To take the readings back would need two rosters for one id, since the restored network gives those ids out again. To make every such part `unavailable` would take away the label of "the last ten minutes" after a restore, which has the outage's gaps anyway.
 
 **Cost.** Those windows are never `complete`, even if every node has survived and nothing had changed. One record in each office log for each restore, and an optional field in a proof.
-The backup's date can be 3 s late, or half a period for a backup of an earlier release. A spare that was enrolled and first measured within that time is not covered.
+A first date, from the store's last sign of life, was up to 5 s late, which the check of the promises showed. A backup of an earlier release has no date, and goes by its newest readings. That can be half a period late, and a spare that was enrolled and first measured within that time is not covered.
 
 **Tests.** `TestAWindowInWhichALostNetworkHadMoreSensorsIsNeverComplete`, `TestASurvivorsGrowthTellsOfThoseSensorsAfterAnEarlierReleasesRestore`.
 Two older tests had demanded any label but `unavailable` of a window with such sensors, and so had accepted the wrong `complete`. They now accept only gaps or this reason.

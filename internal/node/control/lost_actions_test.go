@@ -13,6 +13,7 @@ import (
 
 // saved returns what a backup has of control 0.
 func (b *bench) saved() *disk.Memory {
+	b.control(0).BeginBackup(b.now)
 	b.control(0).Checkpoint()
 	b.run(time.Second)
 	return b.disks[center(0)].Copy(0)

@@ -31,7 +31,8 @@ func TestASurvivorsGrowthTellsOfThoseSensorsAfterAnEarlierReleasesRestore(t *tes
 func afterLostGrowth(t *testing.T, marked bool) {
 	lost := running(t)
 	lost.run(time.Minute)
-	plan, backup, saved := lost.plan, lost.saved(), lost.now
+	saved := lost.now
+	plan, backup := lost.plan, lost.saved()
 	lost.run(time.Minute)
 	growth := roster.Amendment{Edition: 1, Growth: &roster.Growth{Spares: 2, From: plan.PeriodAt(lost.now) + 1}}
 	grown := restoredBench{lost, lost.emptyBook(), nil}
@@ -65,7 +66,10 @@ func afterLostGrowth(t *testing.T, marked bool) {
 	if a.Label != api.Unavailable || !readButForLostSensors(a) {
 		t.Errorf("without the added sensor's flood, the part is %+v", a.Subregions[0])
 	}
-	for name, window := range map[string][2]roster.Time{"before the backup": {saved.Add(-time.Minute), saved}, "after the restore": {b.now.Add(-time.Minute), b.now}} {
+	if a, _ := b.proven(saved.Add(-time.Minute), saved.Add(100*time.Millisecond)); marked && !readButForLostSensors(a) {
+		t.Errorf("just after the backup began, the part is %+v", a.Subregions[0])
+	}
+	for name, window := range map[string][2]roster.Time{"before the backup": {saved.Add(-time.Minute), saved.Add(-time.Millisecond)}, "after the restore": {b.now.Add(-time.Minute), b.now}} {
 		if a, _ := b.proven(window[0], window[1]); a.Label != api.Complete {
 			t.Errorf("%s, the part is %+v", name, a.Subregions[0])
 		}

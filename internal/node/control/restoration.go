@@ -8,6 +8,8 @@ import (
 
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -78,14 +80,26 @@ func (r *restoration) noteBackup(e eraDate) {
 	r.backedUp[e.Era] = min(e.At, cmp.Or(r.backedUp[e.Era], e.At))
 }
 
-// dateBackup must be called when a backup's store has first been read. The clock of the machine that made the backup is no more checked than the restore's.
-func (n *Node) dateBackup(era revision.Era) {
-	at := n.Plan.Start
-	if spells := n.Attended(); len(spells) > 0 {
-		at = roster.TimeOf(spells[len(spells)-1].To.UTC()).Add(downAfter)
+// backupKey holds when the last backup of the store began. The clock of the machine that asked for it is no more checked than a restore's.
+var backupKey = []byte("Backup began")
+
+// BeginBackup must be called before the process catches up for a backup, which then has all that was confirmed by now.
+func (n *Node) BeginBackup(wall roster.Time) {
+	n.lock(wall)
+	defer n.mu.Unlock()
+	change := disk.Delete(backupKey)
+	if n.clock.Verdict() == clock.InStep {
+		change = disk.Change{Key: backupKey, Value: codec.Encode(n.clock.Date())}
 	}
-	if reported := n.ledger.Reported(); reported > at {
-		at = reported.Add(n.Plan.Period)
+	n.Disk.Write(change)
+}
+
+// dateBackup must be called when a backup's store has first been read. One with no date, as of an earlier release, goes by its sensors.
+// The median of their newest slots is half a period old, and a little more.
+func (n *Node) dateBackup(era revision.Era) {
+	var at roster.Time
+	if codec.DecodeOwn(n.Disk.Get(backupKey), &at) != nil {
+		at = max(n.Plan.Start, n.ledger.Reported().Add(n.Plan.Period))
 	}
 	for _, sub := range n.layout.ownedSubregions() {
 		n.office.record(sub, record{BackedUp: &eraDate{era, at}}, nil)

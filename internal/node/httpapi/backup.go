@@ -38,6 +38,7 @@ func (s *Server) backup(c *call) error {
 	}
 	defer s.backingUp.Unlock()
 
+	s.Node.BeginBackup(s.Now())
 	unreached := s.revisionSync.withAll(c.Context())
 	pending, err := s.catchUpForBackup(c.Context())
 	if err != nil {
