@@ -73,7 +73,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A16: One late finding made a whole alarm late](a16-late-finding-makes-all-late.md) | Fixed |
 | [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed |
 | [A18: `control-down` closed for a dead process, or opened late or never](a18-control-down.md) | Fixed |
-| [A19: honest floods raise misbehaviour alarms](a19-honest-floods-accused.md) | Open |
+| [A19: honest floods raised misbehaviour alarms](a19-honest-floods-accused.md) | Fixed |
 | [A19: an event that the receiver objected to was dropped](a19-refused-event-dropped.md) | Fixed |
 
 | Captured nodes, and strangers | State |
@@ -136,15 +136,19 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A surviving machine that an earlier restore had added could not join](x-added-survivor-refused.md) | Fixed |
 | [A stretch's list showed only a part of an alarm](x-alarm-cut-at-a-shard.md) | Fixed |
 | [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
+| [A subregion stayed unavailable after an attack had overlapped a cut](x-attacker-skips-unpushed-batches.md) | Fixed |
 | [A backup from an older copy on one machine was refused with the wrong advice](x-backup-from-an-older-copy-advice.md) | Fixed |
 | [A backup could take one shard's store for another's](x-backup-of-the-wrong-shard.md) | Fixed |
 | [`backup` exited with 0 for a backup that `restore` refused](x-backup-without-a-scenario.md) | Fixed |
 | [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
 | [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
 | [A boil on the border of a stretch with its own limit raised no alarm](x-border-between-two-rules.md) | Fixed |
+| [A boil on a border grew unasked on its smaller side](x-border-growth-unseen.md) | Fixed |
+| [Relays spent their budgets on stale courses, and had none for the backlog](x-budgets-spent-on-stale-courses.md) | Fixed in part |
 | [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
 | [Four seeds of a fresh campaign](x-campaign-windows.md) | Fixed in part |
 | [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
+| [In an outage, a boil on a border raised no alarm](x-carried-boil-on-a-border.md) | Fixed |
 | [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed |
 | [One carried reading made the dead count as calm](x-carried-reading-thins-a-share.md) | Fixed |
 | [On one machine, a certificate for its public name cut the shards from each other](x-certificate-for-a-public-name.md) | Fixed |
@@ -153,13 +157,14 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A backup that claimed only at the heartbeat kept a neighbour `unavailable`](x-claim-timed-for-the-heartbeat.md) | Fixed |
 | [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed |
 | [Listing a backup's machines spoilt the backup](x-command-changes-a-backup.md) | Fixed |
+| [A survivor made a window `complete` without the sensors that its network had added](x-complete-without-a-lost-growth.md) | Fixed |
 | [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
 | [The console repeated a refused action under the same id](x-console-keeps-a-refused-id.md) | Fixed |
 | [In a wide outage, the console stayed on a blind replica](x-console-stays-on-a-blind-replica.md) | Fixed |
 | [The console said "No contact" while an unfit process answered](x-console-stays-on-a-dead-process.md) | Fixed |
 | [The console's test could follow a living sensor, and wait for it to be silent](x-console-test-follows-a-living-sensor.md) | Fixed |
 | [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
-| [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed in part |
+| [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed |
 | [Over a slow link the client kept a cut-off replica's reply](x-degraded-reply-over-a-slow-link.md) | Fixed |
 | [Growth added a subregion that its radio could not serve, and said nothing](x-dense-growth.md) | Fixed |
 | [A band that the ledger had dropped kept a log from being sealed](x-dropped-band-stops-sealing.md) | Fixed |
@@ -170,6 +175,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A retirement overrode the enrolment that came after it](x-enrolment-before-its-retirement.md) | Fixed |
 | [Every replica that was left gave 503, though none knew better](x-every-replica-sends-clients-on.md) | Fixed |
 | [Evidence was empty for a sensor that had walked into another shard](x-evidence-in-another-shard.md) | Fixed |
+| [A logger's failed 0 was read, if the failure stood outside its column of status](x-failed-zero-beside-a-message.md) | Fixed |
 | [A primary that feigned restarts dropped alarming readings with no alarm](x-feigned-restarts-mute-the-detector.md) | Fixed in part |
 | [After a long stop, a second flood hid under the first one's acknowledgement](x-flood-after-a-long-stop.md) | Fixed |
 | [A flood waited for a starting process to catch up](x-flood-behind-a-slow-start.md) | Fixed |
@@ -186,9 +192,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A healthy replica marked its lists, and the client kept the cut-off replica's](x-healthy-replica-marks-lists.md) | Fixed |
 | [A replica on a new disk forgot that a spare had been heard](x-heard-spare-forgotten.md) | Fixed |
 | [After a jump of its clock, a node said for seconds that it could reach no backup](x-jump-leaves-no-backup.md) | Fixed |
+| [A Go query with `Last` and `To` was answered for another window](x-last-with-to-in-go.md) | Fixed |
+| [A replica's stale last word stood at the webhook once it had lost its disk](x-last-word-lost-with-a-disk.md) | Fixed |
 | [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
 | [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
-| [A part that was `complete` gains a silent gap when a late digest comes](x-late-digest-widens-a-silence.md) | Open |
+| [A late boil between two acknowledged ones asked nobody](x-late-boil-between-two.md) | Fixed |
+| [A part that was `complete` gained a silent gap when a late digest came](x-late-digest-widens-a-silence.md) | Fixed in part |
+| [An action was listed before it was confirmed, and went with its only disk](x-listed-before-it-was-confirmed.md) | Open |
 | [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
 | [A lock was still held after it had been closed](x-lock-held-by-a-child.md) | Fixed |
 | [A storage node did not start while its killed predecessor still had the lock](x-lock-of-a-dying-process.md) | Fixed |
@@ -198,6 +208,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [After a restart in a wide outage, the one node that was left was ignored](x-lone-node-after-a-restart.md) | Fixed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
 | [A rule with a long `within` did not cross borders](x-long-within.md) | Fixed |
+| [A lost network's control folder was accepted if it had no revisions](x-lost-control-folder-without-revisions.md) | Fixed in part |
 | [A survivor brought back the lost network's retirements and acknowledgements](x-lost-networks-actions.md) | Fixed |
 | [The lost network's moves bound the restored one](x-lost-networks-moves.md) | Fixed |
 | [Five lost packets called a healthy node down](x-lost-probes-call-a-node-down.md) | Fixed |
@@ -213,22 +224,26 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An older copy of the authority listed too few nodes](x-older-copy-lists-too-few-nodes.md) | Fixed |
 | [One node's packet made every subregion `unavailable`](x-one-packet-releases-megabytes.md) | Fixed |
 | [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
+| [After a second restore, floods that were over were posted again](x-past-alarms-after-a-second-restore.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
-| [One sensor's huge value kept a growing flood from asking again](x-peak-out-of-reach.md) | Fixed in part |
+| [One sensor's huge value kept a growing flood from asking again](x-peak-out-of-reach.md) | Fixed |
 | [`--watch` left a label standing for 16 s](x-polling-watch.md) | Fixed |
 | [A machine that was started just after a kill failed for its own port](x-port-of-a-dying-process.md) | Fixed |
 | [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
 | [An honest proof failed, for want of a band beside its window](x-proof-lacks-a-band-beside-its-window.md) | Fixed |
+| [Beside an outage, an honest proof failed `levee verify`](x-proof-lacks-a-far-log.md) | Fixed |
 | [A proof failed the full check if one shard was cut off while a reading was withheld in the next](x-proof-with-a-cut-off-shard.md) | Fixed |
+| [A proof verified with a zero removed, added or made null](x-proof-without-its-zeros.md) | Fixed |
 | [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
 | [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
-| [A primary's own refusals keep its excuse alive](x-refusals-renew-their-excuse.md) | Open |
+| [A primary's own refusals kept its excuse alive](x-refusals-renew-their-excuse.md) | Fixed |
 | [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
 | [After a repeated rekey, the runbook left the node's survivor locked out](x-rekeyed-survivor-locked-out.md) | Fixed |
 | [Another instrument's `ERR` cut hours of gaps into a logger's record](x-remark-just-before-a-measurement.md) | Fixed |
 | [An alarm that late readings opened again was not told as `opened`](x-reopened-alarm-untold.md) | Fixed |
 | [A proof verified after its rows were reordered](x-reordered-proof.md) | Fixed |
 | [A second `--sensors` or `--km` dropped the first, and the answer was `complete`](x-repeated-flag.md) | Fixed |
+| [Repeats of many orders kept a narrow link full for good](x-repeated-orders-filled-a-link.md) | Fixed |
 | [A repeated request covered what had come since](x-repeated-request.md) | Fixed |
 | [A repeated request brought a revoked token back](x-repeated-token-request.md) | Fixed |
 | [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
@@ -239,10 +254,11 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
 | [Restarts of other control processes ran up a cheat's debt](x-restarts-ran-up-a-debt.md) | Fixed |
 | [A restored network could not be brought up on wholly new machines](x-restore-to-wholly-new-machines.md) | Fixed |
+| [A restore under a wrong clock left a new flood under the backup's acknowledgement](x-restore-under-a-wrong-clock.md) | Fixed |
 | [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed |
 | [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
 | [A place whose sensors were all retired was shown as calm](x-retired-sensors-shown-as-calm.md) | Fixed |
-| [A wiped replica takes a token that only its dead twin knows to be revoked](x-revision-on-a-dead-twin.md) | Open |
+| [A wiped replica took a token that only its dead twin knew to be revoked](x-revision-on-a-dead-twin.md) | Fixed in part |
 | [A revoked sensor's rows hung on one batch that no backup had](x-revocation-names-a-lost-batch.md) | Fixed |
 | [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed in part |
 | [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |
@@ -251,7 +267,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A rise rule that took a warning's name made it an action](x-rise-rule-promotes-a-steady-danger.md) | Fixed |
 | [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed |
 | [A rule that took another's name lowered or closed its alarm](x-rule-takes-anothers-name.md) | Fixed |
-| [A rotation took a running network for a stopped one, and locked nobody out](x-running-network-taken-for-stopped.md) | Fixed in part |
+| [A rotation took a running network for a stopped one, and locked nobody out](x-running-network-taken-for-stopped.md) | Fixed |
 | [A late flood that was sealed before it was judged raised no alarm](x-sealed-before-it-was-judged.md) | Fixed |
 | [Processes that sealed at once made a node on a narrow link look dead](x-sealers-crowd-a-narrow-link.md) | Fixed |
 | [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
@@ -267,6 +283,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [After a slow boot, a primary never took its readings from a neighbour's log](x-slow-boot-adopts-nothing.md) | Fixed |
 | [A long query across a shard's border was 100 times slower, and starved live watches](x-slow-query-across-a-border.md) | Fixed |
 | [A power cut left small files empty](x-small-files-unsynced.md) | Fixed |
+| [One spike in an outage let a second flood pass unasked](x-spike-covers-a-second-flood.md) | Fixed |
+| [`hosts apply` deleted a survivor's store once a stale share had been copied over it](x-stale-share-over-a-survivor.md) | Fixed |
 | [A node whose disk had stalled still counted as a copy](x-stalled-disk-counted-as-a-copy.md) | Fixed |
 | [A stalled shard carried out actions that had been given up](x-stalled-shard-carries-out-actions.md) | Fixed |
 | [A shard that restarted in an outage raised its flood's alarm late, by the outage's age](x-stopped-shard-judges-the-past.md) | Fixed |
@@ -274,8 +292,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [In a wide outage a stream spent half its time at a replica that heard nobody](x-stream-at-the-worse-replica.md) | Fixed |
 | [Subregions that began during a stream's break were neither sent nor missed](x-subregions-that-begin-in-a-break.md) | Fixed |
 | [A survivor kept the lost horizons in a network that an earlier release had restored](x-survivor-first-era.md) | Fixed |
+| [A survivor had "all its copies" while it alone had the last readings](x-survivor-switched-off-too-soon.md) | Fixed |
 | [`hosts apply` deleted a survivor's store that had never been read](x-survivors-store-deleted.md) | Fixed |
 | [Two tests of the API failed on a busy machine](x-tests-on-a-stalled-machine.md) | Fixed |
+| [A text watch dropped what came before its first label](x-text-watch-before-its-first-label.md) | Fixed |
 | [Torn last rows and unknown units were still read](x-torn-rows-and-unknown-units.md) | Fixed in part |
 | [Two dead shards hid a live one](x-two-dead-shards.md) | Fixed |
 | [Two processes could be given one port](x-two-processes-at-one-port.md) | Fixed |
@@ -286,7 +306,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The webhook's last word on a standing alarm was `closed`](x-webhook-closed-across-a-cut.md) | Fixed |
 | [A wrong clock made every webhook event look stale](x-webhook-signed-by-a-wrong-clock.md) | Fixed |
 | [A watch whose window was about as long as `lag` missed a backlog](x-window-as-long-as-the-lag.md) | Fixed |
-| [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed in part |
+| [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed |
 
 ## The link and replication
 
@@ -392,6 +412,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [The fault campaign, and every bug that it found](campaign.md)
 - [Directing the campaign](directed-campaign.md)
 - [What 4,000 seeds still find](last-campaign.md)
+- [A campaign from seed 10100000](campaign-from-10100000.md)
 - [Drills on real processes](drills.md)
 - [Mutating the code](mutation.md)
 - [A second reading for safety](safety-review.md)

@@ -405,3 +405,13 @@ Of the commits from `b567b781` to `abfed583`, 72 changed both code and a test. I
 | `TestSensorsThatDrownInACrashLoopAlarm`, `TestEveryPairOfEdits…`, `TestASecondBoilAsks…`, `TestAnAlarmThatAnOperatorCleared…`, `TestARevokedSensorsRowsInABackup…` | They hold what was right before | Unchanged. Each fix has another test that fails |
 
 `a2b84f5a` has a test of its helper only, and `b5c8d240` only that of a known issue, so neither was shown to fail. `e76b39b6` came with no test.
+
+### Later changes, read by the model testers of the fixes
+
+| Change | Verdict |
+|---|---|
+| Status 3 for a rotation in a stopped network, and four known issues about tokens that became tests | As strict, or stricter |
+| Five known issues about alarms that became tests | As strict, by their diffs |
+| Two tests of a revocation's positions first have a backup hold the log | **Looser.** Replayed chains that no backup has can now swell a revocation, up to 256 heads a log. That is the price of [keeping a row that reaches a backup late](x-revocation-names-a-lost-batch.md), and a new test holds the bound |
+| The model of where a silence is charged follows the new rule | Right. The test against the true positions is unchanged |
+| The tightenings above | Right, and stricter. `wayDuring` adds up separate breaks, so three of 1 s count as one. The old seed's alarm must be dated by 5:00, but listed only by 5:30 |
