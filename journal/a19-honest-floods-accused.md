@@ -31,3 +31,5 @@ The study of floods, with the same seeds, now gives 1 false alarm in 490 hours. 
 The detector keeps 48 KiB more for each subregion.
 
 **Tests.** `TestWaterThatSwallowsReportsAtAGatewayAccusesNobody`, `TestAPrimaryThatDropsUnderSuchWaterIsStillNamed`.
+
+**An independent try** ran 21 simulated mixes of short faults, slow links and floods. None accused anybody, where three had. But single attacks in a boil took twice the drops, and in two set-ups one seed that had been caught raised no alarm within its run, once after 187 drops. Those readings still surface through the neighbours.
