@@ -4,7 +4,7 @@
 
 **Cause.** The length counts for the side with most of its high readings, and the peak and growth were read from that side alone.
 
-**Fix.** Where a subregion has half of a rule's count within that rule's length of a border, the other side's high readings within that length count towards its peak and growth, on time and late. They do not while that side has an alarm of its own.
+**Fix.** Where a subregion has half of a rule's count within that rule's length of a border, the other side's high readings within that length count towards its peak and growth, on time and late. They do not while that side shows such a danger itself.
 
 **Not chosen.** To open an episode on the smaller side too would have it come and go with each sensor that walks by, and ask each time.
 

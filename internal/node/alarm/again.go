@@ -87,6 +87,9 @@ func (ev *Event) shows(level int, like *api.Peak) bool {
 	return like == nil || m == nil || m.Peak == nil || m.Peak.Kind == like.Kind && m.Peak.Low == like.Low
 }
 
+// IsLike reports whether an event raises a danger of the same measure and direction as a peak.
+func (ev *Event) IsLike(like *api.Peak) bool { return ev.shows(0, like) }
+
 // Lapsed reports whether a rule has lapsed or ended since it was last met.
 func (e *Episode) Lapsed(rule string) bool {
 	present := live{}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 )
 
 // One captured or broken sensor can put a danger's peak out of any flood's reach. So growth is
@@ -65,10 +66,31 @@ func (e *Episode) LeadersAsked(like *api.Peak) (asked Leaders) {
 	return asked
 }
 
-// LeadersAsked returns those of all the episodes' asks about such a danger.
-func (in Incident) LeadersAsked(like *api.Peak) (asked Leaders) {
-	for _, ev := range in.Calls(like) {
+// LeadersFor returns those that a reading of some time is held against.
+func (calls Calls) LeadersFor(taken roster.Time) (asked Leaders) {
+	for _, ev := range calls.inForce(taken) {
 		asked = asked.With(ev.Measure.Leaders...)
 	}
 	return asked
+}
+
+// inForce leaves out the calls on time that another had replaced by then, as a look on time does.
+// A late call may tell of only one place, so it replaces none.
+func (calls Calls) inForce(taken roster.Time) Calls {
+	return slices.DeleteFunc(slices.Clone(calls), func(old *Event) bool {
+		return old.Kind == api.Danger && slices.ContainsFunc(calls, func(ev *Event) bool {
+			return ev.Kind == api.Danger && old.At <= ev.At && old.Judged() < ev.Judged() && ev.Judged() < taken
+		})
+	})
+}
+
+// SameUntil returns the last time whose readings are held against the same Leaders as those of a given one.
+func (calls Calls) SameUntil(taken roster.Time) roster.Time {
+	until := roster.Never
+	for _, ev := range calls {
+		if ev.Kind == api.Danger && ev.Judged() >= taken {
+			until = min(until, ev.Judged())
+		}
+	}
+	return until
 }

@@ -54,7 +54,7 @@ func (in Incident) Calls(like *api.Peak) (calls Calls) {
 }
 
 // Overlook reports whether a reading has risen markedly, over a limit and over its sensor's own mark, though
-// it is far below the peak of the last ask before it. No ask since then, nor any rise around then, has told of such a size.
+// it is far below the peak of an ask that it is held against. Neither the last ask before it, nor any since, nor any rise around then, has told of such a size.
 func (calls Calls) Overlook(reading Leader, taken roster.Time, limit int) bool {
 	if len(calls) == 0 || !MarkedlyHigher(reading.Size, limit) {
 		return false
@@ -74,5 +74,6 @@ func (calls Calls) Overlook(reading Leader, taken roster.Time, limit int) bool {
 	rests := func(ev *Event) bool {
 		return ev.Measure.Risen > 0 && near(ev.Measure.Risen) && ev.During.widen(risenRest).overlaps(Span{taken, taken})
 	}
-	return MarkedlyHigher(calls[last].Size, reading.Size) && !slices.ContainsFunc(calls, covers) && !slices.ContainsFunc(calls, rests)
+	dwarfs := func(ev *Event) bool { return MarkedlyHigher(ev.Size, reading.Size) }
+	return !slices.ContainsFunc(calls, covers) && !slices.ContainsFunc(calls, rests) && slices.ContainsFunc(calls.inForce(taken), dwarfs)
 }

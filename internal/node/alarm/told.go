@@ -52,6 +52,14 @@ func (l *Log) ToldOf(level api.Level, like *api.Peak, during Span) (by Incident)
 	return by
 }
 
+// TimesShown returns those for which any episode has shown a danger of the same measure and direction as a peak.
+func (l *Log) TimesShown(like *api.Peak) (spans []Span) {
+	for _, e := range l.Episodes() {
+		spans = append(spans, e.shown(0, like)...)
+	}
+	return spans
+}
+
 // shown returns the times for which the episode has shown a danger of at least a level.
 func (e *Episode) shown(level int, like *api.Peak) (spans []Span) {
 	if shownAs(e.Kind) != api.Danger {

@@ -91,6 +91,9 @@ type evaluation struct {
 
 func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To: l.present} }
 
+// followsGrowth says that a rule which stands can be seen to grow without being met. That rests on readings that are known, so it needs no clear view.
+func (l *evaluation) followsGrowth() bool { return (l.clear || l.awake && l.inStep) && !l.checking }
+
 // watchDanger has the monitor judge a subregion, for the turn-th time. It holds back only
 // for a moment after a start. What arrives meanwhile is judged afterwards.
 func (w *watcher) watchDanger(sub *subregion, turn int) {
@@ -216,6 +219,8 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 		delete(o.quiet, key)
 		if met && !l.checking {
 			o.raise(l, r)
+		} else if l.followsGrowth() && o.standsAs(l.subregion, r, o.logOf(l.subregion).Latest(api.Danger)) != nil {
+			o.tellUnmetGrowth(l, r, o.recent(l, r))
 		}
 		return
 	}
@@ -238,10 +243,13 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode)
 		}
 		o.watchRecession(l, r, open)
 	}
-	// A rule that stands can grow without being met. That rests on readings that are known, so it needs no clear view.
 	var grown *growth
-	if !met && (l.clear || l.awake && l.inStep) && !l.checking && last.Level == levelOf(r) {
-		grown = o.growthOf(l, r, open)
+	if !met && l.followsGrowth() {
+		if last.Level == levelOf(r) {
+			grown = o.growthOf(l, r, open)
+		} else if o.tellUnmetGrowth(l, r, o.recent(l, r)) {
+			return
+		}
 	}
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
 	if hold, news := o.holdOf(l, r, open, silent); (grown != nil || (met || l.clear) && (news || o.renewalDue(l, r, open))) && o.peak(l, r) != nil {

@@ -176,8 +176,7 @@ func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spe
 	s, log := l.subregion, o.logOf(l.subregion)
 	shown, _ := log.PlacesTold(levelOf(r), likeOf(r), alarm.Span{From: spell.First, To: spell.Last})
 	for _, other := range o.spellsAway(s, r, spell, shown) {
-		if o.judgedAsItCame(l, spell) {
-			o.raiseSpread(l, e, r, other.Last)
+		if o.judgedAsItCame(l, spell) && o.raiseSpread(l, r, &other) {
 			continue
 		}
 		during, places := alarm.Span{From: other.First, To: other.Last}, o.places(s, r, other.Worst)
@@ -190,13 +189,18 @@ func (o *dangerMonitor) tellSpread(l evaluation, e *edition, r *danger.Rule, spe
 }
 
 // raiseSpread judges a recent window as if in time. Its readings may have been too late for a look at the present, which goes back only as far as the rule.
-func (o *dangerMonitor) raiseSpread(l evaluation, e *edition, r *danger.Rule, end roster.Time) {
-	if open := o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil && e == o.rules.current() {
-		l.present = end
-		if _, spread := o.newsOf(l, r, open); spread != (api.KMRange{}) {
-			o.raise(l, r)
-		}
+// It reports whether it could, which takes an open episode and a rule that is still in force.
+func (o *dangerMonitor) raiseSpread(l evaluation, r *danger.Rule, spell *danger.Spell) bool {
+	log := o.logOf(l.subregion)
+	open := log.Latest(api.Danger)
+	if open == nil || !open.Open() || !o.unedited(l.subregion, r) {
+		return false
 	}
+	l.present = spell.Last
+	if news, spread := o.newsOf(l, r, open); spread != (api.KMRange{}) || news && log.LastAskedAbout(levelOf(r), likeOf(r), spell.Last) < spell.First {
+		o.raise(l, r)
+	}
+	return true
 }
 
 // spellsAway returns those that are left of one, without the readings of the places that were being shown.

@@ -17,7 +17,7 @@ type beyondBorder struct {
 	readings  []danger.Reading
 }
 
-// beyondBorders returns those of some time, in which subregion s has its own. A neighbour that has an alarm for that time adds none.
+// beyondBorders returns those of some time, in which subregion s has its own. Those that a neighbour's own alarm follows are left to it.
 func (o *dangerMonitor) beyondBorders(s int, e *edition, r *danger.Rule, own []danger.Reading, during alarm.Span) (all []beyondBorder) {
 	for _, side := range []int{-1, +1} {
 		var widest *danger.Rule
@@ -26,17 +26,22 @@ func (o *dangerMonitor) beyondBorders(s int, e *edition, r *danger.Rule, own []d
 				widest = other
 			}
 		}
-		if widest != nil && o.ledger.Covers(s+side) && !o.alarmed(s+side, during) {
-			all = append(all, beyondBorder{s + side, widest.Adjoining(o.ledger.AppendHeard(nil, s+side, r.Measures, during.From, during.To), side)})
+		if widest != nil && o.ledger.Covers(s+side) {
+			readings := widest.Adjoining(o.ledger.AppendHeard(nil, s+side, r.Measures, during.From, during.To), side)
+			all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings)})
 		}
 	}
 	return all
 }
 
-// alarmed reports whether a subregion is known to have had a danger alarm in any part of some time.
-func (o *dangerMonitor) alarmed(s int, during alarm.Span) bool {
-	return o.owned.Contains(s) && slices.ContainsFunc(o.logOf(s).Episodes(), func(e alarm.Episode) bool {
-		return (e.Kind == api.Danger || e.Kind == alarm.LateDanger) && e.Lasted().From <= during.To && during.From <= e.Lasted().To
+// unfollowed drops a subregion's readings of the times for which it is known to have shown a danger like a rule's.
+func (o *dangerMonitor) unfollowed(s int, r *danger.Rule, readings []danger.Reading) []danger.Reading {
+	if len(readings) == 0 || !o.owned.Contains(s) {
+		return readings
+	}
+	shown := o.logOf(s).TimesShown(likeOf(r))
+	return slices.DeleteFunc(readings, func(h danger.Reading) bool {
+		return slices.ContainsFunc(shown, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })
 	})
 }
 

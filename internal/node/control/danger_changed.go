@@ -160,6 +160,31 @@ func (o *dangerMonitor) recorded(ev *alarm.Event) *danger.Rule {
 	return r
 }
 
+// unedited reports whether a rule of any edition is in force as it was.
+func (o *dangerMonitor) unedited(s int, r *danger.Rule) bool {
+	now := ruleNamed(o.rules.current().In(s), r.Name)
+	return now == r || now != nil && reflect.DeepEqual(now.Threshold, r.Threshold)
+}
+
+// standsAs returns the Raise by which the danger of a rule of any edition stands in an episode, or nil.
+// After an edit that may be under the name of its heir, or under one that has been taken away.
+func (o *dangerMonitor) standsAs(s int, r *danger.Rule, e *alarm.Episode) (found *alarm.Event) {
+	if e == nil {
+		return nil
+	}
+	rules, former := o.rules.current().In(s), !o.unedited(s, r) && e.LastRaise(r.Name) != nil
+	for _, f := range e.Standing {
+		switch last := e.LastRaise(f.Cause); {
+		case !last.IsLike(likeOf(r)):
+		case f.Cause == r.Name:
+			return last
+		case (former || ruleNamed(rules, f.Cause) == nil) && (found == nil || last.Level >= found.Level):
+			found = last
+		}
+	}
+	return found
+}
+
 // heir repeats a Raise under another rule's name, and is no graver than either.
 func heir(l evaluation, last *alarm.Event, r *danger.Rule, rules uint64) *alarm.Event {
 	f, m := last.Finding, *last.Measure

@@ -80,19 +80,26 @@ func (o *dangerMonitor) growthIn(l evaluation, e *edition, r *danger.Rule, spell
 	if o.judgedAsItCame(l, spell) {
 		return nil
 	}
-	g, _ := o.growthAmong(told, r, o.heightsIn(l.subregion, e, r, spell).all())
+	readings := o.heightsIn(l.subregion, e, r, spell).all()
+	g, _ := o.growthAmong(told, r, readings)
+	// The finding will have the whole spell's peak, which may be of another time.
+	if g != nil && g.risen == nil && g.rank == 0 && alarm.MarkedlyHigher(leadersOf(r, readings)[0].Size, g.leaders[0].Size) {
+		g.risen = &g.leaders[0]
+	}
 	return g
 }
 
 // growthAmong takes readings in order of time, and also returns that of the last which shows the growth.
 func (o *dangerMonitor) growthAmong(told alarm.Incident, r *danger.Rule, readings []danger.Reading) (*growth, roster.Time) {
-	asked, calls := told.LeadersAsked(likeOf(r)), told.Calls(likeOf(r))
+	calls := told.Calls(likeOf(r))
 	for rest := readings; len(rest) > 0; {
-		n := slices.IndexFunc(rest, func(h danger.Reading) bool { return h.Taken.Sub(rest[0].Taken) >= recentFor(r) })
+		first := rest[0].Taken
+		until := min(calls.SameUntil(first), first.Add(recentFor(r))-1)
+		n := slices.IndexFunc(rest, func(h danger.Reading) bool { return h.Taken > until })
 		if n < 0 {
 			n = len(rest)
 		}
-		if g := o.growthOver(asked, calls, r, rest[:n]); g != nil {
+		if g := o.growthOver(calls.LeadersFor(first), calls, r, rest[:n]); g != nil {
 			return g, rest[n-1].Taken
 		}
 		rest = rest[n:]
@@ -100,35 +107,39 @@ func (o *dangerMonitor) growthAmong(told alarm.Incident, r *danger.Rule, reading
 	return nil, 0
 }
 
-// tellUnmetGrowth looks at a backlog's readings for a rule that has stood since before them. It makes no spell while it is not met.
-func (o *dangerMonitor) tellUnmetGrowth(l evaluation, r *danger.Rule, readings []danger.Reading) {
+// tellUnmetGrowth looks at readings for a danger that has stood since before them, and reports whether it has asked. A rule makes no spell while it is not met.
+func (o *dangerMonitor) tellUnmetGrowth(l evaluation, r *danger.Rule, readings []danger.Reading) bool {
 	log := o.logOf(l.subregion)
-	open := log.Standing(api.Danger, r.Name)
-	if open == nil || open.LastRaise(r.Name).Level != levelOf(r) {
-		return
+	open := log.Latest(api.Danger)
+	last := o.standsAs(l.subregion, r, open)
+	if last == nil {
+		return false
 	}
-	last, began := open.LastRaise(r.Name), open.Events[0].Judged()
+	began := open.Events[0].Judged()
 	readings = slices.DeleteFunc(slices.Clone(readings), func(h danger.Reading) bool { return h.Taken <= began })
 	slices.SortStableFunc(readings, byTaken)
 	told := slices.DeleteFunc(slices.Clone(log.Episodes()), func(e alarm.Episode) bool { return e.Kind != alarm.LateDanger || e.Lasted().To < began })
 	g, shown := o.growthAmong(append(told, *open), r, readings)
 	if g == nil {
-		return
+		return false
 	}
 	l.present = shown
 	f, _ := o.finding(l, r)
 	f.KM = last.KM
 	ev := o.raising(l, r, f, last.Measure.Hold)
 	ev.Measure.Unmet, ev.Places = true, last.Places
+	// The rule may have been edited since, and what stands must not change back.
+	ev.Cause, ev.Level, ev.Measure.Rule, ev.Measure.Rules = last.Cause, last.Level, last.Measure.Rule, last.Measure.Rules
 	g.ask(ev, r, open)
 	o.recordRaise(l, r, ev)
+	return true
 }
 
 func byTaken(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) }
 
 // ask has a Raise call for attention to the growth.
 func (g *growth) ask(ev *alarm.Event, r *danger.Rule, open *alarm.Episode) {
-	ev.Round, ev.Reason, ev.Measure.Leaders = open.NextRound(), ev.Reason+g.text(r), g.leaders
+	ev.Round, ev.Reason, ev.Measure.Leaders = open.NextRound(), ev.Reason+g.text(r), g.leaders.With(ev.Measure.Leaders...)
 	ev.Measure.Risen = g.risenTo()
 }
 

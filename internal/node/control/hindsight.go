@@ -170,7 +170,7 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time,
 			o.tellSpread(l, e, r, &spells[i])
 		}
 	}
-	if old && e == o.rules.current() {
+	if old {
 		o.tellUnmetGrowth(l, r, o.reviewed)
 	}
 	return unsure
