@@ -47,6 +47,7 @@ RULES = [
     readiness.slow_links,
     webhook.webhook,
     webhook.endings,
+    webhook.restated,
     webhook.retold,
     commands.commands,
     commands.report,

@@ -68,6 +68,14 @@ def actions(rec: Record) -> None:
             seen[e["c"]].setdefault(k, e["r"])
 
 
+def missed_while_away(rec: Record, change: Json, e: Json) -> bool:
+    """Whether a process has since lost its disk, or did not run during a change which every storage node could then get."""
+    who = "control %d" % e["c"]
+    if any(f.what == "wipe" and change["r"] < f.given and f.ending < e["s"] for f in rec.faults.get(who, ())):
+        return True
+    return rec.stopped(who, change["s"], change["r"]) and not rec.any_touched("storage", change["s"] - 5000, change["r"] + 5000)
+
+
 def tokens(rec: Record) -> None:
     added, revoked = {}, {}
     tried: dict[str, int] = {}
@@ -98,6 +106,9 @@ def tokens(rec: Record) -> None:
                 status != 200 or alone or not told(revoked[name], e),
                 lambda: "%s: %s, revoked %d ms before, got %s" % (rec.at(e), name, e["s"] - revoked[name]["r"], e["head"].get("levee-label")),
             )
+            if missed_while_away(rec, revoked[name], e):
+                text = lambda: "%s: %s, revoked %d ms before" % (rec.at(e), name, e["s"] - revoked[name]["r"])
+                rec.must("P141", "a process that was away, or has a new disk, serves no revoked token", status != 200, text)
         elif added[name]["r"] < e["s"] and e["r"] < tried.get(name, INF) and not rec.forgotten(added[name]["r"], e["s"]):
             rec.must(
                 "P62",

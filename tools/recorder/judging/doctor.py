@@ -8,7 +8,7 @@ from typing import Any
 
 from common import INF, Json, millis, stamp
 from judging import actions, alarms, commands, console, danger, isolation, queries, recovery, streams, watches, webhook
-from judging.record import Record
+from judging.record import LOST_TIME, Record
 from judging.truth import within
 
 Spoiled = list[Json] | None
@@ -299,6 +299,30 @@ def an_overview_hides_its_peak(c: Record) -> Spoiled:
 def a_series_hides_its_retired_sensors(c: Record) -> Spoiled:
     spoiled = [edited(e, dict(a, subregions=[dict(p, retired=0) for p in a["subregions"]])) for e, a in replies(c, "/v1/series")]
     return spoiled if c.applied["P133"] else None
+
+
+@doctor("P140", queries.answers)
+def a_lost_time_is_complete(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/overview") if c.backup_ended < INF else ():
+        if e["s"] > c.settled - 15000 and millis(a["watermark"]) > c.restored and a["subregions"]:
+            window = {"from": stamp(int(c.backup_ended)), "to": stamp(int(c.backup_ended) + 1), "label": "complete"}
+            return [edited(dict(e, path="/v1/overview?kind=pressure&sensors=1"), dict(a, **window, subregions=[dict(a["subregions"][0], label="complete")]))]
+    return None
+
+
+@doctor("P78", queries.answers)
+def the_time_before_a_backup_is_called_lost(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/readings") if c.restored < INF else ():
+        if e["s"] > c.restored and millis(a["to"]) < c.backup and a["subregions"]:
+            a["subregions"][0].update(label="unavailable", reason=LOST_TIME)
+            return [edited(e, dict(a, label="unavailable"))]
+    return None
+
+
+@doctor("P141", actions.tokens)
+def a_revoked_token_is_served_after_an_absence(c: Record) -> Spoiled:
+    served = [dict(e, status=200, head={"levee-label": "unavailable"}) for e in c.of("token-use")]
+    return served if c.applied["P141"] else None
 
 
 def with_one_version(c: Record, route: str, invented: bool) -> Spoiled:

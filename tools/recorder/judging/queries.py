@@ -8,10 +8,8 @@ from common import INF, Json
 from judging.answer import answer, summary
 from judging.arrow import from_arrow
 from judging.query import Query, from_csv
-from judging.record import Record
+from judging.record import LOST_TIME, Record
 from judging.truth import ms, within
-
-NEXT_DOOR = "a window that was complete gains no silent gap for a reading taken elsewhere (the known issue of a late digest)"
 
 
 def answers(rec: Record) -> None:
@@ -36,7 +34,8 @@ def answers(rec: Record) -> None:
         else:
             answer(rec, e, q, json.loads(e["body"]))
         if e["s"] > rec.settled and rec.retention == INF and "from" in q.p and ms(q.p["from"]) < rec.start and "to" not in q.p:
-            rec.must("P31", "labels return", e["head"]["levee-label"] != "unavailable" or rec.truth.captured or only_before_growth(rec, q, e), rec.at(e))
+            back = e["head"]["levee-label"] != "unavailable" or rec.truth.captured
+            rec.must("P31", "labels return", back or only_before_growth(rec, q, e) or only_in_lost_time(rec, q, e), rec.at(e))
     complete_windows(rec)
 
 
@@ -49,15 +48,13 @@ def complete_windows(rec: Record) -> None:
             if not done or e["s"] <= done[0]["r"] or p["label"] == "unavailable":
                 continue
             gained, same = [g for g in listed if not charged_more_widely(rec, e, g)], rows == done[2]
-            others = [g for g in gained if not silent_next_door(rec, g)]
-            known = same and p["label"] == "gaps-explained" and gained and not others
             rec.must(
                 "P75" if rec.changes else "P35",
-                NEXT_DOOR if known else "a window that was complete stays as it was",
+                "a window that was complete stays as it was",
                 same and (p["label"] == "complete" or p["label"] == "suspect" and rec.attacked(n) or listed and not gained),
                 lambda: (
                     "%s: part %d is %s with %d rows, %s; control %d had it complete with %d at %s"
-                    % (rec.at(e), n, p["label"], len(rows), (others or gained)[:1], done[0]["c"], len(done[2]), rec.clock(done[0]["r"]))
+                    % (rec.at(e), n, p["label"], len(rows), gained[:1], done[0]["c"], len(done[2]), rec.clock(done[0]["r"]))
                 ),
             )
 
@@ -75,19 +72,26 @@ def charged_more_widely(rec: Record, e: Json, gap: Json) -> bool:
     return rec.touched("storage %d" % true[2], e["s"] - 60000, e["r"]) or bool(refilling) and not vouches_for(e, true[2])
 
 
-def silent_next_door(rec: Record, gap: Json) -> bool:
-    """Whether a gap is silent, and each of its readings was taken in another subregion. That is how the known issue of a late digest shows."""
-    taken = [rec.truth.read.get((gap["sensor"], t)) for t in range(ms(gap["from"]), ms(gap["to"]) + 1, rec.period)]
-    return "band" not in gap and gap["cause"] == "undetermined" and all(true and true[2] != gap["subregion"] for true in taken)
+def decoded(e: Json) -> Json:
+    if e["t"] == "arrow":
+        return from_arrow(base64.b64decode(e["body"]))
+    return from_csv(e["body"]) if Query(e["path"]).p.get("format") == "csv" else dict(json.loads(e["body"]))
 
 
 def vouches_for(e: Json, n: int) -> bool:
     """Whether a reply has a part for a subregion that is not unavailable, so that its replica has read that log."""
-    if e["t"] == "arrow":
-        a = from_arrow(base64.b64decode(e["body"]))
-    else:
-        a = from_csv(e["body"]) if Query(e["path"]).p.get("format") == "csv" else json.loads(e["body"])
-    return any(p["subregion"] == n and p["label"] != "unavailable" for p in a["subregions"])
+    return any(p["subregion"] == n and p["label"] != "unavailable" for p in decoded(e)["subregions"])
+
+
+def only_in_lost_time(rec: Record, q: Query, e: Json) -> bool:
+    """Whether only parts or steps that reach between a backup and its restore are unavailable, as P140 demands. Such a part must say so, and have no gap."""
+    a = decoded(e)
+    parts = [p for p in a["subregions"] if p["label"] == "unavailable"]
+    if q.route == "/v1/series":
+        steps = [step for p in parts for step in p["steps"] if step["label"] == "unavailable"]
+        return bool(steps) and all(rec.in_lost_time(step) for step in steps)
+    whole = lambda p: LOST_TIME in p["reason"] and not p["silent"] and p["witnessed_only"] == p["out_of_range"]
+    return bool(parts) and rec.in_lost_time(a) and all(map(whole, parts))
 
 
 def only_before_growth(rec: Record, q: Query, e: Json) -> bool:

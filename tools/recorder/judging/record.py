@@ -15,6 +15,7 @@ from judging.truth import Slot, Truth, ms, within
 
 RANK = {"complete": 0, "gaps-explained": 1, "suspect": 2, "unavailable": 3}
 LAG = 18000
+LOST_TIME = "between a backup and its restore"  # In a part's reason.
 ROUND_TRIP = {"storm-cellular": 210, "cellular": 100, "satellite": 600}
 STOPS = ("kill", "wipe", "rollback", "corrupt", "power-loss")
 
@@ -52,6 +53,9 @@ class Record:
         self.settled = self.said["settled"][0]["s"] if self.said["settled"] else INF
         self.backup = self.said["backup"][0]["s"] if self.said["restored"] else INF
         self.restored = self.said["restored"][0]["s"] if self.said["restored"] else INF
+        ends = [e["r"] for e in self.of("command") if e["line"].startswith("backup") and not e["status"] and self.backup <= e["s"] < self.restored]
+        self.backup_ended = min(ends, default=INF)
+        self.resumed = min((e["r"] for e in self.of("get") if e["s"] > self.restored and "status" in e), default=INF)
         # Beyond the fault model, only some promises still bind.
         self.binding: list[str] | None = self.said["beyond"][0]["promises"] if self.said["beyond"] else None
         self.read_faults()
@@ -137,6 +141,10 @@ class Record:
     def forgotten(self, made: float, asked: float) -> bool:
         """Whether something was made after the backup began, and is asked about after the restore."""
         return self.backup <= made <= self.restored <= asked
+
+    def in_lost_time(self, window: Json) -> bool:
+        """Whether a window may reach into the time from a backup to the restored network's first reply."""
+        return self.backup < ms(window["to"]) and ms(window["from"]) < self.resumed
 
     def backed_up(self, question: Iterable[tuple[str, str]]) -> bool:
         """Whether every reading of a fixed window, in any subregion, was acknowledged before the backup began."""

@@ -94,6 +94,18 @@ def endings(rec: Record) -> None:
                 rec.must("P113", "an announced alarm ends with closed or merged", name in ended, "%s, of %s" % (name, a["id"]))
 
 
+def restated(rec: Record) -> None:
+    """An alarm that was announced before a replica lost its disk, and is open in the end, is announced under a new id after that."""
+    if rec.sharded or rec.restored < INF:
+        return
+    notices = accepted(rec)
+    wipes = [f for who, faults in rec.faults.items() if who.startswith("control") for f in faults if f.what == "wipe" and f.ended < rec.settled - 20000]
+    for a in (a for a in rec.final or () if not a["closed"]):
+        opened = [at for at, n in notices if n["event"] == "opened" and n["alarm"]["id"] in [a["id"], *a.get("includes", [])]]
+        for f in (f for f in wipes if min(opened, default=INF) < f.given - 10000):
+            rec.must("P144", "a new disk announces an open alarm again", max(opened) > f.ending, "%s, after the wipe at %s" % (a["id"], rec.clock(f.given)))
+
+
 def retold(rec: Record) -> None:
     """An alarm that was open throughout a backup is announced under a new id after the restore."""
     ends = [e["r"] for e in rec.of("command") if e["line"].startswith("backup") and not e["status"] and rec.backup <= e["s"] < rec.restored]
