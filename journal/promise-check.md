@@ -192,6 +192,36 @@ To see whether the new rules can fail, 13 of the drills were played against 0.3.
 | A control process's alarm may be a joint one from an earlier fault (69ce0374) | As strict as the manual. The alarm must be open and name the process, and cannot have closed between the faults |
 | A flood of under 11 readings is not doctored away (69ce0374) | No rule about Levee changes. Its comment takes the least count for 8, but half the drills have 6 or 7. That could only skip a self-test with 9 or 10 such readings |
 
+## With seed 8201
+
+A model that had written none of the code played all 99 drills at 421cc061, once, in 20 minutes: 1,291 faults, 442,696 answers and 291,632 stream labels. Seven failed, and a new rule found a wrong `complete` in seven records.
+
+| Drill | Promise | Cause |
+|---|---|---|
+| Seven of the nine with a restore | P140 | A bug. The backup was dated up to 5 s late, so windows in those seconds were `complete`, even without the stored rows of spares that had just been enrolled. It is fixed by 9c098c46. At 37c1d304 a script that showed it passes, as do the eight of those drills that were played, all but `overlap` |
+| unvouched | P18 | A bug. When both replicas start while all storage is out, one that lacks a few of its twin's batches waits for them, but refuses them until a storage node has told it the revisions. It gave 503 for 31 s. If it lacks some in most subregions, it still does after 150 s at 37c1d304. 0.3.0 is ready in 16 s |
+| outlived | P31 | The manual has changed, and the rule is replaced |
+| The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
+
+`droppers`, `flapping`, `jammed`, `leaders` and `lost-confirmation` passed. P140 to P151 are new, and these rules have yet to have a second reading:
+
+| Rule | Change |
+|---|---|
+| P31, labels return | After a restore, a part or step that reaches into the time from the backup to the network's first reply may be `unavailable`. A part must give that as its reason, and have no gap |
+| P78 | New: no part outside that time gives that reason |
+| P140 | New: no part or step in that time is `complete` |
+| P141 | New: a replica that was stopped during a revocation, or wiped after it, serves that token nothing. It held 41,681 times in 50 records |
+| P144 | New: after a replica's wipe, each alarm that stays open is announced again. It held 118 times in 31 records. No doctored record tests it |
+| P35, P75 | A late digest's gap no longer has a name of its own in the verdict. It is a breach as before |
+
+### A second reading of the changes with seed 8101
+
+| Change | Finding |
+|---|---|
+| P21 (66c68c6a) | Stricter, but for a slot with two versions, where it allows what the rule for rows does. In 200,000 random cases with one version it accepted nothing that the old rule refused, and agreed with a search of all choices |
+| New rules (ead16860) | None about Levee is looser. Only `rejudged` loses the self-test with a flood that has no alarm. The rule for P134 repeats P70's 5 minutes, so it cannot notice a smaller error |
+| P138 (94b8b229) | **Looser, by 18 s.** 0.3.0's manual says 5 minutes too. The list has its first wording again, which `next-door` broke with 318.9 s. The drill keeps the later limit |
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
@@ -215,12 +245,13 @@ These are its changes from 2a44dd6 to b567b781, besides the README's known issue
 | P100, P101 | A console that has to poll takes a little over 2 s. After a degraded reply the Go client waits 2 s or more for a better one |
 
 Since then, a control process that hears only one storage node [needs no second one](x-lone-node-after-a-restart.md) before it trusts it.
+A silence beside an outage takes the `lag` too (P138), a named token may get 503 after two failures (P62), and the time between a backup and its restore is `unavailable` where it has no gap (P31, P78).
 
 ## What is still not checked
 
 - No drill sends the messages of a captured node that the simulated attackers do not send.
 - `upgrade-first` cuts the power 19 times in the servers' first 0.4 s, but cannot tell whether one cut fell within a migration. Neither new upgrade has a webhook before it.
 - P85 is checked for four forms of file and nine doubtful ones. Barometers, zones and USGS files are not among them.
-- P137 has no rule. No drill reads `levee series --csv`.
+- P137, P142, P143 and P145 to P151 have no rule. P141 has one only for revoked tokens, and P144 only for open alarms after a wipe. No drill reads `levee series --csv`.
 - These parts of promises have none: readings that were sealed before they were judged (P108), what `grow` says of rules (P109), a minute of catching up (P110), a growth that broke off (P119), a removed replica's certificate (P120),
   a moved process that is not reached (P121), a copy's links and shares, and the lost network's directory (P122), a rebooted sensor's keys (P124), a live replica's word on settings (P126), ten minutes with no readings (P132), the console (P133), the status 1 (P136), and watches that poll or print JSON (P139).
