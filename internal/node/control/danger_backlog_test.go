@@ -226,3 +226,22 @@ func TestOnlyAnAlarmOfItsKindTakesOverABoilsFarSide(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowthUnderAnUnmetRuleAsksOnceWhileTheClockIsWrong(t *testing.T) {
+	many := floodRule("many", api.LevelWarning)
+	many.Count = 7
+	for level, asks := range map[float64]int{140: 0, 300: 1} {
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
+		steady := kPa{21: 100, 23: 100}
+		r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
+		r.flows(20, steady)
+		before := r.dangerAsks()
+		for period := range 30 {
+			r.log(r.nextReports(kPa{21: map[bool]float64{true: level, false: 100}[period == 5], 23: 100})...)
+			r.dangerMonitor.watch(evaluation{subregion: 2, now: r.now(), date: r.now(), awake: true}, 0) // neither clear nor in step
+		}
+		if r.flows(20, steady); r.dangerAsks() != before+asks {
+			t.Errorf("at %v kPa it asks %d times", level, r.dangerAsks()-before)
+		}
+	}
+}

@@ -170,7 +170,8 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time,
 			o.tellSpread(l, e, r, &spells[i])
 		}
 	}
-	if old {
+	// A look at the present follows no such growth while the clock is out of step.
+	if old || !l.inStep {
 		o.tellUnmetGrowth(l, r, o.reviewed)
 	}
 	return unsure
