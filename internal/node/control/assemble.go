@@ -29,7 +29,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	serial := uint64(n.Incarnation) >> 2
 	n.assembleRevisions(signer)
 	segments := n.assembleHistory(signer, random)
-	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, sharer: &n.sharer, reopening: &n.reopening}
+	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, sharer: &n.sharer, gossip: n.gossip, reopening: &n.reopening}
 	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
 	n.errands = errands{replies: map[int]errand{}}
 

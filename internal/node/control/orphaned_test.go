@@ -153,3 +153,27 @@ func TestTotalsCountASlotOnceHoweverManyVersionsItHas(t *testing.T) {
 		})
 	}
 }
+
+// With no storage node to vouch for the revisions, it may not take its twin's readings.
+func TestAReplicaThatStartsInAnOutageBehindItsTwinServesAndSaysWhatItLacks(t *testing.T) {
+	t.Parallel()
+	plain := running(t)
+	b := restoredBench{plain, plain.emptyBook(), nil}
+	for _, who := range b.order {
+		b.startInEra(who, b.disks[who])
+	}
+	b.run(time.Minute)
+	b.kill(center(1))
+	b.run(20 * time.Second)
+	for s := range b.plan.Subregions() {
+		b.kill(store(s))
+	}
+	b.work = nil
+	for c := range 2 {
+		b.startInEra(center(c), b.disks[center(c)])
+	}
+	b.run(25 * time.Second)
+	if short := b.control(1).MayLackReadings(); !b.control(0).Ready() || !b.control(1).Ready() || len(short) != b.plan.Subregions() {
+		t.Errorf("ready: %v and %v; the second may lack readings of %v", b.control(0).Ready(), b.control(1).Ready(), short)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -35,6 +36,7 @@ type startup struct {
 	probes    *prober
 	assessor  *assessor
 	sharer    *sharer
+	gossip    *catchup.Gossip
 	reopening *reopening
 
 	// ready is set once it has caught up. It is read without the lock.
@@ -122,8 +124,9 @@ func (su *startup) checkReady() {
 }
 
 // reading reports whether a subregion's logs are still being read for the first time since the start.
+// A process that is not sure of the revisions takes no readings from a peer, and so does not wait for them.
 func (su *startup) reading(sub *subregion) bool {
-	return slices.ContainsFunc(sub.holders, su.unread) || su.sharer.fetching(sub)
+	return slices.ContainsFunc(sub.holders, su.unread) || su.gossip.Current() && su.sharer.fetching(sub)
 }
 
 // judges reports whether a subregion's readings are held against the danger rules. A flood cannot wait until a slow start has
