@@ -170,6 +170,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A band that the ledger had dropped kept a log from being sealed](x-dropped-band-stops-sealing.md) | Fixed |
 | [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
 | [Rules that a stalled replica had taken replaced later ones](x-earlier-rules-win-a-tie.md) | Fixed |
+| [An edit of the rules hid growth under a rule that stood unmet](x-edit-hides-unmet-growth.md) | Fixed |
 | [Void rules closed a hidden danger for good, and an edit held a calm one open](x-edits-held-to-one-rule.md) | Fixed |
 | [A failed measurement in a logger file was no gap if a status stood beside it](x-empty-cell-beside-a-status.md) | Fixed |
 | [A retirement overrode the enrolment that came after it](x-enrolment-before-its-retirement.md) | Fixed |
@@ -197,6 +198,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
 | [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
 | [A late boil between two acknowledged ones asked nobody](x-late-boil-between-two.md) | Fixed |
+| [A second boil that was a little late asked nobody if it met another rule](x-late-boil-of-another-rule.md) | Fixed |
 | [A part that was `complete` gained a silent gap when a late digest came](x-late-digest-widens-a-silence.md) | Fixed in part |
 | [An action was listed before it was confirmed, and went with its only disk](x-listed-before-it-was-confirmed.md) | Open |
 | [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
@@ -219,11 +221,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Empty replicas took a primary's new chain for a lost disk](x-new-chain-taken-for-a-wipe.md) | Fixed |
 | [A replica on a new disk closed the alarm for sensors that were still dead](x-new-disk-closes-a-silence.md) | Fixed |
 | [A stretch's report lacked notes about it](x-notes-in-another-shard.md) | Fixed |
+| [An old ask about huge values hid growth in a backlog](x-old-ask-hides-late-growth.md) | Fixed |
 | [Old bands kept new gaps from their challenge](x-old-bands-starve-challenges.md) | Fixed |
 | [Four commands printed a cut-off replica's state as the present](x-old-settings-shown-as-present.md) | Fixed |
 | [An older copy of the authority listed too few nodes](x-older-copy-lists-too-few-nodes.md) | Fixed |
 | [One node's packet made every subregion `unavailable`](x-one-packet-releases-megabytes.md) | Fixed |
 | [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
+| [A moisture alarm next door hid a border boil's growth](x-other-alarm-hides-border-growth.md) | Fixed |
 | [After a second restore, floods that were over were posted again](x-past-alarms-after-a-second-restore.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
 | [One sensor's huge value kept a growing flood from asking again](x-peak-out-of-reach.md) | Fixed |
@@ -247,6 +251,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A repeated request covered what had come since](x-repeated-request.md) | Fixed |
 | [A repeated request brought a revoked token back](x-repeated-token-request.md) | Fixed |
 | [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
+| [A replica that started in an outage waited for readings that it refused itself](x-replica-waits-for-what-it-refuses.md) | Fixed |
 | [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
 | [A report from 1970 covered only the last 12 hours](x-report-from-1970.md) | Fixed |
 | [In an outage, a restart let a second flood pass under the first one's acknowledgement](x-restart-forgets-a-quiet.md) | Fixed |
@@ -307,6 +312,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A wrong clock made every webhook event look stale](x-webhook-signed-by-a-wrong-clock.md) | Fixed |
 | [A watch whose window was about as long as `lag` missed a backlog](x-window-as-long-as-the-lag.md) | Fixed |
 | [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed |
+| [A wrong clock hid growth under a rule that stood unmet](x-wrong-clock-hides-unmet-growth.md) | Fixed |
 
 ## The link and replication
 

@@ -18,16 +18,15 @@ Each bug's own file has what its fix costs during faults.
 
 The time to surface rests on 370 readings a run, so its p99 is about the fourth slowest, and the difference may be chance. A list or a status now waits for another server's time, and takes about 50 ms where it took 1 ms.
 
-After the later fixes, `2a44dd6` and `69ce0374` ran Peak in the same way, for 60 s. That machine was less quiet, so both took more cores than above:
+After the later fixes, `2a44dd6` and `37c1d304` ran Peak in the same way, for 60 s:
 
 | Figure | 0.3.0 | 0.4.0 |
 |---|--:|--:|
-| Time to surface, p99 of 127 readings | 0.69 s (0.74) | 0.76 s (0.77) |
-| Query wait, p50 | 4.8 ms (6.2) | 4.7 ms (5.2) |
-| Query wait, p99 | 93.2 ms (94.7) | 92.2 ms (94.7) |
-| Cores | 3.78 (3.88) | 3.83 (3.92) |
-| Cores, in the quietest pair of runs | 2.76 | 3.20 |
-| Memory | 2.76 GB (2.77) | 2.85 GB (2.86) |
+| Time to surface, p99 of 127 readings | 0.77 s (0.81) | 0.71 s (0.77) |
+| Query wait, p50 | 2.4 ms (2.6) | 2.7 ms (2.9) |
+| Query wait, p99 | 90.6 ms (90.6) | 91.1 ms (91.6) |
+| Cores | 2.43 (2.58) | 2.59 (2.72) |
+| Memory | 2.76 GB (2.77) | 2.90 GB (2.90) |
 | Healthy parts `unavailable` | 0 | 0 |
 
 | Run | Command |

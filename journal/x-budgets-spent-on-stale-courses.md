@@ -54,7 +54,7 @@ Greedy routes with lost receipts take three to ten times that: with ten times th
 
 Sensors that turn every few seconds also measure a fringe of 0.10 to 0.15, whether it is 0 or 0.44, since the survey reckons a whole period back. Telling them the truth took off a further fifth. I found no small way to measure it.
 
-**Cost.** None at walking speed, where a run is the same frame for frame. With 140 sensors in 500 m at 2 to 5 m/s, over three seeds of `storm`, the median time to surface is 20 to 30 ms longer, and the p99 is 0.8 to 1.1 s, against 0.8 to 1.3 s. The first battery lasts 504 days, against 478.
+**Cost.** None at walking speed and the default period, where a run is the same frame for frame. From a period of 35 s walking sensors count as fast, and deliver as much as before. With 140 sensors in 500 m at 2 to 5 m/s, over three seeds of `storm`, the median time to surface is 20 to 30 ms longer, and the p99 is 0.8 to 1.1 s, against 0.8 to 1.3 s. The first battery lasts 504 days, against 478.
 Beside busy relays more beacons compete with digests. In seed 2000485, which asks for only two witnesses, 82% of readings have both, against 85%. A forged beacon can pass for a busy relay, which costs each fast neighbour at most a beacon in 3 s.
 
 **Tests.** `TestFastSensorsLeaveTheirRelaysRoomForTheBacklog`, `TestAmongFastSensorsAReportTakesTheRelayWhosePlaceIsSurest`, `TestASensorThatStraysFromItsCourseSaysSoWhileHopsFailOrRelaysAreBusy`. What is open has `TestKnownIssueSensorsThatDoNotRoamFallBehind`.

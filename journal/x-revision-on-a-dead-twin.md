@@ -22,5 +22,6 @@ Only a refusal to confirm rules in an outage would change the promise, and it wo
 **Tests.** `TestAReplicaThatHasLostItsRevisionsTakesNoNamedTokenUntilItHasMetItsTwin`, `TestOneFailureCostsNoNamedToken`, and on real processes `TestARotationIsConfirmedOnlyOnceStorageHasIt`.
 
 **From a copy.** On one machine a rotation needed no storage, since every process reads the root's own file. A model tester of the fix rotated from a copy of the directory, whose file none reads, and the thief came back. A copy now gets status 3 too: `TestARotationFromACopyIsConfirmedOnlyOnceStorageHasIt`.
+The next tester had the copy on another machine, where the path in its lock was missing, as after a move. The path must now exist: `TestOnlyTheDirectoryThatItsLockNamesIsWhereTheNetworkRuns`.
 
 **A lone replica** never met another, so it counted as new for good, and shut named tokens out once a second was added and not yet running. The same tester found that. It now counts as whole once it has caught up: `TestALoneReplicaHasAllItsRevisionsOnceItHasCaughtUp`.

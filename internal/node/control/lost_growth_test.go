@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -45,9 +46,7 @@ func afterLostGrowth(t *testing.T, marked bool) {
 		grown.startInEra(who, lost.disks[who])
 	}
 	lost.run(30 * time.Second)
-	members := lost.plan.Members(2)
-	added := members[slices.IndexFunc(members, func(id roster.SensorID) bool { return !plan.Exists(id) && lost.plan.Kind(id) == roster.Pressure })]
-	flood := lost.skip(added)
+	flood := lost.skip(addedTo(plan, lost.plan))
 	lost.hear(2, flood)
 	lost.run(30 * time.Second)
 	began, taken := plan.PeriodStart(growth.Growth.From), lost.plan.TimeOf(flood.Slot)
@@ -68,6 +67,9 @@ func afterLostGrowth(t *testing.T, marked bool) {
 	}
 	if a, _ := b.proven(saved.Add(-time.Minute), saved.Add(100*time.Millisecond)); marked && !readButForLostSensors(a) {
 		t.Errorf("just after the backup began, the part is %+v", a.Subregions[0])
+	}
+	if a, _ := b.proven(began.Add(-time.Minute), began.Add(-time.Millisecond)); !marked && a.Label != api.Complete {
+		t.Errorf("before the growth, the part is %+v", a.Subregions[0])
 	}
 	for name, window := range map[string][2]roster.Time{"before the backup": {saved.Add(-time.Minute), saved.Add(-time.Millisecond)}, "after the restore": {b.now.Add(-time.Minute), b.now}} {
 		if a, _ := b.proven(window[0], window[1]); a.Label != api.Complete {
@@ -92,4 +94,73 @@ func TestTheErasIncludeALostNetworksRestoreAndAreDatedByTheNetwork(t *testing.T)
 	if !slices.Equal(eras, []revision.Era{b.era.State().Era, first.era.State().Era}) || began[0].Sub(now).Abs() > time.Second {
 		t.Errorf("after a restore at %v, the eras %v began at %v", now, eras, began)
 	}
+}
+
+// The older backup was restored first, by mistake, and a machine of that network joins the right one.
+func TestAnotherRestoresBackupCastsNoDoubtOnWhatThisOneHas(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	older, from := lost.saved(), lost.now
+	lost.run(time.Minute)
+	to, newer := lost.now.Add(-time.Second), lost.saved()
+	mistaken := lost.beginEra(lost.plan, true)
+	mistaken.restoreBut(message.Addr{}, older)
+	survivor := mistaken.disks[store(2)]
+
+	b := lost.beginEra(lost.plan, true)
+	b.restoreBut(message.Addr{}, newer)
+	b.startInEra(store(2), survivor)
+	b.run(time.Minute)
+	if a, _ := b.proven(from, to); a.Label != api.Complete {
+		t.Errorf("between the two backups, the part is %+v", a.Subregions[0])
+	}
+}
+
+func TestABackupWithNoDateGoesByTheSubregionsThatLive(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	for _, s := range []int{0, 3, 4} {
+		for _, id := range lost.plan.Members(s) {
+			lost.mute[id] = true
+		}
+	}
+	lost.run(time.Minute)
+	lost.control(0).Checkpoint()
+	to := lost.now
+	lost.run(time.Second)
+	b := lost.beginEra(lost.plan, true)
+	b.restoreBut(message.Addr{}, lost.disks[center(0)].Copy(0))
+	if a, _ := b.proven(to.Add(-30*time.Second), to); a.Label != api.Complete {
+		t.Errorf("before the backup, the part is %+v", a.Subregions[0])
+	}
+}
+
+// That release kept no date of the backup, and the survivor has not heard of the growth.
+func TestKnownIssueAfterAnEarlierReleasesRestoreASurvivorCanCompleteAWindowThatLacksAddedSensors(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	plan, backup := lost.plan, lost.saved()
+	lost.restartUnder(roster.Amendment{Growth: &roster.Growth{Spares: 2, From: plan.PeriodAt(lost.now) + 1}})
+	lost.run(30 * time.Second)
+	from := lost.now
+	flood := lost.skip(addedTo(plan, lost.plan))
+	lost.hear(2, flood)
+	lost.run(30 * time.Second)
+	survivor, to := lost.disks[store(2)], lost.plan.TimeOf(flood.Slot)
+
+	b := lost.beginEra(plan, false)
+	b.restoreBut(message.Addr{}, backup)
+	b.startInEra(store(2), survivor)
+	b.run(2 * time.Minute)
+	found := ""
+	if a, _ := b.proven(from.Add(-plan.Period), to); a.Label == api.Complete && len(a.Readings) == 0 {
+		found = "the part is complete without the added sensor's flood"
+	}
+	known.Issue(t, found)
+}
+
+// addedTo returns a pressure sensor of subregion 2 that only the grown plan has.
+func addedTo(plan, grown *roster.Plan) roster.SensorID {
+	members := grown.Members(2)
+	return members[slices.IndexFunc(members, func(id roster.SensorID) bool { return !plan.Exists(id) && grown.Kind(id) == roster.Pressure })]
 }

@@ -2,8 +2,6 @@ package control
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"example.com/levee/internal/node/availability"
@@ -58,6 +56,9 @@ func (r *restoration) before(t roster.Time) roster.Time {
 // sensors that were added or enrolled meanwhile. An earlier release's restore has no date for its backup, so there a survivor must bring the growth.
 func (r *restoration) lost(plan *roster.Plan, subregion int) (all []availability.Span) {
 	state := r.book.State()
+	if state.Era == 0 {
+		return nil
+	}
 	add := func(from roster.Time, era revision.Era) {
 		until := r.resumed[era]
 		if until == 0 && era == state.MarkedEra {
@@ -65,8 +66,12 @@ func (r *restoration) lost(plan *roster.Plan, subregion int) (all []availability
 		}
 		all = append(all, availability.Span{From: from, Until: cmp.Or(until, dateOf(era))})
 	}
-	for _, era := range slices.Sorted(maps.Keys(r.backedUp)) {
-		add(r.backedUp[era], era)
+	for _, era := range state.Descent() { // a survivor can bring the records of other restores too
+		if from, dated := r.backedUp[era]; dated {
+			add(from, era)
+		} else if era != 0 && era == state.MarkedEra && state.BackupLacks(plan, subregion) {
+			add(plan.Start, era)
+		}
 	}
 	for _, g := range state.LostGrowths {
 		if g.Spares > 0 || subregion+plan.Reach >= plan.Origin().Subregions()+g.Added {
@@ -95,11 +100,14 @@ func (n *Node) BeginBackup(wall roster.Time) {
 }
 
 // dateBackup must be called when a backup's store has first been read. One with no date, as of an earlier release, goes by its sensors.
-// The median of their newest slots is half a period old, and a little more.
+// In a subregion whose sensors all live, a third have reported within the last third of a period.
 func (n *Node) dateBackup(era revision.Era) {
 	var at roster.Time
 	if codec.DecodeOwn(n.Disk.Get(backupKey), &at) != nil {
-		at = max(n.Plan.Start, n.ledger.Reported().Add(n.Plan.Period))
+		at = n.Plan.Start
+		for _, sub := range n.layout.ownedSubregions() {
+			at = max(at, n.ledger.ReportedIn(sub.index).Add(n.Plan.Period/2))
+		}
 	}
 	for _, sub := range n.layout.ownedSubregions() {
 		n.office.record(sub, record{BackedUp: &eraDate{era, at}}, nil)

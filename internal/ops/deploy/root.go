@@ -94,7 +94,7 @@ func (r *Root) Stopped() bool {
 // RunsHere reports whether the network's processes read this directory's own revisions, as on one machine, and not in a copy.
 func (r *Root) RunsHere() bool {
 	last, _ := os.ReadFile(r.File(lockFile))
-	return !r.Spread() && len(last) > 0 && sameFolder(string(last), r.Path)
+	return !r.Spread() && len(last) > 0 && exists(string(last)) && sameFolder(string(last), r.Path) // a copy on another machine finds no such path
 }
 
 // NoteRunsHere writes the directory's own path in its lock, which the caller holds, so that a copy can tell that it is one.
