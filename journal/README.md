@@ -200,6 +200,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A late boil between two acknowledged ones asked nobody](x-late-boil-between-two.md) | Fixed |
 | [A second boil that was a little late asked nobody if it met another rule](x-late-boil-of-another-rule.md) | Fixed |
 | [A part that was `complete` gained a silent gap when a late digest came](x-late-digest-widens-a-silence.md) | Fixed in part |
+| [Late growth on a border boil's far side asked nobody while its rule stood unmet](x-late-growth-across-a-border-unmet.md) | Fixed |
 | [An action was listed before it was confirmed, and went with its only disk](x-listed-before-it-was-confirmed.md) | Open |
 | [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
 | [A lock was still held after it had been closed](x-lock-held-by-a-child.md) | Fixed |

@@ -245,3 +245,39 @@ func TestGrowthUnderAnUnmetRuleAsksOnceWhileTheClockIsWrong(t *testing.T) {
 		}
 	}
 }
+
+// Only two of the boil's three sensors go on at the east end of subregion 2, so its rule stands unmet. Sensor 31 reads across the border.
+func TestLateGrowthAcrossABorderAsksOnceUnderAnUnmetRule(t *testing.T) {
+	local := floodRule("local", api.LevelWarning)
+	local.Count, local.Within = 7, 50
+	for level, asks := range map[float64]int{120: 0, 250: 1} {
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{local} })
+		next := func(ours kPa, beside float64) (arrive func()) {
+			own := r.nextReports(ours)
+			for _, rep := range own {
+				rep.X = 254
+			}
+			other := readingOf(31, own[0].Period)
+			other.X, other.Value = 1, roster.ValueOf(beside)
+			return func() {
+				r.log(own...)
+				r.logIn(3, r.entries(other)...)
+				r.watcher.watchDanger(r.sub, 0)
+			}
+		}
+		run := func(ours kPa, periods int) {
+			for range periods {
+				next(ours, 95)()
+			}
+		}
+		unmet := kPa{21: 95, 23: 95}
+		run(kPa{21: 95, 23: 95, 25: 95}, 5)
+		run(unmet, 20)
+		before, arrive := r.dangerAsks(), next(unmet, level)
+		run(unmet, 20)
+		arrive()
+		if run(unmet, 20); before != 1 || r.dangerAsks() != before+asks {
+			t.Errorf("at %v kPa it asks %d times, after %d", level, r.dangerAsks()-before, before)
+		}
+	}
+}

@@ -172,7 +172,8 @@ func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time,
 	}
 	// A look at the present follows no such growth while the clock is out of step.
 	if old || !l.inStep {
-		o.tellUnmetGrowth(l, r, o.reviewed)
+		beyond := o.beyondBorders(l.subregion, e, r, o.reviewed, alarm.Span{From: from.Add(-r.Window()), To: ends.To})
+		o.tellUnmetGrowth(l, r, heights{o.reviewed, beyond}.all())
 	}
 	return unsure
 }
