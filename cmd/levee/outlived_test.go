@@ -73,7 +73,7 @@ func TestASurvivorsStoreThatCannotJoinIsKeptAndHandedOver(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.start("f")
-	s.requireRows(before)
+	s.requireSurvivingRows(before)
 	if err := os.RemoveAll(kept[0]); err != nil {
 		t.Fatal(err)
 	}
@@ -110,7 +110,7 @@ func keptAfterJoining(t *testing.T, meanwhile func(*site)) {
 	s.shares["e"] = survivor
 	s.start("hq", "a", "b", "c", "d", "e")
 	s.running = open(t, s.dir)
-	s.requireRows(before)
+	s.requireSurvivingRows(before)
 	meanwhile(s)
 
 	list := s.list(listWithB()...)

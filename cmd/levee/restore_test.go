@@ -233,7 +233,7 @@ func TestASurvivorWhoseNodeHasBeenRekeyedAgainJoinsWithItsNewShare(t *testing.T)
 		t.Errorf("it names no step: %s", out)
 	}
 	s.copyShareOver("b")
-	s.requireRows(before)
+	s.requireSurvivingRows(before)
 	s.untilDone("hosts", "apply", list, "--dir", s.dir)
 }
 
