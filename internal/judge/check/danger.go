@@ -214,8 +214,9 @@ func (h *history) beyondOnBorder(s int, r *api.Rule, during interval) (most int)
 	// A band is placed where its sensor last was, which can be a period's walk away.
 	reach := r.Within + h.options.Length*between(0, h.period).Seconds()/max(1, h.options.Crossing.Seconds())
 	near := func(side, border int) int {
+		placed := h.recovered(side, during) // what is carried out of an outage has no place, and may lie anywhere
 		return countBeyond(r, slices.DeleteFunc(slices.Clone(h.taken(side, r, during)), func(x *reading) bool {
-			return math.Abs(1000*x.km-float64(border)*h.options.Length) > reach && h.options.Length > 0
+			return math.Abs(1000*x.km-float64(border)*h.options.Length) > reach && h.options.Length > 0 && placed
 		}), (*reading).honest)
 	}
 	for next, border := range map[int]int{s - 1: s, s + 1: s + 1} {

@@ -51,7 +51,10 @@ var plants = []plant{
 		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
 	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
-	{"danger/judged-by-a-time-that-ran-ahead", "readings met a rule", []edit{{"node/control/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"}}},
+	{"danger/judged-by-a-time-that-ran-ahead", "raise a danger alarm", []edit{
+		{"node/control/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
+		{"node/control/schedule.go", "n.watchOverrun()", ""},
+	}},
 	{"danger/counts-follow-the-largest-subregion", "of any size", []edit{
 		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
 	}},

@@ -42,7 +42,9 @@ func (c *comparer) loadExchanged() {
 
 // saveExchanged needs no sync: a process that loses the one record only doubts, and the other is a lower bound.
 func (c *comparer) saveExchanged() {
-	if c.startup.sawBeginning(c.layout.keeper()) || c.startup.plan.Controls() == 1 && c.startup.ready.Load() {
+	// A share's plan may be from before a second replica was added.
+	alone := c.startup.plan.Controls() == 1 && c.startup.ready.Load() && c.startup.reopening.upToDate && !c.startup.reopening.outgrown()
+	if c.startup.sawBeginning(c.layout.keeper()) || alone {
 		c.noteExchanged()
 	}
 	book := c.gossip.Book()

@@ -19,3 +19,17 @@ func TestALoneReplicaHasAllItsRevisionsOnceItHasCaughtUp(t *testing.T) {
 		t.Error("it still waits for another's revisions")
 	}
 }
+
+// Its plan may be out of date, and a second replica may have confirmed revisions with it.
+func TestALoneReplicaOnANewDiskStaysInDoubtWhileStorageIsOut(t *testing.T) {
+	plain := running(t, oneReplica)
+	b := restoredBench{plain, plain.emptyBook(), nil}
+	b.run(time.Minute)
+	for s := range b.plan.Subregions() {
+		b.kill(store(s))
+	}
+	b.startInEra(center(0), disk.NewMemory())
+	if b.run(time.Minute); !b.control(0).Ready() || !b.control(0).Refilling() {
+		t.Errorf("ready: %v, in doubt: %v", b.control(0).Ready(), b.control(0).Refilling())
+	}
+}
