@@ -12,12 +12,12 @@ After an earlier release's restore there is no such date, so only a growth that 
 **Not chosen.** To take the readings back would need two rosters for one id, since the restored network gives those ids out again. To make every such part `unavailable` would take away the label of "the last ten minutes" after a restore, which has the outage's gaps anyway.
 
 **Cost.** Those windows are never `complete`, even if every node has survived and nothing had changed. One record in each office log for each restore, and an optional field in a proof.
-A first date, from the store's last sign of life, was up to 5 s late, which the check of the promises showed. A backup of an earlier release has no date, and goes by its newest readings. That can be a few seconds late, and a spare that was enrolled and first measured within that time is not covered.
+A first date, from the store's last sign of life, was up to 5 s late, which the check of the promises showed. A backup of an earlier release has no date, and goes by its newest readings. That was a sixth of a period late, as the last tester showed, and is now at most 2 s late, and a spare that was enrolled and first measured within that time is not covered.
 
 A further model tester found that first date in the future after fast clocks, which is mended with it. The same tester had windows from before a backup turn `unavailable`: by the records of a mistaken restore that a survivor brought, and by the date of an old backup whose sensors were mostly dead.
 Only the eras that the network has come through now count, and an old backup goes by its liveliest subregion. A subregion that the backup has no store for is in doubt from the start.
 
 **No fix is possible** in a network that an earlier release restored, if no survivor brings the growth. Nothing records when its backup was made, and the disks are those of a network that never grew. Only to call no window before such a restore `complete` would cover it, which would take the label from all its history.
 
-**Tests.** `TestAnotherRestoresBackupCastsNoDoubtOnWhatThisOneHas`, `TestABackupWithNoDateGoesByTheSubregionsThatLive`, `TestKnownIssueAfterAnEarlierReleasesRestoreASurvivorCanCompleteAWindowThatLacksAddedSensors`, `TestAWindowInWhichALostNetworkHadMoreSensorsIsNeverComplete`, `TestASurvivorsGrowthTellsOfThoseSensorsAfterAnEarlierReleasesRestore`.
+**Tests.** `TestAnotherRestoresBackupCastsNoDoubtOnWhatThisOneHas`, `TestABackupWithNoDateIsNotTakenForLaterThanItsNewestReading`, `TestABackupWithNoDateGoesByTheSubregionsThatLive`, `TestKnownIssueAfterAnEarlierReleasesRestoreASurvivorCanCompleteAWindowThatLacksAddedSensors`, `TestAWindowInWhichALostNetworkHadMoreSensorsIsNeverComplete`, `TestASurvivorsGrowthTellsOfThoseSensorsAfterAnEarlierReleasesRestore`.
 Two older tests had demanded any label but `unavailable` of a window with such sensors, and so had accepted the wrong `complete`. They now accept only gaps or this reason.

@@ -135,6 +135,22 @@ func TestABackupWithNoDateGoesByTheSubregionsThatLive(t *testing.T) {
 	}
 }
 
+func TestABackupWithNoDateIsNotTakenForLaterThanItsNewestReading(t *testing.T) {
+	t.Parallel()
+	lost := running(t, func(c *roster.Config) { c.Period = time.Minute })
+	lost.run(3 * time.Minute)
+	lost.control(0).Checkpoint()
+	lost.run(time.Second)
+	saved := lost.now
+	lost.now = saved.Add(time.Minute)
+	b := lost.beginEra(lost.plan, true)
+	b.restoreBut(message.Addr{}, lost.disks[center(0)].Copy(0))
+	b.run(2 * time.Minute)
+	if a, _ := b.proven(saved.Add(3*time.Second), saved.Add(3*time.Second+time.Millisecond)); !readButForLostSensors(a) {
+		t.Errorf("3 s after the backup, the part is %+v", a.Subregions[0])
+	}
+}
+
 // That release kept no date of the backup, and the survivor has not heard of the growth.
 func TestKnownIssueAfterAnEarlierReleasesRestoreASurvivorCanCompleteAWindowThatLacksAddedSensors(t *testing.T) {
 	t.Parallel()

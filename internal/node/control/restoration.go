@@ -100,13 +100,14 @@ func (n *Node) BeginBackup(wall roster.Time) {
 }
 
 // dateBackup must be called when a backup's store has first been read. One with no date, as of an earlier release, goes by its sensors.
-// In a subregion whose sensors all live, a third have reported within the last third of a period.
+// That is just after their newest slot, unless that is far ahead of a third of them, as a captured one can be.
 func (n *Node) dateBackup(era revision.Era) {
 	var at roster.Time
 	if codec.DecodeOwn(n.Disk.Get(backupKey), &at) != nil {
 		at = n.Plan.Start
 		for _, sub := range n.layout.ownedSubregions() {
-			at = max(at, n.ledger.ReportedIn(sub.index).Add(n.Plan.Period/2))
+			third, latest := n.ledger.NewestSlotsIn(sub.index)
+			at = max(at, min(third.Add(n.Plan.Period/2), latest.Add(clock.Tolerance)))
 		}
 	}
 	for _, sub := range n.layout.ownedSubregions() {

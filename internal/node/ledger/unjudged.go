@@ -62,6 +62,12 @@ func (l *Ledger) Strike(d Docket, s int, first, last roster.Period) {
 // ReportedIn returns the time of the newest slot that over a third of an owned subregion's own
 // sensors have reported, or 0. It is in the past whatever any clock says, unless so many are captured.
 func (l *Ledger) ReportedIn(home int) roster.Time {
+	third, _ := l.NewestSlotsIn(home)
+	return third
+}
+
+// NewestSlotsIn returns ReportedIn, and the time of the newest slot that any of those sensors has reported.
+func (l *Ledger) NewestSlotsIn(home int) (third, latest roster.Time) {
 	var newest []roster.Time
 	for member, id := range l.plan.Members(home)[:l.plan.Sensors[home]] {
 		if !l.Revoked(id) {
@@ -69,8 +75,8 @@ func (l *Ledger) ReportedIn(home int) roster.Time {
 		}
 	}
 	if len(newest) == 0 {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(newest)
-	return newest[len(newest)-1-len(newest)/3]
+	return newest[len(newest)-1-len(newest)/3], newest[len(newest)-1]
 }
