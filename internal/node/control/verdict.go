@@ -120,7 +120,7 @@ func (a *auditor) accusation(sub *subregion, since roster.Time, deed string) *al
 
 // accuseSensor flags a sensor that told one slot two ways. The ledger already
 // makes that slot suspect, so one record for each sensor is enough. It puts in
-// doubt the time for which the sensor was captured and nobody knew.
+// doubt the time for which the sensor was captured and nobody knew. Under a wrong clock the date may still be deep in a backlog.
 func (a *auditor) accuseSensor(c report.Claim) {
 	if !a.layout.owned.Contains(c.Subregion) {
 		return
@@ -129,7 +129,7 @@ func (a *auditor) accuseSensor(c report.Claim) {
 	if sub.alarms.DealtWith(who, taken) {
 		return
 	}
-	a.office.record(sub, record{Event: &alarm.Event{At: a.clock.Date(), Step: alarm.Raise, Since: taken, Until: max(taken, a.clock.Date()), Deed: taken, Proven: []message.Name{who},
+	a.office.record(sub, record{Event: &alarm.Event{At: a.clock.Date(), Step: alarm.Raise, Since: taken, Until: max(taken, a.clock.Date(), a.clock.Vouched()), Deed: taken, Proven: []message.Name{who},
 		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: string(who),
 			Reason: fmt.Sprintf("Sensor %d gave two versions of its reading at %v, both under its own key.", c.Sensor, taken)}}}, nil)
 }

@@ -107,10 +107,10 @@ func (k *Keeper) Now() roster.Time { return k.now }
 
 // Date returns the time to hold against the dates of readings. It is Now, unless that is ahead of the
 // servers' clocks: then it is theirs, or the sensors' if that is later. So it may go back.
-func (k *Keeper) Date() roster.Time { return max(min(k.now, k.vouched()), k.reported) }
+func (k *Keeper) Date() roster.Time { return max(min(k.now, k.Vouched()), k.reported) }
 
-// vouched returns the time by the wall clock if that is InStep, or else by the others.
-func (k *Keeper) vouched() roster.Time {
+// Vouched returns the time by the wall clock if that is InStep, or else by the others.
+func (k *Keeper) Vouched() roster.Time {
 	if k.verdict == InStep {
 		return k.wall
 	}
@@ -192,7 +192,7 @@ func (k *Keeper) Read(wall roster.Time) (jumped bool) {
 	case k.verdict == InStep && k.now > k.wall:
 		// The wall clock had crept ahead and was put right. Let it catch up.
 		k.wall, k.now = wall, max(wall, k.now.Add((passed+1)/2))
-	case k.verdict == Fast && k.now.Sub(k.vouched()) > Tolerance:
+	case k.verdict == Fast && k.now.Sub(k.Vouched()) > Tolerance:
 		// It is creeping ahead. What Now gained with it would have to be lost again, by making waits longer.
 		k.wall, k.now = wall, k.now.Add(min(really, (passed+1)/2))
 	case k.verdict != InStep:
@@ -282,7 +282,7 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.decide(); k.verdict == Unchecked && !k.awaited() {
 		k.now = max(k.now, k.carried)
 	}
-	if k.reported = 0; k.now.Sub(k.vouched()) > Tolerance {
+	if k.reported = 0; k.now.Sub(k.Vouched()) > Tolerance {
 		// Sensors report in turn, so most have reported within half a period.
 		k.reported = s.Reported().Add(plan.Period / 2)
 	}
