@@ -167,6 +167,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed |
 | [Over a slow link the client kept a cut-off replica's reply](x-degraded-reply-over-a-slow-link.md) | Fixed |
 | [Growth added a subregion that its radio could not serve, and said nothing](x-dense-growth.md) | Fixed |
+| [The doubt about a captured sensor ended where the backlog stood](x-doubt-ends-in-the-backlog.md) | Fixed |
 | [A band that the ledger had dropped kept a log from being sealed](x-dropped-band-stops-sealing.md) | Fixed |
 | [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
 | [Rules that a stalled replica had taken replaced later ones](x-earlier-rules-win-a-tie.md) | Fixed |
