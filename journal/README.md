@@ -246,6 +246,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
 | [After a repeated rekey, the runbook left the node's survivor locked out](x-rekeyed-survivor-locked-out.md) | Fixed |
 | [Another instrument's `ERR` cut hours of gaps into a logger's record](x-remark-just-before-a-measurement.md) | Fixed |
+| [An alarm that began with another's renewal took an older alarm's id](x-renewal-takes-an-old-id.md) | Fixed |
 | [An alarm that late readings opened again was not told as `opened`](x-reopened-alarm-untold.md) | Fixed |
 | [A proof verified after its rows were reordered](x-reordered-proof.md) | Fixed |
 | [A second `--sensors` or `--km` dropped the first, and the answer was `complete`](x-repeated-flag.md) | Fixed |

@@ -222,6 +222,11 @@ A model that had written none of the code played all 99 drills at 421cc061, once
 | New rules (ead16860) | None about Levee is looser. Only `rejudged` loses the self-test with a flood that has no alarm. The rule for P134 repeats P70's 5 minutes, so it cannot notice a smaller error |
 | P138 (94b8b229) | **Looser, by 18 s.** 0.3.0's manual says 5 minutes too. The list has its first wording again, which `next-door` broke with 318.9 s. The drill keeps the later limit |
 
+## With seed 8301
+
+A run at `c9d4beff` shared its machine with other work, and the load passed 500 on 32 cores. Dozens of drills failed, so it says little about the rules that have a time in them.
+It showed [an id that was used twice](x-renewal-takes-an-old-id.md), and the same model found a further hole in [a lone replica's doubt](x-revision-on-a-dead-twin.md).
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.

@@ -25,4 +25,4 @@ Only a refusal to confirm rules in an outage would change the promise, and it wo
 The next tester had the copy on another machine, where the path in its lock was missing, as after a move. The path must now exist: `TestOnlyTheDirectoryThatItsLockNamesIsWhereTheNetworkRuns`.
 
 **A lone replica** never met another, so it counted as new for good, and shut named tokens out once a second was added and not yet running. The same tester found that. It now counts as whole once it has caught up: `TestALoneReplicaHasAllItsRevisionsOnceItHasCaughtUp`.
-The next tester set it up again from a share of before the growth, in an outage, and it took itself for alone. It must now have had its plan from storage: `TestALoneReplicaOnANewDiskStaysInDoubtWhileStorageIsOut`.
+The next tester set it up again from a share of before the growth, in an outage, and it took itself for alone. The last check of the promises then had two stale nodes vouch for the old plan. It must now have had its plan from most of storage: `TestALoneReplicaOnANewDiskStaysInDoubtWhileStorageIsOut`.

@@ -96,6 +96,8 @@ type Event struct {
 	Finding
 	// Number is set on a Raise that opened an episode, as far as its writer knew.
 	Number int `cbor:",omitempty"`
+	// Continues is set on a Raise that its writer took for part of an open episode. Records that it lacked may make it the first of another.
+	Continues bool `cbor:",omitempty"`
 	// Round is set on a Raise that asks for attention again, though it may be no graver. It counts those of the episode from 1.
 	Round int `cbor:",omitempty"`
 

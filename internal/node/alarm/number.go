@@ -35,6 +35,7 @@ func (l *Log) Number(ev *Event, current bool, lost int) {
 			continue
 		}
 		if e.concerns(ev) {
+			ev.Continues = true
 			return
 		}
 		for _, number := range append([]int{e.Number}, e.Aliases...) {
@@ -49,7 +50,7 @@ func (l *Log) Number(ev *Event, current bool, lost int) {
 }
 
 // number sets the Number and the Aliases of one subregion's episodes. Of two that were given one number, the
-// earlier keeps it. Those that were given none count on from the one before.
+// earlier keeps it. Those that were given none count on from the one before, unless they were meant to continue it.
 func number(episodes []Episode) {
 	taken, last := map[api.AlarmKind]map[int]bool{}, map[api.AlarmKind]int{}
 	for i := range episodes {
@@ -66,7 +67,7 @@ func number(episodes []Episode) {
 	for i := range episodes {
 		e := &episodes[i]
 		switch first := &e.Events[0]; {
-		case first.Number == 0 && !taken[e.Kind][last[e.Kind]+1]:
+		case first.Number == 0 && !first.Continues && !taken[e.Kind][last[e.Kind]+1]:
 			e.Number = last[e.Kind] + 1
 		case len(e.Aliases) > 0:
 			e.Number, e.Aliases = e.Aliases[0], e.Aliases[1:]

@@ -89,3 +89,20 @@ func TestEpisodesThatWereStoredWithoutNumbersKeepTheirIDs(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// One replica raises an outage again, unaware that the other has ended it.
+func TestAnAlarmThatBeginsWithAnothersRenewalHasOneIDWhateverHasBeenRead(t *testing.T) {
+	one, other := scribe{NewLog(2), true}, scribe{NewLog(2), true}
+	one.outage(0)
+	one.write(10, Raise)
+	for _, ev := range one.Events() {
+		other.Add(ev)
+	}
+	one.write(11, End)
+	other.write(20, Raise)
+	renewal := other.Events()[len(other.Events())-1:]
+	const id = "[node-down-2-1800001200]"
+	if alone, all := shownIDs(renewal), shownIDs(one.Events(), renewal); alone != "["+id+"]" || all != "[[node-down-2-1] [node-down-2-2] "+id+"]" {
+		t.Errorf("alone %s, and with all records %s", alone, all)
+	}
+}

@@ -43,7 +43,7 @@ func (c *comparer) loadExchanged() {
 // saveExchanged needs no sync: a process that loses the one record only doubts, and the other is a lower bound.
 func (c *comparer) saveExchanged() {
 	// A share's plan may be from before a second replica was added.
-	alone := c.startup.plan.Controls() == 1 && c.startup.ready.Load() && c.startup.reopening.upToDate && !c.startup.reopening.outgrown()
+	alone := c.startup.plan.Controls() == 1 && c.startup.ready.Load() && c.gossip.HeardMostNodes() && c.startup.reopening.latest() == c.startup.plan
 	if c.startup.sawBeginning(c.layout.keeper()) || alone {
 		c.noteExchanged()
 	}

@@ -20,7 +20,7 @@ func TestALoneReplicaHasAllItsRevisionsOnceItHasCaughtUp(t *testing.T) {
 	}
 }
 
-// Its plan may be out of date, and a second replica may have confirmed revisions with it.
+// Its plan may be out of date, and so may a few nodes'. A second replica may then have confirmed revisions with it.
 func TestALoneReplicaOnANewDiskStaysInDoubtWhileStorageIsOut(t *testing.T) {
 	plain := running(t, oneReplica)
 	b := restoredBench{plain, plain.emptyBook(), nil}
@@ -29,7 +29,10 @@ func TestALoneReplicaOnANewDiskStaysInDoubtWhileStorageIsOut(t *testing.T) {
 		b.kill(store(s))
 	}
 	b.startInEra(center(0), disk.NewMemory())
-	if b.run(time.Minute); !b.control(0).Ready() || !b.control(0).Refilling() {
-		t.Errorf("ready: %v, in doubt: %v", b.control(0).Ready(), b.control(0).Refilling())
+	for back := range b.plan.Subregions() {
+		if b.run(time.Minute); !b.control(0).Ready() || b.control(0).Refilling() != (back < 3) {
+			t.Errorf("with %d of 5 nodes back, ready: %v, in doubt: %v", back, b.control(0).Ready(), b.control(0).Refilling())
+		}
+		b.startInEra(store(back), b.disks[store(back)])
 	}
 }

@@ -108,6 +108,19 @@ func (g *Gossip) Current() bool { return g.needed <= 0 }
 // HeardNode reports whether a storage node has told all that it knows, since the start.
 func (g *Gossip) HeardNode() bool { return g.nodeHeardAt != 0 }
 
+// HeardMostNodes reports whether over half of the storage nodes have. A change of the plan that has settled is on most of them.
+func (g *Gossip) HeardMostNodes() bool {
+	lead := 0
+	for _, c := range g.peers {
+		if c.addr.Role == message.Storage && c.told {
+			lead++
+		} else if c.addr.Role == message.Storage {
+			lead--
+		}
+	}
+	return lead > 0 || len(g.peers) == 0
+}
+
 // loneNodeWait outlasts a node's return after a power cut, so that a thief gains nothing by calling first.
 const loneNodeWait = steady.Lapse + steady.Stall + steady.Patience
 
