@@ -238,6 +238,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
 | [An honest proof failed, for want of a band beside its window](x-proof-lacks-a-band-beside-its-window.md) | Fixed |
 | [Beside an outage, an honest proof failed `levee verify`](x-proof-lacks-a-far-log.md) | Fixed |
+| [A replica that was still reading the logs signed a proof that did not verify](x-proof-while-a-log-is-unread.md) | Fixed |
 | [A proof failed the full check if one shard was cut off while a reading was withheld in the next](x-proof-with-a-cut-off-shard.md) | Fixed |
 | [A proof verified with a zero removed, added or made null](x-proof-without-its-zeros.md) | Fixed |
 | [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |

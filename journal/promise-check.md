@@ -224,8 +224,9 @@ A model that had written none of the code played all 99 drills at 421cc061, once
 
 ## With seed 8301
 
-A run at `c9d4beff` shared its machine with other work, and the load passed 500 on 32 cores. Dozens of drills failed, so it says little about the rules that have a time in them.
-It showed [an id that was used twice](x-renewal-takes-an-old-id.md), and the same model found a further hole in [a lone replica's doubt](x-revision-on-a-dead-twin.md).
+A run at `c9d4beff` shared its machine with other work, and the load passed 500 on 32 cores. So it says little about the rules that have a time in them.
+42 drills passed, 51 failed and 6 were stopped. None showed a wrong `complete` or a lost reading, and most failures were not traced one by one.
+It showed [a proof that did not verify](x-proof-while-a-log-is-unread.md) and [an id that was used twice](x-renewal-takes-an-old-id.md), and the same model found a further hole in [a lone replica's doubt](x-revision-on-a-dead-twin.md).
 
 ## Where the manual now promises less
 

@@ -417,5 +417,5 @@ Of the commits from `b567b781` to `abfed583`, 72 changed both code and a test. I
 | The tightenings above | Right, and stricter. `wayDuring` adds up separate breaks, so three of 1 s count as one. The old seed's alarm must be dated by 5:00, but listed only by 5:30 |
 | Four tests on real processes demanded `complete` of a window from after the backup, once a survivor had joined | That label [was unsound](x-complete-without-a-lost-growth.md). They demand every row, no gap, and no other reason against any part |
 | The planted bug `judged-by-a-time-that-ran-ahead` no longer hides an alarm in 200 seeds | A process whose time has run ahead now restarts, which masks it. The plant takes that restart out too, and **is still not caught** in 200 seeds, so the full run of planted bugs fails on it |
-| The checker wanted a length across a border to have its readings near that border | Wrong since [carried ones count there](x-carried-boil-on-a-border.md), which have no place: campaign seed 95 failed on an alarm for a real flood. Where a side has had a fault, all its readings now count |
+| The checker wanted a length across a border to have its readings near that border | Wrong since [carried ones count there](x-carried-boil-on-a-border.md), which have no place: campaign seed 95 failed on an alarm for a real flood. Where a side has had a fault, all its readings now count. **Looser than the manual**, since a fault of a backup or a control process counts too |
 | The tests of lost growths, of the webhook's eras, of two windows in a query and of stale courses | As strict, or stricter. One had stopped demanding `complete` just before a growth, and does again |

@@ -103,7 +103,12 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 		kept = nil
 	}
 	var drafts []*segment.Segment
-	if n.history.deletedAhead(c.logs) || n.ledger.Inherits(section.Span()) {
+	// An accusation tells of a reading before the log that has it is read.
+	unread := func(s int) bool {
+		primary := n.layout.subregion(s).holders[0]
+		return primary.lagging || primary.reading.Round() == 0
+	}
+	if slices.ContainsFunc(c.logs, unread) || n.history.deletedAhead(c.logs) || n.ledger.Inherits(section.Span()) {
 		drafts = n.ledger.DraftsFor(asked, section.Span(), refs)
 	}
 	latest := n.Plan.PeriodAt(n.clock.Date())
