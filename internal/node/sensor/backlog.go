@@ -31,10 +31,13 @@ func (e *entry) logged() bool { return e.custody || e.noted }
 
 // priority orders the backlog: alarming readings that no node has, then ordinary ones, then the rest.
 func (e *entry) priority() int {
-	if e.logged() {
+	switch {
+	case e.logged():
 		return 0
+	case e.alarming:
+		return 2
 	}
-	return e.worth()
+	return 1
 }
 
 func (s *Sensor) pace(e *entry) time.Duration {
@@ -88,7 +91,7 @@ func (s *Sensor) sendConvoy(now roster.Time, head *entry, due []*entry) int {
 		return !together || (e.logged() || !e.alarming) && !s.affords(now, e, to)
 	})
 	convoy = convoy[:min(len(convoy), room)]
-	untold := s.untold(convoy)
+	untold := s.untold(len(convoy)*maxEarlier, convoy)
 	for _, e := range convoy {
 		n := 0
 		for n < min(len(untold), maxEarlier) && e.canList(untold[n]) {
@@ -99,12 +102,6 @@ func (s *Sensor) sendConvoy(now roster.Time, head *entry, due []*entry) int {
 		e.due, untold = now.Add(s.backoff(e)), untold[n:]
 	}
 	return len(convoy)
-}
-
-// untold returns the readings, oldest first, of which no node knows even the band. A convoy lists some, since
-// a band takes three bytes and settles every query that it lies outside, long before the reading's turn comes.
-func (s *Sensor) untold(convoy []*entry) []*entry {
-	return slices.DeleteFunc(slices.Clone(s.entries), func(e *entry) bool { return e.told || e.logged() || slices.Contains(convoy, e) })
 }
 
 // backlogRoute picks the holder that is nearest now, since the sensor may have walked far, and any holder puts the reading

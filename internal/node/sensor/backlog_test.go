@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
@@ -43,7 +44,7 @@ func TestAlarmingReadingsThatThePrimaryHasLoggedMakeWay(t *testing.T) {
 	const id, lost, repair = roster.SensorID(5), roster.Period(6), roster.Period(30)
 	authority, b := keys.Authority{}, &bench{}
 	pair := func(node int) *keys.MAC { return authority.Storage(node).Ring().For(id) }
-	s := sensor.New(plan, id, authority.Sensor(plan, id), b, measuring{b, alarming}, 1)
+	s := sensor.New(plan, id, authority.Sensor(plan, id), b, measuring{b, alarming}, flash.NewMemory(flash.Size), 1)
 	var resent []roster.Period
 	sendings := map[roster.Period]int{}
 	for s.Wake(start); b.wake < plan.PeriodStart(repair+4); {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
@@ -43,7 +44,7 @@ func FuzzHear(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, from uint32, first, second []byte) {
 		b := &bench{}
-		s := sensor.New(plan, id, k, b, b, 1)
+		s := sensor.New(plan, id, k, b, b, flash.NewMemory(flash.Size), 1)
 		s.Wake(start)
 		for i := range 60 {
 			payload := [][]byte{first, second}[i%2]

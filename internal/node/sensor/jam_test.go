@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
@@ -21,7 +22,7 @@ func sendings(t *testing.T, value roster.Value, airtime time.Duration) int {
 	}
 	const id = roster.SensorID(5)
 	b := &bench{}
-	s := sensor.New(plan, id, keys.Authority{}.Sensor(plan, id), b, measuring{b, value}, 1)
+	s := sensor.New(plan, id, keys.Authority{}.Sensor(plan, id), b, measuring{b, value}, flash.NewMemory(flash.Size), 1)
 	s.Wake(start)
 	taken := plan.TimeOf(roster.Slot{Sensor: id})
 	for range 3 {

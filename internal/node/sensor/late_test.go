@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
@@ -31,7 +32,7 @@ func TestLateWakeKeepsTheSlotsSubregion(t *testing.T) {
 	}
 	slot := roster.Slot{Sensor: 4}
 	c := &crossing{after: plan.TimeOf(slot)}
-	s := sensor.New(plan, slot.Sensor, keys.Authority{}.Sensor(plan, slot.Sensor), c, c, 1)
+	s := sensor.New(plan, slot.Sensor, keys.Authority{}.Sensor(plan, slot.Sensor), c, c, flash.NewMemory(flash.Size), 1)
 	s.Wake(start)
 	s.Wake(c.after.Add(time.Second))
 	for c.wake < c.after.Add(5*time.Second) {

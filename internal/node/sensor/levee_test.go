@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
@@ -126,7 +127,7 @@ func newLevee(t testing.TB, s setup) *levee {
 	}
 	for id := range roster.SensorID(plan.Enrolled()) {
 		addr := transceiver.OfSensor(id)
-		var station transceiver.Station = sensor.New(plan, id, authority.Sensor(plan, id), l.air.Port(addr), ground.Sensor(id), s.seed)
+		var station transceiver.Station = sensor.New(plan, id, authority.Sensor(plan, id), l.air.Port(addr), ground.Sensor(id), flash.NewMemory(flash.Size), s.seed)
 		if s.wrap != nil {
 			station = s.wrap(id, station)
 		}

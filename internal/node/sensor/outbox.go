@@ -2,8 +2,8 @@ package sensor
 
 import (
 	"slices"
-	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -16,6 +16,8 @@ type entry struct {
 	block    report.Block
 	notes    []report.Note
 	alarming bool
+	// place is where flash has its reading.
+	place flash.Place
 	// asCourier says that the report only hurries a neighbour's digest.
 	asCourier bool
 	// sendings is the latest few. A receipt for any of them will do.
@@ -55,7 +57,7 @@ type sending struct {
 
 // outbox is the reports that wait for a receipt.
 type outbox struct {
-	// entries is oldest first.
+	// entries is those at hand, oldest first.
 	entries []*entry
 	// unanswered counts the latest readings in a row that the primary did not
 	// answer directly, and unheard those that no storage node answered.
@@ -74,8 +76,6 @@ type outbox struct {
 }
 
 const (
-	// bufferFor is how long a sensor can go without a receipt and lose nothing.
-	bufferFor   = 4 * time.Hour
 	maxSendings = 6
 	maxEarlier  = 4
 	maxFailed   = 3
@@ -83,9 +83,6 @@ const (
 
 // post takes a new report and sends it for the first time.
 func (s *Sensor) post(now roster.Time, e *entry) {
-	if len(s.entries) >= int(bufferFor/s.plan.Period)+maxCourierTurns {
-		s.evict()
-	}
 	e.steps, e.due = s.schedule(now, e), now
 	s.bookTrains(now, e)
 	if e.header.HasReading {
@@ -94,27 +91,6 @@ func (s *Sensor) post(now roster.Time, e *entry) {
 		s.unheard++
 	}
 	s.entries = append(s.entries, e)
-}
-
-// evict makes room by dropping the oldest of the entries that matter least.
-func (s *Sensor) evict() {
-	least := 0
-	for i, e := range s.entries {
-		if e.worth() < s.entries[least].worth() {
-			least = i
-		}
-	}
-	s.entries = slices.Delete(s.entries, least, least+1)
-}
-
-func (e *entry) worth() int {
-	switch {
-	case e.custody:
-		return 0
-	case e.alarming:
-		return 2
-	}
-	return 1
 }
 
 // due returns when resend has work to do.
@@ -139,8 +115,7 @@ func (s *Sensor) resend(now roster.Time) {
 		}
 		s.boardTrain(now, e)
 	}
-	// Witness records alone are not worth a place in the backlog.
-	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool { return !e.header.HasReading && len(e.steps) == 0 })
+	s.restock()
 	s.drain(now)
 }
 
@@ -204,7 +179,7 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 	s.unheard = 0
 	s.timeReceipt(now, e, sent)
 	for _, o := range sent.lists {
-		o.told = true
+		s.mark(o, flash.Told)
 	}
 	s.standIn.node, s.standIn.known = sent.node, sent.to != primary
 	if sent.to == primary {
@@ -215,7 +190,8 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 	}
 	if custody && e.header.HasReading {
 		// The witness records are in a log now, and need not travel again.
-		e.custody, e.block, e.steps = true, report.Block{}, nil
+		s.mark(e, flash.Custody)
+		e.block, e.steps = report.Block{}, nil
 		e.due = now.Add(s.backoff(e))
 		if e.retries > 0 {
 			e.due = now.Add(longestRest) // the neighbours have backlogs too
@@ -225,5 +201,5 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 	if !custody {
 		s.unreceipted, s.everReceipted = 0, true
 	}
-	s.entries = slices.DeleteFunc(s.entries, func(o *entry) bool { return o == e })
+	s.release(e)
 }

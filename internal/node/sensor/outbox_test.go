@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
@@ -36,7 +37,7 @@ func TestNextReportListsTheReadingUnlessItWasAnswered(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := &bench{}
-			s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, 1)
+			s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, flash.NewMemory(flash.Size), 1)
 			s.Wake(start)
 			// send runs up to a period's reading, and returns its report.
 			send := func(period roster.Period) []byte {

@@ -3,6 +3,7 @@ package sensor
 import (
 	"slices"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -43,7 +44,7 @@ func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry) {
 	if !s.silent() || !e.header.HasReading || e.logged() {
 		return
 	}
-	e.noted = true
+	s.mark(e, flash.Noted)
 	if s.onlyProbes(now, e.alarming) {
 		e.steps, e.due = nil, now.Add(s.backoff(e))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"testing"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
@@ -23,9 +24,9 @@ func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T
 	// unsettled says which readings a later report lists as held by no storage node.
 	unsettled := func(noteBy int, alarms bool) (listed [periods + 1]bool) {
 		b := &bench{}
-		s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, 1)
+		s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, flash.NewMemory(flash.Size), 1)
 		if alarms {
-			s = sensor.New(plan, id, authority.Sensor(plan, id), b, measuring{b, alarming}, 1)
+			s = sensor.New(plan, id, authority.Sensor(plan, id), b, measuring{b, alarming}, flash.NewMemory(flash.Size), 1)
 		}
 		s.Wake(start)
 		for read := 0; b.wake < plan.PeriodStart(periods); {
@@ -68,7 +69,7 @@ func TestAfterAnOutageReadingsInCustodyMakeWayForThoseThatNoNodeHas(t *testing.T
 	}
 	const id, unheard, repair = roster.SensorID(5), 8, 20
 	authority, b := keys.Authority{}, &bench{}
-	s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, 1)
+	s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, flash.NewMemory(flash.Size), 1)
 	s.Wake(start)
 	resent := map[roster.Period]roster.Period{} // when each reading was first sent after the repair
 	for read := 0; b.wake < plan.PeriodStart(3*repair); {

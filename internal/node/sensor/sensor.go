@@ -1,6 +1,6 @@
 // Package sensor is the protocol that every sensor runs. Each period it takes
 // a reading, broadcasts its digest, and sends it to storage together
-// with the digests that it has witnessed. It keeps the reading, and sends it
+// with the digests that it has witnessed. It keeps the reading in flash, and sends it
 // again by other ways, until a receipt comes back.
 package sensor
 
@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -41,16 +42,17 @@ type Sensor struct {
 	stamper     keys.Stamper
 	armed       roster.Time
 
+	flash    *flash.Backlog
 	custody  custodyNotes
 	backhaul receiptDelays
 	outbox
 }
 
 // New returns a sensor that starts work at its first Wake.
-func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.Port, instruments transceiver.Instruments, seed uint64) *Sensor {
+func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.Port, instruments transceiver.Instruments, chip flash.Chip, seed uint64) *Sensor {
 	s := &Sensor{
 		plan: plan, id: id, port: port, instruments: instruments, source: *rand.NewPCG(seed, uint64(id)),
-		own: k.MAC(), receipts: keys.NewPairs(k), stamper: k.Stamper(id),
+		own: k.MAC(), receipts: keys.NewPairs(k), stamper: k.Stamper(id), flash: flash.Open(chip),
 	}
 	s.random = rand.New(&s.source)
 	s.router = *routing.NewRouter(plan, id, port, (*routed)(s), s.random)
@@ -137,6 +139,9 @@ func (s *Sensor) takeReading(now roster.Time, period roster.Period) {
 	e.block = s.takeBlock(now, &e.header)
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)
 	e.alarming = e.header.Alarming(s.plan)
+	if e.header.HasReading {
+		s.keep(e)
+	}
 	switch b := s.announcement(now, e); {
 	case e.alarming && !s.gauge.flood() && !s.onlyProbes(now, true):
 		s.announce(now, e, b, firstCouriers)

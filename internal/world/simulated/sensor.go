@@ -3,6 +3,7 @@ package simulated
 import (
 	"math"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -14,11 +15,11 @@ import (
 )
 
 // sensor builds a sensor with its instruments, and its attacker if it is ever captured.
-func (w *World) sensor(id roster.SensorID, own keys.Sensor, port transceiver.Port, boots int) transceiver.Station {
+func (w *World) sensor(id roster.SensorID, own keys.Sensor, port transceiver.Port, chip flash.Chip, boots int) transceiver.Station {
 	probe := &instruments{Sensor: w.Field.Sensor(id), world: w, id: id, recorded: -1}
 	seed := chance.From(w.seed, "sensor").With(uint64(id)).With(uint64(boots))
 	return w.adversary.Sensor(id, own, port, func(port transceiver.Port) transceiver.Station {
-		return sensor.New(w.Plan.Knowing(id), id, own, port, probe, uint64(seed))
+		return sensor.New(w.Plan.Knowing(id), id, own, port, probe, chip, uint64(seed))
 	})
 }
 

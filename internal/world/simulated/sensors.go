@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -28,8 +29,9 @@ type Sensors struct {
 	keys  func(roster.SensorID) keys.Sensor
 	ids   []roster.SensorID
 	state map[roster.SensorID]*sensorState
-	// rekeys is what each sensor keeps through a reboot.
+	// rekeys and chips are what each sensor keeps through a reboot.
 	rekeys map[roster.SensorID]*keys.Rekeys
+	chips  map[roster.SensorID]flash.Chip
 	// steps are the faults and repairs still to come.
 	steps agenda.Queue[step]
 }
@@ -72,9 +74,9 @@ const install scenario.Action = "install"
 // Sensors prepares some sensors, with the scenario's faults. They are off until Start.
 func (w *World) Sensors(ids []roster.SensorID, own func(roster.SensorID) keys.Sensor, on Air) *Sensors {
 	s := &Sensors{world: w, air: on, keys: own, ids: ids, state: make(map[roster.SensorID]*sensorState, len(ids)),
-		rekeys: make(map[roster.SensorID]*keys.Rekeys, len(ids))}
+		rekeys: make(map[roster.SensorID]*keys.Rekeys, len(ids)), chips: make(map[roster.SensorID]flash.Chip, len(ids))}
 	for _, id := range ids {
-		s.rekeys[id] = new(keys.Rekeys)
+		s.rekeys[id], s.chips[id] = new(keys.Rekeys), flash.NewMemory(flash.Size)
 		s.state[id] = &sensorState{shelved: w.Plan.Spare(id)}
 	}
 	for _, f := range w.timeline {
@@ -167,7 +169,7 @@ func (s *Sensors) change(now roster.Time, id roster.SensorID, was sensorState) {
 	if is.on() && (reboots || !was.on()) {
 		own := s.keys(id)
 		own.Rekeys = s.rekeys[id]
-		s.air.Attach(now, addr, s.world.sensor(id, own, s.air.Port(addr), is.boots))
+		s.air.Attach(now, addr, s.world.sensor(id, own, s.air.Port(addr), s.chips[id], is.boots))
 	}
 }
 

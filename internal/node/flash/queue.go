@@ -1,0 +1,94 @@
+package flash
+
+import (
+	"cmp"
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// Standing sorts readings by their marks.
+type Standing uint8
+
+// Every reading has one of the first three. Untold is those of the Unlogged whose band no node knows either.
+const (
+	Unlogged Standing = iota
+	WithPrimary
+	WithBackup
+	Untold
+	standings
+)
+
+func (m Marks) has(s Standing) bool {
+	switch {
+	case m&released != 0:
+		return false
+	case m&Custody != 0:
+		return s == WithBackup
+	case m&Noted != 0:
+		return s == WithPrimary
+	}
+	return s == Unlogged || s == Untold && m&Told == 0
+}
+
+// Queue is the readings that were taken in one subregion, are all alarming or all not, and have one standing.
+type Queue struct {
+	Standing Standing
+	source
+	chip  Chip
+	count int
+	// pages is those that have any of them, oldest first.
+	pages []*page
+}
+
+// Subregion returns where its readings were taken.
+func (q *Queue) Subregion() int { return int(q.subregion) }
+
+// Alarming reports whether its readings are.
+func (q *Queue) Alarming() bool { return q.alarming }
+
+// Len returns how many readings it has.
+func (q *Queue) Len() int { return q.count }
+
+// Has reports whether the reading at a place is one of them.
+func (q *Queue) Has(at Place) bool {
+	return at.page != nil && at.page.source == q.source && at.page.in[q.Standing]>>at.record&1 != 0
+}
+
+// Newest yields its readings from the newest back. The backlog must not change meanwhile.
+func (q *Queue) Newest() iter.Seq[Reading] {
+	return q.walk(slices.Backward(q.pages), func(left uint64) int { return bits.Len64(left) - 1 })
+}
+
+// Oldest yields them from the oldest on.
+func (q *Queue) Oldest() iter.Seq[Reading] { return q.walk(slices.All(q.pages), bits.TrailingZeros64) }
+
+func (q *Queue) walk(pages iter.Seq2[int, *page], next func(left uint64) int) iter.Seq[Reading] {
+	return func(yield func(Reading) bool) {
+		for _, p := range pages {
+			data := q.chip.Read(p.at)
+			for left := p.in[q.Standing]; left != 0; {
+				record := next(left)
+				if left &^= 1 << record; !yield(p.reading(&data, uint8(record))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// set says which of a page's records are in the queue.
+func (q *Queue) set(p *page, records uint64) {
+	was := p.in[q.Standing]
+	p.in[q.Standing], q.count = records, q.count+bits.OnesCount64(records)-bits.OnesCount64(was)
+	if (was == 0) == (records == 0) {
+		return
+	}
+	if i, listed := slices.BinarySearchFunc(q.pages, p, byAge); listed {
+		q.pages = slices.Delete(q.pages, i, i+1)
+	} else {
+		q.pages = slices.Insert(q.pages, i, p)
+	}
+}
+
+func byAge(a, b *page) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.at, b.at)) }
