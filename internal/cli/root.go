@@ -62,6 +62,7 @@ func rootCommand() *cobra.Command {
 		root.AddCommand(command())
 	}
 	addCompletion(root)
+	acceptDays(root)
 	return root
 }
 

@@ -23,7 +23,8 @@ An hour's outage takes about five core-minutes.`,
 		Example: "  levee study outages --for 10m --backhaul satellite",
 		Args:    cobra.NoArgs,
 	}
-	lengths := cmd.Flags().DurationSlice("for", []time.Duration{10 * time.Minute, time.Hour}, "the `lengths` of the outages")
+	var lengths durationsValue
+	cmd.Flags().Var(&lengths, "for", "the `lengths` of the outages (default 10m,1h)")
 	backhauls := cmd.Flags().StringSlice("backhaul", []string{"cellular", "storm-cellular", "satellite"}, "the `names` of the links")
 	seed := cmd.Flags().Uint64("seed", 1, "the first seed")
 	seeds := cmd.Flags().Uint64("seeds", 1, "run `N` seeds, from --seed upwards")
@@ -31,7 +32,10 @@ An hour's outage takes about five core-minutes.`,
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var runs study.Outages
-		for _, length := range *lengths {
+		if lengths == nil {
+			lengths = durationsValue{10 * time.Minute, time.Hour}
+		}
+		for _, length := range lengths {
 			if length <= 0 {
 				return usagef("--for %v: use positive lengths, such as 10m", length)
 			}
@@ -64,7 +68,7 @@ func runStudy(cmd *cobra.Command, runs outageStudy, workers uint, asJSON bool) (
 		_, err = fmt.Fprint(cmd.OutOrStdout(), runs)
 	}
 	if err == nil && runs.Broken() {
-		return errors.New("a promise was broken: run that case with `levee sim`")
+		return errors.New("a promise was broken, or a reading lost: see the table")
 	}
 	return err
 }
