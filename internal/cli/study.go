@@ -17,6 +17,7 @@ func studyCommand() *cobra.Command {
 		studyFloodsCommand(),
 		studyMaskingCommand(),
 		studyOutagesCommand(),
+		studyDaysCommand(),
 		studySightCommand(),
 		studyDrowningCommand(),
 		studyRadioCommand(),

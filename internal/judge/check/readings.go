@@ -122,10 +122,7 @@ func (h *history) slot(id int, t api.Time) *reading {
 	if s.last != nil && s.last.time == t {
 		return s.last
 	}
-	i := len(s.slots)
-	for i > 0 && s.slots[i-1].time >= t {
-		i--
-	}
+	i := len(s.slots) - len(s.from(t))
 	if i == len(s.slots) || s.slots[i].time != t {
 		s.slots = slices.Insert(s.slots, i, &reading{time: t, sensor: s})
 	}

@@ -39,6 +39,9 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		return nil, err
 	}
 	h.control.Listen(func(news []query.News) {
+		if h.sim.options.News != nil {
+			h.sim.options.News(news)
+		}
 		for _, st := range h.sim.streams {
 			st.hear(h, news)
 		}

@@ -110,3 +110,12 @@ func (h *sensorsHost) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
 func (s *Simulation) runOut(_ roster.Time, id roster.SensorID) {
 	s.after(0, func() { s.changeSensors(func(some *simulated.Sensors) { some.RunOut(s.now, id) }) })
 }
+
+// Drawn returns the charge that each sensor has used so far, in mA s.
+func (s *Simulation) Drawn() map[roster.SensorID]float64 {
+	all := map[roster.SensorID]float64{}
+	for id := range roster.SensorID(s.Plan.Enrolled()) {
+		all[id] = s.medium.Drawn(id)
+	}
+	return all
+}

@@ -18,6 +18,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -72,6 +73,8 @@ type Options struct {
 	Confirmed func(subregion int, a api.Action)
 	// Logged sees each batch that reaches control process 0, unchecked, and some more than once.
 	Logged func(now roster.Time, b *signedlog.Batch)
+	// News sees what each control process would push to a stream, as its ledger learns it.
+	News func([]query.News)
 	// Log takes the control processes' logs.
 	Log *slog.Logger
 }

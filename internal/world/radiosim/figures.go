@@ -109,6 +109,11 @@ func (m *Medium) Figures() Figures {
 	return f
 }
 
+// Drawn returns the charge that one of this medium's sensors has used so far, in mA s.
+func (m *Medium) Drawn(id roster.SensorID) float64 {
+	return m.own(transceiver.OfSensor(id)).usage.used.charge
+}
+
 func (f *Figures) average() {
 	var on, seconds float64
 	for _, h := range f.ByHop {
