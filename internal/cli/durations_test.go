@@ -12,7 +12,7 @@ func TestEveryDurationFlagReadsDays(t *testing.T) {
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
-			if kind := f.Value.Type(); kind == "duration" || kind == "durations" || kind == "durationSlice" {
+			if kind := f.Value.Type(); kind == "duration" || kind == "durationSlice" {
 				if err := f.Value.Set("3d"); err != nil {
 					t.Errorf("%s --%s: %v", cmd.CommandPath(), f.Name, err)
 				}

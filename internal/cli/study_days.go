@@ -29,8 +29,8 @@ The cases are:
 	for _, c := range study.DaysCases {
 		cmd.Long += fmt.Sprintf("  %-13s %s\n", c.Name, c.About)
 	}
-	var lengths durationsValue
-	cmd.Flags().Var(&lengths, "for", "the `lengths` of the outages (default: each case's own)")
+	var lengths []time.Duration
+	cmd.Flags().DurationSliceVar(&lengths, "for", nil, "the `lengths` of the outages (default: each case's own)")
 	backhauls := cmd.Flags().StringSlice("backhaul", []string{"lan", "cellular"}, "the `names` of the links")
 	seed := cmd.Flags().Uint64("seed", 1, "the seed")
 	set := cmd.Flags().StringArray("set", nil, "override one scenario setting, as `KEY=VALUE`; repeatable")

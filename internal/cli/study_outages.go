@@ -23,8 +23,7 @@ An hour's outage takes about five core-minutes.`,
 		Example: "  levee study outages --for 10m --backhaul satellite",
 		Args:    cobra.NoArgs,
 	}
-	var lengths durationsValue
-	cmd.Flags().Var(&lengths, "for", "the `lengths` of the outages (default 10m,1h)")
+	lengths := cmd.Flags().DurationSlice("for", []time.Duration{10 * time.Minute, time.Hour}, "the `lengths` of the outages")
 	backhauls := cmd.Flags().StringSlice("backhaul", []string{"cellular", "storm-cellular", "satellite"}, "the `names` of the links")
 	seed := cmd.Flags().Uint64("seed", 1, "the first seed")
 	seeds := cmd.Flags().Uint64("seeds", 1, "run `N` seeds, from --seed upwards")
@@ -32,10 +31,7 @@ An hour's outage takes about five core-minutes.`,
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var runs study.Outages
-		if lengths == nil {
-			lengths = durationsValue{10 * time.Minute, time.Hour}
-		}
-		for _, length := range lengths {
+		for _, length := range *lengths {
 			if length <= 0 {
 				return usagef("--for %v: use positive lengths, such as 10m", length)
 			}
