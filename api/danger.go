@@ -171,8 +171,11 @@ type Severity struct {
 	Level Level    `json:"level,omitempty"`
 	Rules []string `json:"rules,omitempty"`
 	Peak  *Peak    `json:"peak,omitempty"`
-	// Rise is the most that the mean at the alarm's KM, within one subregion, was seen to gain in a minute, in the unit of the Peak.
-	Rise float64 `json:"rise,omitempty"`
+	// Rate is the worst of the rates that were last recorded for its places, and Fastest the steepest rise that
+	// was ever recorded. Both are in the unit of the Peak. Rise is the figure of that steepest rise, with no time.
+	Rate    *LocalRate `json:"rate,omitempty"`
+	Fastest *LocalRate `json:"fastest,omitempty"`
+	Rise    float64    `json:"rise,omitempty"`
 	// Late is set if the danger's beginning, or a peak half as high again, was found only after its time, from readings that arrived late. During is when the danger was.
 	// An alarm that was raised on time has a During if it took in such a finding, and that is then the finding's own.
 	// One with a During stays open until it is acknowledged, even if the danger is over.

@@ -985,7 +985,9 @@ components:
         level: {allOf: [{$ref: "#/components/schemas/Level"}], description: "Only a danger has this and what follows. It is the level that stands; once closed, the gravest."}
         rules: {type: array, items: {type: string}, description: "The names of the rules that stand; once closed, all that did."}
         peak: {$ref: "#/components/schemas/Peak"}
-        rise: {type: number, description: "The most that the mean at the alarm's `km`, within one subregion, was seen to gain in a minute, in the peak's unit."}
+        rate: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: "While it stands, the worst of the rates that were last recorded for its places, in the peak's unit."}
+        fastest: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: The steepest rise that was recorded at any time.}
+        rise: {type: number, description: "The figure of the steepest rise, without its time or margin. Show `rate` or `fastest` to people."}
         late: {type: boolean, description: "The danger's beginning, or a peak half as high again, was found only after its time, from readings that arrived late."}
         during:
           description: When the danger of a `late` alarm was. In one that was raised on time, when the part was that was found late. An alarm that has this stays open until it is acknowledged, even if the danger is over.
@@ -1007,6 +1009,29 @@ components:
         subregion: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
         km: {type: number}
+    Rate:
+      description: How fast the mean of some readings changed. It is the slope of the straight line that fits them best.
+      type: object
+      required: [direction, per_minute, margin, from, to, readings]
+      properties:
+        direction:
+          description: "It is `rising` or `falling` only if `per_minute` is beyond the margin. Otherwise it is `steady` if the margin is at most 5, and else `unclear`."
+          type: string
+          enum: [rising, falling, steady, unclear]
+        per_minute: {type: number, description: In the readings' unit.}
+        margin: {type: number, description: "Four standard errors, or more for few readings. The true rate is all but certainly within this of `per_minute`."}
+        from: {allOf: [{$ref: "#/components/schemas/Time"}], description: When the first of the readings was taken.}
+        to: {allOf: [{$ref: "#/components/schemas/Time"}], description: When the last was.}
+        readings: {type: integer}
+    LocalRate:
+      description: The rate of one length of one subregion.
+      allOf:
+        - {$ref: "#/components/schemas/Rate"}
+        - type: object
+          required: [subregion, km]
+          properties:
+            subregion: {type: integer}
+            km: {type: object, required: [from, to], properties: {from: {type: number}, to: {type: number}}}
     Stage:
       description: How a danger alarm stood from some time on. Once it has closed, `level` and `subregions` are empty.
       type: object

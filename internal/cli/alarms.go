@@ -121,9 +121,6 @@ func printAlarm(out io.Writer, a *api.Alarm) {
 	fmt.Fprintf(out, "%s  %s in %s, opened %v, %s\n  %s\n", a.ID, a.Title(), plain(a.Place()), a.Opened, state, plain(a.Reason))
 	if p := a.Peak; p != nil {
 		fmt.Fprintf(out, "  peak: %v, from sensor %d at %v\n", p, p.Sensor, p.Time)
-		if a.Rise > 0 {
-			fmt.Fprintf(out, "  steepest rise: %v %s a minute\n", a.Rise, api.Units[p.Kind])
-		}
 	}
 	if len(a.Rules) > 0 {
 		fmt.Fprintln(out, "  rules:", plain(strings.Join(a.Rules, ", ")))

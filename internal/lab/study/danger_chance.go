@@ -61,10 +61,10 @@ func countDay(sc *scenario.Scenario, alarms map[string]int) error {
 			if plan.Scales[roster.Pressure].Normal.Contains(v) || now < alarmedUntil[s] {
 				continue
 			}
-			recent[s] = takenAfter(recent[s], now.Add(-danger.TrendWindow))
+			recent[s] = takenAfter(recent[s], now.Add(-longestRule))
 			if i := slices.IndexFunc(book.In(s), func(r *danger.Rule) bool { return r.Met(takenAfter(recent[s], now.Add(-r.Window()))) }); i >= 0 {
 				alarms[book.In(s)[i].Name]++
-				alarmedUntil[s] = now.Add(danger.TrendWindow)
+				alarmedUntil[s] = now.Add(longestRule)
 			}
 		}
 	}
@@ -75,3 +75,6 @@ func takenAfter(readings []danger.Reading, t roster.Time) []danger.Reading {
 	i, _ := slices.BinarySearchFunc(readings, t+1, func(r danger.Reading, t roster.Time) int { return cmp.Compare(r.Taken, t) })
 	return readings[i:]
 }
+
+// longestRule is the longest window of the default rules.
+const longestRule = 2 * time.Minute

@@ -16,6 +16,8 @@ type Measure struct {
 	Peak *api.Peak `cbor:",omitempty"`
 	Rise float64   `cbor:",omitempty"`
 	Hold Hold      `cbor:",omitempty"`
+	// Rate is that of the Finding's place, and Rise its figure if it is rising. Earlier releases recorded only a Rise.
+	Rate *api.LocalRate `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring roster.Span
 	// Rules is the highest revision.Rules.Edition that its writer had read, even of void ones, or 0 for the scenario's.
@@ -149,13 +151,6 @@ func (in Incident) describeDanger(a *api.Alarm) {
 		speaking = append(speaking, own...)
 	}
 	a.Peak = in.Peak()
-	for i := range in {
-		for _, ev := range in[i].Events {
-			if m := ev.Measure; m != nil && m.Peak != nil && m.Peak.Kind == a.Peak.Kind {
-				a.Rise = max(a.Rise, m.Rise)
-			}
-		}
-	}
 	for _, f := range findings {
 		a.Rules = append(a.Rules, f.Cause)
 	}
@@ -164,6 +159,7 @@ func (in Incident) describeDanger(a *api.Alarm) {
 	a.Rules, a.Level, a.Reason = sortedSet(a.Rules), levels[gravest.Level], gravest.Reason
 	if a.Peak != nil {
 		a.Reason += " The peak is " + a.Peak.String() + "."
+		in.describeRates(a)
 	}
 	in.describeLate(a)
 }

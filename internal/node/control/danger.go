@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -338,7 +338,7 @@ func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Epi
 }
 
 // recentFor is far enough back to find a reading that has arrived late, and to show a trend.
-func recentFor(r *danger.Rule) time.Duration { return max(r.Window(), danger.TrendWindow) }
+func recentFor(r *danger.Rule) time.Duration { return max(r.Window(), rate.Window) }
 
 func (o *dangerMonitor) recent(l evaluation, r *danger.Rule) []danger.Reading {
 	return o.read(l.subregion, r, recentFor(r), l.present)
@@ -375,11 +375,8 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
 
 func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) *alarm.Event {
 	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Rule: new(r.Threshold), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
-	m.Rise = danger.RiseAt(o.plan, l.subregion, f.KM, o.recent(l, r))
+	m.SetRate(o.rateAt(l.subregion, r, l.present, f.KM))
 	m.Leaders = leadersOf(r, o.heightsNow(l, r).all())
-	if m.Rise > 0 && r.Rise == nil {
-		f.Reason += fmt.Sprintf(" Their mean rose by %v %s a minute at km %v.", m.Rise, api.Units[r.Kind], &f.KM)
-	}
 	if last := o.logOf(l.subregion).Latest(api.Danger); last == nil || !last.Open() {
 		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}
 	}

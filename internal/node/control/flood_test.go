@@ -178,10 +178,7 @@ func TestANewDangerSaysHowFarTheFloodReaches(t *testing.T) {
 func TestADangerIsRestatedForANewPeakOrByItsGravestRule(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(21)
-	first := r.look()
-	if strings.Contains(first.Reason, "rose") != (first.Measure.Rise > 0) {
-		t.Errorf("with a rise of %v: %s", first.Measure.Rise, first.Reason)
-	}
+	r.look()
 	higher := readingOf(23, r.Plan.LastDue(23, r.now())+1)
 	higher.Value = 1200
 	r.after(5*time.Second - 1)
@@ -244,12 +241,12 @@ func TestAReplicaThatWakesOpensNothingUntilItKnowsTheTime(t *testing.T) {
 	}
 }
 
-func TestADangersReasonSaysHowFastTheWaterRoseAndWhatIsUnknown(t *testing.T) {
+func TestADangerRecordsHowFastTheWaterRoseAndWhatIsUnknown(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(21)
 	r.water(21, 23)
 	r.water(21, 23, 25, 27, 29)
-	if e := r.look(); e.Measure.Rise <= 0 || !strings.Contains(e.Reason, "Their mean rose") {
+	if e := r.look(); e.Measure.Rate == nil || e.Measure.Rate.Direction != api.Rising {
 		t.Errorf("as it rises: %+v", e)
 	}
 	// The place is out of every sensor's range, so the alarm stands though none is silent.
@@ -261,7 +258,7 @@ func TestADangersReasonSaysHowFastTheWaterRoseAndWhatIsUnknown(t *testing.T) {
 	again.At = r.now().Add(-2 * time.Minute)
 	r.office.record(r.sub, record{Event: &again}, nil)
 	r.Plan.Range = 1
-	if e := r.look(); e == nil || strings.Contains(e.Reason, "Their mean rose") || strings.Contains(e.Reason, "Nothing is known") {
+	if e := r.look(); e == nil || e.Measure.Rise > 0 || strings.Contains(e.Reason, "Nothing is known") {
 		t.Errorf("in a calm: %+v", e)
 	}
 }
@@ -326,7 +323,7 @@ func TestAPlaceIsWatchedOnlyByAReadingThatSaysWhereItWasTaken(t *testing.T) {
 	}
 }
 
-func TestARuleThatIsMetSaysItsRiseOnceAndNothingOfSilence(t *testing.T) {
+func TestARuleThatIsMetSaysNothingOfSilence(t *testing.T) {
 	r := newFloodRig(t)
 	r.setRules(api.Rule{Name: "rising", Threshold: api.Threshold{Rise: new(0.1), Count: 5, Over: api.Duration(2 * time.Minute)}})
 	r.water(21, 23)
@@ -334,7 +331,7 @@ func TestARuleThatIsMetSaysItsRiseOnceAndNothingOfSilence(t *testing.T) {
 	first := r.look()
 	r.after(time.Minute)
 	for _, e := range []*alarm.Event{first, r.look()} {
-		if e == nil || strings.Contains(e.Reason, "Their mean rose") || strings.Contains(e.Reason, "Nothing is known") {
+		if e == nil || strings.Contains(e.Reason, "Nothing is known") {
 			t.Errorf("%+v", e)
 		}
 	}

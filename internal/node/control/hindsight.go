@@ -213,7 +213,8 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 		if len(shown) > 0 && !anew && grown == nil {
 			round = 0 // it asks only if it is graver
 		}
-		m.Rise, m.Risen = danger.RiseAt(o.plan, s, km, spell.Worst), grown.risenTo()
+		m.SetRate(r.RateAt(o.plan, s, spell.Worst, places...))
+		m.Risen = grown.risenTo()
 		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Places: several(places), Finding: alarm.Finding{
 			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst) + grown.text(r), KM: km, Extent: extent}})
 	case m.Peak.Beats(known):

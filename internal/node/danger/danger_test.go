@@ -145,8 +145,6 @@ func TestARise(t *testing.T) {
 		t.Error("18 s of readings are no trend over 2 minutes")
 	case r.Ceased(rising(3), 0) || !r.Ceased(rising(2), 20) || r.Ceased(rising(0), 21) || r.Ceased(nil, 0):
 		t.Error("it ends at half the rate, and only in clear sight")
-	case danger.Rise(rising(12)) != 12 || danger.Rise(rising(0.5)) != 0:
-		t.Errorf("rises of %v and %v", danger.Rise(rising(12)), danger.Rise(rising(0.5)))
 	}
 }
 

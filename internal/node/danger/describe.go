@@ -38,23 +38,6 @@ func (r *Rule) Peak(plan *roster.Plan, s int, readings []Reading) *api.Peak {
 	return peak
 }
 
-// TrendWindow is the least time over which readings as noisy as a levee's show a Rise.
-const TrendWindow = defaultOver
-
-// Rise returns how much the readings' mean gains in a minute, or 0 if chance could explain that.
-func Rise(readings []Reading) float64 {
-	t := trendOf(readings)
-	if t.count < defaultRiseCount || t.spread < TrendWindow/7 || t.slope < 3*t.doubt {
-		return 0
-	}
-	return math.Round(10*t.slope) / 10
-}
-
-// RiseAt is the Rise of those readings of subregion s that lie in one length of it. The whole subregion's would hide a boil.
-func RiseAt(plan *roster.Plan, s int, km api.KMRange, readings []Reading) float64 {
-	return Rise(slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return !r.Placed || !km.Contains(plan.KM(s, r.X)) }))
-}
-
 const shortWindow = 30 * time.Second
 
 // Stirring reports whether a window is half way to meeting the rule. Next to a
@@ -66,7 +49,8 @@ func (r *Rule) Stirring(readings []Reading) bool {
 		parts = 3
 	}
 	if r.Rise != nil {
-		return trendOf(readings).slope >= *r.Rise/float64(parts)
+		slope, _ := fitOf(readings).Slope()
+		return slope >= *r.Rise/float64(parts)
 	}
 	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.all()) })
 }
@@ -123,7 +107,7 @@ func (r *Rule) Explain(s int, readings []Reading) string {
 			r.Kind, s, *r.Rise, api.Units[r.Kind])
 	}
 	if r.Rise != nil {
-		return fmt.Sprintf("Mean %s in subregion %d changed by %+.1f %s a minute over %v.", r.Kind, s, trendOf(readings).slope, api.Units[r.Kind], r.Over)
+		return r.explainRise(s, readings)
 	}
 	if !r.shownAmongAll(readings) && r.shown(readings) {
 		readings = logged(readings)

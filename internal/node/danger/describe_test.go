@@ -3,6 +3,7 @@ package danger_test
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,14 +40,14 @@ func TestATrendTakesEnoughReadingsOverEnoughTime(t *testing.T) {
 	r := rule(t, api.Threshold{Rise: new(5.0)})
 	for name, c := range map[string]struct {
 		readings []danger.Reading
-		rise     float64
+		met      bool
 	}{
-		"enough":      {line(20, 2*time.Minute, 10), 10},
-		"one too few": {line(19, 2*time.Minute, 10), 0},
-		"too brief":   {line(100, 30*time.Second, 60), 0},
+		"enough":      {line(20, 2*time.Minute, 10), true},
+		"one too few": {line(19, 2*time.Minute, 10), false},
+		"too brief":   {line(100, 30*time.Second, 60), false},
 	} {
-		if rise := danger.Rise(c.readings); rise != c.rise || r.Met(c.readings) != (rise > 0) {
-			t.Errorf("%s: it rises by %v, and met is %v", name, rise, r.Met(c.readings))
+		if r.Met(c.readings) != c.met {
+			t.Errorf("%s: met is %v", name, !c.met)
 		}
 	}
 	few := rule(t, api.Threshold{Rise: new(5.0), Count: 1})
@@ -116,7 +117,33 @@ func TestARiseAtAPlaceIsOfTheReadingsKnownToLieThere(t *testing.T) {
 		unplaced[i].Placed, elsewhere[i].X = false, 100
 	}
 	here := api.KMRange{From: plan.KM(2, 0), To: plan.KM(2, 10)}
-	if rise := danger.RiseAt(plan, 2, here, slices.Concat(line(20, 2*time.Minute, 10), unplaced, elsewhere)); rise != 10 {
-		t.Errorf("it is %v", rise)
+	r, readings := rule(t, api.Threshold{Above: new(80.0)}), slices.Concat(line(20, 2*time.Minute, 10), unplaced, elsewhere)
+	there := api.KMRange{From: plan.KM(2, 90), To: plan.KM(2, 110)}
+	if got := r.RateAt(plan, 2, readings, there, here); got.PerMinute != 10 || got.KM != here || got.Subregion != 2 {
+		t.Errorf("the worst of two places is %+v", got)
+	}
+	if got := r.RateAt(plan, 2, line(100, 30*time.Second, 60), here); got != nil {
+		t.Errorf("half a minute gives %+v", got)
+	}
+}
+
+// Alarming readings are logged first after an outage, so those alone would show a steep rise.
+func TestWhatIsLoggedOfAnOutageGivesNoRate(t *testing.T) {
+	plan, r, readings := planOf(t, 200), rule(t, api.Threshold{Above: new(80.0)}), line(120, 2*time.Minute, 0)
+	for i := 60; i < 120; i++ {
+		readings[i].Value, readings[i].Carried = exactly(90), i%2 == 1
+	}
+	if got := r.RateAt(plan, 2, readings, api.KMRange{To: 100}); got != nil {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestARiseWithinTheNoiseSaysSo(t *testing.T) {
+	r, readings := rule(t, api.Threshold{Rise: new(1.0)}), line(400, 2*time.Minute, 2)
+	for i := 1; i < len(readings); i += 2 {
+		readings[i].Value = exactly(readings[i].Value.Min.Float() + 25)
+	}
+	if got := r.Explain(1, readings); !r.Met(readings) || !strings.HasSuffix(got, "which chance could explain.") {
+		t.Error(got)
 	}
 }

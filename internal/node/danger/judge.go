@@ -1,10 +1,9 @@
 package danger
 
 import (
-	"math"
 	"slices"
-	"time"
 
+	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -108,8 +107,9 @@ const thinWindow, thinErrors = 0.75, 4
 // A silent slot is no calm one, so it does not thin a share.
 func (r *Rule) Met(readings []Reading) bool {
 	if r.Rise != nil {
-		t := trendOf(readings)
-		return r.judgeable(t) && t.slope >= *r.Rise && (float64(t.count) >= thinWindow*r.usual || t.slope >= thinErrors*t.doubt)
+		fit := fitOf(readings)
+		slope, doubt := fit.Slope()
+		return r.judgeable(fit) && slope >= *r.Rise && (float64(fit.Count()) >= thinWindow*r.usual || slope >= thinErrors*doubt)
 	}
 	if r.cells < cells && int(r.tally(readings).beyond) < r.Count {
 		return false
@@ -169,8 +169,9 @@ func (r *Rule) RuledOut(readings []Reading, silent int) bool {
 // below reports whether what is known is under one of so many parts of the threshold, and what is unknown could not meet it.
 func (r *Rule) below(readings []Reading, silent int, parts int32) bool {
 	if r.Rise != nil {
-		t := trendOf(readings)
-		return r.judgeable(t) && t.slope < *r.Rise/float64(parts) && float64(silent) <= riseBlindness*float64(len(readings))
+		fit := fitOf(readings)
+		slope, _ := fit.Slope()
+		return r.judgeable(fit) && slope < *r.Rise/float64(parts) && float64(silent) <= riseBlindness*float64(len(readings))
 	}
 	return !r.anywhere(readings, func(here, unplaced tally) bool {
 		unknown := unplaced.maybe + int32(silent)
@@ -178,32 +179,15 @@ func (r *Rule) below(readings []Reading, silent int, parts int32) bool {
 	})
 }
 
-// trend is the straight line that fits some readings best.
-type trend struct {
-	count int
-	// slope, and its standard error, are in kPa or percent a minute.
-	slope, doubt float64
-	// spread is the standard deviation of the readings' times.
-	spread time.Duration
-}
-
 // judgeable reports whether there are enough readings, over about half the window or more.
-func (r *Rule) judgeable(t trend) bool { return t.count >= r.Count && t.spread >= r.Window()/7 }
+func (r *Rule) judgeable(fit *rate.Fit) bool { return fit.Count() >= r.Count && fit.Covers(r.Window()) }
 
-func trendOf(readings []Reading) trend {
-	var sumT, sumV, sumTT, sumTV, sumVV float64
-	readings = logged(readings) // carried ones are the high ones alone, and would fake a rise
-	for i := range readings {
-		t, v := readings[i].Taken.Sub(readings[0].Taken).Minutes(), middle(readings[i].Value)
-		sumT, sumV, sumTT, sumTV, sumVV = sumT+t, sumV+v, sumTT+t*t, sumTV+t*v, sumVV+v*v
+func fitOf(readings []Reading) *rate.Fit {
+	var fit rate.Fit
+	for _, reading := range logged(readings) { // carried ones are the high ones alone, and would fake a rise
+		fit.Add(rate.Of(reading.Taken, middle(reading.Value)))
 	}
-	n := float64(len(readings))
-	tt, tv, vv := sumTT-sumT*sumT/n, sumTV-sumT*sumV/n, sumVV-sumV*sumV/n
-	if len(readings) < 3 || tt <= 0 {
-		return trend{}
-	}
-	return trend{count: len(readings), slope: tv / tt, doubt: math.Sqrt(max(0, vv-tv*tv/tt) / (n - 2) / tt),
-		spread: time.Duration(math.Sqrt(tt/n) * float64(time.Minute))}
+	return &fit
 }
 
 func isCarried(r Reading) bool { return r.Carried }

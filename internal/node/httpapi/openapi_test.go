@@ -107,7 +107,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
-		api.Peak{}, api.Stage{}, api.Stretch{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},
+		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},
 	} {
 		typ := reflect.TypeOf(value)
 		var fields, described []string

@@ -1,0 +1,107 @@
+// Package rate estimates how fast readings are rising. Rules, alarms, series and
+// metrics all take their rates from here. journal/rates-of-rise.md compares the alternatives.
+package rate
+
+import (
+	"math"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// Window is the least time over which readings as noisy as a levee's show a rate.
+	Window = 2 * time.Minute
+	// fewest readings give a rate. With fewer, their scatter is hardly known.
+	fewest = 8
+	// errors is how many standard errors make a margin. Noise passes it once in 16,000 tries,
+	// and a levee of 200 subregions is tried 6,000 times an hour.
+	errors = 4
+	// rounding is the variance of a value that is given in tenths.
+	rounding = 0.01 / 12
+)
+
+// Fit is the straight line that fits some readings best, by least squares. The zero Fit has none.
+type Fit struct {
+	count       int
+	first, last roster.Time
+	// The means of the times, in minutes, and of the values, and the sums of products about those means.
+	t, v, tt, tv, vv float64
+}
+
+// Of returns the fit of one reading.
+func Of(taken roster.Time, value float64) Fit {
+	return Fit{count: 1, first: taken, last: taken, t: time.Duration(taken).Minutes(), v: value}
+}
+
+// OfTotals stands for readings of from <= time <= to, of which only totals are left.
+// It takes their scatter from their range, as if they were normally distributed.
+func OfTotals(from, to roster.Time, count int, lowest, mean, highest float64) Fit {
+	f := Fit{count: count, first: from, last: to, t: time.Duration(from + (to-from)/2).Minutes(), v: mean}
+	if n := float64(count); count > 1 {
+		deviation := (highest - lowest) / (2 * math.Sqrt2 * math.Erfinv((n-1)/(n+0.25)))
+		f.vv = (n - 1) * deviation * deviation
+	}
+	return f
+}
+
+// Add takes in the readings of another fit.
+func (f *Fit) Add(o Fit) {
+	if o.count == 0 {
+		return
+	}
+	if f.count == 0 {
+		*f = o
+		return
+	}
+	share := float64(o.count) / float64(f.count+o.count)
+	dt, dv, weight := o.t-f.t, o.v-f.v, share*float64(f.count)
+	*f = Fit{count: f.count + o.count, first: min(f.first, o.first), last: max(f.last, o.last), t: f.t + share*dt, v: f.v + share*dv,
+		tt: f.tt + o.tt + weight*dt*dt, tv: f.tv + o.tv + weight*dt*dv, vv: f.vv + o.vv + weight*dv*dv}
+}
+
+// Count returns how many readings there are.
+func (f *Fit) Count() int { return f.count }
+
+func (f *Fit) sloped() bool { return f.count >= 3 && f.tt > 0 }
+
+// Covers reports whether the readings are spread over about half of a window, or more.
+func (f *Fit) Covers(window time.Duration) bool {
+	return f.sloped() && math.Sqrt(f.tt/float64(f.count)) >= window.Minutes()/7
+}
+
+// Slope returns the gain in a minute and its standard error, or zeros if there is no line.
+// It is for comparing with a threshold. What is shown to anyone is the Rate.
+func (f *Fit) Slope() (perMinute, standardError float64) {
+	if !f.sloped() {
+		return 0, 0
+	}
+	return f.tv / f.tt, math.Sqrt(max(rounding, (f.vv-f.tv*f.tv/f.tt)/float64(f.count-2)) / f.tt)
+}
+
+// Rate returns nil if the readings are too few, or too close in time.
+func (f *Fit) Rate() *api.Rate {
+	if f.count < fewest || !f.Covers(Window) {
+		return nil
+	}
+	slope, standardError := f.Slope()
+	margin := standardError * studentErrors(float64(f.count-2))
+	scale := math.Pow10(api.RateDecimals(margin))
+	r := &api.Rate{Direction: api.Unclear, PerMinute: math.Round(slope*scale)/scale + 0, Margin: math.Ceil(margin*scale) / scale,
+		From: f.first.Stamp(), To: f.last.Stamp(), Readings: f.count}
+	switch {
+	case r.PerMinute > r.Margin:
+		r.Direction = api.Rising
+	case r.PerMinute < -r.Margin:
+		r.Direction = api.Falling
+	case r.Margin <= api.SteadyMargin:
+		r.Direction = api.Steady
+	}
+	return r
+}
+
+// studentErrors widens errors for a scatter that is itself estimated. It approximates the quantile of Student's t.
+func studentErrors(freedom float64) float64 {
+	return math.Sqrt(freedom * math.Expm1(errors*errors*(freedom-1.5)/((freedom-1)*(freedom-1))))
+}
