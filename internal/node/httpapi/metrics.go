@@ -12,6 +12,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/httpapi/webhook"
 )
 
 type metrics struct {
@@ -49,6 +50,9 @@ func newMetrics(s *Server) *metrics {
 	answers := counters("levee_answers_total", "Answers, by label.", "label")
 	for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
 		m.answers[label] = answers.WithLabelValues(string(label))
+	}
+	for _, outcome := range []webhook.Outcome{webhook.Delivered, webhook.Failed, webhook.Refused} {
+		m.deliveries.WithLabelValues(string(outcome)) // so that a rate shows the first
 	}
 	return m
 }

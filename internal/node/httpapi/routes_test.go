@@ -109,7 +109,7 @@ func TestMetrics(t *testing.T) {
 	_, body := w.request("GET", "/metrics", viewerToken, "")
 	for _, line := range []string{
 		`levee_answers_total{label="gaps-explained"} 1`, `levee_answers_total{label="complete"} 0`, "levee_ready 1",
-		`levee_storage_up{subregion="3"} 1`, `levee_alarms_open{kind="misbehaviour"} 1`,
+		`levee_storage_up{subregion="3"} 1`, `levee_alarms_open{kind="misbehaviour"} 1`, `levee_webhook_deliveries_total{outcome="failed"} 0`,
 	} {
 		if !strings.Contains(body, line+"\n") {
 			t.Errorf("no line %s", line)

@@ -62,7 +62,7 @@ func CheckURL(address string) error {
 func newPoster(secret string, now func() time.Time, attempted func(string, Outcome, error)) (*poster, error) {
 	signer, err := standardwebhooks.NewWebhook(secret)
 	return &poster{signer: signer, now: now, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
-		Timeout: timeout,
+		Timeout: timeout, Transport: newTransport(),
 		// A redirected POST would arrive as a GET, and count as delivered.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, err
