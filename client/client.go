@@ -50,6 +50,9 @@ type Config struct {
 	// A query moves on sooner if its server has answered no other query meanwhile: after the quickest
 	// answer so far, plus two fifths of Patience.
 	Patience time.Duration `json:"-"`
+	// NoProxy has the client ignore HTTPS_PROXY and NO_PROXY, which otherwise say how https servers are reached.
+	// Set it where the environment's proxy is meant for other calls, as on a control machine.
+	NoProxy bool `json:"-"`
 
 	source source
 }

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"cmp"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -10,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -40,7 +37,8 @@ type credentials struct {
 	rotates, renews bool
 	// resized is set if the servers are those of the cluster.json, and is given that when their number changes.
 	resized func(Config) error
-	// tls trusts ca, and is nil for the system's roots.
+	noProxy bool
+	// tls trusts ca, or else the system's roots.
 	ca  string
 	tls *tls.Config
 
@@ -67,10 +65,10 @@ type seat struct {
 	oldest  int
 }
 
-// trustIn returns nil for no CA.
+// trustIn goes by the system's roots if there is no CA.
 func trustIn(ca string) (*tls.Config, error) {
 	if ca == "" {
-		return nil, nil
+		return &tls.Config{MinVersion: tls.VersionTLS12}, nil
 	}
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM([]byte(ca)) {
@@ -103,7 +101,7 @@ func pinnedName(ca string, refusal error) string {
 
 func newCredentials(config Config, trust *tls.Config) *credentials {
 	c := &credentials{source: config.source, rotates: config.Token == config.source.token, renews: config.CA == config.source.ca,
-		ca: config.CA, tls: trust, began: time.Now()}
+		noProxy: config.NoProxy, ca: config.CA, tls: trust, began: time.Now()}
 	c.current.Store(c.newAccess(config.Token, seatsOf(config.Servers, config)))
 	return c
 }
@@ -127,18 +125,8 @@ func seatsOf(first []string, now Config) map[string]seat {
 }
 
 func (c *credentials) newAccess(token string, seats map[string]seat) *access {
-	transport := &http.Transport{
-		MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
-		DisableCompression: true, ReadBufferSize: 64 << 10,
-		ExpectContinueTimeout: time.Hour, // a request is given up long before
-	}
 	a := &access{token: token, seats: seats}
-	if c.tls != nil {
-		transport.DialTLSContext = a.dialer(c.tls, c.ca)
-	}
-	small := transport.Clone()
-	small.ReadBufferSize, small.WriteBufferSize = 4<<10, 1<<10
-	a.calls, a.streams = &http.Client{Transport: transport}, &http.Client{Transport: small}
+	a.calls, a.streams = &http.Client{Transport: c.newConnections(a, 64<<10, 4<<10)}, &http.Client{Transport: c.newConnections(a, 4<<10, 1<<10)}
 	return a
 }
 
@@ -210,20 +198,6 @@ func (c *credentials) reread(refused bool) {
 func (a *access) closeIdle() {
 	a.calls.CloseIdleConnections()
 	a.streams.CloseIdleConnections()
-}
-
-// dialer follows a control process that has moved.
-func (a *access) dialer(base *tls.Config, ca string) func(ctx context.Context, network, address string) (net.Conn, error) {
-	return func(ctx context.Context, network, first string) (net.Conn, error) {
-		checked, address := base.Clone(), cmp.Or(a.seats[first].address, first)
-		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
-		conn, err := (&tls.Dialer{Config: checked}).DialContext(ctx, network, address)
-		if name := pinnedName(ca, err); name != "" {
-			checked.ServerName = name
-			return (&tls.Dialer{Config: checked}).DialContext(ctx, network, address)
-		}
-		return conn, err
-	}
 }
 
 // ErrOldCertificate means that a control process still runs with keys that have been replaced.

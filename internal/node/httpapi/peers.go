@@ -98,7 +98,7 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		}
 	}
 	dial := func(patience time.Duration, indexes ...int) (*client.Client, error) {
-		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience}
+		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience, NoProxy: true}
 		for _, i := range indexes {
 			some.Servers = append(some.Servers, config.Servers[i])
 			if p.certified {

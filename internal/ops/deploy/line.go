@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/dial"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )
@@ -156,9 +157,9 @@ func (l *Line) open(ctx context.Context, at Host) (net.Conn, error) {
 	config.NextProtos, config.CurvePreferences = []string{lineProtocol}, []tls.CurveID{tls.X25519}
 	transport.NameEra(config, int(l.dir.KnownEra()))
 	socket := &net.Dialer{Timeout: routeTimeout, KeepAliveConfig: whileIdle, Control: func(_, _ string, raw syscall.RawConn) error {
-		return errors.Join(transport.FitCarrier(raw), giveUpUnacknowledged("", "", raw))
+		return errors.Join(transport.FitCarrier(raw), dial.GiveUpAfter(cutTimeout)("", "", raw))
 	}}
-	return dialInTurn(ctx, &tls.Dialer{Config: config, NetDialer: socket}, l.dir.supervisorAddresses(at))
+	return dialInTurn(ctx, socket, config, l.dir.supervisorAddresses(at))
 }
 
 // Close implements net.Listener. Calls that have been accepted go on.

@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"example.com/levee/internal/platform/dial"
 )
 
 const (
@@ -72,8 +74,8 @@ func (r remote) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 }
 
 func (r remote) dialDirectly(ctx context.Context, config *tls.Config) (net.Conn, error) {
-	socket := &net.Dialer{Timeout: reachTimeout, KeepAliveConfig: duringCalls, Control: giveUpUnacknowledged}
-	return dialInTurn(ctx, &tls.Dialer{Config: config, NetDialer: socket}, r.addresses)
+	socket := &net.Dialer{Timeout: reachTimeout, KeepAliveConfig: duringCalls, Control: dial.GiveUpAfter(cutTimeout)}
+	return dialInTurn(ctx, socket, config, r.addresses)
 }
 
 var errNoLine = errors.New("it has no line open there that works")
@@ -97,9 +99,9 @@ func (r remote) dialThrough(ctx context.Context, switchboard remote) (net.Conn, 
 }
 
 // dialInTurn gives the first address's error if none works.
-func dialInTurn(ctx context.Context, dialer *tls.Dialer, addresses []string) (_ net.Conn, err error) {
+func dialInTurn(ctx context.Context, socket *net.Dialer, config *tls.Config, addresses []string) (_ net.Conn, err error) {
 	for _, address := range addresses {
-		conn, failure := dialer.DialContext(ctx, "tcp", address)
+		conn, failure := dial.TLS(ctx, socket, config, address)
 		if failure == nil {
 			return conn, nil
 		}

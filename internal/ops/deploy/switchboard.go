@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/dial"
 	"example.com/levee/internal/platform/files"
 )
 
@@ -170,7 +171,7 @@ func awaitRing(conn io.Reader) error {
 func setKeepAlive(conn *tls.Conn, config net.KeepAliveConfig) {
 	if tcp, ok := conn.NetConn().(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil && tcp.SetKeepAliveConfig(config) == nil {
-			_ = giveUpUnacknowledged("", "", raw) // it fails only on a closed socket
+			_ = dial.GiveUpAfter(cutTimeout)("", "", raw) // it fails only on a closed socket
 		}
 	}
 }

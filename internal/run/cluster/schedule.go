@@ -55,7 +55,7 @@ func (c *Cluster) doer(f scenario.Fault) func(scenario.Fault) error {
 // operate does the operator's part in retiring, enrolling or revoking sensors.
 func (c *Cluster) operate(f scenario.Fault) error {
 	info := c.Info()
-	control, err := client.New(client.Config{Servers: info.Control, Token: info.Token, CA: info.CA, Generations: info.Generations})
+	control, err := client.New(client.Config{Servers: info.Control, Token: info.Token, CA: info.CA, Generations: info.Generations, NoProxy: true})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/platform/dial"
+)
+
+// socket finds out within 10 s that a connection has died without a word, as when a NAT forgets it. That is before
+// giveUpAfter, so a query is sent again on a new one. Its probes also keep an idle connection's place in a NAT.
+var socket = &net.Dialer{
+	Timeout: giveUpAfter, Control: dial.GiveUpAfter(10 * time.Second),
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
+}
+
+// proxyFor is replaced in tests, since net/http reads the environment once, and sends nothing on loopback to a proxy.
+var proxyFor = http.ProxyFromEnvironment
+
+// connections has a pool of them for each server, under the address that it had when the client was made.
+// The one under "" is for wherever a request is redirected.
+type connections struct {
+	seats map[string]seat
+	pools map[string]*http.Transport
+}
+
+func (c *credentials) newConnections(a *access, readBuffer, writeBuffer int) connections {
+	all := connections{a.seats, map[string]*http.Transport{}}
+	for _, first := range append(slices.Collect(maps.Keys(a.seats)), "") {
+		checked := c.tls.Clone()
+		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
+		pool := &http.Transport{
+			DialContext: socket.DialContext, TLSClientConfig: checked, TLSHandshakeTimeout: giveUpAfter,
+			MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
+			DisableCompression: true, ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer,
+			ExpectContinueTimeout: time.Hour, // a request is given up long before
+		}
+		if proxy, err := proxyFor(&http.Request{URL: &url.URL{Scheme: "https", Host: a.seats[first].address}}); !c.noProxy && (proxy != nil || err != nil) {
+			pool.Proxy = proxyFor
+		} else {
+			pool.DialTLSContext = dialDirectly(checked, c.ca)
+		}
+		all.pools[first] = pool
+	}
+	return all
+}
+
+func dialDirectly(checked *tls.Config, ca string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := dial.TLS(ctx, socket, checked, address)
+		if name := pinnedName(ca, err); name != "" {
+			renamed := checked.Clone()
+			renamed.ServerName = name
+			return dial.TLS(ctx, socket, renamed, address)
+		}
+		return conn, err
+	}
+}
+
+// RoundTrip follows a control process that has moved, if TLS can show that it is the one.
+func (c connections) RoundTrip(r *http.Request) (*http.Response, error) {
+	moved, to := *r, *r.URL
+	if moved.URL = &to; to.Scheme == "https" {
+		to.Host = cmp.Or(c.seats[to.Host].address, to.Host)
+	}
+	response, err := cmp.Or(c.pools[r.URL.Host], c.pools[""]).RoundTrip(&moved)
+	if err == nil {
+		response.Request = r
+	}
+	return response, err
+}
+
+// CloseIdleConnections is for http.Client.
+func (c connections) CloseIdleConnections() {
+	for _, pool := range c.pools {
+		pool.CloseIdleConnections()
+	}
+}

@@ -1,0 +1,80 @@
+package dial
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+)
+
+// named returns a name and port, with a listener at 127.0.0.1, and a function that sets what the name servers do.
+func named(t *testing.T) (address string, answer func(func() ([]string, error))) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	usual := lookupHost
+	t.Cleanup(func() {
+		_ = l.Close()
+		known.Clear()
+		troubledAt.Store(nil)
+		lookupHost = usual
+	})
+	_, port, _ := net.SplitHostPort(l.Addr().String())
+	return "hq.test:" + port, func(reply func() ([]string, error)) {
+		lookupHost = func(context.Context, string) ([]string, error) { return reply() }
+	}
+}
+
+func reach(t *testing.T, address string, timeout time.Duration) error {
+	conn, err := TCP(t.Context(), &net.Dialer{Timeout: timeout}, address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func TestASlowLookupDoesNotUseUpTheTimeToConnect(t *testing.T) {
+	address, answer := named(t)
+	answer(func() ([]string, error) {
+		time.Sleep(slowLookup)
+		return []string{"127.0.0.1"}, nil
+	})
+	if err := reach(t, address, slowLookup*2/3); err != nil || !NamesFail() {
+		t.Errorf("got %v, and the trouble is noticed: %v", err, NamesFail())
+	}
+}
+
+func TestANameKeepsItsLastAddressWhileNoServerAnswers(t *testing.T) {
+	address, answer := named(t)
+	answer(func() ([]string, error) { return []string{"127.0.0.1"}, nil })
+	if err := reach(t, address, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	answer(func() ([]string, error) { return nil, errors.New("server failure") })
+	if err := reach(t, address, time.Minute); err != nil {
+		t.Errorf("while the servers fail: %v", err)
+	}
+	answer(func() ([]string, error) {
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	})
+	if err := reach(t, address, time.Minute); err != nil {
+		t.Errorf("while the servers are silent: %v", err)
+	}
+}
+
+func TestANameThatMovesIsFollowedAtAnyOfItsAddresses(t *testing.T) {
+	address, answer := named(t)
+	answer(func() ([]string, error) { return []string{"127.0.0.2"}, nil })
+	if reach(t, address, time.Minute) == nil {
+		t.Fatal("nothing listens at the old address")
+	}
+	answer(func() ([]string, error) { return []string{"127.0.0.3", "127.0.0.1"}, nil })
+	for limit := time.Now().Add(time.Minute); reach(t, address, time.Minute) != nil; {
+		if time.Now().After(limit) {
+			t.Fatal("it never reaches the new address")
+		}
+	}
+}
