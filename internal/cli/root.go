@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/levee/internal/node/daemon"
+	"example.com/levee/internal/platform/release"
 )
 
 func rootCommand() *cobra.Command {
@@ -21,7 +21,7 @@ func rootCommand() *cobra.Command {
 		Short: "Range queries over a levee's sensors, with every missing reading accounted for",
 		Example: `  levee up --subregions 20
   levee query 'pressure > 80' --subregions 4-15 --last 10m`,
-		Version:       daemon.Version(),
+		Version:       release.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

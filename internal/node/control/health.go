@@ -62,6 +62,7 @@ type watcher struct {
 	office        *office
 	peers         *peers
 	assessor      *assessor
+	otherRelease  func(message.Addr) string
 
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[message.Addr]api.Vitals
@@ -89,8 +90,16 @@ func (w *watcher) watchNode(sub *subregion) {
 		w.closeOutage(sub)
 	case sub.health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired):
 		w.office.raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level}, Carried: w.stillHeard(sub),
-			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, facts.Explain(cause, sub.index))})
+			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.index, w.explain(facts, cause, sub.index))})
 	}
+}
+
+// explain says why a storage node is not up.
+func (w *watcher) explain(facts availability.Facts, reason availability.Reason, s int) string {
+	if refusal := w.otherRelease(message.StorageAddr(s)); refusal != "" && reason == availability.NodeDown {
+		return refusal
+	}
+	return facts.Explain(reason, s)
 }
 
 // watchIsolation records that the process cannot reach most of its storage nodes.

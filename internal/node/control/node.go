@@ -50,6 +50,8 @@ type Options struct {
 	Swamped func() bool
 	// Reopen, if set, has the host open the process again. It is a callback.
 	Reopen func()
+	// OtherRelease says why a peer is refused, if that is for its release. It is a callback, and may be nil.
+	OtherRelease func(message.Addr) string
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -118,6 +120,9 @@ type Node struct {
 func Open(now roster.Time, o Options) (*Node, error) {
 	plan := o.Plan
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	if o.OtherRelease == nil {
+		o.OtherRelease = func(message.Addr) string { return "" }
+	}
 	n := &Node{Options: o, layout: newLayout(plan, o.Index, o.Incarnation)}
 	owned, followed, named := n.layout.owned, n.layout.followed, plan.FirstOwned(o.Index)
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", named.First, named.Last, plan.Start),

@@ -84,7 +84,7 @@ func (n *Node) Nodes(now roster.Time) (all []api.Node) {
 		reason := availability.Of(n.Plan, sub.index, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
 		node.State = string(reason.State())
 		if reason.State() != availability.Up || reason == availability.BeforeAdded {
-			node.Reason = facts.Explain(reason, sub.index)
+			node.Reason = n.watcher.explain(facts, reason, sub.index)
 		}
 		// Operators switch off a survivor of a lost network by this count, so it waits for all that only a survivor has.
 		sealedBy := max(n.history.sealedBy(sub), n.restoration.at())

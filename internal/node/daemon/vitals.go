@@ -6,12 +6,13 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/release"
 )
 
 const vitalsEvery = 2 * time.Second
 
 func vitalsOf(disk *pebbledisk.Disk) api.Vitals {
-	v := api.Vitals{Version: Version(), DamagedStores: len(disk.SetAside())}
+	v := api.Vitals{Version: release.Version(), DamagedStores: len(disk.SetAside())}
 	v.DiskFree, v.DiskSize = disk.Space()
 	return v
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -227,6 +228,9 @@ func (s *Server) controlStates() []api.Control {
 	}
 	for i := range states {
 		states[i].Shard = s.Plan.Serves(i)
+		if refusal := s.Node.OtherRelease(message.ControlAddr(i)); refusal != "" {
+			states[i].State, states[i].Reason = api.ControlIsDown, refusal
+		}
 	}
 	for i, address := range s.peers.clients().config.Servers[:min(len(states), len(s.peers.clients().byIndex))] {
 		states[i].URL = address

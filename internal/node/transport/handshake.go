@@ -3,15 +3,18 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"syscall"
 	"time"
 
+	"example.com/levee/internal/platform/dial"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -23,6 +26,8 @@ const (
 	firstRedial      = 20 * time.Millisecond
 	// LongestRedial is the most that passes between one attempt's failure and the next attempt.
 	LongestRedial = 2 * time.Second
+	// Why there is no link is logged after warnAfter without one, and then once in warnEvery.
+	warnAfter, warnEvery = 5 * time.Second, time.Minute
 	// maxHandshakes bounds the connections whose callers have not yet been authenticated. Past it, the
 	// oldest is closed.
 	maxHandshakes = 1024
@@ -71,7 +76,13 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 		return nil, errors.Join(errors.New("the caller is no levee process of this version"), err)
 	}
 	var era namedEra
-	c, err := l.handshake(w, tls.Server(w, l.admittingEra(&era)))
+	var theirRelease string
+	c, err := l.handshake(w, tls.Server(w, notingRelease(l.admittingEra(&era), &theirRelease)))
+	if err == nil {
+		if err = l.checkRelease(c.Peer, theirRelease); err != nil {
+			c.turnAway(theirRelease)
+		}
+	}
 	if err == nil {
 		err = l.meet(c, era)
 	}
@@ -87,16 +98,24 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 }
 
 func (l *Links) keepDialing(ctx context.Context, to message.Addr) {
+	warnAt := time.Now().Add(warnAfter)
 	for wait := firstRedial; ctx.Err() == nil; wait = min(2*wait, LongestRedial) {
 		if c, err := l.call(to); err == nil {
 			began, stop := time.Now(), context.AfterFunc(ctx, c.Close)
 			l.serve(c, true)
 			stop()
 			if time.Since(began) > LongestRedial {
-				wait = firstRedial
+				wait, warnAt = firstRedial, time.Now().Add(warnAfter)
 			}
 		} else {
-			l.options.Log.Debug("no link", "peer", to.String(), "error", err)
+			level := slog.LevelDebug
+			if time.Now().After(warnAt) {
+				level, warnAt = slog.LevelWarn, time.Now().Add(warnEvery)
+			}
+			l.options.Log.Log(ctx, level, "no link", "peer", to.String(), "error", err)
+			if errors.As(err, new(otherReleaseError)) {
+				wait = otherReleaseRedial
+			}
 		}
 		l.sleep(wait - rand.N(wait/2)) // so that nodes that were cut off together do not return together
 	}
@@ -112,15 +131,29 @@ func (l *Links) call(to message.Addr) (*Conn, error) {
 		return nil, err
 	}
 	defer c.wire.allow(l.ctx, handshakeTimeout)()
-	if _, err := io.ReadFull(c.secured, make([]byte, headerSize)); err != nil {
+	theirRelease, err := c.awaitWelcome()
+	if err == nil {
+		err = l.checkRelease(to, theirRelease)
+	}
+	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("refused: %w", err)
 	}
 	return c, nil
 }
 
-// welcome is what call waits for: an empty frame.
-func (c *Conn) welcome() { c.write([][]byte{nil}) }
+// welcome is what call waits for: a frame with the release.
+func (c *Conn) welcome() { c.write([][]byte{[]byte(c.links.release())}) }
+
+func (c *Conn) awaitWelcome() (release string, err error) {
+	var size uint32
+	if err := binary.Read(c.secured, binary.BigEndian, &size); err != nil {
+		return "", err
+	}
+	name := make([]byte, min(size, maxReleaseName))
+	_, err = io.ReadFull(c.secured, name)
+	return string(name), err
+}
 
 func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	address, err := l.options.Resolve(to)
@@ -128,7 +161,7 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 		return nil, err
 	}
 	forSession := l.isNode && to.Role == message.Control
-	socket, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: l.limitSegments}).DialContext(ctx, "tcp", address)
+	socket, err := dial.TCP(ctx, &net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: l.limitSegments}, address)
 	if err != nil {
 		if forSession {
 			l.meter.failedDial(err)
@@ -148,7 +181,7 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	defer w.allow(ctx, handshakeTimeout)()
 	w.lead = []byte{preface}
 	config := l.tls.Clone()
-	config.ServerName = ServerName(to)
+	config.ServerName, config.NextProtos = ServerName(to), []string{releaseProtocol + l.release()}
 	l.nameEra(config, to.Role)
 	c, err := l.handshake(w, tls.Client(w, config))
 	if err != nil {

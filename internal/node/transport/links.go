@@ -65,6 +65,9 @@ type Options struct {
 	// Foreign, if set, reports whether an earlier era is one that the process's network does not descend from.
 	Foreign func(era int) bool
 	Log     *slog.Logger
+
+	// release is set by tests, in place of the program's.
+	release string
 }
 
 // Links is all of one process's connections. It is safe for concurrent use.
@@ -80,6 +83,8 @@ type Links struct {
 	generations generations
 	conditions  atomic.Pointer[Conditions]
 	meter       meter
+	// otherReleases has an otherReleaseError for each peer that was last met with one.
+	otherReleases sync.Map
 	// port is nil where Options have no Datagrams.
 	port *port
 

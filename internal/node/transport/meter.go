@@ -68,7 +68,7 @@ func (m *meter) failedDial(err error) {
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		m.sent.Add(syn)
 		m.received.Add(reset)
-	} else if errors.As(err, &failure) && failure.Timeout() {
+	} else if errors.As(err, &failure) && failure.Timeout() && !errors.As(err, new(*net.DNSError)) {
 		m.sent.Add(syn)
 	}
 }

@@ -1,19 +1,20 @@
-package daemon
+// Package release names the program's release.
+package release
 
 import (
 	"runtime/debug"
 	"strings"
 )
 
-// release names the newest section of the changelog.
-const release = "0.4.0"
+// Name is that of the newest section of the changelog. Only processes with the same one are linked.
+const Name = "0.4.0"
 
 // Version is the release, followed by the commit if Go recorded one: "0.4.0+0123456789ab".
 // A build from an archive, or with -buildvcs=false, has no commit.
 func Version() string {
 	info, ok := debug.ReadBuildInfo()
 	if !ok {
-		return release
+		return Name
 	}
 	return versionOf(info.Main.Version)
 }
@@ -22,7 +23,7 @@ func Version() string {
 func versionOf(module string) string {
 	dash := strings.LastIndexByte(module, '-')
 	if dash < 0 {
-		return release
+		return Name
 	}
-	return release + "+" + strings.ReplaceAll(module[dash+1:], "+", ".")
+	return Name + "+" + strings.ReplaceAll(module[dash+1:], "+", ".")
 }
