@@ -94,6 +94,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Orders, refs = n.ledger.Basis(asked, section.Span())
 	section.Carried = n.ledger.CarriedFor(asked, section.Span())
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
+	section.Kept = n.ledger.KeptFor(asked.Kind, section.Span())
 	section.BeyondFrom = new(n.ledger.BeyondFrom())
 	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)

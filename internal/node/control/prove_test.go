@@ -122,6 +122,24 @@ func TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable(t *testing.T) 
 	}
 }
 
+func TestADeadSensorsSilenceStaysPutAndProvableOnceItsLastReadingHasExpired(t *testing.T) {
+	b := running(t, keepsOneMinute, oneReplica)
+	far := b.skip(11)
+	far.X, far.Value = 0, ordinary
+	b.hear(1, far)
+	lost := b.skip(11)
+	b.mute[11] = true
+	b.run(2 * b.plan.Period)
+	b.witness(lost, 12, 13)
+	for b.original(center(0), 1, lost.Period) {
+		b.run(time.Second)
+	}
+	a, section := b.proven(b.now.Add(-30*time.Second), b.now)
+	if b.expect(a, api.Complete, 0, 0); len(section.Kept) != 1 {
+		t.Errorf("the proof has kept %+v", section.Kept)
+	}
+}
+
 // Sensor 31 could come to subregion 2. It has walked to subregion 4, and only storage 6 hears of that.
 func TestAProofHasWhatAFarLogSaysOfASensorThatWasElsewhere(t *testing.T) {
 	for _, witnessed := range []bool{false, true} {

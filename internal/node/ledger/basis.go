@@ -26,6 +26,8 @@ type Section struct {
 	Rivals map[roster.SensorID][]signedlog.Hash `cbor:",omitempty"`
 	// Sightings are the control center's word too. They stand in for reports that have expired.
 	Sightings []Sighting `cbor:",omitempty"`
+	// Kept are the expired fixes from before a silent sensor's last digest.
+	Kept []Sighting `cbor:",omitempty"`
 	// BeyondFrom is the ledger's. A proof that lacks it went by a silence's two ends alone.
 	BeyondFrom *roster.Period `cbor:",omitempty"`
 	// Carried are the digests that came along the levee, and are in no log.
@@ -171,7 +173,7 @@ func (l *Ledger) bounds(id roster.SensorID, t track, window run) []fix {
 	fixes := t.nearest(window)
 	for q := range t.silentRunsIn(window) {
 		for _, f := range l.beyond(id, q, window) {
-			if (f.Period < window.First || f.Period > window.Last) && !slices.Contains(fixes, f) {
+			if (f.Period < window.First || f.Period > window.Last) && f.Period >= l.beyondFrom() && !slices.Contains(fixes, f) {
 				fixes = append(fixes, f)
 			}
 		}

@@ -13,8 +13,8 @@ import (
 // beyondPeriods is how far past an end they are sought. At the default speed a sensor crosses all its reach in fewer.
 const beyondPeriods = 32
 
-// BeyondFrom returns the first period whose fixes count beyond the end of a silence. It leaves out
-// those that will soon expire, since a proof could not show them.
+// BeyondFrom returns the first period whose fixes are read from the pages. It leaves out those that
+// will soon expire, since a proof could not show their reports. Earlier fixes count only if they were kept.
 func (l *Ledger) BeyondFrom() roster.Period {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -25,10 +25,16 @@ func (l *Ledger) beyondFrom() roster.Period {
 	switch {
 	case l.overrides.BeyondFrom != nil:
 		return *l.overrides.BeyondFrom
-	case l.floor == 0:
+	default:
+		return beyondFloor(l.floor)
+	}
+}
+
+func beyondFloor(floor roster.Period) roster.Period {
+	if floor == 0 {
 		return 0
 	}
-	return l.floor + expiringPeriods
+	return floor + expiringPeriods
 }
 
 // beyond returns the fixes past the ends of a silence, the earlier ones first. It returns none if they
@@ -55,22 +61,37 @@ func (l *Ledger) beyond(id roster.SensorID, q silentRun, window run) (fixes []fi
 // appendPast steps away from an end, and appends the nearest digest in each other subregion, and then the nearest reading.
 // Nothing further off can rule out more than that reading does.
 func (l *Ledger) appendPast(fixes []fix, id roster.SensorID, end *fix, step roster.Period) []fix {
-	home, member := l.plan.Home(id)
-	heard, at, seen := l.subregion(home).Tracks[member], slotKeyOf(l.plan, id), []int{int(end.Subregion)}
+	seen := []uint16{end.Subregion}
 	for i := range roster.Period(beyondPeriods) {
-		period := end.Period + (i+1)*step
-		if period < l.beyondFrom() || !heard.heardIn(run{period, period}) {
-			continue
+		for _, f := range l.fixesIn(id, end.Period+(i+1)*step) {
+			if f.Exact {
+				return append(fixes, f)
+			}
+			if !slices.Contains(seen, f.Subregion) {
+				fixes, seen = append(fixes, f), append(seen, f.Subregion)
+			}
 		}
-		digests := len(fixes)
-		for s := range l.plan.Around(home).All {
-			p := l.read(s, period)
-			if rs := p.Rows[l.plan.Kind(id)].at(at); len(rs) > 0 {
-				return append(fixes[:digests], fix{Period: period, Subregion: uint16(s), X: rs[0].x(), Exact: true})
-			}
-			if first, last := p.notesAt(at); first < last && !slices.Contains(seen, s) {
-				fixes, seen = append(fixes, fix{Period: period, Subregion: uint16(s)}), append(seen, s)
-			}
+	}
+	return fixes
+}
+
+// fixesIn returns the place of a sensor's reading of one period, or else those of its digests.
+func (l *Ledger) fixesIn(id roster.SensorID, period roster.Period) (fixes []fix) {
+	if period < l.beyondFrom() {
+		return slices.DeleteFunc(slices.Clone(l.kept[id]), func(f fix) bool { return f.Period != period })
+	}
+	home, member := l.plan.Home(id)
+	if !l.subregion(home).Tracks[member].heardIn(run{period, period}) {
+		return nil
+	}
+	at := slotKeyOf(l.plan, id)
+	for s := range l.plan.Around(home).All {
+		p := l.read(s, period)
+		if rs := p.Rows[l.plan.Kind(id)].at(at); len(rs) > 0 {
+			return []fix{{Period: period, Subregion: uint16(s), X: rs[0].x(), Exact: true}}
+		}
+		if first, last := p.notesAt(at); first < last {
+			fixes = append(fixes, fix{Period: period, Subregion: uint16(s)})
 		}
 	}
 	return fixes

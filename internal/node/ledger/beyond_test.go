@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -9,7 +10,6 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -77,8 +77,7 @@ func TestWhatArrivesLateChargesNoSlotToAnotherSubregion(t *testing.T) {
 }
 
 // lastWitnessed returns a ledger in which sensor 0 reports from the far end of subregion 0 in period 4, is witnessed in the next four, and falls silent.
-// charged reports whether its next slots are gaps in subregion 1.
-func lastWitnessed(t *testing.T) (l *Ledger, charged func() bool) {
+func lastWitnessed(t *testing.T) (l *Ledger) {
 	config := roster.DefaultConfig(1e15, 3)
 	config.Sensors, config.Spares = []int{1, 1, 1}, 0
 	plan, err := roster.NewPlan(config)
@@ -94,34 +93,61 @@ func lastWitnessed(t *testing.T) (l *Ledger, charged func() bool) {
 	for h.Period++; h.Period <= 8; h.Period++ {
 		l.Enter([]Verified{{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}}})
 	}
-	return l, func() bool {
-		a := new(api.Answer)
-		l.AppendPart(a, query.Query{Kind: plan.Kind(0), Values: roster.AllValues, From: plan.PeriodStart(9), To: plan.PeriodStart(12), Watermark: now}, 1, Standing{Facts: availability.Sound()})
-		return slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor == 0 })
-	}
+	return l
 }
 
-// A verifier has no floor, and may have reports that the ledger no longer counted.
-func TestAVerifierCountsTheFixesBeyondADigestThatTheLedgerDid(t *testing.T) {
-	for floor := range roster.Period(6) {
-		l, charged := lastWitnessed(t)
-		l.Expire(l.plan.PeriodStart(floor))
-		verifier, chargedAgain := lastWitnessed(t)
-		verifier.Override(Overrides{BeyondFrom: new(l.BeyondFrom())})
-		if mayBeDeleted := floor+expiringPeriods > 4; charged() != mayBeDeleted || chargedAgain() != mayBeDeleted {
-			t.Errorf("with the floor at %d, the ledger says %v and the verifier %v", floor, charged(), chargedAgain())
+// silentParts answers for the periods after that, in subregions 0 and 1.
+func silentParts(l *Ledger) *api.Answer {
+	a := new(api.Answer)
+	for s := range 2 {
+		l.AppendPart(a, query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, From: l.plan.PeriodStart(9), To: l.plan.PeriodStart(12), Watermark: l.plan.PeriodStart(20)}, s, Standing{Facts: availability.Sound()})
+	}
+	return a
+}
+
+// A verifier has no floor. It may have the reports that the ledger has let go of, or only the proof's sightings.
+func TestASilenceAfterADigestStaysWhereItWasOnceTheLastReadingExpires(t *testing.T) {
+	for _, step := range []roster.Period{1, 3, 9} {
+		l := lastWitnessed(t)
+		want := silentParts(l)
+		if len(want.Gaps) == 0 || slices.ContainsFunc(want.Gaps, func(g api.Gap) bool { return g.Sensor == 0 && (g.Subregion != 0 || g.KM == nil) }) {
+			t.Fatalf("the gaps begin as %+v", want.Gaps)
+		}
+		for floor := step; floor <= 9; floor += step {
+			l.Checkpoint(l.plan.PeriodStart(20))
+			l.Expire(l.plan.PeriodStart(floor))
+			restarted, err := Open(l.plan.PeriodStart(20), l.plan, l.disk, keys.Authority{}, l.owned)
+			if err != nil {
+				t.Fatal(err)
+			}
+			verifier := lastWitnessed(t)
+			verifier.Override(Overrides{BeyondFrom: new(l.BeyondFrom())})
+			verifier.RecallKept(l.KeptFor(l.plan.Kind(0), roster.Span{Last: 1}))
+			for who, other := range map[string]*Ledger{"the ledger": l, "a restarted one": restarted, "a verifier": verifier} {
+				if got := silentParts(other); !reflect.DeepEqual(got.Gaps, want.Gaps) {
+					t.Errorf("with the floor at %d, %s has the gaps %+v, and had %+v", floor, who, got.Gaps, want.Gaps)
+				}
+			}
+			l = restarted
 		}
 	}
 }
 
-func TestKnownIssueASilenceAfterADigestWidensOnceTheLastReadingExpires(t *testing.T) {
-	l, charged := lastWitnessed(t)
-	if charged() {
-		t.Fatal("the silence is charged next door from the start")
+// The proofs of release 0.4.0 have no kept fixes, and their answers went without.
+func TestAVerifierCountsOnlyTheExpiredFixesThatAProofHas(t *testing.T) {
+	verifier := lastWitnessed(t)
+	verifier.Override(Overrides{BeyondFrom: new(roster.Period(5))})
+	if !slices.ContainsFunc(silentParts(verifier).Gaps, func(g api.Gap) bool { return g.Sensor == 0 && g.Subregion == 1 }) {
+		t.Error("a reading from before the proof's first period has narrowed the silence")
 	}
-	found := ""
-	if l.Expire(l.plan.PeriodStart(5)); charged() {
-		found = "subregion 1 has gained a gap in a window that has not expired"
+}
+
+func TestKeptFixesGoWithTheSilenceThatTheyBearOn(t *testing.T) {
+	l := lastWitnessed(t)
+	l.Expire(l.plan.PeriodStart(10))
+	kept := len(l.kept)
+	l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Period: 15}, HasReading: true, Value: 900}}}})
+	if l.Expire(l.plan.PeriodStart(16)); kept != 1 || len(l.kept) != 0 {
+		t.Errorf("fixes of %d sensors were kept during the silence, and of %d after it", kept, len(l.kept))
 	}
-	known.Issue(t, found)
 }

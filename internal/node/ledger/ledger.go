@@ -69,6 +69,8 @@ type Ledger struct {
 	subregions []subregionState
 	// floor is the first period that has not expired. It never falls.
 	floor roster.Period
+	// kept has the expired fixes that still bear on a silence.
+	kept map[roster.SensorID][]fix
 	// dirtyPages counts the pages changed since the last checkpoint.
 	dirtyPages int
 	// staged are changes that must reach the disk with the next checkpoint.
@@ -138,6 +140,9 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	l.subregions = make([]subregionState, l.paged.Len())
 	if blob := d.Get(floorKey); blob != nil {
 		l.floor = roster.Period(binary.BigEndian.Uint32(blob))
+	}
+	if err := l.loadKept(); err != nil {
+		return nil, err
 	}
 	l.history = openHistory(plan, d, l.paged, l.floor)
 	for s := range l.paged.All {
@@ -233,8 +238,8 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	intervalEnded := floor/l.plan.IntervalPeriods() > l.floor/l.plan.IntervalPeriods()
+	changes := append(l.keepBefore(floor), disk.Change{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))})
 	l.floor = floor
-	changes := []disk.Change{{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))}}
 	for s := range l.paged.All {
 		sub := l.subregion(s)
 		changes = append(changes, disk.Change{Key: pageKey(s, 0), End: pageKey(s, floor)})

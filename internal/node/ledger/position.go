@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sort"
 
 	"example.com/levee/internal/proto/roster"
@@ -74,6 +75,11 @@ func (l *locator) lastKnown(slot roster.Slot) *float64 {
 			if found := l.page(s, period).Rows[l.plan.Kind(slot.Sensor)].at(at); len(found) > 0 {
 				return new(l.plan.KM(s, found[0].x()))
 			}
+		}
+	}
+	for _, f := range slices.Backward(l.kept[slot.Sensor]) {
+		if f.Exact && f.Period <= newest && f.Period >= newest-lookBack {
+			return new(l.plan.KM(int(f.Subregion), f.X))
 		}
 	}
 	return nil

@@ -49,6 +49,7 @@ func (v *verifier) recomputeWith(secret keys.Authority, checked []evidence, with
 		if err != nil {
 			return err
 		}
+		l.RecallKept(s.Kept)
 		for _, sighting := range s.Sightings {
 			if !l.Recall(sighting, q.From) {
 				return fmt.Errorf("sensor %d is said to have been heard in the window, and no report shows it", sighting.Sensor)
