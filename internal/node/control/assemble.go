@@ -81,7 +81,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	segments := catalog.New(catalog.Options{
 		Plan: plan, Subregions: n.layout.followed, Store: segment.Store{Disk: n.Disk}, Random: random,
 		Out: n.Out, Peers: n.peers.alive,
-		Stored: n.office.fileEntry, Arrived: n.history.adopt, Expiring: n.history.expiring,
+		Stored: n.history.file, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
 		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening, marker: &n.marker}

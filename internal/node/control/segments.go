@@ -49,6 +49,13 @@ type history struct {
 // EntryRecord returns a segment's entry as an office log holds it.
 func EntryRecord(e catalog.Entry) []byte { return codec.Encode(record{Segment: &e}) }
 
+// file dates a segment by when it reached its last holder. A horizon names only the date of the last segment that it
+// rests on, so one that had been slow to deliver would otherwise pass for needed before any replica could have fetched it.
+func (hist *history) file(e catalog.Entry) {
+	e.Made = max(e.Made, hist.clock.Now())
+	hist.office.fileEntry(e)
+}
+
 func (hist *history) readEntry(e catalog.Entry) {
 	arrived := hist.catalog.Store.Has
 	if hist.ledger.Covers(e.ID.Subregion) {
