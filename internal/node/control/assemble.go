@@ -51,7 +51,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		assessor: &n.assessor, expirer: &n.expirer, pinner: &n.pinner}
 	n.reader = reader{restoration: &n.restoration, plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		office: &n.office, auditor: &n.auditor, history: &n.history, revoker: &n.revoker, withdrawer: &n.withdrawer}
-	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, reader: &n.reader,
+	n.terminus = terminus{plan: plan, clock: &n.clock, ledger: n.ledger, peers: &n.peers, reader: &n.reader, office: &n.office, disk: n.Disk,
 		transit: transit{plan: plan, disk: n.Disk}, repeats: report.Repeats{Size: 1 << 14}}
 	n.terminus.link()
 
@@ -80,13 +80,13 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 	// Otherwise a restore could spread an entry whose segment is in no shard's store.
 	segments := catalog.New(catalog.Options{
 		Plan: plan, Subregions: n.layout.followed, Store: segment.Store{Disk: n.Disk}, Random: random,
-		Out: n.Out, Peers: n.peers.alive,
+		Out: &n.history, Peers: n.peers.alive, Faulted: n.history.recordFault,
 		Stored: n.history.file, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
 		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening, marker: &n.marker}
 	n.bequests = bequests{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, startup: &n.startup, monitor: &n.dangerMonitor}
-	n.history = history{restoration: &n.restoration, plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
+	n.history = history{out: n.Out, restoration: &n.restoration, plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
 		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer, bequests: &n.bequests}
 	n.sealer = sealer{plan: plan, clock: &n.clock, ledger: n.ledger, catalog: segments, disk: n.Disk, signer: signer,
 		rank: rank, layout: &n.layout, bequests: &n.bequests, alarmed: n.history.alarmed, ceilingFor: n.expirer.ceilingFor, authorise: n.expirer.authorise}

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -28,8 +29,12 @@ type terminus struct {
 	ledger  *ledger.Ledger
 	peers   *peers
 	reader  *reader
+	office  *office
+	disk    disk.Disk
 	transit transit
 	repeats report.Repeats
+	// loads numbers what is saved between checkpoints.
+	loads uint64
 	// linked is the peers, and the distant processes: those that are no peers, but within a digest's journey. It is fixed.
 	linked []*peer
 }
@@ -101,9 +106,14 @@ func (t *terminus) enter(vouched []report.Digest) {
 	for _, d := range vouched {
 		t.clock.HearCarried(t.plan.TimeOf(d.Slot))
 	}
-	// A replica that misses a digest has its slot as silent. If that were not owed, it would have nothing in its place.
-	t.ledger.EnterCarried(slices.DeleteFunc(slices.Clone(vouched), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) && !t.ledger.Retired(d.Slot) }))
+	t.save(vouched)
+	t.ledger.EnterCarried(t.owed(vouched))
 	t.voidRetirements()
+}
+
+// owed leaves out the digests of slots that are not owed. A replica that missed one would have no gap in its place.
+func (t *terminus) owed(all []report.Digest) []report.Digest {
+	return slices.DeleteFunc(slices.Clone(all), func(d report.Digest) bool { return !t.ledger.Owes(d.Slot) && !t.ledger.Retired(d.Slot) })
 }
 
 // voidRetirements ends those whose sensors have been heard along the levee, so that their slots are owed at every replica.

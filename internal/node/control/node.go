@@ -173,6 +173,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := n.terminus.replay(); err != nil {
+		return nil, err
+	}
 	n.savings = savings{plan: plan, disk: o.Disk, clock: &n.clock, layout: &n.layout}
 	if err := n.savings.resume(now); err != nil {
 		return nil, err

@@ -46,6 +46,27 @@ func TestAReplicaGetsTheCarriedDigestsThatItMissed(t *testing.T) {
 	}
 }
 
+func TestCarriedDigestsOutliveAPowerCutOfEveryReplica(t *testing.T) {
+	b := running(t)
+	readings := 0
+	for range 5 { // some starts come before the next checkpoint, and some after it
+		readings += b.floodFrom(2, 1)
+		for c := range 2 {
+			b.kill(center(c))
+		}
+		for c := range 2 {
+			b.start(center(c), b.afterPowerCut(center(c)))
+		}
+		b.run(time.Duration(readings) * 2 * time.Second)
+	}
+	b.run(b.plan.Lag + 10*time.Second)
+	for c := range 2 {
+		if bands := bandsIn(b.askAt(c, b.everything())); bands != readings {
+			t.Errorf("control %d lists %d of %d bands", c, bands, readings)
+		}
+	}
+}
+
 // floodFrom has a subregion's pressure sensors heard only along the levee, at a node of the first shard, and counts their readings.
 func (b *bench) floodFrom(s, periods int) (readings int) {
 	members := b.plan.Members(s)[:b.plan.Sensors[s]]

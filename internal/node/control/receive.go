@@ -119,7 +119,7 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 	case m.Answer != nil:
 		n.inquiries.takeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
-		n.history.takeReply(node, m.SegmentReply)
+		n.history.catalog.Take(n.clock.Steady(), node.addr, m.SegmentReply)
 	case m.Horizon != nil && (relayed || !n.expirer.doubts(node, m.Horizon)):
 		n.expirer.takeHorizon(m.Horizon)
 		n.expirer.voidIfLost(node, m.Horizon)

@@ -131,6 +131,7 @@ func (n *Node) everyHeartbeat() {
 			n.terminus.transit.expire(agreed)
 		}
 		n.reader.checkpoint()
+		n.terminus.forgetSaved()
 	}
 }
 

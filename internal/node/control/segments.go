@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -42,6 +43,9 @@ type history struct {
 	auditor     *auditor
 	expirer     *expirer
 	bequests    *bequests
+	out         message.Sender
+	// unsyncedFaults counts the faults of copies whose alarms are not yet on the disk.
+	unsyncedFaults int
 	// untold has, by subregion, the period before which a report may have been let go with no horizon saying so.
 	untold map[int]roster.Period
 }
@@ -208,22 +212,29 @@ func (hist *history) tendCopies(node *storageNode) {
 		route.Leader = &node.leader.addr
 	}
 	hist.catalog.Tend(hist.clock.Steady(), index, route)
+	hist.watchCopies(index)
+}
+
+// recordFault raises the alarm about a copy before that is repaired, since after a power cut nothing else would show it.
+func (hist *history) recordFault(node int) {
 	hist.watchCopies(node)
+	hist.unsyncedFaults++
+	hist.office.afterSync(func() { hist.unsyncedFaults-- })
 }
 
-// takeReply records a fault at once. The copy is repaired within moments, so after a restart nothing would show it.
-func (hist *history) takeReply(node *storageNode, reply *segment.Reply) {
-	before := hist.catalog.FaultAt(node.addr.Index)
-	if hist.catalog.Take(hist.clock.Steady(), node.addr, reply); hist.catalog.FaultAt(node.addr.Index) != before {
-		hist.watchCopies(node)
+// Send is the catalog's way out. A repair waits here until its alarm is on this disk.
+func (hist *history) Send(to message.Addr, m *message.Message) {
+	if hist.unsyncedFaults == 0 {
+		hist.out.Send(to, m)
+		return
 	}
+	hist.office.afterSync(func() { hist.out.Send(to, m) })
 }
 
-func (hist *history) watchCopies(node *storageNode) {
-	index := node.addr.Index
+func (hist *history) watchCopies(index int) {
 	// The cause names this process, since another replica has not seen what it has.
 	keeper := hist.layout.subregion(max(hist.layout.owned.First, min(index, hist.layout.owned.Last)))
-	cause := fmt.Sprintf("%s segments at control %d", node.addr, hist.index)
+	cause := fmt.Sprintf("%s segments at control %d", message.StorageAddr(index), hist.index)
 	if at := hist.catalog.FaultAt(index); at == 0 || hist.clock.Steady().Sub(at) > reportFor {
 		if hist.startup.settled() {
 			hist.office.end(keeper, api.Disk, cause)

@@ -50,6 +50,8 @@ type Options struct {
 	Stored func(Entry)
 	// Arrived is called once for each segment that has an entry, when it is in the Store.
 	Arrived func(Entry)
+	// Faulted is called when a node's copy is found lost or altered, before anything is sent to repair it.
+	Faulted func(node int)
 	// Expiring reports whether a segment is so old that someone may rightly have deleted it.
 	Expiring func(segment.ID) bool
 }

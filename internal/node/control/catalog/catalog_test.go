@@ -75,7 +75,7 @@ func (n *network) join() *site {
 		n.Fatal(err)
 	}
 	s := &site{network: n, addr: message.ControlAddr(len(n.sites))}
-	s.Catalog = New(Options{Plan: plan, Subregions: roster.Span{Last: nodes - 1}, Random: rand.NewChaCha8([32]byte{byte(len(n.sites))}),
+	s.Catalog = New(Options{Plan: plan, Faulted: func(int) {}, Subregions: roster.Span{Last: nodes - 1}, Random: rand.NewChaCha8([32]byte{byte(len(n.sites))}),
 		Store: segment.Store{Disk: watched{disk.NewMemory(), &s.damage}}, Out: s, Peers: s.others,
 		Stored:   func(e Entry) { s.stored = append(s.stored, e) },
 		Arrived:  func(e Entry) { s.arrived = append(s.arrived, e.ID) },

@@ -189,7 +189,7 @@ func (c *Catalog) Take(now steady.Time, from message.Addr, reply *segment.Reply)
 	for _, r := range c.withdraw(l, func(r *request) bool { return r.serial == reply.Serial && r.to == from }) {
 		// Expiry deletes a copy and never alters one, so no doubt about the time excuses this.
 		if reply.Altered && from == l.node && r.item != nil && !r.item.lost() {
-			l.faultAt = now
+			c.blame(now, l)
 		}
 		goOn := r.then(now, reply)
 		if r.review != nil {
@@ -202,6 +202,11 @@ func (c *Catalog) Take(now steady.Time, from message.Addr, reply *segment.Reply)
 			c.step(now, l)
 		}
 	}
+}
+
+func (c *Catalog) blame(now steady.Time, l *link) {
+	l.faultAt = now
+	c.Faulted(l.node.Index)
 }
 
 // FaultAt returns when a node's copy was last found lost or altered, or could not be stored, or 0.

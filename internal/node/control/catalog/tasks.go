@@ -140,7 +140,7 @@ func (c *Catalog) own(it *item) codec.Signed {
 // fault notes that a node has lost or altered its copy. A segment that is lost altogether has its own alarm.
 func (c *Catalog) fault(now steady.Time, h held) {
 	if !c.Expiring(h.ID) && !h.lost() {
-		h.link.faultAt = now
+		c.blame(now, h.link)
 	}
 	c.note(now, h, lacking)
 	c.share(h)
