@@ -889,6 +889,7 @@ components:
         comment: {type: string}
         request_id: {$ref: "#/components/schemas/RequestID"}
         revision: {type: integer, description: "Its number, if it changed the network's keys, tokens or machines."}
+        pending: {type: boolean, description: "In the operator log: it is in force but unconfirmed, and may be lost with one disk."}
     Reach:
       type: object
       properties:

@@ -4,8 +4,8 @@
 
 **Cause.** A control process that had just started found the fault, and repaired the copy within a millisecond. The alarm waited for the next heartbeat. Before that came, the process reopened under a new number of replicas, and the fault was only in its memory.
 
-**Fix.** The alarm is recorded when the reply that shows the fault is taken.
+**Fix.** The alarm is recorded when the reply that shows the fault is taken. A power cut during that record's sync could still lose it once the copy was whole, so the repair now waits for the sync.
 
-**Cost.** None. A power cut between that reply and the record's sync can still lose the alarm, though not the copy.
+**Cost.** One sync before a repair.
 
-**Test.** `TestAnAlteredCopyIsReportedThoughItsFinderRestartsAtOnce`.
+**Tests.** `TestAnAlteredCopyIsReportedThoughItsFinderRestartsAtOnce` and `TestAnAlteredCopyIsNotRepairedUntilItsAlarmIsOnTheDisk`.

@@ -13,9 +13,11 @@ A fix that contradicts another is left out, so a liar's slot is still charged so
 **Cost.** A proof has the reports of those fixes, and one new field: the first period that counts, since those about to expire cannot be shown. Proofs without it verify by the old rule.
 A query over three sealed days, with such a silence in every hour, decoded 360 segments instead of 216. Nothing else that is stored changes.
 
-**What is left.** A sensor so slow that it needs over 32 periods to cross its reach can still be charged more widely after that many periods with no reading, and so can one whose last reading has expired. Both err towards a gap.
-A model tester of the fix showed the second on real processes, with fixed sensors, where it reaches every later window. To keep that reading past its retention is the first way above. To trust that a fixed sensor never crosses a border would turn an error of its position into a wrong `complete`.
-`TestKnownIssueASilenceAfterADigestWidensOnceTheLastReadingExpires`.
+**Once the last reading had expired,** the silence widened after all. A model tester of the fix showed that on real processes, with fixed sensors, where it reached every later window.
+The ledger now keeps those few fixes when their pages expire, in one write with its floor, and a proof carries them as the control center's word. No checkpoint changes.
+To trust that a fixed sensor never crosses a border would have turned an error of its position into a wrong `complete`.
 
-**Tests.** `TestWhatArrivesLateChargesNoSlotToAnotherSubregion`, `TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable`, `TestAVerifierCountsTheFixesBeyondADigestThatTheLedgerDid`.
+**What is left.** A sensor so slow that it needs over 32 periods to cross its reach can still be charged more widely after that many periods with no reading. So can one at a replica whose disk is newer than the sensor's last report. Both err towards a gap.
+
+**Tests.** `TestWhatArrivesLateChargesNoSlotToAnotherSubregion`, `TestALateDigestLeavesTheSubregionNextDoorCompleteAndProvable`, `TestASilenceAfterADigestStaysWhereItWasOnceTheLastReadingExpires`, `TestADeadSensorsSilenceStaysPutAndProvableOnceItsLastReadingHasExpired`.
 The model in `TestSilenceIsChargedExactlyWhereTheSensorCanHaveBeen` has the new rule, and still demands equality. It lets a proof refer to digests too, beside two readings of a sensor outside its window.

@@ -4,6 +4,11 @@
 
 **Cause.** A process shows an action once that is on its own disk. A trace shows that the record was handed to three narrow links, and reached no holder. The operator had no confirmation, and the repeat was confirmed and kept. So nothing that was confirmed is lost, but someone else may have seen the action in a list.
 
-**Open.** No fix was built. Hiding the action from the log alone would leave it in the alarm. Holding back its whole effect until a second disk has it would change how repeats, clears and orders in turn are judged, and a lone replica could show no acknowledgement while storage is out. The checker's rule is unchanged, so that seed fails.
+**Not built.** Hiding the action from the log alone would leave it in the alarm. Holding back its whole effect until a second disk has it would change how repeats, clears and orders in turn are judged, and a lone replica could show no acknowledgement while storage is out.
 
-**Test.** `TestKnownIssueAnActionThatWasListedButNotConfirmedGoesWithItsOnlyDisk`.
+**Fix.** The operator log marks the action as `pending` until it is confirmed, or until a holder or a replica is seen to have it. Rules and tokens are marked in the same way. The marks are on the disk, so a restart in an outage keeps them.
+To work them out from the holders' claims instead would have marked years of confirmed actions after such a restart. The checker no longer demands an action that was only ever shown as pending.
+
+**Cost.** One small write for each action. An alarm does not repeat the mark: if its acknowledgement is lost, it asks again.
+
+**Tests.** `TestAnActionThatCanGoWithItsOnlyDiskIsListedAsPending`, `TestRecordsAndRevisionsArePendingOnlyUntilASecondDiskHasThem` and `TestAPendingActionIsStillPendingAfterAPowerCut`.

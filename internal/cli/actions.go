@@ -56,6 +56,9 @@ func printActions(cmd *cobra.Command, asJSON bool, actions []api.Action) error {
 	}
 	t := newTable(cmd.OutOrStdout(), "AT", "ACTION", "SUBJECT", "BY", "COMMENT")
 	for _, a := range actions {
+		if a.Pending {
+			a.What += " (pending)"
+		}
 		t.row(a.At, a.What, a.Subject, a.By, a.Comment)
 	}
 	return t.flush()

@@ -51,6 +51,11 @@ func (r *record) shownElsewhere(control int, at api.Time) bool {
 // An alarm is described by kind and place, since its id may change as it is grouped.
 func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[string]int {
 	records, places := map[string]int{}, map[string]int{}
+	// A pending action claims to be on one disk only.
+	pending := func(a api.Action) bool {
+		a.Pending = true
+		return slices.Contains(o.Actions, a)
+	}
 	for _, alarm := range o.Alarms {
 		if len(covered(&alarm)) == 0 {
 			places[alarm.ID], j.aboutProcess[alarm.ID] = -1, alarm.Kind
@@ -68,7 +73,7 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 			places[alarm.ID] = s
 			name := fmt.Sprintf("the %s alarm in subregion %d", alarm.Kind, s)
 			records[name] = s
-			if alarm.Acknowledged != nil || len(alarm.Acknowledgements) > 0 && known["the acknowledgement of "+name] != nil {
+			if alarm.Acknowledged != nil && !pending(*alarm.Acknowledged) || len(alarm.Acknowledgements) > 0 && known["the acknowledgement of "+name] != nil {
 				records["the acknowledgement of "+name] = s // an alarm that has grown keeps it only in the list
 			}
 			for _, who := range alarm.Proven {
@@ -82,7 +87,9 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 	for _, alarm := range o.Alarms {
 		for _, ack := range alarm.Acknowledgements {
 			if _, judged := places[alarm.ID]; judged && ack.What == api.VerbAck {
-				records[fmt.Sprintf("the ack of %s at %v, in an alarm's list", ack.Subject, ack.At)] = -1
+				if text := fmt.Sprintf("the ack of %s at %v, in an alarm's list", ack.Subject, ack.At); !pending(ack) || known[text] != nil {
+					records[text] = -1
+				}
 			}
 		}
 	}
@@ -91,7 +98,9 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 		if !placed {
 			s = -1
 		}
-		records[actionText(action)] = s
+		if !action.Pending || known[actionText(action)] != nil {
+			records[actionText(action)] = s
+		}
 	}
 	return records
 }

@@ -155,6 +155,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		}
 	}
 	n.assemble(detector, rules)
+	if err := n.office.pending.load(o.Disk); err != nil {
+		return nil, err
+	}
 	if err := n.bequests.recall(); err != nil {
 		return nil, err
 	}

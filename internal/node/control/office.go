@@ -65,6 +65,7 @@ type office struct {
 	read func(*subregion, *signedlog.Batch)
 
 	unconfirmed []*pendingRecord
+	pending     pendingActions
 	// unsynced is what waits for this disk, in the order of its tickets.
 	unsynced      []unsynced
 	syncs, synced uint64
@@ -133,6 +134,14 @@ func (o *office) record(sub *subregion, r record, confirmed func()) {
 		o.placeSuspects(sub.index, r.Event)
 	}
 	b := sub.office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
+	if r.Action != nil && confirmed != nil {
+		taken, tell := pendingAction{*r.Action, sub.index, b.Head}, confirmed
+		o.pending.add(taken)
+		confirmed = func() {
+			o.pending.settle(func(a pendingAction) bool { return a == taken })
+			tell()
+		}
+	}
 	if r.Action == nil {
 		o.sync()
 		o.read(sub, b)

@@ -69,7 +69,9 @@ func (n *Node) Actions() (all []api.Action) {
 	}
 	all = append(all, n.Revisions.State().Actions...)
 	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject)) })
-	return slices.Compact(all)
+	all = slices.Compact(all)
+	n.office.pending.mark(all)
+	return all
 }
 
 // Nodes describes the storage node of each owned subregion.

@@ -62,7 +62,13 @@ func (n *Node) tickRevisions() {
 
 // Revise makes a change in the control center's name. It is in force here on return.
 func (n *Node) Revise(a *api.Action, change revision.Change) error {
-	return n.Revisions.Revise(n.Authority.Signer(), a, change)
+	err := n.Revisions.Revise(n.Authority.Signer(), a, change)
+	if err == nil && a != nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.office.pending.add(pendingAction{Action: *a})
+	}
+	return err
 }
 
 // Spread reports whether a storage node is known to have the revisions of a state on its disk.

@@ -109,6 +109,7 @@ func (n *Node) everyHeartbeat() {
 	n.expirer.watchAgreement()
 	n.watcher.watchDisks()
 	n.sharer.offerOrphaned()
+	n.reviewPending()
 	for shard := range n.Plan.Shards() {
 		for _, removed := range n.Plan.EverIn(shard)[n.Plan.Replicas:] {
 			n.watcher.watchControl(removed, false) // which ends its alarm

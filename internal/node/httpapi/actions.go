@@ -46,8 +46,16 @@ func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Ac
 	slices.SortFunc(log.Actions, func(a, b api.Action) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
 	})
-	// An action on an alarm is recorded in each of the alarm's subregions.
+	// An action on an alarm is recorded in each of the alarm's subregions, and is pending while it is in any.
+	pending := map[api.Action]bool{}
+	for i, a := range log.Actions {
+		log.Actions[i].Pending = false
+		pending[log.Actions[i]] = pending[log.Actions[i]] || a.Pending
+	}
 	log.Actions = api.WithoutRepeats(slices.Compact(log.Actions))
+	for i, a := range log.Actions {
+		log.Actions[i].Pending = pending[a]
+	}
 	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	return log
 }

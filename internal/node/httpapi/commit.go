@@ -91,6 +91,7 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 	byPeer := slices.ContainsFunc(s.peers.others(), func(i int) bool { return !slices.Contains(reach.Unreached, i) && !s.Node.LeavesWith(i) })
 	switch {
 	case s.awaitStorage(c, state, byPeer):
+		s.Node.ConfirmRevisions(state)
 		return reach, nil
 	case byPeer:
 		return reach, problem(http.StatusServiceUnavailable,

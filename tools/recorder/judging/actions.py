@@ -63,6 +63,9 @@ def actions(rec: Record) -> None:
         # The manual gives no time in which an action reaches the other replica. The project's own checker allows 15 s.
         old = [(k, p) for k, p in lacking if (k, p) not in had and e["s"] - p["r"] > 15000]
         rec.must("P57", "a whole list has actions that are 15 s old", not old, lambda: tell(old))
+        marked = [x["request_id"] for x in body["actions"] if x.get("pending") and x.get("request_id") in confirmed]
+        stale = [(k, confirmed[k]) for k in marked if e["s"] - confirmed[k]["r"] > 15000 and len(of_request[k]) == 1]
+        rec.must("P57", "a confirmed action is not pending", not stale, lambda: "%s marks %s" % (rec.at(e), stale[0][0]))
         rec.counts["lists that lacked an action under 15 s old"] += len(lacking) > len(had) + len(old)
         for k in ids:
             seen[e["c"]].setdefault(k, e["r"])

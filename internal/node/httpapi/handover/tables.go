@@ -40,10 +40,14 @@ func (s *Shift) Timeline() (entries []Entry) {
 	var last *api.Action
 	for i, a := range s.Actions.Actions {
 		// A patrol's worth of sensors is one line.
-		if last != nil && a.What != api.VerbNote && a.What == last.What && a.By == last.By && a.Comment == last.Comment && a.At-last.At < 5000 {
+		if last != nil && a.What != api.VerbNote && a.What == last.What && a.Pending == last.Pending && a.By == last.By && a.Comment == last.Comment && a.At-last.At < 5000 {
 			entries[len(entries)-1].What += ", " + a.Subject
 		} else {
-			entries = append(entries, Entry{At: a.At, Tone: "operator", What: cmp.Or(verbs[a.What], a.What) + " " + a.Subject, By: a.By, Detail: a.Comment})
+			what := cmp.Or(verbs[a.What], a.What)
+			if a.Pending {
+				what += " (pending)"
+			}
+			entries = append(entries, Entry{At: a.At, Tone: "operator", What: what + " " + a.Subject, By: a.By, Detail: a.Comment})
 		}
 		last = &s.Actions.Actions[i]
 	}

@@ -30,7 +30,8 @@ function runsOf(actions) {
 /** @param {Action[]} run */
 const entry = ([a, ...more]) => html('p', { class: 'entry', 'data-key': `${a.at} ${a.subject}`, title: more.length > 0 && [a, ...more].map((b) => b.subject).join(', ') },
   html('small', {}, dated(a.at)), ' ', html('bdi', {}, a.by), ` ${verbs[a.what] ?? a.what} ${more.length ? count(more.length + 1, 'sensor') : a.subject} `,
-  html('q', {}, html('bdi', { class: 'words' }, a.comment)));
+  html('q', {}, html('bdi', { class: 'words' }, a.comment)),
+  [a, ...more].some((b) => b.pending) && html('small', { title: 'It is on one disk only, so far.' }, ' (pending)'));
 
 /** The newest first. @param {string} id @param {string} title @param {Action[][]} runs */
 function listOf(id, title, runs) {

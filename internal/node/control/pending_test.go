@@ -1,0 +1,36 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+)
+
+func TestAPendingActionIsStillPendingAfterAPowerCut(t *testing.T) {
+	b := running(t)
+	b.tamper = func(_, _ message.Addr, _ *message.Message) *message.Message { return nil }
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	b.run(time.Second)
+	b.start(center(0), b.afterPowerCut(center(0)))
+	b.run(10 * time.Second)
+	if log := b.control(0).Actions(); len(log) != 1 || !log[0].Pending {
+		t.Fatalf("with nobody in reach, the log is %+v", log)
+	}
+	b.heal()
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from.Role == message.Storage || to.Role == message.Storage {
+			return nil
+		}
+		return m
+	}
+	b.run(10 * time.Second)
+	for c := range 2 {
+		if log := b.control(c).Actions(); len(log) != 1 || log[0].Pending {
+			t.Errorf("with both replicas in reach, control %d has %+v", c, log)
+		}
+	}
+}
