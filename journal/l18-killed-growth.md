@@ -19,6 +19,10 @@ Added processes now start after the control processes have the amendment, since 
 
 If the command dies once the growth is taken, the added sensors owe their slots and are off until it is given again. Meanwhile the added subregions are `unavailable`, and new windows next to them have gaps.
 
+Those gaps used to stay. A settlement that comes after the first period now says until when nobody can have had keys, by a time from before its author found the growth unsettled. The added sensors count as retired until then, and their own subregions as not begun.
+A process that has not heard of the settlement excuses nothing, and a sensor that is heard in that time voids its excuse. To postpone the growth by a further amendment would have changed a plan that radios, stores and proofs already hold.
+A command that dies in the second between settling and sending the keys still leaves gaps. Test: `TestAddedSensorsOweNothingUntilTheyHaveKeys`.
+
 ## Growth that one process alone has taken
 
 Reading that fix showed one more way. Only one control process gets the amendment, and stops between saving it and passing it on, and the command dies too. The growth then surfaced when that process returned, perhaps after its first period, and windows that were `complete` gained gaps.

@@ -26,6 +26,8 @@ type Facts struct {
 	UnreadFrom, UnreadUntil roster.Time
 	// Undecided, unless it is 0, is the time from which sensors that the plan lacks may turn out to owe slots here.
 	Undecided roster.Time `cbor:",omitzero"`
+	// Keyless, unless it is 0, is the time up to which the sensors of an added subregion had no keys. It begins only then.
+	Keyless roster.Time `cbor:",omitzero"`
 	// Lost has the times in which a lost network may have had sensors here that its backup knows nothing of.
 	Lost []Span `cbor:",omitempty"`
 }
@@ -51,7 +53,7 @@ type Window struct{ From, To, Watermark roster.Time }
 
 // Of returns Available if subregion s can be vouched for, or else the first reason against it.
 func Of(plan *roster.Plan, s int, f Facts, w Window) Reason {
-	start := plan.StartOf(s)
+	start := max(plan.StartOf(s), f.Keyless)
 	switch {
 	case w.To < start && start > plan.Start:
 		return BeforeAdded

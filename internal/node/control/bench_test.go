@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
@@ -46,6 +47,8 @@ type bench struct {
 	mute           map[roster.SensorID]bool
 	receipts       map[report.ID]report.Receipt
 	unacknowledged []*sending
+	// book is nil unless the processes that start are to share one.
+	book *revision.Book
 	// wall and grace are given to the control processes that start.
 	wall  func() roster.Time
 	grace func() time.Duration
@@ -126,7 +129,7 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 		})
 	}
 	if who.Role == message.Control {
-		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Public: b.firstKeys,
+		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Public: b.firstKeys, Revisions: b.book,
 			Incarnation: b.starts, Disk: d, Origin: b.origins[who], Out: outlet{b, who}, Wall: b.wall, Grace: b.grace,
 			Monotonic: func() steady.Time { return steady.Start.Add(b.now.Sub(b.plan.Start)) }})
 	} else {
@@ -134,7 +137,7 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 		if signer := b.signers[who]; signer != nil {
 			own.Signer = signer
 		}
-		node, err = storage.Open(b.now, storage.Options{Plan: b.plan, Index: who.Index, Keys: own,
+		node, err = storage.Open(b.now, storage.Options{Plan: b.plan, Index: who.Index, Keys: own, Revisions: b.book,
 			Public: b.public(), Incarnation: b.starts, Disk: d, Out: outlet{b, who},
 			Air: func(_ roster.Time, receipts []report.Receipt) {
 				for _, r := range receipts {

@@ -33,6 +33,8 @@ type subregion struct {
 	data, office *signedlog.Archive
 	// holders are the storage nodes that keep the logs, the primary first.
 	holders []*holder
+	// keylessUntil is 0 unless the subregion was added, and its sensors got their keys late.
+	keylessUntil roster.Time
 	// waiting are the queries that need fresh replies, oldest first.
 	waiting    []waiter
 	fork       fork

@@ -76,6 +76,7 @@ func (r *revoker) recall() {
 func (r *revoker) follow() {
 	for r.seen != r.book.State() {
 		r.seen = r.book.State()
+		r.excuseKeyless()
 		for id, revocation := range r.seen.Revocations() {
 			if !r.obeyed[id] && r.plan.Exists(revocation.Sensor) { // or else once the process has reopened
 				r.obeyed[id] = true

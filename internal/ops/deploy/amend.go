@@ -46,6 +46,9 @@ type PlanChange struct {
 	Draft func(r *Root, now roster.Time) (roster.Amendment, *api.Action, error)
 	// Local gives a network on one machine its Update.
 	Local func(context.Context, Update) error
+
+	// now goes on from the control center's checked clock.
+	now func() roster.Time
 }
 
 // Apply returns once every process has what it needs of the plan.
@@ -69,9 +72,8 @@ func (c *PlanChange) Apply(ctx context.Context) error {
 		return err
 	}
 	asked, known := time.Now(), w.Plan.Edition()
-	if w, err = c.revise(func(r *Root) error {
-		return c.sign(ctx, w, r, func() roster.Time { return now.Add(time.Since(asked)) })
-	}); err != nil {
+	c.now = func() roster.Time { return now.Add(time.Since(asked)) }
+	if w, err = c.revise(func(r *Root) error { return c.sign(ctx, w, r) }); err != nil {
 		return err
 	}
 	if err := c.carryOut(ctx, w); err != nil || w.Plan.Edition() > known {
@@ -101,9 +103,9 @@ func checkedTime(ctx context.Context, dir string) (roster.Time, error) {
 	return roster.TimeOf(status.Now.UTC()), nil
 }
 
-func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root, now func() roster.Time) error {
+func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root) error {
 	c.callEach(w, r.Hosts(), map[string][]message.Addr{}, func(machine remote) ([]message.Addr, error) { return machine.running(ctx) })
-	a, action, err := c.Draft(r, now())
+	a, action, err := c.Draft(r, c.now())
 	if action == nil || err != nil {
 		return err
 	}
@@ -175,7 +177,7 @@ func (c *PlanChange) settle(ctx context.Context, w shareWriter) (_ shareWriter, 
 			return w, err
 		}
 		if w, err = c.revise(func(r *Root) error {
-			if err := r.settle(ctx, plan); !errors.Is(err, revision.ErrOutOfTurn) {
+			if err := r.settle(ctx, plan, c.now()); !errors.Is(err, revision.ErrOutOfTurn) {
 				return err
 			}
 			return nil

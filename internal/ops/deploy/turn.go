@@ -25,6 +25,8 @@ const (
 	quorumPatience = 15 * time.Second
 	// absencePatience is how long it waits for the one that it can do without. Two such waits must leave growth its notice.
 	absencePatience = 8 * time.Second
+	// clockDoubt is more than a control clock can be ahead of the sensors' while it passes for right.
+	clockDoubt = 5 * time.Second
 )
 
 // quorum is who must have the root's revisions, and have told theirs.
@@ -186,14 +188,14 @@ func (r *Root) propose(ctx context.Context, plan *roster.Plan, voted votes, sign
 
 // settle makes the amendments final, unless there are more than a plan has. That lets
 // their sensors have keys, so every control process must run under the plan.
-func (r *Root) settle(ctx context.Context, plan *roster.Plan) error {
+func (r *Root) settle(ctx context.Context, plan *roster.Plan, now roster.Time) error {
 	if r.State().Plan(plan) != plan {
 		return revision.ErrOutOfTurn
 	}
 	if _, err := r.canvass(ctx, quorum{plan: plan, next: plan, edition: plan.Edition() - 1}); err != nil {
 		return err
 	}
-	return r.Revise(nil, revision.Change{Settle: r.State().Editions()})
+	return r.Revise(nil, r.State().Settlement(plan, now.Add(-clockDoubt)))
 }
 
 // askEach posts to some of a plan's control processes at once, with the root's pass.

@@ -23,6 +23,8 @@ type Change struct {
 	Claim  *Claim     `cbor:"6,keyasint,omitempty"`
 	Turn   *Turn      `cbor:"7,keyasint,omitempty"`
 	Settle Settlement `cbor:"8,keyasint,omitempty"`
+	// Keyless comes with a Settle that is too late for some growth's first period.
+	Keyless *Keyless `cbor:"15,keyasint,omitempty"`
 	// Lapse names a claim whose growth no control process has taken, or still can.
 	Lapse *ID `cbor:"14,keyasint,omitempty"`
 
@@ -44,7 +46,7 @@ type Change struct {
 
 func (c *Change) needsRoot() bool {
 	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil || c.Amend != nil ||
-		c.Claim != nil || c.Turn != nil || c.Settle != nil
+		c.Claim != nil || c.Turn != nil || c.Settle != nil || c.Keyless != nil
 }
 
 // Process names a storage node or a control process.
