@@ -16,6 +16,8 @@ type Facts struct {
 	// Storage is the condition of the subregion's nodes, from replies to probes
 	// that were sent after the query arrived.
 	Storage Reason
+	// Withholding is set if the primary stands accused, and has not handed over all that it says it has logged.
+	Withholding bool `cbor:",omitempty"`
 	// InStep is set if the clock that set the window and the watermark agrees with the others.
 	InStep bool
 	// Expired is the time before which readings may have been deleted.
@@ -57,6 +59,8 @@ func Of(plan *roster.Plan, s int, f Facts, w Window) Reason {
 	switch {
 	case w.To < start && start > plan.Start:
 		return BeforeAdded
+	case f.Storage == LogUnread && f.Withholding:
+		return LogWithheld
 	case f.Storage != Available:
 		return f.Storage
 	case !f.InStep:

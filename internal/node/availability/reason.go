@@ -34,6 +34,8 @@ const (
 	// These stand in the way of one query.
 	GrowthUndecided
 	AfterBackup
+	// LogWithheld is LogUnread, where the primary stands accused.
+	LogWithheld
 )
 
 // State is how status shows a storage node.
@@ -58,6 +60,7 @@ var reasons = map[Reason]struct {
 	Available:     {Up, ""},
 	NodeDown:      {Down, "storage {n} is down or cut off"},
 	LogUnread:     {CatchingUp, "storage {n} has more in its log than the audit has read"},
+	LogWithheld:   {CatchingUp, "storage {n} is accused of cheating, and has not handed over batches that it says it has logged. Nobody can vouch for what they hold, so replace the node"},
 	Restarted:     {CatchingUp, "storage {n} is catching up after a restart"},
 	RadioCut:      {Impaired, "storage {n} reaches no sensor by radio"},
 	NoBackup:      {Impaired, "storage {n} can reach no backup, so it acknowledges nothing"},

@@ -73,7 +73,7 @@ func (a *assessor) facts(sub *subregion) availability.Facts {
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
 	return availability.Facts{Lost: a.history.restoration.lost(a.plan, sub.index), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: sub.audit.audited(),
-		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub), Keyless: sub.keylessUntil}
+		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub), Keyless: sub.keylessUntil, Withholding: sub.withholding()}
 }
 
 // awaitsWitness reports whether the sensors have yet to show that the clock tells the present. While no slot is due, no part is vouched for anyway.

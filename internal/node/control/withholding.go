@@ -54,6 +54,14 @@ func (s *source) disowns(reply *message.Batches) bool {
 	return s.owed && reply.Declined == message.Served && len(reply.Batches) == 0 && reply.Horizon == nil
 }
 
+// withholding reports whether the primary is behind with its log while an alarm names it.
+func (sub *subregion) withholding() bool {
+	primary := sub.holders[0]
+	return primary.lagging && slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
+		return e.Open() && slices.Contains(e.Suspects, primary.node.addr.Name())
+	})
+}
+
 // accuseOfDisowning puts the subregion in doubt until an operator clears it.
 func (a *auditor) accuseOfDisowning(sub *subregion) {
 	who, now := sub.holders[0].node.addr.Name(), a.clock.Date()

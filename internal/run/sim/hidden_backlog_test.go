@@ -28,7 +28,10 @@ func TestACheatsBacklogAfterAPauseOfAllReplicas(t *testing.T) {
 	})
 	t.Run("one that keeps it back is unavailable until it gives it", func(t *testing.T) {
 		s := cheat(t, "hide, for: 200s")
-		s.expect(resumed+80*time.Second, struck, api.Unavailable)
+		a := s.expect(resumed+80*time.Second, struck, api.Unavailable)
+		if !slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return strings.Contains(p.Reason, "storage 1 is accused of cheating") }) {
+			t.Errorf("no part says why: %+v", a.Subregions)
+		}
 		s.expect(resumed+3*time.Minute, struck, api.Suspect)
 	})
 	t.Run("one that keeps back only the backlog is named", func(t *testing.T) {
