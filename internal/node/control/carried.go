@@ -83,7 +83,7 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 	var news []report.Digest
 	for _, c := range load {
 		for _, now := range presents {
-			if d, ok := c.Digest(t.plan, now); ok && !t.repeats.Has(c) && now.Sub(t.plan.TimeOf(d.Slot)).Abs() < ledger.Recent && t.ledger.Vouched(d) {
+			if d, ok := c.Digest(t.plan, now); ok && !t.repeats.Has(c) && t.timely(now, d) && t.ledger.Vouched(d) {
 				t.repeats.Note(c)
 				news = append(news, d)
 			}
@@ -100,6 +100,12 @@ func (t *terminus) take(from *peer, load []report.Carried) {
 			t.peers.out.Send(p.addr, &message.Message{Carried: some})
 		}
 	}
+}
+
+// timely reports whether a digest is recent, or older and of a slot that is still silent. To compare any other would cost a read of the disk.
+func (t *terminus) timely(now roster.Time, d report.Digest) bool {
+	age := now.Sub(t.plan.TimeOf(d.Slot))
+	return age.Abs() < ledger.Recent || age > 0 && !t.ledger.HasVersion(d.Slot)
 }
 
 func (t *terminus) enter(vouched []report.Digest) {

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"example.com/levee/internal/proto/roster"
 )
 
 // Standing sorts readings by their marks.
@@ -58,6 +60,16 @@ func (q *Queue) Has(at Place) bool {
 // Newest yields its readings from the newest back. The backlog must not change meanwhile.
 func (q *Queue) Newest() iter.Seq[Reading] {
 	return q.walk(slices.Backward(q.pages), func(left uint64) int { return bits.Len64(left) - 1 })
+}
+
+// Before is Newest for those taken before a period. It reads no later page.
+func (q *Queue) Before(period roster.Period) iter.Seq[Reading] {
+	earlier := *q
+	n, _ := slices.BinarySearchFunc(q.pages, period, func(p *page, at roster.Period) int { return cmp.Compare(p.first, at) })
+	earlier.pages = q.pages[:n]
+	return func(yield func(Reading) bool) {
+		earlier.Newest()(func(r Reading) bool { return r.Period >= period || yield(r) })
+	}
 }
 
 // Oldest yields them from the oldest on.

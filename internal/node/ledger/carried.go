@@ -136,6 +136,11 @@ func (l *Ledger) heardOf(slot roster.Slot) bool {
 	return l.subregion(home).Tracks[member].heardIn(run{slot.Period, slot.Period})
 }
 
+// HasVersion reports whether any version of a slot has been logged or carried.
+func (l *Ledger) HasVersion(slot roster.Slot) bool {
+	return l.concerns(slot) && (l.heardOf(slot) || len(l.carriedVersions(slot)) > 0)
+}
+
 // carriedVersions returns those of a slot that concerns the ledger.
 func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
 	home, _ := l.plan.Home(slot.Sensor)

@@ -79,8 +79,9 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 		p.avoid(from)
 	}
 	for _, t := range w.Load {
-		if d, ok := r.inspect(now, p, from, here, t); ok {
-			p.board(passenger{Ticket: t, from: from, Itinerary: w.Itinerary, subregion: d.Subregion, severity: severity(r.plan, d.Claim), taken: r.plan.TimeOf(d.Slot)}, cameBack)
+		if x, ok := r.inspect(now, p, from, here, t); ok {
+			x.Itinerary = w.Itinerary
+			p.board(x, cameBack)
 		}
 	}
 	r.dispatch(now, p)

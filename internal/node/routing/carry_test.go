@@ -380,3 +380,23 @@ func FuzzWagon(f *testing.F) {
 		}
 	})
 }
+
+func TestRepeatsGoLastAndAreShedFirst(t *testing.T) {
+	for spent, want := range map[Need][]roster.Period{0: {99, 10}, relayedRepeat: {99}} {
+		r := newRelay(t)
+		r.meter.charge(r.now.Add(-budgetWindow+budgetSlice), int(float64(spent)*r.plan.TransmitBudget*float64(budgetWindow/transceiver.ByteTime)))
+		for _, period := range []roster.Period{10, 99} {
+			standby := r.ticket(int(period), 39, 30, period, 1)
+			standby.Carried = standby.Marked(true)
+			standby.Stamp = stamperOf(r.plan, standby.Sensor()).Stamp(r.train.Stamped(standby.Carried))
+			r.hear(2, Wagon{Load: []Ticket{standby}})
+		}
+		var got []roster.Period
+		for _, d := range r.depart() {
+			got = append(got, d.Period)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with %v of its budget spent, a relay passes on the periods %v", spent, got)
+		}
+	}
+}

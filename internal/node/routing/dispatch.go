@@ -110,9 +110,10 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 		}
 	}
 	// The first node may be captured, and can tire the relays around it. So a tired one spares itself only the standbys.
-	tired := !r.Affords(now, secondDelivery)
+	tired, noRepeats := !r.Affords(now, secondDelivery), !r.Affords(now, relayedRepeat)
 	p.waiting = slices.DeleteFunc(p.waiting, func(x passenger) bool {
 		return x.Deliveries >= enoughDeliveries || x.Deliveries > 0 && tired && x.Standby() ||
+			x.class == repeatClass && noRepeats ||
 			x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > roster.CarryReach
 	})
 }

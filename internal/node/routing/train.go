@@ -21,11 +21,24 @@ const (
 	mostEarly, mostLate = 2 * TrainEvery, 40 * time.Second
 )
 
+// class is the order in which digests leave, and from the last, the order in which they are shed.
+type class int
+
+const (
+	firstClass class = iota
+	standbyClass
+	// repeatClass is a standby that boarded repeatAge or more after its reading.
+	repeatClass
+
+	repeatAge = 40 * time.Second
+)
+
 // passenger is a digest that waits at a relay.
 type passenger struct {
 	Ticket
 	from transceiver.Addr
 	Itinerary
+	class class
 	// place is how many of its consignment came before it.
 	place int
 	// subregion, severity and taken are the reading's, and give it its turn.
@@ -83,10 +96,11 @@ type consignment struct {
 	subregion int
 }
 
-// origin is one neighbour's digests of one sensor.
+// origin is one neighbour's digests of one sensor: its repeats, or the others.
 type origin struct {
-	from   transceiver.Addr
-	sensor roster.SensorID
+	from    transceiver.Addr
+	sensor  roster.SensorID
+	repeats bool
 }
 
 // dispatched is a wagon that the radio has yet to report on.
@@ -115,18 +129,16 @@ func (p *passage) board(in passenger, cameBack bool) {
 	}
 }
 
-// rank puts the waiting digests in the order of leaving. Standbys go last. The neighbours that brought them take turns,
+// rank puts the waiting digests in the order of leaving. Classes go in order. The neighbours that brought them take turns,
 // and so do the subregions. A band decides only between equal turns, and nothing overtakes what its own bringer put
 // first. So junk that claims the highest band gains nothing by having mixed with true digests at an earlier relay.
 func (p *passage) rank() {
 	slices.SortStableFunc(p.waiting, func(a, b passenger) int {
-		return cmp.Or(standby(&a)-standby(&b), a.place-b.place, b.severity-a.severity, cmp.Compare(b.taken, a.taken))
+		return cmp.Or(int(a.class-b.class), a.place-b.place, b.severity-a.severity, cmp.Compare(b.taken, a.taken))
 	})
 	takeTurns(p.waiting, p.ofSubregion, func(x *passenger) int { return x.subregion })
 	takeTurns(p.waiting, p.ofBringer, func(x *passenger) transceiver.Addr { return x.from })
 }
-
-func standby(x *passenger) int { return int(flag(1, x.Standby())) }
 
 // takeTurns interleaves groups of passengers, which have had some turns already. Each keeps its own order.
 func takeTurns[Group comparable](all []passenger, had map[Group]int, groupOf func(*passenger) Group) {
@@ -136,7 +148,7 @@ func takeTurns[Group comparable](all []passenger, had map[Group]int, groupOf fun
 		all[i].turn = turns[group]
 		turns[group]++
 	}
-	slices.SortStableFunc(all, func(a, b passenger) int { return cmp.Or(standby(&a)-standby(&b), a.turn-b.turn) })
+	slices.SortStableFunc(all, func(a, b passenger) int { return cmp.Or(int(a.class-b.class), a.turn-b.turn) })
 }
 
 // count adds passengers to those handed to the next relay, or takes them off again.

@@ -43,6 +43,7 @@ type Sensor struct {
 	armed       roster.Time
 
 	flash    *flash.Backlog
+	lap      lap
 	custody  custodyNotes
 	backhaul receiptDelays
 	outbox
@@ -74,6 +75,7 @@ func (s *Sensor) Wake(now roster.Time) {
 		// now would not be theirs.
 		period := s.plan.LastDue(s.id, now)
 		s.await(period + 1)
+		s.repeatCarried(now, period)
 		s.takeReading(now, period)
 		s.courierTurns = 0
 		s.gauge.fade()

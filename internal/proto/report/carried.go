@@ -17,6 +17,9 @@ type Carried [CarriedSize]byte
 
 const carriedPeriods = 1 << 12
 
+// MaxCarriedAge is how many periods old a digest may be as it boards. That leaves it time for the longest journey, before it would be dated ahead.
+const MaxCarriedAge = carriedPeriods/2 - 256
+
 // Carried packs a digest that the roster allows.
 func (d Digest) Carried(plan *roster.Plan) (c Carried) {
 	home, _ := plan.Home(d.Sensor)
