@@ -65,6 +65,14 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 // With unbrokenInRange, the next sensor is out of range for one in 20,000. With 14 it is for one in 1,000, and groups are cut off now and then.
 const unbrokenInRange = 20
 
+// BreakLasts returns for how long the chain of sensors through a subregion can stay broken with nothing wrong.
+func BreakLasts(plan *roster.Plan, s int) time.Duration {
+	if inRange(plan, s) < unbrokenInRange {
+		return driftTime
+	}
+	return 0
+}
+
 // levelStopped is a silence that is known to be the sensors' own. One that becomes so asks again.
 const levelStopped = 1
 

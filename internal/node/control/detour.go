@@ -2,9 +2,11 @@ package control
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
 )
@@ -39,6 +41,7 @@ func (w *watcher) crowdedOut(sub *subregion) bool {
 
 // detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.
 func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sensor, path *passages) bool {
+	silent = slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return w.behindBreak(sub, h, path, s) })
 	all, listened, long := w.plan.Sensors[sub.index], h.now.Sub(h.regainedBeside(sub.index)), 0
 	for _, sensor := range silent {
 		if min(listened, h.now.Sub(h.lastHeard(sensor))) >= relayRecovery+w.plan.Lag {
@@ -62,6 +65,15 @@ func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sens
 		thirds = 2
 	}
 	return 3*long >= all || listened >= h.twoSlots() && 3*len(silent) >= thirds*all
+}
+
+// behindBreak reports whether a silent sensor may be alive beyond a break in its subregion's detour. With both backups on one side there is
+// no other way round, so one break silences all that lies beyond the furthest place that reports still come from.
+func (w *watcher) behindBreak(sub *subregion, h *hearing, path *passages, sensor api.Sensor) bool {
+	backup := w.plan.Backups(sub.index)[0]
+	asFarOut := func(x float64) bool { return (x-sensor.X)*float64(sub.index-backup) >= 0 }
+	return !w.plan.BetweenBackups(sub.index) && !(sensor.Placed && slices.ContainsFunc(path.through, asFarOut)) &&
+		h.now.Sub(h.lastHeard(sensor)) < max(alarm.BreakLasts(w.plan, sub.index), alarm.BreakLasts(w.plan, backup))
 }
 
 // detourLoad returns how many transmit budgets the sensors beside a neighbour's node need to stand in

@@ -17,8 +17,6 @@ import (
 const (
 	// relayRecovery is the window of a sensor's transmit budget. One that has spent it relays again by then.
 	relayRecovery = 5 * time.Minute
-	// longestBacklog is how much a sensor's buffer holds.
-	longestBacklog = 4 * time.Hour
 	// Spells within earshot, however short, are as good as an unbroken one if they add up to brokenListening times as long.
 	// Otherwise a captured node could mute every silence around it, by failing for a moment in each minute.
 	brokenListening = 2
@@ -124,7 +122,7 @@ func (w *watcher) strainedSince(sub *subregion, since roster.Time) bool {
 		times = 3
 	}
 	return sub.health.outFor(w.clock.Now(), downAfter) || slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.NodeDown && (e.Open() || since.Sub(e.Closed) < times*min(e.Closed.Sub(e.Opened), longestBacklog))
+		return e.Kind == api.NodeDown && (e.Open() || since.Sub(e.Closed) < times*e.Closed.Sub(e.Opened))
 	})
 }
 
