@@ -63,8 +63,8 @@ It exits with status 1 if a promise is broken.`,
 			if err != nil {
 				return err
 			}
-			if longest := sc.Protocol.Period * (roster.MaxPeriods - 1); options.For < time.Second || options.For > longest {
-				return usagef("--for %v: use 1s to %v", options.For, longest)
+			if options.For < time.Second || options.For > roster.Lifetime {
+				return usagef("--for %v: use 1s to %v", options.For, roster.Lifetime)
 			}
 			scenarios, subregions = append(scenarios, sc), subregions+sc.Layout.Subregions
 		}

@@ -31,7 +31,7 @@ func TestOf(t *testing.T) {
 		"clock unchecked":           {func(f *Facts, _ *Window) { f.InStep = false }, ClockWrong},
 		"before the start":          {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start-1 }, BeforeStart},
 		"up to the first slot":      {func(_ *Facts, w *Window) { w.From, w.To = at(-5), plan.Start }, Available},
-		"after the last period":     {func(_ *Facts, w *Window) { w.To, w.Watermark = at(1e6), at(1e6) }, AfterEnd},
+		"after the last period":     {func(_ *Facts, w *Window) { w.To, w.Watermark = at(7e7), at(7e7) }, AfterEnd},
 		"after the watermark":       {func(_ *Facts, w *Window) { w.From = w.Watermark }, NoSlot},
 	} {
 		f, w := Sound(), Window{From: at(10), To: at(20), Watermark: at(19)}

@@ -96,7 +96,7 @@ func (n *Node) excuse(order revision.Revocation, l *lockout) {
 			return
 		}
 	}
-	order.First = n.ledger.NewOrder(n.clock.Date(), n.clock.Date(), order.Sensor, ledger.Revoke).First
+	order.ExcuseFrom(n.ledger.NewOrder(n.clock.Date(), n.clock.Date(), order.Sensor, ledger.Revoke).First)
 	if err := n.Revisions.Revise(n.revoker.signer, nil, revision.Change{RevokeSensor: &order}); err != nil {
 		n.Log.Error("cannot excuse a revoked sensor's slots", "sensor", order.Sensor, "error", err)
 	}

@@ -92,7 +92,7 @@ func (s *Server) sensor(text string) (roster.SensorID, error) {
 }
 
 var shardEvidence = shardCall[roster.Slot, []api.Evidence]{"evidence", func(s *Server, _ *call, slot roster.Slot) ([]api.Evidence, error) {
-	if !s.Plan.Exists(slot.Sensor) || slot.Period < 0 || slot.Period >= roster.MaxPeriods {
+	if !s.Plan.Exists(slot.Sensor) || slot.Period < 0 || slot.Period >= s.Plan.End() {
 		return nil, problem(http.StatusNotFound, "the roster has no such slot")
 	}
 	return s.Node.Evidence(slot), nil

@@ -30,31 +30,46 @@ type heardRun struct {
 // however long the network lives.
 type track []heardRun
 
-const heardRunSize = 16
+// A fix is packed in one word, since every checkpoint saves every track. In the wide form, the period's fourth byte follows.
+const (
+	fixSize           = 8
+	exactFix, wideFix = 1, 2
+)
 
-// MarshalBinary packs each fix in one word, since every checkpoint saves every track.
+// MarshalBinary packs a track.
 func (t track) MarshalBinary() ([]byte, error) {
-	b := make([]byte, 0, len(t)*heardRunSize)
+	b := make([]byte, 0, len(t)*2*fixSize)
 	for _, s := range t {
-		for _, f := range [...]fix{s.First, s.Last} {
-			word := uint64(f.Period)<<40 | uint64(f.Subregion)<<24 | uint64(f.X)<<16 | uint64(f.Y)<<8
-			if f.Exact {
-				word |= 1
-			}
-			b = binary.BigEndian.AppendUint64(b, word)
-		}
+		b = s.Last.append(s.First.append(b))
 	}
 	return b, nil
 }
 
+func (f fix) append(b []byte) []byte {
+	word := uint64(f.Period)<<40 | uint64(f.Subregion)<<24 | uint64(f.X)<<16 | uint64(f.Y)<<8
+	if f.Exact {
+		word |= exactFix
+	}
+	if f.Period < roster.NarrowPeriods {
+		return binary.BigEndian.AppendUint64(b, word)
+	}
+	return append(binary.BigEndian.AppendUint64(b, word|wideFix), byte(f.Period/roster.NarrowPeriods))
+}
+
 // UnmarshalBinary unpacks a track.
 func (t *track) UnmarshalBinary(b []byte) error {
-	unpack := func(b []byte) fix {
+	next := func() fix {
 		word := binary.BigEndian.Uint64(b)
-		return fix{roster.Period(word >> 40), uint16(word >> 24), uint8(word >> 16), uint8(word >> 8), word&1 != 0}
+		f := fix{roster.Period(word >> 40), uint16(word >> 24), uint8(word >> 16), uint8(word >> 8), word&exactFix != 0}
+		if b = b[fixSize:]; word&wideFix != 0 && len(b) > 0 {
+			f.Period, b = f.Period+roster.Period(b[0])*roster.NarrowPeriods, b[1:]
+		}
+		return f
 	}
-	for *t = nil; len(b) >= heardRunSize; b = b[heardRunSize:] {
-		*t = append(*t, heardRun{unpack(b), unpack(b[heardRunSize/2:])})
+	for *t = nil; len(b) >= fixSize; {
+		if first := next(); len(b) >= fixSize {
+			*t = append(*t, heardRun{first, next()})
+		}
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func (s *Series) Divide(plan *roster.Plan, step time.Duration) error {
 			}
 		}
 	}
-	s.Stepping.Periods = roster.Period(min((step-1)/plan.Period+1, roster.MaxPeriods))
+	s.Stepping.Periods = min(roster.Period((step-1)/plan.Period+1), plan.End())
 	if steps := s.Stepping.Count(plan, from, to); steps*len(s.Subregions) > MaxSteps {
 		return fmt.Errorf("the series would have %d steps in each of %d subregions, and the limit is %d for all together: ask for a longer step, a shorter window or fewer subregions",
 			steps, len(s.Subregions), MaxSteps)
@@ -79,7 +79,7 @@ func (s *Series) Answer(plan *roster.Plan, trends []api.Trend) *api.Series {
 		StepSeconds: (time.Duration(s.Stepping.Periods) * plan.Period).Seconds(), Subregions: trends,
 		Query: api.Question{Kind: s.Kind.String(), Unit: api.Units[s.Kind.String()], Above: limits.High, Below: limits.Low,
 			Sensors: s.Filter.Sensors.String(), KM: s.Filter.KM.String()}}
-	if s.Stepping.Periods == roster.MaxPeriods {
+	if s.Stepping.Periods >= plan.End() {
 		a.StepSeconds = s.To.Sub(s.From).Seconds()
 	}
 	for i := range trends {

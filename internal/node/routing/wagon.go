@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"time"
 
@@ -26,10 +27,11 @@ type Ticket struct {
 	Stamp keys.Stamp
 }
 
-// Stamped returns what the stamp of a digest on this train is over.
-func (t Train) Stamped(c report.Carried) (message keys.Stamped) {
-	binary.BigEndian.PutUint16(message[copy(message[:], c[:]):], uint16(t.Number)<<1|uint16(flag(1, t.Eastward)))
-	return message
+// Stamped returns what the stamp of a digest on this train is over. That takes in the train's whole number, so no stamp is ever good again.
+func (t Train) Stamped(c report.Carried) keys.Stamped {
+	var buf [report.CarriedSize + 9]byte
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(append(buf[:0], c[:]...), uint64(t.Number)), flag(1, t.Eastward)))
+	return keys.Stamped(sum[:])
 }
 
 // Train names a departure. All its wagons pass a place at one time and pick the same relays, so

@@ -117,7 +117,7 @@ func (s *Sensor) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 
 func (s *Sensor) await(period roster.Period) {
 	s.next, s.nextAt = period, s.plan.TimeOf(roster.Slot{Sensor: s.id, Period: period})
-	if period >= roster.MaxPeriods {
+	if period >= s.plan.End() {
 		s.nextAt = roster.Never
 	}
 }

@@ -22,13 +22,15 @@ type Digest struct {
 
 // Possible reports whether the roster allows the claim.
 func (c Claim) Possible(plan *roster.Plan) bool {
-	return c.Period >= 0 && c.Period < roster.MaxPeriods &&
-		plan.Allows(c.Slot, c.Subregion) && int(c.Band) < plan.Scale(c.Sensor).Bands()
+	return plan.Allows(c.Slot, c.Subregion) && int(c.Band) < plan.Scale(c.Sensor).Bands()
 }
 
 // Digest tags the claim with its origin's key.
 func (c Claim) Digest(own *keys.MAC) Digest {
-	var buf [9]byte
+	var buf [10]byte
 	b := binary.BigEndian.AppendUint16(append(appendSlot(buf[:0], c.Slot), byte(c.Band)), uint16(c.Subregion))
+	if c.Period >= roster.NarrowPeriods {
+		b = append(b, byte(c.Period/roster.NarrowPeriods))
+	}
 	return Digest{c, own.Tag(keys.ForDigest, b)}
 }

@@ -8,8 +8,36 @@ import (
 
 func appendUint24(b []byte, v uint32) []byte { return append(b, byte(v>>16), byte(v>>8), byte(v)) }
 
+// appendSlot leaves out the period's fourth byte.
 func appendSlot(b []byte, s roster.Slot) []byte {
 	return appendUint24(appendUint24(b, uint32(s.Sensor)), uint32(s.Period))
+}
+
+// A header has eight bytes for its slot and subregion. In the wide form, the period's fourth byte takes the place of the
+// subregion's high one, which the sensor's home settles. So a report is as long at any age, and its bytes name one slot for ever.
+
+func (h *Header) wide() bool { return h.Period >= roster.NarrowPeriods }
+
+func (h *Header) appendPlace(b []byte) []byte {
+	high := byte(h.Subregion >> 8)
+	if h.wide() {
+		high = byte(h.Period / roster.NarrowPeriods)
+	}
+	return append(appendSlot(b, h.Slot), high, byte(h.Subregion))
+}
+
+func (h *Header) parsePlace(in *reader, plan *roster.Plan, wide bool) {
+	h.Slot = in.slot()
+	high, low := in.byte(), in.byte()
+	switch {
+	case !wide:
+		h.Subregion = int(high)<<8 | int(low)
+	case high == 0 || !plan.Exists(h.Sensor):
+		in.bad = true
+	default:
+		home, _ := plan.Home(h.Sensor)
+		h.Period, h.Subregion = h.Period+roster.Period(high)*roster.NarrowPeriods, home+int(int8(low-byte(home)))
+	}
 }
 
 // reader takes fields off untrusted bytes. After a short read it yields

@@ -25,8 +25,8 @@ func TestOnlyClaimsThatTheRosterAllowsArePossibleOrAuthentic(t *testing.T) {
 	}{
 		"the first period":    {func(c *Claim) { c.Period = 0 }, true},
 		"before the first":    {func(c *Claim) { c.Period = -1 }, false},
-		"the last period":     {func(c *Claim) { c.Period = roster.MaxPeriods - 1 }, true},
-		"after the last":      {func(c *Claim) { c.Period = roster.MaxPeriods }, false},
+		"the last period":     {func(c *Claim) { c.Period = plan.End() - 1 }, true},
+		"after the last":      {func(c *Claim) { c.Period = plan.End() }, false},
 		"the highest band":    {func(c *Claim) { c.Band = bands - 1 }, true},
 		"above the highest":   {func(c *Claim) { c.Band = bands }, false},
 		"the next subregion":  {func(c *Claim) { c.Subregion = 3 }, true},
@@ -125,7 +125,8 @@ func TestAHeaderMustFitTheFormatAndTheRoster(t *testing.T) {
 	for name, bad := range map[string][]byte{
 		"too large":       padded(MaxSize + 1),
 		"cut short":       encoded[:len(encoded)-1],
-		"another version": append([]byte{encoded[0] ^ versionMask}, encoded[1:]...),
+		"another version": append([]byte{encoded[0] ^ isReport}, encoded[1:]...),
+		"needlessly wide": append([]byte{encoded[0] ^ isWide}, encoded[1:]...),
 		"out of reach":    far.Encode(plan, own),
 	} {
 		if _, err := ParseHeader(plan, bad); err == nil {

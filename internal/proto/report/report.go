@@ -43,16 +43,16 @@ type Report struct {
 	Trail Trail
 }
 
-// The first byte holds the format's version in its top two bits, then flags.
+// The flags of the first byte. Every report has isReport.
 const (
-	version      = 1 << 6
-	versionMask  = 3 << 6
 	hasReading   = 1 << 0
 	isResend     = 1 << 1
 	hasEarlier   = 1 << 2
 	hasPlain     = 1 << 3
 	hasTrail     = 1 << 4
 	hasAggregate = 1 << 5
+	isReport     = 1 << 6
+	isWide       = 1 << 7
 )
 
 func flag(bit byte, set bool) byte {
@@ -64,12 +64,11 @@ func flag(bit byte, set bool) byte {
 
 // Encode returns the report's bytes, ending in the sender's tag, which covers all the others.
 func (r *Report) Encode(_ *roster.Plan, own *keys.MAC) []byte {
-	flags := version | flag(hasReading, r.HasReading) | flag(isResend, r.Attempt > 0) |
+	flags := isReport | flag(isWide, r.wide()) | flag(hasReading, r.HasReading) | flag(isResend, r.Attempt > 0) |
 		flag(hasEarlier, len(r.Earlier) > 0) | flag(hasTrail, !r.Trail.Empty()) |
 		flag(hasPlain, len(r.Block.Plain) > 0) | flag(hasAggregate, len(r.Block.aggregate.members) > 0)
 	b := append(make([]byte, 0, 64), flags)
-	b = appendSlot(b, r.Slot)
-	b = append(binary.BigEndian.AppendUint16(b, uint16(r.Subregion)), r.X, r.Y)
+	b = append(r.appendPlace(b), r.X, r.Y)
 	if r.HasReading {
 		b = binary.BigEndian.AppendUint16(b, uint16(r.Value))
 	}
@@ -114,8 +113,8 @@ func parseHeader(plan *roster.Plan, encoded []byte) (h Header, flags byte, in re
 	}
 	in.rest = encoded[:len(encoded)-keys.TagSize]
 	flags = in.byte()
-	h.Slot = in.slot()
-	h.Subregion, h.X, h.Y = int(in.uint(2)), in.byte(), in.byte()
+	h.parsePlace(&in, plan, flags&isWide != 0)
+	h.X, h.Y = in.byte(), in.byte()
 	h.HasReading = flags&hasReading != 0
 	if h.HasReading {
 		h.Value = roster.Value(in.uint(2))
@@ -123,7 +122,7 @@ func parseHeader(plan *roster.Plan, encoded []byte) (h Header, flags byte, in re
 	if flags&isResend != 0 {
 		h.Attempt = in.byte()
 	}
-	if in.bad || flags&versionMask != version || !plan.Allows(h.Slot, h.Subregion) {
+	if in.bad || flags&isReport == 0 || !plan.Allows(h.Slot, h.Subregion) {
 		return Header{}, 0, in, ErrMalformed
 	}
 	return h, flags, in, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -127,6 +128,23 @@ type Revocation struct {
 	// Logged is how far each log, by subregion, had been read. What the sensor
 	// claims in later batches is ignored.
 	Logged map[int]signedlog.Vector
+}
+
+// UnmarshalCBOR takes the MaxPeriods of earlier releases, which is roster.NarrowPeriods, for today's.
+func (r *Revocation) UnmarshalCBOR(item []byte) error {
+	type plain Revocation
+	err := codec.Decode(item, (*plain)(r))
+	if r.First == roster.NarrowPeriods {
+		r.First = roster.MaxPeriods
+	}
+	return err
+}
+
+// ExcuseFrom sets First. One period cannot be stored, so the next stands for it.
+func (r *Revocation) ExcuseFrom(first roster.Period) {
+	if r.First = first; first == roster.NarrowPeriods {
+		r.First++
+	}
 }
 
 // Excuses reports whether it excuses any slot.

@@ -15,11 +15,14 @@ import (
 const (
 	MaxSensors    = 1 << 24
 	MaxSubregions = 1 << 16
-	MaxPeriods    = 1 << 24
+	MaxPeriods    = 4_000_000_000
 	MaxPeriod     = time.Minute
 )
 
-// DefaultSealAfter is as long as a sensor keeps a reading that has no receipt.
+// Lifetime is how long after its start a network has slots, at any period: 126 years.
+const Lifetime = (MaxPeriods - 1) * time.Second
+
+// DefaultSealAfter is how long a reading keeps its sensor's own tag.
 const DefaultSealAfter = 4 * time.Hour
 
 // Config is the Authority's deployment: all that honest nodes are told.

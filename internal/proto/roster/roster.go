@@ -164,7 +164,7 @@ func (p *Plan) CanBeIn(id SensorID, s int) bool { return p.Exists(id) && p.Terri
 
 // Allows reports whether the roster has the slot, and lets its reading be taken in subregion s.
 func (p *Plan) Allows(slot Slot, s int) bool {
-	return p.CanBeIn(slot.Sensor, s) && slot.Period >= p.FirstPeriod(slot.Sensor)
+	return p.CanBeIn(slot.Sensor, s) && slot.Period >= p.FirstPeriod(slot.Sensor) && slot.Period < p.End()
 }
 
 // Kind returns what the sensor measures.
@@ -191,15 +191,23 @@ func (p *Plan) Phase(id SensorID) time.Duration {
 	return time.Duration(turn*uint64(p.Period/time.Millisecond)>>32) * time.Millisecond
 }
 
-// PeriodStart returns when a period begins.
-func (p *Plan) PeriodStart(n Period) Time { return p.Start.Add(time.Duration(n) * p.Period) }
+// End returns the first period after the network's Lifetime.
+func (p *Plan) End() Period { return Period(Lifetime/p.Period) + 1 }
+
+// PeriodStart returns when a period begins. Those after the End count as that one, since a Time could not hold them.
+func (p *Plan) PeriodStart(n Period) Time {
+	if n > NarrowPeriods {
+		n = min(n, p.End())
+	}
+	return p.Start.Add(time.Duration(n) * p.Period)
+}
 
 // PeriodAt returns the period that holds t: -1 for any time before the start.
 func (p *Plan) PeriodAt(t Time) Period {
 	if t < p.Start {
 		return -1
 	}
-	return Period(min(t.Sub(p.Start)/p.Period, MaxPeriods-1))
+	return Period(min(t.Sub(p.Start), Lifetime) / p.Period)
 }
 
 // TimeOf returns when the slot's reading is taken.

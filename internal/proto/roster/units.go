@@ -41,9 +41,11 @@ func (t Time) String() string { return t.UTC().Format("2006-01-02T15:04:05.000Z"
 // SensorID numbers sensors from 0. It takes three bytes on the air.
 type SensorID uint32
 
-// Period counts reporting periods from the network's start. It takes three
-// bytes on the air.
-type Period int32
+// Period counts reporting periods from the network's start. A slot's is below MaxPeriods, so it fits in four bytes.
+type Period int64
+
+// NarrowPeriods is how many periods fit in three bytes. Formats that give a period only those have a wide form for later ones.
+const NarrowPeriods = 1 << 24
 
 // Slot is one reading that the roster says a sensor owes.
 type Slot struct {

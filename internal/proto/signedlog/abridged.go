@@ -30,7 +30,6 @@ func (a *Abridged) Restore(node int, q *Inquiry, rows Rows) codec.Signed {
 
 // Digest stands for the rows, and is never 0. It only decides whether they are sent: no proof rests on it.
 func (rows Rows) Digest() uint64 {
-	packed, _ := rows.MarshalBinary() // it cannot fail
-	sum := sha256.Sum256(packed)
+	sum := sha256.Sum256(codec.Encode(rows))
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }

@@ -67,7 +67,7 @@ func (a *Archive) visit(q *Inquiry, yield func(r Row, batchKey []byte) bool) {
 			return true
 		}
 		for ; len(rows) > 0; rows = rows[rowSize:] {
-			if r := rowAt(rows); q.Wants(a.plan, r) && !yield(r, key[batchKeyAt:]) {
+			if r := rowAt(key[logEnd], rows); q.Wants(a.plan, r) && !yield(r, key[batchKeyAt:]) {
 				return false
 			}
 		}
@@ -78,33 +78,44 @@ func (a *Archive) visit(q *Inquiry, yield func(r Row, batchKey []byte) bool) {
 // Rows answers an inquiry, in order and without repeats. It fails if there
 // are more than MaxRows: see Scope.Halves.
 func (a *Archive) Rows(q *Inquiry) (rows Rows, ok bool) {
-	// With the value's sign flipped, words sort as CompareRows does, and several times as fast.
+	// With the value's sign flipped, the words of one lap sort as CompareRows does, and several times as fast.
 	const sign = 1 << 15
 	var words []uint64
+	var lap uint8
 	fits := func() bool {
 		slices.Sort(words)
 		words = slices.Compact(words)
-		return len(words) <= MaxRows
+		return len(rows)+len(words) <= MaxRows
+	}
+	endLap := func() bool {
+		if !fits() {
+			return false
+		}
+		rows = slices.Grow(rows, len(words))
+		for _, w := range words {
+			rows = append(rows, rowOf(lap, w^sign))
+		}
+		words = words[:0]
+		return true
 	}
 	a.visit(q, func(r Row, _ []byte) bool {
-		words = append(words, r.word()^sign)
+		if lapOf(r.Period) != lap && !endLap() {
+			return false
+		}
+		words, lap = append(words, r.word()^sign), lapOf(r.Period)
 		return len(words) < 2*MaxRows || fits()
 	})
-	if !fits() {
+	if !endLap() {
 		return nil, false
-	}
-	rows = slices.Grow(rows, len(words))
-	for _, w := range words {
-		rows = append(rows, rowOf(w^sign))
 	}
 	return rows, true
 }
 
 // Contains reports whether any batch holds the row.
 func (a *Archive) Contains(row Row) (found bool) {
-	a.disk.Scan(a.indexKey(row.Period), a.indexKey(row.Period+1), func(_, rows []byte) bool {
+	a.disk.Scan(a.indexKey(row.Period), a.indexKey(row.Period+1), func(key, rows []byte) bool {
 		for ; len(rows) > 0 && !found; rows = rows[rowSize:] {
-			found = rowAt(rows) == row
+			found = rowAt(key[logEnd], rows) == row
 		}
 		return !found
 	})

@@ -1,72 +1,13 @@
 package signedlog
 
 import (
-	"cmp"
 	"crypto/ed25519"
-	"encoding/binary"
 	"slices"
 
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 )
-
-// Row is a reading as storage knows it. Storage cannot check a sensor's tag,
-// so a Row may be one that no sensor produced.
-type Row struct {
-	roster.Slot
-	Value roster.Value
-}
-
-// CompareRows orders rows by period, sensor and value.
-func CompareRows(a, b Row) int {
-	switch {
-	case a.Period != b.Period:
-		return cmp.Compare(a.Period, b.Period)
-	case a.Sensor != b.Sensor:
-		return cmp.Compare(a.Sensor, b.Sensor)
-	}
-	return cmp.Compare(a.Value, b.Value)
-}
-
-// Rows encodes as eight bytes a row.
-type Rows []Row
-
-const rowSize = 8
-
-func (r Row) word() uint64 {
-	return uint64(r.Period)<<40 | uint64(r.Sensor)<<16 | uint64(uint16(r.Value))
-}
-
-func appendRow(b []byte, r Row) []byte { return binary.BigEndian.AppendUint64(b, r.word()) }
-
-func rowAt(b []byte) Row { return rowOf(binary.BigEndian.Uint64(b)) }
-
-func rowOf(w uint64) Row {
-	return Row{roster.Slot{Sensor: roster.SensorID(w >> 16 & 0xffffff), Period: roster.Period(w >> 40)}, roster.Value(w)}
-}
-
-// MarshalBinary packs the rows.
-func (rows Rows) MarshalBinary() ([]byte, error) {
-	b := make([]byte, 0, len(rows)*rowSize)
-	for _, r := range rows {
-		b = appendRow(b, r)
-	}
-	return b, nil
-}
-
-// UnmarshalCBOR unpacks the rows, and takes no other form of them.
-func (rows *Rows) UnmarshalCBOR(item []byte) error {
-	var b []byte
-	if err := codec.Decode(item, &b); err != nil {
-		return err
-	}
-	*rows = make(Rows, len(b)/rowSize)
-	for i := range *rows {
-		(*rows)[i] = rowAt(b[i*rowSize:])
-	}
-	return nil
-}
 
 // Inquiry asks for a subregion's rows as of a position in its log. Range
 // queries, audits and challenges are all inquiries, so a node cannot answer

@@ -43,6 +43,8 @@ const (
 
 // Options is what a scenario leaves open. The zero value is fine.
 type Options struct {
+	// Age is how long after the network began the run does. Nothing reported before. Times still count from Start.
+	Age time.Duration
 	// For is how much virtual time Run covers.
 	For time.Duration
 	// WarmUp is left out of the figures, though not out of the promises.
@@ -142,14 +144,14 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		keep = 0
 	}
 	s := &Simulation{
-		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, now: Start, actionCounts: map[actionSubject]int{},
+		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, now: Start.Add(o.Age), actionCounts: map[actionSubject]int{},
 		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(),
 	}
 	s.checker = check.New(check.Options{
 		Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
-		Network: check.NetworkOf(sc, plan), Merges: s.observedAs, Owns: s.owns, Since: Start.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
+		Network: check.NetworkOf(sc, plan), Merges: s.observedAs, Owns: s.owns, Since: s.now.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
 	})
 	s.root, err = newRoot(s.authority)
 	if err != nil {
@@ -165,7 +167,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	radio.Flat = s.runOut
-	s.medium, err = radiosim.New(Start, radio)
+	s.medium, err = radiosim.New(s.now, radio)
 	if err != nil {
 		return nil, err
 	}
