@@ -2,15 +2,11 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -23,27 +19,6 @@ import (
 const MaxCarriedVersions = 2
 
 const reasonCarried = "its digest was carried along the levee, and no storage node is known to hold the reading"
-
-// carriedPage is one subregion's carried digests of one period, in order of time.
-type carriedPage struct {
-	period  roster.Period
-	digests []report.Digest
-	dirty   bool
-}
-
-func carriedKey(s int, p roster.Period) []byte {
-	return binary.BigEndian.AppendUint32(key(tableCarried, s), uint32(p))
-}
-
-// carriedIn returns a subregion's pages of some periods.
-func (d *subregionState) carriedIn(periods run) []carriedPage {
-	from := func(p roster.Period) int {
-		i, _ := slices.BinarySearchFunc(d.carried, p, func(c carriedPage, p roster.Period) int { return cmp.Compare(c.period, p) })
-		return i
-	}
-	first := from(periods.First)
-	return d.carried[first:max(first, from(periods.Last+1))]
-}
 
 // Vouched reports whether a digest bears its sensor's tag.
 func (l *Ledger) Vouched(d report.Digest) bool {
@@ -80,20 +55,23 @@ func (l *Ledger) Retired(slot roster.Slot) bool {
 // CarriedReturns returns, for Voids, the retired slots whose digests were carried, whichever was known first.
 // It returns none until there is another such digest, or another retirement.
 func (l *Ledger) CarriedReturns() (taken []Verified) {
-	if !l.carriedUnweighed {
-		return nil
-	}
-	l.carriedUnweighed = false
 	for s := range l.paged.All {
-		for _, p := range l.subregion(s).carried {
-			for _, d := range p.digests {
+		sub := l.subregion(s)
+		for _, digests := range l.carriedIn(s, run{sub.unweighed, roster.MaxPeriods}) {
+			for _, d := range digests {
 				if l.Retired(d.Slot) && !l.Revoked(d.Sensor) {
 					taken = append(taken, Verified{Report: &report.Report{Header: report.Header{Slot: d.Slot, HasReading: true}}})
 				}
 			}
 		}
+		sub.unweighed = roster.MaxPeriods
 	}
 	return taken
+}
+
+// weighAgain has CarriedReturns look at the digests of a subregion from a period on.
+func (l *Ledger) weighAgain(s int, from roster.Period) {
+	l.subregion(s).unweighed = min(l.subregion(s).unweighed, from)
 }
 
 // EnterCarried records carried digests that are Vouched.
@@ -107,17 +85,14 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 		if versions := l.carriedVersions(d.Slot); len(versions) >= MaxCarriedVersions || slices.Contains(versions, d) {
 			continue
 		}
-		sub := l.subregion(d.Subregion)
-		at := len(sub.carriedIn(run{0, d.Period - 1}))
-		if len(sub.carriedIn(run{d.Period, d.Period})) == 0 {
-			sub.carried = slices.Insert(sub.carried, at, carriedPage{period: d.Period})
-		}
-		p := &sub.carried[at]
-		i, _ := slices.BinarySearchFunc(p.digests, d, func(a, b report.Digest) int {
+		digests := l.carriedAt(d.Subregion, d.Period)
+		i, _ := slices.BinarySearchFunc(digests, d, func(a, b report.Digest) int {
 			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
 		})
-		p.digests, p.dirty = slices.Insert(p.digests, i, d), true
-		l.carriedUnweighed = l.carriedUnweighed || l.Retired(d.Slot)
+		l.setCarried(d.Subregion, d.Period, slices.Concat(digests[:i], []report.Digest{d}, digests[i:]))
+		if l.Retired(d.Slot) {
+			l.weighAgain(d.Subregion, d.Period)
+		}
 		(&writer{ledger: l}).noteNews(d.Claim, nil)
 		l.arrived(d.Subregion, d.Period)
 	}
@@ -145,11 +120,9 @@ func (l *Ledger) HasVersion(slot roster.Slot) bool {
 func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
 	home, _ := l.plan.Home(slot.Sensor)
 	for s := range l.plan.Around(home).All {
-		for _, p := range l.subregion(s).carriedIn(run{slot.Period, slot.Period}) {
-			for _, d := range p.digests {
-				if d.Sensor == slot.Sensor {
-					versions = append(versions, d)
-				}
+		for _, d := range l.carriedAt(s, slot.Period) {
+			if d.Sensor == slot.Sensor {
+				versions = append(versions, d)
 			}
 		}
 	}
@@ -158,8 +131,8 @@ func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
 
 // eachCarried visits those of a subregion and kind, taken in from < time <= to, that still add something.
 func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visit func(d report.Digest, taken roster.Time)) {
-	for _, p := range l.subregion(s).carriedIn(run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
-		for _, d := range p.digests {
+	for _, digests := range l.carriedIn(s, run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
+		for _, d := range digests {
 			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && !l.Revoked(d.Sensor) && (!l.heardOf(d.Slot) || !l.logged(d.Claim)) {
 				visit(d, taken)
 			}
@@ -185,7 +158,7 @@ func (t *partBuilder) readCarried(periods run) {
 func (t *partBuilder) eachCarriedNear(from, to roster.Time, visit func(d report.Digest, taken roster.Time, contradicts bool)) {
 	l, s := t.ledger, t.part.Subregion
 	for near := range l.plan.Widen(roster.Span{First: s, Last: s}, 2*l.plan.Reach).All {
-		if len(l.subregion(near).carried) == 0 {
+		if len(l.subregion(near).Carried) == 0 {
 			continue
 		}
 		l.eachCarried(near, t.Kind, from, to, func(d report.Digest, taken roster.Time) {
@@ -284,10 +257,9 @@ func (l *Ledger) shareInService(s int, kind roster.Kind, p roster.Period) float6
 
 // LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.
 func (l *Ledger) LastCarried(s int) roster.Time {
-	for _, p := range slices.Backward(l.subregion(s).carried) {
-		if len(p.digests) > 0 {
-			return l.plan.TimeOf(p.digests[len(p.digests)-1].Slot)
-		}
+	if last := l.subregion(s).Carried.last(); last != nil {
+		digests := l.carriedAt(s, last.Period)
+		return l.plan.TimeOf(digests[len(digests)-1].Slot)
 	}
 	return 0
 }
@@ -306,11 +278,11 @@ func (l *Ledger) CarriedFor(q query.Query, span roster.Span) (all []report.Diges
 // which that is all. It must not overlap a call that changes the ledger.
 func (l *Ledger) CarriedFrom(s int, from roster.Period, about int) (some []report.Digest, next roster.Period) {
 	if l.paged.Contains(s) {
-		for _, p := range l.subregion(s).carriedIn(run{from, roster.MaxPeriods}) {
+		for period, digests := range l.carriedIn(s, run{from, roster.MaxPeriods}) {
 			if len(some) >= about {
-				return some, p.period
+				return some, period
 			}
-			some = append(some, p.digests...)
+			some = append(some, digests...)
 		}
 	}
 	return some, roster.MaxPeriods
@@ -318,45 +290,8 @@ func (l *Ledger) CarriedFrom(s int, from roster.Period, about int) (some []repor
 
 // dropCarried forgets a carried digest, now that a log has told the same.
 func (l *Ledger) dropCarried(c report.Claim) {
-	pages := l.subregion(c.Subregion).carriedIn(run{c.Period, c.Period})
-	for i := range pages {
-		p := &pages[i]
-		before := len(p.digests)
-		p.digests = slices.DeleteFunc(p.digests, func(d report.Digest) bool { return d.Claim == c })
-		p.dirty = p.dirty || len(p.digests) < before
+	digests := l.carriedAt(c.Subregion, c.Period)
+	if i := slices.IndexFunc(digests, func(d report.Digest) bool { return d.Claim == c }); i >= 0 {
+		l.setCarried(c.Subregion, c.Period, slices.Concat(digests[:i], digests[i+1:]))
 	}
-}
-
-// saveCarried appends the changes of a subregion's pages, and forgets those that are empty or have expired.
-func (l *Ledger) saveCarried(changes []disk.Change, s int) []disk.Change {
-	sub := l.subregion(s)
-	if len(sub.carried) == 0 {
-		return changes
-	}
-	gone := func(p carriedPage) bool { return len(p.digests) == 0 || p.period < l.floor }
-	for i := range sub.carried {
-		switch p := &sub.carried[i]; {
-		case gone(*p):
-			changes = append(changes, disk.Change{Key: carriedKey(s, p.period), End: carriedKey(s, p.period+1)})
-		case p.dirty:
-			changes, p.dirty = append(changes, disk.Change{Key: carriedKey(s, p.period), Value: codec.Encode(p.digests)}), false
-		}
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	sub.carried = slices.DeleteFunc(sub.carried, gone)
-	return changes
-}
-
-func (l *Ledger) loadCarried(s int) (err error) {
-	sub := l.subregion(s)
-	l.disk.Scan(carriedKey(s, 0), carriedKey(s, roster.MaxPeriods), func(k, blob []byte) bool {
-		p := carriedPage{period: roster.Period(binary.BigEndian.Uint32(k[3:]))}
-		if err = codec.DecodeOwn(blob, &p.digests); err != nil {
-			err = fmt.Errorf("the carried digests of subregion %d are damaged: %w", s, err)
-		}
-		sub.carried = append(sub.carried, p)
-		return err == nil
-	})
-	return err
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
@@ -164,5 +165,77 @@ func TestASpareTakesARetiredSensorsPlaceAmongTheUnheard(t *testing.T) {
 	}
 	if all, more := among(0, 0), among(0, 1); more <= all {
 		t.Errorf("they are among %d others, and %d with a spare added", all, more)
+	}
+}
+
+// counting is a disk that counts what is read from it, and what is written.
+type counting struct {
+	*disk.Memory
+	read, written int
+}
+
+func (c *counting) Get(key []byte) []byte {
+	value := c.Memory.Get(key)
+	c.read += len(value)
+	return value
+}
+
+func (c *counting) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	c.Memory.Scan(from, to, func(key, value []byte) bool {
+		c.read += len(value)
+		return visit(key, value)
+	})
+}
+
+func (c *counting) Write(changes ...disk.Change) {
+	for _, change := range changes {
+		c.written += len(change.Value)
+	}
+	c.Memory.Write(changes...)
+}
+
+// counted opens the ledger again, on a disk that counts.
+func (a *account) counted() *counting {
+	a.Checkpoint(a.now)
+	c := &counting{Memory: a.disk}
+	var err error
+	if a.Ledger, err = ledger.Open(a.now, a.plan, c, keys.Authority{}, roster.Span{First: 2, Last: 3}); err != nil {
+		a.t.Fatal(err)
+	}
+	return c
+}
+
+func TestAWeekOfCarriedDigestsStaysOnTheDisk(t *testing.T) {
+	const week = 7 * 2880
+	a := newAccount(t)
+	id, high := a.id+1, roster.Range{Min: 801, Max: roster.MaxValue}
+	a.allBut(id)
+	for p := roster.Period(5); p < week; p++ {
+		if p == 5 || p >= 10 {
+			a.carry(reading(id, p, 2, 900))
+		}
+	}
+	a.now = a.plan.PeriodStart(week)
+	if read := a.counted().read; read > 2*week {
+		t.Errorf("a start reads %d bytes", read)
+	}
+	if got := a.pressures(2, high); len(got.Gaps) != 1 || got.Gaps[0].Band == nil {
+		t.Errorf("the first is not one gap with its band: %+v", got.Gaps)
+	}
+	if all, _ := a.CarriedFrom(2, 0, week); len(all) != week-9 {
+		t.Errorf("%d are left", len(all))
+	}
+	a.Obey(ledger.Order{Sensor: id, Verb: ledger.Retire, First: 20})
+	if returns := a.CarriedReturns(); len(returns) != week-20 || a.CarriedReturns() != nil {
+		t.Errorf("%d contradict the retirement", len(returns))
+	}
+	a.enter(reading(id, 5, 2, 900))
+	a.restart()
+	if first, _ := a.CarriedFrom(2, 0, 1); first[0].Period != 10 {
+		t.Errorf("once its reading is logged, the first is %+v", first[0])
+	}
+	a.Expire(a.now)
+	if a.restart(); a.LastCarried(2) != 0 {
+		t.Error("they do not expire")
 	}
 }

@@ -81,10 +81,8 @@ type Ledger struct {
 	// heardStale lists the homes with heardStale set. It is empty between calls of Enter,
 	// unless an order or a load has changed a sensor's index.
 	heardStale []*subregionState
-	// carriedUnweighed is set if a carried digest may contradict a retirement.
-	carriedUnweighed bool
-	listener         listener
-	overrides        Overrides
+	listener   listener
+	overrides  Overrides
 }
 
 // subregionState is what the ledger knows of one subregion: the readings taken there, and the
@@ -93,8 +91,9 @@ type subregionState struct {
 	// pages holds the recent pages. Every dirty page is here too, however old, so a page that
 	// is absent is current on the disk or in a segment.
 	pages map[roster.Period]*page
-	// carried is in order of period.
-	carried []carriedPage
+	// carried has the recent and the dirty pages of carried digests. Those from period unweighed on may contradict a retirement.
+	carried   carriedPages
+	unweighed roster.Period
 	// shelves is a ring, indexed by block modulo its length.
 	shelves *[shelvedBlocks]shelf
 	// km has Plan.KM for each X.
@@ -126,6 +125,8 @@ type saved struct {
 	Open []roster.Period
 	// Paged is the periods that have a page.
 	Paged track
+	// Carried is the periods that have carried digests.
+	Carried track `cbor:",omitempty"`
 	// Dockets are the periods that have yet to be judged for danger.
 	Dockets [dockets]track
 	// Bound says that bands are bound by their report's date, but for those of the periods before Inherited.
@@ -158,9 +159,8 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 			}
 		}
 		sub.noteInherited()
-		if err := l.loadCarried(s); err != nil {
-			return nil, err
-		}
+		sub.unweighed = roster.MaxPeriods
+		l.loadCarried(s, l.firstRecent(now))
 		if l.homes.Contains(s) {
 			l.indexMembers(s)
 		}
@@ -225,6 +225,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	oldest, newest := l.firstRecent(now), l.Ceiling(now)
 	for i := range l.subregions {
 		maps.DeleteFunc(l.subregions[i].pages, func(p roster.Period, _ *page) bool { return p < oldest || p > newest })
+		l.subregions[i].carried.saved(oldest)
 	}
 	l.dropUnusedExcerpts()
 }
@@ -246,6 +247,7 @@ func (l *Ledger) Expire(horizon roster.Time) {
 		maps.DeleteFunc(sub.pages, func(p roster.Period, _ *page) bool { return p < floor })
 		sub.Open = slices.DeleteFunc(sub.Open, func(p roster.Period) bool { return p < floor })
 		sub.Paged.expire(floor)
+		l.expireCarried(s)
 		for d := range sub.Dockets {
 			sub.Dockets[d].expire(floor)
 		}

@@ -169,7 +169,11 @@ func (l *Ledger) Obey(o Order) {
 		sub.orders[o.Sensor] = &orderBook{member: member}
 	}
 	sub.orders[o.Sensor].add(o)
-	l.carriedUnweighed = l.carriedUnweighed || o.Verb == Retire
+	if o.Verb == Retire {
+		for s := range l.plan.Around(home).All {
+			l.weighAgain(s, o.First)
+		}
+	}
 	l.reindex(sub, o.Sensor, member)
 }
 
