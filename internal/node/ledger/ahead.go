@@ -39,9 +39,9 @@ func (l *Ledger) ForgetFarAhead(agreed roster.Time) {
 		for d := range sub.Dockets {
 			sub.dirty = sub.Dockets[d].endAt(last) || sub.dirty
 		}
-		for member := range sub.Tracks {
+		for member, before := range sub.Tracks {
 			if sub.Tracks[member].endAt(last) {
-				sub.dirty = true
+				sub.unsave(member, before)
 				l.reindex(sub, l.plan.Members(s)[member], member)
 			}
 		}

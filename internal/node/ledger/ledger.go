@@ -38,7 +38,7 @@ const Recent = 65 * time.Minute
 const (
 	tablePage      = 'P' // period: a page
 	tableCarried   = 'Y' // period: the digests of a carriedPage
-	tableSubregion = 'D' // the tracks and open periods
+	tableSubregion = 'D' // the tracks' last runs, and open periods
 )
 
 // floorKey holds the floor. Tracks outlive pages, so without it an expired
@@ -115,6 +115,8 @@ type subregionState struct {
 	orders  map[roster.SensorID]*orderBook
 	// dirty is set if saved differs from the last checkpoint.
 	dirty bool
+	// unsavedChunks are those that may differ from the disk's.
+	unsavedChunks map[chunk]bool
 }
 
 // saved is the part of a subregionState that checkpoints store.
@@ -157,6 +159,9 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 			if err := codec.DecodeOwn(blob, &sub.saved); err != nil {
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)
 			}
+		}
+		if err := l.loadChunks(s); err != nil {
+			return nil, err
 		}
 		sub.noteInherited()
 		sub.unweighed = roster.MaxPeriods
@@ -204,10 +209,10 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	for s := range l.paged.All {
 		sub := l.subregion(s)
 		if sub.dirty {
-			changes = append(changes, disk.Change{Key: key(tableSubregion, s), Value: codec.Encode(&sub.saved)})
+			changes = append(changes, disk.Change{Key: key(tableSubregion, s), Value: codec.Encode(sub.withLastRuns())})
 			sub.dirty = false
 		}
-		changes = l.saveCarried(changes, s)
+		changes = l.saveChunks(l.saveCarried(changes, s), s)
 		first := len(changes)
 		for period, p := range sub.pages {
 			if p.dirty {
@@ -251,9 +256,7 @@ func (l *Ledger) Expire(horizon roster.Time) {
 		for d := range sub.Dockets {
 			sub.Dockets[d].expire(floor)
 		}
-		for i := range sub.Tracks {
-			sub.Tracks[i].expire(floor)
-		}
+		sub.expireTracks(floor)
 	}
 	l.disk.Write(changes...)
 	if intervalEnded {

@@ -223,8 +223,7 @@ func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
 func (l *Ledger) hear(id roster.SensorID, f fix) (before bool) {
 	home, member := l.plan.Home(id)
 	sub := l.subregion(home)
-	before = sub.Tracks[member].hearBy(f, l.overrides.FirstStands)
-	sub.dirty = true
+	before = sub.hear(member, f, l.overrides.FirstStands)
 	l.reindex(sub, id, member)
 	return before
 }
