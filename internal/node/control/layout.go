@@ -100,6 +100,7 @@ func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s i
 	sub.repeats.Saved, sub.denials.Saved = steady.Seldom, denialsSaved
 	// The backups hold only what has passed this ration.
 	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
+	sub.holders[0].data.Ration.Saved = outageSaved
 	l.subregions = append(l.subregions, sub)
 	return nil
 }

@@ -12,8 +12,11 @@ import (
 )
 
 // A primary's ration saves up only while its log goes unread. A process that started with a full
-// one would let in half an hour of a cheat's junk at once, so the savings outlast a restart.
+// one would let in days of a cheat's junk at once, so the savings outlast a restart.
 // So does a debt: what each restart let in would add to the debt at every other process.
+
+// outageSaved is the most that it saves up. An honest node logs under an eighth of its ration, so the backlog of three weeks is read as fast as the link allows.
+const outageSaved = 3 * 24 * time.Hour
 
 // rationsKey holds, by subregion, the date from which its primary's ration has been filling up.
 var rationsKey = []byte("Rations")

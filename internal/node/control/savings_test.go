@@ -8,7 +8,7 @@ import (
 )
 
 func TestARestartAddsToARationOnlyTheTimeThatHasPassed(t *testing.T) {
-	for away, want := range map[time.Duration]time.Duration{0: steady.Seldom, 10 * time.Minute: 11 * time.Minute, 5 * time.Hour: 30 * time.Minute} {
+	for away, want := range map[time.Duration]time.Duration{0: steady.Seldom, 10 * time.Minute: 11 * time.Minute, 5 * time.Hour: 301 * time.Minute, 200 * time.Hour: 72 * time.Hour} {
 		r := newRig(t)
 		r.after(time.Hour)
 		r.sub.holders[0].data.Ration.Forfeit(r.steady())
