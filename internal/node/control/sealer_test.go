@@ -220,6 +220,33 @@ func TestSealingThatHasStalledRaisesAnAlarmUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestAnOutageAndItsBacklogRaiseNoAlarmAboutSealing(t *testing.T) {
+	const patience = stalledAges * time.Minute
+	s := newSealing(t)
+	alarmedAfter := func(d time.Duration) bool {
+		s.after(d)
+		s.history.tend(s.sub)
+		return s.sub.alarms.Standing(api.Disk, sealingCause) != nil
+	}
+	oldest, backup := s.log(readingOf(21, 20)).Head, s.layout.subregion(3)
+	s.office.raise(backup, alarm.Finding{Kind: api.NodeDown})
+	if alarmedAfter(0) || alarmedAfter(2*patience) {
+		t.Fatal("an alarm in the outage")
+	}
+	s.office.end(backup, api.NodeDown, "")
+	// The newest of the backlog comes first.
+	for p := roster.Period(19); p > 15; p-- {
+		next := s.log(readingOf(21, p)).Head
+		s.expireTo(signedlog.Horizon{Floor: signedlog.Vector{oldest}, Sealed: 1})
+		if oldest = next; alarmedAfter(patience / 2) {
+			t.Fatal("an alarm while the backlog drains")
+		}
+	}
+	if !alarmedAfter(patience) {
+		t.Error("no alarm once nothing is deleted")
+	}
+}
+
 func TestSegmentsMoveOnlyOnceRecentWindowsCanBeAnswered(t *testing.T) {
 	for name, hinder := range map[string]func(*rig){
 		"":                      func(*rig) {},

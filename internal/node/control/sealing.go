@@ -66,8 +66,9 @@ type sealState struct {
 	deleteAt steady.Time
 	pause    time.Duration
 	// originalsFrom is when the oldest original report left was taken, or 0 while the
-	// network is too young to seal. It last moved on at deletedAt.
+	// network is too young to seal. Sealing last got on, or had an excuse, at deletedAt. So many batches were gone by then.
 	originalsFrom roster.Time
+	deleted       uint64
 	deletedAt     steady.Time
 	// entriesFrom is the period before which the entries of segments have been let go.
 	entriesFrom roster.Period

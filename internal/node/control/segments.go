@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -88,11 +89,12 @@ func (hist *history) tend(sub *subregion) {
 	}
 }
 
-// watchSealing raises an alarm while a subregion's originals pile up, whatever the cause.
+// watchSealing raises an alarm while a subregion's originals pile up, unless an outage's alarm accounts for that.
 func (hist *history) watchSealing(sub *subregion) {
 	state, from := &sub.sealing, min(hist.clock.Date(), hist.plan.PeriodStart(sub.data.FirstPeriod()))
-	if from > state.originalsFrom {
-		state.deletedAt = hist.clock.Steady()
+	// While a backlog drains, the oldest report can grow older for days, though batches are deleted as usual.
+	if deleted := catchup.Expired(sub.data).Batches; from > state.originalsFrom || from < state.originalsFrom && deleted > state.deleted {
+		state.deletedAt, state.deleted = hist.clock.Steady(), deleted
 	}
 	state.originalsFrom = from
 	patience := stalledAges * hist.plan.SealAfter
@@ -100,11 +102,21 @@ func (hist *history) watchSealing(sub *subregion) {
 	case !hist.startup.settled() || patience >= hist.plan.Retention:
 	case hist.clock.Date().Sub(from) < patience:
 		hist.office.end(sub, api.Disk, sealingCause)
+	case hist.outageStopsSealing(sub):
+		state.deletedAt = hist.clock.Steady()
 	case hist.clock.Steady().Sub(state.deletedAt) >= patience:
 		hist.office.raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(
 			"Old readings of subregion %d are not being sealed, so its disks fill some thirty times as fast. That takes all the copies of it "+
 				"and of its neighbours, and most sensors reporting: see `levee status`.", sub.index)})
 	}
+}
+
+// outageStopsSealing reports whether an alarm is open about a holder of what a subregion's log tells of. Without an agreed time, any will do.
+func (hist *history) outageStopsSealing(sub *subregion) bool {
+	near := hist.plan.Widen(roster.Span{First: sub.index, Last: sub.index}, roster.StorageReach+1)
+	return slices.ContainsFunc(hist.layout.subregions, func(other *subregion) bool {
+		return (near.Contains(other.index) || hist.expirer.agreed() == 0) && openOutage(other) != nil
+	})
 }
 
 func (hist *history) adopt(e catalog.Entry) {
