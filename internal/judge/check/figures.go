@@ -249,7 +249,7 @@ func (m *figures) settle(result *Result, r *reading) {
 	if due := r.time + millis(cmp.Or(m.history.options.Lag, usualLag)); due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {
 		result.Delivered.add(before(r.acknowledged, due+1) || before(r.returned, due+1))
 	}
-	if r.returned != 0 && r.time+minute < m.history.latest-second {
+	if r.returned != 0 && r.time+minute < m.history.latest-second && m.history.healthy(s, interval{r.time, r.time + minute}) {
 		result.TwoWitnesses.add(before(r.witnessed[1], r.time+minute+1))
 	}
 	if r.alarming() && m.watched.cover(r.time) {
