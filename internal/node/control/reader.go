@@ -64,8 +64,9 @@ func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
 	conflicts := rd.ledger.Enter(reports)
 	rd.tellTimes(reports, rd.clock.hearAny)
 	for _, t := range reports {
-		if t.HasReading && t.Subregion == sub.index {
-			sub.audit.reaudit(rd.plan.TimeOf(t.Slot))
+		// An audit goes back no further. Older rows are left to the review, or a backlog would have every audit repeat the last hour.
+		if taken := rd.plan.TimeOf(t.Slot); t.HasReading && t.Subregion == sub.index && taken > rd.clock.Date().Add(-ledger.Recent) {
+			sub.audit.reaudit(taken)
 		}
 	}
 	rd.recordReturns(reports)

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -209,5 +210,13 @@ func TestAProcessDoesNotStartOnADamagedDetector(t *testing.T) {
 	r.Disk.Write(disk.Change{Key: saved[0], Value: []byte("junk")})
 	if _, err := Open(r.now(), r.Options); err == nil {
 		t.Error("it starts")
+	}
+}
+
+func TestABacklogOfDaysSendsNoAuditBack(t *testing.T) {
+	r := newRig(t)
+	r.after(48 * time.Hour)
+	if r.log(readingOf(21, 5)); r.sub.audit.late != 0 {
+		t.Errorf("it goes back to %v", r.sub.audit.late)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // The node answers each reading of its own with a custody note. A sensor that reaches no
 // backup either then stops sending an ordinary one, and after the repair sends first those that had no note.
 const (
-	// maxRemembered is about four hours of a subregion's readings.
+	// maxRemembered is about five hours of a subregion's readings. One that is still sent after that is logged once more.
 	maxRemembered = 1 << 17
 )
 

@@ -61,18 +61,34 @@ func (a *Archive) scanIndex(from, to roster.Time, visit func(key, rows []byte) b
 
 // visit yields each row that answers q, with its batch's key.
 func (a *Archive) visit(q *Inquiry, yield func(r Row, batchKey []byte) bool) {
-	a.scanIndex(q.From, q.To, func(key, rows []byte) bool {
+	more := true
+	each := func(key, rows []byte) bool {
 		position := key[positionAt:]
 		if !q.Spans(Incarnation(binary.BigEndian.Uint64(position)), binary.BigEndian.Uint64(position[8:])) {
 			return true
 		}
 		for ; len(rows) > 0; rows = rows[rowSize:] {
 			if r := rowAt(key[logEnd], rows); q.Wants(a.plan, r) && !yield(r, key[batchKeyAt:]) {
+				more = false
 				return false
 			}
 		}
 		return true
-	})
+	}
+	if len(q.Slots) == 0 {
+		a.scanIndex(q.From, q.To, each)
+	}
+	// The slots of a backlog lie hours apart.
+	periods := make([]roster.Period, len(q.Slots))
+	for i, slot := range q.Slots {
+		periods[i] = slot.Period
+	}
+	slices.Sort(periods)
+	for _, p := range slices.Compact(periods) {
+		if more && 0 <= p && p < roster.MaxPeriods {
+			a.disk.Scan(a.indexKey(p), a.indexKey(p+1), each)
+		}
+	}
 }
 
 // Rows answers an inquiry, in order and without repeats. It fails if there
