@@ -55,8 +55,8 @@ var DaysCases = func() []DaysCase {
 	return []DaysCase{
 		{Name: "power", About: "three storage nodes of five lose their power", Lengths: hours, subregions: 5, out: middle, faults: []string{noPower}},
 		{Name: "links", About: "they lose their backhaul", Lengths: hours, subregions: 5, out: middle, faults: []string{noLinks}},
-		{Name: "power-week", About: "as power, while sensors reboot and a disk is lost", Lengths: week, subregions: 5, out: middle, faults: []string{noPower}, mishaps: true},
-		{Name: "links-week", About: "the same for links", Lengths: week, subregions: 5, out: middle, faults: []string{noLinks}, mishaps: true},
+		{Name: "power-week", About: "the last three of four lose their power, while sensors reboot and a disk is lost", Lengths: week, subregions: 4, out: middle, faults: []string{noPower}, mishaps: true},
+		{Name: "links-week", About: "the same for links", Lengths: week, subregions: 4, out: middle, faults: []string{noLinks}, mishaps: true},
 		{Name: "control-week", About: "the same for the whole control site", Lengths: week, subregions: 3, out: roster.Span{Last: 2}, faults: []string{noControl}, mishaps: true},
 		{Name: "wide", About: "nine nodes of eleven lose their power", Lengths: []time.Duration{day}, subregions: 11, out: roster.Span{First: 1, Last: 9}, faults: []string{noPower}, endless: true},
 		{Name: "sparse", About: "the last five of six do, with 10 sensors in 120 m", Lengths: []time.Duration{day}, subregions: 6, out: roster.Span{First: 1, Last: 5}, faults: []string{noPower}, endless: true,
@@ -138,7 +138,7 @@ func (o *LongOutage) Scenario() (*scenario.Scenario, error) {
 	floods := "{subregions: OUT, at: AT, rise: 30s, share: 0.33}"
 	set := []string{fmt.Sprint("layout.subregions=", c.subregions), "backhaul=" + o.Backhaul, "queries.rate=0", "queries.watch=0", "queries.census=0"}
 	if length > denseFor {
-		floods = fmt.Sprintf("{subregions: OUT, at: AT, for: 3h, rise: 30s, share: 0.33}, {subregions: OUT, at: %v, for: 6h, rise: 30s, share: 0.33}", o.repair()-3*time.Hour)
+		floods = fmt.Sprintf("{subregions: OUT, at: AT, for: 1h, rise: 30s, share: 0.33}, {subregions: OUT, at: %v, for: 2h, rise: 30s, share: 0.33}", o.repair()-time.Hour)
 		set = append(set, "layout.sensors=30", "layout.length=100", "mobility.roam=30")
 	}
 	fill := strings.NewReplacer("OUT", fmt.Sprintf("%d-%d", c.out.First, c.out.Last), "AT", daysOutAt.String(), "FOR", length.String())
