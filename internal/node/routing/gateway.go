@@ -22,6 +22,7 @@ type Gateway struct {
 
 	parts      Assembler
 	paths      paths
+	packs      openPacks
 	neighbours neighbours
 	pruned     roster.Time
 }
@@ -31,7 +32,7 @@ type Gateway struct {
 const maxGatewayPaths = 2048
 
 // NewGateway returns the gateway of a subregion's storage node. It calls
-// deliver with each whole report that it hears.
+// deliver with each whole report that it hears, alone or in a pack.
 func NewGateway(plan *roster.Plan, subregion int, port transceiver.Port, deliver func(now roster.Time, encoded []byte)) *Gateway {
 	return &Gateway{
 		plan: plan, self: transceiver.OfStorage(subregion), here: storagePoint(plan, subregion), port: port, deliver: deliver,
@@ -44,11 +45,8 @@ func NewGateway(plan *roster.Plan, subregion int, port transceiver.Port, deliver
 // sensor will ask again.
 func (g *Gateway) Acknowledge(now roster.Time, receipts []report.Receipt) {
 	g.paths.expire(now, func(*path) {})
-	stubs := make([]Stub, len(receipts))
-	for i, r := range receipts {
-		stubs[i] = StubOf(r)
-	}
-	g.paths.answer(g.self, stubs, func(to transceiver.Addr, stubs []Stub) {
+	g.packs.expire(now)
+	g.paths.answer(g.self, g.packs.stubs(receipts), func(to transceiver.Addr, stubs []Stub) {
 		g.port.Transmit(transceiver.Frame{From: g.self, To: to, Payload: Receipts{Stubs: stubs}.Encode()})
 	})
 }
@@ -75,8 +73,14 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 	}
 	// A repeat is delivered too: the first one's receipt may have left already.
 	g.paths.expire(now, func(*path) {})
-	g.paths.add(path{report: fingerprintOf(report.IDOf(p.Encoded)), at: now, from: f.From})
-	g.deliver(now, p.Encoded)
+	id, reports := report.IDOf(p.Encoded), report.Unpack(g.plan, p.Encoded)
+	g.paths.add(path{report: fingerprintOf(id), at: now, from: f.From})
+	if len(reports) > 1 {
+		g.packs.add(now, id, reports)
+	}
+	for _, encoded := range reports {
+		g.deliver(now, encoded)
+	}
 }
 
 func (g *Gateway) unload(now roster.Time, from transceiver.Addr, load []Ticket) {

@@ -10,7 +10,7 @@ import (
 	"example.com/levee/internal/proto/transceiver"
 )
 
-// Parcel is an encoded report on its way, with what relays need to route it.
+// Parcel is an encoded report or a pack on its way, with what relays need to route it.
 type Parcel struct {
 	// Holder picks the destination from Plan.Holders of the report's
 	// subregion: 0 is the primary.
@@ -49,6 +49,14 @@ func (p Parcel) Frames(serial uint8) [][]byte {
 		frames = append(frames, slices.Concat([]byte{lead | parcelSplit, serial, byte(len(frames)<<4 | count)}, part))
 	}
 	return frames
+}
+
+// Room returns how many bytes fit in the frames that a parcel of so many takes.
+func Room(size int) int {
+	if size <= transceiver.MaxPayload-wholeHeader {
+		return transceiver.MaxPayload - wholeHeader
+	}
+	return min(report.MaxSize, (size+fragmentSize-1)/fragmentSize*fragmentSize)
 }
 
 // ReportStart returns the start of the encoded report, enough for

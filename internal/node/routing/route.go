@@ -42,8 +42,6 @@ const (
 	shortHopPrice = 0.8
 	// fadePrice is for a link that has just failed.
 	fadePrice = 1
-	// convoyDiscount is for the relay that has taken the report ahead in a convoy.
-	convoyDiscount = 1
 	// waitPrice is for each second that an urgent report would wait for a neighbour to wake.
 	waitPrice = 2
 )
@@ -89,7 +87,7 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 	usualLoad := lightLoad + float64(loads)/float64(len(candidates))
 	shortOf := max(lastHop, here.distance(goal)/reach-shortHop)
 
-	wait, convoyHop := r.waitPrices(now, j.urgent), r.convoyHop(now, j)
+	wait := r.waitPrices(now, j.urgent)
 
 	best, cheapest, shunned := transceiver.Broadcast, math.Inf(1), false
 	for _, c := range candidates {
@@ -101,9 +99,6 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 		if n := &r.neighbours.last[c.index]; n.load == overloaded && !j.urgent || n.pressure.refuses(j.rank) {
 			shunned = true
 			continue // it would only spend a link acknowledgement on dropping the report
-		}
-		if addr == convoyHop {
-			price -= convoyDiscount
 		}
 		price += wait(addr)
 		if price >= cheapest || addr == j.from || slices.Contains(j.tried[:j.tries], addr) {

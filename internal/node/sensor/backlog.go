@@ -6,115 +6,142 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
-// The backlog is the readings whose quick attempts are over. It leaves in convoys, at one
-// pace for all its readings, so that its size does not set the load on the air.
+// Every reading is in flash from when it is taken until its receipt. The backlog is those whose quick attempts are over. What
+// fresh reports have no room for leaves in packs of its own, at one pace, so that its size does not set the load on the air.
 
 const (
-	// The pace is for one reading, and each further one in its convoy adds half. Readings
-	// that a node has logged lack only a receipt, so they can wait a little longer.
-	backlogPace, loggedPace = 12 * time.Second, 20 * time.Second
-	// pacedCrowd is the most sensors of a subregion that can keep those without jamming its storage node. More share the same rate.
+	backlogPace = 20 * time.Second
+	// pacedCrowd is the most sensors of a subregion that can keep that pace without jamming its storage node. More share the same rate.
 	pacedCrowd = 200
-	// An entry's own waits, and the pace while nothing is answered, double up
-	// to this many times.
-	maxDoublings = 3
+	// The wait between packs that get no answer doubles up to maxDoublings times, or futileDoublings if none is likely.
+	maxDoublings, futileDoublings = 2, 5
 	// longestRest bounds how long logged readings make way after an outage.
 	longestRest = 6 * time.Minute
 )
 
-// logged reports whether some storage node has said that it has the reading.
-func (e *entry) logged() bool { return e.custody || e.noted }
-
-// priority orders the backlog: alarming readings that no node has, then ordinary ones, then the rest.
-func (e *entry) priority() int {
-	switch {
-	case e.logged():
-		return 0
-	case e.alarming:
-		return 2
-	}
-	return 1
+type backlog struct {
+	// backlogDue is when the next pack may leave, and backlogMisses counts those since the last answer.
+	backlogDue    roster.Time
+	backlogMisses int
+	// packs counts those sent, so that each has its own bytes.
+	packs uint
+	// setbacks has the queues whose last pack has had no answer.
+	setbacks map[*flash.Queue]setback
+	// restUntil is how long the readings that lack only a receipt make way for the neighbours' that no node has.
+	restUntil roster.Time
 }
 
-func (s *Sensor) pace(e *entry) time.Duration {
-	pace := backlogPace
-	if e.logged() {
-		pace = loggedPace
+// setback counts a queue's unanswered packs, and says when the next may go.
+type setback struct {
+	tries int
+	due   roster.Time
+}
+
+// keep writes a new reading to flash.
+func (s *Sensor) keep(e *entry) {
+	h := &e.header
+	e.place = s.flash.Add(flash.Reading{Period: h.Period, Subregion: h.Subregion, X: h.X, Y: h.Y, Value: h.Value, Alarming: e.alarming})
+}
+
+func (s *Sensor) headerOf(r flash.Reading) report.Header {
+	return report.Header{Slot: roster.Slot{Sensor: s.id, Period: r.Period}, Subregion: r.Subregion, X: r.X, Y: r.Y, HasReading: true, Value: r.Value}
+}
+
+// queues returns those that may be sent from, the most needed first: alarming readings that
+// no node has, then ordinary ones, and then, if a receipt is likely, the ones that lack only that.
+func (s *Sensor) queues(now roster.Time) (all []*flash.Queue) {
+	for q := range s.flash.Queues() {
+		logged := !s.silent() && now >= s.restUntil
+		if q.Standing == flash.Unlogged || logged && (q.Standing == flash.WithPrimary || q.Standing == flash.WithBackup && s.unanswered <= 1) {
+			all = append(all, q)
+		}
 	}
-	return pace * time.Duration(max(pacedCrowd, s.plan.Sensors[e.header.Subregion])) / pacedCrowd
+	slices.SortStableFunc(all, func(a, b *flash.Queue) int { return cmp.Compare(a.Standing, b.Standing) })
+	return all
+}
+
+func (s *Sensor) pace() time.Duration {
+	home, _ := s.plan.Home(s.id)
+	return backlogPace * time.Duration(max(pacedCrowd, s.plan.Sensors[home])) / pacedCrowd
 }
 
 func (s *Sensor) spread(d time.Duration) time.Duration { return d*3/4 + s.jitter(d/2) }
 
-func (s *Sensor) backoff(e *entry) time.Duration {
-	return s.spread(s.pace(e) << min(e.retries, maxDoublings))
+// shelve ends an entry's quick attempts, and leaves its reading to the backlog.
+func (s *Sensor) shelve(now roster.Time, e *entry) {
+	e.steps = nil
+	if e.place.Held() && s.backlogDue == roster.Never {
+		s.backlogDue = now.Add(s.spread(s.pace()))
+	}
 }
 
-// drain sends a convoy if one is due.
+// drain sends a pack if one is due.
 func (s *Sensor) drain(now roster.Time) {
 	if now < s.backlogDue {
 		return
 	}
-	var due []*entry
-	for _, e := range slices.Backward(s.entries) {
-		if len(e.steps) == 0 && e.due <= now {
-			due = append(due, e)
-		}
-	}
-	if len(due) == 0 {
+	if s.flash.Len() == 0 {
+		s.backlogDue = roster.Never
 		return
 	}
-	pace := s.pace(due[0])
-	// A logged reading waits until an answer is likely.
-	due = slices.DeleteFunc(due, func(e *entry) bool { return e.custody && s.unanswered > 1 || e.noted && s.silent() })
-	if len(due) > 0 {
-		head := slices.MaxFunc(due, func(a, b *entry) int { return cmp.Compare(a.priority(), b.priority()) })
-		pace = s.pace(head) * time.Duration(1+max(1, s.sendConvoy(now, head, due))) / 2
+	doublings := 0
+	if slices.ContainsFunc(s.queues(now), func(q *flash.Queue) bool { return s.sendPack(now, q) }) {
+		doublings = min(s.backlogMisses, s.mostDoublings(s.silent()))
+		s.backlogMisses++
 	}
-	s.backlogDue = now.Add(s.spread(pace << min(s.backlogMisses, maxDoublings)))
-	s.backlogMisses++
+	s.backlogDue = now.Add(s.spread(s.pace() << doublings))
 }
 
-// sendConvoy sends head, and the first of those due that matter as much and can go the same way. It returns how many went.
-func (s *Sensor) sendConvoy(now roster.Time, head *entry, due []*entry) int {
-	to, lane, room := s.backlogRoute(now, head), s.backlogLane(head), routing.MaxConvoy
-	if s.silent() {
-		room = 1
+func (s *Sensor) mostDoublings(futile bool) int {
+	if futile {
+		return futileDoublings
 	}
-	convoy := slices.DeleteFunc(due, func(e *entry) bool {
-		together := e.priority() == head.priority() && e.custody == head.custody &&
-			e.header.Subregion == head.header.Subregion && s.holder(&e.header, to) == s.holder(&head.header, to)
-		return !together || (e.logged() || !e.alarming) && !s.affords(now, e, to)
-	})
-	convoy = convoy[:min(len(convoy), room)]
-	untold := s.untold(len(convoy)*maxEarlier, convoy)
-	for _, e := range convoy {
-		n := 0
-		for n < min(len(untold), maxEarlier) && e.canList(untold[n]) {
-			n++
-		}
-		s.send(now, e, to, lane, slices.Clone(untold[:n]))
-		e.retries++
-		e.due, untold = now.Add(s.backoff(e)), untold[n:]
-	}
-	return len(convoy)
+	return maxDoublings
 }
 
-// backlogRoute picks the holder that is nearest now, since the sensor may have walked far, and any holder puts the reading
-// in answers. Every third try goes to another, in case that one is down or ignores this reading.
-func (s *Sensor) backlogRoute(now roster.Time, e *entry) route {
-	if e.custody || s.silent() {
+// sendPack sends the newest readings of a queue, and reports whether any could go.
+func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
+	last := s.setbacks[q]
+	waiting := s.waiting(now, []*flash.Queue{q}, roster.MaxPeriods)
+	if now < last.due || len(waiting) == 0 {
+		return false
+	}
+	e := &entry{header: s.headerOf(waiting[0]), place: waiting[0].Place, alarming: q.Alarming(), from: q}
+	e.header.Attempt = report.Recalled + uint8(s.packs%(report.MaxAttempt-report.Recalled))
+	to, lane := s.backlogRoute(now, e, last.tries), uint8(0)
+	if (q.Standing != flash.Unlogged || !e.alarming) && !s.affords(now, e, to) {
+		return false
+	}
+	if last.tries >= 2 { // the first tries take the best relays
+		lane = uint8(last.tries%routing.Lanes) + 1
+	}
+	s.transmit(now, e, to, lane, waiting[1:])
+	s.entries, s.packs = append(s.entries, e), s.packs+1
+	if s.setbacks == nil {
+		s.setbacks = map[*flash.Queue]setback{}
+	}
+	// Only its primary can add to a backup's custody note, and it may be dead for days.
+	s.setbacks[q] = setback{last.tries + 1, now.Add(s.pace() / 2 << min(last.tries, s.mostDoublings(q.Standing == flash.WithBackup)))}
+	return true
+}
+
+// backlogRoute picks the holder that is nearest now, since the sensor may have walked far, and any holder puts the readings
+// in answers. Every third try goes to another, in case that one is down or ignores them.
+func (s *Sensor) backlogRoute(now roster.Time, e *entry, tries int) route {
+	if e.from.Standing == flash.WithBackup || s.silent() {
 		return primary // only it can add to a custody note, or give one while cut off
 	}
-	if e.noted && !e.alarming && s.unanswered <= 1 && e.retries%3 < 2 {
+	if e.from.Standing == flash.WithPrimary && !e.alarming && s.unanswered <= 1 && tries%3 < 2 {
 		return primary // it is back, and has only the receipt left to give
 	}
 	routes, here := []route{primary, nearBackup, farBackup}, s.instruments.Locate(now).X
-	if s.unanswered > 1 {
+	if s.unanswered > 1 && s.standIn.known {
 		routes = routes[1:]
 	}
 	away := func(to route) float64 {
@@ -122,24 +149,16 @@ func (s *Sensor) backlogRoute(now roster.Time, e *entry) route {
 		return math.Abs(x - here)
 	}
 	slices.SortStableFunc(routes, func(a, b route) int { return cmp.Compare(away(a), away(b)) })
-	if e.retries%3 < 2 {
+	if tries%3 < 2 {
 		return routes[0]
 	}
-	return routes[1+e.retries/3%(len(routes)-1)]
-}
-
-// backlogLane lets the first tries take the best relays.
-func (s *Sensor) backlogLane(e *entry) uint8 {
-	if e.retries < 2 {
-		return 0
-	}
-	return s.lane(e)
+	return routes[1+tries/3%(len(routes)-1)]
 }
 
 // quickenBacklog ends the backlog's backoff, since storage is answering.
 func (s *Sensor) quickenBacklog(now roster.Time) {
 	if s.backlogMisses > 1 {
-		s.backlogDue = min(s.backlogDue, now.Add(s.spread(backlogPace)))
+		s.backlogDue = min(s.backlogDue, now.Add(s.spread(s.pace())))
 	}
 	s.backlogMisses = 0
 }
@@ -147,14 +166,7 @@ func (s *Sensor) quickenBacklog(now roster.Time) {
 // endSilence orders the backlog when storage answers again. All sensors then resend at once, through the same few relays,
 // and most of their readings lack only a receipt. Those rest for as long as the silence lasted, so that the ones that no node has get through.
 func (s *Sensor) endSilence(now roster.Time) {
-	rest := min(longestRest, time.Duration(s.unheard)*s.plan.Period)
-	for _, e := range s.entries {
-		switch {
-		case len(e.steps) > 0:
-		case e.logged():
-			e.due = now.Add(rest)
-		default:
-			e.due, e.retries = now, 0
-		}
-	}
+	s.restUntil = now.Add(min(longestRest, time.Duration(s.unheard)*s.plan.Period))
+	s.setbacks = nil
+	s.quickenBacklog(now)
 }

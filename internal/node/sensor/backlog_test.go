@@ -50,21 +50,21 @@ func TestAlarmingReadingsThatThePrimaryHasLoggedMakeWay(t *testing.T) {
 	for s.Wake(start); b.wake < plan.PeriodStart(repair+4); {
 		now := b.wake
 		for s.Wake(now); len(b.sent) > 0; b.sent = b.sent[1:] {
-			encoded, _ := routing.ReportStart(b.sent[0].Payload)
-			h, err := report.ParseHeader(plan, encoded)
-			if err != nil {
+			sent := opened(plan, b.sent[0])
+			if sent.reports == nil {
 				continue
 			}
 			s.Sent(now, b.sent[0], true)
-			sendings[h.Period]++
-			sent := report.IDOf(encoded)
-			stub := routing.Stub{Ref: routing.RefOf(sent), Custody: true, Tag: sent.CustodyTag(pair(0))}
+			sendings[sent.reports[0].Period]++
+			stub := routing.Stub{Ref: sent.ref, Custody: true, Tag: sent.CustodyTag(pair(0))}
 			if plan.LastDue(id, now) >= repair {
 				stub.Custody, stub.Tag = false, sent.Share(pair(0))^sent.Share(pair(1))
-				if h.Period < repair && h.Period > 2 {
-					resent = append(resent, h.Period)
+				for _, r := range sent.reports {
+					if r.Period < repair && r.Period > 2 {
+						resent = append(resent, r.Period)
+					}
 				}
-			} else if h.Period == lost {
+			} else if slices.ContainsFunc(sent.reports, func(r *report.Report) bool { return r.Period == lost }) {
 				continue
 			}
 			s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})

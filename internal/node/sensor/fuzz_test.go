@@ -67,3 +67,22 @@ func FuzzHear(f *testing.F) {
 		t.Error("the sensor never sent its reading")
 	})
 }
+
+// carried is the reports in a frame, and what its receipt must name and cover.
+type carried struct {
+	reports []*report.Report
+	ref     routing.Ref
+	report.Members
+}
+
+// opened returns nothing unless the frame is a whole report or pack.
+func opened(plan *roster.Plan, f transceiver.Frame) (c carried) {
+	p, _ := new(routing.Assembler).Add(0, f)
+	for _, encoded := range report.Unpack(plan, p.Encoded) {
+		if r, err := report.Parse(plan, encoded); err == nil {
+			c.reports, c.Members = append(c.reports, r), append(c.Members, report.IDOf(encoded))
+		}
+	}
+	c.ref = routing.RefOf(report.IDOf(p.Encoded))
+	return c
+}

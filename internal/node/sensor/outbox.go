@@ -1,7 +1,9 @@
 package sensor
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
@@ -9,15 +11,19 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// entry is a report that has had no receipt.
+// entry is a fresh report that has had no receipt, or a pack from the backlog that has just left.
 type entry struct {
 	// header.Attempt counts the sendings so far.
-	header   report.Header
-	block    report.Block
+	header report.Header
+	block  report.Block
+	// wanted is those of the block's records that must reach storage even if the report does not.
+	wanted   []report.Digest
 	notes    []report.Note
 	alarming bool
 	// place is where flash has its reading.
 	place flash.Place
+	// from is the queue that a pack was taken from, or nil.
+	from *flash.Queue
 	// asCourier says that the report only hurries a neighbour's digest.
 	asCourier bool
 	// sendings is the latest few. A receipt for any of them will do.
@@ -26,16 +32,10 @@ type entry struct {
 	failed []roster.SensorID
 	// custody says that a neighbouring storage node has logged the report.
 	custody bool
-	// noted says that the primary has logged the reading while cut off. That only puts it last in the backlog.
-	noted bool
-	// told says that a node has logged its band, as listed in another report.
-	told bool
 
-	// steps is what is left of the entry's first, quick attempts. After them
-	// it is in the backlog, and has been sent from there retries times.
-	steps   []step
-	retries int
-	due     roster.Time
+	// steps is what is left of the entry's first, quick attempts, and due is the time of the next.
+	steps []step
+	due   roster.Time
 
 	// trains has those that its digest is yet to take along the levee, counted from when they were booked.
 	trains []boarding
@@ -43,21 +43,21 @@ type entry struct {
 }
 
 type sending struct {
-	id report.ID
-	to route
+	ref     routing.Ref
+	members report.Members
+	to      route
 	// node is the storage node that it was aimed at.
 	node int
 	// at is when it left, and back when the radio alone would usually have brought its receipt.
 	at, back roster.Time
 	// again is set for all but the first.
 	again bool
-	// lists is the earlier readings whose bands it tells.
-	lists []*entry
+	cargo
 }
 
 // outbox is the reports that wait for a receipt.
 type outbox struct {
-	// entries is those at hand, oldest first.
+	// entries is oldest first.
 	entries []*entry
 	// unanswered counts the latest readings in a row that the primary did not
 	// answer directly, and unheard those that no storage node answered.
@@ -70,15 +70,16 @@ type outbox struct {
 		node  int
 		known bool
 	}
-	// backlogDue is when the next convoy may leave, and backlogMisses counts those since the last answer.
-	backlogDue    roster.Time
-	backlogMisses int
+	// notedAt is when a primary last said that it is cut off, and logs what it hears.
+	notedAt roster.Time
+	backlog
 }
 
 const (
 	maxSendings = 6
-	maxEarlier  = 4
-	maxFailed   = 3
+	// lateAnswer is the longest that relays keep a way back for a receipt.
+	lateAnswer = 10 * time.Second
+	maxFailed  = 3
 )
 
 // post takes a new report and sends it for the first time.
@@ -95,16 +96,14 @@ func (s *Sensor) post(now roster.Time, e *entry) {
 
 // due returns when resend has work to do.
 func (o *outbox) due() roster.Time {
-	quick, backlog := roster.Never, roster.Never
+	due := o.backlogDue
 	for _, e := range o.entries {
-		quick = min(quick, e.nextTrain())
+		due = min(due, e.nextTrain())
 		if len(e.steps) > 0 {
-			quick = min(quick, e.due)
-		} else {
-			backlog = min(backlog, e.due)
+			due = min(due, e.due)
 		}
 	}
-	return min(quick, max(backlog, o.backlogDue))
+	return due
 }
 
 // resend makes every quick attempt that is due, and sends from the backlog if its pace allows.
@@ -115,46 +114,45 @@ func (s *Sensor) resend(now roster.Time) {
 		}
 		s.boardTrain(now, e)
 	}
-	s.restock()
+	s.forget(func(e *entry) bool {
+		return len(e.steps)+len(e.trains) == 0 && !slices.ContainsFunc(e.sendings, func(sent sending) bool { return now.Sub(sent.at) < lateAnswer })
+	})
 	s.drain(now)
 }
 
-// send encodes the entry afresh, so that each sending has its own bytes and receipt.
-func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8, lists []*entry) {
-	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Notes: e.notes, Shedding: s.router.Shedding(now)}}
-	if len(e.steps) > 0 {
-		r.Trail.Failed = e.failed
+// forget drops entries, but not their wanted records.
+func (s *Sensor) forget(done func(*entry) bool) {
+	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool {
+		if !done(e) {
+			return false
+		}
+		s.leftover.keep(e.wanted)
+		return true
+	})
+}
+
+// send makes one of a fresh report's quick attempts.
+func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
+	s.transmit(now, e, to, lane, s.riders(now, e, to))
+}
+
+// transmit encodes the entry afresh, so that each sending has its own bytes and receipt.
+func (s *Sensor) transmit(now roster.Time, e *entry, to route, lane uint8, waiting []flash.Reading) {
+	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes, Shedding: s.router.Shedding(now)}}
+	encoded, members, c := s.pack(e, &r, waiting)
+	id, holder := members[0], s.holder(&e.header, to)
+	if len(members) > 1 {
+		id = report.IDOf(encoded)
 	}
-	for _, o := range lists {
-		r.Earlier = append(r.Earlier, o.header.Claim(s.plan))
-	}
-	encoded := r.Encode(s.plan, s.own)
-	id := report.IDOf(encoded)
 	if len(e.sendings) == maxSendings {
 		e.sendings = slices.Delete(e.sendings, 0, 1)
 	}
-	holder := s.holder(&e.header, to)
-	e.sendings = append(e.sendings, sending{id, to, s.router.Destination(&e.header, holder), now, now.Add(s.router.RoundTrip(now, &e.header, holder)), e.header.Attempt > 0, lists})
+	e.sendings = append(e.sendings, sending{
+		ref: routing.RefOf(id), members: members, to: to, node: s.router.Destination(&e.header, holder),
+		at: now, back: now.Add(s.router.RoundTrip(now, &e.header, holder)), again: e.header.Attempt > 0, cargo: c,
+	})
 	s.router.Send(now, &r.Header, id, routing.Parcel{Holder: holder, Lane: lane, Encoded: encoded})
-	if e.header.Attempt < 255 {
-		e.header.Attempt++
-	}
-}
-
-// earlier returns the latest readings before e's that no storage node is known to hold, alarming ones first.
-func (s *Sensor) earlier(e *entry) (lists []*entry) {
-	for _, alarming := range [...]bool{true, false} {
-		for _, o := range slices.Backward(s.entries) {
-			if o.alarming == alarming && !o.custody && (alarming || !o.noted || !s.silent()) && e.canList(o) && len(lists) < maxEarlier {
-				lists = append(lists, o)
-			}
-		}
-	}
-	return lists
-}
-
-func (e *entry) canList(o *entry) bool {
-	return e.header.HasReading && o.header.HasReading && o.header.Period < e.header.Period
+	e.header.Attempt++
 }
 
 func (s *Sensor) noteFirstHop(h *report.Header, relay roster.SensorID) {
@@ -178,28 +176,44 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 	}
 	s.unheard = 0
 	s.timeReceipt(now, e, sent)
-	for _, o := range sent.lists {
-		s.mark(o, flash.Told)
+	for _, r := range sent.lists {
+		s.flash.Mark(r.Place, flash.Told)
 	}
 	s.standIn.node, s.standIn.known = sent.node, sent.to != primary
 	if sent.to == primary {
 		s.unanswered = 0
 	}
-	if e.retries > 0 || s.unanswered == 0 {
+	if e.from != nil || s.unanswered == 0 {
 		s.quickenBacklog(now)
 	}
+	delete(s.setbacks, e.from)
+	e.wanted = nil // they are in a log now
 	if custody && e.header.HasReading {
-		// The witness records are in a log now, and need not travel again.
-		s.mark(e, flash.Custody)
-		e.block, e.steps = report.Block{}, nil
-		e.due = now.Add(s.backoff(e))
-		if e.retries > 0 {
-			e.due = now.Add(longestRest) // the neighbours have backlogs too
+		s.mark(e, sent, flash.Custody)
+		e.custody = true
+		s.shelve(now, e)
+		if e.from != nil {
+			s.restUntil = now.Add(longestRest)
 		}
 		return
 	}
 	if !custody {
 		s.unreceipted, s.everReceipted = 0, true
+		maps.DeleteFunc(s.setbacks, func(q *flash.Queue, _ setback) bool {
+			return q.Standing == flash.WithBackup && q.Subregion() == e.header.Subregion
+		})
 	}
-	s.release(e)
+	s.flash.Release(e.place)
+	for _, r := range sent.riders {
+		s.flash.Release(r.Place)
+	}
+	s.forget(func(o *entry) bool { return o == e || o.header.HasReading && has(sent.riders, o.place) })
+}
+
+// mark notes in flash that a node has logged all the readings of a sending.
+func (s *Sensor) mark(e *entry, sent sending, m flash.Marks) {
+	s.flash.Mark(e.place, m)
+	for _, r := range sent.riders {
+		s.flash.Mark(r.Place, m)
+	}
 }

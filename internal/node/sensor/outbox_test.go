@@ -14,8 +14,8 @@ import (
 )
 
 // Only a genuine answer, from the node that a report was meant for, takes a
-// reading off the list of earlier ones in the next report.
-func TestNextReportListsTheReadingUnlessItWasAnswered(t *testing.T) {
+// reading out of the next report's pack.
+func TestNextReportCarriesTheReadingUnlessItWasAnswered(t *testing.T) {
 	plan, err := roster.NewPlan(roster.DefaultConfig(start, 4))
 	if err != nil {
 		t.Fatal(err)
@@ -25,7 +25,7 @@ func TestNextReportListsTheReadingUnlessItWasAnswered(t *testing.T) {
 	pair := func(node int) *keys.MAC { return authority.Storage(node).Ring().For(id) }
 	for name, c := range map[string]struct {
 		answer func(report.ID) routing.Stub
-		listed bool
+		rides  bool
 	}{
 		"first backup":       {func(r report.ID) routing.Stub { return routing.Stub{Tag: r.Share(pair(0)) ^ r.Share(pair(1))} }, false},
 		"second backup":      {func(r report.ID) routing.Stub { return routing.Stub{Tag: r.Share(pair(0)) ^ r.Share(pair(2))} }, false},
@@ -40,25 +40,24 @@ func TestNextReportListsTheReadingUnlessItWasAnswered(t *testing.T) {
 			s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, flash.NewMemory(flash.Size), 1)
 			s.Wake(start)
 			// send runs up to a period's reading, and returns its report.
-			send := func(period roster.Period) []byte {
+			send := func(period roster.Period) carried {
 				for b.wake <= plan.TimeOf(roster.Slot{Sensor: id, Period: period}) {
 					s.Wake(b.wake)
 				}
-				encoded, _ := routing.ReportStart(b.sent[len(b.sent)-1].Payload)
-				return encoded
+				return opened(plan, b.sent[len(b.sent)-1])
 			}
-			first := report.IDOf(send(0))
+			first := send(0).Members[0]
 			stub := c.answer(first)
 			stub.Ref = routing.RefOf(first)
 			s.Hear(plan.TimeOf(roster.Slot{Sensor: id}), transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
 
-			next, err := report.Parse(plan, send(1))
-			if err != nil || next.Period != 1 {
-				t.Fatalf("sent %+v, %v", next, err)
+			next := send(1).reports
+			if len(next) == 0 || next[0].Period != 1 {
+				t.Fatalf("sent %+v", next)
 			}
-			claim := report.Claim{Slot: roster.Slot{Sensor: id}, Band: plan.Scale(id).Band(ordinary)}
-			if slices.Contains(next.Earlier, claim) != c.listed {
-				t.Errorf("earlier readings: %v", next.Earlier)
+			rides := slices.ContainsFunc(next, func(r *report.Report) bool { return r.Period == 0 && r.Value == ordinary })
+			if rides != c.rides || len(next[0].Earlier) > 0 {
+				t.Errorf("it sent %d readings, and listed %v", len(next), next[0].Earlier)
 			}
 		})
 	}

@@ -11,11 +11,11 @@ import (
 
 // genuine reports whether the stub is a receipt that the subregion's primary
 // made with one of its backups, or a custody note from one of those backups.
-func (s *Sensor) genuine(subregion int, id report.ID, stub routing.Stub) bool {
+func (s *Sensor) genuine(subregion int, members report.Members, stub routing.Stub) bool {
 	if stub.Custody {
-		return s.receipts.Single(stub.Tag, s.plan.Backups(subregion), id.CustodyTag)
+		return s.receipts.Single(stub.Tag, s.plan.Backups(subregion), members.CustodyTag)
 	}
-	return s.receipts.Joint(stub.Tag, subregion, s.plan.Backups(subregion), id.Share)
+	return s.receipts.Joint(stub.Tag, subregion, s.plan.Backups(subregion), members.Share)
 }
 
 // answered settles the entry that a stub is for, if the stub is genuine.
@@ -23,13 +23,13 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 	for _, e := range slices.Backward(s.entries) {
 		for _, sent := range e.sendings {
 			switch {
-			case routing.RefOf(sent.id) != stub.Ref:
-			case s.genuine(e.header.Subregion, sent.id, stub):
+			case sent.ref != stub.Ref:
+			case s.genuine(e.header.Subregion, sent.members, stub):
 				s.settle(now, e, sent, stub.Custody)
 				return
-			case stub.Custody && s.receipts.Single(stub.Tag, []int{e.header.Subregion}, sent.id.CustodyTag):
+			case stub.Custody && s.receipts.Single(stub.Tag, []int{e.header.Subregion}, sent.members.CustodyTag):
 				s.router.ToldCutOff(sent.at, e.header.Subregion)
-				s.leaveWithPrimary(now, e)
+				s.leaveWithPrimary(now, e, sent)
 				return
 			}
 		}
@@ -40,12 +40,16 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 // one could use that to keep a reading from the backups, so it counts only while no backup answers either, and it
 // ends only probes: an alarming reading goes on looking for a way out. The reading is then on one disk and in no answer,
 // so it still goes to a backup if one of those answers first.
-func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry) {
-	if !s.silent() || !e.header.HasReading || e.logged() {
+func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry, sent sending) {
+	if !s.silent() || !e.header.HasReading {
 		return
 	}
-	s.mark(e, flash.Noted)
+	s.mark(e, sent, flash.Noted)
+	s.notedAt, e.wanted = now, nil
+	if e.from != nil {
+		s.quickenBacklog(now)
+	}
 	if s.onlyProbes(now, e.alarming) {
-		e.steps, e.due = nil, now.Add(s.backoff(e))
+		s.shelve(now, e)
 	}
 }

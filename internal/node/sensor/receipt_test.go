@@ -2,6 +2,7 @@ package sensor_test
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 
 	"example.com/levee/internal/node/flash"
@@ -21,7 +22,7 @@ func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T
 	}
 	const id, periods = roster.SensorID(5), 12
 	authority := keys.Authority{}
-	// unsettled says which readings a later report lists as held by no storage node.
+	// unsettled says which readings a later report lists or carries, as held by no storage node.
 	unsettled := func(noteBy int, alarms bool) (listed [periods + 1]bool) {
 		b := &bench{}
 		s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, flash.NewMemory(flash.Size), 1)
@@ -32,16 +33,17 @@ func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T
 		for read := 0; b.wake < plan.PeriodStart(periods); {
 			now := b.wake
 			for s.Wake(now); read < len(b.sent); read++ {
-				encoded, _ := routing.ReportStart(b.sent[read].Payload)
-				r, err := report.Parse(plan, encoded)
-				if err != nil {
+				sent := opened(plan, b.sent[read])
+				if sent.reports == nil {
 					continue
 				}
-				for _, claim := range r.Earlier {
+				for _, claim := range sent.reports[0].Earlier {
 					listed[claim.Period] = true
 				}
-				sent := report.IDOf(encoded)
-				note := routing.Stub{Ref: routing.RefOf(sent), Custody: true, Tag: sent.CustodyTag(authority.Storage(noteBy).Ring().For(id))}
+				for _, rider := range sent.reports[1:] {
+					listed[rider.Period] = true
+				}
+				note := routing.Stub{Ref: sent.ref, Custody: true, Tag: sent.CustodyTag(authority.Storage(noteBy).Ring().For(id))}
 				s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{note}}.Encode()})
 			}
 		}
@@ -61,7 +63,7 @@ func TestAPrimarysCustodyNoteQuietsOnlyASensorThatNobodyElseAnswers(t *testing.T
 	}
 }
 
-// For 20 periods the primary is cut off, and gives custody notes for all readings but one. Then it gives receipts.
+// For 20 periods the primary is cut off, and gives custody notes for all but the packs that have one reading. Then it gives receipts.
 func TestAfterAnOutageReadingsInCustodyMakeWayForThoseThatNoNodeHas(t *testing.T) {
 	plan, err := roster.NewPlan(roster.DefaultConfig(start, 4))
 	if err != nil {
@@ -72,30 +74,33 @@ func TestAfterAnOutageReadingsInCustodyMakeWayForThoseThatNoNodeHas(t *testing.T
 	s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, flash.NewMemory(flash.Size), 1)
 	s.Wake(start)
 	resent := map[roster.Period]roster.Period{} // when each reading was first sent after the repair
+	noted := map[roster.Period]bool{}
 	for read := 0; b.wake < plan.PeriodStart(3*repair); {
 		now := b.wake
 		for s.Wake(now); read < len(b.sent); read++ {
-			encoded, _ := routing.ReportStart(b.sent[read].Payload)
-			r, err := report.Parse(plan, encoded)
-			if err != nil {
+			sent, primary := opened(plan, b.sent[read]), authority.Storage(0).Ring().For(id)
+			if sent.reports == nil {
 				continue
 			}
-			sent, primary := report.IDOf(encoded), authority.Storage(0).Ring().For(id)
-			stub := routing.Stub{Ref: routing.RefOf(sent), Custody: true, Tag: sent.CustodyTag(primary)}
+			stub := routing.Stub{Ref: sent.ref, Custody: true, Tag: sent.CustodyTag(primary)}
 			if plan.PeriodAt(now) >= repair {
 				stub.Custody, stub.Tag = false, sent.Share(primary)^sent.Share(authority.Storage(1).Ring().For(id))
-				resent[r.Period] = cmp.Or(resent[r.Period], plan.PeriodAt(now))
-			} else if r.Period == unheard {
+				for _, r := range sent.reports {
+					resent[r.Period] = cmp.Or(resent[r.Period], plan.PeriodAt(now))
+				}
+			} else if slices.ContainsFunc(sent.reports, func(r *report.Report) bool { return r.Period == unheard }) {
 				continue
+			}
+			for _, r := range sent.reports {
+				noted[r.Period] = noted[r.Period] || stub.Custody
 			}
 			s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
 		}
 	}
-	if at := resent[unheard]; at == 0 || at > repair+1 {
-		t.Errorf("the reading that no node has was sent again in period %d", at)
-	}
-	for p := roster.Period(unheard + 1); p < repair-1; p++ {
-		if resent[p] < repair+10 {
+	for p := roster.Period(unheard); p < repair-1; p++ {
+		if at := resent[p]; !noted[p] && (at == 0 || at > repair+1) {
+			t.Errorf("no node has reading %d, and it was sent again in period %d", p, at)
+		} else if noted[p] && at < repair+10 {
 			t.Errorf("reading %d is in custody, and was sent again in period %d", p, resent[p])
 		}
 	}

@@ -48,8 +48,8 @@ func (s *Sensor) repeatCarried(now roster.Time, period roster.Period) {
 		s.lap.before = older[seats-1].Period
 	}
 	for _, r := range append(again, older...) {
-		e, _ := s.entryOf(r)
-		s.router.Carry(now, e.header.Claim(s.plan).Digest(s.own), true)
+		h := s.headerOf(r)
+		s.router.Carry(now, h.Claim(s.plan).Digest(s.own), true)
 	}
 }
 

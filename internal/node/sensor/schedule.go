@@ -94,15 +94,15 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 		switch {
 		case next.to == nowhere:
 		case next.to == primary || now >= s.overdue(e, next.to):
-			s.send(now, e, next.to, s.lane(e), s.earlier(e))
+			s.send(now, e, next.to, s.lane(e))
 		case s.unanswered <= 1:
-			s.send(now, e, primary, s.lane(e), s.earlier(e))
+			s.send(now, e, primary, s.lane(e))
 		}
 	}
 	e.steps, e.due = e.steps[1:], now.Add(next.wait)
 	switch {
 	case len(e.steps) == 0:
-		e.due = e.due.Add(s.backoff(e))
+		s.shelve(now, e)
 	case next.wait > 0 && e.header.Attempt <= trusted:
 		e.due = max(e.due, s.overdue(e, primary, nearBackup, farBackup))
 	}

@@ -22,12 +22,13 @@ type Sensor struct {
 	id   roster.SensorID
 	// next is the period of the next reading, and nextAt its time: zero
 	// before the first Wake.
-	next   roster.Period
-	nextAt roster.Time
-	inbox  inbox
-	router routing.Router
-	held   []record
-	gauge  digestCounts
+	next     roster.Period
+	nextAt   roster.Time
+	inbox    inbox
+	router   routing.Router
+	held     []record
+	leftover leftoverRecords
+	gauge    digestCounts
 	// courierTurns counts this period's turns as a courier.
 	courierTurns int
 	// ownWindow is the window of the sensor's last digest.
@@ -138,10 +139,11 @@ func (s *Sensor) jitter(upTo time.Duration) time.Duration {
 func (s *Sensor) takeReading(now roster.Time, period roster.Period) {
 	e := &entry{header: s.header(s.plan.TimeOf(roster.Slot{Sensor: s.id, Period: period}), period)}
 	e.notes = s.custody.take(period)
-	e.block = s.takeBlock(now, &e.header)
+	e.block, e.wanted = s.takeBlock(now, &e.header)
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)
 	e.alarming = e.header.Alarming(s.plan)
 	if e.header.HasReading {
+		s.takeLeftover(now, e)
 		s.keep(e)
 	}
 	switch b := s.announcement(now, e); {

@@ -118,12 +118,11 @@ const maxOfOrigin = 3
 
 // takeBlock empties the held records into a block for the given report. Wanted
 // records keep their own tags, so that no spoiled aggregate can hide them.
-func (s *Sensor) takeBlock(now roster.Time, carrier *report.Header) report.Block {
+func (s *Sensor) takeBlock(now roster.Time, carrier *report.Header) (block report.Block, wanted []report.Digest) {
 	spare := maxRecords
 	if !s.router.Affords(now, routing.Spare) {
 		spare = leanRecords
 	}
-	var block report.Block
 	for _, r := range slices.Backward(s.held) {
 		if !r.wanted {
 			spare--
@@ -134,8 +133,11 @@ func (s *Sensor) takeBlock(now roster.Time, carrier *report.Header) report.Block
 		shares := s.plan.Encoding != roster.EncodingPlain && !r.wanted && !r.odd && block.Aggregate(s.plan, carrier, r.Digest)
 		if !shares && report.CanCarry(carrier.Subregion, r.Claim) {
 			block.Plain = append(block.Plain, r.Digest)
+			if r.wanted {
+				wanted = append(wanted, r.Digest)
+			}
 		}
 	}
 	s.held = s.held[:0]
-	return block
+	return block, wanted
 }

@@ -46,6 +46,8 @@ type intake struct {
 	// dropped at forgetAt.
 	recent   [2]recentReports
 	forgetAt steady.Time
+	// head is the last report taken that was no rider.
+	head *entry
 
 	allowance
 	preference
@@ -78,6 +80,8 @@ type entry struct {
 	receipts [2]receiptTag
 	// used is the backup behind the last receipt for this slot, or -1.
 	used int
+	// head is that of the pack in which a rider came, if known. A sensor takes a pack's receipt only with one backup's shares throughout.
+	head *entry
 	// abandoned is set if no backup confirmed it in time.
 	abandoned bool
 }
@@ -120,6 +124,7 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 				known = new(*known) // a neighbour's replay must not draw the receipt away
 			}
 			known.via = via
+			n.join(known)
 			n.sendReceipts([]*entry{known})
 			return
 		}
@@ -127,7 +132,8 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	if !n.accepting() || n.cutOff() && !n.takeWhileCutOff(e) {
 		return
 	}
-	if h.HasReading {
+	n.join(e)
+	if h.HasReading && !h.Rider() {
 		for _, m := range n.recent {
 			if earlier := m.bySlot[slotVia{h.Slot, via}]; earlier != nil && e.used < 0 {
 				e.used = earlier.used
@@ -148,6 +154,16 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	}
 }
 
+// join finds a rider's head. A pack's reports come one after another, from the gateway or from a neighbour's log.
+func (in *intake) join(e *entry) {
+	switch head := in.head; {
+	case !e.Rider():
+		in.head = e
+	case head != nil && head.Sensor == e.Sensor && head.via == e.via:
+		e.head = head
+	}
+}
+
 // flushBy returns when a report that has just come must be flushed.
 func (n *Node) flushBy(h *report.Header) steady.Time {
 	soonest := n.now
@@ -156,6 +172,7 @@ func (n *Node) flushBy(h *report.Header) steady.Time {
 	}
 	switch {
 	case n.cutOff(): // nobody is there to hurry for
+	case h.Rider(): // its head sets the time
 	case !h.HasReading:
 		return max(soonest, n.now.Add(flushDigestsAfter))
 	case h.Alarming(n.Plan):

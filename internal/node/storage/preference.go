@@ -38,7 +38,10 @@ func (p *preference) insist(now steady.Time, backup int) {
 
 // wanted returns the backup whose share an entry's next receipt should have.
 func (p *preference) wanted(e *entry) int {
-	if e.used < 0 {
+	switch {
+	case e.head != nil && e.head.used >= 0:
+		return e.head.used
+	case e.used < 0:
 		return p.preferred
 	}
 	return 1 - e.used
@@ -46,18 +49,21 @@ func (p *preference) wanted(e *entry) int {
 
 // awaits reports whether an entry's receipt should wait for shares that its flight lacks.
 func (n *Node) awaits(f *flight, e *entry) bool {
+	if e.head != nil {
+		return !e.head.answered() && !e.head.abandoned
+	}
 	backup := n.wanted(e)
 	return e.Subregion == n.Index && backup < len(n.backups) && f.shares[backup] == nil && (e.used >= 0 || n.now < n.firmUntil) &&
 		n.now.Sub(min(f.confirmedAt, cmp.Or(n.silentSince[backup], n.now))) < wantedShareWait
 }
 
-// choose judges the backups only by what the node's own gateway has heard.
+// choose judges the backups only by what the node's own gateway has heard, and counts a pack once.
 func (n *Node) choose(e *entry) int {
 	p, choice := &n.preference, n.wanted(e)
 	if !e.receipts[choice].ready {
 		choice = 1 - choice
 	}
-	if e.via != n.Index {
+	if e.via != n.Index || e.Rider() {
 		return choice
 	}
 	if e.used >= 0 {

@@ -28,7 +28,7 @@ type Header struct {
 	// slot then says nothing about a reading.
 	HasReading bool
 	Value      roster.Value
-	// Attempt counts earlier sendings of this reading, and saturates.
+	// Attempt counts earlier sendings of this reading, up to Recalled.
 	Attempt uint8
 }
 
@@ -64,6 +64,11 @@ func flag(bit byte, set bool) byte {
 
 // Encode returns the report's bytes, ending in the sender's tag, which covers all the others.
 func (r *Report) Encode(_ *roster.Plan, own *keys.MAC) []byte {
+	b := r.body()
+	return binary.BigEndian.AppendUint64(b, uint64(own.Tag(keys.ForReport, b)))
+}
+
+func (r *Report) body() []byte {
 	flags := isReport | flag(isWide, r.wide()) | flag(hasReading, r.HasReading) | flag(isResend, r.Attempt > 0) |
 		flag(hasEarlier, len(r.Earlier) > 0) | flag(hasTrail, !r.Trail.Empty()) |
 		flag(hasPlain, len(r.Block.Plain) > 0) | flag(hasAggregate, len(r.Block.aggregate.members) > 0)
@@ -90,10 +95,10 @@ func (r *Report) Encode(_ *roster.Plan, own *keys.MAC) []byte {
 	if !r.Trail.Empty() {
 		b = r.Trail.append(b, &r.Header)
 	}
-	return binary.BigEndian.AppendUint64(b, uint64(own.Tag(keys.ForReport, b)))
+	return b
 }
 
-// ParseHeader reads only the header. The sensor exists and can be where it says.
+// ParseHeader reads only the header, of a report or of a pack's head. The sensor exists and can be where it says.
 func ParseHeader(plan *roster.Plan, encoded []byte) (Header, error) {
 	h, _, _, err := parseHeader(plan, encoded)
 	return h, err
@@ -130,9 +135,18 @@ func parseHeader(plan *roster.Plan, encoded []byte) (h Header, flags byte, in re
 
 // Parse reads a whole report. Every claim in Earlier is one that the roster allows.
 func Parse(plan *roster.Plan, encoded []byte) (*Report, error) {
+	r, left, err := parseStart(plan, encoded)
+	if left > 0 {
+		return nil, ErrMalformed
+	}
+	return r, err
+}
+
+// parseStart reads the report that the bytes begin with, and says how many are left after its tag.
+func parseStart(plan *roster.Plan, encoded []byte) (_ *Report, left int, _ error) {
 	h, flags, in, err := parseHeader(plan, encoded)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	r := &Report{Header: h}
 	if flags&hasEarlier != 0 {
@@ -140,7 +154,7 @@ func Parse(plan *roster.Plan, encoded []byte) (*Report, error) {
 			c := Claim{Slot: roster.Slot{Sensor: h.Sensor, Period: h.Period - roster.Period(in.varint())}}
 			c.Band, c.Subregion = roster.Band(in.byte()), h.Subregion+int(int8(in.byte()))
 			if in.bad || !c.Possible(plan) {
-				return nil, ErrMalformed
+				return nil, 0, ErrMalformed
 			}
 			r.Earlier = append(r.Earlier, c)
 		}
@@ -154,10 +168,10 @@ func Parse(plan *roster.Plan, encoded []byte) (*Report, error) {
 	if flags&hasTrail != 0 {
 		r.Trail.parse(&in, &h)
 	}
-	if in.bad || len(in.rest) > 0 {
-		return nil, ErrMalformed
+	if in.bad {
+		return nil, 0, ErrMalformed
 	}
-	return r, nil
+	return r, len(in.rest), nil
 }
 
 // Authentic reports whether encoded, which has a valid header, bears the sender's tag.

@@ -1,7 +1,10 @@
 package attack
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/routing"
@@ -14,40 +17,45 @@ import (
 // badSpell is how long after a failed frame a captured sensor takes its link to be bad.
 const badSpell = 10 * time.Second
 
-// passes decides the fate of a report that the captured sensor was asked to relay, and
-// may change it. Its radio has already acknowledged the frames.
+// passes decides the fate of a report or pack that the captured sensor was asked to relay, and
+// may change it. Its radio has already acknowledged the frames. A pack goes the way of the first report in it that an attack is after.
 func (m *capturedSensor) passes(from transceiver.Addr, parcel *routing.Parcel) bool {
-	r, err := report.Parse(m.Plan, parcel.Encoded)
-	if err != nil {
-		return true
-	}
-	for _, p := range m.attacks {
-		if !p.active(m.now) || r.Subregion != p.Subregion || !p.wants(r.Slot) || !p.onDuty(m.now, m.id) {
-			continue
-		}
-		reserve, wanted := m.target(p, r)
-		if !wanted || !p.spend(m.now, reserve) {
-			continue
-		}
-		if r.HasReading {
-			m.attacked(r.Slot)
-		}
-		switch p.Kind {
-		case MaskQuietly:
-			p.cover.dropped(p, r)
-			fallthrough
-		case MaskAndLie:
-			m.alibi.doom(*parcel)
+	for _, encoded := range report.Unpack(m.Plan, parcel.Encoded) {
+		r, err := report.Parse(m.Plan, encoded)
+		if err != nil {
 			return true
-		case AlterDigests:
-			parcel.Encoded = m.tamper(r, parcel.Encoded)
-			return true
-		case SpoofReceipts:
-			m.forgeReceipts(from, report.IDOf(parcel.Encoded))
 		}
-		return false
+		for _, p := range m.attacks {
+			if !p.active(m.now) || r.Subregion != p.Subregion || !p.wants(r.Slot) || !p.onDuty(m.now, m.id) {
+				continue
+			}
+			if reserve, wanted := m.target(p, r); wanted && p.spend(m.now, reserve) {
+				return m.strike(p, from, parcel, r, encoded)
+			}
+		}
 	}
 	return true
+}
+
+// strike is passes for a parcel with a report that the attack is after.
+func (m *capturedSensor) strike(p *activeAttack, from transceiver.Addr, parcel *routing.Parcel, r *report.Report, encoded []byte) bool {
+	if r.HasReading {
+		m.attacked(r.Slot)
+	}
+	switch p.Kind {
+	case MaskQuietly:
+		p.cover.dropped(p, r)
+		fallthrough
+	case MaskAndLie:
+		m.alibi.doom(*parcel)
+		return true
+	case AlterDigests:
+		parcel.Encoded = m.tamper(r, encoded, parcel.Encoded)
+		return true
+	case SpoofReceipts:
+		m.forgeReceipts(from, report.IDOf(parcel.Encoded))
+	}
+	return false
 }
 
 // target reports whether the attack is after this report, and what share of its
@@ -88,12 +96,15 @@ func harmless(plan *roster.Plan, id roster.SensorID) roster.Value {
 	return max(normal.Min, min(normal.Max, 400))
 }
 
-// tamper calms the reading and strips the witness records, under the old tag.
-func (m *capturedSensor) tamper(r *report.Report, encoded []byte) []byte {
+// tamper calms the reading of one report in a parcel and strips its witness records, under the old tag.
+func (m *capturedSensor) tamper(r *report.Report, encoded, parcel []byte) []byte {
 	r.Value, r.Earlier, r.Block = harmless(m.Plan, r.Sensor), nil, report.Block{}
+	tag := bytes.Index(parcel, encoded[len(encoded)-keys.TagSize:])
+	if !bytes.HasPrefix(parcel, encoded) { // a rider's value comes just before its tag
+		return slices.Concat(parcel[:tag-2], binary.BigEndian.AppendUint16(nil, uint16(r.Value)), parcel[tag:])
+	}
 	altered := r.Encode(m.Plan, m.own)
-	copy(altered[len(altered)-keys.TagSize:], encoded[len(encoded)-keys.TagSize:])
-	return altered
+	return append(altered[:len(altered)-keys.TagSize], parcel[tag:]...)
 }
 
 // forgeReceipts guesses at a receipt and a custody note. They satisfy the

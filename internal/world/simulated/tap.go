@@ -39,8 +39,9 @@ type antenna struct {
 	heard fading[routing.Ref, []heardReport]
 }
 
+// heardReport is an authentic reading, with all the reports that its receipt must be for.
 type heardReport struct {
-	id        report.ID
+	members   report.Members
 	slot      roster.Slot
 	subregion int
 }
@@ -81,7 +82,7 @@ func (t *tap) frame(now roster.Time, at transceiver.Addr, f transceiver.Frame, s
 	case kind == routing.KindReport && !sent:
 		a := t.antenna(n)
 		if parcel, whole := a.parts.Add(now, f); whole {
-			t.heard(now, a, parcel.Encoded)
+			t.heardParcel(now, a, parcel.Encoded)
 		}
 	case kind == routing.KindReceipts && sent:
 		var buf [routing.MaxStubs]routing.Stub
@@ -93,15 +94,26 @@ func (t *tap) frame(now roster.Time, at transceiver.Addr, f transceiver.Frame, s
 	}
 }
 
-func (t *tap) heard(now roster.Time, a *antenna, encoded []byte) {
+func (t *tap) heardParcel(now roster.Time, a *antenna, parcel []byte) {
+	ref, reports := routing.RefOf(report.IDOf(parcel)), report.Unpack(t.plan, parcel)
+	members := make(report.Members, len(reports))
+	for i, encoded := range reports {
+		members[i] = report.IDOf(encoded)
+	}
+	for _, encoded := range reports {
+		t.heard(now, a, encoded, ref, members)
+	}
+}
+
+func (t *tap) heard(now roster.Time, a *antenna, encoded []byte, ref routing.Ref, members report.Members) {
 	r, err := report.Parse(t.plan, encoded)
 	if err != nil || !report.Authentic(encoded, t.own.For(r.Sensor)) {
 		return
 	}
 	if r.HasReading {
-		h := heardReport{report.IDOf(encoded), r.Slot, r.Subregion}
-		if known := a.heard.get(routing.RefOf(h.id)); !slices.Contains(known, h) {
-			a.heard.set(now, routing.RefOf(h.id), append(known, h))
+		same := func(h heardReport) bool { return h.slot == r.Slot && slices.Equal(h.members, members) }
+		if known := a.heard.get(ref); !slices.ContainsFunc(known, same) {
+			a.heard.set(now, ref, append(known, heardReport{members, r.Slot, r.Subregion}))
 		}
 	}
 	records, _ := r.Block.Verify(t.plan, t.own)
@@ -139,7 +151,7 @@ func (t *tap) genuine(h heardReport, tag keys.Tag) bool {
 	if *pairs == nil {
 		*pairs = new(keys.NewPairs(t.authority.Sensor(t.plan, h.slot.Sensor)))
 	}
-	return (*pairs).Joint(tag, h.subregion, t.plan.Backups(h.subregion), h.id.Share)
+	return (*pairs).Joint(tag, h.subregion, t.plan.Backups(h.subregion), h.members.Share)
 }
 
 func (t *tap) record(e truth.Event, now roster.Time, slot roster.Slot) {

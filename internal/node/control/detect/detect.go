@@ -197,7 +197,7 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 		}
 	}
 	if content == alarming {
-		if account := d.claim(now, r.Claim(d.plan)); account != nil {
+		if account := d.claim(now, r.Claim(d.plan)); account != nil && r.Attempt < report.Recalled {
 			account.arrive(r.Attempt)
 		}
 	}
