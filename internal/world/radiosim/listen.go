@@ -85,7 +85,7 @@ func (m *Medium) listensTo(s *receiver, t *transmission, a *audience, addressed 
 // receives reports whether an addressee begins to decode a frame, and counts why not.
 func (m *Medium) receives(from, s *receiver, t *transmission, a *audience, since roster.Time, notices bool) bool {
 	m.meter.Receptions++
-	fade := m.weather.fade(m.now, from, s)
+	fade := m.weather.fade(m.now, from, s, uint32(t.end.Sub(t.data)/transceiver.ByteTime))
 	free := notices && fade != blocked && m.occupy(s, t, a, since)
 	switch {
 	case fade != unfaded:

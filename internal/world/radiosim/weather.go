@@ -93,9 +93,20 @@ const (
 	blocked
 )
 
-// fade decides an attempt on a link. Bursts, the fringe and a trace's losses block it,
-// and the independent losses between bursts garble it.
-func (w *weather) fade(now roster.Time, from, to *receiver) fading {
+// usualFrame is the bytes of a usual report's frame, with its headers. The configured losses hold for frames up to that length.
+const usualFrame = 68
+
+// lengthened returns the loss of a frame of so many bytes, where each usualFrame of them may be lost by itself.
+func lengthened(loss float64, bytes uint32) float64 {
+	if bytes <= usualFrame || loss <= 0 {
+		return loss
+	}
+	return 1 - math.Pow(1-loss, float64(bytes)/usualFrame)
+}
+
+// fade decides an attempt on a link with a frame of so many bytes. Bursts, the fringe and a trace's losses block it,
+// and the independent losses between bursts garble it. Those and the fringe's are errors in bits, which long frames meet more of.
+func (w *weather) fade(now roster.Time, from, to *receiver, bytes uint32) fading {
 	t := now - w.start
 	b := &w.at(from.x + (to.x-from.x)/2).frames
 	link := w.links.With(uint64(min(from.addr, to.addr))<<32 | uint64(max(from.addr, to.addr)))
@@ -110,9 +121,9 @@ func (w *weather) fade(now roster.Time, from, to *receiver) fading {
 	switch {
 	case level < b.share, w.trace != nil && attempt.With(0).Unit() >= w.trace.delivery(link, back, time.Duration(t)):
 		return blocked
-	case w.fringe > 0 && attempt.With(1).Unit() < w.fringeLoss(from, to):
+	case w.fringe > 0 && attempt.With(1).Unit() < lengthened(w.fringeLoss(from, to), bytes):
 		return blocked
-	case attempt.Unit() < b.between:
+	case attempt.Unit() < lengthened(b.between, bytes):
 		return garbled
 	}
 	return unfaded

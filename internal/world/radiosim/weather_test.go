@@ -26,12 +26,12 @@ func sampleLoss(w *world, subregion int, d time.Duration) (loss, afterLoss, both
 				a, b = b, a
 			}
 			tries++
-			faded := w.weather.fade(w.now, a, b) != unfaded
+			faded := w.weather.fade(w.now, a, b, usualFrame) != unfaded
 			if faded {
 				if lost++; previous[i] {
 					again++
 				}
-				if w.weather.fade(w.now, b, a) != unfaded {
+				if w.weather.fade(w.now, b, a, usualFrame) != unfaded {
 					both++
 				}
 			}
@@ -68,7 +68,7 @@ func TestTheFringeRisesFromHalfTheRange(t *testing.T) {
 		a, b := &receiver{addr: 1}, &receiver{addr: 2, position: position{x: int32(away * w.plan.Range * perMetre)}}
 		lost := 0.0
 		for i := range tries {
-			if a, b = b, a; w.weather.fade(w.now+roster.Time(i), a, b) != unfaded {
+			if a, b = b, a; w.weather.fade(w.now+roster.Time(i), a, b, usualFrame) != unfaded {
 				lost++
 			}
 		}
