@@ -435,6 +435,52 @@ paths:
           description: They are on two disks.
           content: {application/json: {schema: {$ref: "#/components/schemas/Reach"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/import:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    post:
+      operationId: importSalvage
+      summary: Take the readings in one line of a salvage file, as `levee import` does. Give the first line's fields with each
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                practice: {type: boolean, description: The disks were those of a copy for practice. That gets 409.}
+                revisions: {type: array, items: {type: object, properties: {body: {type: string, format: byte}, signature: {type: string, format: byte}}}}
+                batches: {type: array, items: {type: string, format: byte}}
+                segments: {type: array, items: {type: string, format: byte}}
+                onward: {type: string, format: byte, description: The one in the reply to the line before.}
+      responses:
+        "200":
+          description: What has become of them. Send the same again until nothing is pending.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [new, known, refused]
+                properties:
+                  pending: {type: array, items: {type: integer}, description: Subregions whose storage nodes have yet to prove that they hold the new readings.}
+                  new: {type: integer, description: Readings that the network lacked.}
+                  known: {type: integer, description: Readings that it had.}
+                  left:
+                    type: array
+                    description: Genuine readings that cannot be taken.
+                    items:
+                      type: object
+                      required: [sensor, subregion, time, value, kind, reason]
+                      properties:
+                        sensor: {type: integer}
+                        subregion: {type: integer}
+                        time: {$ref: "#/components/schemas/Time"}
+                        value: {type: number}
+                        km: {type: number}
+                        kind: {type: string}
+                        reason: {type: string}
+                  refused: {type: integer, description: "Reports, batches, segments and revisions that are not genuine."}
+                  unrepeated: {type: array, items: {$ref: "#/components/schemas/Action"}, description: The lost network's changes that this one has not made.}
+                  onward: {type: string, format: byte, description: Says which batches lead to a sensor's revocation.}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: health
@@ -818,6 +864,7 @@ components:
         disk_free_bytes: &diskFree {type: integer, description: Space left for its store.}
         disk_size_bytes: &diskSize {type: integer, description: Size of the file system that holds its store.}
         damaged_stores: &damagedStores {type: integer, description: "Damaged stores that it has set aside, and nobody has removed."}
+        salvage_file: {type: boolean, description: "Absent, since only a storage node can have one."}
         backhaul_sent_bytes: &noBackhaul {type: integer, description: "Absent, since a control process has no backhaul. Each of `nodes` has its own."}
         backhaul_received_bytes: *noBackhaul
         role: {type: string, enum: [operator, viewer]}
@@ -871,6 +918,7 @@ components:
         disk_free_bytes: *diskFree
         disk_size_bytes: *diskSize
         damaged_stores: *damagedStores
+        salvage_file: {type: boolean, description: "An upgrade has left a salvage file on its machine, and nobody has removed it."}
         backhaul_sent_bytes: {type: integer, description: "IP bytes that it has sent on its backhaul since it started, with headers and handshakes. Absent until it has been heard."}
         backhaul_received_bytes: {type: integer, description: The same for what it has received.}
     # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.

@@ -10,6 +10,8 @@ type Vitals struct {
 	DiskSize int64 `json:"disk_size_bytes"`
 	// DamagedStores counts those that it has set aside, and nobody has removed.
 	DamagedStores int `json:"damaged_stores"`
+	// SalvageFile says that an upgrade has left one on a storage node's machine, and nobody has removed it.
+	SalvageFile bool `json:"salvage_file,omitempty"`
 	// BackhaulSent and BackhaulReceived are a storage node's IP bytes since it
 	// started, with headers and handshakes. A control process has none.
 	BackhaulSent     int64 `json:"backhaul_sent_bytes,omitempty"`

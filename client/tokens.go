@@ -55,3 +55,8 @@ func revise[T any](ctx context.Context, c *Client, path string, request any) (*T
 	}
 	return decoded[T](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, path, body))
 }
+
+// Import gives the control center one part of a salvage file. It is safe to repeat, and is done once the reply has nothing Pending.
+func (c *Client) Import(ctx context.Context, part api.Salvage) (*api.Imported, error) {
+	return revise[api.Imported](ctx, c, "/v1/import", part)
+}

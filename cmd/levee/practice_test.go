@@ -3,14 +3,11 @@ package main
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 )
 
@@ -81,75 +78,4 @@ func TestTheClusterFileOfARestoredMachineNamesItsEra(t *testing.T) {
 		t.Errorf("it says: %s", said)
 	}
 	levee(t, 0, "sensors", "retire", "3", "--dir", realShares["hq"])
-}
-
-// The first restore may be a copy for practice, or a network that was lost again before its first backup.
-func TestAMachineOfAnotherRestoreJoinsOnlyWithItsRestoredShare(t *testing.T) {
-	t.Parallel()
-	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
-	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list("hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage"))
-	startAll := func() {
-		s.start("hq", "a", "b", "c")
-		s.running = open(t, s.dir)
-	}
-	startAll()
-	s.awaitComplete()
-	saved := backUp(t, s.dir)
-	s.loseAndRestore(saved)
-	startAll()
-	s.awaitComplete(1)
-	other, survivor := s.dir, s.shares["b"]
-	s.loseAndRestore(saved)
-	s.shares["b"] = survivor
-	startAll()
-	s.awaitComplete(0)
-	levee(t, 1, "sensors", "retire", "3", "--dir", other)
-	if part := s.ask(recent(1)).Subregions[0]; !strings.Contains(part.Reason, "storage 1 is down") {
-		t.Errorf("with the other restore's machine running, its subregion is %+v", part)
-	}
-
-	s.ups["b"].end(syscall.SIGTERM)
-	if out, err := exec.CommandContext(t.Context(), "cp", "-a", filepath.Join(s.dir, "hosts", "b")+"/.", survivor).CombinedOutput(); err != nil {
-		t.Fatal(err, string(out))
-	}
-	s.start("b")
-	s.awaitComplete(1)
-}
-
-func TestAMachineThatAnotherRestoreAddedJoinsWithTheRestoredRevisions(t *testing.T) {
-	t.Parallel()
-	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
-	first := []string{"hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage"}
-	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(first...))
-	s.start("hq", "a", "b", "c")
-	s.running = open(t, s.dir)
-	s.awaitComplete()
-	saved := backUp(t, s.dir)
-	s.loseAndRestore(saved)
-	s.start("hq", "a", "b", "c")
-	s.running = open(t, s.dir)
-	s.awaitComplete()
-	replaced := s.list(first[0], first[1], "d 4 storage", first[3])
-	s.apply(3, replaced)
-	s.start("d")
-	s.apply(0, replaced)
-	since := s.awaitComplete(1)
-	if len(since.Readings) == 0 {
-		t.Fatal("there are no readings to bring")
-	}
-
-	survivor := s.shares["d"]
-	s.loseAndRestore(saved)
-	revisions, err := os.ReadFile(filepath.Join(s.dir, "revisions.json"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.writeFile(filepath.Join(survivor, "revisions.json"), revisions)
-	s.shares["d"] = survivor
-	s.start("hq", "a", "d", "c")
-	s.running = open(t, s.dir)
-	eventually(t, "the survivor's readings", func() bool {
-		after, err := s.client.Query(t.Context(), api.Query{Kind: "pressure", Subregions: []int{1}, From: since.From, To: since.To})
-		return err == nil && !slices.ContainsFunc(since.Readings, func(row api.Reading) bool { return !slices.Contains(after.Readings, row) })
-	})
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"example.com/levee/api"
 )
@@ -133,55 +132,6 @@ func TestABackupFromAnOlderCopyOnOneMachineNamesTheDirectoryToUse(t *testing.T) 
 	backUp(t, dir)
 }
 
-func TestASurvivorFindsTheControlProcessThatTheLostNetworkHadMoved(t *testing.T) {
-	t.Parallel()
-	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
-	others := []string{"hq-1 0 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"}
-	first := s.list(append(others, "hq-2 1 control")...)
-	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", first)
-	s.start("hq-1", "hq-2", "a", "b", "c")
-	s.running = open(t, s.dir)
-	s.awaitComplete()
-	saved, moved := backUp(t, s.dir), s.list(append(others, "hq-3 5 control")...)
-	s.apply(3, moved)
-	s.start("hq-3")
-	s.untilDone("hosts", "apply", moved, "--dir", s.dir)
-
-	survivor := s.shares["b"]
-	s.loseAndRestore(saved)
-	s.shares["b"] = survivor
-	s.start("hq-1", "hq-2", "a", "b", "c")
-	s.running = open(t, s.dir)
-	s.awaitComplete(1)
-	s.untilDone("hosts", "apply", first, "--dir", s.dir)
-	s.ups["hq-1"].end(syscall.SIGTERM)
-	s.awaitComplete(1)
-}
-
-func TestARestoredNodeTakesOverFromTheSurvivorThatItHadMovedTo(t *testing.T) {
-	t.Parallel()
-	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
-	others := []string{"hq 0 control,radio,sensors", "a 1 storage,control", "c 3 storage"}
-	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(append(others, "b 2 storage")...))
-	s.start("hq", "a", "b", "c")
-	s.running = open(t, s.dir)
-	s.awaitComplete()
-	saved, moved := backUp(t, s.dir), s.list(append(others, "d 4 storage")...)
-	s.apply(3, moved)
-	s.start("d")
-	s.untilDone("hosts", "apply", moved, "--dir", s.dir)
-
-	survivor := s.shares["d"]
-	s.loseAndRestore(saved)
-	s.shares["d"] = survivor
-	s.start("hq", "a", "c", "d")
-	s.running = open(t, s.dir)
-	s.awaitComplete(2)
-	s.ups["d"].end(syscall.SIGTERM)
-	s.start("b")
-	s.awaitComplete(2)
-}
-
 func TestNoBackupIsMadeThatCouldNotBeRestored(t *testing.T) {
 	t.Parallel()
 	_, r := up(t, t.TempDir(), small)
@@ -200,41 +150,6 @@ func TestNoBackupIsMadeThatCouldNotBeRestored(t *testing.T) {
 	}
 	r.writeFile(filepath.Join(authority, "scenario.yaml"), append(text, "radio: {trace: moved.k7}\n"...))
 	backUp(t, authority)
-}
-
-func TestASurvivorWhoseNodeHasBeenRekeyedAgainJoinsWithItsNewShare(t *testing.T) {
-	t.Parallel()
-	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 50), map[string]string{}, map[string]*command{}}
-	list := s.list("hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage")
-	levee(t, 0, "init", small, "--subregions", "3", "--dir", s.dir, "--start-in", "5s", "--hosts", list)
-	s.start("hq", "a", "b", "c")
-	s.running = open(t, s.dir)
-	s.awaitComplete()
-	saved := backUp(t, s.dir)
-	levee(t, 0, "rekey", "storage", "1", "--dir", s.dir)
-	s.copyShareOver("b")
-	var before *api.Answer
-	rekeyed := api.TimeOf(time.Now())
-	eventually(t, "a window after the rekey", func() bool {
-		before = s.awaitComplete()
-		return before.From > rekeyed
-	})
-	s.awaitAllCopies()
-
-	survivor := s.shares["b"]
-	s.loseAndRestore(saved)
-	s.shares["b"] = survivor
-	s.start("hq", "a", "c")
-	s.running = open(t, s.dir)
-	s.awaitComplete(0)
-	levee(t, 0, "rekey", "storage", "1", "--dir", s.dir)
-	s.start("b")
-	if out := s.apply(3, list); !strings.Contains(out, "levee init --host") {
-		t.Errorf("it names no step: %s", out)
-	}
-	s.copyShareOver("b")
-	s.requireSurvivingRows(before)
-	s.untilDone("hosts", "apply", list, "--dir", s.dir)
 }
 
 // On one machine the ports are in no revision, so a copy of the directory can have them from another run.

@@ -79,41 +79,6 @@ func presentControls(ctx context.Context, dir string) (config client.Config, err
 		"give --dir the one that 'levee up' runs in. If it is that one, %s", d.File(deploy.InfoFile), len(config.Servers), len(d.Plan.ActiveControls()), unfinished)
 }
 
-func restoreCommand() *cobra.Command {
-	var dir string
-	cmd := &cobra.Command{
-		Use:   "restore FROM",
-		Short: "Make a network again from a backup, in an empty directory",
-		Long: `Check the backup in FROM, and make its network in --dir, which must be empty.
-Stop what is left of the old network first. Slots since the backup become gaps.
-If the command breaks off, give it again.
-
-Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 error, 2 usage.`,
-		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			contents, d, err := backup.Restore(cmd.Context(), args[0], dir, cluster.ReadField)
-			if err != nil {
-				return err
-			}
-			out := cmd.OutOrStdout()
-			printBackup(out, "Restored", contents, dir)
-			if len(d.Hosts()) == 0 {
-				fmt.Fprintf(out, "Start it with:\n  levee up --dir %s\n", dir)
-			} else {
-				fmt.Fprintf(out, "Copy %s to an empty directory on each machine, and run there:\n  levee up --host NAME --dir SHARE\n", d.SharePath("NAME"))
-			}
-			if len(contents.Lacking) > 0 {
-				fmt.Fprintf(out, "The backup has no store for subregions %v, so their readings, alarms and actions are NOT restored. Use another backup if you have one.\n", contents.Lacking)
-				return exitError{status: 3}
-			}
-			return nil
-		},
-	}
-	dirFlag(cmd, &dir)
-	return cmd
-}
-
 func printBackup(out io.Writer, verb string, c *backup.Contents, where string) {
 	fmt.Fprintf(out, "%s network %s as of %v in %s (%.1f MB).\n", verb, plain(c.Network), c.Began, where, float64(c.Bytes)/1e6)
 	if len(c.Unsure) > 0 {

@@ -14,6 +14,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -163,7 +164,39 @@ func revisionsCommand() *cobra.Command {
 				return nil
 			})
 		},
-	})
+	}, dateBackupCommand())
+	return cmd
+}
+
+func dateBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "date-backup TIME",
+		Short: "Say when the backup was made that 0.3.0 restored this network from",
+		Long: `That release kept no date, so no window before its restore is complete until you
+give one. TIME is "began" in the backup's backup.json. If in doubt, give an earlier one.`,
+		Example: "  levee revisions date-backup '2026-11-02 03:00' --dir authority",
+		Args:    cobra.ExactArgs(1),
+	}
+	note := noteFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var made timeValue
+		if err := made.Set(args[0]); err != nil || made.at.Year() <= 1 {
+			return usagef("give a date and a time, such as '2026-11-02 03:00' in UTC, or RFC 3339")
+		}
+		return reviseAtRoot(cmd, dirOf(cmd), func(root *deploy.Root) error {
+			// The backup is that of the first restore after it.
+			for _, r := range slices.Backward(root.State().Restores()) {
+				if at := api.TimeOf(made.at); at <= api.Time(r.Era) && !r.Marked {
+					action, err := rootAction(note, api.VerbSettings, fmt.Sprintf("the backup that was restored at %v is of %v", api.Time(r.Era), at))
+					if err != nil {
+						return err
+					}
+					return root.Revise(action, revision.Change{BackupDate: &revision.BackupDate{Era: r.Era, At: roster.TimeOf(made.at)}})
+				}
+			}
+			return errors.New("no backup needs that date: 0.3.0 has not restored this network since then")
+		})
+	}
 	return cmd
 }
 

@@ -31,6 +31,8 @@ func rootCommand() *cobra.Command {
 		initCommand,
 		backupCommand,
 		restoreCommand,
+		salvageCommand,
+		importCommand,
 		faultCommand,
 		runCommand,
 		queryCommand,

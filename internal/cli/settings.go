@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -177,9 +175,7 @@ func confirmDeletion(cmd *cobra.Command, yes bool, before, after *roster.Plan, n
 	if yes {
 		return nil
 	}
-	cmd.PrintErr("Shorten the retention? [y/N] ")
-	answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is a no
-	if !slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer))) {
+	if yes, _ := ask(cmd, "Shorten the retention? [y/N] "); !yes {
 		return errors.New("nothing was changed: answer y, or give --yes")
 	}
 	return nil

@@ -75,7 +75,7 @@ var reasons = map[Reason]struct {
 	BeforeAdded:   {Unknown, "subregion {n} was added to the network later, and had not begun by then"},
 	AfterEnd:      {Up, "the window reaches past the last period that this network can number"},
 
-	AfterBackup:     {Up, "the window lies between a backup and its restore, when sensors may have been added or enrolled that nothing left knows of"},
+	AfterBackup:     {Up, "the window lies between a backup and its restore, when sensors may have been added or enrolled that nothing left knows of (a backup that 0.3.0 restored counts as of any time, until 'levee revisions date-backup')"},
 	GrowthUndecided: {Impaired, "a 'levee grow' broke off, and a control process that is out of reach may have added subregions near subregion {n}: bring that process back, or replace it"},
 }
 

@@ -84,7 +84,7 @@ func (n *Node) assembleHistory(signer ed25519.PrivateKey, random *rand.ChaCha8) 
 		Stored: n.history.file, Arrived: n.history.adopt, Expiring: n.history.expiring,
 	})
 	n.expirer = expirer{plan: plan, peers: &n.peers, disk: n.Disk, out: n.Out, public: n.public, signer: signer, clock: &n.clock,
-		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening, marker: &n.marker}
+		layout: &n.layout, ledger: n.ledger, startup: &n.startup, office: &n.office, reopening: &n.reopening}
 	n.bequests = bequests{plan: plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, startup: &n.startup, monitor: &n.dangerMonitor}
 	n.history = history{out: n.Out, restoration: &n.restoration, plan: plan, index: n.Index, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger,
 		catalog: segments, startup: &n.startup, office: &n.office, auditor: &n.auditor, expirer: &n.expirer, bequests: &n.bequests}
@@ -105,10 +105,12 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
 	n.restoration = restoration{book: n.Revisions, resumed: map[revision.Era]roster.Time{}, recorded: map[int]revision.Era{}, backedUp: map[revision.Era]roster.Time{}}
-	n.marker = marker{plan: n.Plan, clock: &n.clock, book: n.Revisions, disk: n.Disk, layout: &n.layout, signer: signer}
-	n.public.PresentEra = n.marker.presentEra
-	n.marker.open()
-	n.pinner = pinner{restoration: &n.restoration, gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
+	n.public.PresentEra = n.Revisions.PresentEra
+	for _, sub := range n.layout.subregions {
+		sub.data.Reissue(signer)
+		sub.office.Reissue(signer)
+	}
+	n.pinner = pinner{gossip: n.gossip, signer: signer, public: n.public, probes: &n.probes, log: n.Log}
 	n.revoker = revoker{book: n.Revisions, signer: signer, ledger: n.ledger, disk: n.Disk, log: n.Log, plan: n.Plan, clock: &n.clock, layout: &n.layout,
 		follower: &n.follower, obeyed: map[revision.ID]bool{}, first: map[roster.SensorID]revision.Revocation{}, lockouts: map[roster.SensorID]*lockout{},
 		awaited: map[int]signedlog.Vector{}, ancestors: map[ancestor]bool{}, reader: &n.reader}

@@ -12,7 +12,7 @@ import (
 const (
 	// vainPerSecond is how many of a node's batches may be checked and bring nothing new. Those that do are not counted, so a refill goes at full speed.
 	vainPerSecond = 500
-	// wordsPerSecond is how many horizons, strays, vitals, errands, confirmations of records and notes with revisions it may send. Each is verified or relayed, unasked.
+	// wordsPerSecond is how many horizons, vitals, errands, confirmations of records and notes with revisions it may send. Each is verified or relayed, unasked.
 	wordsPerSecond = 500
 )
 
@@ -29,7 +29,7 @@ func (n *Node) admit(now roster.Time, node *storageNode, m *message.Message) *me
 	if m.Batches != nil {
 		m = &message.Message{Batches: m.Batches.WithinPortion()}
 	}
-	word := m.Horizon != nil || m.Stray != nil || m.Vitals != nil || m.Errand != nil || m.Stored != nil && m.Stored.Log.Office || m.Revisions != nil && len(m.Revisions.Revisions) > 0
+	word := m.Horizon != nil || m.Vitals != nil || m.Errand != nil || m.Stored != nil && m.Stored.Log.Office || m.Revisions != nil && len(m.Revisions.Revisions) > 0
 	switch {
 	case !m.Bounded():
 		return nil

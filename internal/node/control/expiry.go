@@ -40,7 +40,6 @@ type expirer struct {
 	ledger  *ledger.Ledger
 	startup *startup
 	office  *office
-	marker  *marker
 	// reopening knows whether plan is the latest.
 	reopening *reopening
 

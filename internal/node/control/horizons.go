@@ -23,9 +23,6 @@ type reminders struct {
 
 // authorise signs a horizon, and has it obeyed.
 func (x *expirer) authorise(sub *subregion, h signedlog.Horizon) {
-	if x.marker.filling.Load() {
-		return // it would repeat floors that may be the lost network's
-	}
 	h.Era = x.public.Era().Number
 	x.grant(sub, h.Sign(x.signer))
 }
@@ -38,15 +35,12 @@ func (x *expirer) grant(sub *subregion, signed codec.Signed) {
 		}
 		x.peers.tell(sub.index, &message.Message{Horizon: signed})
 		for _, h := range sub.holders {
-			if x.reminds(h) && h.sources()[i].reminders.claimed.Behind(catchup.Expired(log)) {
+			if h.node.led() && h.sources()[i].reminders.claimed.Behind(catchup.Expired(log)) {
 				x.out.Send(h.node.addr, &message.Message{Horizon: signed})
 			}
 		}
 	}
 }
-
-// reminds reports whether it falls to this process to give a holder horizons.
-func (x *expirer) reminds(h *holder) bool { return h.node.led() && !x.marker.filling.Load() }
 
 // takeHorizon learns what another process has allowed to expire.
 func (x *expirer) takeHorizon(signed codec.Signed) {
@@ -63,7 +57,7 @@ func (x *expirer) compareHorizons(h *holder) {
 		if now.Sub(r.comparedAt) < steady.Lapse {
 			continue
 		}
-		behind, ahead := r.claimed.Behind(r.owed) && x.reminds(h), own.Behind(r.claimed)
+		behind, ahead := r.claimed.Behind(r.owed) && h.node.led(), own.Behind(r.claimed)
 		if behind {
 			x.out.Send(h.node.addr, &message.Message{Horizon: s.Archive.Reminder(r.turn)})
 		}

@@ -98,7 +98,7 @@ func (in *inquirer) inquire(q *inquiry, patience time.Duration) {
 	q.rows, _ = q.holder.sub.data.Rows(q.ask)
 	in.open[q.ask.ID] = q
 	q.holder.node.asked++
-	in.out.Send(q.holder.node.addr, &message.Message{Inquiry: &message.Inquiry{Inquiry: *q.ask, Expect: q.rows.Digest(), Era: in.public.Era().Number}})
+	in.out.Send(q.holder.node.addr, &message.Message{Inquiry: &message.Inquiry{Inquiry: *q.ask, Expect: q.rows.Digest()}})
 }
 
 func (in *inquirer) finish(q *inquiry, statement codec.Signed) {

@@ -49,7 +49,7 @@ func (l *links) takeAsks(from *peer, asks []message.Ask) {
 
 // answerAsk passes on all that the node has claimed, unless the asker knows it.
 func (l *links) answerAsk(node *storageNode, a fresh.Ask, theirs roster.Time) {
-	s := message.Status{Serial: uint32(a.Token >> 32), Version: node.version, Trouble: node.trouble, Rejoining: node.rejoining, Now: theirs, Trip: node.probing.trip}
+	s := message.Status{Serial: uint32(a.Token >> 32), Version: node.version, Trouble: node.trouble, Now: theirs, Trip: node.probing.trip}
 	if s.Whole = uint32(a.Token) != node.version; s.Whole {
 		s.Incarnation, s.Chain, s.Holdings = node.incarnation, node.chain, node.holdings
 	}
@@ -100,7 +100,7 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 	sameStart := node.replied != 0 && (!s.Whole || s.Incarnation == node.incarnation)
 	l.takeClaims(node, s, relayed)
 	node.noteTrouble(l.plan, now, s.Trouble, sameStart)
-	node.replied, node.rejoining = round, s.Rejoining
+	node.replied = round
 	for _, a := range served {
 		if a.Who != self {
 			l.answerAsk(node, a, s.Now)

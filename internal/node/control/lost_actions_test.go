@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -40,7 +41,7 @@ func (b *bench) withdrawals(c int) int {
 	return len(slices.DeleteFunc(b.control(c).Actions(), func(a api.Action) bool { return a.What != api.VerbWithdraw }))
 }
 
-func TestASurvivorBringsNoActionThatHidesAnything(t *testing.T) {
+func TestANodeThatKeptALostDiskBringsNoActionThatHidesAnything(t *testing.T) {
 	for name, wiped := range map[string]bool{"to the restored stores": false, "to replicas that have since been wiped": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -104,10 +105,10 @@ func TestTheLostNetworksAddedSensorsAreNotThoseOfALaterGrowth(t *testing.T) {
 			lost.retireAsOperator(added)
 
 			b := lost.beginEra(plan, true)
-			b.restoreBut(store(2), backup)
+			survivor := lost.disks[store(2)]
+			b.restoreBut(message.Addr{}, backup)
 			if survivorFirst {
-				b.startInEra(store(2), b.disks[store(2)])
-				b.run(time.Minute)
+				b.imports(nil, survivor)
 			}
 			b.plan, b.work = plan.Under([]roster.Amendment{{Edition: 1, Growth: &roster.Growth{Spares: 3, From: plan.PeriodAt(b.now) + 2}}}), nil
 			clear(b.nodes)
@@ -115,6 +116,9 @@ func TestTheLostNetworksAddedSensorsAreNotThoseOfALaterGrowth(t *testing.T) {
 				b.startInEra(who, b.disks[who])
 			}
 			b.run(2 * time.Minute)
+			if left := b.imports(nil, survivor).Left; !slices.ContainsFunc(left, func(r api.LeftReading) bool { return r.Sensor == int(added) }) {
+				t.Errorf("the added sensor's readings are not among %+v", left)
+			}
 			home, _ := b.plan.Home(added)
 			for _, s := range []int{home, 2} {
 				q := b.above80(s)
@@ -129,7 +133,7 @@ func TestTheLostNetworksAddedSensorsAreNotThoseOfALaterGrowth(t *testing.T) {
 }
 
 // Release 0.2.0 named no asker, as an action without a token still does not.
-func TestASurvivorBringsNoActionOfAnEarlierRelease(t *testing.T) {
+func TestANodeThatKeptALostDiskBringsNoActionOfAnEarlierRelease(t *testing.T) {
 	for name, checkpoint := range map[string]bool{"from a whole backup": true, "from a backup with no checkpoint yet": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -157,7 +161,7 @@ func TestASurvivorBringsNoActionOfAnEarlierRelease(t *testing.T) {
 	}
 }
 
-func TestASurvivorBringsNoRetirementToAShardThatTheBackupLacks(t *testing.T) {
+func TestANodeThatKeptALostDiskBringsNoRetirementToAShardThatTheBackupLacks(t *testing.T) {
 	t.Parallel()
 	lost := running(t)
 	lost.retireAsOperator(21)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -21,22 +20,13 @@ func readButForLostSensors(a *api.Answer) bool {
 // The survivor fills every slot that the restored plan owes, and brings no word of the growth.
 func TestAWindowInWhichALostNetworkHadMoreSensorsIsNeverComplete(t *testing.T) {
 	t.Parallel()
-	afterLostGrowth(t, true)
-}
-
-func TestASurvivorsGrowthTellsOfThoseSensorsAfterAnEarlierReleasesRestore(t *testing.T) {
-	t.Parallel()
-	afterLostGrowth(t, false)
-}
-
-func afterLostGrowth(t *testing.T, marked bool) {
 	lost := running(t)
 	lost.run(time.Minute)
 	saved := lost.now
 	plan, backup := lost.plan, lost.saved()
 	lost.run(time.Minute)
 	growth := roster.Amendment{Edition: 1, Growth: &roster.Growth{Spares: 2, From: plan.PeriodAt(lost.now) + 1}}
-	grown := restoredBench{lost, lost.emptyBook(), nil}
+	grown := restoredBench{lost, lost.emptyBook()}
 	if err := grown.era.Revise(eraRoot, nil, revision.Change{Amend: &growth}); err != nil {
 		t.Fatal(err)
 	}
@@ -52,24 +42,16 @@ func afterLostGrowth(t *testing.T, marked bool) {
 	began, taken := plan.PeriodStart(growth.Growth.From), lost.plan.TimeOf(flood.Slot)
 	survivor := lost.disks[store(2)]
 
-	b := lost.beginEra(plan, marked)
+	b := lost.beginEra(plan, true)
 	b.restoreBut(message.Addr{}, backup)
-	if !marked {
-		if err := b.era.Adopt(grown.era.State().Signed()...); err != nil {
-			t.Fatal(err)
-		}
-	}
-	b.startInEra(store(2), survivor)
+	b.imports(nil, survivor)
 	b.run(2 * time.Minute)
 	a, _ := b.proven(began, taken)
 	if a.Label != api.Unavailable || !readButForLostSensors(a) {
 		t.Errorf("without the added sensor's flood, the part is %+v", a.Subregions[0])
 	}
-	if a, _ := b.proven(saved.Add(-time.Minute), saved.Add(100*time.Millisecond)); marked && !readButForLostSensors(a) {
+	if a, _ := b.proven(saved.Add(-time.Minute), saved.Add(100*time.Millisecond)); !readButForLostSensors(a) {
 		t.Errorf("just after the backup began, the part is %+v", a.Subregions[0])
-	}
-	if a, _ := b.proven(began.Add(-time.Minute), began.Add(-time.Millisecond)); !marked && a.Label != api.Complete {
-		t.Errorf("before the growth, the part is %+v", a.Subregions[0])
 	}
 	for name, window := range map[string][2]roster.Time{"before the backup": {saved.Add(-time.Minute), saved.Add(-time.Millisecond)}, "after the restore": {b.now.Add(-time.Minute), b.now}} {
 		if a, _ := b.proven(window[0], window[1]); a.Label != api.Complete {
@@ -126,7 +108,10 @@ func TestABackupWithNoDateGoesByTheSubregionsThatLive(t *testing.T) {
 	}
 	lost.run(time.Minute)
 	lost.control(0).Checkpoint()
-	to := lost.now
+	all := lost.above80(2)
+	all.Values, all.Watermark = roster.AllValues, lost.now
+	rows := lost.askAt(0, all).Readings
+	to := roster.TimeOf(rows[len(rows)-1].Time.UTC())
 	lost.run(time.Second)
 	b := lost.beginEra(lost.plan, true)
 	b.restoreBut(message.Addr{}, lost.disks[center(0)].Copy(0))
@@ -146,15 +131,17 @@ func TestABackupWithNoDateIsNotTakenForLaterThanItsNewestReading(t *testing.T) {
 	b := lost.beginEra(lost.plan, true)
 	b.restoreBut(message.Addr{}, lost.disks[center(0)].Copy(0))
 	b.run(2 * time.Minute)
-	if a, _ := b.proven(saved.Add(3*time.Second), saved.Add(3*time.Second+time.Millisecond)); !readButForLostSensors(a) {
-		t.Errorf("3 s after the backup, the part is %+v", a.Subregions[0])
+	if a, _ := b.proven(saved, saved.Add(time.Millisecond)); !readButForLostSensors(a) {
+		t.Errorf("just after the backup, the part is %+v", a.Subregions[0])
 	}
 }
 
 // That release kept no date of the backup, and the survivor has not heard of the growth.
-func TestKnownIssueAfterAnEarlierReleasesRestoreASurvivorCanCompleteAWindowThatLacksAddedSensors(t *testing.T) {
+func TestAfterAnEarlierReleasesRestoreNoWindowIsCompleteUntilTheBackupIsDated(t *testing.T) {
 	t.Parallel()
 	lost := running(t)
+	lost.run(time.Minute)
+	saved := lost.now
 	plan, backup := lost.plan, lost.saved()
 	lost.restartUnder(roster.Amendment{Growth: &roster.Growth{Spares: 2, From: plan.PeriodAt(lost.now) + 1}})
 	lost.run(30 * time.Second)
@@ -166,13 +153,23 @@ func TestKnownIssueAfterAnEarlierReleasesRestoreASurvivorCanCompleteAWindowThatL
 
 	b := lost.beginEra(plan, false)
 	b.restoreBut(message.Addr{}, backup)
-	b.startInEra(store(2), survivor)
+	b.imports(nil, survivor)
 	b.run(2 * time.Minute)
-	found := ""
-	if a, _ := b.proven(from.Add(-plan.Period), to); a.Label == api.Complete && len(a.Readings) == 0 {
-		found = "the part is complete without the added sensor's flood"
+	for _, dated := range []bool{false, true} {
+		if a, _ := b.proven(from.Add(-plan.Period), to); a.Label != api.Unavailable || !readButForLostSensors(a) {
+			t.Errorf("without the added sensor's flood, the part is %+v", a.Subregions[0])
+		}
+		if a, _ := b.proven(saved.Add(-time.Minute), saved.Add(-time.Millisecond)); (a.Label == api.Complete) != dated {
+			t.Errorf("with a date: %v, a window before the backup is %+v", dated, a.Subregions[0])
+		}
+		if a, _ := b.proven(b.now.Add(-time.Minute), b.now); a.Label != api.Complete {
+			t.Errorf("after the restore, the part is %+v", a.Subregions[0])
+		}
+		if err := b.control(0).Revisions.Revise(eraRoot, nil, revision.Change{BackupDate: &revision.BackupDate{Era: b.era.State().Era, At: saved}}); err != nil {
+			t.Fatal(err)
+		}
+		b.run(5 * time.Second)
 	}
-	known.Issue(t, found)
 }
 
 // addedTo returns a pressure sensor of subregion 2 that only the grown plan has.

@@ -84,7 +84,6 @@ type Node struct {
 	reader   reader
 	terminus terminus
 	savings  savings
-	marker   marker
 
 	// Passing them on.
 	replicator replicator

@@ -88,10 +88,9 @@ func (n *Node) Nodes(now roster.Time) (all []api.Node) {
 		if reason.State() != availability.Up || reason == availability.BeforeAdded {
 			node.Reason = n.watcher.explain(facts, reason, sub.index)
 		}
-		// Operators switch off a survivor of a lost network by this count, so it waits for all that only a survivor has.
-		sealedBy := max(n.history.sealedBy(sub), n.restoration.at())
+		sealedBy := n.history.sealedBy(sub)
 		for place, h := range sub.holders {
-			if h.isCopy() && !h.node.rejoining && n.history.catalog.Holds(sub.index, place, sealedBy) {
+			if h.isCopy() && n.history.catalog.Holds(sub.index, place, sealedBy) {
 				node.Copies++
 			}
 		}

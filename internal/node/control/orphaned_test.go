@@ -158,7 +158,7 @@ func TestTotalsCountASlotOnceHoweverManyVersionsItHas(t *testing.T) {
 func TestAReplicaThatStartsInAnOutageBehindItsTwinServesAndSaysWhatItLacks(t *testing.T) {
 	t.Parallel()
 	plain := running(t)
-	b := restoredBench{plain, plain.emptyBook(), nil}
+	b := restoredBench{plain, plain.emptyBook()}
 	for _, who := range b.order {
 		b.startInEra(who, b.disks[who])
 	}

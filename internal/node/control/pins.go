@@ -30,12 +30,11 @@ const maxPinned = 4096
 
 // pinner decides which batches under old keys count, and pins them.
 type pinner struct {
-	restoration *restoration
-	gossip      *catchup.Gossip
-	signer      ed25519.PrivateKey
-	public      *keys.Public
-	probes      *prober
-	log         *slog.Logger
+	gossip *catchup.Gossip
+	signer ed25519.PrivateKey
+	public *keys.Public
+	probes *prober
+	log    *slog.Logger
 }
 
 // pinning is the pinner's record of one subregion.
@@ -78,18 +77,10 @@ func (p *pinner) guardPeer(sub *subregion) func(*signedlog.Batch) bool {
 // certificate, and takes such batches only from the control center.
 func (p *pinner) admits(h *holder, b *signedlog.Batch) bool {
 	state, sub := p.gossip.Book().State(), h.sub
-	if h == sub.holders[0] || !state.Accounted(sub.index, generationOf(state, sub), h.node.addr.Index) || p.survivorMayCome(sub) {
+	if h == sub.holders[0] || !state.Accounted(sub.index, generationOf(state, sub), h.node.addr.Index) {
 		return true
 	}
 	return leadsToPin(state.Pinned(sub.index), sub.data, b.Head)
-}
-
-// survivorMayCome reports whether the network has been restored, and still keeps readings of the lost one's time. A backup that is
-// accounted for may then give way to its namesake of that network, which has confirmed other batches. Nothing tells the two apart.
-func (p *pinner) survivorMayCome(sub *subregion) bool {
-	horizon, _ := sub.data.Horizon()
-	restored := p.restoration.at()
-	return restored != 0 && horizon.Time < restored.Add(lostLingers)
 }
 
 // leadsToPin reports whether a batch may lie on the way to a pinned head that the copy lacks.

@@ -267,25 +267,3 @@ func TestAMarkThatHoldsNoRevocationRevokesNobody(t *testing.T) {
 		t.Error("sensor 0 is revoked")
 	}
 }
-
-func TestASurvivorBringsItsBatchesThoughItsNamesakeIsAccountedFor(t *testing.T) {
-	r := newRevisedRig(t)
-	r.revise(revision.NewRestore(r.Revisions.State(), r.now().Stamp()))
-	r.open(r.Options)
-	restored := r.now()
-	r.rekey()
-	r.revise(revision.Change{Pin: &revision.Pin{Subregion: 2, Generation: 1, Backups: []int{1, 3}}})
-	r.agree(1, 3)
-	r.pins(0)
-	confirmed := r.child(root)
-	if r.brings(1, confirmed); r.pins(time.Minute) != 1 || !r.Revisions.State().Pinned(2).Contains(confirmed.Head) {
-		t.Fatalf("it has the batch: %v, and has pinned %v", r.sub.data.Has(confirmed.Head), r.Revisions.State().Pinned(2))
-	}
-
-	r.expireTo(signedlog.Horizon{Time: restored.Add(lostLingers + time.Second), Era: int(r.Revisions.State().Era)})
-	r.agree(1, 3)
-	forged := r.child(confirmed.Head)
-	if r.brings(1, forged); r.sub.data.Has(forged.Head) {
-		t.Error("the old key still counts once the lost network's readings have expired")
-	}
-}

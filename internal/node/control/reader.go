@@ -121,6 +121,9 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 		}
 		if r.Segment != nil {
 			rd.history.readEntry(*r.Segment)
+			if r.Segment.Imported {
+				sub.sealing.importRecords = sub.sealing.importRecords.With(b.Head)
+			}
 		}
 		if r.Proof != nil {
 			rd.auditor.withhold(sub, r.Proof, b.Head)

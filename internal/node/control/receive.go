@@ -120,13 +120,8 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.inquiries.takeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
 		n.history.catalog.Take(n.clock.Steady(), node.addr, m.SegmentReply)
-	case m.Horizon != nil && (relayed || !n.expirer.doubts(node, m.Horizon)):
+	case m.Horizon != nil:
 		n.expirer.takeHorizon(m.Horizon)
-		n.expirer.voidIfLost(node, m.Horizon)
-	case m.Stray != nil && !relayed && !m.Stray.Log.Office:
-		n.takeRevokedStray(node, m.Stray)
-	case m.Stray != nil && !relayed:
-		n.history.takeStray(n.Out, node, m.Stray)
 	case m.Carried != nil:
 		n.terminus.takeFromNode(node, m.Carried)
 	case m.Remind != nil && relayed:
@@ -156,9 +151,7 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 		reply = catchup.Serve(source.Archive, f)
 	}
 	if p == nil {
-		if node.served.Spend(now, catchup.ServeCost(reply)); reply.Horizon != nil && n.marker.filling.Load() {
-			reply = catchup.Decline(f, message.NotYet)
-		}
+		node.served.Spend(now, catchup.ServeCost(reply))
 		n.Out.Send(node.addr, &message.Message{Batches: reply})
 		return
 	}

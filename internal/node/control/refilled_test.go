@@ -23,7 +23,7 @@ func TestALoneReplicaHasAllItsRevisionsOnceItHasCaughtUp(t *testing.T) {
 // Its plan may be out of date, and so may a few nodes'. A second replica may then have confirmed revisions with it.
 func TestALoneReplicaOnANewDiskStaysInDoubtWhileStorageIsOut(t *testing.T) {
 	plain := running(t, oneReplica)
-	b := restoredBench{plain, plain.emptyBook(), nil}
+	b := restoredBench{plain, plain.emptyBook()}
 	b.run(time.Minute)
 	for s := range b.plan.Subregions() {
 		b.kill(store(s))

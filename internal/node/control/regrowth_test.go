@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -57,37 +56,11 @@ func TestASurvivorBringsNoRetirementToASubregionThatIsAddedAgain(t *testing.T) {
 	b, survivors := lost.restoreUngrown(backup)
 	b.addSubregion5(b.startInEra)
 	b.runGrown(time.Minute)
-	b.startInEra(store(5), survivors[store(5)])
+	b.imports(nil, survivors[store(5)])
 	since := b.above80(5)
 	since.From, since.To = b.now, b.now.Add(time.Minute)
 	b.runGrown(90 * time.Second)
-	if a := b.askAt(0, since); a.Label != api.GapsExplained || len(a.Gaps) != 1 || a.Gaps[0].Sensor != int(dead) || b.withdrawals(0) != 1 {
+	if a := b.askAt(0, since); a.Label != api.GapsExplained || len(a.Gaps) != 1 || a.Gaps[0].Sensor != int(dead) || a.Subregions[0].Retired > 0 {
 		t.Errorf("it is %+v, with %d withdrawals and %d gaps", a.Subregions, b.withdrawals(0), len(a.Gaps))
 	}
-}
-
-func TestASubregionThatIsAddedAgainAfterTheSurvivorsHaveJoinedGetsItsCopies(t *testing.T) {
-	t.Parallel()
-	lost := running(t, sealsSoon)
-	backup := lost.saved()
-	lost.addSubregion5(lost.start)
-	lost.runGrown(sealedWithin + time.Minute)
-	if lost.logOn(store(4), 5).Reminder(0) == nil {
-		t.Fatal("the lost network has sealed nothing of the added subregion")
-	}
-
-	b, survivors := lost.restoreUngrown(backup)
-	for s := range 5 {
-		b.startInEra(store(s), survivors[store(s)])
-	}
-	b.run(time.Minute)
-	b.disks[store(5)] = survivors[store(5)]
-	b.addSubregion5(b.startInEra)
-	first := b.plan.FirstPeriod(b.plan.Members(5)[0])
-	b.runGrown(sealedWithin + 2*time.Minute)
-	nodes := b.control(0).Nodes(b.now)
-	if slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Copies != 3 }) || b.original(store(4), 5, first) {
-		t.Errorf("the originals are kept: %v, and the nodes are %+v", b.original(store(4), 5, first), nodes)
-	}
-	b.expectNoMisbehaviour()
 }

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
 )
@@ -22,27 +24,27 @@ import (
 func TestBackupsAndRestoresOfEarlierReleasesOpenWhole(t *testing.T) {
 	ways := map[string]func(t *testing.T, path string) (*deploy.Directory, error){
 		"its backup": func(t *testing.T, path string) (*deploy.Directory, error) {
-			_, dir, err := backup.Restore(t.Context(), filepath.Join(path, "backup"), filepath.Join(path, "again"), cluster.ReadField)
-			return dir, err
+			saved, err := backup.Open(filepath.Join(path, "backup"))
+			if err != nil {
+				return nil, err
+			}
+			return saved.Restore(t.Context(), filepath.Join(path, "again"), cluster.ReadField, false)
 		},
 		"its restore": func(_ *testing.T, path string) (*deploy.Directory, error) {
 			return deploy.Open(filepath.Join(path, "restored"))
 		},
 	}
-	for _, commit := range []string{"99ce283", "2a44dd6"} {
+	for _, commit := range []string{"99ce283", "2a44dd6", "ae4e430"} {
 		for name, open := range ways {
 			t.Run(commit+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				path := t.TempDir()
-				if out, err := exec.Command("tar", "-xjf", "../../../testdata/backups/"+commit+".tar.bz2", "-C", path).CombinedOutput(); err != nil {
-					t.Fatalf("%v: %s", err, out)
-				}
+				path := unpackRelease(t, commit)
 				dir, err := open(t, path)
 				if err != nil {
 					t.Fatal(err)
 				}
 				was := readStored[api.Answer](t, released(path), "pressure.json")
-				b := resumeRestored(t, dir, roster.TimeOf(was.To.UTC().Add(time.Minute)))
+				b := resumeRestored(t, dir, roster.TimeOf(was.To.UTC().Add(5*time.Minute)))
 				if beforeEras := commit == "99ce283" && name == "its restore"; (b.era.State().Era == 0) != beforeEras {
 					t.Errorf("it is in era %d", b.era.State().Era)
 				}
@@ -62,6 +64,14 @@ func TestBackupsAndRestoresOfEarlierReleasesOpenWhole(t *testing.T) {
 	}
 }
 
+func unpackRelease(t *testing.T, commit string) string {
+	path := t.TempDir()
+	if out, err := exec.Command("tar", "-xjf", "../../../testdata/backups/"+commit+".tar.bz2", "-C", path).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return path
+}
+
 // resumeRestored starts every process of a restored directory on a copy of its store.
 func resumeRestored(t *testing.T, dir *deploy.Directory, now roster.Time) restoredBench {
 	check := func(err error) {
@@ -79,9 +89,15 @@ func resumeRestored(t *testing.T, dir *deploy.Directory, now roster.Time) restor
 		mute: map[roster.SensorID]bool{}, receipts: map[report.ID]report.Receipt{}}}
 	k, err := dir.ReadKeys(center(0))
 	check(err)
-	check(dir.CheckOwnStore(center(0), k))
+	check(dir.CheckStore(center(0)))
 	b.era, err = dir.OpenBook(center(0), k.Identity, authority.Key(), check)
 	check(err)
+	if state := b.era.State(); state.Era != state.MarkedEra {
+		root, err := dir.OpenRoot()
+		check(err)
+		check(errors.Join(root.Revise(nil, revision.Change{BackupDate: &revision.BackupDate{Era: state.Era, At: now}}), root.Close()))
+		check(b.era.Add(root.State().Signed()...))
+	}
 	for i, k := range own {
 		b.order, b.signers[store(i)] = append(b.order, store(i)), k.Signer
 	}

@@ -52,31 +52,21 @@ func (r *restoration) before(t roster.Time) roster.Time {
 	return 0
 }
 
-// lost returns the times between each backup and its restore. A survivor can fill every slot of those that the plan owes, and know nothing of
-// sensors that were added or enrolled meanwhile. An earlier release's restore has no date for its backup, so there a survivor must bring the growth.
+// lost returns the times between each backup and its restore. An import can fill every slot of those that the plan owes, and nothing
+// may know of sensors that were added or enrolled meanwhile. A backup that no record or operator has dated may be of any time.
 func (r *restoration) lost(plan *roster.Plan, subregion int) (all []availability.Span) {
 	state := r.book.State()
-	if state.Era == 0 {
-		return nil
-	}
-	add := func(from roster.Time, era revision.Era) {
+	for _, restore := range state.Restores() {
+		era := restore.Era
+		from, dated := r.backedUp[era]
+		if !dated && restore.Marked && (era != state.Era || !state.BackupLacks(plan, subregion)) {
+			continue
+		}
 		until := r.resumed[era]
 		if until == 0 && era == state.MarkedEra {
 			until = r.started
 		}
-		all = append(all, availability.Span{From: from, Until: cmp.Or(until, dateOf(era))})
-	}
-	for _, era := range state.Descent() { // a survivor can bring the records of other restores too
-		if from, dated := r.backedUp[era]; dated {
-			add(from, era)
-		} else if era != 0 && era == state.MarkedEra && state.BackupLacks(plan, subregion) {
-			add(plan.Start, era)
-		}
-	}
-	for _, g := range state.LostGrowths {
-		if g.Spares > 0 || subregion+plan.Reach >= plan.Origin().Subregions()+g.Added {
-			add(plan.PeriodStart(g.From), g.Until)
-		}
+		all = append(all, availability.Span{From: cmp.Or(from, state.BackupDate(era), plan.Start), Until: cmp.Or(until, dateOf(era))})
 	}
 	return all
 }
@@ -107,7 +97,7 @@ func (n *Node) dateBackup(era revision.Era) {
 		at = n.Plan.Start
 		for _, sub := range n.layout.ownedSubregions() {
 			third, latest := n.ledger.NewestSlotsIn(sub.index)
-			at = max(at, min(third.Add(n.Plan.Period/2), latest.Add(clock.Tolerance)))
+			at = max(at, min(third.Add(n.Plan.Period/2), latest.Add(time.Millisecond)))
 		}
 	}
 	for _, sub := range n.layout.ownedSubregions() {

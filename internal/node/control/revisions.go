@@ -53,7 +53,6 @@ func (n *Node) tickRevisions() {
 	n.withdrawer.review()
 	n.comparer.tick()
 	n.savings.tick()
-	n.marker.tick()
 	if n.reopening.keptDisk {
 		n.gossip.MakeDo(n.clock.Steady())
 	}

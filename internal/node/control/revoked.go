@@ -51,8 +51,6 @@ type revoker struct {
 	// awaited has, by subregion, the positions that this process has yet to reach. ancestors is a cache for covers.
 	awaited   map[int]signedlog.Vector
 	ancestors map[ancestor]bool
-	// strays is what survivors have shown: see precedes.
-	strays map[revokedBefore]bool
 }
 
 // recall must come before the logs are replayed. The revisions are kept apart from

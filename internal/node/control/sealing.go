@@ -75,8 +75,8 @@ type sealState struct {
 	// lostAt is when a segment was last found to be lost.
 	lostAt   steady.Time
 	unlisted unlistedLoss
-	// dangerRecords is how far the office log goes with records of danger.
-	dangerRecords signedlog.Vector
+	// dangerRecords is how far the office log goes with records of danger, and importRecords with the entries of imported segments.
+	dangerRecords, importRecords signedlog.Vector
 }
 
 // deletion is the oldest batches of a log, while they are checked against the segments. They
@@ -181,11 +181,15 @@ func (s *sealer) seal(interval segment.Interval) (cost int) {
 }
 
 func (s *sealer) offer(seg *segment.Segment) (size int) {
-	id, signed := seg.Sign(s.signer)
-	entry := catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg),
-		Unjudged: len(seg.Batches) == 0 && s.bequests.leaves(seg.Interval)}
+	entry, signed := s.sign(seg)
+	entry.Unjudged = len(seg.Batches) == 0 && s.bequests.leaves(seg.Interval)
 	s.catalog.Offer(s.clock.Steady(), entry, signed)
 	return len(signed)
+}
+
+func (s *sealer) sign(seg *segment.Segment) (catalog.Entry, codec.Signed) {
+	id, signed := seg.Sign(s.signer)
+	return catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg)}, signed
 }
 
 // check holds the next batches against the segments, up to the first that is still needed.

@@ -128,6 +128,9 @@ func (hist *history) adopt(e catalog.Entry) {
 	for _, r := range seg.Replies {
 		hist.disk.Write(disk.Change{Key: denialKey(id.Subregion, r.Denial), Value: codec.Encode(r.Statements)})
 	}
+	if e.Imported {
+		return // it accuses nobody, since a sensor may have run in two networks
+	}
 	for _, c := range conflicts {
 		hist.auditor.accuseSensor(c)
 	}

@@ -22,7 +22,6 @@ type storageNode struct {
 	version            uint32
 	holdings           []message.Holding
 	trouble            message.Trouble
-	rejoining          bool
 	replied            fresh.Round
 	// lullEnds is 0 unless its trouble may be only a lull.
 	lullEnds steady.Time

@@ -80,6 +80,8 @@ func (w *watcher) watchDisk(keeper *subregion, who message.Addr) {
 		"The disk of %s is nearly full, and the process stops when it is: free some space.")
 	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
 		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
+	watch("salvage", v.SalvageFile, !v.SalvageFile,
+		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")
 }
 
 // A trouble that has ended once within relapseMemory next stands for at least relapseHold, and

@@ -17,7 +17,7 @@ import (
 // A part of the network that has missed a token's revocation still takes its actions. Those
 // that hide something are withdrawn once the parts meet: an acknowledgement, a clear and a
 // retirement. The withdrawal is a record too, so it stands wherever the action is known.
-// So are those that a survivor brings from a lost network, unless the backup had them.
+// So are those of a lost network that a captured node has kept, unless the backup had them.
 
 // asker is the token that asked for an action. It is a stored format.
 type asker struct {

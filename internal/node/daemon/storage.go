@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -13,7 +14,6 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/proto/transceiver"
@@ -30,8 +30,8 @@ type Radio interface {
 type StorageOptions struct {
 	Process
 	Keys keys.Storage
-	// FirstEra is as in storage.Options.
-	FirstEra revision.Era
+	// SalvageFile is where an upgrade may have left one.
+	SalvageFile string
 	// Radio returns the transceiver, which is given the Storage as its lock.
 	Radio func(links *transport.Links, lock sync.Locker) Radio
 	// Open, if set, stands in for storage.Open.
@@ -80,8 +80,8 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	d.radio = o.Radio(links, d)
 	d.Lock()
 	d.site, err = storage.OpenSite(Now(), storage.Options{
-		Plan: o.Plan, Index: o.Index, Keys: o.Keys, FirstEra: o.FirstEra, Public: o.Public, Revisions: o.Revisions,
-		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end, Reopen: func() { go o.Reopen(o.Plan) },
+		Plan: o.Plan, Index: o.Index, Keys: o.Keys, Public: o.Public, Revisions: o.Revisions,
+		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end,
 	}, d.radio.Port(), o.Open)
 	if err != nil {
 		return nil, err // still locked, so that the disk calls no site
@@ -90,11 +90,12 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 
 	go watchVitals(ctx, d.disk, func(v api.Vitals) {
 		v.BackhaulSent, v.BackhaulReceived = links.Traffic()
+		_, missing := os.Stat(o.SalvageFile)
+		v.SalvageFile = missing == nil
 		d.Lock()
 		defer d.Unlock()
 		d.site.SetVitals(v)
 	})
-	o.followEra()
 	links.Start(message.Controls(o.Plan.ControlsOf(o.Index))...)
 	o.followPlan(ctx, func(next *roster.Plan) {
 		if storage.MustReopen(o.Index, o.Plan, next) {
@@ -103,20 +104,6 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 		links.DialOnly(message.Controls(next.ControlsOf(o.Index))...)
 	})
 	return d, nil
-}
-
-// followEra has a node that outlived its network opened again, once it has learnt of the restore.
-func (o StorageOptions) followEra() {
-	if o.Revisions == nil {
-		return
-	}
-	era := o.Revisions.State().Era
-	o.Revisions.Watch(func(s *revision.State) {
-		if s.Era != era {
-			era = s.Era
-			go o.Reopen(o.Plan)
-		}
-	})
 }
 
 // Run keeps the node on the air until ctx ends.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
 )
 
 // refuseOtherEra keeps out a copy of this network that was restored for practice, which has its addresses and
@@ -20,7 +21,7 @@ func (s *Server) refuseOtherEra(c *call) error {
 	case era > int(s.Node.Revisions.State().Era):
 		return problem(http.StatusPreconditionFailed, "the request is for a restored copy, and this is the network that it was restored from: "+
 			"stop this one first, or run the copy where it cannot reach these machines")
-	case s.Node.Revisions.State().Descent().Excludes(era):
+	case !s.Node.Revisions.State().DescendsFrom(revision.Era(era)):
 		return problem(http.StatusPreconditionFailed, "the request is for another restore of this network, such as a copy for practice: "+
 			"to reach this one, use the cluster.json of the directory that it was restored into")
 	}

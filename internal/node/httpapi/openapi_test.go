@@ -62,6 +62,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		`200 POST /v1/notes {"comment":"boil"}`, "200 GET /v1/actions?last=1h", "200 GET /v1/alarms?last=1h", "200 GET /v1/report?last=1h",
 		`200 POST /v1/tokens/add {"name":"dana","role":"viewer"}`, "200 GET /v1/tokens", "200 POST /v1/tokens/dana/revoke",
 		"200 GET /v1/revisions", `403 POST /v1/revisions/add {"revisions":[]}`, "200 GET /v1/actions",
+		`200 POST /v1/import {"batches":["AA=="]}`, `409 POST /v1/import {"practice":true}`,
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
 		words := strings.Fields(request)

@@ -69,6 +69,7 @@ var routes = []route{
 	{"GET", "/v1/settings", viewer, false, (*Server).settings},
 	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
 	{"GET", "/v1/backup", operator, false, (*Server).backup},
+	{"POST", "/v1/import", operator, true, (*Server).importSalvage},
 	{"GET", "/v1/maintenance", viewer, true, (*Server).maintenance},
 	{"GET", "/v1/sensors", viewer, true, (*Server).sensors},
 	{"POST", "/v1/sensors/{id}/retire", operator, true, actOnSensor(api.VerbRetire)},
@@ -92,7 +93,7 @@ var routes = []route{
 var privateRoutes = []route{
 	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardAlarmEvents.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(),
+	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},

@@ -36,6 +36,41 @@ func (l *Ledger) Knows(all []Verified) bool {
 	})
 }
 
+// Lacks returns the readings of a segment that the ledger does not have: those that it can take,
+// those whose slots have another version, and those from before a period or its own floor.
+func (l *Ledger) Lacks(seg *segment.Segment, floor roster.Period) (fresh, contradicted, expired segment.Readings) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	pages := map[[2]int64]*page{}
+	read := func(s int, period roster.Period) *page {
+		in := [2]int64{int64(s), int64(period)}
+		if pages[in] == nil {
+			pages[in] = l.read(s, period)
+		}
+		return pages[in]
+	}
+	for _, r := range seg.Readings {
+		kind, at := l.plan.Kind(r.Sensor), slotKeyOf(l.plan, r.Sensor)
+		if r.Period >= l.floor && read(seg.Subregion, r.Period).Rows[kind].has(rowOf(at, r.X, r.Value)) {
+			continue
+		}
+		if r.Period < max(floor, l.floor) {
+			expired = append(expired, r)
+			continue
+		}
+		others := 0
+		for s := range l.plan.Territory(r.Sensor).All {
+			others += read(s, r.Period).versions(kind, at)
+		}
+		if others == 0 || others == 1 && read(seg.Subregion, r.Period).missingAt(at, l.plan.Scale(r.Sensor).Band(r.Value)) >= 0 {
+			fresh = append(fresh, r)
+		} else {
+			contradicted = append(contradicted, r)
+		}
+	}
+	return fresh, contradicted, expired
+}
+
 // Blank reports whether the ledger has neither a page nor a segment of an interval.
 func (l *Ledger) Blank(interval segment.Interval) bool {
 	l.mu.RLock()

@@ -108,7 +108,7 @@ func (n *Node) readOverheard(c *logCopy) {
 
 // adopting reports whether any overheard or stray report may be waiting.
 func (n *Node) adopting() bool {
-	return len(n.strays) > 0 || slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.overheard)+len(c.latest) > 0 })
+	return slices.ContainsFunc(n.copies, func(c *logCopy) bool { return c.unread || len(c.overheard)+len(c.latest) > 0 })
 }
 
 // takeOverheard waits out an outage, in which accept would pass over some of them for good.

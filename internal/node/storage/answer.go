@@ -11,7 +11,7 @@ func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 	if p.Now != 0 {
 		n.takeTime(p.Now)
 	}
-	status := &message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Rejoining: n.now < n.rejoinedBy, Now: n.hostNow}
+	status := &message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
 	if status.Holdings, status.Whole = n.holdings.since(p.Version, n.describe); status.Whole {
 		status.Incarnation, status.Chain = n.Incarnation, n.chain
 	}
@@ -40,7 +40,7 @@ func (n *Node) answerInquiry(from message.Addr, m *message.Inquiry) {
 	answer := &message.Answer{ID: q.ID}
 	defer n.Out.Send(from, &message.Message{Answer: answer})
 	c := n.copyOf(signedlog.Log{Subregion: q.Subregion})
-	if c == nil || m.Era != n.era {
+	if c == nil {
 		return
 	}
 	if leave := c.Outlived(q); leave != nil {

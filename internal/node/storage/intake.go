@@ -198,7 +198,6 @@ func (n *Node) tickIntake() {
 	n.tickSavings()
 	if n.now >= n.flushAt {
 		n.takeOverheard()
-		n.takeStrays()
 		n.flush()
 		if n.now >= n.markAt {
 			n.markAdopted()

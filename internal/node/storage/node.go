@@ -36,8 +36,6 @@ type Options struct {
 	Public *keys.Public
 	// Revisions may be nil in a network that never changes.
 	Revisions *revision.Book
-	// FirstEra is the one that the node was in when this release first ran it. A store from an earlier release does not say.
-	FirstEra revision.Era
 	// Incarnation must be fresh and random at every start.
 	Incarnation signedlog.Incarnation
 	Disk        disk.Disk
@@ -47,8 +45,6 @@ type Options struct {
 	// Hail has the gateway send a frame for a sensor to acknowledge; see Reached.
 	// Without it, any report that the node hears passes for contact.
 	Hail func()
-	// Reopen, if set, has the host open the node again.
-	Reopen func()
 }
 
 // Node is one storage node. The host serialises calls.
@@ -89,7 +85,6 @@ type Node struct {
 	unsynced      []pendingSync
 
 	intake
-	rejoining
 	radio   radioContact
 	carried carriedDigests
 	// Just after the node has been held up, what it reads may have waited all that time. So
@@ -139,9 +134,6 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	if len(o.Plan.Growth) > 0 {
 		n.indexAgain()
-	}
-	if err := n.rejoin(); err != nil {
-		return nil, err
 	}
 	if err := n.resumeRation(); err != nil {
 		return nil, err
@@ -221,8 +213,6 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.answerInquiry(from, m.Inquiry)
 	case m.Horizon != nil:
 		n.expire(m.Horizon)
-	case m.Void != nil:
-		n.takeVoid(m.Void)
 	case m.Remind != nil:
 		n.remind(from, m.Remind)
 	case m.SegmentRequest != nil:
@@ -239,10 +229,6 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.takeShares(m.Stored)
 	case m.Receipts != nil:
 		n.airFor(m.Receipts)
-	case m.Stray != nil && !m.Stray.Log.Office:
-		n.takeShown(m.Stray)
-	case m.Stray != nil:
-		n.dropStrayRecord(m.Stray)
 	case m.Leave != nil:
 		n.leaveChain(*m.Leave)
 	case m.Errand != nil && n.Plan.HasControl(m.Errand.To) && n.Plan.Reaches(m.Errand.To, n.Index):

@@ -27,9 +27,6 @@ func (o *Options) followRevisions() *catchup.Gossip {
 // kind that may be acted on. Until the node knows who has been locked out, it only gives signs of life.
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
-		if from.Role == message.Control { // so a node that outlived its network joins the restored one
-			_ = n.Revisions.Adopt(m.Revisions.Revisions...) // the gossip sees what is wrong with them
-		}
 		n.gossip.Take(n.now, from, m.Revisions)
 		n.followPlan()
 		return false
@@ -52,7 +49,7 @@ func MustReopen(n int, plan, next *roster.Plan) bool {
 // followPlan overwrites the plan, which the node shares with its gateway and its logs and nobody else.
 func (n *Node) followPlan() {
 	next := n.Revisions.State().Plan(n.Plan)
-	if n.outdated = n.leftBehind() || MustReopen(n.Index, n.Plan, next); next != n.Plan && !n.outdated {
+	if n.outdated = MustReopen(n.Index, n.Plan, next); next != n.Plan && !n.outdated {
 		grown := len(next.Growth) > len(n.Plan.Growth)
 		if *n.Plan = *next.Copy(); grown {
 			n.indexAgain()

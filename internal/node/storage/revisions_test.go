@@ -98,7 +98,7 @@ func TestReceiptsTurnToABackupThatHasBeenRekeyed(t *testing.T) {
 	}
 }
 
-func TestANodeJoinsARestoredNetworkOnlyAtAControlProcesssWord(t *testing.T) {
+func TestANodeJoinsNoRestoredNetwork(t *testing.T) {
 	r := newRevisedRig(t)
 	restored := revision.NewBook(r.revisions.Signers)
 	if err := restored.Revise(rootKey, nil, revision.NewRestore(restored.State(), 0)); err != nil {
@@ -106,8 +106,8 @@ func TestANodeJoinsARestoredNetworkOnlyAtAControlProcesssWord(t *testing.T) {
 	}
 	for _, from := range []message.Addr{message.StorageAddr(1), center} {
 		r.tellFrom(from, message.Message{Revisions: &revision.Note{Revisions: restored.State().Signed()}})
-		if joined := r.revisions.State().Era != 0; joined != (from == center) {
-			t.Errorf("told by %v, it has joined: %v", from, joined)
+		if r.revisions.State().Era != 0 {
+			t.Errorf("told by %v, it has joined", from)
 		}
 	}
 }

@@ -26,9 +26,6 @@ func (n *Node) tickUpkeep() {
 		return
 	}
 	n.upkeep.due = n.now.Add(steady.Timeout)
-	n.tellStrayRecords()
-	n.showKept()
-	n.watchStrays()
 	if n.upkeep.vitals != nil {
 		n.tellLeaders(&message.Message{Vitals: n.upkeep.vitals})
 	}

@@ -29,10 +29,8 @@ type Conn struct {
 
 	links      *Links
 	generation int
-	// restored is set if the peer called, and named any era.
-	restored bool
-	wire     *wire
-	secured  *tls.Conn
+	wire       *wire
+	secured    *tls.Conn
 	// session is nil between control processes.
 	session atomic.Pointer[session]
 	// done is closed after the Handler's last call about this connection.

@@ -75,16 +75,13 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 	if _, err := io.ReadFull(w, first[:]); err != nil || first[0] != preface {
 		return nil, errors.Join(errors.New("the caller is no levee process of this version"), err)
 	}
-	var era namedEra
-	var theirRelease string
-	c, err := l.handshake(w, tls.Server(w, notingRelease(l.admittingEra(&era), &theirRelease)))
+	config, theirRelease := l.tls.Clone(), ""
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, CheckEra(hello, l.era(l.role)) }
+	c, err := l.handshake(w, tls.Server(w, notingRelease(config, &theirRelease)))
 	if err == nil {
 		if err = l.checkRelease(c.Peer, theirRelease); err != nil {
 			c.turnAway(theirRelease)
 		}
-	}
-	if err == nil {
-		err = l.meet(c, era)
 	}
 	switch {
 	case err != nil:
@@ -182,12 +179,11 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	w.lead = []byte{preface}
 	config := l.tls.Clone()
 	config.ServerName, config.NextProtos = ServerName(to), []string{releaseProtocol + l.release()}
-	l.nameEra(config, to.Role)
+	NameEra(config, l.era(to.Role))
 	c, err := l.handshake(w, tls.Client(w, config))
 	if err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
-	l.Require(c.Peer, c.generation)
 	return c, nil
 }
 
@@ -214,5 +210,6 @@ func (l *Links) handshake(w *wire, secured *tls.Conn) (*Conn, error) {
 	if !c.admitted() {
 		return nil, fmt.Errorf("%s has been rekeyed since it got this certificate", who)
 	}
+	l.Require(who, c.generation)
 	return c, nil
 }

@@ -60,11 +60,7 @@ type Options struct {
 	Detour Detour
 	// Era, if set, returns the process's era, for the links on which a process of that role is called.
 	Era func(called message.Role) int
-	// KnownEra is named to a radio in place of an Era of 0. It is set in a share that an earlier release restored.
-	KnownEra int
-	// Foreign, if set, reports whether an earlier era is one that the process's network does not descend from.
-	Foreign func(era int) bool
-	Log     *slog.Logger
+	Log *slog.Logger
 
 	// release is set by tests, in place of the program's.
 	release string
@@ -91,8 +87,6 @@ type Links struct {
 	mu      sync.Mutex
 	conns   map[message.Addr]*Conn
 	dialing map[message.Addr]context.CancelFunc
-	// inNoEra counts each peer's open streams to this process, of those that named no era.
-	inNoEra map[message.Addr]int
 }
 
 // New prepares a process's links. Nothing reaches the Handler before Start.
@@ -102,8 +96,7 @@ func New(o Options) (*Links, error) {
 		return nil, err
 	}
 	self, _ := named(config.Certificates[0].Leaf) // peers refuse a certificate that names no process
-	l := &Links{options: o, role: self.Role, isNode: self.Role == message.Storage, tls: config, conns: map[message.Addr]*Conn{}, dialing: map[message.Addr]context.CancelFunc{},
-		inNoEra: map[message.Addr]int{}}
+	l := &Links{options: o, role: self.Role, isNode: self.Role == message.Storage, tls: config, conns: map[message.Addr]*Conn{}, dialing: map[message.Addr]context.CancelFunc{}}
 	l.conditions.Store(new(Conditions))
 	if l.isNode {
 		// The default, a hybrid with ML-KEM, would double the handshake's bytes.

@@ -13,16 +13,12 @@ import (
 type Stream struct {
 	net.Conn
 	// Peer is whom the other end's certificate names.
-	Peer   message.Addr
-	conn   *Conn
-	closed func()
+	Peer message.Addr
+	conn *Conn
 }
 
 // Close ends the connection at once.
-func (s *Stream) Close() error {
-	s.closed()
-	return s.conn.wire.Close()
-}
+func (s *Stream) Close() error { return s.conn.wire.Close() }
 
 // Read fails once the peer's certificate is refused.
 func (s *Stream) Read(b []byte) (int, error) {
@@ -33,9 +29,9 @@ func (s *Stream) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (c *Conn) stream(closed func()) *Stream {
+func (c *Conn) stream() *Stream {
 	_ = c.wire.limitSilence() // it fails only on a socket that the first Read will find broken
-	return &Stream{c.secured, c.Peer, c, closed}
+	return &Stream{c.secured, c.Peer, c}
 }
 
 // DialStream opens a *Stream to a peer.
@@ -44,7 +40,7 @@ func (l *Links) DialStream(ctx context.Context, to message.Addr) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return c.stream(func() {}), nil
+	return c.stream(), nil
 }
 
 // ListenForStreams takes calls as Start does, but yields each as a *Stream.
@@ -54,7 +50,7 @@ func (l *Links) ListenForStreams() net.Listener {
 	l.running.Go(func() {
 		l.listen(func(c *Conn) {
 			select {
-			case listener.calls <- c.stream(l.noteStream(c)):
+			case listener.calls <- c.stream():
 			case <-l.ctx.Done():
 				c.Close()
 			}

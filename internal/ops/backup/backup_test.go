@@ -51,7 +51,7 @@ func TestARestoredNetworkKnowsOfARekeyDuringItsBackup(t *testing.T) {
 	saved := filepath.Join(t.TempDir(), "backup")
 	_, err = Make(t.Context(), d, c, func(*deploy.Root) error { return nil }, saved)
 	must(t, err)
-	_, restored, err := Restore(t.Context(), saved, t.TempDir(), cluster.ReadField)
+	_, restored, err := restore(t, saved, t.TempDir())
 	must(t, err)
 	root, err := restored.OpenRoot()
 	must(t, err)
@@ -59,4 +59,13 @@ func TestARestoredNetworkKnowsOfARekeyDuringItsBackup(t *testing.T) {
 	if rekeys := root.State().Rekeys(node.Process()); rekeys != 1 {
 		t.Errorf("it knows of %d rekeys", rekeys)
 	}
+}
+
+func restore(t *testing.T, from, to string) (*Contents, *deploy.Directory, error) {
+	b, err := Open(from)
+	if err != nil {
+		return nil, nil, err
+	}
+	d, err := b.Restore(t.Context(), to, cluster.ReadField, false)
+	return b.Contents, d, err
 }

@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/run/cluster"
 )
 
 // The directory that is saved has not seen the rekey, and no command has brought it the keys for the growth.
@@ -28,7 +27,7 @@ func TestARestoreOnOneMachineGivesEveryProcessItsPresentKeys(t *testing.T) {
 	saved := filepath.Join(t.TempDir(), "backup")
 	_, err = Make(t.Context(), d, sending(t, 2, root.State().Signed()), learnNothing, saved)
 	must(t, err)
-	_, restored, err := Restore(t.Context(), saved, t.TempDir(), cluster.ReadField)
+	_, restored, err := restore(t, saved, t.TempDir())
 	must(t, err)
 	keyed := map[roster.SensorID]bool{}
 	for _, who := range restored.On("") {

@@ -6,39 +6,61 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 )
 
-// Restore checks a backup, and makes its network in an empty directory.
-func Restore(ctx context.Context, from, path string, field deploy.FieldReader) (*Contents, *deploy.Directory, error) {
-	contents, err := check(from)
+// Backup is a folder whose files have been checked.
+type Backup struct {
+	*Contents
+	// Directory has the plan, and must not be changed.
+	Directory *deploy.Directory
+	path      string
+}
+
+// Open checks a backup.
+func Open(path string) (*Backup, error) {
+	contents, err := check(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	plan, err := deploy.Open(filepath.Join(from, planDir))
+	plan, err := deploy.Open(filepath.Join(path, planDir))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for shard := range plan.Plan.Shards() {
 		if owned := plan.Plan.Owned(plan.Plan.ReplicasOf(shard)[0]); len(contents.storeFiles(shard)) == 0 {
 			contents.Lacking = append(contents.Lacking, api.Span(owned.First, owned.Last)...)
 		}
 	}
-	d, err := plan.Restore(ctx, path, field, func(shard int, dir string) error {
+	return &Backup{contents, plan, path}, nil
+}
+
+// keptFor is the retention of a network whose backup is so old that most of its readings would expire at once.
+// It is more by as much again for a backup that has readings of over half that age.
+const keptFor = 10 * 365 * 24 * time.Hour
+
+// Restore makes the backup's network in an empty directory.
+func (b *Backup) Restore(ctx context.Context, path string, field deploy.FieldReader, practice bool) (*deploy.Directory, error) {
+	how := deploy.Restoring{Field: field, Lacking: b.Lacking, Practice: practice}
+	if age := time.Since(b.Began.UTC()); b.Began != 0 && age > b.Directory.Plan.Retention/2 {
+		how.Retention = keptFor + (age + b.Directory.Plan.Retention).Round(keptFor)
+	}
+	how.Fill = func(shard int, dir string) error {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
-		for _, name := range contents.storeFiles(shard) {
-			if err := errors.Join(ctx.Err(), contents.copyFile(from, name, filepath.Join(dir, filepath.Base(name)))); err != nil {
+		for _, name := range b.storeFiles(shard) {
+			if err := errors.Join(ctx.Err(), b.copyFile(b.path, name, filepath.Join(dir, filepath.Base(name)))); err != nil {
 				return err
 			}
 		}
 		return nil
-	}, contents.Lacking...)
-	return contents, d, err
+	}
+	return b.Directory.Restore(ctx, path, how)
 }
 
 // copyFile makes an empty file anew: a store needs some for their names.

@@ -38,7 +38,7 @@ func TestABackupWithoutItsEmptyFilesIsRestoredOnANewVolume(t *testing.T) {
 		t.Fatal("the backup had no empty file")
 	}
 	must(t, os.Mkdir(filepath.Join(volume, "lost+found"), 0o700))
-	_, restored, err := Restore(t.Context(), saved, volume, cluster.ReadField)
+	_, restored, err := restore(t, saved, volume)
 	must(t, err)
 	must(t, pebbledisk.Verify(restored.DataDir(message.Addr{Role: message.Control})))
 }

@@ -69,7 +69,7 @@ func TestABackupHasTheRevisionsOfTheReplicaThatSentItsStore(t *testing.T) {
 	if slices.ContainsFunc(contents.storeFiles(0), func(name string) bool { return strings.HasSuffix(name, api.BackupRevisions) }) {
 		t.Error("the revisions were left in the store")
 	}
-	_, restored, err := Restore(t.Context(), saved, t.TempDir(), cluster.ReadField)
+	_, restored, err := restore(t, saved, t.TempDir())
 	must(t, err)
 	root, err = restored.OpenRoot()
 	must(t, err)
@@ -84,7 +84,7 @@ func TestARestoreSaysWhichShardsItsBackupLacks(t *testing.T) {
 	saved := filepath.Join(t.TempDir(), "backup")
 	written, err := Make(t.Context(), networkOf(t, 3), sending(t, 4, nil), learnNothing, saved)
 	must(t, err)
-	contents, _, err := Restore(t.Context(), saved, t.TempDir(), cluster.ReadField)
+	contents, _, err := restore(t, saved, t.TempDir())
 	if must(t, err); len(contents.Lacking) > 0 {
 		t.Errorf("a whole backup lacks %v", contents.Lacking)
 	}
@@ -92,7 +92,7 @@ func TestARestoreSaysWhichShardsItsBackupLacks(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(saved, shardDir(1))))
 	must(t, os.Remove(filepath.Join(saved, contentsFile)))
 	must(t, written.write(saved))
-	contents, restored, err := Restore(t.Context(), saved, t.TempDir(), cluster.ReadField)
+	contents, restored, err := restore(t, saved, t.TempDir())
 	if must(t, err); !slices.Equal(contents.Lacking, api.Span(3, 5)) {
 		t.Errorf("it lacks %v, want 3-5", contents.Lacking)
 	}

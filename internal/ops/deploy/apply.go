@@ -317,9 +317,6 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 		return err
 	}
 	hosts, kept := w.Hosts(), c.stillDialled()
-	if err := c.checkOutlived(ctx, w, c.answering(hosts)); err != nil { // while a machine that is to go is still in the list
-		return err
-	}
 	w, err := c.revise(func(r *Root) error {
 		removed := map[string]revision.Machine{}
 		for _, h := range hosts {

@@ -48,8 +48,10 @@ type manifest struct {
 	Keyed int `json:"keyed,omitempty"`
 	// Era is that of the restore which made the directory. Earlier releases left it out.
 	Era revision.Era `json:"era,omitempty"`
-	// Descent is that restore's, for those that keep no revisions. Earlier releases left it out.
-	Descent revision.Descent `json:"descent,omitempty"`
+	// Stamped says that the restore stamped its stores, so that one with no stamp is another network's.
+	Stamped bool `json:"stamped,omitempty"`
+	// Practice says that the network is a copy, or descends from one. It posts no alarms, and its readings are imported nowhere.
+	Practice bool `json:"practice,omitempty"`
 }
 
 // Directory is a cluster's directory, or one machine's share of it.
@@ -57,7 +59,7 @@ type Directory struct {
 	Path string
 	Placement
 	manifest manifest
-	// keptEra is that of the revisions, if the manifest names none.
+	// keptEra is that of the revisions, unless the manifest is Stamped.
 	keptEra revision.Era
 }
 
@@ -79,7 +81,7 @@ func Open(path string) (*Directory, error) {
 		return nil, fmt.Errorf("%s is in format %d; this version of levee reads formats 1 to %d", path, m.Format, amendedFormat)
 	}
 	d, err := m.at(path)
-	if err == nil && m.Era == 0 {
+	if err == nil && !m.Stamped {
 		d.keptEra = d.readKeptEra()
 	}
 	return d, err

@@ -1,17 +1,13 @@
 package deploy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"example.com/levee/internal/platform/files"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -21,76 +17,47 @@ import (
 // ErrOtherEra means that a directory and the network at its addresses are on different sides of a restore.
 var ErrOtherEra = errors.New("this directory is not that of the network which runs at its addresses")
 
-// Era returns that of the restore which made the directory, or 0 if none did or an earlier release's did.
+// ErrOtherStore means that a store and the directory that it is in are on different sides of a restore.
+var ErrOtherStore = errors.New("the store of a lost network, or of another restore")
+
+// Era returns that of the restore which made the directory, or 0 if none did, or one by 0.3.0 or earlier.
 func (d *Directory) Era() revision.Era { return d.manifest.Era }
 
-// KnownEra is Era, or else that of the directory's revisions, which an earlier release's restore has written too.
+// KnownEra is Era, or that of the directory's revisions if an earlier release has left the manifest behind them.
 // A share with no storage or control process has none.
-func (d *Directory) KnownEra() revision.Era { return cmp.Or(d.manifest.Era, d.keptEra) }
+func (d *Directory) KnownEra() revision.Era { return max(d.manifest.Era, d.keptEra) }
+
+// Practice reports whether the network is a copy that was restored for practice.
+func (d *Directory) Practice() bool { return d.manifest.Practice }
 
 // readKeptEra passes over damaged files, which whoever needs them reports.
-func (d *Directory) readKeptEra() (era revision.Era) {
-	paths := []string{d.File(revisionsFile)}
-	if processes := d.On(d.manifest.Share); d.manifest.Share != "" {
-		if i := slices.IndexFunc(processes, HasStore); i >= 0 {
-			k, _ := d.ReadKeys(processes[i])
-			era, paths = revision.LastEra(k.Revisions), append(paths, d.FileOf(processes[i], revisionsFile))
-		}
+func (d *Directory) readKeptEra() revision.Era {
+	processes := d.On(d.manifest.Share)
+	i := slices.IndexFunc(processes, HasStore)
+	if d.manifest.Share == "" || i < 0 {
+		return eraOf(d.Path)
 	}
-	for _, path := range paths {
-		var kept []revision.Signed
-		_ = files.ReadJSON(path, &kept)
-		era = max(era, revision.LastEra(kept))
-	}
-	return era
+	k, _ := d.ReadKeys(processes[i])
+	return max(eraOf(d.Path), eraOf(d.File(ProcessDir(processes[i]))), revision.LastEra(k.Revisions))
 }
 
-// Descent returns the eras through which the directory has come, or nil if it does not say.
-func (d *Directory) Descent() revision.Descent { return d.manifest.Descent }
-
-// joinedEra returns the latest era that a share's processes know of, if any of them keeps revisions, or the first that is late enough. It is
-// later than the share's own if they outlived their network, and have joined the restored one. One that has moved since the restore cannot.
-func (d *Directory) joinedEra(enough revision.Era) (era revision.Era, known bool) {
-	for _, who := range slices.DeleteFunc(d.On(d.manifest.Share), func(who message.Addr) bool { return !HasStore(who) }) {
-		k, err := d.ReadKeys(who)
-		if err != nil {
-			continue
-		}
-		book := k.emptyBook()
-		addKept(book, d.FileOf(who, revisionsFile))
-		addKept(book, d.File(revisionsFile))
-		_ = book.Adopt(k.Revisions...)
-		if era, known = max(era, book.State().Era), true; era >= enough {
-			break
-		}
-	}
-	return era, known
+// KeptRevisions returns those in a folder, unchecked. A damaged file gives none.
+func KeptRevisions(folder string) (kept []revision.Signed) {
+	_ = files.ReadJSON(filepath.Join(folder, revisionsFile), &kept)
+	return kept
 }
 
-// NoteFirstEra returns the era that a storage node was in when this release first ran it. It must be called before the
-// node's book is opened, which may learn of a restore at once. Nothing else tells a survivor's store from one of a
-// network that an earlier release restored, and only the latter's horizons bind.
-func (d *Directory) NoteFirstEra(who message.Addr) (era revision.Era, _ error) {
-	path := d.FileOf(who, firstEraFile)
-	if err := files.ReadJSON(path, &era); !errors.Is(err, fs.ErrNotExist) {
-		return era, nil //nolint:nilerr // a damaged file gives 0, and a node that passes for a survivor deletes nothing
-	}
-	era = eraOf(d.File(ProcessDir(who)))
-	return era, errors.Join(files.Write(path, fmt.Appendln(nil, era)), files.Sync(filepath.Dir(path)))
-}
+func eraOf(folder string) revision.Era { return revision.LastEra(KeptRevisions(folder)) }
 
 // checkEra refuses an update from the other side of a restore.
 func (d *Directory) checkEra(u Update) error {
-	joined, known := d.joinedEra(u.Era)
-	own, theirs := max(d.manifest.Era, joined), u.Era
-	if !known {
+	theirs := u.Era
+	if d.KnownEra() == 0 && !slices.ContainsFunc(d.On(d.manifest.Share), HasStore) {
 		theirs = u.Manifest.Era
 	}
-	switch {
-	case theirs > own:
-		return fmt.Errorf("%w: the machine is still part of the network that it was restored from. If that is lost, give the machine its restored share", ErrOtherEra)
-	case theirs < own:
-		return fmt.Errorf("%w: the machine is part of a later restore, so use the directory which that made", ErrOtherEra)
+	if theirs != d.KnownEra() {
+		return fmt.Errorf("%w: the machine is of era %d, and the directory of era %d. "+
+			"If the machine has outlived its network, read it with 'levee salvage', and run its restored share from an empty directory", ErrOtherEra, d.KnownEra(), theirs)
 	}
 	return nil
 }
@@ -108,41 +75,12 @@ func (c *HostChange) checkEra(ctx context.Context) error {
 }
 
 // entering returns the directory without the amendments of a network that was lost before the era.
+// A survivor that 0.4.0 let in may still have those.
 func (d *Directory) entering(era revision.Era) *Directory {
 	if era <= d.manifest.Era {
 		return d
 	}
 	entered := *d
 	entered.Plan, entered.manifest.Amendments, entered.manifest.Era = d.Plan.Origin(), nil, era
-	entered.manifest.Descent = nil
 	return &entered
-}
-
-// CheckOwnStore refuses a control process's folder that has been brought over from the lost network. The
-// process would take that store's horizons for the backup's, and have all that was restored deleted again.
-func (d *Directory) CheckOwnStore(who message.Addr, k Keys) error {
-	if who.Role != message.Control {
-		return nil
-	}
-	kept := k.emptyBook()
-	addKept(kept, d.FileOf(who, revisionsFile))
-	state := kept.State()
-	// A restored folder has no revisions either until it has run. The other has old keys or, if the share was copied over it, a mark.
-	unrevised := revision.LastEra(k.Revisions) < d.manifest.Era || exists(d.FileOf(who, unrevisedFile))
-	if state.Era < d.manifest.Era && (state.Number > 0 || unrevised && len(contentsOf(d.DataDir(who))) > 0) {
-		return fmt.Errorf("%s is from before this network was restored: put back the folder that 'levee restore' made", d.File(ProcessDir(who)))
-	}
-	return nil
-}
-
-// NoteRevisions marks the folder of a control process that starts with none, for CheckOwnStore. A restore is a revision.
-func (d *Directory) NoteRevisions(who message.Addr, s *revision.State) error {
-	switch path := d.FileOf(who, unrevisedFile); {
-	case who.Role != message.Control || exists(path) == (s.Number == 0):
-		return nil
-	case s.Number > 0:
-		return os.Remove(path)
-	default:
-		return errors.Join(files.Write(path, nil), files.Sync(filepath.Dir(path)))
-	}
 }

@@ -3,7 +3,6 @@ package deploy
 import (
 	"crypto/tls"
 	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -25,7 +24,7 @@ func acrossARestore(t *testing.T) (lost, restored authority) {
 	})
 	plan, err := Open(saved)
 	lost.must(err)
-	d, err := plan.Restore(t.Context(), t.TempDir(), ReadField, func(int, string) error { return nil })
+	d, err := plan.Restore(t.Context(), t.TempDir(), Restoring{Field: ReadField, Fill: func(int, string) error { return nil }})
 	lost.must(err)
 	return lost, newAuthority(t, d.Path)
 }
@@ -64,32 +63,14 @@ func TestAMachineTakesARecordOfAnUnfinishedChangeOnlyFromItsOwnEra(t *testing.T)
 	}
 }
 
-func TestANodesFirstEraOutlastsItsLearningOfARestore(t *testing.T) {
-	lost, restored := acrossARestore(t)
-	state := restored.now().issuer.book.State()
-	for name, tc := range map[string]struct {
-		share *Directory
-		kept  *revision.State
-	}{
-		"a survivor":                     {lost.share("m3"), lost.now().issuer.book.State()},
-		"a node of the restored network": {restored.share("m3"), state},
-	} {
-		who := message.StorageAddr(0)
-		for _, kept := range []*revision.State{tc.kept, state} {
-			lost.must(files.WriteJSON(tc.share.FileOf(who, revisionsFile), kept.Signed()))
-			if era, err := tc.share.NoteFirstEra(who); err != nil || era != tc.kept.Era {
-				t.Errorf("%s with the revisions of era %d: its first is %d: %v", name, kept.Era, era, err)
-			}
-		}
-	}
-}
-
-func TestASurvivorThatHasJoinedLeavesTheLostNetworksPlanAndRootBehind(t *testing.T) {
+func TestASurvivorThatAnEarlierReleaseLetInLeavesTheLostNetworksPlanAndRootBehind(t *testing.T) {
 	lost, restored := acrossARestore(t)
 	share, state := lost.share("m3"), restored.now().issuer.book.State()
 	for _, who := range share.On("m3") {
 		lost.must(files.WriteJSON(share.FileOf(who, revisionsFile), state.Signed()))
 	}
+	share, err := Open(share.Path)
+	lost.must(err)
 	want := restored.now().Plan.Retention
 	if got := share.Under(state).Plan.Retention; got != want || share.Plan.Retention == want {
 		t.Errorf("it runs with a retention of %v", got)
@@ -107,64 +88,7 @@ func TestASurvivorThatHasJoinedLeavesTheLostNetworksPlanAndRootBehind(t *testing
 	}
 }
 
-func TestAControlProcessDoesNotStartInAFolderOfTheLostNetwork(t *testing.T) {
-	lost, restored := acrossARestore(t)
-	who := message.ControlAddr(0)
-	share := restored.share(restored.now().HostOf(who))
-	k, err := share.ReadKeys(who)
-	lost.must(errors.Join(err, share.CheckOwnStore(who, k)))
-	for _, ranIn := range []authority{lost, restored} {
-		lost.must(files.WriteJSON(share.FileOf(who, revisionsFile), ranIn.now().issuer.book.State().Signed()))
-		if err := share.CheckOwnStore(who, k); (err != nil) != (ranIn == lost) {
-			t.Errorf("in the lost network's folder: %v, it says %v", ranIn == lost, err)
-		}
-	}
-}
-
-func TestAControlProcessDoesNotStartInAFolderOfALostNetworkWithNoRevisions(t *testing.T) {
-	lost, restored := acrossARestore(t)
-	who := message.ControlAddr(0)
-	share := restored.share(restored.now().HostOf(who))
-	own, err := share.ReadKeys(who)
-	lost.must(err)
-	old, err := lost.share(share.Share()).ReadKeys(who)
-	lost.must(err)
-	check := func(folder string, k Keys, refused bool) {
-		t.Helper()
-		if err := share.CheckOwnStore(who, k); (err != nil) != refused {
-			t.Errorf("in %s it says %v", folder, err)
-		}
-	}
-	fill := func() {
-		lost.must(errors.Join(os.MkdirAll(share.DataDir(who), 0o700), files.Write(filepath.Join(share.DataDir(who), "LOCK"), nil)))
-	}
-	fill()
-	check("a restored folder", own, false)
-	check("the lost folder", old, true)
-	lost.must(share.NoteRevisions(who, old.emptyBook().State()))
-	check("the lost folder with the share copied over it", own, true)
-	lost.must(os.RemoveAll(share.DataDir(who)))
-	check("that folder once it is wiped", own, false)
-	lost.must(share.NoteRevisions(who, restored.now().issuer.book.State()))
-	fill()
-	check("the wiped folder once it has run", own, false)
-}
-
-func TestANetworkWithNoRevisionsStartsOnceItIsRestored(t *testing.T) {
-	lost := newAuthority(t, planned(t, t.TempDir(), 8, nil).Path)
-	who, saved := message.ControlAddr(0), t.TempDir()
-	lost.must(errors.Join(lost.now().NoteRevisions(who, lost.now().issuer.book.State()), lost.now().SavePlan(saved)))
-	plan, err := Open(saved)
-	lost.must(err)
-	d, err := plan.Restore(t.Context(), t.TempDir(), ReadField, func(_ int, dir string) error {
-		return errors.Join(os.MkdirAll(dir, 0o700), files.Write(filepath.Join(dir, "LOCK"), nil))
-	})
-	lost.must(err)
-	k, err := d.ReadKeys(who)
-	lost.must(errors.Join(err, d.CheckOwnStore(who, k)))
-}
-
-func TestOnlyAMachineOfNoLaterEraGetsALine(t *testing.T) {
+func TestOnlyAMachineOfTheSameEraGetsALine(t *testing.T) {
 	a, _ := newExchange(t)
 	share := a.share("m1")
 	supervise(t, share, share.Line(t.Context()), "real")
@@ -172,7 +96,7 @@ func TestOnlyAMachineOfNoLaterEraGetsALine(t *testing.T) {
 
 	real, err := Open(a.Dir)
 	a.must(err)
-	restored, err := real.Restore(t.Context(), t.TempDir(), ReadField, fillWithAFile)
+	restored, err := real.Restore(t.Context(), t.TempDir(), Restoring{Field: ReadField, Fill: fillWithAFile})
 	a.must(err)
 	root, err := restored.OpenRoot()
 	a.must(err)
@@ -186,6 +110,11 @@ func TestOnlyAMachineOfNoLaterEraGetsALine(t *testing.T) {
 		_ = line.Close()
 		t.Fatal("the copy's machine has opened a line at the real switchboard")
 	}
+	switchboard, err := Open(restored.SharePath("replica"))
+	a.must(err)
+	if _, err := switchboard.proveSwitchboard(new(tls.ClientHelloInfo)); !errors.Is(err, ErrOtherEra) {
+		t.Errorf("to a machine of the lost network, a restored switchboard says: %v", err)
+	}
 	if got := a.askThrough(a.Wanted[1]); got != "real" {
 		t.Errorf("the call is answered by %q", got)
 	}
@@ -194,7 +123,7 @@ func TestOnlyAMachineOfNoLaterEraGetsALine(t *testing.T) {
 // asEarlierRestore takes out of a directory's manifest what an earlier release's restore did not write.
 func (a authority) asEarlierRestore(d *Directory) *Directory {
 	m := d.manifest
-	m.Era, m.Descent = 0, nil
+	m.Era, m.Stamped = 0, false
 	a.must(files.RewriteChecked(d.File(ManifestFile), m))
 	d, err := Open(d.Path)
 	a.must(err)
@@ -205,7 +134,7 @@ func TestAMachineThatAnEarlierReleaseRestoredGetsALineOnlyInItsOwnNetwork(t *tes
 	a, _ := newExchange(t)
 	real, err := Open(a.Dir)
 	a.must(err)
-	restored, err := real.Restore(t.Context(), t.TempDir(), ReadField, fillWithAFile)
+	restored, err := real.Restore(t.Context(), t.TempDir(), Restoring{Field: ReadField, Fill: fillWithAFile})
 	a.must(err)
 	shareOf := func(host string) *Directory {
 		share, err := Open(restored.SharePath(host))
@@ -228,7 +157,7 @@ func TestAMachineThatAnEarlierReleaseRestoredGetsALineOnlyInItsOwnNetwork(t *tes
 }
 
 func TestASurvivorThatRefusesTheLostNetworksOldControlCertificatesTakesTheRestoredOnes(t *testing.T) {
-	restored, err := planned(t, t.TempDir(), 6, machines(4)).Restore(t.Context(), t.TempDir(), ReadField, fillWithAFile)
+	restored, err := planned(t, t.TempDir(), 6, machines(4)).Restore(t.Context(), t.TempDir(), Restoring{Field: ReadField, Fill: fillWithAFile})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -73,7 +73,7 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	state, ca := from.book.State(), from.operator.CA
 	k.Generation = state.Generation(who.Process())
 	shown := k.Generation
-	if who.Role == message.Control { // a survivor refuses all that the lost network had replaced
+	if who.Role == message.Control { // running nodes may have met such a certificate, and refuse a lower one
 		shown = max(shown, int(d.Era()))
 	}
 	k.Identity, err = ca.Reissue(who, shown)

@@ -43,11 +43,7 @@ func (d *Directory) AsKnownTo(processes ...message.Addr) *Directory {
 	_ = book.Adopt(genuine...) // each has been checked
 	own := *d
 	own.changes = newChanges(d.changes.get())
-	latest := own.Under(book.State())
-	if latest.Era() != d.Era() {
-		latest.manifest.Descent, latest.manifest.Keyed = book.State().Descent(), min(latest.manifest.Keyed, len(latest.Plan.Growth))
-	}
-	return latest
+	return own.Under(book.State())
 }
 
 // CatchUp brings the manifest up to the revisions, if it would otherwise run
@@ -57,9 +53,8 @@ func (d *Directory) CatchUp() (*Directory, error) {
 	latest := d.AsKnownTo(append(d.On(d.Share()), left...)...)
 	belongs := func(who message.Addr) bool { return latest.Has(who) && latest.HostOf(who) == d.Share() }
 	behind := latest.Plan != d.Plan || slices.ContainsFunc(left, belongs)
-	if latest.Era() != d.Era() {
-		// A survivor's manifest has the lost network's moves, so only a restored share can take its place. One machine has no moves.
-		behind = !d.Spread()
+	if latest.Era() != d.Era() { // the manifest may be the backup's. A share's may have other moves, so only a new share will do
+		behind, latest.manifest.Keyed = !d.Spread() && latest.Era() == eraOf(d.Path), min(latest.manifest.Keyed, len(latest.Plan.Growth))
 	}
 	if !behind {
 		return d, nil

@@ -64,7 +64,7 @@ func TestTheBackupsManifestCatchesUpInARestoredNetworkOnOneMachine(t *testing.T)
 	backup, err := Open(saved)
 	lost.must(err)
 	old := backup.manifest
-	d, err := backup.Restore(t.Context(), t.TempDir(), ReadField, func(int, string) error { return nil })
+	d, err := backup.Restore(t.Context(), t.TempDir(), Restoring{Field: ReadField, Fill: func(int, string) error { return nil }})
 	lost.must(err)
 	a := newAuthority(t, d.Path)
 	a.sign(func(r *Root) error {
@@ -76,8 +76,8 @@ func TestTheBackupsManifestCatchesUpInARestoredNetworkOnOneMachine(t *testing.T)
 	a.must(err)
 	_, err = d.CatchUp()
 	a.must(err)
-	if d, err = Open(d.Path); err != nil || d.Plan.Subregions() != 5 || d.Era() != want.Era() || !slices.Equal(d.Descent(), want.Descent()) {
-		t.Errorf("it has %d subregions, and the eras %d and %v (%v)", d.Plan.Subregions(), d.Era(), d.Descent(), err)
+	if d, err = Open(d.Path); err != nil || d.Plan.Subregions() != 5 || d.Era() != want.Era() {
+		t.Errorf("it has %d subregions, and the era %d (%v)", d.Plan.Subregions(), d.Era(), err)
 	}
 }
 

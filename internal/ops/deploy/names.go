@@ -30,19 +30,21 @@ const (
 
 // Names in a process's directory.
 const (
-	keysFile     = "keys.json"
-	AddressFile  = "address"
-	LogFile      = "log"
-	StoreDir     = "data"
-	SnapshotDir  = "snapshot"
-	firstEraFile = "first-era"
-	// unrevisedFile says that a control process last started in a network with no revisions.
-	unrevisedFile = "unrevised"
+	keysFile    = "keys.json"
+	AddressFile = "address"
+	LogFile     = "log"
+	StoreDir    = "data"
+	SnapshotDir = "snapshot"
 )
 
 // ProcessDir returns a process's folder, relative to the cluster's directory.
 func ProcessDir(who message.Addr) string {
 	return filepath.Join(string(who.Role), strconv.Itoa(who.Index))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // heldLock is a file with a lock on it.

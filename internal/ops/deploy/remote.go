@@ -111,11 +111,6 @@ func (r remote) running(ctx context.Context) ([]message.Addr, error) {
 	return askFor[message.Addr](ctx, r, http.MethodGet, "/processes", nil)
 }
 
-// outlived returns the folders that the machine has set aside.
-func (r remote) outlived(ctx context.Context) ([]Outlived, error) {
-	return askFor[Outlived](ctx, r, http.MethodGet, "/outlived", nil)
-}
-
 func askFor[T any](ctx context.Context, r remote, method, path string, body io.Reader) (list []T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()

@@ -144,7 +144,7 @@ func TestAfterARestoreNoThiefOfTheLostNetworkOutranksItsReplacement(t *testing.T
 
 	plan, err := Open(saved)
 	lost.must(err)
-	d, err := plan.Restore(t.Context(), t.TempDir(), ReadField, func(int, string) error { return nil })
+	d, err := plan.Restore(t.Context(), t.TempDir(), Restoring{Field: ReadField, Fill: func(int, string) error { return nil }})
 	lost.must(err)
 	a := newAuthority(t, d.Path)
 	a.rekey(control)

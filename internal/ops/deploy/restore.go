@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,21 +10,74 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // restoringDir is the first thing that a restore makes and the last that it removes.
 // It has the lock that the restore holds meanwhile.
 const restoringDir = "restoring"
 
-// Restore makes a network in an empty directory, from a plan that SavePlan
-// wrote. fill writes one shard's store into a folder. Every replica gets that
-// store, and the storage nodes copy their logs back from them once they run. lacking has the subregions of the shards that have none.
-//
+// Restoring says how to make a network from a backup.
+type Restoring struct {
+	Field FieldReader
+	// Fill writes one shard's store into a folder. Every replica gets that store, and the storage nodes copy their logs back from them.
+	Fill func(shard int, dir string) error
+	// Lacking has the subregions of the shards that have none.
+	Lacking []int
+	// Practice makes a copy: see Directory.Practice.
+	Practice bool
+	// Retention replaces the plan's, unless it is 0.
+	Retention time.Duration
+}
+
+// Restore makes a network in an empty directory, from a plan that SavePlan wrote.
 // A restore that breaks off cannot be started, and is finished by making it again.
-func (d *Directory) Restore(ctx context.Context, path string, field FieldReader, fill func(shard int, dir string) error, lacking ...int) (_ *Directory, err error) {
+func (d *Directory) Restore(ctx context.Context, path string, how Restoring) (*Directory, error) {
+	return d.restorePlan(path, func(restored *Directory) error {
+		if err := restored.beginEra(how); err != nil {
+			return err
+		}
+		fillStores := func() error {
+			for _, index := range restored.Plan.ActiveControls() {
+				who := message.ControlAddr(index)
+				store := filepath.Join(restored.HomeOf(who), ProcessDir(who), StoreDir)
+				if err := errors.Join(ctx.Err(), how.Fill(restored.Plan.Serves(index), store)); err != nil {
+					return err
+				}
+				if err := restored.restamp(store); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		// Every process starts under this plan, whatever the directory that was saved had seen of its growth and its rekeys.
+		restored.manifest.Keyed = len(restored.Plan.Growth)
+		if restored.Spread() {
+			return restored.writeShares(ctx, how.Field, fillStores)
+		}
+		if err := restored.renewKeys(); err != nil {
+			return err
+		}
+		return fillStores()
+	})
+}
+
+// RestoreAuthority makes again, in the same era, only the directory from which a network on several machines is run.
+func (d *Directory) RestoreAuthority(path string) (*Directory, error) {
+	if !d.Spread() {
+		return nil, errors.New("the network ran on one machine, whose directory has its stores too, so it can only be restored as a whole")
+	}
+	return d.restorePlan(path, func(*Directory) error { return nil })
+}
+
+// restorePlan copies the plan into an empty directory, has finish add to it, and writes the manifest last.
+func (d *Directory) restorePlan(path string, finish func(*Directory) error) (_ *Directory, err error) {
 	restored, err := d.manifest.at(path)
 	if err != nil {
 		return nil, err
@@ -45,29 +99,39 @@ func (d *Directory) Restore(ctx context.Context, path string, field FieldReader,
 	if err := d.copyPlan(".", path, func(name string) bool { return !strings.HasPrefix(name, ManifestFile) }); err != nil {
 		return nil, err
 	}
-	if err := restored.beginEra(lacking); err != nil {
-		return nil, err
-	}
-	fillStores := func() error {
-		for _, index := range restored.Plan.ActiveControls() {
-			who := message.ControlAddr(index)
-			if err := errors.Join(ctx.Err(), fill(restored.Plan.Serves(index), filepath.Join(restored.HomeOf(who), ProcessDir(who), StoreDir))); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	// Every process starts under this plan, whatever the directory that was saved had seen of its growth and its rekeys.
-	restored.manifest.Keyed = len(restored.Plan.Growth)
-	if restored.Spread() {
-		err = restored.writeShares(ctx, field, fillStores)
-	} else if err = restored.renewKeys(); err == nil {
-		err = fillStores()
-	}
-	if err != nil {
+	if err := finish(restored); err != nil {
 		return nil, err
 	}
 	return restored, restored.commit()
+}
+
+// beginEra tells a restored network from the lost one, and from what that did after the backup.
+func (d *Directory) beginEra(how Restoring) error {
+	r, err := d.OpenRoot()
+	if err != nil {
+		return err
+	}
+	now := api.TimeOf(time.Now())
+	change := revision.NewRestore(r.State(), now)
+	change.Restore.Lacking = how.Lacking
+	d.manifest.Era, d.manifest.Stamped, d.manifest.Practice = change.Restore.Era, true, d.Practice() || how.Practice
+	if err = r.Revise(nil, change); err == nil && how.Retention != 0 {
+		action := &api.Action{At: now, What: api.VerbSettings, Subject: fmt.Sprintf("retention from %v to %v", api.Duration(r.Plan.Retention), api.Duration(how.Retention)),
+			By: "restore", Comment: "keeps the readings of an old backup until an operator decides"}
+		err = r.Revise(action, revision.Change{Amend: &roster.Amendment{Edition: r.Plan.Edition() + 1, Retention: how.Retention}})
+	}
+	return errors.Join(err, r.Close())
+}
+
+// PostsTo returns where a saved plan has alarms posted, or "" if it does not say.
+func (d *Directory) PostsTo() (address string) {
+	if from, err := d.issuer(); err == nil {
+		amended, _ := from.authority.OpenWebhook(d.Plan.Webhook()) // with none there is none
+		revised, _ := from.authority.OpenWebhook(from.book.State().Webhook())
+		_ = files.ReadChecked(d.File(WebhookFile), &address)
+		address = cmp.Or(amended, revised, address)
+	}
+	return address
 }
 
 // renewKeys writes every process's keys anew, on one machine.

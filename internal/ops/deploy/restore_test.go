@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-const storeFile = "000001.sst"
+const storeFile = "readings"
 
 func fillWithAFile(_ int, dir string) error {
 	return files.Write(filepath.Join(dir, storeFile), []byte("readings"))
@@ -21,13 +21,13 @@ func fillWithAFile(_ int, dir string) error {
 func brokenOff(t *testing.T, saved *Directory) (left []string) {
 	t.Helper()
 	path := t.TempDir()
-	_, err := saved.Restore(t.Context(), path, ReadField, func(shard int, dir string) error {
+	_, err := saved.Restore(t.Context(), path, Restoring{Field: ReadField, Fill: func(shard int, dir string) error {
 		left = append(left, t.TempDir())
 		if err := os.CopyFS(left[len(left)-1], os.DirFS(path)); err != nil {
 			return err
 		}
 		return fillWithAFile(shard, dir)
-	})
+	}})
 	if err != nil || len(left) != saved.Plan.Controls() {
 		t.Fatalf("%d stores were restored: %v", len(left), err)
 	}
@@ -50,11 +50,11 @@ func TestARestoreThatBreaksOffCannotBeStartedAndCanBeGivenAgain(t *testing.T) {
 						t.Errorf("%s can be started before the stores are there", h.Name)
 					}
 				}
-				if _, err := saved.Restore(t.Context(), path, ReadField, fillWithAFile); err != nil {
+				if _, err := saved.Restore(t.Context(), path, Restoring{Field: ReadField, Fill: fillWithAFile}); err != nil {
 					t.Fatal(err)
 				}
 				requireStores(t, path)
-				if _, err := saved.Restore(t.Context(), path, ReadField, fillWithAFile); err == nil {
+				if _, err := saved.Restore(t.Context(), path, Restoring{Field: ReadField, Fill: fillWithAFile}); err == nil {
 					t.Error("a finished restore was written over")
 				}
 				requireStores(t, path)
@@ -82,7 +82,7 @@ func requireStores(t *testing.T, path string) {
 }
 
 func TestAShareThatIsMadeAgainAfterARestoreHasItsStore(t *testing.T) {
-	d, err := planned(t, t.TempDir(), 6, machines(4)).Restore(t.Context(), t.TempDir(), ReadField, fillWithAFile)
+	d, err := planned(t, t.TempDir(), 6, machines(4)).Restore(t.Context(), t.TempDir(), Restoring{Field: ReadField, Fill: fillWithAFile})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -217,24 +217,6 @@ func (r *Root) key() (crypto.Signer, error) {
 	return pair.PrivateKey.(crypto.Signer), nil
 }
 
-// beginEra marks a restored network as a new era, so that its revisions cannot be confused with those
-// that the lost network made after the backup.
-func (d *Directory) beginEra(lacking []int) error {
-	r, err := d.OpenRoot()
-	if err != nil {
-		return err
-	}
-	change := revision.NewRestore(r.State(), api.TimeOf(time.Now()))
-	d.manifest.Era, change.Restore.Lacking = change.Restore.Era, lacking
-	err = r.Revise(nil, change)
-	d.manifest.Descent = r.State().Descent()
-	for i := 0; err == nil && i < d.Count(message.Control); i++ { // the root has all theirs: see CheckOwnStore
-		who := message.ControlAddr(i)
-		err = errors.Join(os.RemoveAll(d.FileOf(who, revisionsFile)), os.RemoveAll(d.FileOf(who, unrevisedFile)))
-	}
-	return errors.Join(err, r.Close())
-}
-
 // Rotate replaces built-in tokens, and returns what a client needs from now on.
 func (r *Root) Rotate(action *api.Action, names ...string) (Access, error) {
 	err := r.Revise(action, revision.Change{Rotate: r.rotations(names...)})

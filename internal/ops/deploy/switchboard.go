@@ -62,7 +62,8 @@ func (s *Switchboard) Attach(ctx context.Context, server *http.Server) {
 
 // proveSwitchboard returns the settings for a machine that opens a line. Those admit it to nothing else.
 func (d *Directory) proveSwitchboard(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if era, err := transport.EraNamed(hello); err != nil || era > int(d.KnownEra()) || d.Descent().Excludes(era) { // it would displace the real machine's line
+	// A machine of another era would displace the real one's line. One that knows no revisions goes by its manifest.
+	if err := transport.CheckEra(hello, int(d.KnownEra())); err != nil && transport.CheckEra(hello, int(d.Era())) != nil {
 		return nil, errors.Join(ErrOtherEra, err)
 	}
 	var own transport.Identity

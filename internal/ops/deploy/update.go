@@ -112,7 +112,10 @@ func (d *Directory) LeftBehind() (left []message.Addr) {
 func (d *Directory) DiscardFolders(processes []message.Addr) (err error) {
 	for _, who := range d.LeftBehind() {
 		if slices.Contains(processes, who) {
-			err = errors.Join(err, os.RemoveAll(d.File(ProcessDir(who))))
+			refusal := d.CheckStore(who)
+			if err = errors.Join(err, refusal); refusal == nil {
+				err = errors.Join(err, os.RemoveAll(d.File(ProcessDir(who))))
+			}
 		}
 	}
 	return err

@@ -32,7 +32,7 @@ func TestClaimRefusesAnotherOwnerOrFormat(t *testing.T) {
 	if err := Claim(m, "storage 2"); err == nil || !strings.Contains(err.Error(), "storage 1") {
 		t.Fatalf("another node's disk: %v", err)
 	}
-	m.Write(Change{Key: ownerKey, Value: []byte("levee-format-9 storage 1")})
+	m.Write(Change{Key: OwnerKey, Value: []byte("levee-format-9 storage 1")})
 	if err := Claim(m, "storage 1"); err == nil || !strings.Contains(err.Error(), "levee-format-9") {
 		t.Fatalf("a newer format: %v", err)
 	}
@@ -48,7 +48,7 @@ func TestMigrationSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 		return nil
 	}}
 	old := NewMemory()
-	old.Write(Change{Key: ownerKey, Value: []byte(Format1 + " storage 1")},
+	old.Write(Change{Key: OwnerKey, Value: []byte(Format1 + " storage 1")},
 		Change{Key: []byte("a"), Value: []byte("1")}, Change{Key: []byte("b"), Value: []byte("2")})
 	migrated := old.Copy(0)
 	if err := Claim(migrated, "storage 1", move); err != nil {

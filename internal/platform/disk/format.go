@@ -15,7 +15,8 @@ const (
 // formats lists every format that this release opens, oldest first.
 var formats = []string{Format1, Format}
 
-var ownerKey = []byte("!owner")
+// OwnerKey holds the format and the owner, in a store that a node has used.
+var OwnerKey = []byte("!owner")
 
 // A Migration brings one part of a store from format From to the next. Its
 // writes may survive a power cut only in part, and it is then run again, so it
@@ -30,8 +31,8 @@ type Migration struct {
 // up to date, one format at a time. The new mark is written after the
 // migrations' writes, so it survives a power cut only if they all do.
 func Claim(d Disk, owner string, migrations ...Migration) error {
-	mark := func(format string) { d.Write(Change{Key: ownerKey, Value: []byte(format + " " + owner)}) }
-	found := d.Get(ownerKey)
+	mark := func(format string) { d.Write(Change{Key: OwnerKey, Value: []byte(format + " " + owner)}) }
+	found := d.Get(OwnerKey)
 	if found == nil {
 		mark(Format)
 		return nil

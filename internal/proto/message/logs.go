@@ -90,8 +90,6 @@ type Inquiry struct {
 	signedlog.Inquiry
 	// Expect is the Digest of the rows that the sender has, or 0 to have them sent in any case.
 	Expect uint64
-	// Era is the sender's. A node that is in another may have other sensors, and so find other rows.
-	Era int `cbor:",omitempty"`
 }
 
 // Answer is the reply to an Inquiry: Abridged if the rows are those expected, or else Statement. It has

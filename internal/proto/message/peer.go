@@ -58,10 +58,6 @@ type Message struct {
 	Remind   *Remind          `cbor:"19,keyasint,omitempty"`
 	// Leave asks a primary to begin a new chain, since this one has a backlog that fresh batches would wait behind.
 	Leave *signedlog.Incarnation `cbor:"12,keyasint,omitempty"`
-	// Stray is a batch that a restore has cut off from its chain. It is sent back once the node need not keep it.
-	Stray *signedlog.Batch `cbor:"23,keyasint,omitempty"`
-	// Void sends a horizon back to the node that showed it, as one of a lost network.
-	Void codec.Signed `cbor:"29,keyasint,omitempty"`
 	// Carried is digests that sensors have brought along the levee, from a node or from a peer.
 	Carried   []report.Carried `cbor:"17,keyasint,omitempty"`
 	Vitals    *api.Vitals      `cbor:"22,keyasint,omitempty"`
@@ -153,8 +149,6 @@ func (m *Message) SignedBatches() []*signedlog.Batch {
 		return m.Relay.Message.SignedBatches()
 	case m.Push != nil:
 		return []*signedlog.Batch{m.Push}
-	case m.Stray != nil:
-		return []*signedlog.Batch{m.Stray}
 	case m.Batches != nil:
 		return m.Batches.Batches
 	}

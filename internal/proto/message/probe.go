@@ -34,8 +34,6 @@ type Status struct {
 	Incarnation, Chain signedlog.Incarnation
 	Holdings           []Holding
 	Trouble            Trouble
-	// Rejoining says that it has outlived its network, and has readings of that one which are in no log yet.
-	Rejoining bool
 	// Now is the node's clock, to the millisecond.
 	Now roster.Time
 	// Trip is the round trip to the node, which a leader adds for its followers.

@@ -30,8 +30,6 @@ const (
 	maskTrouble = 0x03
 	flagWhole   = 0x04
 	flagTrip    = 0x08
-	// leadRejoining takes the place of leadStatus, which has no flag to spare.
-	leadRejoining = 0x30
 
 	leadRelay   = 0x20
 	leadAsks    = 0x21
@@ -107,7 +105,7 @@ func (p *Probe) appendFrame(frame []byte) []byte {
 }
 
 func (s *Status) appendFrame(frame []byte) []byte {
-	lead := leadStatus | byte(s.Trouble)&maskTrouble | flag(flagWhole, s.Whole) | flag(flagTrip, s.Trip != 0) | flag(leadRejoining, s.Rejoining)
+	lead := leadStatus | byte(s.Trouble)&maskTrouble | flag(flagWhole, s.Whole) | flag(flagTrip, s.Trip != 0)
 	frame = appendTime(appendHeader(frame, lead, s.Serial, s.Version), s.Now)
 	if s.Whole {
 		frame = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(frame, uint64(s.Incarnation)), uint64(s.Chain))
@@ -119,14 +117,6 @@ func (s *Status) appendFrame(frame []byte) []byte {
 		frame = append(frame, codec.Encode(s.Holdings)...)
 	}
 	return frame
-}
-
-// kindOf returns the lead of a Probe or a Status without its flags.
-func kindOf(lead byte) byte {
-	if lead&maskLead == leadRejoining {
-		return leadStatus
-	}
-	return lead & maskLead
 }
 
 // reader takes fields off the front of a frame. After an error it gives zeros.
@@ -169,8 +159,7 @@ func (r *reader) probe(lead byte) Probe {
 }
 
 func (r *reader) status(lead byte) Status {
-	s := Status{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Now: r.time(), Whole: lead&flagWhole != 0, Trouble: Trouble(lead & maskTrouble),
-		Rejoining: lead&maskLead == leadRejoining}
+	s := Status{Serial: uint32(r.word(4)), Version: uint32(r.word(4)), Now: r.time(), Whole: lead&flagWhole != 0, Trouble: Trouble(lead & maskTrouble)}
 	if s.Whole {
 		s.Incarnation, s.Chain = signedlog.Incarnation(r.word(8)), signedlog.Incarnation(r.word(8))
 	}
@@ -203,7 +192,7 @@ func entries[T any](r *reader, kind byte, read func(node int, lead byte) T) []T 
 		switch node, size := r.varint(), r.word(4); {
 		case size == 0 || size > uint64(len(r.rest)):
 			r.err = errShort
-		case kindOf(r.rest[0]) != kind:
+		case r.rest[0]&maskLead != kind:
 			r.err = errKinds
 		default:
 			lead, after := r.rest[0], r.rest[size:]
@@ -222,9 +211,9 @@ func Decode(frame []byte) (*Message, error) {
 	}
 	m, r := new(Message), reader{rest: frame[1:]}
 	switch lead := frame[0]; {
-	case kindOf(lead) == leadProbe:
+	case lead&maskLead == leadProbe:
 		m.Probe = new(r.probe(lead))
-	case kindOf(lead) == leadStatus:
+	case lead&maskLead == leadStatus:
 		m.Status = new(r.status(lead))
 	case lead == leadRelay:
 		m.Relay = r.relay()

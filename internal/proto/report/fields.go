@@ -32,8 +32,10 @@ func (h *Header) parsePlace(in *reader, plan *roster.Plan, wide bool) {
 	switch {
 	case !wide:
 		h.Subregion = int(high)<<8 | int(low)
-	case high == 0 || !plan.Exists(h.Sensor):
+	case high == 0 || plan != nil && !plan.Exists(h.Sensor):
 		in.bad = true
+	case plan == nil: // PeekHeader finds the rest of the subregion
+		h.Period, h.Subregion = h.Period+roster.Period(high)*roster.NarrowPeriods, int(low)
 	default:
 		home, _ := plan.Home(h.Sensor)
 		h.Period, h.Subregion = h.Period+roster.Period(high)*roster.NarrowPeriods, home+int(int8(low-byte(home)))

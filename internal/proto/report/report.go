@@ -104,6 +104,15 @@ func ParseHeader(plan *roster.Plan, encoded []byte) (Header, error) {
 	return h, err
 }
 
+// PeekHeader is ParseHeader for a report whose sensor may be in no roster. It was heard near a subregion.
+func PeekHeader(encoded []byte, near int) (Header, error) {
+	h, err := ParseHeader(nil, encoded)
+	if h.wide() {
+		h.Subregion = near + int(int8(byte(h.Subregion-near)))
+	}
+	return h, err
+}
+
 // SenderOf returns the id in an encoded report, which may be in no roster.
 func SenderOf(encoded []byte) (roster.SensorID, bool) {
 	in := reader{rest: encoded}
@@ -127,7 +136,7 @@ func parseHeader(plan *roster.Plan, encoded []byte) (h Header, flags byte, in re
 	if flags&isResend != 0 {
 		h.Attempt = in.byte()
 	}
-	if in.bad || flags&isReport == 0 || !plan.Allows(h.Slot, h.Subregion) {
+	if in.bad || flags&isReport == 0 || plan != nil && !plan.Allows(h.Slot, h.Subregion) {
 		return Header{}, 0, in, ErrMalformed
 	}
 	return h, flags, in, nil

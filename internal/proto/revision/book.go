@@ -82,8 +82,7 @@ func (b *Book) Add(revisions ...Signed) error {
 	return b.add(revisions, false)
 }
 
-// Adopt is Add for a source that may begin a later era: the owner's files, or for
-// any but a control process the control center.
+// Adopt is Add for a source that may begin a later era: the owner's own files.
 func (b *Book) Adopt(revisions ...Signed) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -26,6 +26,8 @@ type Change struct {
 	Settle Settlement `cbor:"8,keyasint,omitempty"`
 	// Keyless comes with a Settle that is too late for some growth's first period.
 	Keyless *Keyless `cbor:"15,keyasint,omitempty"`
+	// BackupDate needs the root, since it lets answers be complete.
+	BackupDate *BackupDate `cbor:"16,keyasint,omitempty"`
 	// Lapse names a claim whose growth no control process has taken, or still can.
 	Lapse *ID `cbor:"14,keyasint,omitempty"`
 
@@ -47,7 +49,7 @@ type Change struct {
 
 func (c *Change) needsRoot() bool {
 	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil || c.Amend != nil ||
-		c.Claim != nil || c.Turn != nil || c.Settle != nil || c.Keyless != nil
+		c.Claim != nil || c.Turn != nil || c.Settle != nil || c.Keyless != nil || c.BackupDate != nil
 }
 
 // Process names a storage node or a control process.

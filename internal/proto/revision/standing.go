@@ -65,22 +65,39 @@ func LastEra(kept []Signed) (era Era) {
 	return era
 }
 
-// Descent is the eras through which a network has come, the latest first.
-type Descent []Era
-
-// Descent follows the restores back to era 0. Each was made in the era of its backup.
-func (s *State) Descent() Descent {
-	descent := Descent{s.Era}
-	for era := s.Era; era != 0; descent = append(descent, era) {
+// Restores returns those through which the network has come, the latest first. Each was made in the era of its backup.
+func (s *State) Restores() (all []Restore) {
+	for era := s.Era; era != 0; {
 		i := slices.IndexFunc(s.entries, func(e entry) bool { return e.Change.Restore != nil && e.Change.Restore.Era == era && e.Era < era })
 		if era = 0; i >= 0 {
-			era = s.entries[i].Era
+			all, era = append(all, *s.entries[i].Change.Restore), s.entries[i].Era
 		}
 	}
-	return descent
+	return all
 }
 
-// Eras returns that of every restore so far, the latest first. Survivors bring those of lost networks that the backup is older than.
+// DescendsFrom reports whether the network has come through an era. Any other may be that of a copy for practice.
+func (s *State) DescendsFrom(era Era) bool {
+	return era == 0 || slices.ContainsFunc(s.Restores(), func(r Restore) bool { return r.Era == era })
+}
+
+// BackupDate is an operator's word on when the backup was made that an earlier release restored. It is a stored format.
+type BackupDate struct {
+	Era Era
+	At  roster.Time
+}
+
+// BackupDate returns the last that has been given for the backup from which an era began, or 0.
+func (s *State) BackupDate(era Era) (at roster.Time) {
+	for _, e := range s.entries {
+		if d := e.Change.BackupDate; d != nil && d.Era == era && s.standing[e.id] != nil {
+			at = d.At
+		}
+	}
+	return at
+}
+
+// Eras returns that of every restore so far, the latest first.
 func (s *State) Eras() (all []Era) {
 	for _, e := range s.entries {
 		if e.Change.Restore != nil {
@@ -91,10 +108,6 @@ func (s *State) Eras() (all []Era) {
 	slices.Reverse(all)
 	return all
 }
-
-// Excludes reports whether an era is that of another restore, of which this network's backup knew nothing.
-// It may be a copy that was restored for practice. An empty Descent is not known, and excludes none.
-func (d Descent) Excludes(era int) bool { return len(d) > 0 && !slices.Contains(d, Era(era)) }
 
 // BackupLacks reports whether the backup from which the era began had nothing of one of a plan's subregions.
 func (s *State) BackupLacks(plan *roster.Plan, subregion int) bool {

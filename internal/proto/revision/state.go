@@ -39,8 +39,6 @@ type State struct {
 	Amendments []roster.Amendment
 	// Settled counts those of them that no other can replace.
 	Settled int
-	// LostGrowths are those that survivors have brought.
-	LostGrowths []LostGrowth
 
 	entries []entry
 	known   map[ID]bool
@@ -81,7 +79,6 @@ func newState(entries []entry) *State {
 	s.judge()
 	s.orderAmendments()
 	s.findUndecided()
-	s.findLostGrowths()
 	digest := sha256.New()
 	var rekeys []*Rekey
 	for _, e := range entries {

@@ -56,3 +56,9 @@ func (s Store) Expire(subregion int, floor roster.Period) {
 		disk.Clear(s.Disk, IntervalKey(table, subregion, 0), IntervalKey(table, subregion, floor))
 	}
 }
+
+// Every visits all the signed segments in a store, until visit returns false.
+func Every(scan func(from, to []byte, visit func(key, value []byte) bool) error, visit func(signed []byte) bool) error {
+	keySize := len(ID{}.Key(tableSigned)) // other keys begin with the same letter
+	return scan([]byte{tableSigned}, []byte{tableSigned + 1}, func(key, value []byte) bool { return len(key) != keySize || visit(value) })
+}

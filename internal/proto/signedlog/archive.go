@@ -26,8 +26,6 @@ const (
 	tableFork    = 'f' // incarnation, seq, hash: any other
 	tableHead    = 'h' // incarnation and, for a rival branch, its first hash: the branch's tip
 	tableIndex   = 'i' // period, then a batch's or fork's key: its rows of that period
-	tableKept    = 'k' // incarnation, seq, hash: a stray that a revocation may need
-	tableStray   = 'o' // incarnation, seq, hash: a batch that Rejoin has taken out
 	tableHorizon = 'x' // a signed Horizon: see horizonKey
 )
 

@@ -47,6 +47,9 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	if err := cmp.Or(ctx.Err(), c.ctx.Err()); err != nil {
 		return err
 	}
+	if err := c.Directory().CheckStore(m.who); err != nil {
+		return err
+	}
 	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.Directory().Path)
 	launch := Launch{Record: c.options.Record, Troubles: m.faults.Troubles()}
 	var manner scheduling

@@ -25,7 +25,7 @@ func (p *Process) APIListener() (net.Listener, error) {
 
 // Links prepares the process's links, and listens if the handler takes calls.
 func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
-	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Era: p.eraTowards, KnownEra: int(p.KnownEra()), Foreign: p.foreignEra, Log: p.Log}
+	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Era: p.eraTowards, Log: p.Log}
 	if p.Launch.Backhaul != (backhaul.Link{}) {
 		o.Detour = backhaul.Imitate(p.Launch.Backhaul)
 	}
@@ -47,16 +47,9 @@ func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
 // eraTowards goes by the share on the radio's links, since a radio keeps no revisions.
 func (p *Process) eraTowards(called message.Role) int {
 	if called == message.Radio || p.Revisions == nil {
-		return int(p.shareEra)
+		return int(p.Era())
 	}
 	return int(p.Revisions.State().Era)
-}
-
-func (p *Process) foreignEra(era int) bool {
-	if p.Revisions == nil {
-		return p.Descent().Excludes(era)
-	}
-	return p.Revisions.State().Descent().Excludes(era)
 }
 
 // listen gives a control process a UDP port too. Among several machines its links share the API's number.

@@ -95,6 +95,9 @@ func (m machine) HasSnapshot() bool {
 
 // Wipe takes all that the process has written for itself, as a lost disk would. It keeps what its share gave it.
 func (m machine) Wipe() error {
+	if err := m.cluster.Directory().CheckStore(m.member.who); err != nil {
+		return err
+	}
 	return errors.Join(os.RemoveAll(m.path(deploy.StoreDir)), os.RemoveAll(m.revisions()))
 }
 

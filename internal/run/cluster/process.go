@@ -92,13 +92,9 @@ type Process struct {
 	Keys deploy.Keys
 	// Revisions is nil for radio and sensors processes.
 	Revisions *revision.Book
-	// FirstEra is for storage.Options.
-	FirstEra revision.Era
-	Launch   Launch
-	Log      *slog.Logger
+	Launch    Launch
+	Log       *slog.Logger
 
-	// shareEra is the one in network.json, which a survivor's revisions may have left behind.
-	shareEra revision.Era
 	orders   *json.Decoder
 	troubles atomic.Pointer[fault.Troubles]
 	links    *transport.Links

@@ -58,7 +58,6 @@ func (c *Cluster) listenForRoot() error {
 func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /processes", c.answerRoot(c.listRunning))
-	mux.HandleFunc("GET /outlived", c.answerRoot(c.listOutlived))
 	mux.HandleFunc("PUT /share", c.answerRoot(c.takeUpdate))
 	mux.HandleFunc("GET /disturbed", c.answerRoot(c.giveDisturbed))
 	mux.HandleFunc("PUT /disturbed", c.answerRoot(c.takeDisturbed))
@@ -87,10 +86,6 @@ func (c *Cluster) answerRoot(handle func(http.ResponseWriter, *http.Request) err
 
 func (c *Cluster) listRunning(w http.ResponseWriter, _ *http.Request) error {
 	return json.NewEncoder(w).Encode(c.runningProcesses())
-}
-
-func (c *Cluster) listOutlived(w http.ResponseWriter, _ *http.Request) error {
-	return json.NewEncoder(w).Encode(c.Directory().Outlived())
 }
 
 func (c *Cluster) giveDisturbed(w http.ResponseWriter, _ *http.Request) error {
@@ -150,6 +145,9 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if c.member(who) != nil {
 		return fmt.Errorf("%s already runs here", who)
 	}
+	if err := c.Directory().CheckStore(who); err != nil {
+		return err
+	}
 	arriving, store := c.Directory().FileOf(who, transitDir), c.Directory().DataDir(who)
 	defer func() { _ = os.RemoveAll(arriving) }()
 	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), pebbledisk.Unpack(r.Body, arriving)); err != nil {
@@ -187,11 +185,7 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 			err = errors.Join(err, unheard)
 		}
 	}
-	unkept := c.Directory().SetAsideOutlived(u.Era)
-	if unkept == nil {
-		unkept = c.Directory().DiscardFolders(u.Discard)
-	}
-	if err = errors.Join(err, c.publish(), unkept); err != nil {
+	if err = errors.Join(err, c.Directory().DiscardFolders(u.Discard), c.publish()); err != nil {
 		return err
 	}
 	return json.NewEncoder(w).Encode(c.Directory().LeftBehind())

@@ -65,7 +65,7 @@ func (c *Cluster) obeyPlacement(u deploy.Update, rekeyed []message.Addr) error {
 	for i, m := range members {
 		address, wasHere := bound[m.who]
 		changed := address != c.listensAt(m.who) || slices.Contains(rekeyed, m.who) || hearsMore(m.who, before.Layout, d.Plan) ||
-			d.Era() != before.Era() // it has the lost network's addresses
+			d.Era() != before.Era() // a survivor that 0.4.0 let in has the lost network's addresses
 		group.Go(func() error {
 			failures[i] = c.reseat(ctx, m, wasHere, changed)
 			return nil

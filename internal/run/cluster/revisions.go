@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"time"
 
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
@@ -14,21 +16,14 @@ const saveAgainEvery = 2 * time.Second
 // openRevisions gives a storage or control process the revisions on its disk, and those that came with
 // its keys, and the plan that they make.
 func (p *Process) openRevisions() (err error) {
-	p.shareEra = p.Era()
 	var authority ed25519.PublicKey
 	switch p.Self.Role {
 	case message.Storage:
 		authority = p.Keys.Public.Authority
-		if p.FirstEra, err = p.NoteFirstEra(p.Self); err != nil {
-			return err
-		}
 	case message.Control:
 		authority = p.Keys.Authority.Key()
 	default:
 		return nil
-	}
-	if err := p.CheckOwnStore(p.Self, p.Keys); err != nil {
-		return err
 	}
 	p.Revisions, err = p.OpenBook(p.Self, p.Keys.Identity, authority, func(err error) {
 		p.Log.Error("the revisions on disk are not whole", "error", err)
@@ -42,8 +37,8 @@ func (p *Process) openRevisions() (err error) {
 		}
 	}()
 	err = p.Revisions.Adopt(p.Keys.Revisions...)
-	if err := p.NoteRevisions(p.Self, p.Revisions.State()); err != nil {
-		p.Log.Error("cannot note whether the network has revisions", "error", err)
+	if era := p.Revisions.State().Era; err == nil && era != p.KnownEra() {
+		return fmt.Errorf("%s is of era %d, and its directory of era %d: run this machine's share from an empty directory", p.File(deploy.ProcessDir(p.Self)), era, p.KnownEra())
 	}
 	p.Directory = p.Under(p.Revisions.State())
 	return err

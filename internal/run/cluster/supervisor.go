@@ -237,9 +237,6 @@ func (c *Cluster) openDirectory() (err error) {
 	if err := dir.NoteRunsHere(); err != nil {
 		c.notify("a copy of this directory will not know that it is one: %v", err) // the disk may be full
 	}
-	if err := dir.MarkOutlived(); err != nil {
-		return fmt.Errorf("cannot mark the stores of a lost network, to keep them: %w", err)
-	}
 	c.scenario, err = ReadScenario(dir)
 	if err != nil {
 		return err

@@ -17,11 +17,15 @@ func (c *Cluster) keepWebhook() error {
 	var kept string
 	err := files.ReadChecked(path, &kept)
 	switch {
+	case c.Directory().Practice():
+		c.muted = true
+		c.notify("this is a copy for practice, so no alarm is posted to any webhook")
+		return nil
 	case given == "" && errors.Is(err, fs.ErrNotExist):
 		return nil
 	case given == "" && err != nil:
 		return fmt.Errorf("%w, or give --webhook again", err)
-	case c.Plan().Webhook() != nil && given == webhook.None: // a copy that is restored for practice must page nobody
+	case c.Plan().Webhook() != nil && given == webhook.None:
 		c.muted = true
 		c.notify("no alarm is posted during this run; 'levee settings set webhook=%s' ends the webhook for good", webhook.None)
 		return nil

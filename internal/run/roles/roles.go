@@ -40,7 +40,7 @@ func forDaemon(p *cluster.Process) daemon.Process {
 
 // openDisk opens the process's store, subject to its troubles.
 func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk, error) {
-	return pebbledisk.Open(p.DataDir(), pebbledisk.Options{
+	store, err := pebbledisk.Open(p.DataDir(), pebbledisk.Options{
 		Synced: synced, Fail: p.Abort, Log: p.Log, Small: p.Self.Role == message.Storage, NoteOrigin: p.Self.Role == message.Control,
 		SetAside: func(damage error, path string) {
 			p.Log.Error("rebuilding the store from other nodes", "cause", damage, "kept", path)
@@ -56,4 +56,9 @@ func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk,
 			return nil
 		},
 	})
+	if err != nil {
+		return nil, err
+	}
+	p.StampStore(store)
+	return store, saveLoose(p, store)
 }

@@ -33,6 +33,8 @@ type Entry struct {
 	Disputed bool `cbor:"6,keyasint,omitempty"`
 	// Unjudged is set if its maker could not say that its readings had been judged for danger, and their alarms stored.
 	Unjudged bool `cbor:"7,keyasint,omitempty"`
+	// Imported is set if its readings are from a salvage file, so that no log has their originals.
+	Imported bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Options is all that a Catalog is given. No callback may call Offer, Tend or Take.
@@ -216,15 +218,6 @@ func (c *Catalog) Offer(now steady.Time, e Entry, signed codec.Signed) {
 	}
 }
 
-// Learnt returns when the process learnt of a segment's entry, if it has. One that has expired counts as long known.
-func (c *Catalog) Learnt(id segment.ID) (_ steady.Time, known bool) {
-	l := c.list(id.Subregion)
-	if i, found := l.search(id); found {
-		return l.items[i].learnt, l.items[i].stage != drafted
-	}
-	return 0, id.Last < l.floor
-}
-
 // Drafting reports whether a segment that was offered for a subregion is still on its way.
 func (c *Catalog) Drafting(s int) bool { return c.list(s).count[drafted] > 0 }
 
@@ -264,7 +257,7 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 	from = roster.Never
 	for s := range subregions.All {
 		for _, it := range c.list(s).items {
-			if !it.awaited() || it.Made > madeBy {
+			if !it.awaited() || it.Made > madeBy && !it.Imported {
 				continue
 			}
 			begins, ends := it.ID.Times(c.Plan)
@@ -305,6 +298,6 @@ func (it *item) provenBy(holders int) bool {
 // every segment of it that was made by a given time, and is not lost.
 func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
 	return c.links[c.Plan.Holders(s)[rank]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
-		return it.stage != drafted && !it.lost() && it.Made <= madeBy && it.copies[rank].state < listed
+		return it.stage != drafted && !it.lost() && (it.Made <= madeBy || it.Imported) && it.copies[rank].state < listed
 	})
 }

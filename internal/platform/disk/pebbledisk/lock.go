@@ -15,6 +15,9 @@ const (
 	lockPause = 50 * time.Millisecond
 )
 
+// ErrInUse means that the store's lock is held.
+var ErrInUse = errors.New("another process has the store open")
+
 // lock takes the store's lock, and waits for a while if another process has it.
 func (s store) lock() (*pebble.Lock, error) {
 	for try := 1; ; try++ {
@@ -23,7 +26,7 @@ func (s store) lock() (*pebble.Lock, error) {
 		case !errors.Is(err, syscall.EAGAIN):
 			return lock, err
 		case try == lockTries:
-			return nil, fmt.Errorf("another process has the store open: %w", err)
+			return nil, fmt.Errorf("%w: %w", ErrInUse, err)
 		}
 		time.Sleep(lockPause)
 	}

@@ -10,7 +10,6 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/signedlog"
@@ -29,7 +28,7 @@ type saved struct {
 var eraKey = []byte("Era")
 
 // enterEra has the logs read. A store that has anything from before the era is the backup's.
-// It says so in the logs, since replicas that start empty must know it too when a survivor comes.
+// It says in the logs how far that went, since a captured node may have kept later records of the lost network.
 func (n *Node) enterEra(read func() error) error {
 	era, opened := n.Revisions.State().MarkedEra, revision.Era(0)
 	if blob := n.Disk.Get(eraKey); blob != nil {
@@ -90,26 +89,4 @@ func (rd *reader) blameable(t ledger.Verified) []report.Claim {
 		return nil
 	}
 	return t.Spoiled
-}
-
-// takeStray files again the entries in a batch that no longer fits its chain, since the lost network had expired earlier
-// ones. Only chains of entries are ever cut. The node keeps the batch until it shows it again, by when they have spread.
-func (hist *history) takeStray(out message.Sender, node *storageNode, b *signedlog.Batch) {
-	if hist.restoration.at() == 0 || !b.Log.Office || !hist.layout.owned.Contains(b.Log.Subregion) || !hist.startup.ready.Load() {
-		return
-	}
-	spread := true
-	for _, r := range recordsOf(b) {
-		if r.Segment == nil {
-			return
-		}
-		learnt, known := hist.catalog.Learnt(r.Segment.ID)
-		if !known {
-			hist.office.fileEntry(*r.Segment)
-		}
-		spread = spread && known && hist.clock.Steady().Sub(learnt) >= ripeAfter
-	}
-	if spread && allCopies(hist.layout.subregion(b.Log.Subregion)) {
-		out.Send(node.addr, &message.Message{Stray: b})
-	}
 }

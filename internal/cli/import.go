@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/node/salvage"
+)
+
+// importPatience is how long the storage nodes may take to prove one part of a file.
+const importPatience = 2 * time.Minute
+
+func importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Give a restored network the readings that 'levee salvage' has read",
+		Long: `Send the readings in FILE to the control center, which takes those that prove
+themselves. Genuine ones that it cannot take are written to a CSV file. The command
+lists the lost network's later changes, and asks whether to repeat its revocations.
+It is safe to repeat.
+
+Exit status: 0 every holder has proved the readings, 3 a storage node is out or a
+revocation has not been repeated, so give it again, 1 error, 2 usage.`,
+		Example: "  levee import east-2.salvage --dir restored",
+		Args:    cobra.ExactArgs(1),
+	}
+	im := importer{cmd: cmd, note: noteFlags(cmd), written: map[api.Reading]bool{}, reasons: map[string]int{}}
+	// This lets a script repeat the revocations. It is off because nothing undoes
+	// one. Turn it on where nobody is there to answer. See journal/salvage.md.
+	cmd.Flags().BoolVar(&im.yes, "yes", false, "repeat the lost network's revocations without asking")
+	leftPath := cmd.Flags().String("csv", "", "the `file` for the readings that cannot be taken (default FILE.csv)")
+	cmd.RunE = withClient(clusterFlags(cmd), func(_ *cobra.Command, args []string, c *client.Client) error {
+		im.client = c
+		return im.run(args[0], cmp.Or(*leftPath, args[0]+".csv"))
+	})
+	return cmd
+}
+
+// importer is the state of one import.
+type importer struct {
+	cmd    *cobra.Command
+	client *client.Client
+	note   *api.Note
+	yes    bool
+
+	parts, unrevoked int
+	total            api.Imported
+	left             *csv.Writer
+	// written has each reading in the CSV file, since each is in several logs. reasons counts them.
+	written map[api.Reading]bool
+	reasons map[string]int
+}
+
+func (im *importer) run(path, leftPath string) error {
+	in, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.Create(leftPath + ".new")
+	if err != nil {
+		return fmt.Errorf("%w: name another file with --csv", err)
+	}
+	defer func() { _ = os.Remove(out.Name()) }() // unless it has been renamed
+	im.left = csv.NewWriter(out)
+	_ = im.left.Write([]string{"kind", "sensor", "subregion", "time", "value", "km", "reason"}) // Error tells
+	err = salvage.Read(in, im.send)
+	im.left.Flush()
+	if err := errors.Join(err, im.left.Error(), out.Sync(), out.Close()); err != nil {
+		return fmt.Errorf("%s is not all imported: %w", path, err)
+	}
+	if im.total.New+im.total.Known+len(im.written) == 0 && im.total.Refused > 0 {
+		return fmt.Errorf("no reading in %s is genuine: it is of another network", path)
+	}
+	im.cmd.Printf("Imported %d readings, which every holder has proved. The file has %d copies of readings that the network had.\n", im.total.New, im.total.Known)
+	if im.total.Refused > 0 {
+		im.cmd.Printf("Left out %d reports, batches, segments or revisions that are not genuine.\n", im.total.Refused)
+	}
+	if len(im.written) > 0 {
+		if err := os.Rename(out.Name(), leftPath); err != nil {
+			return err
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(im.reasons)) {
+		im.cmd.Printf("Wrote %d readings to %s. Of each, %s.\n", im.reasons[reason], leftPath, plain(reason))
+	}
+	im.cmd.Println("The lost network's alarms, acknowledgements, notes, retirements and enrolments are not imported.")
+	if im.unrevoked > 0 {
+		return exitError{statusPending, fmt.Errorf("%d revocations have not been repeated: give the command again, and answer y or give --yes", im.unrevoked)}
+	}
+	return nil
+}
+
+// send returns once every holder has proved a part's readings.
+func (im *importer) send(part api.Salvage) error {
+	part.Onward = im.total.Onward
+	reply, err := im.settle(im.cmd.Context(), part)
+	if err != nil {
+		return err
+	}
+	im.total.New, im.total.Known, im.total.Onward = im.total.New+reply.New, im.total.Known+reply.Known, reply.Onward
+	for _, r := range reply.Left {
+		if !im.written[r.Reading] {
+			im.written[r.Reading] = true
+			im.reasons[r.Reason]++
+			_ = im.left.Write([]string{r.Kind, strconv.Itoa(r.Sensor), strconv.Itoa(r.Subregion), r.Time.String(), fmt.Sprint(r.Value), fmt.Sprint(r.KM), r.Reason})
+		}
+	}
+	im.total.Refused += reply.Refused
+	if im.parts++; im.parts > 1 || len(reply.Unrepeated) == 0 {
+		return nil
+	}
+	return im.repeat(reply.Unrepeated)
+}
+
+// settle sends a part until nothing is pending. The reply counts as new what was so at any try.
+func (im *importer) settle(ctx context.Context, part api.Salvage) (*api.Imported, error) {
+	fresh := 0
+	for pause, giveUpAt := 100*time.Millisecond, time.Now().Add(importPatience); ; pause = min(2*pause, 2*time.Second) {
+		reply, err := im.client.Import(ctx, part)
+		if err != nil {
+			return nil, err
+		}
+		if fresh = max(fresh, reply.New); len(reply.Pending) == 0 {
+			reply.New, reply.Known = fresh, reply.Known-fresh
+			return reply, nil
+		}
+		if time.Now().After(giveUpAt) {
+			return nil, exitError{statusPending, fmt.Errorf("not every holder of subregions %v has proved the readings: "+
+				"give the command again once 'levee status' shows them with all their copies", api.Subregions(reply.Pending))}
+		}
+		time.Sleep(pause)
+	}
+}
+
+// repeat lists the lost network's changes, and makes its revocations again if the operator confirms.
+func (im *importer) repeat(changes []api.Action) error {
+	im.cmd.Println("After the backup, the lost network made these changes. Repeat those that still apply, each rekey and rotation among them:")
+	if err := printActions(im.cmd, false, changes); err != nil {
+		return err
+	}
+	revocations := slices.DeleteFunc(changes, func(a api.Action) bool { return a.What != api.VerbRevoke && a.What != api.VerbRevokeToken })
+	if !im.yes && len(revocations) > 0 {
+		if yes, _ := ask(im.cmd, fmt.Sprintf("Repeat its %d revocations now? Nothing undoes them. [y/N] ", len(revocations))); !yes {
+			im.unrevoked = len(revocations)
+			return nil
+		}
+	}
+	for _, a := range revocations {
+		_, name, _ := strings.Cut(a.Subject, " ")
+		note, err := api.Note{By: im.note.By, Comment: cmp.Or(im.note.Comment, "repeats the lost network's of "+a.At.String())}, error(nil)
+		if sensor, _ := strconv.Atoi(name); a.What == api.VerbRevoke {
+			_, err = im.client.RevokeSensor(im.cmd.Context(), sensor, note)
+		} else {
+			_, err = im.client.RevokeToken(im.cmd.Context(), name, note)
+		}
+		switch p := refusal(err); {
+		case err == nil:
+			im.cmd.Printf("Revoked %s.\n", plain(a.Subject))
+		case p != nil && p.Status == http.StatusNotFound && a.What == api.VerbRevoke:
+			im.cmd.Printf("This network has no %s. If growth gives that id out again, revoke it then, since its key will be the same.\n", plain(a.Subject))
+		case p == nil || p.Status != http.StatusNotFound:
+			return fmt.Errorf("cannot revoke %s: %w", plain(a.Subject), err)
+		}
+	}
+	return nil
+}

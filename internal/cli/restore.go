@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/ops/backup"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/run/cluster"
+)
+
+func restoreCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "restore FROM",
+		Short: "Make a network again from a backup, in an empty directory",
+		Long: `Check the backup in FROM, and make its network in --dir, which must be empty.
+Stop what is left of the old network first. Slots since the backup become gaps,
+unless 'levee salvage' finds their readings on a disk that has survived.
+If the command breaks off, give it again.
+
+If the storage machines still run, give --authority-only, and lose nothing.
+
+Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 error, 2 usage.`,
+		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
+		Args:    cobra.ExactArgs(1),
+	}
+	dirFlag(cmd, &dir)
+	// This keeps a rehearsal from paging anybody. It is off because a real restore must post its
+	// alarms. Turn it on in a script that tries out a backup. See journal/salvage.md.
+	practice := cmd.Flags().Bool("practice", false, "make a copy for practice, which posts no alarms")
+	// This saves a visit to every storage machine. It is off because it restores no
+	// readings. Turn it on if only the control site is lost. See journal/salvage.md.
+	authorityOnly := cmd.Flags().Bool("authority-only", false, "bring back only the directory from which the running network is managed")
+	cmd.MarkFlagsMutuallyExclusive("practice", "authority-only")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		b, err := backup.Open(args[0])
+		if err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		if *authorityOnly {
+			if _, err := b.Directory.RestoreAuthority(dir); err != nil {
+				return err
+			}
+			fmt.Fprintf(out, "Restored the authority of network %s as of %v in %s. The network itself is not changed.\n"+
+				"Make a share for each lost machine with:\n  levee init --host NAME --dir %[3]s --out SHARE\n", plain(b.Network), b.Began, dir)
+			return nil
+		}
+		posts := postsAlarms(b.Directory)
+		if in, ok := cmd.InOrStdin().(*os.File); ok && posts && !cmd.Flags().Changed("practice") && term.IsTerminal(int(in.Fd())) {
+			answered := false
+			if *practice, answered = ask(cmd, "This network posts its alarms to a webhook. Is this a copy for practice, which must post none? [y/n] "); !answered {
+				return errors.New("nothing was restored: answer y or n")
+			}
+		}
+		d, err := b.Restore(cmd.Context(), dir, cluster.ReadField, *practice)
+		if err != nil {
+			return err
+		}
+		printRestored(out, b, d, posts)
+		if len(b.Lacking) > 0 {
+			fmt.Fprintf(out, "The backup has no store for subregions %v, so their readings, alarms and actions are NOT restored. Use another backup if you have one.\n", b.Lacking)
+			return exitError{status: 3}
+		}
+		return nil
+	}
+	return cmd
+}
+
+func postsAlarms(d *deploy.Directory) bool {
+	address := d.PostsTo()
+	if sc, err := cluster.ReadScenario(d); err == nil {
+		address = cmp.Or(address, sc.Deployment.Webhook)
+	}
+	return address != "" && address != webhook.None && !d.Practice()
+}
+
+// ask reads a yes or a no.
+func ask(cmd *cobra.Command, question string) (yes, answered bool) {
+	cmd.PrintErr(question)
+	line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no line is no answer
+	yes, answered = map[string]bool{"y": true, "yes": true, "n": false, "no": false}[strings.ToLower(strings.TrimSpace(line))]
+	return yes, answered
+}
+
+func printRestored(out io.Writer, b *backup.Backup, d *deploy.Directory, posts bool) {
+	printBackup(out, "Restored", b.Contents, d.Path)
+	if d.Practice() {
+		fmt.Fprintln(out, "It is a copy for practice, and posts no alarms.")
+	} else if posts {
+		fmt.Fprintln(out, "It posts its alarms to the network's webhook. For a rehearsal, restore it again with --practice.")
+	}
+	if was := b.Directory.Plan.Retention; d.Plan.Retention != was {
+		fmt.Fprintf(out, "The backup is so old that most of its readings would be deleted at once, so the retention is now %v. To let them go:\n"+
+			"  levee settings set retention=%v --dir %s\n", api.Duration(d.Plan.Retention), api.Duration(was), d.Path)
+	}
+	if len(d.Hosts()) == 0 {
+		fmt.Fprintf(out, "Start it with:\n  levee up --dir %s\n", d.Path)
+	} else {
+		fmt.Fprintf(out, "Copy %s to an empty directory on each machine, and run there:\n  levee up --host NAME --dir SHARE\n", d.SharePath("NAME"))
+	}
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/salvage"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+)
+
+func salvageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "salvage DIR --out FILE",
+		Short: "Read the stores of a machine that has outlived its network, for 'levee import'",
+		Long: `Write the readings and revisions of every store under DIR to the new file FILE.
+Stop 'levee up' there first. This needs no key, and changes nothing in DIR.
+
+Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 2 usage.`,
+		Example: "  levee salvage /var/lib/levee --out east-2.salvage",
+		Args:    cobra.ExactArgs(1),
+	}
+	out := cmd.Flags().String("out", "", "the new `file`")
+	_ = cmd.MarkFlagRequired("out") // it exists
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := os.Lstat(*out); err == nil {
+			return fmt.Errorf("%s exists, and may be another machine's: give --out a new file", *out)
+		}
+		stores, err := findStores(args[0])
+		if err != nil || stores == nil {
+			return errors.Join(fmt.Errorf("no store was read in %s", args[0]), err)
+		}
+		first, err := describeStores(stores)
+		if err != nil {
+			return err
+		}
+		var damage error
+		err = salvage.Write(*out, first, func(w *salvage.Writer) error {
+			for _, store := range stores {
+				w.Batches, w.Segments = 0, 0
+				if err := pebbledisk.Read(store, w.Add); err != nil {
+					damage = errors.Join(damage, fmt.Errorf("%s could not all be read, so keep it, and salvage its neighbours too: %w", store, err))
+				}
+				cmd.Printf("%s: %d batches and %d segments\n", store, w.Batches, w.Segments)
+				if err := cmd.Context().Err(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		cmd.Printf("Wrote them and %d revisions. Give the file to the restored network with:\n  levee import %s --dir AUTHORITY\n", len(first.Revisions), *out)
+		if damage != nil {
+			return exitError{3, damage}
+		}
+		return nil
+	}
+	return cmd
+}
+
+// findStores follows symbolic links, since any folder may have been put on another disk. It also finds stores that have been set aside.
+func findStores(dir string, above ...fs.FileInfo) (stores []string, _ error) {
+	info, err := os.Stat(dir)
+	if err != nil || !info.IsDir() || info.Name() == "lost+found" || slices.ContainsFunc(above, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		return strings.HasPrefix(e.Name(), "MANIFEST-") || filepath.Ext(e.Name()) == ".sst"
+	}) {
+		return []string{dir}, err
+	}
+	for _, entry := range entries {
+		found, failure := findStores(filepath.Join(dir, entry.Name()), append(above, info)...)
+		stores, err = append(stores, found...), errors.Join(err, failure)
+	}
+	return stores, err
+}
+
+// describeStores returns a salvage file's first part, with each revision once.
+func describeStores(stores []string) (first api.Salvage, _ error) {
+	seen := map[string]bool{}
+	for _, store := range stores {
+		err := pebbledisk.Read(store, func(scan pebbledisk.Scanner) error {
+			stamp, err := deploy.ReadStamp(scan)
+			first.Practice = first.Practice || stamp != nil && stamp.Practice
+			return err
+		})
+		if errors.Is(err, pebbledisk.ErrInUse) {
+			return first, fmt.Errorf("%s: %w: stop 'levee up' first", store, err)
+		}
+		for _, r := range deploy.KeptRevisions(filepath.Join(store, "..")) {
+			if !seen[string(r.Signature)] {
+				first.Revisions, seen[string(r.Signature)] = append(first.Revisions, r), true
+			}
+		}
+	}
+	return first, nil
+}

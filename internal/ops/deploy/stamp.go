@@ -1,0 +1,73 @@
+package deploy
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// Stamp says which network a store belongs to, of those that have the same keys. It is a stored format.
+// It is kept in the store, since any file beside that can be left behind or copied over.
+type Stamp struct {
+	Era      revision.Era `json:"era"`
+	Practice bool         `json:"practice,omitempty"`
+}
+
+var stampKey = []byte("!stamp")
+
+func (d *Directory) stamp() Stamp { return Stamp{d.KnownEra(), d.Practice()} }
+
+// StampStore must be called for a store that has passed CheckStore, before anything else is written to it.
+func (d *Directory) StampStore(store disk.Disk) {
+	text, _ := json.Marshal(d.stamp()) // numbers always encode
+	store.Write(disk.Change{Key: stampKey, Value: text})
+}
+
+// ReadStamp returns a store's stamp. It returns nil if there is none, as in those of 0.4.0 and before.
+func ReadStamp(scan pebbledisk.Scanner) (stamp *Stamp, err error) {
+	err = scan(stampKey, disk.End(stampKey), func(_, value []byte) bool { return json.Unmarshal(value, &stamp) != nil })
+	return stamp, err
+}
+
+// CheckStore refuses a process's store that is of another era, and so must not be opened, overwritten or deleted.
+// One that cannot be read passes, since its process only sets it aside.
+func (d *Directory) CheckStore(who message.Addr) error {
+	var stamp *Stamp
+	used := false
+	err := pebbledisk.Read(d.DataDir(who), func(scan pebbledisk.Scanner) (err error) {
+		if stamp, err = ReadStamp(scan); err != nil {
+			return err
+		}
+		return scan(disk.OwnerKey, disk.End(disk.OwnerKey), func(_, _ []byte) bool { used = true; return false })
+	})
+	own := err != nil || !used
+	switch folder := d.File(ProcessDir(who)); {
+	case stamp != nil:
+		own = *stamp == d.stamp()
+	case !own && !d.manifest.Stamped: // a folder that has never run has only what a restore or a move gave it
+		own = !exists(filepath.Join(folder, LogFile)) || eraOf(folder) == d.KnownEra()
+	}
+	if own {
+		return nil
+	}
+	return fmt.Errorf("%s is %w, and is left as it is: read it with 'levee salvage', and run this machine's share from an empty directory",
+		d.DataDir(who), ErrOtherStore)
+}
+
+// restamp makes a backup's store this directory's.
+func (d *Directory) restamp(dir string) error {
+	var damage error
+	store, err := pebbledisk.Open(dir, pebbledisk.Options{Synced: func(uint64) {}, Fail: func(err error) { panic(err) }, SetAside: func(err error, _ string) { damage = err }})
+	if err != nil {
+		return err
+	}
+	d.StampStore(store)
+	store.Sync(1)
+	return errors.Join(damage, store.Close())
+}

@@ -1,0 +1,49 @@
+package pebbledisk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Scanner is Disk.Scan for a store that may be damaged.
+type Scanner = func(from, to []byte, visit func(key, value []byte) bool) error
+
+// Read shows a store that nobody has open. It writes nothing, so the disk may be mounted read-only.
+func Read(dir string, read func(Scanner) error) (err error) {
+	s := store{dir: dir, fs: readerFS{vfs.Default}, log: slog.New(slog.DiscardHandler), fail: func(error) {}}
+	lock, err := s.lock()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	options := s.options()
+	options.ReadOnly, options.Lock, options.EventListener.BackgroundError = true, lock, nil
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(func(from, to []byte, visit func(key, value []byte) bool) error { return scan(db, from, to, visit) }), db.Close())
+}
+
+// readerFS takes a reader's lock, which needs no leave to write.
+type readerFS struct{ vfs.FS }
+
+func (readerFS) Lock(name string) (io.Closer, error) {
+	file, err := os.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return io.NopCloser(nil), nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_RDLCK}); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
