@@ -31,7 +31,7 @@ The cases are:
 	}
 	var lengths []time.Duration
 	cmd.Flags().DurationSliceVar(&lengths, "for", nil, "the `lengths` of the outages (default: each case's own)")
-	backhauls := cmd.Flags().StringSlice("backhaul", []string{"lan", "cellular"}, "the `names` of the links")
+	backhauls := cmd.Flags().StringSlice("backhaul", []string{study.LAN, "cellular"}, "the `names` of the links")
 	seed := cmd.Flags().Uint64("seed", 1, "the seed")
 	set := cmd.Flags().StringArray("set", nil, "override one scenario setting, as `KEY=VALUE`; repeatable")
 	workers := cmd.Flags().Uint("workers", 0, "run `N` simulations side by side (default: one a core)")

@@ -26,6 +26,9 @@ const (
 	drainFor = 3 * time.Hour
 )
 
+// LAN names no backhaul at all.
+const LAN = "lan"
+
 // DaysCase is a row of the study. In its faults, AT and FOR stand for the outage's start and length.
 type DaysCase struct {
 	Name, About string
@@ -136,7 +139,10 @@ func (o *LongOutage) Scenario() (*scenario.Scenario, error) {
 		faults = append(faults, fmt.Sprintf("{what: wipe, who: storage %d, at: %v, for: 1m}", o.wiped(), o.repair()-time.Minute))
 	}
 	floods := "{subregions: OUT, at: AT, rise: 30s, share: 0.33}"
-	set := []string{fmt.Sprint("layout.subregions=", c.subregions), "backhaul=" + o.Backhaul, "queries.rate=0", "queries.watch=0", "queries.census=0"}
+	set := []string{fmt.Sprint("layout.subregions=", c.subregions), "queries.rate=0", "queries.watch=0", "queries.census=0"}
+	if o.Backhaul != LAN {
+		set = append(set, "backhaul="+o.Backhaul)
+	}
 	if length > denseFor {
 		floods = fmt.Sprintf("{subregions: OUT, at: AT, for: 1h, rise: 30s, share: 0.33}, {subregions: OUT, at: %v, for: 2h, rise: 30s, share: 0.33}", o.repair()-time.Hour)
 		set = append(set, "layout.sensors=30", "layout.length=100", "mobility.roam=30")
