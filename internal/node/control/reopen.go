@@ -24,7 +24,7 @@ import (
 // readings from a process with a later plan, and what it may have passed over is read again: see readAgain.
 
 const (
-	// turnPatience is how long a process waits for each replica that goes before it.
+	// turnPatience is how long a process waits for each replica that goes before it, unless that would leave none running.
 	turnPatience = 20 * time.Second
 	// reopenAhead is how long before added subregions begin it stops waiting, since a query that names none covers them.
 	reopenAhead = 10 * time.Second
@@ -94,10 +94,10 @@ func (r *reopening) due() bool {
 	}
 	rank := r.plan.Rank(r.index)
 	if !r.upToDate || r.outgrown() || !r.startup.ready.Load() || !next.HasControl(r.index) || min(r.plan.Replicas, next.Replicas) == 1 ||
-		r.clock.Steady().Sub(r.since) >= time.Duration(rank+1)*turnPatience || next.SubregionsAt(r.clock.Now().Add(reopenAhead)) > r.plan.Subregions() {
+		next.SubregionsAt(r.clock.Now().Add(reopenAhead)) > r.plan.Subregions() {
 		return true
 	}
-	covered := false
+	impatient, covered, missing := r.clock.Steady().Sub(r.since) >= time.Duration(rank+1)*turnPatience, false, false
 	for other, c := range r.plan.ReplicasOf(r.plan.Serves(r.index)) {
 		i := slices.IndexFunc(r.peers.all, func(p *peer) bool { return p.addr.Index == c })
 		if i < 0 || !next.HasControl(c) {
@@ -105,12 +105,14 @@ func (r *reopening) due() bool {
 		}
 		p := r.peers.all[i]
 		wasDown := r.since.Sub(p.heardAt) > heartbeat
-		if other < rank && !wasDown && (!p.said.Ready || p.edition < next.Edition()) {
+		if !impatient && other < rank && !wasDown && (!p.said.Ready || p.edition < next.Edition()) {
 			return false
 		}
-		covered = covered || p.said.Ready
+		// Whatever keeps away one that has had its turn would keep this one away too.
+		away := r.clock.Steady().Sub(p.heardAt) > heartbeat
+		covered, missing = covered || p.said.Ready && !away, missing || away && p.heardAt != 0 && r.since.Sub(p.heardAt) < turnPatience
 	}
-	return covered
+	return covered || impatient && !missing
 }
 
 // growthKey holds the most steps of growth that the store has been opened under, and the first period of the last.
