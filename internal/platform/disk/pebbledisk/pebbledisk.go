@@ -142,7 +142,8 @@ func (s store) options() *pebble.Options {
 			BackgroundError: s.must,
 			// The read that met the corruption returns it too.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
-			DiskSlow:       func(info pebble.DiskSlowInfo) { s.log.Warn("the disk is slow", "detail", info.String()) },
+			// Pebble forbids I/O here, since it may be as slow, and would stop the watch.
+			DiskSlow: func(info pebble.DiskSlowInfo) { go s.log.Warn("the disk is slow", "detail", info.String()) },
 		},
 	}
 	options.Experimental.FileCacheShards, options.Experimental.CompactionScheduler = 1, new(oneAtATime)
