@@ -47,6 +47,9 @@ func ParseHosts(r io.Reader) ([]Host, error) {
 	seen := map[string]int{}
 	lines := bufio.NewScanner(unicode.UTF8BOM.NewDecoder().Reader(r))
 	for number := 1; lines.Scan(); number++ {
+		if strings.Contains(strings.TrimSpace(lines.Text()), "\r") {
+			return nil, fmt.Errorf("line %d: the line ends are bare carriage returns: save the file with LF or CRLF", number)
+		}
 		text, _, _ := strings.Cut(lines.Text(), "#")
 		fields := strings.Fields(text)
 		if len(fields) == 0 {

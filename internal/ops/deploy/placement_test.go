@@ -85,6 +85,7 @@ func TestBadHostsAreRefusedWithTheCause(t *testing.T) {
 		"a\nb\nc c:65535":        "do not fit",
 		"a a:0":                  `line 1: port "0"`,
 		"../a":                   "line 1: \"../a\": use NAME",
+		"# the east\ra\rb\r":     "carriage returns",
 		"a a disk # the old one": `unknown role "disk"`,
 	} {
 		hosts, err := ParseHosts(strings.NewReader(text))
