@@ -14,10 +14,11 @@ const (
 	ControlDown  AlarmKind = "control-down"
 	Clock        AlarmKind = "clock"
 	Disk         AlarmKind = "disk"
+	Certificate  AlarmKind = "certificate"
 )
 
 // AlarmKinds lists every kind.
-var AlarmKinds = []AlarmKind{Danger, Misbehaviour, Silence, NodeDown, ControlDown, Clock, Disk}
+var AlarmKinds = []AlarmKind{Danger, Misbehaviour, Silence, NodeDown, ControlDown, Clock, Disk, Certificate}
 
 // Alarm is one incident. Suspects read "storage 2" or "sensor 8123"; Proven
 // lists those against whom there is signed evidence.
@@ -114,6 +115,14 @@ type Notice struct {
 	Text string `json:"text"`
 	// Alarm is as it was just after the event.
 	Alarm Alarm `json:"alarm"`
+	// OpenAlarms is set after a loss, when the end of an announced alarm may never be told. Alarm is then only a closed stand-in.
+	OpenAlarms *OpenAlarms `json:"open_alarms,omitempty"`
+}
+
+// OpenAlarms lists all of a network's. An alarm that was last raised before AsOf, and is not among IDs, is closed.
+type OpenAlarms struct {
+	AsOf Time     `json:"as_of"`
+	IDs  []string `json:"ids"`
 }
 
 // Webhook is how one control process's deliveries are going.
@@ -151,4 +160,6 @@ type Control struct {
 	URL    string       `json:"url,omitempty"`
 	State  ControlState `json:"state"`
 	Reason string       `json:"reason,omitempty"`
+	// Troubles are known only of one that is up.
+	Troubles Troubles `json:"troubles,omitempty"`
 }

@@ -865,6 +865,7 @@ components:
         disk_size_bytes: &diskSize {type: integer, description: Size of the file system that holds its store.}
         damaged_stores: &damagedStores {type: integer, description: "Damaged stores that it has set aside, and nobody has removed."}
         salvage_file: {type: boolean, description: "Absent, since only a storage node can have one."}
+        troubles: &troubles {type: array, items: {type: string, enum: [log, output, names, buffers, certificate, webhook]}, description: "The things outside the process that are failing it, if any. It runs on regardless."}
         backhaul_sent_bytes: &noBackhaul {type: integer, description: "Absent, since a control process has no backhaul. Each of `nodes` has its own."}
         backhaul_received_bytes: *noBackhaul
         role: {type: string, enum: [operator, viewer]}
@@ -919,6 +920,7 @@ components:
         disk_size_bytes: *diskSize
         damaged_stores: *damagedStores
         salvage_file: {type: boolean, description: "An upgrade has left a salvage file on its machine, and nobody has removed it."}
+        troubles: *troubles
         backhaul_sent_bytes: {type: integer, description: "IP bytes that it has sent on its backhaul since it started, with headers and handshakes. Absent until it has been heard."}
         backhaul_received_bytes: {type: integer, description: The same for what it has received.}
     # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.
@@ -999,7 +1001,7 @@ components:
       required: [id, kind, subregions, processes, affected, opened, raised, closed, suspects, proven, reason, acknowledged, acknowledgements]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [danger, misbehaviour, silence, node-down, control-down, clock, disk]}
+        kind: {type: string, enum: [danger, misbehaviour, silence, node-down, control-down, clock, disk, certificate]}
         subregions: {type: array, items: {type: integer}, description: "Where the trouble is now; once closed, wherever it was."}
         processes: {type: array, items: {type: string, example: control 1}, description: "Control processes in trouble, likewise."}
         affected: {type: array, items: {type: integer}, description: Every subregion that the alarm has covered.}
@@ -1197,6 +1199,7 @@ components:
         url: {type: string, description: Where its API is.}
         state: {type: string, enum: [up, not-ready, down, unknown]}
         reason: {type: string}
+        troubles: *troubles
     Webhook:
       description: How this control process's deliveries are going.
       type: object
@@ -1220,6 +1223,14 @@ components:
         event: {type: string, enum: [opened, merged, spread, grew, proven, eased, acknowledged, closed]}
         text: {type: string}
         alarm: {$ref: "#/components/schemas/Alarm"}
+        open_alarms: {$ref: "#/components/schemas/OpenAlarms"}
+    OpenAlarms:
+      description: Sent after a loss, in a `closed` event whose alarm is only a stand-in. An alarm that was last raised before `as_of`, and is not in `ids`, is closed.
+      type: object
+      required: [as_of, ids]
+      properties:
+        as_of: {$ref: "#/components/schemas/Time"}
+        ids: {type: array, items: {type: string}}
     Sensors:
       type: object
       required: [sensors]

@@ -12,6 +12,8 @@ type Vitals struct {
 	DamagedStores int `json:"damaged_stores"`
 	// SalvageFile says that an upgrade has left one on a storage node's machine, and nobody has removed it.
 	SalvageFile bool `json:"salvage_file,omitempty"`
+	// Troubles are the things outside it that fail.
+	Troubles Troubles `json:"troubles,omitempty"`
 	// BackhaulSent and BackhaulReceived are a storage node's IP bytes since it
 	// started, with headers and handshakes. A control process has none.
 	BackhaulSent     int64 `json:"backhaul_sent_bytes,omitempty"`

@@ -37,6 +37,8 @@ stops only if that fails or the process dies twice in a minute. Restarting witho
 
 ## Renewing the API's certificate
 
+On one machine the replicas no longer trust the owner's certificate: see [outside.md](outside.md).
+
 `--tls-cert` was read once, so a network served an expired certificate with a good one on its disk. Restarting the replicas in turn would have taken it up, but
 ends every stream, and on one machine the certificate is also what the replicas and `cluster.json`'s clients trust, so they would refuse each other meanwhile.
 The supervisor now publishes both certificates as trusted, and half a second later tells each control process to show the new one.

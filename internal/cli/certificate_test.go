@@ -28,13 +28,20 @@ func TestACertificateOutOfDateIsRefused(t *testing.T) {
 	}
 }
 
-func TestACertificateWarnsBeforeItExpires(t *testing.T) {
-	for days, want := range map[int]string{30: "", 10: "expires at", -1: "has expired"} {
-		got := ""
-		w := certificateWatch{expires: time.Now().AddDate(0, 0, days), notify: func(text string) { got = text }}
-		w.warn(time.Now())
-		if !strings.Contains(got, want) || (got == "") != (want == "") {
-			t.Errorf("with %d days left: %q", days, got)
+func TestABadCertificateStopsOnlyANewNetwork(t *testing.T) {
+	ca, err := transport.NewCA()
+	certFile, keyFile := filepath.Join(t.TempDir(), "cert"), filepath.Join(t.TempDir(), "key")
+	if err := errors.Join(err, os.WriteFile(certFile, []byte(ca.Certificate), 0o600), os.WriteFile(keyFile, []byte(ca.Key), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for file, want := range map[string]string{certFile: "expired at", certFile + "-lost": "no such file"} {
+		said, late := "", time.Date(10000, 1, 2, 0, 0, 0, 0, time.UTC)
+		w := certificateWatch{certFile: file, keyFile: keyFile, notify: func(text string) { said = text }}
+		if _, err := w.first(late, false); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("a new network gets %v, want %q", err, want)
+		}
+		if id, err := w.first(late, true); err != nil || (id != nil) != (file == certFile) || !strings.Contains(said, want) {
+			t.Errorf("one on duty gets %v, and is told %q, want %q", err, said, want)
 		}
 	}
 }

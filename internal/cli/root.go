@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/internal/platform/logs"
 	"example.com/levee/internal/platform/release"
 )
 
@@ -110,6 +111,11 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	cmd, started, err := execute(ctx, root)
 	if err == nil {
 		return 0
+	}
+	if cmd.Name() == "up" { // a service manager starts it again only once it has ended
+		queue := logs.NewQueue(stderr)
+		defer queue.Flush()
+		stderr = queue
 	}
 	exit := exitError{statusError, err}
 	if !errors.As(err, &exit) && !started {

@@ -33,8 +33,7 @@ func runCommand() *cobra.Command {
 					return usagef("LEVEE_LOG: %w", err)
 				}
 			}
-			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			return cluster.Be(dir, who.Process(), cmd.InOrStdin(), cmd.OutOrStdout(), log, func(p *cluster.Process) error {
+			return cluster.Be(dir, who.Process(), cmd.InOrStdin(), cmd.OutOrStdout(), level, func(p *cluster.Process) error {
 				return roles.Run(cmd.Context(), p)
 			})
 		},

@@ -43,6 +43,7 @@ func statusCommand() *cobra.Command {
 		printControls(out, status)
 		fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
+		printTroubles(out, status)
 		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "DISK FREE", "VERSION", "REASON")
 		for _, n := range status.Nodes {
 			if *all || n.State != api.StateUp || n.Copies < min(3, status.Subregions) || n.DiskLow() {
@@ -64,6 +65,30 @@ func printControls(out io.Writer, status *api.Status) {
 		fmt.Fprintf(out, "webhook    %s waiting, %d refused\n", count(w.Waiting, "event"), w.Refused)
 		if w.Failure != "" {
 			fmt.Fprintf(out, "           the last attempt failed: %s\n", plain(w.Failure))
+		}
+	}
+}
+
+// printTroubles gives each a line, since one machine's may strike hundreds of processes.
+func printTroubles(out io.Writer, status *api.Status) {
+	for trouble := range (^api.Troubles(0)).Each {
+		var processes []string
+		var storage api.Subregions
+		for _, c := range status.Controls {
+			if c.Troubles&trouble != 0 {
+				processes = append(processes, fmt.Sprint("control ", c.Control))
+			}
+		}
+		for _, n := range status.Nodes {
+			if n.Troubles&trouble != 0 && n.State != api.StateDown {
+				storage = append(storage, n.Subregion)
+			}
+		}
+		if len(storage) > 0 {
+			processes = append(processes, fmt.Sprint("storage ", storage))
+		}
+		if len(processes) > 0 {
+			fmt.Fprintf(out, "trouble    at %s, %s\n", strings.Join(processes, ", "), trouble.Advice())
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/logs"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/scenario"
 )
@@ -35,8 +37,8 @@ func upCommand() *cobra.Command {
 		Use:   "up [SCENARIO]",
 		Short: "Start every process of a network, and stay in the foreground",
 		Long: `Up starts the radio, sensor, storage and control processes. Ctrl-C, SIGTERM or
-its own death stops them all. Without --stop-on-death it does not restart
-a process that dies.
+its own death stops them all. A lost terminal or a closed output does not.
+Without --stop-on-death it does not restart a process that dies.
 
 SCENARIO is a YAML file or a built-in name; the default is demo. On a directory
 that holds a network, up resumes it with the stored data.`,
@@ -75,22 +77,23 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	f.options.Webhook = cmp.Or(f.options.Webhook, os.Getenv("LEVEE_WEBHOOK"))
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
-	out := cmd.OutOrStdout()
+	// These would end or stop the network if nobody read its output. A hangup also follows a renewal, by custom.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGTTOU)
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	out := logs.NewQueue(cmd.OutOrStdout())
+	defer out.Flush()
+	f.options.OutputFails = out.Failing
 	f.options.Notify = func(message string) {
 		fmt.Fprintf(out, "%s %s\n", time.Now().UTC().Format(time.TimeOnly), plainLines(message))
 	}
 	watch := certificateWatch{certFile: f.certFile, keyFile: f.keyFile, notify: f.options.Notify}
 	if f.certFile != "" {
-		f.options.Certificate, watch.expires, err = readCertificate(f.certFile, f.keyFile, time.Now())
-		if err != nil {
+		_, absent := os.Stat(filepath.Join(f.options.Dir, deploy.ManifestFile))
+		if f.options.Certificate, err = watch.first(time.Now(), absent == nil); err != nil {
 			return err
 		}
-		watch.served = *f.options.Certificate
-	}
-	hangups := make(chan os.Signal, 1)
-	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
-		signal.Notify(hangups, syscall.SIGHUP)
-		defer signal.Stop(hangups)
+		f.options.CertificateUnread = f.options.Certificate == nil
 	}
 	syscall.Umask(0o077) // for Pebble's files, in every process
 	fmt.Fprintf(out, "Starting in %s.\n", f.options.Dir)
@@ -102,7 +105,7 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 		}
 		return err
 	}
-	f.greet(out, c, cmd.Flags().Changed("dir"))
+	f.greet(cmd, out, c)
 	if f.duration > 0 {
 		defer time.AfterFunc(f.duration, cancel).Stop()
 	}
@@ -112,12 +115,9 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if f.certFile != "" {
 		go watch.run(ctx, hangups, c.RenewCertificate)
-		hangups = nil
 	}
 	select {
 	case <-ctx.Done():
-	case <-hangups:
-		f.options.Notify("SIGHUP: stopping")
 	case err = <-deaths:
 	}
 	err = errors.Join(err, c.Stop())
@@ -140,14 +140,14 @@ func (f *upFlags) mayPrintToken(out io.Writer, url string) bool {
 	return !isService && strings.HasPrefix(url, "http://") // only loopback goes without TLS
 }
 
-func (f *upFlags) greet(out io.Writer, c *cluster.Cluster, ownDir bool) {
+func (f *upFlags) greet(cmd *cobra.Command, out io.Writer, c *cluster.Cluster) {
 	info, plan := c.Info(), c.Plan()
 	verb, flags := "Running", ""
 	resumed := c.Resumed() && f.options.Host == ""
 	if resumed {
 		verb = "Resumed"
 	}
-	if ownDir {
+	if cmd.Flags().Changed("dir") {
 		flags = "--dir " + shellWord(c.Directory().Path)
 	}
 	fmt.Fprintf(out, "%s %s: %d sensors in %d subregions, %d processes on this machine.\n",
@@ -156,7 +156,7 @@ func (f *upFlags) greet(out io.Writer, c *cluster.Cluster, ownDir bool) {
 		return // this machine has no control process
 	}
 	first := min(40, plan.Subregions()/5)
-	if url := c.ConsoleURL(); f.mayPrintToken(out, url) {
+	if url := c.ConsoleURL(); f.mayPrintToken(cmd.OutOrStdout(), url) {
 		fmt.Fprintf(out, "\nConsole: %s/#token=%s\n", url, info.Token)
 	} else {
 		fmt.Fprintf(out, "\nConsole: %s/ (its tokens are in %s)\n", url, filepath.Join(c.Directory().Path, "cluster.json"))

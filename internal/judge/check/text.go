@@ -82,7 +82,7 @@ func (r *Result) Summary() string {
 	b.WriteString(Line("answers", "%s", LabelShares(r.Labels)))
 	b.WriteString(Line("parts", "%s", LabelShares(r.Parts)))
 	b.WriteString(Line("alarms", "%d danger, %d misbehaviour (%d false), %d silence, %d node-down, %d other",
-		r.Alarms[api.Danger], r.MisbehaviourAlarms, r.FalseAlarms, r.Alarms[api.Silence], r.Alarms[api.NodeDown], r.Alarms[api.ControlDown]+r.Alarms[api.Clock]+r.Alarms[api.Disk]))
+		r.Alarms[api.Danger], r.MisbehaviourAlarms, r.FalseAlarms, r.Alarms[api.Silence], r.Alarms[api.NodeDown], r.Alarms[api.ControlDown]+r.Alarms[api.Clock]+r.Alarms[api.Disk]+r.Alarms[api.Certificate]))
 	b.WriteString(r.liarsLine() + r.maskingLine())
 	b.WriteString(Line("challenges", "%.2f/s to node %d; worst 10 s %.1f/s", r.Challenges.PerSecond, r.Challenges.Node, r.Challenges.WorstWindow))
 	for _, g := range r.Guards {

@@ -65,8 +65,8 @@ func (e *Episode) machineTrouble() api.AlarmKind {
 	switch e.Kind {
 	case api.NodeDown, api.ControlDown:
 		return api.NodeDown
-	case api.Disk:
-		return api.Disk
+	case api.Disk, api.Certificate:
+		return e.Kind
 	}
 	return ""
 }

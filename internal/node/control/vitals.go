@@ -84,6 +84,20 @@ func (w *watcher) watchDisk(keeper *subregion, who message.Addr) {
 		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")
 }
 
+// SawCertificate takes the level and reason of the alarm about a certificate that this process has one use for. Level 0 ends it.
+func (n *Node) SawCertificate(now roster.Time, use string, f alarm.Finding) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	f.Kind, f.Process = api.Certificate, message.ControlAddr(n.Index).String()
+	switch f.Cause = f.Process + " " + use; {
+	case !n.startup.ready.Load():
+	case f.Level > 0:
+		n.office.raise(n.layout.keeper(), f)
+	default:
+		n.office.end(n.layout.keeper(), f.Kind, f.Cause)
+	}
+}
+
 // A trouble that has ended once within relapseMemory next stands for at least relapseHold, and
 // twice as long for each further time. So a node whose vitals flap gets about two records an hour.
 const relapseMemory, relapseHold, longestRelapseHold = 24 * time.Hour, 15 * time.Second, time.Hour

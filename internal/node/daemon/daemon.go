@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"
@@ -23,6 +24,8 @@ type Process struct {
 	Public    *keys.Public
 	Revisions *revision.Book
 	Log       *slog.Logger
+	// Troubles says what fails around the program. It may be nil.
+	Troubles func() api.Troubles
 	// Links prepares the links to other processes. The daemon starts them.
 	Links func(transport.Handler) (*transport.Links, error)
 	// OpenDisk opens the store, which calls synced as pebbledisk.Options.Synced.

@@ -88,7 +88,7 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	}
 	d.Unlock()
 
-	go watchVitals(ctx, d.disk, func(v api.Vitals) {
+	go o.watchVitals(ctx, d.disk, func(v api.Vitals) {
 		v.BackhaulSent, v.BackhaulReceived = links.Traffic()
 		_, missing := os.Stat(o.SalvageFile)
 		v.SalvageFile = missing == nil

@@ -5,22 +5,26 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/dial"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/release"
 )
 
 const vitalsEvery = 2 * time.Second
 
-func vitalsOf(disk *pebbledisk.Disk) api.Vitals {
+func (p Process) vitals(disk *pebbledisk.Disk) api.Vitals {
 	v := api.Vitals{Version: release.Version(), DamagedStores: len(disk.SetAside())}
+	if v.Troubles = api.TroubleNames.If(dial.NamesFail()); p.Troubles != nil {
+		v.Troubles |= p.Troubles()
+	}
 	v.DiskFree, v.DiskSize = disk.Space()
 	return v
 }
 
 // watchVitals reports the process's vitals at once, and then until ctx ends.
-func watchVitals(ctx context.Context, disk *pebbledisk.Disk, report func(api.Vitals)) {
+func (p Process) watchVitals(ctx context.Context, disk *pebbledisk.Disk, report func(api.Vitals)) {
 	for {
-		report(vitalsOf(disk))
+		report(p.vitals(disk))
 		select {
 		case <-ctx.Done():
 			return

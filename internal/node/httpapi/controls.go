@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	startHeader = "Levee-Start"
 	// refilledHeader is set by a process that may have lost a revision with its disk.
 	refilledHeader = "Levee-Refilled"
+	// troublesHeader has a process's api.Troubles, as a number.
+	troublesHeader = "Levee-Troubles"
 )
 
 // controlStates is the state of every control process, as this one last saw it.
@@ -73,6 +76,8 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 	} else if err != nil {
 		state = unanswered(index)
 	} else {
+		troubles, _ := strconv.ParseUint(reply.Header.Get(troublesHeader), 10, 32) // with none there are none
+		state.Troubles = api.Troubles(troubles)
 		w.noteReady(index, reply.Header, time.Now())
 		w.noteReach(index, reply.Header.Get(unreachedHeader), time.Now())
 	}
@@ -220,7 +225,7 @@ func (s *Server) unwatchedUpTo(shard int) bool {
 // controlStates returns the state of every control process, this one included.
 func (s *Server) controlStates() []api.Control {
 	states := s.peers.states.all()
-	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp}
+	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp, Troubles: s.ownVitals().Troubles}
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
 	} else if severed := s.outdoneIn(func(int) bool { return true }); len(severed) > 0 { // the last that runs is up

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -35,6 +36,9 @@ func (s *Server) readiness(c *call) error {
 	c.header().Set(startHeader, s.peers.states.ownStart)
 	if shards := s.peers.states.unreached(s.Plan); shards != "" {
 		c.header().Set(unreachedHeader, shards)
+	}
+	if troubles := s.ownVitals().Troubles; troubles != 0 {
+		c.header().Set(troublesHeader, strconv.Itoa(int(troubles)))
 	}
 	if s.Node.MayHaveLostRevisions() {
 		c.header().Set(refilledHeader, "true")

@@ -33,15 +33,15 @@ type peers struct {
 	// identity is shown to the others. Without one, token is.
 	identity *transport.Identity
 	token    string
+	ca       string
 	// certified is set where each process has its own certificate, which a rekey replaces.
 	certified bool
 	states    *controlStates
 	failures  prometheus.Counter
 	log       *slog.Logger
 
-	// mu guards ca, and is held while current is replaced.
+	// mu is held while current is replaced.
 	mu      sync.Mutex
-	ca      string
 	current atomic.Pointer[clients]
 }
 
@@ -49,7 +49,7 @@ type peers struct {
 func newPeers(o *Options) *peers {
 	return &peers{
 		plan: o.Plan, index: o.Index, shard: o.Plan.Serves(o.Index), patience: time.Duration(o.Plan.Replicas+1) * o.Plan.Deadline,
-		addresses: o.ControlURLs, identity: o.Identity, token: o.Token, certified: o.OwnCertificate != nil, ca: o.CA,
+		addresses: o.ControlURLs, identity: o.Identity, token: o.Token, certified: o.OwnCertificate != nil && !o.SharedCertificate, ca: o.CA,
 		states: newControlStates(o.Plan.Controls()), log: o.Log,
 	}
 }
@@ -76,7 +76,7 @@ func (p *peers) redial(state *revision.State) error {
 	}
 	old := p.clients()
 	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) &&
-		old.epoch == peerTokenEpoch(state) && old.config.CA == config.CA {
+		old.epoch == peerTokenEpoch(state) {
 		return nil
 	}
 	fresh, err := p.newClients(config, peerTokenEpoch(state))
@@ -146,19 +146,6 @@ func (all *clients) close() {
 			shard.client.Close()
 		}
 	}
-}
-
-// trust replaces the certificate that the others' must chain to, from the next redial on.
-func (p *peers) trust(ca string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.ca = ca
-}
-
-func (p *peers) trusted() (ca string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.ca
 }
 
 // others returns the indexes of the other processes whose addresses are known.

@@ -46,8 +46,11 @@ type Options struct {
 	// Relocate, if set, gives Controls afresh after each revision, since that may move them.
 	Relocate func() []string
 	CA       string
-	// OwnCertificate is this process's from CA, where each has its own, which a rekey replaces.
-	OwnCertificate *tls.Certificate
+	// OwnCertificate is from CA. A rekey replaces it, unless it is SharedCertificate, as all have one on a single machine.
+	OwnCertificate    *tls.Certificate
+	SharedCertificate bool
+	// CertificateUnread says that OwnCertificate stands in for one that could not be read.
+	CertificateUnread bool
 	// Identity is what the process shows the others. Without one it uses Token.
 	Identity *transport.Identity
 	// Token may do everything. ViewerToken, if set, may only read. Both count until they are rotated.
@@ -98,6 +101,7 @@ type Server struct {
 	health           health
 	mux              *http.ServeMux
 	certificate      atomic.Pointer[tls.Certificate]
+	certificateDue   atomic.Bool
 	webhook          *webhook.Sender
 	webhookAddress   *webhookAddress
 	stalls           *stallDetector // nil until Serve
@@ -192,7 +196,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	background.Go(func() { s.stalls.run(ctx) })
 	background.Go(func() { s.webhook.Run(ctx) })
 	background.Go(func() { s.webhookAddress.share(ctx) })
+	background.Go(func() { s.postLists(ctx) })
 	background.Go(func() { s.watchControls(ctx) })
+	background.Go(func() { s.watchCertificates(ctx) })
 	background.Go(func() { s.runErrands(ctx) })
 	background.Go(func() { s.attend(ctx) })
 	background.Go(func() { s.watchClaims(ctx) })

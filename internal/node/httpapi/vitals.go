@@ -10,7 +10,9 @@ import (
 )
 
 func (s *Server) ownVitals() api.Vitals {
-	return s.Node.Vitals(message.Addr{Role: message.Control, Index: s.Index})
+	v := s.Node.Vitals(message.Addr{Role: message.Control, Index: s.Index})
+	v.Troubles |= api.TroubleCertificate.If(s.certificateDue.Load()) | api.TroubleWebhook.If(s.webhook.Active() && s.webhook.State().Failure != "")
+	return v
 }
 
 func (s *Server) storageVitals(index int) api.Vitals {

@@ -13,9 +13,9 @@ type upkeep struct {
 	vitals *api.Vitals
 }
 
-// SetVitals takes what the host knows of the process. Trouble with the disk is told at once.
+// SetVitals takes what the host knows of the process. Any trouble is told at once.
 func (n *Node) SetVitals(v api.Vitals) {
-	if old := n.upkeep.vitals; old == nil || old.DiskLow() != v.DiskLow() || old.DamagedStores != v.DamagedStores {
+	if old := n.upkeep.vitals; old == nil || old.DiskLow() != v.DiskLow() || old.DamagedStores != v.DamagedStores || old.Troubles != v.Troubles {
 		n.upkeep.due = 0
 	}
 	n.upkeep.vitals = &v

@@ -19,6 +19,8 @@ type port struct {
 	lobby *net.UDPConn
 	// gatherer is nil if each session reads its own socket.
 	gatherer *gatherer
+	// capped is set if the system gives a socket less than burstRoom.
+	capped bool
 
 	mu       sync.Mutex
 	sessions map[sessionID]*session
@@ -56,10 +58,26 @@ func shareAddress(_, _ string, raw syscall.RawConn) error {
 }
 
 func newPort(lobby *net.UDPConn) (*port, error) {
-	_ = lobby.SetReadBuffer(burstRoom) // the system may allow less
 	g, err := newGatherer()
-	return &port{lobby: lobby, gatherer: g, sessions: map[sessionID]*session{}}, err
+	return &port{lobby: lobby, gatherer: g, capped: !growBuffer(lobby, burstRoom), sessions: map[sessionID]*session{}}, err
 }
+
+// growBuffer reports whether a socket has been given so much room. Linux caps that at net.core.rmem_max without an error.
+func growBuffer(socket *net.UDPConn, room int) bool {
+	raw, err := socket.SyscallConn()
+	if errors.Join(err, socket.SetReadBuffer(room)) != nil {
+		return false
+	}
+	var given int
+	_ = control(raw, func(fd int) (err error) {
+		given, err = syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUF)
+		return err
+	})
+	return given >= room*bufferOverhead
+}
+
+// BuffersCapped reports whether the system gives a control process's sessions less room than they ask for.
+func (l *Links) BuffersCapped() bool { return l.port != nil && l.port.capped }
 
 func (p *port) start(running *sync.WaitGroup, drained func()) {
 	running.Go(func() { p.readLobby(drained) })

@@ -11,6 +11,9 @@ import (
 
 const sharingOption = syscall.SO_REUSEADDR
 
+// bufferOverhead is how many times the size that it has granted the system reports for a buffer.
+const bufferOverhead = 2
+
 // limitRetransmission ends a connection whose data stays unacknowledged.
 // Otherwise TCP's back-off keeps a link dead long after a partition heals.
 func limitRetransmission(raw syscall.RawConn) error {

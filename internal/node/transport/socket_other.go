@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-const sharingOption = syscall.SO_REUSEPORT
+const sharingOption, bufferOverhead = syscall.SO_REUSEPORT, 1
 
 // Only Linux is asked to limit or count what TCP sends.
 func limitRetransmission(syscall.RawConn) error        { return nil }

@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"example.com/levee/internal/platform/logs"
 )
 
 // child is one run of a supervised process.
@@ -46,16 +47,16 @@ type scheduling struct {
 
 // spawn starts a process, passes its notices on, and calls onExit when it has gone.
 func spawn(cmd *exec.Cmd, logPath string, launch Launch, manner scheduling, onNotice func(string), onExit func(*child)) (*child, error) {
-	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = log.Close() }()
 	c := &child{
 		cmd: cmd, logPath: logPath, done: make(chan sign, 16), unthrottle: func() {},
 		started: make(chan struct{}), ready: make(chan struct{}), exited: make(chan struct{}),
 	}
-	cmd.Stderr, cmd.SysProcAttr = log, childAttributes()
+	cmd.SysProcAttr = childAttributes()
+	log, err := logs.File(logPath).Open()
+	if err == nil { // it is for a crash. The process writes its own log, and tells if it cannot
+		cmd.Stderr = log
+		defer func() { _ = log.Close() }()
+	}
 	c.orders, err = cmd.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -51,7 +51,8 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 		return err
 	}
 	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.Directory().Path)
-	launch := Launch{Record: c.options.Record, Troubles: m.faults.Troubles()}
+	cmd.Path = cmp.Or(c.runningProgram, cmd.Path)
+	launch := Launch{OutputFails: c.outputFails(), Record: c.options.Record, Troubles: m.faults.Troubles()}
 	var manner scheduling
 	if m.who.Role != message.Control { // the others work under one lock, and idle threads would only spin
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
@@ -76,6 +77,9 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 			return err
 		}
 		launch.Controls, launch.CA, launch.API = c.controlURLs(), info.CA, c.certificate()
+		if launch.APIUnread, launch.OwnAPI = c.options.CertificateUnread, c.api.own; c.api.own != nil {
+			launch.CA = c.api.own.CA
+		}
 		launch.Webhook, launch.WebhookOrder, launch.Muted = cmp.Or(c.options.Webhook, sc.Deployment.Webhook), c.webhookOrder, c.muted
 		var listener *os.File
 		if listener, err = c.api.take(m.who.Index); err == nil {

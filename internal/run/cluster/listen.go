@@ -17,8 +17,8 @@ import (
 // apiPorts are the control processes' listeners. The supervisor opens them,
 // so that every URL is known before any process starts, and stays the same.
 type apiPorts struct {
-	// identity overrides the certificate among a process's keys.
-	identity *transport.Identity
+	// own is the certificate from the network's CA that the processes of a single machine share, if they use TLS.
+	own *transport.Identity
 
 	mu        sync.Mutex
 	addresses map[int]string
@@ -96,7 +96,7 @@ func (a *apiPorts) close() {
 }
 
 func (c *Cluster) openAPI() error {
-	c.api = &apiPorts{identity: c.options.Certificate, killed: c.killed, addresses: map[int]string{}, unused: map[int]net.Listener{}}
+	c.api = &apiPorts{killed: c.killed, addresses: map[int]string{}, unused: map[int]net.Listener{}}
 	if c.options.Host == "" {
 		return c.openLocalAPI()
 	}
@@ -118,17 +118,14 @@ func (c *Cluster) openLocalAPI() error {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		name = "localhost"
 	}
-	switch {
-	case c.api.identity != nil:
-		c.info.CA = c.api.identity.Certificate
-	case isLoopback(host):
+	if isLoopback(host) && c.options.Certificate == nil && !c.options.CertificateUnread {
 		scheme = "http"
-	default:
+	} else {
 		id, err := o.CA.IssueServer(append(ownNames(), name)...)
 		if err != nil {
 			return err
 		}
-		c.api.identity, c.info.CA = &id, id.CA
+		c.api.own = &id
 	}
 	if c.options.Listen != "" {
 		if err := c.api.open(0, listen, c.killed); err != nil {

@@ -2,10 +2,19 @@ package cluster
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
+
+// runningProgram is this very program, even once its file has been replaced or removed. So a process that
+// is started again is of the same release as the rest.
+const runningProgram = "/proc/self/exe"
+
+// showName has ps and top list this process under its program's name, and not runningProgram's.
+func showName() { _ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) }
 
 // childAttributes keep a child out of the terminal's signals, and have the
 // kernel kill it, even if it is paused, when the thread that started it ends.

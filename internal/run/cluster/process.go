@@ -9,14 +9,17 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/logs"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -38,12 +41,16 @@ type Launch struct {
 	Observer *keys.Authority `json:",omitempty"`
 	Backhaul backhaul.Link
 	Troubles fault.Troubles
+	// OutputFails says that the supervisor's does.
+	OutputFails bool `json:",omitempty"`
 
 	// Controls has every control process's URL. A control process finds its
 	// listener at apiDescriptor.
-	Controls     []string            `json:",omitempty"`
-	CA           string              `json:",omitempty"`
-	API          *transport.Identity `json:",omitempty"`
+	Controls []string `json:",omitempty"`
+	CA       string   `json:",omitempty"`
+	// API is the owner's certificate, unless that is APIUnread. OwnAPI is the network's, on a single machine.
+	API, OwnAPI  *transport.Identity `json:",omitempty"`
+	APIUnread    bool                `json:",omitempty"`
 	Webhook      string              `json:",omitempty"`
 	WebhookOrder string              `json:",omitempty"`
 	Muted        bool                `json:",omitempty"`
@@ -62,8 +69,9 @@ type order struct {
 	Placement *revision.Placement `json:",omitempty"`
 	// Grown has a sensors process switch on those that it has since been given keys for.
 	Grown bool `json:",omitempty"`
-	// Renewal replaces a control process's Launch.API and Launch.CA.
-	Renewal *Renewal `json:",omitempty"`
+	// Certificate replaces a control process's Launch.API, and OutputFails any process's.
+	Certificate *transport.Identity `json:",omitempty"`
+	OutputFails *bool               `json:",omitempty"`
 }
 
 type sign struct {
@@ -95,9 +103,11 @@ type Process struct {
 	Launch    Launch
 	Log       *slog.Logger
 
-	orders   *json.Decoder
-	troubles atomic.Pointer[fault.Troubles]
-	links    *transport.Links
+	orders      *json.Decoder
+	log         *logs.Queue
+	outputFails atomic.Bool
+	troubles    atomic.Pointer[fault.Troubles]
+	links       *transport.Links
 	// api is the web server's half of a port that it shares with the links.
 	api   net.Listener
 	truth *truth.Writer
@@ -108,12 +118,17 @@ type Process struct {
 
 // Be makes this program one process of the cluster in dir: it reads what the
 // supervisor has prepared, calls run, and tells the supervisor of any failure.
-func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, log *slog.Logger, run func(*Process) error) error {
-	p := &Process{Self: self, Log: log, orders: json.NewDecoder(orders), signs: json.NewEncoder(signs)}
+func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, level slog.Level, run func(*Process) error) error {
+	showName()
+	log := logs.NewQueue(logs.File(filepath.Join(dir, deploy.ProcessDir(self), deploy.LogFile)))
+	defer log.Flush()
+	p := &Process{Self: self, Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level})), log: log,
+		orders: json.NewDecoder(orders), signs: json.NewEncoder(signs)}
 	if err := p.orders.Decode(&p.Launch); err != nil {
 		return fmt.Errorf("no orders from a supervisor: %w", err)
 	}
 	p.troubles.Store(&p.Launch.Troubles)
+	p.outputFails.Store(p.Launch.OutputFails)
 	var err error
 	p.Directory, err = deploy.Open(dir)
 	if err == nil {
@@ -141,6 +156,7 @@ func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, log *s
 func (p *Process) Abort(cause error) {
 	p.sayLastWords(cause)
 	p.Log.Error("stopping", "error", cause)
+	p.log.Flush()
 	os.Exit(1)
 }
 
@@ -157,6 +173,7 @@ func (p *Process) Reopen(next *roster.Plan) {
 	if p.truth != nil {
 		_ = p.truth.Close()
 	}
+	p.log.Flush()
 	os.Exit(0)
 }
 
@@ -179,6 +196,11 @@ func (p *Process) DataDir() string { return p.FileOf(p.Self, deploy.StoreDir) }
 // Troubles returns the faults in force.
 func (p *Process) Troubles() fault.Troubles { return *p.troubles.Load() }
 
+// OutsideTroubles says what fails around the process, for the status.
+func (p *Process) OutsideTroubles() api.Troubles {
+	return api.TroubleLog.If(p.log.Failing()) | api.TroubleOutput.If(p.outputFails.Load()) | api.TroubleBuffers.If(p.links.BuffersCapped())
+}
+
 // Truth opens the process's truth log: nil if none is kept.
 func (p *Process) Truth() (truth.Sink, error) {
 	if !p.Launch.Record {
@@ -199,7 +221,7 @@ type Hooks struct {
 	// Strike does a fault to sensors in the field.
 	Strike func(scenario.Fault)
 	Grow   func() error
-	Renew  func(Renewal) error
+	Renew  func(transport.Identity) error
 	// AwaitReady returns once the process can do its work.
 	AwaitReady func(context.Context)
 }
@@ -254,8 +276,11 @@ func (p *Process) follow(o *order, hooks Hooks) sign {
 			return sign{Done: o.ID, Error: err.Error()}
 		}
 	}
-	if o.Renewal != nil {
-		if err := hooks.Renew(*o.Renewal); err != nil {
+	if o.OutputFails != nil {
+		p.outputFails.Store(*o.OutputFails)
+	}
+	if o.Certificate != nil {
+		if err := hooks.Renew(*o.Certificate); err != nil {
 			p.Notify("keeps its old certificate: %v", err)
 		}
 	}

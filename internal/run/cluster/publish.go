@@ -16,8 +16,8 @@ import (
 // Info returns what cluster.json says.
 func (c *Cluster) Info() deploy.Info {
 	info := c.info.Under(c.Plan(), c.controlURLs())
-	if r := c.renewal.Load(); r != nil {
-		info.CA = r.CA
+	if c.api != nil && c.api.own != nil {
+		info.CA = c.ownersCertificates() + c.api.own.CA
 	}
 	info.Era = int(c.Directory().KnownEra())
 	if access := c.readAccess(); access != nil {

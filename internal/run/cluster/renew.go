@@ -7,40 +7,41 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// trustLead is how long cluster.json names a certificate before it is shown. Clients read the file four times a second.
+// trustLead is how long cluster.json names a certificate before it is shown, for clients that follow that file.
 const trustLead = 500 * time.Millisecond
 
-// Renewal is the API's certificate, and what its clients are to trust.
-type Renewal struct {
-	API transport.Identity
-	CA  string
-}
+// renewal is the API's certificate, and the one before it, which may be nil.
+type renewal struct{ next, last *transport.Identity }
 
 // RenewCertificate replaces Options.Certificate. No process stops, and open connections stay.
 func (c *Cluster) RenewCertificate(id transport.Identity) {
 	c.updating.Lock()
 	defer c.updating.Unlock()
-	renewal := Renewal{API: id, CA: c.Info().CA}
-	// On one machine the certificate is its own CA, so both are trusted while either may be shown.
-	if c.options.Host == "" {
-		renewal.CA = c.certificate().Certificate + "\n" + id.Certificate
-	}
-	c.renewal.Store(&renewal)
+	c.renewal.Store(&renewal{&id, c.certificate()})
 	_ = c.publish() // or keepPublished does, once the disk has room
 	time.Sleep(trustLead)
 	for _, m := range c.members() {
-		m.mu.Lock()
-		if m.who.Role == message.Control && m.child.running() {
-			m.child.tell(order{Troubles: m.faults.Troubles(), Renewal: &renewal})
+		if m.who.Role == message.Control {
+			m.inform(order{Certificate: &id})
 		}
-		m.mu.Unlock()
 	}
 }
 
 // certificate returns what control processes are to show instead of their own, or nil.
 func (c *Cluster) certificate() *transport.Identity {
 	if r := c.renewal.Load(); r != nil {
-		return &r.API
+		return r.next
 	}
-	return c.api.identity
+	return c.options.Certificate
+}
+
+// ownersCertificates returns, in PEM, those that may be shown instead of the network's.
+func (c *Cluster) ownersCertificates() (all string) {
+	if r := c.renewal.Load(); r != nil && r.last != nil {
+		all = r.last.Certificate + "\n"
+	}
+	if id := c.certificate(); id != nil {
+		all += id.Certificate + "\n"
+	}
+	return all
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Listen string
 	// Certificate replaces the API's own.
 	Certificate *transport.Identity
+	// CertificateUnread says that one is wanted, and could not be read. The API shows its own until RenewCertificate.
+	CertificateUnread bool
 	// Webhook replaces the network's, for later starts too. webhook.None ends it.
 	Webhook string
 	// Record keeps a truth log. deploy.Options.Record says when to.
@@ -47,8 +49,10 @@ type Options struct {
 
 	// Executable is the levee binary. The default is this one.
 	Executable string
-	// Notify, if set, is told of each fault and unexpected exit.
+	// Notify, if set, is told of each fault and unexpected exit. It must not block.
 	Notify func(message string)
+	// OutputFails, if set, reports whether those notices reach nobody.
+	OutputFails func() bool
 	// StopOnDeath makes Start fail if any process does. Later, one that dies is started again,
 	// and Deaths tells of one for which that does not help. A crash then needs no operator; the time
 	// that this saves was not measured. It is off because a repeated death ends the machine's whole
@@ -60,6 +64,8 @@ type Options struct {
 // Cluster supervises one machine's processes.
 type Cluster struct {
 	options Options
+	// runningProgram, if set, is run under the name of options.Executable.
+	runningProgram string
 	// webhookOrder names the start at which this machine was last given a webhook.
 	webhookOrder string
 	// muted turns off, for this run, a webhook that was set as a setting.
@@ -73,7 +79,7 @@ type Cluster struct {
 	resumed, abandoned bool
 	lock               io.Closer
 	api                *apiPorts
-	renewal            atomic.Pointer[Renewal]
+	renewal            atomic.Pointer[renewal]
 	truth              *truth.Writer
 
 	// running has the members, which change when processes move.
@@ -132,6 +138,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	c.updating.Lock()
 	defer c.updating.Unlock()
 	if c.options.Executable == "" {
+		c.runningProgram = runningProgram
 		c.options.Executable, err = os.Executable()
 		if err != nil {
 			return err
@@ -184,6 +191,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	c.published = true
 	c.mu.Unlock()
 	c.background.Go(c.keepPublished)
+	c.background.Go(c.watchOutput)
 	return c.publish()
 }
 

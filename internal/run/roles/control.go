@@ -33,12 +33,12 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 		return err
 	}
 	d.Start(ctx)
-	renew := func(r cluster.Renewal) error {
-		certificate, err := r.API.KeyPair()
-		if err != nil {
-			return err
+	renew := func(id transport.Identity) error {
+		certificate, err := id.KeyPair()
+		if err == nil {
+			api.RenewCertificate(certificate)
 		}
-		return api.RenewCertificate(certificate, r.CA)
+		return err
 	}
 	return p.Serve(ctx, cluster.Hooks{Snapshot: d.Snapshot, Renew: renew, AwaitReady: d.AwaitReady}, serve)
 }
@@ -53,13 +53,13 @@ func keyPair(id *transport.Identity) (*tls.Certificate, error) {
 
 func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ *httpapi.Server, serve func(context.Context) error, err error) {
 	given, givenErr := keyPair(p.Launch.API)
-	own, ownErr := keyPair(p.Keys.API)
+	own, ownErr := keyPair(cmp.Or(p.Launch.OwnAPI, p.Keys.API))
 	if err := errors.Join(givenErr, ownErr); err != nil {
 		return nil, nil, err
 	}
 	s, err := d.API(httpapi.Options{
 		Controls: p.Controls(), Relocate: p.Controls, Token: p.Keys.Access.Token, ViewerToken: p.Keys.Access.ViewerToken,
-		Identity: &p.Keys.Identity, OwnCertificate: own,
+		Identity: &p.Keys.Identity, OwnCertificate: own, SharedCertificate: p.Launch.OwnAPI != nil, CertificateUnread: p.Launch.APIUnread,
 		CA: p.Launch.CA, Webhook: p.Launch.Webhook, WebhookOrder: p.Launch.WebhookOrder, Muted: p.Launch.Muted,
 		CopyStore: func() (string, error) {
 			dir := p.BackupDir(p.Self)

@@ -33,7 +33,7 @@ func Run(ctx context.Context, p *cluster.Process) error {
 // forDaemon returns what a daemon needs of the process, all subject to its faults.
 func forDaemon(p *cluster.Process) daemon.Process {
 	return daemon.Process{
-		Plan: p.Plan, Index: p.Self.Index, Public: p.Keys.Public, Revisions: p.Revisions, Log: p.Log, Links: p.Links, Reopen: p.Reopen,
+		Plan: p.Plan, Index: p.Self.Index, Public: p.Keys.Public, Revisions: p.Revisions, Log: p.Log, Links: p.Links, Reopen: p.Reopen, Troubles: p.OutsideTroubles,
 		OpenDisk: func(synced func(ticket uint64)) (*pebbledisk.Disk, error) { return openDisk(p, synced) },
 	}
 }

@@ -1,32 +1,67 @@
 package webhook
 
 import (
-	"crypto/x509"
+	"encoding/pem"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 )
 
-func TestEachPostHasAConnectionOfItsOwn(t *testing.T) {
+// secureReceiver returns one that tells where each post came from, and a function that adds it to the machine's roots.
+func secureReceiver(t *testing.T, http2 bool) (_ *httptest.Server, callers chan string, trust func()) {
+	callers, roots := make(chan string, 2), filepath.Join(t.TempDir(), "roots")
+	t.Setenv("SSL_CERT_FILE", roots)
+	presentRoots() // as at a process's first post
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { callers <- r.RemoteAddr }))
+	server.EnableHTTP2, server.Config.ErrorLog = http2, slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server, callers, func() {
+		if err := os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestEachPostHasAConnectionOfItsOwnAndTrustsANewRoot(t *testing.T) {
 	for _, http2 := range []bool{true, false} {
-		callers := make(chan string, 2)
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { callers <- r.RemoteAddr }))
-		server.EnableHTTP2 = http2
-		server.StartTLS()
-		defer server.Close()
+		server, callers, trust := secureReceiver(t, http2)
 		p, _ := newPoster(secret, nil, nil)
-		roots := x509.NewCertPool()
-		roots.AddCert(server.Certificate())
-		p.url, p.client.Transport.(*http.Transport).TLSClientConfig.RootCAs = server.URL, roots
+		trust()
+		to, _ := url.Parse(server.URL)
+		if _, err := p.connector.check(t.Context(), to); err != nil {
+			t.Fatal(err)
+		}
 		for range 2 {
-			if _, err := p.attempt(t.Context(), &api.Notice{}); err != nil {
+			if _, err := p.attempt(t.Context(), server.URL, &api.Notice{}); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if first := <-callers; first == <-callers {
 			t.Errorf("with HTTP/2 %v, both came from %s", http2, first)
 		}
+	}
+}
+
+func TestAReceiversCertificateIsCheckedBeforeAnAlarmNeedsIt(t *testing.T) {
+	server, callers, _ := secureReceiver(t, true)
+	s, err := New(Options{URL: server.URL, Secret: secret, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	go s.watchReceiver(t.Context(), server.URL)
+	for limit := time.Now().Add(time.Minute); s.State().Failure == "" && time.Now().Before(limit); {
+		time.Sleep(time.Millisecond)
+	}
+	if shown, _ := s.Certificate(); !shown.Equal(server.Certificate()) || !strings.Contains(s.State().Failure, "unknown authority") || len(callers) > 0 {
+		t.Errorf("it has seen a certificate: %v; its state is %+v; it has made %d requests", shown != nil, s.State(), len(callers))
 	}
 }

@@ -37,6 +37,7 @@ type poster struct {
 	url       string
 	signer    *standardwebhooks.Webhook
 	client    *http.Client
+	connector *connector
 	inFlight  *semaphore.Weighted
 	attempted func(id string, outcome Outcome, err error)
 	// now may be nil. The guess can be what is wrong, so each failure turns from it to the machine's clock, or back.
@@ -61,11 +62,19 @@ func CheckURL(address string) error {
 
 func newPoster(secret string, now func() time.Time, attempted func(string, Outcome, error)) (*poster, error) {
 	signer, err := standardwebhooks.NewWebhook(secret)
-	return &poster{signer: signer, now: now, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
-		Timeout: timeout, Transport: newTransport(),
+	connector := newConnector()
+	return &poster{connector: connector, signer: signer, now: now, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
+		Timeout: timeout, Transport: connector,
 		// A redirected POST would arrive as a GET, and count as delivered.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, err
+}
+
+// turnTo must not be called during a post.
+func (p *poster) turnTo(address string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.url, p.notBefore = address, time.Time{}
 }
 
 // post tries until the notice is Delivered, or has been Refused at every attempt
@@ -75,7 +84,7 @@ func (p *poster) post(ctx context.Context, n *api.Notice, patience time.Duration
 	pauses.MaxInterval = maxBackoff
 	refusedSince := time.Now()
 	outcome, err := backoff.Retry(ctx, func() (Outcome, error) {
-		outcome, err := p.attempt(ctx, n)
+		outcome, err := p.attempt(ctx, p.url, n)
 		if ctx.Err() == nil {
 			p.attempted(n.ID, outcome, err)
 		}
@@ -92,7 +101,7 @@ func (p *poster) post(ctx context.Context, n *api.Notice, patience time.Duration
 	return outcome
 }
 
-func (p *poster) attempt(ctx context.Context, n *api.Notice) (Outcome, error) {
+func (p *poster) attempt(ctx context.Context, to string, n *api.Notice) (Outcome, error) {
 	if err := p.awaitTurn(ctx); err != nil {
 		return Failed, err
 	}
@@ -101,7 +110,7 @@ func (p *poster) attempt(ctx context.Context, n *api.Notice) (Outcome, error) {
 	if !byMachine && p.now != nil {
 		now = p.now()
 	}
-	req, err := p.request(ctx, n, now)
+	req, err := p.request(ctx, to, n, now)
 	if err != nil {
 		return Refused, err
 	}
@@ -121,7 +130,7 @@ func (p *poster) attempt(ctx context.Context, n *api.Notice) (Outcome, error) {
 }
 
 // request signs anew each time, since receivers reject an old timestamp.
-func (p *poster) request(ctx context.Context, n *api.Notice, now time.Time) (*http.Request, error) {
+func (p *poster) request(ctx context.Context, to string, n *api.Notice, now time.Time) (*http.Request, error) {
 	body, err := json.Marshal(n)
 	if err != nil {
 		return nil, err
@@ -130,7 +139,7 @@ func (p *poster) request(ctx context.Context, n *api.Notice, now time.Time) (*ht
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to, bytes.NewReader(body))
 	if err != nil {
 		return nil, errors.Unwrap(err)
 	}

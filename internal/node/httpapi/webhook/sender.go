@@ -92,8 +92,9 @@ type Sender struct {
 	// dueAt has when each item that is waiting may be sent, by key.
 	dueAt map[string]time.Time
 	// busy has the ids of the alarms that have notices on their way.
-	busy    map[string]bool
-	failure string
+	busy     map[string]bool
+	failure  string
+	receiver receiverState
 	// url is a checksum of the URL, and to is that with the era.
 	url, to string
 }
@@ -144,7 +145,18 @@ func (s *Sender) Standing(alarm string) bool {
 func (s *Sender) State() api.Webhook {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return api.Webhook{Waiting: len(s.dueAt), Refused: len(s.refused), Failure: s.failure}
+	return api.Webhook{Waiting: len(s.dueAt), Refused: len(s.refused), Failure: cmp.Or(s.failure, s.receiver.failure)}
+}
+
+// PostOnce makes one attempt at a notice that is of no story. It reports whether that is done with: taken, or objected to.
+func (s *Sender) PostOnce(ctx context.Context, n *api.Notice) (done bool) {
+	address := s.options.Address()
+	if address == "" {
+		return false
+	}
+	outcome, err := s.poster.attempt(ctx, address, n)
+	s.attempted(n.ID, outcome, err)
+	return outcome != Failed
 }
 
 // Run delivers until ctx ends.
@@ -157,7 +169,7 @@ func (s *Sender) Run(ctx context.Context) {
 // runAt delivers for as long as the address stays the same.
 func (s *Sender) runAt(ctx context.Context, address string) {
 	const looksPerHold = 6
-	s.poster.url, s.poster.notBefore = address, time.Time{}
+	s.poster.turnTo(address)
 	s.url = fmt.Sprintf("%.8x", sha256.Sum256([]byte(address)))
 	if s.to = s.url; s.options.Era != 0 {
 		s.to += fmt.Sprint("/", s.options.Era)
@@ -166,6 +178,7 @@ func (s *Sender) runAt(ctx context.Context, address string) {
 	defer deliveries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	deliveries.Go(func() { s.watchReceiver(ctx, address) })
 	ticker := time.NewTicker(s.options.Hold / looksPerHold)
 	defer ticker.Stop()
 	for {
@@ -363,7 +376,7 @@ func (s *Sender) attempted(id string, outcome Outcome, err error) {
 	s.options.Count(outcome)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.failure = ""
+	s.failure, s.receiver.failure = "", ""
 	if err != nil {
 		s.failure = err.Error()
 		s.options.Log.Warn("webhook "+string(outcome), "event", id, "error", err)

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 )
 
 // duty is a receiver that drops repeats by id, and keeps its last word about each alarm.
@@ -310,19 +309,6 @@ func TestTheLastWordIsTrueWhateverEachReplicaBelievedBefore(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Only the disk that is lost knew what the receiver had been told.
-func TestKnownIssueAWordIsNotCorrectedOnceItsDiskIsLost(t *testing.T) {
-	found := ""
-	onDuty(t, func(d *duty, replicas [2]*replica) {
-		d.hear(replicas[0], "a:opened")
-		d.hear(replicas[1], "")
-		if len(d.last) > 0 {
-			found = "the receiver takes an alarm for open that the network does not have"
-		}
-	})
-	known.Issue(t, found)
 }
 
 func TestNothingCalmsTheReceiverWhileAnAlarmMayBeKnownOnlyInPart(t *testing.T) {

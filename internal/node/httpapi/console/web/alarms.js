@@ -19,6 +19,7 @@ const kinds = {
   silence: ['gaps-explained', '≈ Silence'],
   clock: ['gaps-explained', '◷ Clock'],
   disk: ['gaps-explained', '▤ Disk'],
+  certificate: ['gaps-explained', '▣ Certificate'],
 };
 
 const closedShown = 20;

@@ -1,0 +1,58 @@
+package logs
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAReaderThatStopsHoldsUpNobodyAndIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := io.Pipe()
+		q, line := NewQueue(w), strings.Repeat("x", 99)
+		fmt.Fprintln(q, "first")
+		synctest.Wait()
+		for range maxQueued {
+			fmt.Fprintln(q, line)
+		}
+		q.Flush()
+		if time.Sleep(stuckAfter); !q.Failing() {
+			t.Error("a stuck write is not noticed")
+		}
+		var got bytes.Buffer
+		go func() { _, _ = io.Copy(&got, r) }()
+		synctest.Wait()
+		if q.Failing() || !strings.HasPrefix(got.String(), "first\n"+line+"\n") || got.Len() > maxQueued+200 || got.Len()%100 != len("first\n") {
+			t.Errorf("once the reader is back, failing is %v, and it has %d bytes", q.Failing(), got.Len())
+		}
+		_ = r.Close()
+		fmt.Fprintln(q, "last")
+		if q.Flush(); !q.Failing() {
+			t.Error("a closed pipe is not noticed")
+		}
+	})
+}
+
+func TestALogKeepsItsNewestLinesWithinABound(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	crashes, err := File(path).Open()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer crashes.Close()
+	for _, letter := range "abcdefghij" {
+		fmt.Fprint(File(path), strings.Repeat(string(letter), maxFile/4))
+	}
+	fmt.Fprint(crashes, "!")
+	older, _ := os.ReadFile(path + olderSuffix)
+	newer, _ := os.ReadFile(path)
+	if len(older) != maxFile || older[0] != 'e' || len(newer) != maxFile/2+1 || newer[0] != 'i' || newer[maxFile/2] != '!' {
+		t.Errorf("the files have %d and %d bytes", len(older), len(newer))
+	}
+}
