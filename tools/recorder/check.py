@@ -47,6 +47,7 @@ RULES = [
     readiness.slow_links,
     webhook.webhook,
     webhook.endings,
+    webhook.lists,
     webhook.restated,
     webhook.retold,
     commands.commands,

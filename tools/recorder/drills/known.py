@@ -6,16 +6,6 @@ from recording.run import Run
 SMALL = scenario(subregions=5, sensors=60, flood="1-2")
 
 
-@drill(SMALL)
-def known_orphaned_alarm(r: Run) -> None:
-    """A replica that is cut off announces alarms, and then loses its disk."""
-    r.at(35)
-    r.fault("cut control 0")
-    r.sleep(30)
-    r.fault("wipe control 0", "heal control 0", "restart control 0")
-    r.finish()
-
-
 @drill(scenario(subregions=5, sensors=60, flood="1-2", deployment="{replicas: 1}"))
 def known_lone_replica(r: Run) -> None:
     """The only replica hears one node and no sensor, and that node's clock leaps ahead."""

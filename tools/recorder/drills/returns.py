@@ -205,3 +205,13 @@ def early_watch(r: Run) -> None:
     follows = r.until(lambda: any(m[2] == "3" for m in map(ROW.match, list(watch.lines)) if m), 10)
     r.expect("P139", "a watch follows a stretch that is redefined", follows, watch.lines[-3:])
     r.finish(15)
+
+
+@drill(scenario(subregions=5, sensors=60, flood="1-2"))
+def orphaned_alarm(r: Run) -> None:
+    """A replica that is cut off announces alarms, and then loses its disk."""
+    r.at(35)
+    r.fault("cut control 0")
+    r.sleep(30)
+    r.fault("wipe control 0", "heal control 0", "restart control 0")
+    r.finish()

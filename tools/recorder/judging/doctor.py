@@ -227,7 +227,7 @@ def a_revoked_token_works(c: Record) -> Spoiled:
 @doctor("P70", webhook.webhook)
 def an_event_is_altered(c: Record) -> Spoiled:
     for e in c.of("hook"):
-        return [dict(e, body=e["body"].replace("Levee alarm", "Levee  alarm"))]
+        return [dict(e, body=e["body"].replace("Levee", "Levee "))]
     return None
 
 
@@ -379,6 +379,17 @@ def without_events(c: Record, *events: str) -> list[Json]:
 @doctor("P113", webhook.endings)
 def no_end_is_announced(c: Record) -> Spoiled:
     return without_events(c, "closed", "merged") if c.applied["P113"] else None
+
+
+@doctor("P144", webhook.lists)
+def a_list_leaves_out_an_open_alarm(c: Record) -> Spoiled:
+    for e in c.of("hook"):
+        notice = json.loads(e["body"])
+        for shown, body in c.lists("/v1/alarms") if "open_alarms" in notice and e["status"] == 200 else ():
+            emptied = dict(notice["open_alarms"], ids=[])
+            if e["r"] < shown["s"] < e["r"] + 10000 and any(not a["closed"] and webhook.ends(emptied, a) for a in body["alarms"]):
+                return [dict(e, body=json.dumps(dict(notice, open_alarms=emptied))), shown]
+    return None
 
 
 @doctor("P131", webhook.retold)

@@ -36,7 +36,7 @@ def webhook(rec: Record) -> None:
             rec.must("P134", "a wrong clock does not date an event", abs(int(head["webhook-timestamp"]) * 1000 - e["r"]) < 300000, notice["id"])
         rec.must("P70", "text is one line, and no operator's", "\n" not in notice["text"] and MARK not in notice["text"], notice["id"])
         rec.must("P69", "one id, one body", bodies.setdefault(notice["id"], e["body"]) == e["body"], notice["id"])
-        if e["status"] == 200 and notice["id"] not in [n["id"] for n in told[notice["alarm"]["id"]]]:
+        if e["status"] == 200 and "open_alarms" not in notice and notice["id"] not in [n["id"] for n in told[notice["alarm"]["id"]]]:
             told[notice["alarm"]["id"]].append(notice)
     for said in rec.said["paged"]:
         rec.must(
@@ -69,7 +69,8 @@ def webhook(rec: Record) -> None:
         if rec.restored < INF and apart and (name.startswith("isolation") or about_others):
             continue  # It was only on the disk of a process that reached no other, and is dated from the last contact.
         if not notices[-1]["alarm"]["closed"] and opened < min(rec.settled, rec.backup):
-            rec.must("P55", "an alarm that was announced as open is still listed", name in names, "%s: %s" % (name, notices[-1]["text"]))
+            ended = name in names or ended_by_a_list(rec, notices[-1])
+            rec.must("P55", "an alarm that was announced as open is still listed, or a list has ended it", ended, "%s: %s" % (name, notices[-1]["text"]))
 
 
 def accepted(rec: Record) -> list[tuple[int, Json]]:
@@ -79,6 +80,25 @@ def accepted(rec: Record) -> list[tuple[int, Json]]:
         if e["status"] == 200:
             first.setdefault(e["head"]["webhook-id"], (e["r"], json.loads(e["body"])))
     return list(first.values())
+
+
+def ends(listed: Json, alarm: Json) -> bool:
+    """Whether a list of the open alarms tells its receiver that one is closed."""
+    return alarm["id"] not in listed["ids"] and ms(alarm["raised"]) < ms(listed["as_of"])
+
+
+def ended_by_a_list(rec: Record, last: Json) -> bool:
+    notices = [notice for _, notice in accepted(rec)]
+    return any("open_alarms" in n and ends(n["open_alarms"], last["alarm"]) for n in notices[notices.index(last) :])
+
+
+def lists(rec: Record) -> None:
+    """A list of the open alarms ends none that the API shows as open just afterwards."""
+    for at, notice in accepted(rec):
+        if "open_alarms" in notice:
+            rec.must("P144", "a list is a closed event", notice["event"] == "closed" and notice["alarm"]["closed"], notice["id"])
+            for a in (a for e, body in rec.lists("/v1/alarms") if at < e["s"] < at + 10000 for a in body["alarms"] if not a["closed"]):
+                rec.must("P144", "a list ends no open alarm", not ends(notice["open_alarms"], a), "%s, by %s" % (a["id"], notice["id"]))
 
 
 def endings(rec: Record) -> None:
