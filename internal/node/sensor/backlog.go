@@ -49,6 +49,19 @@ func (s *Sensor) keep(e *entry) {
 	e.place = s.flash.Add(flash.Reading{Period: h.Period, Subregion: h.Subregion, X: h.X, Y: h.Y, Value: h.Value, Alarming: e.alarming})
 }
 
+// hasKept reports whether the newest reading of some queue is of a period.
+func (s *Sensor) hasKept(p roster.Period) bool {
+	for q := range s.flash.Queues() {
+		for r := range q.Newest() {
+			if r.Period == p {
+				return true
+			}
+			break
+		}
+	}
+	return false
+}
+
 func (s *Sensor) headerOf(r flash.Reading) report.Header {
 	return report.Header{Slot: roster.Slot{Sensor: s.id, Period: r.Period}, Subregion: r.Subregion, X: r.X, Y: r.Y, HasReading: true, Value: r.Value}
 }

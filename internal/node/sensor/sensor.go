@@ -67,7 +67,11 @@ func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.
 // Wake implements transceiver.Station.
 func (s *Sensor) Wake(now roster.Time) {
 	if s.nextAt == 0 {
-		s.await(max(s.plan.LastDue(s.id, now-1)+1, s.plan.FirstPeriod(s.id)))
+		first := max(s.plan.LastDue(s.id, now-1)+1, s.plan.FirstPeriod(s.id))
+		if s.hasKept(first) {
+			first++ // it has rebooted at that very slot, and a pack has each period once
+		}
+		s.await(first)
 		s.router.Hello(now)
 	}
 	s.readInbox()
