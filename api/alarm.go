@@ -35,7 +35,7 @@ type Alarm struct {
 	Stretches []string `json:"stretches,omitempty"`
 	KM        *KMRange `json:"km,omitempty"`
 	Opened    Time     `json:"opened"`
-	// Raised is when the alarm last asked for attention: it opened, spread or grew.
+	// Raised is when the alarm last asked for attention: it opened, spread, grew or reminded.
 	Raised   Time     `json:"raised"`
 	Closed   *Time    `json:"closed"`
 	Suspects []string `json:"suspects"`

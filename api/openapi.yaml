@@ -1036,6 +1036,7 @@ components:
         level: {allOf: [{$ref: "#/components/schemas/Level"}], description: "Only a danger has this and what follows. It is the level that stands; once closed, the gravest."}
         rules: {type: array, items: {type: string}, description: "The names of the rules that stand; once closed, all that did."}
         peak: {$ref: "#/components/schemas/Peak"}
+        why: {type: string, description: "A sentence that says why it last asked for attention. The reason has it too, unless it is only that a rule is met."}
         rate: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: "While it stands, the worst of the rates that were last recorded for its places, in the peak's unit."}
         fastest: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: The steepest rise that was recorded at any time.}
         rise: {type: number, description: "The figure of the steepest rise, without its time or margin. Show `rate` or `fastest` to people."}
@@ -1163,12 +1164,13 @@ components:
         over_by_band: {type: integer, description: Missing readings whose band is beyond the limit.}
     Settings:
       type: object
-      required: [control, edition, retention, seal_after, stretches, webhook, subregions, spares, replicas, growth]
+      required: [control, edition, retention, seal_after, remind, stretches, webhook, subregions, spares, replicas, growth]
       properties:
         control: {type: integer}
         edition: {type: integer, description: Counts the changes so far. It is lower at a process that has yet to take up the last.}
         retention: {type: string}
         seal_after: {type: string}
+        remind: {type: string, description: How long after its last ask a danger that is still met asks again.}
         stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
         webhook: {type: boolean, description: Whether there is one. Its address may be a secret.}
         subregions: {type: integer, description: Includes those that have yet to begin.}

@@ -8,6 +8,7 @@ type Settings struct {
 
 	Retention Duration  `json:"retention"`
 	SealAfter Duration  `json:"seal_after"`
+	Remind    Duration  `json:"remind"`
 	Stretches Stretches `json:"stretches"`
 	// Webhook says whether there is one. Its address may be a secret.
 	Webhook bool `json:"webhook"`

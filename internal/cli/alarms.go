@@ -138,6 +138,6 @@ func printAlarm(out io.Writer, a *api.Alarm) {
 		fmt.Fprintf(out, "  acknowledged by %s at %v: %s\n", plain(ack.By), ack.At, plain(ack.Comment))
 	}
 	if a.Acknowledged == nil && len(a.Acknowledgements) > 0 {
-		fmt.Fprintf(out, "  NOT ACKNOWLEDGED since it spread or grew at %v\n", a.Raised)
+		fmt.Fprintf(out, "  NOT ACKNOWLEDGED since it asked again at %v\n", a.Raised)
 	}
 }

@@ -109,6 +109,7 @@ func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*
 	}{
 		{"subregions", before.Subregions(), after.Subregions()}, {"spares", before.Spares, after.Spares}, {"replicas", before.Replicas, after.Replicas},
 		{"retention", api.Duration(before.Retention), api.Duration(after.Retention)}, {"seal_after", api.Duration(before.SealAfter), api.Duration(after.SealAfter)},
+		{"remind", api.Duration(before.Remind), api.Duration(after.Remind)},
 	} {
 		if c.from != c.to {
 			changes = append(changes, fmt.Sprintf("%s from %v to %v", c.name, c.from, c.to))

@@ -43,6 +43,7 @@ func showSettings(asJSON *bool) clientRun {
 		t := newTable(cmd.OutOrStdout(), "SETTING", "VALUE")
 		t.row("retention", s.Retention)
 		t.row("seal_after", s.SealAfter)
+		t.row("remind", s.Remind)
 		t.row("layout.stretches", cmp.Or(stretchesText(s.Stretches), "none"))
 		t.row("webhook", map[bool]string{true: "set", false: "none"}[s.Webhook])
 		t.row("subregions", s.Subregions)
@@ -70,7 +71,7 @@ func stretchesText(stretches api.Stretches) string {
 func setSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set KEY=VALUE...",
-		Short: "Change retention, seal_after, layout.stretches or the webhook",
+		Short: "Change retention, seal_after, remind, layout.stretches or the webhook",
 		Long: `Set needs the directory that has operator.json. The control processes restart in
 turn. Shortening the retention says what it will delete, and asks first.
 
@@ -126,6 +127,8 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string) (err error) {
 		a.Retention, err = positiveDuration(value)
 	case "seal_after", "protocol.seal_after":
 		a.SealAfter, err = positiveDuration(value)
+	case "remind", "protocol.remind":
+		a.Remind, err = positiveDuration(value)
 	case "stretches", "layout.stretches":
 		a.Stretches = new(api.Stretches)
 		*a.Stretches, err = scenario.ParseStretches(value, r.Plan.Subregions())
@@ -144,7 +147,7 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string) (err error) {
 	case "danger":
 		err = errors.New("change that with 'levee rules apply'")
 	default:
-		err = errors.New("only retention, seal_after, layout.stretches and webhook can change on a running network. " +
+		err = errors.New("only retention, seal_after, remind, layout.stretches and webhook can change on a running network. " +
 			"The rest, such as the period, is fixed in the sensors and in what has been stored, and takes a new network")
 	}
 	if err != nil {

@@ -44,13 +44,13 @@ var plants = []plant{
 	}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{
-		{"node/control/danger.go", "!met && l.clear && (o.ceased(l, r, last.KM, silent) || o.outlives(l, r, open))", "!met && silent >= 0"},
+		{"node/control/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
 	}},
 	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
 		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
-	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
+	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/danger.go", "o.lookBack(l, turn)", "_ = o.lookBack"}}},
 	{"danger/judged-by-a-time-that-ran-ahead", "raise a danger alarm", []edit{
 		{"node/control/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
 		{"node/control/schedule.go", "n.watchOverrun()", ""},

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -16,11 +16,17 @@ const sameNews = time.Minute
 
 // ask returns the call for attention that a Raise makes, if it makes one.
 func (ev *Event) ask() Ask {
-	return Ask{At: ev.At, Cause: ev.Cause, Round: ev.Round, Extent: ev.Extent}
+	return Ask{At: ev.At, Cause: ev.Cause, Round: ev.Round, Extent: ev.Extent, Shows: ev.Asks}
 }
 
 // tells reports whether one who is shown this ask need not be shown another.
 func (a Ask) tells(other Ask) bool {
+	if other.Shows != nil {
+		// A later round was begun by one who knew of this ask, and found that it was not enough.
+		return a.At == other.At && a.Round == other.Round && a.Cause == other.Cause || other.Round <= a.Round && !slices.ContainsFunc(other.Shows, func(o danger.Ask) bool {
+			return !slices.ContainsFunc(a.Shows, func(shown danger.Ask) bool { return shown.Answers(&o) })
+		})
+	}
 	return a.Cause == other.Cause && !other.exceeds(a.Extent) &&
 		(other.Round == 0 || a.Round == other.Round && a.At.Sub(other.At).Abs() <= sameNews)
 }
@@ -61,40 +67,6 @@ func (e *Episode) ShownAt() (shown roster.Time) {
 
 // Answered reports whether operators have acknowledged or cleared all that the episode has asked.
 func (e *Episode) Answered() bool {
-	_, covered := e.acknowledgements()
-	return covered
-}
-
-// live has the latest finding of each rule whose danger is present, as far as some events tell.
-// A rule that has lapsed still stands, but only because too little is known to end it.
-type live map[string]*Event
-
-func (l live) follow(ev *Event) {
-	switch {
-	case ev.Step == Raise && ev.Measure != nil && !ev.Measure.Unmet:
-		l[ev.Cause] = ev
-	case ev.Step == End || ev.Step == Lapse:
-		delete(l, ev.Cause)
-	}
-}
-
-// shows reports whether an event raises a danger of at least a level, and of the same measure and direction as a peak. A nil peak is like any.
-func (ev *Event) shows(level int, like *api.Peak) bool {
-	if ev.Step != Raise || ev.Level < level {
-		return false
-	}
-	m := ev.Measure
-	return like == nil || m == nil || m.Peak == nil || m.Peak.Kind == like.Kind && m.Peak.Low == like.Low
-}
-
-// IsLike reports whether an event raises a danger of the same measure and direction as a peak.
-func (ev *Event) IsLike(like *api.Peak) bool { return ev.shows(0, like) }
-
-// Lapsed reports whether a rule has lapsed or ended since it was last met.
-func (e *Episode) Lapsed(rule string) bool {
-	present := live{}
-	for i := range e.Events {
-		present.follow(&e.Events[i])
-	}
-	return present[rule] == nil
+	_, unanswered := e.acknowledgements()
+	return len(unanswered) == 0
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -20,15 +21,10 @@ type Measure struct {
 	Rate *api.LocalRate `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring roster.Span
-	// Rules is the highest revision.Rules.Edition that its writer had read, even of void ones, or 0 for the scenario's.
+	// Rules is the highest revision.Rules.Edition that an earlier release had read, or 0 for the scenario's.
 	Rules uint64 `cbor:",omitempty"`
-	// Rule is the one that it was judged by. Earlier releases recorded none, and a late danger has none.
+	// Rule is the one that it was judged by. Earlier releases may have recorded none.
 	Rule *api.Threshold `cbor:",omitempty"`
-	// Leaders lets growth show below the Peak. Earlier releases recorded none.
-	Leaders Leaders `cbor:",omitempty"`
-	// Marks is kept by a Raise that asks for attention. Risen is the size, far below the Peak, that it asks about.
-	Marks []Leader `cbor:",omitempty"`
-	Risen int      `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`
 }
@@ -57,20 +53,16 @@ func DangerExtent(level api.Level, peak *api.Peak) Extent {
 	return e
 }
 
-// graverDanger reports whether a finding calls for the operator's attention again. One flood
-// meets one rule after another, and that alone is no news. Nor is a peak that is a quarter
-// higher: the highest of ever more readings creeps up that far by chance.
-func (e *Episode) graverDanger(f Finding, like *api.Peak) bool {
-	if len(e.Standing) == 0 {
-		return true
-	}
-	return f.Level > e.DangerLevel() || MarkedlyHigher(f.Size, e.lastAskLike(like).Size)
+// graverDanger reports whether a Raise calls for attention by its extent alone. Its Asks say whether it has
+// grown, but earlier releases left that to the peak, and their events must replay as they did.
+func (e *Episode) graverDanger(ev *Event) bool {
+	return ev.Level > e.DangerLevel() || len(e.Standing) == 0 || ev.Name == "" && markedlyHigher(ev.Size, e.lastAskLike(ev.peak()).Size)
 }
 
 // lastAskLike returns the latest ask about the measure and direction of a peak, or else the latest of all.
 func (e *Episode) lastAskLike(like *api.Peak) Ask {
 	for i := len(e.Events) - 1; i >= 0; i-- {
-		if ev := &e.Events[i]; ev.shows(0, like) && slices.Contains(e.Asks, ev.ask()) {
+		if ev := &e.Events[i]; ev.Shows(0, like) && slices.ContainsFunc(e.Asks, func(a Ask) bool { return a.At == ev.At && a.Cause == ev.Cause }) {
 			return ev.ask()
 		}
 	}
@@ -85,10 +77,13 @@ func (ev *Event) peak() *api.Peak {
 	return ev.Measure.Peak
 }
 
-// MarkedlyHigher reports whether a danger's size has grown enough to ask for attention again.
-func MarkedlyHigher(size, before int) bool { return size >= markedlyAbove(before) }
+// Shows reports whether an event raises a danger of at least a level, and of the same measure and direction as a peak. A nil peak is like any.
+func (ev *Event) Shows(level int, like *api.Peak) bool {
+	peak := ev.peak()
+	return ev.Step == Raise && ev.Level >= level && (like == nil || peak == nil || peak.Kind == like.Kind && peak.Low == like.Low)
+}
 
-func markedlyAbove(size int) int { return size + max(3, size/2) }
+func markedlyHigher(size, before int) bool { return size >= before+max(3, before/2) }
 
 func byGravity(a, b Finding) int {
 	return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(a.Size, b.Size))
@@ -152,7 +147,7 @@ func (in Incident) describeDanger(a *api.Alarm) {
 	}
 	a.Peak = in.Peak()
 	for _, f := range findings {
-		a.Rules = append(a.Rules, f.Cause)
+		a.Rules = append(a.Rules, cmp.Or(f.Name, f.Cause))
 	}
 	slices.Reverse(speaking) // of equals, the latest speaks
 	gravest := slices.MaxFunc(speaking, byGravity)
@@ -162,6 +157,23 @@ func (in Incident) describeDanger(a *api.Alarm) {
 		in.describeRates(a)
 	}
 	in.describeLate(a)
+	if a.Why = in.why(); a.Why != "" && a.Why != danger.FirstWhy {
+		a.Reason += " " + a.Why
+	}
+}
+
+// why returns the reason for a danger's latest ask, or nothing if an earlier release made that.
+func (in Incident) why() string {
+	e := slices.MaxFunc(in, func(a, b Episode) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
+	switch last := e.lastAsk(); {
+	case last.Shows != nil && (len(e.Asks) > 1 || !last.Shows[0].Reminder):
+		return last.Shows[max(0, slices.IndexFunc(last.Shows, func(a danger.Ask) bool { return !a.Reminder }))].Why
+	case !slices.ContainsFunc(e.Events, func(ev Event) bool { return ev.At == last.At && ev.Name != "" }):
+		return ""
+	case len(e.Asks) > 1:
+		return "It is graver than it was."
+	}
+	return danger.FirstWhy
 }
 
 // History returns the stages of a danger alarm, by when the danger was. Changes within Gather of each other are one stage.

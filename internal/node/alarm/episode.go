@@ -204,11 +204,9 @@ func (e *Episode) standing(cause string) int {
 	return slices.IndexFunc(e.Standing, func(f Finding) bool { return f.Cause == cause })
 }
 
-// outgrownBy reports whether a finding would ask for attention again. Only a danger has a peak.
-func (e *Episode) outgrownBy(f Finding, peak *api.Peak) bool {
+// outgrownBy reports whether a finding would ask for attention again. It is not for a danger.
+func (e *Episode) outgrownBy(f Finding) bool {
 	switch {
-	case f.Kind == api.Danger:
-		return e.graverDanger(f, peak)
 	case len(e.Asks) == 0:
 		return true
 	case f.Sequel:
@@ -228,13 +226,18 @@ func (e *Episode) lastSaid(cause string) Finding {
 	return Finding{}
 }
 
-// AsksAt reports whether a further Raise would call for attention.
-func (e *Episode) AsksAt(ev *Event) bool {
-	return e.outgrownBy(ev.Finding, ev.peak()) || ev.Round > 0 && !e.hasTold(ev)
+// asksAt reports whether a further Raise would call for attention.
+func (e *Episode) asksAt(ev *Event) bool {
+	if ev.Round > 0 && !e.hasTold(ev) {
+		return true
+	} else if ev.Kind == api.Danger {
+		return e.graverDanger(ev)
+	}
+	return e.outgrownBy(ev.Finding)
 }
 
 func (e *Episode) raise(ev *Event) {
-	finding, asks := ev.Finding, e.AsksAt(ev)
+	finding, asks := ev.Finding, e.asksAt(ev)
 	if i := e.standing(ev.Cause); i >= 0 {
 		if !asks && ev.Kind != api.Danger {
 			finding.Extent = ev.least(e.Standing[i].Extent)
@@ -286,22 +289,37 @@ func (e *Episode) end(ev *Event) {
 
 // Answer returns the event by which an operator acknowledges or clears the episode as it was shown.
 func (e *Episode) Answer(now roster.Time, step Step, a api.Action) *Event {
-	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Shown: e.Asks, Action: &a,
+	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Shown: e.shown(), Action: &a,
 		OnlyShown: step == Clear}
 }
 
-// acknowledgements returns the operators' actions that acknowledged the
-// episode, and whether they cover all that it has asked. To clear what nobody
-// had acknowledged acknowledges it.
-func (e *Episode) acknowledgements() (actions []api.Action, covered bool) {
-	unanswered := slices.Clone(e.Asks)
+// listedAgain is how many of the latest asks an action lists though they have been answered, in case that answer is withdrawn.
+const listedAgain = 8
+
+// shown returns the asks that an action lists. A danger of days has hundreds, so it has the contents only of those that wait.
+func (e *Episode) shown() []Ask {
+	_, waiting := e.acknowledgements()
+	var answered []Ask
+	for _, a := range e.Asks[max(0, len(e.Asks)-listedAgain):] {
+		if !slices.ContainsFunc(waiting, func(w Ask) bool { return w.At == a.At && w.Cause == a.Cause }) {
+			a.Shows = nil
+			answered = append(answered, a)
+		}
+	}
+	return append(answered, waiting...)
+}
+
+// acknowledgements returns the operators' actions that acknowledged the episode, and
+// the asks that none of them covers. To clear what nobody had acknowledged acknowledges it.
+func (e *Episode) acknowledgements() (actions []*api.Action, unanswered []Ask) {
+	unanswered = slices.Clone(e.Asks)
 	for i := range e.Events {
 		if ev := &e.Events[i]; ev.Step == Acknowledge || ev.Step == Clear && len(unanswered) > 0 {
-			actions = append(actions, *ev.Action)
+			actions = append(actions, ev.Action)
 			unanswered = slices.DeleteFunc(unanswered, ev.covers)
 		}
 	}
-	return actions, len(unanswered) == 0
+	return actions, unanswered
 }
 
 // findings returns those that stand, or all that were ever raised.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -25,6 +26,8 @@ type Finding struct {
 	// the Raise of the same cause.
 	Cause  string `cbor:",omitempty"`
 	Reason string `cbor:",omitempty"`
+	// Name is that of a danger's rule, whose contents are its Cause. Earlier releases had the name for the Cause.
+	Name string `cbor:",omitempty"`
 	// Process is set if the trouble is a control process's own, such as
 	// "control 1". The subregion then only keeps the record.
 	Process string `cbor:",omitempty"`
@@ -67,6 +70,8 @@ type Ask struct {
 	// Round is its Raise's.
 	Round int `cbor:",omitempty"`
 	Extent
+	// Shows is what a danger's Raise asked about.
+	Shows []danger.Ask `cbor:",omitempty"`
 }
 
 // Step is what an Event does.
@@ -82,10 +87,9 @@ const (
 	Amend
 	// Withdraw undoes the Acknowledge or Clear that has the same Action.
 	Withdraw
-	// Lapse says that a danger's rule stands only because too little is known to end it. It changes nothing that is shown.
-	Lapse
-	// Recede says that the danger of its Level and Like is left only in its Places. It too changes nothing that is shown.
-	Recede
+	// Earlier releases recorded steps 7 and 8, which change nothing that is shown.
+	_
+	_
 )
 
 // Event is one thing that happened to a subregion's alarm of one kind. It is a
@@ -98,7 +102,7 @@ type Event struct {
 	Number int `cbor:",omitempty"`
 	// Continues is set on a Raise that its writer took for part of an open episode. Records that it lacked may make it the first of another.
 	Continues bool `cbor:",omitempty"`
-	// Round is set on a Raise that asks for attention again, though it may be no graver. It counts those of the episode from 1.
+	// Round is set on a Raise that asks for attention again, though it may be no graver. It is above any that its writer knew of.
 	Round int `cbor:",omitempty"`
 
 	// A Raise puts readings from Since to Until in doubt. An Until of 0 means
@@ -114,10 +118,8 @@ type Event struct {
 	Stretches []string `cbor:",omitempty"`
 	Measure   *Measure `cbor:",omitempty"`
 	During    Span     `cbor:",omitzero"`
-	// Places has the lengths within KM where the danger lies, if it is not all of that.
-	Places []api.KMRange `cbor:",omitempty"`
-	// Like is a peak of the measure and direction that a Recede is about.
-	Like *api.Peak `cbor:",omitempty"`
+	// Asks is what a danger's Raise asks about, and may cover later readings. Earlier releases recorded none.
+	Asks []danger.Ask `cbor:",omitempty"`
 
 	// Bystanders is set on the Raise that opens a silence. It has the sensors around that had been silent for too long to be of its cluster.
 	Bystanders []int `cbor:",omitempty"`

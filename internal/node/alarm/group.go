@@ -21,7 +21,7 @@ const (
 
 // related reports whether two episodes are one incident.
 func related(a, b *Episode) bool {
-	if !a.Lasted().overlaps(b.Lasted()) {
+	if !a.Lasted().Overlaps(b.Lasted()) {
 		return false
 	}
 	if a.machineTrouble() != "" && a.machineTrouble() == b.machineTrouble() && a.Opened.Sub(b.Opened).Abs() <= together {
@@ -263,8 +263,11 @@ func (in Incident) acknowledgements() (all []api.Action, latest *api.Action) {
 	all = []api.Action{}
 	whole := true
 	for i := range in {
-		actions, covered := in[i].acknowledgements()
-		all, whole = union(all, actions), whole && covered
+		actions, unanswered := in[i].acknowledgements()
+		for _, a := range actions {
+			all = union(all, []api.Action{*a})
+		}
+		whole = whole && len(unanswered) == 0
 	}
 	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Compare(a.At, b.At) })
 	all = api.WithoutRepeats(all)

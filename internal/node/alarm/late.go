@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -23,15 +24,8 @@ const (
 	RenewLatest = 10 * time.Minute
 )
 
-// Span is the ends of the first and the last window that a danger's event is about. It is a stored format.
-type Span struct{ From, To roster.Time }
-
-func (s Span) widen(by time.Duration) Span { return Span{s.From.Add(-by), s.To.Add(by)} }
-
-func (s Span) overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
-
-// join takes the zero Span for none.
-func (s Span) join(o Span) Span { return Span{min(cmp.Or(s.From, o.From), o.From), max(s.To, o.To)} }
+// Span is the windows that a danger's event is about.
+type Span = danger.Span
 
 // Judged returns the end of the window that a danger's event rests on. Unlike At, it
 // owes nothing to the dates of other events.
@@ -48,16 +42,16 @@ func shownAs(kind api.AlarmKind) api.AlarmKind {
 // Lasted returns when the trouble was, or may have been.
 func (e *Episode) Lasted() Span {
 	if e.Kind == LateDanger {
-		return e.During.widen(sameFlood)
+		return e.During.Widen(sameFlood)
 	}
-	return Span{e.Opened, e.Closed}
+	return Span{From: e.Opened, To: e.Closed}
 }
 
 // concerns reports whether an event of its kind can be for this episode, if it is for no later one.
 func (e *Episode) concerns(ev *Event) bool {
 	switch {
 	case e.Kind == LateDanger: // a later one may have grown to overlap the one that is meant
-		return e.Lasted().overlaps(ev.During) && (ev.Step == Raise || e.Opened <= ev.Of)
+		return e.Lasted().Overlaps(ev.During) && (ev.Step == Raise || e.Opened <= ev.Of)
 	case ev.Step == Raise:
 		return e.Open()
 	}
@@ -67,16 +61,18 @@ func (e *Episode) concerns(ev *Event) bool {
 func (e *Episode) applyLate(ev *Event) {
 	switch ev.Step {
 	case Raise:
-		e.During = e.During.join(ev.During)
-		graver := !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !MarkedlyHigher(ev.Size, a.Size) })
-		if graver || ev.Round > 0 && !e.hasTold(ev) {
-			e.Asks, e.Closed = append(e.Asks, ev.ask()), roster.Never
-		}
-		if e.Open() {
-			e.Standing = e.findings(true)
+		e.During = e.During.Join(ev.During)
+		graver := !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !markedlyHigher(ev.Size, a.Size) })
+		// The reminders that a backlog's danger would have sent are one ask.
+		reminds := ev.Asks != nil && !slices.ContainsFunc(ev.Asks, func(a danger.Ask) bool { return !a.Reminder })
+		switch {
+		case graver || ev.Round > 0 && !reminds && !e.hasTold(ev):
+			e.Asks, e.Closed, e.Standing = append(e.Asks, ev.ask()), roster.Never, e.findings(true)
+		case e.Open():
+			e.Standing = append(e.Standing, ev.Finding)
 		}
 	case Acknowledge, Clear:
-		if _, covered := e.acknowledgements(); covered {
+		if e.Answered() {
 			e.Standing, e.Closed = nil, min(e.Closed, ev.At)
 		}
 	}
@@ -91,9 +87,9 @@ func (in Incident) describeLate(a *api.Alarm) {
 	for i := range in {
 		e := &in[i]
 		if size := DangerExtent("", e.Peak()).Size; e.Kind == LateDanger {
-			found, where, foundSize = found.join(e.During), append(where, e.Subregion), max(foundSize, size)
+			found, where, foundSize = found.Join(e.During), append(where, e.Subregion), max(foundSize, size)
 		} else {
-			onTime, shownSize = onTime.join(e.met()), max(shownSize, size)
+			onTime, shownSize = onTime.Join(e.met()), max(shownSize, size)
 		}
 	}
 	if where == nil {
@@ -105,8 +101,8 @@ func (in Incident) describeLate(a *api.Alarm) {
 	} else {
 		a.Reason += fmt.Sprintf(" Readings that arrived late also show danger in subregions %v, %s.", api.Subregions(sortedSet(where)), when)
 	}
-	if a.Late = found.From < onTime.From || MarkedlyHigher(foundSize, shownSize); a.Late {
-		found = found.join(onTime)
+	if a.Late = found.From < onTime.From || markedlyHigher(foundSize, shownSize); a.Late {
+		found = found.Join(onTime)
 	}
 	a.During = &api.Interval{From: found.From.Stamp(), To: found.To.Stamp()}
 }
@@ -115,7 +111,7 @@ func (in Incident) describeLate(a *api.Alarm) {
 func (e *Episode) met() (during Span) {
 	for i := range e.Events {
 		if ev := &e.Events[i]; ev.Step == Raise && (ev.Measure == nil || !ev.Measure.Unmet && ev.Measure.Hold == NotHeld || i == 0) {
-			during = during.join(Span{ev.Judged(), ev.Judged()})
+			during = during.Join(Span{From: ev.Judged(), To: ev.Judged()})
 		}
 	}
 	return during

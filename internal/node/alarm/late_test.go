@@ -9,7 +9,7 @@ import (
 	"example.com/levee/api"
 )
 
-func seconds(from, to int) Span { return Span{secondsIn(from), secondsIn(to)} }
+func seconds(from, to int) Span { return Span{From: secondsIn(from), To: secondsIn(to)} }
 
 // found is a danger from one second to another, recorded at a third.
 func found(at, from, to, s int, level api.Level, kPa float64) Event {
@@ -127,7 +127,7 @@ func TestWhatALogHasToldOfADanger(t *testing.T) {
 		{api.LevelAction, 1180, 1400, true}, {api.LevelAction, 1179, 1400, false},
 		{api.LevelWarning, 1000, 10_000, false}, {api.LevelWarning, 9880, 10_700, true}, {api.LevelWarning, 10_701, 10_701, false},
 	} {
-		if told := log.Told(c.level, seconds(c.from, c.to)) != nil; told != c.told {
+		if told := log.StoodThroughout(seconds(c.from, c.to), DangerExtent(c.level, nil).Level, nil) != nil; told != c.told {
 			t.Errorf("%s from %d to %d s: told is %v", c.level, c.from, c.to, told)
 		}
 	}

@@ -114,7 +114,7 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 		l.said[key] = said
 	case now.Sub(said.at).Abs() < restateAfter:
 		return nil
-	case f.exceeds(said.Extent) || f.Carried != said.Carried || open != nil && f != said.Finding && open.outgrownBy(f, nil):
+	case f.exceeds(said.Extent) || f.Carried != said.Carried || open != nil && f != said.Finding && open.outgrownBy(f):
 		said.wait = restateAfter
 	case 2*f.Size <= said.Size && said.exceeds(Extent{said.Level, f.Size}):
 		// Growth must be measured from here, or the trouble could come back to its old size unasked.
@@ -132,7 +132,7 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 		return nil // another replica was first
 	}
 	ev := &Event{At: now, Step: Raise, Finding: f}
-	if open != nil && open.outgrownBy(f, nil) && open.hasTold(ev) {
+	if open != nil && open.outgrownBy(f) && open.hasTold(ev) {
 		ev.Round = open.NextRound() // it is back, and an acknowledgement of the last time may be on its way
 	}
 	return ev

@@ -116,6 +116,8 @@ func changes(before map[string]api.Alarm, a *api.Alarm) (all []change) {
 		all = append(all, change{api.Opened, "is open again"})
 	case gained:
 		all = append(all, change{api.Spread, "has spread"})
+	case a.Raised > was.Raised && a.Why != "":
+		all = append(all, change{api.Grew, "asks again"})
 	case a.Raised > was.Raised && len(proven) == 0:
 		all = append(all, change{api.Grew, "has grown"})
 	case (lost || was.Level == api.LevelAction && a.Level == api.LevelWarning) && a.Closed == nil:

@@ -62,8 +62,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.watcher = watcher{plan: plan, index: n.Index, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		probes: &n.probes, dangerMonitor: &n.dangerMonitor, startup: &n.startup, office: &n.office, assessor: &n.assessor,
 		vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}, peers: &n.peers, otherRelease: n.OtherRelease}
-	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{}, lapsing: map[standingRule]calm{},
-		quiet: map[standingRule]alarm.Span{}, awake: map[int]bool{}, seenTo: map[standingRule]roster.Time{}, recessions: map[class]recession{}, reviews: make([]review, n.layout.owned.Len()),
+	n.dangerMonitor = dangerMonitor{plan: plan, ledger: n.ledger, owned: n.layout.owned, calmSince: map[standingRule]calm{}, reviews: make([]review, n.layout.owned.Len()),
 		rules:    rulebook{plan: plan, revisions: n.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: n.Disk, checkpoint: n.reader.checkpoint}},
 		readFrom: n.history.readFrom, undisturbed: n.watcher.undisturbed,
 		restored: n.restoration.before,

@@ -45,24 +45,17 @@ type dangerMonitor struct {
 
 	// calmSince is when each standing rule began to look ceased, since it was last raised.
 	calmSince map[standingRule]calm
-	// lapsing is the same by the readings that are known, whatever the silent slots may hide.
-	lapsing map[standingRule]calm
-	// quiet is when each looked so, however few readings were known.
-	quiet map[standingRule]alarm.Span
-	// awake says that a subregion's last look was, so that quiet has missed nothing.
-	awake      map[int]bool
-	recessions map[class]recession
-	// seenTo is the latest reading up to which followsUnseen has nothing more to find.
-	seenTo map[standingRule]roster.Time
+	// remindedAt is when a danger's reminder last fell due.
+	remindedAt roster.Time
 	// reviews has one entry for each owned subregion.
 	reviews []review
-	// heard is scratch space, good until the next read. reviewed is the same for looking back.
-	heard, reviewed []danger.Reading
+	// heard is scratch space, good until the next read.
+	heard []danger.Reading
 }
 
 type standingRule struct {
 	subregion int
-	name      string
+	cause     string
 }
 
 type calm struct{ since, raised roster.Time }
@@ -85,14 +78,11 @@ type evaluation struct {
 	checking bool
 	// recordsUnread says that a holder has more of the subregion's office log.
 	recordsUnread bool
-	// backlog says that more of its readings are still being read. presentOnly has the past wait for them.
-	backlog, presentOnly bool
+	// presentOnly has the past wait for the readings that are still being read.
+	presentOnly bool
 }
 
 func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To: l.present} }
-
-// followsGrowth says that a rule which stands can be seen to grow without being met. That rests on readings that are known, so it needs no clear view.
-func (l *evaluation) followsGrowth() bool { return (l.clear || l.awake && l.inStep) && !l.checking }
 
 // watchDanger has the monitor judge a subregion, for the turn-th time. It holds back only
 // for a moment after a start. What arrives meanwhile is judged afterwards.
@@ -104,7 +94,6 @@ func (w *watcher) watchDanger(sub *subregion, turn int) {
 	w.dangerMonitor.watch(evaluation{subregion: sub.index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
 		clear:         w.startup.sees(sub) && w.assessor.sampled(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
 		awake:         w.startup.awake(),
-		backlog:       w.startup.reading(sub) || sub.holders[0].lagging && !sub.holders[0].node.down,
 		presentOnly:   presentOnly,
 		inStep:        w.clock.Verdict() == clock.InStep,
 		recordsUnread: slices.ContainsFunc(sub.holders, func(h *holder) bool { return h.office.Credible() })}, turn)
@@ -114,29 +103,22 @@ func (w *watcher) watchDanger(sub *subregion, turn int) {
 func (o *dangerMonitor) watch(l evaluation, turn int) {
 	o.rules.follow()
 	l.present, l.other = o.present(l)
-	log, rules := o.logOf(l.subregion), o.rules.current().In(l.subregion)
-	if !l.presentOnly {
-		o.handOverChanged(l, rules)
-	}
-	o.recallQuiet(l, rules)
-	for _, r := range rules {
-		every := min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat)
-		if (turn+l.subregion)%max(1, every) == 0 {
-			o.judge(o.where(l, r), r, log.Standing(api.Danger, r.Name))
+	rules, seen := o.rules.current().In(l.subregion), o.evidenceOf(l.subregion)
+	for _, r := range gravestFirst(rules) {
+		every := max(1, min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat))
+		if (turn+l.subregion)%every == 0 {
+			o.judge(o.where(l, r), r, seen, every > 1 || turn%int(danger.Step/heartbeat) == 0)
 		}
 	}
 	if l.presentOnly {
 		return
 	}
 	if !l.checking {
-		o.lookBack(l)
-		o.undoVoid(l, rules)
+		o.lookBack(l, turn)
 	}
-	if last := log.Latest(api.Danger); last != nil {
-		for _, f := range last.Standing {
-			if ruleNamed(rules, f.Cause) == nil {
-				o.endTakenAway(l, last, f.Cause, rules)
-			}
+	for _, st := range o.standing(l.subregion) {
+		if !hasRule(rules, st.rule) {
+			o.follow(l, st, o.met(l.subregion, st.rule, o.read(l.subregion, st.rule, st.rule.Window(), l.present), l.present), true)
 		}
 	}
 }
@@ -209,61 +191,47 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 	}
 }
 
-// judge raises, renews or ends one rule. Open is the episode in which it stands, or nil.
-func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, open *alarm.Episode) {
-	key := standingRule{l.subregion, r.Name}
-	met := o.met(l.subregion, r, o.read(l.subregion, r, r.Window(), l.present), l.present)
-	if open == nil {
-		delete(o.calmSince, key)
-		delete(o.lapsing, key)
-		delete(o.quiet, key)
-		if met && !l.checking {
-			o.raise(l, r)
-		} else if l.followsGrowth() && o.standsAs(l.subregion, r, o.logOf(l.subregion).Latest(api.Danger)) != nil {
-			o.tellUnmetGrowth(l, r, o.recent(l, r))
-		}
-		return
+// judge holds a rule that is in force against the present. One that has an alarm already is tried for what that leaves uncovered only if due.
+func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, seen *evidence, due bool) {
+	met, st := o.met(l.subregion, r, o.read(l.subregion, r, r.Window(), l.present), l.present), o.standsAs(l.subregion, r)
+	if st == nil {
+		delete(o.calmSince, standingRule{l.subregion, causeOf(r)})
 	}
-	defer o.watchQuiet(l, r, met)
-	last := open.LastRaise(r.Name)
+	// Growth rests on readings that are known, so it needs no clear view.
+	if !l.checking && (met || l.awake && l.inStep && o.openDanger(l.subregion) != nil) {
+		var asks []danger.Ask
+		if due || met && st == nil || o.gathersReminders(l) {
+			asks = o.uncoveredNow(l, r, seen)
+		}
+		if met && (st == nil || asks != nil) {
+			o.raise(l, r, asks)
+			return
+		} else if asks != nil && o.raiseUnmet(l, r, asks) {
+			return
+		}
+	}
+	if st != nil {
+		o.follow(l, *st, met, false)
+	}
+}
+
+// follow renews or ends a rule that stands, and may have been taken away.
+func (o *dangerMonitor) follow(l evaluation, st stand, met, takenAway bool) {
+	r, open, last := st.rule, st.open, st.last
 	silent := o.silentFor(l, r)
-	if !met && l.clear && (o.ceased(l, r, last.KM, silent) || o.outlives(l, r, open)) {
-		o.end(l, open, r.Name)
-		if open = o.logOf(l.subregion).Standing(api.Danger, r.Name); open != nil {
-			o.watchLapse(l, r, open, false)
-		}
+	if !met && l.clear && o.ceased(l, r, last.KM, silent) {
+		o.end(l, last)
 		return
 	}
-	delete(o.calmSince, key)
-	o.watchLapse(l, r, open, met)
-	if met && !l.checking {
-		if news, _ := o.newsOf(l, r, open); news || open.Lapsed(r.Name) || o.growthOf(l, r, open) != nil {
-			o.raise(l, r)
-			return
-		}
-		o.watchRecession(l, r, open)
-	}
-	var grown *growth
-	if !met && l.followsGrowth() {
-		if last.Level == levelOf(r) {
-			grown = o.growthOf(l, r, open)
-		} else if o.tellUnmetGrowth(l, r, o.recent(l, r)) {
-			return
-		}
-	}
+	delete(o.calmSince, standingRule{l.subregion, last.Cause})
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
-	if hold, news := o.holdOf(l, r, open, silent); (grown != nil || (met || l.clear) && (news || o.renewalDue(l, r, open))) && o.peak(l, r) != nil {
-		f, places := o.finding(l, r)
-		if !met {
-			f.KM, places = last.KM, last.Places
+	if hold, news := o.holdOf(l, st, silent); (met || l.clear) && (news || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
+		ev := o.raising(l, r, last, met)
+		ev.Reason += silenceText(silent, met, hold)
+		if ev.Measure.Hold, ev.Sequel = hold, takenAway; takenAway {
+			ev.Reason += " Its rule has been taken away, so the alarm stands until that has ceased or an operator clears it."
 		}
-		f.Reason += silenceText(silent, met, hold)
-		ev := o.raising(l, r, f, hold)
-		ev.Measure.Unmet, ev.Places = !met, several(places)
-		if grown != nil {
-			grown.ask(ev, r, open)
-		}
-		o.recordRaise(l, r, ev)
+		o.record(l.subregion, ev)
 	}
 }
 
@@ -307,81 +275,76 @@ func (o *dangerMonitor) watched(l evaluation, r *danger.Rule, where api.KMRange)
 }
 
 // end ends a rule once it has been asked to for calmFor, and for a period, so that even a short window has
-// passed over a slot of each sensor. It leaves alone what another replica raised under rules that this one has yet to read.
-func (o *dangerMonitor) end(l evaluation, open *alarm.Episode, name string) {
-	key := standingRule{l.subregion, name}
+// passed over a slot of each sensor.
+func (o *dangerMonitor) end(l evaluation, last *alarm.Event) {
+	key := standingRule{l.subregion, last.Cause}
 	began, found := o.calmSince[key]
-	last := open.LastRaise(name)
 	switch {
 	case !found || began.raised != last.At:
 		o.calmSince[key] = calm{since: l.now, raised: last.At}
-	case l.now.Sub(began.since) >= max(calmFor, o.plan.Period) && last.Measure.Rules <= o.rules.read():
+	case l.now.Sub(began.since) >= max(calmFor, o.plan.Period):
 		delete(o.calmSince, key)
-		o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.End, During: l.window(), Finding: alarm.Finding{Kind: api.Danger, Cause: name}})
+		o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.End, During: l.window(), Finding: alarm.Finding{Kind: api.Danger, Cause: last.Cause}})
 	}
 }
 
 // renewalDue reports whether a standing rule has something to add. Of several, the gravest speaks.
 func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
-	last, level := open.LastRaise(r.Name), levelOf(r)
-	if last.Level != level {
-		old := o.changedFrom(l, last, r)
-		return old != nil && (last.Level > level || levelOf(old) < level && o.reached(l, r, open))
-	}
 	// A record that is dated ahead holds nothing back.
 	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()
 	if since < peakEvery {
 		return false
 	}
 	return o.peak(l, r).Beats(open.Peak()) ||
-		level == open.DangerLevel() && since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest)
+		levelOf(r) == open.DangerLevel() && since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest)
 }
 
 // recentFor is far enough back to find a reading that has arrived late, and to show a trend.
 func recentFor(r *danger.Rule) time.Duration { return max(r.Window(), rate.Window) }
 
-func (o *dangerMonitor) recent(l evaluation, r *danger.Rule) []danger.Reading {
-	return o.read(l.subregion, r, recentFor(r), l.present)
-}
-
 func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
-	return o.heightsNow(l, r).peak(o.plan, l.subregion, r)
+	own := o.read(l.subregion, r, recentFor(r), l.present)
+	return o.peakOf(l.subregion, o.rules.current(), r, own, alarm.Span{From: l.present.Add(-recentFor(r)), To: l.present})
 }
 
-// finding also returns the places of which its KM is made up.
-func (o *dangerMonitor) finding(l evaluation, r *danger.Rule) (alarm.Finding, []api.KMRange) {
-	heard := o.read(l.subregion, r, r.Window(), l.present)
-	places := o.places(l.subregion, r, heard)
-	return alarm.Finding{Kind: api.Danger, Cause: r.Name, Reason: l.asOf() + r.Explain(l.subregion, heard), KM: hull(places)}, places
+// raise records a rule that is met. With asks, or if it is graver than what stands, that calls for attention.
+func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, asks []danger.Ask) {
+	var last *alarm.Event
+	if st := o.standsAs(l.subregion, r); st != nil {
+		last = st.last
+	}
+	ev := o.raising(l, r, last, true)
+	if open := o.openDanger(l.subregion); open != nil && ev.Level > open.DangerLevel() {
+		ev.Round = o.logOf(l.subregion).NextRound()
+	}
+	o.recordAsking(l.subregion, ev, asks)
 }
 
-// raise records a rule that is met. It asks for attention unless an open episode is showing that danger, at about that size.
-func (o *dangerMonitor) raise(l evaluation, r *danger.Rule) {
-	f, places := o.finding(l, r)
-	ev := o.raising(l, r, f, alarm.NotHeld)
-	if open := o.logOf(l.subregion).Latest(api.Danger); open != nil && open.Open() {
-		if news, spread := o.newsOf(l, r, open); news {
-			ev.Round, ev.KM = open.NextRound(), ev.KM.Join(spread)
-			if spread != (api.KMRange{}) {
-				ev.Reason, places = ev.Reason+newAt(spread), append(places, spread)
-			}
-		} else if g := o.growthOf(l, r, open); g != nil {
-			g.ask(ev, r, open)
+// raising returns a rule's Raise, which follows the last if the rule stands.
+func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, last *alarm.Event, met bool) *alarm.Event {
+	s, heard := l.subregion, o.read(l.subregion, r, r.Window(), l.present)
+	f := alarm.Finding{Kind: api.Danger, Cause: causeOf(r), Name: r.Name, Reason: l.asOf() + r.Explain(s, heard)}
+	places := r.Places(o.plan, s, heard)
+	if last != nil {
+		if f.Cause = last.Cause; !met {
+			places = []api.KMRange{last.KM}
 		}
 	}
-	ev.Places = several(places)
-	o.recordRaise(l, r, ev)
-}
-
-func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, hold alarm.Hold) *alarm.Event {
-	m := &alarm.Measure{Hold: hold, Peak: o.peak(l, r), Rules: o.rules.read(), Rule: new(r.Threshold), Stirring: roster.Span{First: l.subregion, Last: l.subregion}}
-	m.SetRate(o.rateAt(l.subregion, r, l.present, f.KM))
-	m.Leaders = leadersOf(r, o.heightsNow(l, r).all())
-	if last := o.logOf(l.subregion).Latest(api.Danger); last == nil || !last.Open() {
+	m := &alarm.Measure{Peak: o.peak(l, r), Rule: new(r.Threshold), Unmet: !met, Stirring: roster.Span{First: s, Last: s}}
+	m.SetRate(o.rateAt(s, r, l.present, places...))
+	if o.openDanger(s) == nil {
 		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}
 	}
-	f.Extent = alarm.DangerExtent(r.Level, m.Peak)
+	f.KM, f.Extent = hull(places), alarm.DangerExtent(r.Level, m.Peak)
 	return &alarm.Event{At: l.date, Step: alarm.Raise, During: l.window(), Finding: f, Measure: m}
+}
+
+// hull returns the length from the first place to the last.
+func hull(places []api.KMRange) (km api.KMRange) {
+	for _, p := range places {
+		km = km.Join(p)
+	}
+	return km
 }
 
 // floodExtent returns the furthest subregion in one direction that shows signs
@@ -389,7 +352,7 @@ func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, f alarm.Finding, h
 func (o *dangerMonitor) floodExtent(l evaluation, r *danger.Rule, direction int) int {
 	furthest := l.subregion
 	for s := furthest + direction; o.owned.Contains(s) && (s-furthest)*direction <= alarm.Reach; s += direction {
-		if last := o.logOf(s).Latest(api.Danger); last != nil && last.Open() {
+		if o.openDanger(s) != nil {
 			break
 		}
 		if r.Stirring(o.read(s, r, r.Window(), l.present)) {
@@ -398,3 +361,5 @@ func (o *dangerMonitor) floodExtent(l evaluation, r *danger.Rule, direction int)
 	}
 	return furthest
 }
+
+func isCarried(h danger.Reading) bool { return h.Carried }

@@ -6,7 +6,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
-	"example.com/levee/internal/proto/roster"
 )
 
 // A length across a border has its alarm on one side, and may have its highest readings on the other.
@@ -28,57 +27,33 @@ func (o *dangerMonitor) beyondBorders(s int, e *edition, r *danger.Rule, own []d
 		}
 		if widest != nil && o.ledger.Covers(s+side) {
 			readings := widest.Adjoining(o.ledger.AppendHeard(nil, s+side, r.Measures, during.From, during.To), side)
-			all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings)})
+			all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings, during)})
 		}
 	}
 	return all
 }
 
 // unfollowed drops a subregion's readings of the times for which it is known to have shown a danger like a rule's.
-func (o *dangerMonitor) unfollowed(s int, r *danger.Rule, readings []danger.Reading) []danger.Reading {
+func (o *dangerMonitor) unfollowed(s int, r *danger.Rule, readings []danger.Reading, during alarm.Span) []danger.Reading {
 	if len(readings) == 0 || !o.owned.Contains(s) {
 		return readings
 	}
-	shown := o.logOf(s).TimesShown(likeOf(r))
+	shown, _ := o.logOf(s).Stood(during.Widen(r.Window()), func(ev *alarm.Event) bool { return ev.Shows(0, likeOf(r)) })
 	return slices.DeleteFunc(readings, func(h danger.Reading) bool {
 		return slices.ContainsFunc(shown, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })
 	})
 }
 
-// heights is the readings by which a danger's peak and growth are measured.
-type heights struct {
-	own    []danger.Reading
-	beyond []beyondBorder
-}
-
-func (o *dangerMonitor) heightsNow(l evaluation, r *danger.Rule) heights {
-	own := o.recent(l, r)
-	return heights{own, o.beyondBorders(l.subregion, o.rules.current(), r, own, alarm.Span{From: l.present.Add(-recentFor(r)), To: l.present})}
-}
-
-func (o *dangerMonitor) heightsIn(s int, e *edition, r *danger.Rule, spell *danger.Spell) heights {
-	return heights{spell.All, o.beyondBorders(s, e, r, spell.All, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})}
-}
-
-// all returns them in order of time, if the subregion's own are.
-func (h heights) all() []danger.Reading {
-	if h.beyond == nil {
-		return h.own
-	}
-	all := slices.Clone(h.own)
-	for _, b := range h.beyond {
-		all = append(all, b.readings...)
-	}
-	slices.SortStableFunc(all, byTaken)
-	return all
-}
-
-func (h heights) peak(plan *roster.Plan, s int, r *danger.Rule) *api.Peak {
-	peak := r.Peak(plan, s, h.own)
-	for _, b := range h.beyond {
-		if p := r.Peak(plan, b.subregion, b.readings); p.Beats(peak) {
+// peakOf returns that of a subregion's own readings of some time, and of those beyond its borders.
+func (o *dangerMonitor) peakOf(s int, e *edition, r *danger.Rule, own []danger.Reading, during alarm.Span) *api.Peak {
+	peak := r.Peak(o.plan, s, own)
+	for _, b := range o.beyondBorders(s, e, r, own, during) {
+		if p := r.Peak(o.plan, b.subregion, b.readings); p.Beats(peak) {
 			peak = p
 		}
 	}
 	return peak
 }
+
+// likeOf returns a peak of the measure and direction that a rule is about.
+func likeOf(r *danger.Rule) *api.Peak { return &api.Peak{Kind: r.Kind, Low: r.Below != nil} }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,14 +61,9 @@ func (set ruleSet) rules() (rules []api.Rule) {
 	return rules
 }
 
-// gravest returns the level of the gravest that is of some sorts, or 0.
-func (set ruleSet) gravest(of ...sort) (level int) {
-	for _, s := range set {
-		if slices.Contains(of, s) {
-			level = max(level, map[bool]int{true: 1, false: 2}[s == metWarning])
-		}
-	}
-	return level
+// gravest returns the level of the gravest that the boil meets, or 0.
+func (set ruleSet) gravest() int {
+	return max(map[sort]int{metWarning: 1, metAction: 2}[set[0]], map[sort]int{metWarning: 1, metAction: 2}[set[1]])
 }
 
 // everyRuleSet leaves out the empty one, which stands for the defaults.
@@ -82,15 +78,13 @@ func everyRuleSet() (all []ruleSet) {
 type sight struct {
 	values kPa
 	outage bool
-	// possible has the sorts of rule that it does not rule out.
-	possible []sort
 }
 
 var sights = map[string]sight{
-	"it is heard":          {values: kPa{21: 100, 23: 100}, possible: []sort{metWarning, metAction}},
-	"another sensor died":  {values: kPa{21: 100, 23: 100, 29: 0}, possible: []sort{metWarning, metAction, tooHigh}},
-	"its sensors drowned":  {values: kPa{21: 0, 23: 0}, possible: []sort{metWarning, metAction, tooHigh}},
-	"its storage node out": {outage: true, possible: []sort{metWarning, metAction, tooHigh, tooMany}},
+	"it is heard":          {values: kPa{21: 100, 23: 100}},
+	"another sensor died":  {values: kPa{21: 100, 23: 100, 29: 0}},
+	"its sensors drowned":  {values: kPa{21: 0, 23: 0}},
+	"its storage node out": {outage: true},
 }
 
 // editing is one story of a boil under changing rules.
@@ -98,13 +92,12 @@ type editing struct {
 	*rig
 	sight
 	story string
-	// least and most bound the level at which its alarm must stand.
-	least, most int
+	// want is the level at which its alarm must stand.
+	want int
 }
 
 func newEditing(t *testing.T, first ruleSet, s sight) *editing {
-	e := &editing{rig: newRevisedRig(t, func(c *roster.Config) { c.Reach = 0 }), sight: s, story: fmt.Sprint(first), least: first.gravest(metWarning, metAction)}
-	e.most = first.gravest(metWarning, metAction, tooMany)
+	e := &editing{rig: newRevisedRig(t, func(c *roster.Config) { c.Reach = 0 }), sight: s, story: fmt.Sprint(first), want: first.gravest()}
 	e.setRules(first.rules()...)
 	e.flows(3, kPa{21: 100, 23: 100})
 	e.pass(4)
@@ -130,17 +123,16 @@ func (e *editing) level() int {
 	return 0
 }
 
-// settle gives the alarm time to end, and holds it to the rules that are now in force.
+// settle gives the alarm time to end, and requires that only a rule which is met has changed its level.
 func (e *editing) settle(how string, now ruleSet) {
 	e.t.Helper()
 	e.story += fmt.Sprint(", ", how, " ", now)
-	e.least, e.most = min(e.least, now.gravest(e.possible...)), max(e.most, now.gravest(metWarning, metAction, tooMany))
 	if e.values[21] != 0 {
-		e.least = max(e.least, now.gravest(metWarning, metAction))
+		e.want = max(e.want, now.gravest())
 	}
 	for period := range 6 {
-		if e.pass(1); e.level() > e.most || e.level() < e.least {
-			e.t.Fatalf("%s: after %d periods the level is %d, not %d to %d", e.story, period+1, e.level(), e.least, e.most)
+		if e.pass(1); e.level() != e.want {
+			e.t.Fatalf("%s: after %d periods the level is %d, not %d", e.story, period+1, e.level(), e.want)
 		}
 	}
 }
@@ -172,9 +164,7 @@ func (e *editing) steal(to ruleSet) (void func()) {
 
 func (e *editing) editInVain(from, to ruleSet) {
 	e.t.Helper()
-	least := e.least
 	e.steal(to)()
-	e.least = least
 	e.settle("back to", from)
 }
 
@@ -198,8 +188,7 @@ func (e *editing) recede() {
 	}
 }
 
-// The rule is the first comment of danger_changed.go.
-func TestEveryEditOfTheRulesKeepsADangerWithinItsBounds(t *testing.T) {
+func TestNoEditOfTheRulesClosesLowersOrRaisesADanger(t *testing.T) {
 	t.Parallel()
 	firsts := []ruleSet{{metWarning}, {metAction}, {metAction, metWarning}, {metWarning, tooHigh}}
 	for name, s := range sights {
@@ -223,7 +212,7 @@ func TestEveryEditOfTheRulesKeepsADangerWithinItsBounds(t *testing.T) {
 	}
 }
 
-func TestEveryPairOfEditsKeepsAHiddenDangerWithinItsBounds(t *testing.T) {
+func TestNoPairOfEditsChangesAHiddenDanger(t *testing.T) {
 	t.Parallel()
 	for name, first := range map[string]ruleSet{"its sensors drowned": {metAction, metWarning}, "its storage node out": {metWarning, tooHigh}} {
 		for _, second := range everyRuleSet() {
@@ -251,14 +240,14 @@ func TestASecondBoilAsksThoughARenamedRuleHoldsTheAlarmOpen(t *testing.T) {
 	}
 }
 
-func TestADangerThatIsBroughtBackIsHeldNoLongerThanBefore(t *testing.T) {
+func TestEditsHoldADangerNoLongerThanItsOwnRule(t *testing.T) {
 	e := newEditing(t, ruleSet{metWarning}, sights["another sensor died"])
 	e.edit(ruleSet{tooHigh})
 	e.editInVain(ruleSet{tooHigh}, ruleSet{wetSoil})
 	e.recede()
 }
 
-func TestAnEditJustAfterAVoidOneKeepsNoDangerFromComingBack(t *testing.T) {
+func TestAnEditJustAfterAVoidOneEndsNoDanger(t *testing.T) {
 	e := newEditing(t, ruleSet{metAction}, sights["its sensors drowned"])
 	e.steal(ruleSet{wetSoil})()
 	e.watcher.watchDanger(e.layout.subregion(0), 0)
@@ -268,27 +257,18 @@ func TestAnEditJustAfterAVoidOneKeepsNoDangerFromComingBack(t *testing.T) {
 	}
 }
 
-// Each alarm also stands for high pressure, whose peak is the one that it shows.
-func TestAnEditGoesByThePeakOfItsOwnMeasure(t *testing.T) {
-	rule := func(kind string, level api.Level, above, below *float64) api.Rule {
-		return api.Rule{Name: "other", Threshold: api.Threshold{Kind: kind, Level: level, Above: above, Below: below}}
+func TestARuleThatWasTakenAwaySaysSoAndStaysClosedOnceCleared(t *testing.T) {
+	e := newEditing(t, ruleSet{metAction}, sights["it is heard"])
+	e.editRules(tooHigh.rule("a"))
+	before := e.dangerAsks()
+	e.pass(int(2 * roster.DefaultRemind / e.Plan.Period))
+	open := e.sub.alarms.Latest(api.Danger)
+	if a := (alarm.Incident{*open}).Alarm(); e.level() != 2 || e.dangerAsks() != before || !slices.Equal(a.Rules, []string{"a"}) || !strings.Contains(a.Reason, "taken away") {
+		t.Fatalf("after %d more asks: %+v", e.dangerAsks()-before, a)
 	}
-	for name, tc := range map[string]struct {
-		before, after api.Rule
-		level         int
-	}{
-		"a low limit that was passed":   {rule("pressure", api.LevelWarning, nil, new(10.0)), rule("pressure", api.LevelAction, nil, new(10.0)), 2},
-		"a moisture limit that was not": {rule("moisture", api.LevelWarning, new(85.0), nil), rule("moisture", api.LevelAction, new(95.0), nil), 1},
-	} {
-		e := newEditing(t, ruleSet{metWarning}, sights["it is heard"])
-		e.setRules(metWarning.rule("a"), tc.before)
-		e.flows(3, kPa{20: 90, 21: 100, 23: 100, 25: 2})
-		drowned := kPa{20: 0, 21: 0, 23: 0, 25: 0}
-		e.flows(4, drowned)
-		e.setRules(metWarning.rule("a"), tc.after)
-		if e.flows(4, drowned); e.level() != tc.level {
-			t.Errorf("%s: the level is %d", name, e.level())
-		}
+	e.sub.alarms.Add(*open.Answer(e.now(), alarm.Clear, api.Action{}))
+	if e.pass(30); len(e.sub.alarms.Episodes()) != 1 || e.level() != 0 {
+		t.Errorf("once it is cleared: %+v", alarm.Group(e.sub.alarms.Episodes()))
 	}
 }
 
@@ -302,7 +282,7 @@ func TestAnAlarmThatAnOperatorClearedStaysClosedWhenRulesTurnOutVoid(t *testing.
 	}
 }
 
-func TestAnEditGivesADangerTheLevelOnlyOfARiseThatItHasShown(t *testing.T) {
+func TestAnEditGivesAHiddenDangerNoRisesLevel(t *testing.T) {
 	rise := func(level api.Level, by float64) api.Rule {
 		return api.Rule{Name: "a", Threshold: api.Threshold{Level: level, Rise: &by, Count: 10, Over: api.Duration(time.Minute)}}
 	}
@@ -314,14 +294,14 @@ func TestAnEditGivesADangerTheLevelOnlyOfARiseThatItHasShown(t *testing.T) {
 	}{
 		"a steady pressure": {metWarning.rule("a"), rise(api.LevelAction, 20), 0, 1},
 		"a slower rise":     {rise(api.LevelWarning, 5), rise(api.LevelAction, 50), 2, 1},
-		"the same rise":     {rise(api.LevelWarning, 5), rise(api.LevelAction, 5), 2, 2},
+		"the same rise":     {rise(api.LevelWarning, 5), rise(api.LevelAction, 5), 2, 1},
 	} {
 		e := &editing{rig: newRevisedRig(t, func(c *roster.Config) { c.Reach = 0 })}
 		e.setRules(tc.before)
 		for p := range 12 {
 			e.flows(1, all(100+tc.gain*float64(p)))
 		}
-		e.flows(2, all(0))
+		e.flows(7, all(0))
 		e.setRules(tc.after)
 		if e.flows(2, all(0)); e.level() != tc.level {
 			t.Errorf("%s: the level is %d", name, e.level())

@@ -109,6 +109,7 @@ type crowd struct {
 func newCrowd(t *testing.T, lies []float64) *crowd {
 	c := &crowd{lies: lies, rig: newRevisedRig(t, func(c *roster.Config) {
 		c.Reach, c.Sensors, c.Danger = 0, slices.Repeat([]int{200}, 5), []api.Rule{floodRule("high", api.LevelWarning)}
+		c.Remind = 24 * time.Hour // no reminder may pass for an ask about growth
 	})}
 	c.sensors = slices.DeleteFunc(slices.Clone(c.Plan.Members(2)[:200]), func(id roster.SensorID) bool { return c.Plan.Kind(id) != roster.Pressure })
 	return c

@@ -6,21 +6,21 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/danger"
 )
 
 // holdOf says whether silence keeps a standing rule from ending, and whether that
 // is news: the alarm must then say so, long before its words are next due.
-func (o *dangerMonitor) holdOf(l evaluation, r *danger.Rule, open *alarm.Episode, silent int) (hold alarm.Hold, news bool) {
+func (o *dangerMonitor) holdOf(l evaluation, st stand, silent int) (hold alarm.Hold, news bool) {
+	r, open := st.rule, st.open
 	switch heard := slices.Clone(o.read(l.subregion, r, r.Window(), l.present)); {
 	case !l.clear || silent == 0:
-	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || o.mayCross(l, r, open.LastRaise(r.Name).KM, silent)):
+	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || o.mayCross(l, r, st.last.KM, silent)):
 		hold = alarm.HeldThoughCalm
 	case silent > len(heard) && !r.Ceased(nil, silent):
 		hold = alarm.HeldUnseen
 	}
 	said := open.LastRaise(open.Newest().Cause)
-	changed := hold > said.Measure.Hold || hold < said.Measure.Hold && said.Cause == r.Name
+	changed := hold > said.Measure.Hold || hold < said.Measure.Hold && said.Cause == st.last.Cause
 	return hold, changed && levelOf(r) == said.Level && l.present.Sub(said.Judged()).Abs() >= renewSoonest
 }
 

@@ -22,8 +22,14 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 		asks  bool
 	}{
 		"the network stops for hours": {stop(5 * time.Hour), true},
-		"it stops for a few minutes":  {stop(4 * time.Minute), false},
+		"it stops for a minute":       {stop(time.Minute), false},
+		"it stops for a few minutes":  {stop(4 * time.Minute), true},
 		"it stops for 15 minutes":     {stop(15 * time.Minute), true},
+		"a backlog shows at once that the flood went on": {func(b *bench) {
+			b.killControls()
+			b.flooding(15 * time.Minute)
+			b.restartControls()
+		}, false},
 		"only the sensors stop": {func(b *bench) {
 			for id := range roster.SensorID(b.plan.Enrolled()) {
 				b.mute[id] = true
@@ -31,14 +37,15 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 			b.run(15 * time.Minute)
 			clear(b.mute)
 		}, true},
-		"a backlog shows that the flood went on": {func(b *bench) {
+		// The present is judged before the readings that would show it to be the same flood.
+		"a backlog is still being read": {func(b *bench) {
 			b.killControls()
 			b.flooding(15 * time.Minute)
 			b.crawl()
 			b.restartControls()
 			b.flooding(90 * time.Second)
 			b.heal()
-		}, false},
+		}, true},
 		"a replica is rebuilt slowly": {func(b *bench) {
 			b.flooding(15 * time.Minute)
 			b.killControls()
@@ -47,7 +54,7 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 			b.start(center(0), disk.NewMemory())
 			b.flooding(90 * time.Second)
 			b.heal()
-		}, false},
+		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -53,29 +51,8 @@ func (n *Node) enterEra(read func() error) error {
 	if restored {
 		n.dateBackup(era)
 	}
-	for _, sub := range n.layout.ownedSubregions() {
-		n.lapseDangers(sub)
-	}
 	n.Disk.Write(disk.Change{Key: eraKey, Value: codec.Encode(era)})
 	return nil
-}
-
-// lapseDangers has the backup's dangers ask again if they are met. Nothing shows that they have lasted since, so these may be others.
-func (n *Node) lapseDangers(sub *subregion) {
-	open := sub.alarms.Latest(api.Danger)
-	if open == nil {
-		return
-	}
-	for _, f := range slices.Clone(open.Standing) {
-		// The time starts from the last slot that most sensors had reported. The windows that have the backup's last readings are no news.
-		at := n.clock.Date().Add(n.Plan.Period)
-		if m := open.LastRaise(f.Cause).Measure; m != nil && m.Rule != nil {
-			at = at.Add(time.Duration(m.Rule.Over))
-		}
-		at = min(at, n.clock.WallAt(n.clock.Now()))
-		lapse := &alarm.Event{At: at, Step: alarm.Lapse, During: alarm.Span{From: at, To: at}, Finding: alarm.Finding{Kind: api.Danger, Cause: f.Cause}}
-		n.office.record(sub, record{Event: lapse}, nil)
-	}
 }
 
 // blameable returns the witness records with false tags that may be held against a report's sender. The lost

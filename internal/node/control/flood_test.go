@@ -56,6 +56,16 @@ func (r *rig) look() *alarm.Event {
 	return nil
 }
 
+// standing returns the last Raise of a rule that stands in subregion 2, or nil.
+func (r *rig) standing(name string) *alarm.Event {
+	for _, st := range r.dangerMonitor.standing(2) {
+		if st.rule.Name == name {
+			return st.last
+		}
+	}
+	return nil
+}
+
 func TestADangerEndsOnlyAfterThirtyUnbrokenSecondsOfCalm(t *testing.T) {
 	for name, tc := range map[string]struct {
 		interrupt func(*rig)
@@ -64,7 +74,7 @@ func TestADangerEndsOnlyAfterThirtyUnbrokenSecondsOfCalm(t *testing.T) {
 		"unbroken":          {func(*rig) {}, 1},
 		"a moment of doubt": {func(r *rig) { r.doubtClock(r.now()); r.look() }, 4},
 		"the other replica raises it again": {func(r *rig) {
-			again := *r.sub.alarms.Latest(api.Danger).LastRaise("high")
+			again := *r.standing("high")
 			again.At = r.now()
 			r.office.record(r.sub, record{Event: &again}, nil)
 		}, 4},
@@ -82,7 +92,7 @@ func TestADangerEndsOnlyAfterThirtyUnbrokenSecondsOfCalm(t *testing.T) {
 		r.look()
 		tc.interrupt(r)
 		periods := 0
-		for ; periods < 9 && r.sub.alarms.Standing(api.Danger, "high") != nil; periods++ {
+		for ; periods < 9 && r.standing("high") != nil; periods++ {
 			r.water()
 			r.look()
 		}
@@ -141,15 +151,16 @@ func TestAStandingDangerFollowsTheOperatorsRules(t *testing.T) {
 	if rules := newRig(t).Rules(); rules.Applied != nil {
 		t.Errorf("the scenario's rules are %+v", rules)
 	}
-	// The other replica has read a fifth revision.
-	r.office.record(r.sub, record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Measure: &alarm.Measure{Rules: 5},
+	// The other replica has read a later revision, whose rule is met.
+	newer := api.Threshold{Kind: "pressure", Level: api.LevelWarning, Above: new(80.0), Count: 1, Over: api.Duration(time.Minute)}
+	r.office.record(r.sub, record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Measure: &alarm.Measure{Rule: &newer},
 		Finding: alarm.Finding{Kind: api.Danger, Cause: "newer", Extent: alarm.DangerExtent(api.LevelWarning, nil)}}}, nil)
 	r.setRules(floodRule("other", api.LevelWarning))
 	for range 8 {
 		r.water()
 		r.look()
 	}
-	if r.sub.alarms.Standing(api.Danger, "high") != nil || r.sub.alarms.Standing(api.Danger, "newer") == nil {
+	if r.standing("high") != nil || r.standing("newer") == nil {
 		t.Errorf("these stand: %+v", r.sub.alarms.Latest(api.Danger).Standing)
 	}
 }
@@ -202,19 +213,20 @@ func TestADangerIsRestatedForANewPeakOrByItsGravestRule(t *testing.T) {
 	for range 3 {
 		r.water(21)
 	}
-	if e := r.look(); e == nil || e.Cause != "grave" {
+	if e := r.look(); e == nil || e.Name != "grave" {
 		t.Errorf("of two rules, %+v", e)
 	}
 }
 
 func TestARecordThatIsDatedAheadHoldsNothingBack(t *testing.T) {
-	for _, cause := range []string{"high", "other"} {
+	for cause, limit := range map[string]float64{"high": 90, "other": 95} {
 		r := newFloodRig(t)
 		r.setRules(floodRule("high", api.LevelWarning), floodRule("grave", api.LevelAction))
-		r.office.record(r.sub, record{Event: &alarm.Event{At: r.now().Add(time.Hour), Step: alarm.Raise, Measure: &alarm.Measure{},
-			Finding: alarm.Finding{Kind: api.Danger, Cause: cause, Extent: alarm.DangerExtent(api.LevelWarning, nil)}}}, nil)
+		rule := api.Threshold{Kind: "pressure", Level: api.LevelWarning, Above: new(limit), Count: 1, Over: api.Duration(20 * time.Second)}
+		r.office.record(r.sub, record{Event: &alarm.Event{At: r.now().Add(time.Hour), Step: alarm.Raise, Measure: &alarm.Measure{Rule: &rule},
+			Finding: alarm.Finding{Kind: api.Danger, Cause: cause, KM: api.KMRange{From: 1, To: 1.1}, Extent: alarm.DangerExtent(api.LevelWarning, nil)}}}, nil)
 		r.water(21)
-		if r.look(); r.sub.alarms.Standing(api.Danger, "grave") == nil || r.sub.alarms.Latest(api.Danger).Peak() == nil {
+		if r.look(); r.standing("grave") == nil || r.sub.alarms.Latest(api.Danger).Peak() == nil {
 			t.Errorf("after a record of %q: %+v", cause, r.sub.alarms.Episodes())
 		}
 		for range 10 {
@@ -250,7 +262,7 @@ func TestADangerRecordsHowFastTheWaterRoseAndWhatIsUnknown(t *testing.T) {
 		t.Errorf("as it rises: %+v", e)
 	}
 	// The place is out of every sensor's range, so the alarm stands though none is silent.
-	again := *r.sub.alarms.Latest(api.Danger).LastRaise("high")
+	again := *r.standing("high")
 	again.KM = api.KMRange{From: 1.49, To: 1.5}
 	for range 20 {
 		r.water()
@@ -289,7 +301,7 @@ func TestAFloodDoesNotReachAcrossTwoCalmSubregions(t *testing.T) {
 	r.water(1, 31)
 	west := r.layout.subregion(0)
 	r.watcher.watchDanger(west, 0)
-	if got := west.alarms.Latest(api.Danger).LastRaise("high").Measure.Stirring; got != (roster.Span{}) {
+	if got := west.alarms.Latest(api.Danger).Events[0].Measure.Stirring; got != (roster.Span{}) {
 		t.Errorf("it reaches %v", got)
 	}
 }

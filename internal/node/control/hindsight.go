@@ -20,6 +20,8 @@ const (
 	// One look at a subregion's backlog covers so long a time. It begins as much earlier again,
 	// to know whether a rule was standing.
 	reviewAtOnce = 10 * time.Minute
+	// The subregions share so many such looks at each docket in a second, and one takes no more than looksEach of them.
+	looksInAll, looksEach = 20, 4
 	// After a pass through a docket, it rests so long for each look that it took, and at most restLongest.
 	// Readings that trickle in are then judged many at a time, and the work does not grow with their number.
 	restEach, restLongest = 10 * time.Second, 30 * time.Second
@@ -35,12 +37,15 @@ const (
 
 // review is how far the monitor has got with one subregion's backlog.
 type review struct {
-	ofArrived, ofPostponed pass
+	ofArrived, ofPostponed passes
 	// waiting and postponed are since when those dockets have had old periods, or 0. arrived is when one last came.
 	waiting, postponed, arrived roster.Time
-	// voidFrom is the date of rules that have just turned out void, or 0.
-	voidFrom roster.Time
+	// askedLate is when it last asked about a late danger of each level.
+	askedLate [3]roster.Time
 }
+
+// passes gives a docket's recent periods one of their own, so that they wait for no backlog.
+type passes struct{ recent, older pass }
 
 // pass goes through a docket from its oldest period to its newest, so that none starves the others.
 type pass struct {
@@ -56,7 +61,7 @@ type pass struct {
 func (o *dangerMonitor) lateAfter() time.Duration { return o.plan.Lag + o.plan.Period + 10*time.Second }
 
 // lookBack judges the periods that have just come due, and some of any older ones.
-func (o *dangerMonitor) lookBack(l evaluation) {
+func (o *dangerMonitor) lookBack(l evaluation, turn int) {
 	o.retry(l)
 	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
 	due := o.plan.PeriodAt(watermarkAt(o.plan, l.present)) - 1
@@ -71,11 +76,58 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 	state.waiting, state.postponed = sinceWhen(arrived, state.waiting, l.now), sinceWhen(postponed, state.postponed, l.now)
 	if waited := l.now.Sub(state.waiting); arrived && (waited >= recordsLatest || waited >= recordsSoonest && !l.recordsUnread) {
 		state.arrived = l.now
-		o.rejudgeNext(l, ledger.Arrived, &state.ofArrived, due)
+		o.work(l, ledger.Arrived, &state.ofArrived, due, turn)
 	}
 	if postponed && (l.clear && !arrived && !unread && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost) {
-		o.rejudgeNext(l, ledger.Postponed, &state.ofPostponed, due)
+		o.work(l, ledger.Postponed, &state.ofPostponed, due, turn)
 	}
+}
+
+// work takes one turn's looks at a docket.
+func (o *dangerMonitor) work(l evaluation, d ledger.Docket, p *passes, due roster.Period, turn int) {
+	recent := max(0, due-roster.Period(reviewAtOnce/o.plan.Period))
+	o.rejudgeNext(l, d, &p.recent, recent, due)
+	for range o.looksFor(l.subregion, turn) {
+		if d != ledger.Postponed || !o.continueLate(l, due) {
+			o.rejudgeNext(l, d, &p.older, 0, recent-1)
+		}
+	}
+}
+
+// looksFor returns a subregion's share of one turn's looks at backlogs.
+func (o *dangerMonitor) looksFor(s, turn int) int {
+	before, all := 0, 0
+	for i, state := range o.reviews {
+		if i == s-o.owned.First {
+			before = all
+		}
+		if state.waiting != 0 || state.postponed != 0 {
+			all++
+		}
+	}
+	if turns := (all + looksInAll - 1) / looksInAll; (turn+before)%turns != 0 {
+		return 0
+	}
+	return max(1, min(looksEach, looksInAll/all))
+}
+
+// continueLate judges the postponed periods next to a late danger, if there are any. So one
+// spell is followed outwards from where it was found, and its other parts do not ask as new ones.
+func (o *dangerMonitor) continueLate(l evaluation, due roster.Period) bool {
+	s, most := l.subregion, roster.Period(reviewAtOnce/o.plan.Period)
+	for _, e := range o.logOf(s).Episodes() {
+		if e.Kind != alarm.LateDanger {
+			continue
+		}
+		from, to := o.plan.PeriodAt(e.During.From), o.plan.PeriodAt(e.During.To)
+		first, _, found := o.ledger.Listed(ledger.Postponed, s, max(0, from-most), min(due, to+most))
+		if found {
+			_, last, _ := o.ledger.Listed(ledger.Postponed, s, first, min(due, first+most))
+			o.rejudge(l, ledger.Postponed, first, last)
+			return true
+		}
+	}
+	return false
 }
 
 // relistPartial has the periods judged again that lacked some segment the last time, and no longer do.
@@ -102,17 +154,17 @@ func sinceWhen(holds bool, since, now roster.Time) roster.Time {
 	return cmp.Or(since, now)
 }
 
-// rejudgeNext takes the next periods of a docket, up to due, unless it is resting. They stay listed until then.
-func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, p *pass, due roster.Period) {
+// rejudgeNext takes the next periods of a docket, among those from one to due, unless it is resting. They stay listed until then.
+func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, p *pass, from, due roster.Period) {
 	if l.now.Sub(p.ended).Abs() < p.rest {
 		return
 	}
-	if first, _, found := o.ledger.Listed(d, l.subregion, p.next, due); found {
+	if first, _, found := o.ledger.Listed(d, l.subregion, max(from, p.next), due); found {
 		_, last, _ := o.ledger.Listed(d, l.subregion, first, min(due, first+roster.Period(reviewAtOnce/o.plan.Period)))
 		p.next, p.looks = last+1, p.looks+1
 		o.rejudge(l, d, first, last)
 	}
-	if _, _, more := o.ledger.Listed(d, l.subregion, p.next, due-1); !more {
+	if _, _, more := o.ledger.Listed(d, l.subregion, max(from, p.next), due-1); !more {
 		*p = pass{ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
 	}
 }
@@ -129,97 +181,109 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 	if l.inStep {
 		checked = l.date
 	}
+	look := retrospect{evaluation: l, seen: o.evidenceOf(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
 	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
-		rules := slices.Clone(e.In(s))
-		// The gravest goes first, and speaks for the others.
-		slices.SortStableFunc(rules, func(a, b *danger.Rule) int { return cmp.Compare(levelOf(b), levelOf(a)) })
-		for _, r := range rules {
+		for _, r := range gravestFirst(e.In(s)) {
 			to := min(to, until.Add(r.Window()))
 			if to > watermark {
 				// The windows that have yet to end are judged with the next period, even if that stays empty.
 				o.ledger.List(ledger.Arrived, s, o.plan.PeriodAt(watermark), o.plan.PeriodAt(watermark))
 			}
-			if o.rejudgeRule(l, e, began, r, alarm.Span{From: from, To: min(to, watermark)}, d == ledger.Arrived) {
+			if o.rejudgeRule(look, e, began, r, alarm.Span{From: from, To: min(to, watermark)}) {
 				o.ledger.List(ledger.Postponed, s, first, last)
 			}
 		}
 	})
 }
 
-func levelOf(r *danger.Rule) int { return alarm.DangerExtent(r.Level, nil).Level }
+// retrospect is one look at the past.
+type retrospect struct {
+	evaluation
+	seen *evidence
+	// patient says that it may put windows off until the backlog has settled. askedLate is the review's, as the look began.
+	patient   bool
+	askedLate [3]roster.Time
+}
 
-// rejudgeRule reports whether a window has been put off, which only a patient look does.
-func (o *dangerMonitor) rejudgeRule(l evaluation, e *edition, began roster.Time, r *danger.Rule, ends alarm.Span, patient bool) (putOff bool) {
+// rejudgeRule reports whether a window has been put off.
+func (o *dangerMonitor) rejudgeRule(l retrospect, e *edition, began roster.Time, r *danger.Rule, ends alarm.Span) (putOff bool) {
 	if ends.From >= ends.To {
 		return false
 	}
-	from, atLeast := ends.From, 0
-	old := l.present.Sub(ends.From) > o.lateAfter()+o.plan.Period
+	s, from := l.subregion, ends.From
+	old := !o.onTime(l.evaluation, ends.From)
 	if old {
 		from = max(from.Add(-reviewAtOnce), began)
-		if patient {
-			atLeast = int(mostlyHeard * danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))
-		}
 	}
-	// Recording an alarm reads the ledger again, so these cannot be in the scratch space.
-	o.reviewed = o.ledger.AppendHeard(o.reviewed[:0], l.subregion, r.Measures, from.Add(-r.Window()), ends.To)
-	spells, unsure := r.Spells(o.reviewed, from, ends.To, atLeast, func(end roster.Time) danger.Neighbour { return o.neighbour(l.subregion, r, end) })
+	c := o.caseOf(s, e, r, l.seen, alarm.Span{From: from, To: ends.To})
+	if old && l.patient {
+		c.AtLeast = int(mostlyHeard * danger.Usual(o.plan, s, r.Measures, r.Window()))
+	}
+	spells, unsure := r.Spells(c.Heard(0, from.Add(-r.Window()), ends.To), from, ends.To, c.AtLeast, c.Beside(r))
+	for _, spell := range spells {
+		c.Stood = append(c.Stood, alarm.Span{From: spell.First, To: spell.Last})
+	}
+	asks, doubt := r.Uncovered(c, ends.From, ends.To)
+	// A backlog can come in pieces, each of which would ask. Once one has, the others wait until they can be seen together.
+	waits := l.patient && l.present.Sub(ends.To) > reviewAtOnce &&
+		slices.ContainsFunc(l.askedLate[levelOf(r):], func(t roster.Time) bool { return l.now.Sub(t).Abs() < postponeAtMost })
 	for i := range spells {
-		if spells[i].Last > ends.From {
-			unsure = o.tell(l, e, r, &spells[i]) && atLeast > 0 || unsure
-			o.tellSpread(l, e, r, &spells[i])
+		spell := &spells[i]
+		own := take(&asks, func(a danger.Ask) bool { return spell.First <= a.At && a.At <= spell.Last })
+		if spell.Last > ends.From && !o.tell(l.evaluation, e, r, spell, own, waits) {
+			putOff = true
 		}
 	}
-	// A look at the present follows no such growth while the clock is out of step.
-	if old || !l.inStep {
-		beyond := o.beyondBorders(l.subregion, e, r, o.reviewed, alarm.Span{From: from.Add(-r.Window()), To: ends.To})
-		o.tellUnmetGrowth(l, r, heights{o.reviewed, beyond}.all())
+	// What is left is growth while the rule stood and was not met.
+	for _, a := range asks {
+		then := l.evaluation
+		if then.present = a.At; !o.raiseUnmet(then, r, []danger.Ask{a}) {
+			window := c.Heard(0, a.At.Add(-recentFor(r)), a.At)
+			o.tell(l.evaluation, e, r, &danger.Spell{First: a.At, Last: a.At, Worst: window, All: window}, []danger.Ask{a}, false)
+		}
 	}
-	return unsure
+	return putOff || unsure || doubt
 }
 
-func (o *dangerMonitor) judgedAsItCame(l evaluation, spell *danger.Spell) bool {
-	return l.present.Sub(spell.First) <= o.lateAfter()+o.plan.Period
+// take moves some asks out of a list.
+func take(asks *[]danger.Ask, which func(danger.Ask) bool) (taken []danger.Ask) {
+	for _, a := range *asks {
+		if which(a) {
+			taken = append(taken, a)
+		}
+	}
+	*asks = slices.DeleteFunc(*asks, which)
+	return taken
 }
 
-func (o *dangerMonitor) measureOf(s int, e *edition, r *danger.Rule, spell *danger.Spell) *alarm.Measure {
-	h := o.heightsIn(s, e, r, spell)
-	return &alarm.Measure{Peak: h.peak(o.plan, s, r), Leaders: leadersOf(r, h.all()), Marks: o.marksOf(r, h.all()),
-		Rules: e.number, Stirring: roster.Span{First: s, Last: s}}
+func (o *dangerMonitor) onTime(l evaluation, t roster.Time) bool {
+	return l.present.Sub(t) <= o.lateAfter()+o.plan.Period
 }
 
-// tell records what a spell adds to the subregion's alarms. It reports whether readings that are still to come may show it to be a new danger.
-func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) (unsure bool) {
+// tell records a spell's asks, and whatever else it adds to the subregion's alarms. It reports false if a late one has to wait.
+func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell, asks []danger.Ask, waits bool) bool {
 	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
-	if l.present.Sub(spell.Last) <= o.lateAfter() && e == o.rules.current() &&
-		(log.ToldOf(r.Level, likeOf(r), alarm.Span{From: spell.Last, To: spell.Last}) == nil || o.outlastsRestore(s, r, spell)) {
-		then := l
-		then.present = spell.Last
-		o.raise(then, r) // it is recent enough to stand
-	}
-	m := o.measureOf(s, e, r, spell)
-	extent, told := alarm.DangerExtent(r.Level, m.Peak), log.ToldOf(r.Level, likeOf(r), during)
-	// An alarm that has stood throughout may be that of an earlier flood, whose end nobody saw.
-	anew := false
-	if told != nil {
-		anew, unsure = o.followsCalm(s, e, r, spell)
-		anew = anew || o.outlastsRestore(s, r, spell)
-	}
-	switch known, grown := told.Peak(), o.growthIn(l, e, r, spell, told); {
-	case told == nil || anew || grown != nil || m.Peak.Beats(known) && alarm.MarkedlyHigher(extent.Size, alarm.DangerExtent(r.Level, known).Size):
-		places := o.places(s, r, spell.Worst)
-		km := hull(places)
-		shown, round := log.PlacesTold(levelOf(r), likeOf(r), during)
-		if len(shown) > 0 && !anew && grown == nil {
-			round = 0 // it asks only if it is graver
+	if l.present.Sub(spell.Last) <= o.lateAfter() && hasRule(o.rules.current().In(s), r) { // it is recent enough to stand
+		fresh, then := take(&asks, func(a danger.Ask) bool { return o.onTime(l, a.At) }), l
+		if then.present = spell.Last; fresh != nil || log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
+			o.raise(then, r, fresh)
 		}
-		m.SetRate(r.RateAt(o.plan, s, spell.Worst, places...))
-		m.Risen = grown.risenTo()
-		o.record(s, &alarm.Event{At: l.date, Step: alarm.Raise, Round: round, During: during, Measure: m, Places: several(places), Finding: alarm.Finding{
-			Kind: alarm.LateDanger, Cause: r.Name, Reason: r.Explain(s, spell.Worst) + grown.text(r), KM: km, Extent: extent}})
-	case m.Peak.Beats(known):
-		m.Marks = nil
-		o.record(s, told[0].Amendment(l.date, m))
 	}
-	return unsure
+	m := &alarm.Measure{Rule: new(r.Threshold), Stirring: roster.Span{First: s, Last: s},
+		Peak: o.peakOf(s, e, r, spell.All, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})}
+	if told := log.StoodThroughout(during, levelOf(r), likeOf(r)); told != nil && len(asks) == 0 {
+		if m.Peak.Beats(told.Peak()) {
+			o.record(s, told[0].Amendment(l.date, m))
+		}
+		return true
+	}
+	if waits {
+		return false
+	}
+	places := r.Places(o.plan, s, spell.Worst)
+	m.SetRate(r.RateAt(o.plan, s, spell.Worst, places...))
+	o.reviews[s-o.owned.First].askedLate[levelOf(r)] = l.now
+	o.recordAsking(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{Kind: alarm.LateDanger,
+		Cause: causeOf(r), Name: r.Name, Reason: r.Explain(s, spell.Worst), KM: hull(places), Extent: alarm.DangerExtent(r.Level, m.Peak)}}, asks)
+	return true
 }

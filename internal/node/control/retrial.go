@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/levee/api"
@@ -37,13 +36,8 @@ func (o *dangerMonitor) retry(l evaluation) {
 	for _, e := range editions {
 		now = append(now, e.applied)
 	}
-	voidFrom, listed := roster.Time(0), false
-	if i := slices.IndexFunc(t.under, func(a api.Action) bool { return !slices.Contains(now, a) }); i >= 0 {
-		voidFrom = roster.TimeOf(t.under[i].At.UTC())
-	}
+	listed := false
 	for l.subregion = range o.owned.All {
-		state := &o.reviews[l.subregion-o.owned.First]
-		state.voidFrom = cmp.Or(state.voidFrom, voidFrom) // another subregion's look may have found one just before
 		var changed []api.Action
 		if known {
 			changed = slices.Concat(pastCommon(t.under, now), pastCommon(now, t.under))

@@ -26,7 +26,7 @@ type rulebook struct {
 type edition struct {
 	*danger.Book
 	applied api.Action
-	// number is what a Raise names it by.
+	// number is what a Raise of an earlier release names it by.
 	number uint64
 }
 
@@ -62,9 +62,6 @@ func (b *rulebook) asOf(read uint64) *edition {
 	}
 	return &b.editions[i]
 }
-
-// read returns the number of the last edition that has been read, even if it is void.
-func (b *rulebook) read() uint64 { return b.state.RulesRead }
 
 // misdatedBy is how far an edition's date must be beyond a later one's, or the present, to have come from a wrong clock.
 const misdatedBy = time.Minute

@@ -22,7 +22,4 @@ func TestRulesThatTurnOutVoidGiveWayToTheScenarios(t *testing.T) {
 	if err := r.Revisions.Add(elsewhere.State().Signed()...); err != nil || !reflect.DeepEqual(r.Rules(), scenarios) {
 		t.Errorf("once they are void, the rules are %+v: %v", r.Rules(), err)
 	}
-	if r.dangerMonitor.rules.read() != 1 {
-		t.Error("an alarm that they raised would wait for them, and never end")
-	}
 }

@@ -91,6 +91,22 @@ func (r *Rule) Where(plan *roster.Plan, s int, readings []Reading) api.KMRange {
 	return api.KMRange{From: plan.KM(s, uint8(first)), To: plan.KM(s, uint8(last))}
 }
 
+// Places returns the one that stands out most. It adds the next for as long as the
+// readings away from those are, among themselves, half way to meeting the rule.
+func (r *Rule) Places(plan *roster.Plan, s int, readings []Reading) []api.KMRange {
+	places, away, margin := []api.KMRange{r.Where(plan, s, readings)}, slices.Clone(readings), max(r.Within, plan.Range)/1000
+	for r.Rise == nil {
+		last := places[len(places)-1]
+		near := api.KMRange{From: last.From - margin, To: last.To + margin}
+		away = slices.DeleteFunc(away, func(h Reading) bool { return !h.Placed || near.Contains(plan.KM(s, h.X)) })
+		if !r.anywhere(away, func(here, _ tally) bool { return r.enough(2*here.beyond, here.all()) }) {
+			break
+		}
+		places = append(places, r.Where(plan, s, away))
+	}
+	return places
+}
+
 func (t tally) share() float64 { return float64(t.beyond) / float64(t.all()) }
 
 func (t tally) logLikelihood() float64 {

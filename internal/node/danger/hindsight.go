@@ -46,12 +46,15 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, nei
 			beyond -= r.tallyOf(&readings[first]).beyond
 		}
 		window := readings[first:end]
-		rising := r.MayRise(window, t)
+		met, doubt := false, false
+		if r.Rise != nil || r.reachable(beyond) {
+			met, doubt = r.counts(window, t, atLeast, neighbour(t))
+		}
 		switch {
-		case !rising && (!r.reachable(beyond) || !r.MetWith(window, neighbour(t))):
-			standing = standing && len(window) > 0 && !r.Ceased(window, 0)
-		case !rising && len(window) < atLeast && !r.metAmong(window, atLeast):
+		case doubt:
 			unsure = true
+		case !met:
+			standing = standing && len(window) > 0 && !r.Ceased(window, 0)
 		default:
 			if !standing {
 				spells, standing, began, most = append(spells, Spell{First: t}), true, first, 0
@@ -64,6 +67,16 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, nei
 		}
 	}
 	return spells, unsure
+}
+
+// counts reports whether the window with some end meets the rule. If it does only for want of calm readings, it is unsure.
+func (r *Rule) counts(window []Reading, end roster.Time, atLeast int, neighbour Neighbour) (met, unsure bool) {
+	if r.MayRise(window, end) {
+		return true, false
+	}
+	met = r.MetWith(window, neighbour)
+	unsure = met && len(window) < atLeast && !r.metAmong(window, atLeast)
+	return met && !unsure, unsure
 }
 
 // metAmong reports whether the rule would be met if the subregion had so many

@@ -118,15 +118,6 @@ func TestALengthOfASubregionOrMoreCrossesBordersToo(t *testing.T) {
 	}
 }
 
-func TestALengthIsNotRuledOutByOneSideOfABorder(t *testing.T) {
-	half := slices.Concat(at(90, 255, 255), at(50, 0, 0))
-	for within, want := range map[float64]bool{0: true, 50: false} {
-		if r := rule(t, api.Threshold{Above: new(80.0), Count: 4, Within: within}); r.RuledOut(half, 0) != want || !r.RuledOut(half[1:], 0) {
-			t.Errorf("within %v, half of the count rules it out: %v", within, !want)
-		}
-	}
-}
-
 func TestALengthAcrossABorder(t *testing.T) {
 	// 19.5 m is 10 cells.
 	local := rule(t, api.Threshold{Above: new(80.0), Share: 0.5, Count: 4, Within: 19.5})

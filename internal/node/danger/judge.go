@@ -147,6 +147,22 @@ func (r *Rule) shownAmongAll(readings []Reading) bool {
 	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.all()) })
 }
 
+// Discount returns the readings with some changed to calm ones, so that the rule can be tried on what
+// the others show. To leave them out instead would swell the others' share.
+func (r *Rule) Discount(readings []Reading, which func(Reading) bool) []Reading {
+	calm := roster.Range{Min: roster.MinValue, Max: roster.MinValue}
+	if r.Below != nil {
+		calm = roster.Range{Min: roster.MaxValue, Max: roster.MaxValue}
+	}
+	readings = slices.Clone(readings)
+	for i := range readings {
+		if r.tallyOf(&readings[i]).beyond > 0 && which(readings[i]) {
+			readings[i].Value = calm
+		}
+	}
+	return readings
+}
+
 // riseBlindness is the share of a window that may be silent when a rise is
 // called over. A slope has no worst case, since a missing value has no bound.
 const riseBlindness = 0.05
@@ -155,27 +171,15 @@ const riseBlindness = 0.05
 // the danger to be over. What is known must be under half the threshold, so
 // that an alarm does not chatter; and with every unknown reading counted
 // against it, the rule must still not be met.
-func (r *Rule) Ceased(readings []Reading, silent int) bool { return r.below(readings, silent, 2) }
-
-// RuledOut is Ceased for a rule that is not standing, and so need only be under its whole threshold.
-// But half of that meets a length across a border, whose other side may be unheard.
-func (r *Rule) RuledOut(readings []Reading, silent int) bool {
-	if r.span > 0 {
-		return r.Ceased(readings, silent)
-	}
-	return r.below(readings, silent, 1)
-}
-
-// below reports whether what is known is under one of so many parts of the threshold, and what is unknown could not meet it.
-func (r *Rule) below(readings []Reading, silent int, parts int32) bool {
+func (r *Rule) Ceased(readings []Reading, silent int) bool {
 	if r.Rise != nil {
 		fit := fitOf(readings)
 		slope, _ := fit.Slope()
-		return r.judgeable(fit) && slope < *r.Rise/float64(parts) && float64(silent) <= riseBlindness*float64(len(readings))
+		return r.judgeable(fit) && slope < *r.Rise/2 && float64(silent) <= riseBlindness*float64(len(readings))
 	}
 	return !r.anywhere(readings, func(here, unplaced tally) bool {
 		unknown := unplaced.maybe + int32(silent)
-		return r.enough(parts*here.beyond, here.heard) || r.enough(here.maybe+unknown, here.heard+unknown)
+		return r.enough(2*here.beyond, here.heard) || r.enough(here.maybe+unknown, here.heard+unknown)
 	})
 }
 

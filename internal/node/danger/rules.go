@@ -55,14 +55,13 @@ type Rule struct {
 // Window returns how far back readings count.
 func (r *Rule) Window() time.Duration { return time.Duration(r.Over) }
 
-// Restore returns the rule that has a threshold which was recorded from one.
-func Restore(plan *roster.Plan, t api.Threshold) (*Rule, error) {
-	return newRule(plan, api.Rule{Threshold: t})
-}
-
-// Passes reports whether a peak is beyond the rule's limit. A rise has none, so any of its measure is.
-func (r *Rule) Passes(peak *api.Peak) bool {
-	return peak != nil && peak.Kind == r.Kind && r.beyond.Contains(roster.ValueOf(peak.Value))
+// Restore returns a rule that was recorded, whatever its name.
+func Restore(plan *roster.Plan, recorded api.Rule) (*Rule, error) {
+	r, err := newRule(plan, api.Rule{Threshold: recorded.Threshold})
+	if err == nil {
+		r.Name = recorded.Name
+	}
+	return r, err
 }
 
 func newRule(plan *roster.Plan, given api.Rule) (r *Rule, err error) {

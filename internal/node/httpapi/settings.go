@@ -12,7 +12,7 @@ func (s *Server) settings(c *call) error {
 	}
 	plan := s.Plan
 	settings := api.Settings{
-		Control: s.Index, Edition: plan.Edition(), Retention: api.Duration(plan.Retention), SealAfter: api.Duration(plan.SealAfter),
+		Control: s.Index, Edition: plan.Edition(), Retention: api.Duration(plan.Retention), SealAfter: api.Duration(plan.SealAfter), Remind: api.Duration(plan.Remind),
 		Stretches: append(api.Stretches{}, plan.Stretches...), Webhook: s.webhook.Active(),
 		Subregions: plan.Subregions(), Spares: plan.Spares, Replicas: plan.Replicas, Growth: []api.Growth{},
 	}

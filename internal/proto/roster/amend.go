@@ -24,6 +24,7 @@ type Amendment struct {
 	Retention time.Duration  `json:"retention,omitempty"`
 	SealAfter time.Duration  `json:"seal_after,omitempty"`
 	Stretches *api.Stretches `json:"stretches,omitempty"`
+	Remind    time.Duration  `json:"remind,omitempty"`
 	// Webhook is sealed, since storage nodes keep amendments too.
 	Webhook []byte `json:"webhook,omitempty"`
 
@@ -98,7 +99,7 @@ func (p *Plan) Amended(a Amendment) (_ *Plan, err error) {
 			return nil, err
 		}
 	}
-	c.Retention, c.Replicas = cmp.Or(a.Retention, c.Retention), cmp.Or(a.Replicas, c.Replicas)
+	c.Retention, c.Replicas, c.Remind = cmp.Or(a.Retention, c.Retention), cmp.Or(a.Replicas, c.Replicas), cmp.Or(a.Remind, c.Remind)
 	if a.SealAfter != 0 {
 		c.SealAfter, c.Interval = a.SealAfter, p.IntervalPeriods()
 	}

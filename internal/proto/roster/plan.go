@@ -25,6 +25,9 @@ const Lifetime = (MaxPeriods - 1) * time.Second
 // DefaultSealAfter is how long a reading keeps its sensor's own tag.
 const DefaultSealAfter = 4 * time.Hour
 
+// DefaultRemind is for a danger that stands.
+const DefaultRemind = 30 * time.Minute
+
 // Config is the Authority's deployment: all that honest nodes are told.
 type Config struct {
 	// Start is when the first period begins, in whole milliseconds.
@@ -49,6 +52,8 @@ type Config struct {
 	// Danger is the rules that hold until an operator applies others. None means the default ones.
 	Danger    []api.Rule    `json:"danger,omitempty"`
 	Stretches api.Stretches `json:"stretches,omitempty"`
+	// Remind is how long after its last ask a danger that is still met asks again. 0 means DefaultRemind.
+	Remind time.Duration `json:"remind,omitempty"`
 
 	Witnesses int `json:"witnesses"`
 	// Encoding names how witness records are carried, Routing how the next
@@ -93,7 +98,7 @@ func DefaultConfig(start Time, subregions int) Config {
 		},
 		Witnesses: 8, Encoding: EncodingBitmap, Routing: RoutingSpread, TransmitBudget: 0.01, Sleep: withDefaults(Sleep{}),
 		Lag: 18 * time.Second, Deadline: 400 * time.Millisecond, Retention: 35 * 24 * time.Hour, SealAfter: DefaultSealAfter,
-		ShardSize: 200, Replicas: 2,
+		Remind: DefaultRemind, ShardSize: 200, Replicas: 2,
 	}
 }
 
@@ -117,6 +122,7 @@ type Plan struct {
 // NewPlan checks a Config.
 func NewPlan(c Config) (*Plan, error) {
 	c.Sleep, c.SealAfter = withDefaults(c.Sleep), cmp.Or(c.SealAfter, DefaultSealAfter)
+	c.Remind = cmp.Or(c.Remind, DefaultRemind)
 	if err := checkSleep(c.Sleep); err != nil {
 		return nil, err
 	}
@@ -143,6 +149,8 @@ func NewPlan(c Config) (*Plan, error) {
 		return nil, errors.New("lag and deadline must be positive, and retention longer than the lag")
 	case c.SealAfter < time.Minute:
 		return nil, fmt.Errorf("seal_after %v: use a minute or more", c.SealAfter)
+	case c.Remind < time.Minute || c.Remind > 24*time.Hour:
+		return nil, fmt.Errorf("remind %v: use 1m to 24h", api.Duration(c.Remind))
 	case c.Reach > MaxReach:
 		return nil, fmt.Errorf("sensors roam %d subregions from their first; at most %d fit in a beacon", c.Reach, MaxReach)
 	case c.Witnesses < 0 || c.Witnesses > MaxWitnesses:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,8 +159,12 @@ faults:
 		t.Fatalf("under the new rule: %+v", a)
 	}
 	apply(100 * time.Second)
-	if a := s.danger(150 * time.Second); a.Closed == nil {
-		t.Errorf("once it is taken away: %+v", a)
+	a := s.danger(150 * time.Second)
+	if a.Closed != nil || !strings.Contains(a.Reason, "taken away") {
+		t.Fatalf("once it is taken away: %+v", a)
+	}
+	if s.ActOnAlarm(a.ID, api.VerbClear); s.danger(4*time.Minute).Closed == nil {
+		t.Error("once it is cleared, some shard still has the rule in force")
 	}
 }
 

@@ -78,6 +78,7 @@ type Protocol struct {
 	Deadline       time.Duration `yaml:"deadline"`
 	Retention      time.Duration `yaml:"retention"`
 	SealAfter      time.Duration `yaml:"seal_after"`
+	Remind         time.Duration `yaml:"remind"`
 }
 
 // Scale is one kind's alarm limits and band edges, in kPa or percent. A value
@@ -124,7 +125,7 @@ func Default() *Scenario {
 		Mobility: field.DefaultMobility(), Radio: radiosim.DefaultConfig(), Values: values.DefaultConfig(),
 		Protocol: Protocol{
 			Period: c.Period, Witnesses: c.Witnesses, Encoding: c.Encoding, Routing: c.Routing,
-			TransmitBudget: c.TransmitBudget, Sleep: c.Sleep, Lag: c.Lag, Deadline: c.Deadline, Retention: c.Retention, SealAfter: c.SealAfter,
+			TransmitBudget: c.TransmitBudget, Sleep: c.Sleep, Lag: c.Lag, Deadline: c.Deadline, Retention: c.Retention, SealAfter: c.SealAfter, Remind: c.Remind,
 			Pressure: scaleOf(c.Scales[roster.Pressure]), Moisture: scaleOf(c.Scales[roster.Moisture]),
 		},
 		Deployment: Deployment{ShardSize: c.ShardSize, Replicas: c.Replicas},

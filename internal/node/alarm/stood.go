@@ -1,0 +1,99 @@
+package alarm
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/proto/roster"
+)
+
+const (
+	// hindsight is how much sooner than its alarm a rule can turn out to have been met, with
+	// every reading only a few seconds on its way. It is the default window.
+	hindsight = 2 * time.Minute
+	// lateSlack keeps a backlog that trickles in from making a record every second.
+	lateSlack = sameFlood / 2
+)
+
+// DangerAsks returns those that were made about some time, on time or late.
+func (l *Log) DangerAsks(during Span) (asks []danger.Ask) {
+	for i := range l.events {
+		for _, a := range l.events[i].Asks {
+			if during.Has(a.At) {
+				asks = append(asks, a)
+			}
+		}
+	}
+	return asks
+}
+
+// NextRound returns the Round for a danger's Raise that has Asks.
+func (l *Log) NextRound() (round int) {
+	for i := range l.events {
+		if shownAs(l.events[i].Kind) == api.Danger {
+			round = max(round, l.events[i].Round)
+		}
+	}
+	return round + 1
+}
+
+// Stood returns the times, around a given one, for which some of a danger's Raises have stood, and the episodes that have those.
+func (l *Log) Stood(during Span, which func(*Event) bool) (spans []Span, in Incident) {
+	for _, e := range l.Episodes() {
+		if shownAs(e.Kind) != api.Danger || e.Lasted().To < during.From {
+			continue
+		}
+		if own := slices.DeleteFunc(e.stood(which), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
+			spans, in = append(spans, own...), append(in, e)
+		}
+	}
+	return spans, in
+}
+
+// StoodThroughout returns the episodes that between them have shown such a danger for all of some time, or nil.
+func (l *Log) StoodThroughout(during Span, level int, like *api.Peak) Incident {
+	spans, in := l.Stood(during, func(ev *Event) bool { return ev.Shows(level, like) })
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	for _, s := range spans {
+		if s.From > during.From {
+			break
+		} else if s.To >= during.To {
+			return in
+		}
+		during.From = max(during.From, s.To)
+	}
+	return nil
+}
+
+func (e *Episode) stood(which func(*Event) bool) (spans []Span) {
+	// standing has each such cause's place in spans, and renewed when it was last raised.
+	standing, renewed := map[string]int{}, roster.Time(0)
+	for i := range e.Events {
+		ev := &e.Events[i]
+		at, stands := standing[ev.Cause]
+		switch such := ev.Step == Raise && which(ev); {
+		case such && e.Kind == LateDanger:
+			spans = append(spans, ev.During.Widen(lateSlack))
+		case such && !stands:
+			standing[ev.Cause], renewed = len(spans), ev.Judged()
+			// It was shown from when it was recorded, which a wrong clock may have put far ahead.
+			shown := max(renewed, min(ev.At, renewed.Add(hindsight)))
+			spans = append(spans, Span{From: shown.Add(-hindsight), To: roster.Never})
+		case such:
+			renewed = ev.Judged()
+		case stands && (ev.Step == End || ev.Step == Raise):
+			spans[at].To = ev.Judged()
+			delete(standing, ev.Cause)
+		case ev.Step == Clear && ev.At >= e.Closed:
+			// An operator has seen no more than the readings that had arrived.
+			for _, at := range standing {
+				spans[at].To = min(ev.At, renewed.Add(RenewLatest))
+			}
+			clear(standing)
+		}
+	}
+	return spans
+}

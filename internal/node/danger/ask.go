@@ -1,0 +1,285 @@
+package danger
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"reflect"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A danger asks for attention whenever a rule is met by the readings that no earlier ask covers. Covered readings
+// count as calm. So a mistake here asks too often, and a further ask can only ever take others away.
+
+// Ask is one call for an operator's attention, with all that it showed. It is a stored format.
+type Ask struct {
+	// At is the end of the window that it showed.
+	At   roster.Time
+	Rule api.Threshold
+	// Strips has a bit for each strip in which it showed the danger.
+	Strips uint64 `cbor:",omitempty"`
+	// Marks has each sensor that was beyond the Limit, the furthest first.
+	Limit roster.Value `cbor:",omitempty"`
+	Marks []Mark       `cbor:",omitempty"`
+	// Grown is the size that it asked about, if it asked about growth. Risen says that only one sensor's own readings showed that.
+	Grown int  `cbor:",omitempty"`
+	Risen bool `cbor:",omitempty"`
+	// Unmet says that it asked about growth while the rule was not met. It covers no reading.
+	Unmet bool `cbor:",omitempty"`
+	// Reminder says that nothing was new, and the last ask had only grown old.
+	Reminder bool `cbor:",omitempty"`
+	// Why is a sentence for operators, and KM the place of what was new, if it has one.
+	Why string      `cbor:",omitempty"`
+	KM  api.KMRange `cbor:",omitzero"`
+}
+
+// Case is all that decides whether one subregion asks.
+type Case struct {
+	Plan      *roster.Plan
+	Subregion int
+	// Heard returns the readings of the rule's measure in from < time <= to, oldest first. They are the
+	// subregion's own for a side of 0, and otherwise a neighbour's. Nobody changes them.
+	Heard func(side int, from, to roster.Time) []Reading
+	// Beyond returns those across the borders that count towards this danger's growth. It may be nil.
+	Beyond func(from, to roster.Time) []Reading
+	// Asks are those that have been made, in any order. Only those of Around matter.
+	Asks []Ask
+	// Stood has the times at which the danger has had an alarm, whether or not the rule was met.
+	Stood []Span
+	// Remind is how long an ask covers anything, and Restored when the network was last restored, or 0.
+	Remind   time.Duration
+	Restored roster.Time
+	// AtLeast is as for Spells.
+	AtLeast int
+}
+
+// Span is the ends of the first and the last of some windows. It is a stored format.
+type Span struct{ From, To roster.Time }
+
+// Widen returns the span with so much more at each end.
+func (s Span) Widen(by time.Duration) Span { return Span{s.From.Add(-by), s.To.Add(by)} }
+
+// Overlaps reports whether two spans have a time in common.
+func (s Span) Overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
+
+// Join takes the zero Span for none.
+func (s Span) Join(o Span) Span { return Span{min(cmp.Or(s.From, o.From), o.From), max(s.To, o.To)} }
+
+// Has reports whether a time is in the span.
+func (s Span) Has(t roster.Time) bool { return s.From <= t && t <= s.To }
+
+// Around returns the times of the asks that can bear on some windows.
+func (s Span) Around(remind time.Duration) Span { return s.Widen(remind + overdue) }
+
+// overdue is how long after its time a reminder is still known for one.
+const overdue = 30 * time.Minute
+
+// Uncovered returns the asks that a rule must make for the windows that end in from < time <= to. It reads no clock, keeps
+// nothing, and does not know whether a reading is late. Given its own asks as well, it returns none. unsure is as for Spells.
+func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool) {
+	t := r.try(c, Span{from, to})
+	if all := c.Heard(0, from.Add(-t.memory), to); r.Rise == nil && !r.reachable(r.tally(all).beyond) && len(c.Stood) == 0 {
+		return nil, false
+	}
+	step := roster.Time(r.Step())
+	for end := from; end < to; {
+		before := end
+		end = min(to, end-end%step+step)
+		ask, doubt := t.met(end)
+		if unsure = unsure || doubt; ask == nil && (end == to || before/roster.Time(Step) != end/roster.Time(Step)) {
+			ask = t.grown(end)
+		}
+		if ask != nil {
+			ask.At, ask.Rule, ask.Limit = end, r.Threshold, r.limit()
+			if ask.Marks = ask.marksOf(t.heights(end)); !ask.Reminder {
+				ask.Strips |= t.spells().lively(end)
+			}
+			asks, t.asks, t.continued = append(asks, *ask), append(t.asks, *ask), nil
+		}
+	}
+	return asks, unsure
+}
+
+// trial is one rule's pass over some windows.
+type trial struct {
+	*Rule
+	Case
+	ends Span
+	// memory is how long a reading keeps its strips lively, and counts towards growth.
+	memory time.Duration
+	// asks are those of the rule's class that may cover any of the windows.
+	asks []Ask
+	// lenient is set while a reminder is told from news.
+	lenient bool
+	runs    *strips
+	metAt   map[roster.Time]bool
+	// continued has each ask's strips that are still in its spell, at the step that ends at continuedAt.
+	continued   []uint64
+	continuedAt roster.Time
+}
+
+func (r *Rule) try(c Case, ends Span) *trial {
+	t := &trial{Rule: r, Case: c, ends: ends, memory: memoryOf(c.Plan, r.Threshold), metAt: map[roster.Time]bool{}}
+	for _, a := range c.Asks {
+		if SameClass(a.Rule, r.Threshold) && ends.Widen(c.Remind).Has(a.At) {
+			t.asks = append(t.asks, a)
+		}
+	}
+	return t
+}
+
+// SameClass reports whether two rules are about one measure and one direction: above, below or rising.
+func SameClass(a, b api.Threshold) bool {
+	return a.Kind == b.Kind && (a.Above == nil) == (b.Above == nil) && (a.Below == nil) == (b.Below == nil)
+}
+
+// Same reports whether two rules have the same contents.
+func Same(a, b api.Threshold) bool { return reflect.DeepEqual(a, b) }
+
+func asGrave(a, b api.Threshold) bool { return a.Level == b.Level || a.Level == api.LevelAction }
+
+// inForce yields the asks that can cover the window with some end, each with its strips that have been in one spell ever since.
+func (t *trial) inForce(end roster.Time) iter.Seq2[*Ask, uint64] {
+	if step := stepOf(end); t.continued == nil || t.continuedAt != step {
+		t.continued, t.continuedAt = make([]uint64, len(t.asks)), step
+		for i := range t.asks {
+			t.continued[i] = t.spells().continued(&t.asks[i], step)
+		}
+	}
+	// The windows that have only a lost network's last readings are no news.
+	resumed := end > t.Restored && slices.ContainsFunc(t.asks, func(a Ask) bool { return a.At < t.Restored }) &&
+		len(t.Heard(0, max(t.Restored, end.Add(-t.memory)), end)) > 0
+	return func(yield func(*Ask, uint64) bool) {
+		for i := range t.asks {
+			a := &t.asks[i]
+			if end.Sub(a.At).Abs() < t.Remind && (!resumed || a.At >= t.Restored) && !yield(a, t.continued[i]) {
+				return
+			}
+		}
+	}
+}
+
+// Beside returns the Neighbour for a rule's window with some end.
+func (c Case) Beside(r *Rule) func(end roster.Time) Neighbour {
+	return func(end roster.Time) Neighbour {
+		return func(side int) []Reading { return c.Heard(side, end.Add(-r.Window()), end) }
+	}
+}
+
+func (t *trial) beside(end roster.Time) Neighbour { return t.Beside(t.Rule)(end) }
+
+// met returns an ask if the readings that are not covered meet the rule, in the window with some end.
+func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
+	window := t.Heard(0, end.Add(-t.Window()), end)
+	if t.Rise == nil && !t.reachable(t.tally(window).beyond) {
+		return nil, false
+	}
+	if met, _ := t.counts(window, end, 0, t.beside(end)); !met {
+		return nil, false
+	}
+	rest := t.rest(window, end)
+	if met, unsure := t.counts(rest, end, t.AtLeast, t.beside(end)); !met {
+		return nil, unsure
+	}
+	ask := &Ask{KM: t.Where(t.Plan, t.Subregion, rest)}
+	if t.Rise != nil || t.Within == 0 && t.Share > 0 {
+		// A flood meets such a rule before most of its strips are lively. Operators are shown its whole length.
+		ask.Strips = t.spells().within(t.Subregion, ask.KM)
+	}
+	t.explain(ask, window, rest, end)
+	return ask, false
+}
+
+// rest returns a window in which the covered readings are calm. A rise is covered as a whole.
+func (t *trial) rest(window []Reading, end roster.Time) []Reading {
+	var placed, unplaced uint64
+	var near []*Ask
+	for a, strips := range t.inForce(end) {
+		// An ask about the last of a flood has not shown the rest of it. That is then reminded of.
+		if a.Unmet || !asGrave(a.Rule, t.Threshold) || !t.lenient && a.At.Sub(end) > t.memory {
+			continue
+		}
+		if placed |= strips; strips&^unplaced != 0 && t.showedRule(a) {
+			unplaced |= strips
+		}
+		if end.Sub(a.At).Abs() <= t.memory {
+			near = append(near, a)
+		}
+	}
+	if t.Rise != nil {
+		if placed != 0 || slices.ContainsFunc(near, func(a *Ask) bool { return end.Sub(a.At).Abs() <= breakAfter }) {
+			return nil
+		}
+		return window
+	}
+	grid := t.spells()
+	return t.Discount(window, func(h Reading) bool {
+		if h.Placed && placed&grid.of(h) != 0 || !h.Placed && unplaced == grid.all() {
+			return true
+		}
+		return slices.ContainsFunc(near, func(a *Ask) bool {
+			return a.At.Add(-memoryOf(t.Plan, a.Rule)) < h.Taken && h.Taken <= a.At && a.markOf(h.Sensor) >= 0
+		})
+	})
+}
+
+// showedRule reports whether an ask was made by the trial's rule, or while that was met too.
+func (t *trial) showedRule(a *Ask) bool {
+	shown, known := t.metAt[a.At]
+	if !known && t.spells().known.Has(a.At) {
+		shown, _ = t.counts(t.Heard(0, a.At.Add(-t.Window()), a.At), a.At, 0, t.beside(a.At))
+		t.metAt[a.At] = shown
+	}
+	return shown || Same(a.Rule, t.Threshold)
+}
+
+// FirstWhy is the Why of a danger that no ask has told of lately.
+const FirstWhy = "A rule is met."
+
+// explain says why some readings were not covered.
+func (t *trial) explain(ask *Ask, window, rest []Reading, end roster.Time) {
+	c := t.Case
+	c.Remind, c.Asks = c.Remind+overdue, slices.Concat(c.Asks, t.asks)
+	longer := t.try(c, Span{end, end})
+	longer.lenient = true
+	earlier, goesOn, covered := false, false, uint64(0)
+	for a, strips := range longer.inForce(end) {
+		if earlier = earlier || a.At < end; !a.Unmet && strips != 0 {
+			if goesOn = true; asGrave(a.Rule, t.Threshold) {
+				covered |= strips
+			}
+		}
+	}
+	switch news, _ := t.counts(longer.rest(window, end), end, 0, t.beside(end)); {
+	case !news:
+		if grown := longer.grown(end); grown != nil {
+			ask.Why, ask.Grown, ask.Risen = grown.Why, grown.Grown, grown.Risen
+		} else {
+			// It may be one of many in a backlog, so it takes in no place that is only just stirring.
+			ask.Reminder, ask.Strips, ask.Why = true, ask.Strips|covered, "This is a reminder: the danger still stands."
+		}
+	case covered != 0 && slices.ContainsFunc(rest, func(h Reading) bool { return !h.Placed && t.tallyOf(&h).beyond > 0 }):
+		ask.Why = "Readings that have no place meet a rule, so the danger may have spread."
+	case covered != 0:
+		ask.Why = fmt.Sprintf("The danger at km %v is new.", &ask.KM)
+	case goesOn:
+		ask.Why = "It now meets a graver rule."
+	case earlier:
+		ask.Why = fmt.Sprintf("A rule is met anew at km %v, after a calm or a time without readings.", &ask.KM)
+	default:
+		ask.Why = FirstWhy
+	}
+}
+
+// Answers reports whether one who is shown this ask need not be shown another, which a second replica made about the same time.
+func (a *Ask) Answers(other *Ask) bool {
+	return SameClass(a.Rule, other.Rule) && asGrave(a.Rule, other.Rule) && a.At.Sub(other.At).Abs() <= time.Duration(other.Rule.Over) &&
+		other.Strips&^a.Strips == 0 && (other.Unmet || !a.Unmet) &&
+		!slices.ContainsFunc(other.Marks, func(m Mark) bool {
+			return grown(other.size(m.Value), int(other.Limit)) && other.growthOver(a, other.Marks, slices.Index(other.Marks, m), risenRest) != none
+		})
+}

@@ -1,0 +1,180 @@
+package danger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// While an alarm stands, one reading asks too, if it is half as far again as the limit and no ask has shown the like.
+// A captured sensor can claim any value, so an ask's highest readings alone do not speak for the others.
+
+const (
+	// leaders is how many of the highest sensors are held against those of an ask, rank by rank.
+	leaders = 4
+	// risenRest is how long an ask about one sensor's rise stands for others to about that size.
+	// Sensors that walk into the lesser of two boils rise just so, for as long as it lasts.
+	risenRest = 30 * time.Minute
+)
+
+// Mark is a sensor's furthest reading. It is a stored format.
+type Mark struct {
+	_      struct{} `cbor:",toarray"`
+	Sensor roster.SensorID
+	Value  roster.Value
+}
+
+// limit returns the value from which growth is measured. A rise has none, and takes the alarm limit.
+func (r *Rule) limit() roster.Value {
+	if limit := cmp.Or(r.Above, r.Below); limit != nil {
+		return roster.ValueOf(*limit)
+	}
+	return r.normal.Max
+}
+
+// size is a value that is beyond the limit. A low one is mirrored in the limit, so that further is always larger.
+func (a *Ask) size(v roster.Value) int {
+	if a.Rule.Below != nil {
+		return 2*int(a.Limit) - int(v)
+	}
+	return int(v)
+}
+
+// grown reports whether a size is half as large again as another, and by 3 kPa or percent at least.
+func grown(size, before int) bool { return size >= before+max(30, before/2) }
+
+func alike(a, b int) bool { return !grown(a, b) && !grown(b, a) }
+
+// markFor goes by the near edge of a band, since only that is certain.
+func (a *Ask) markFor(h *Reading) Mark {
+	if a.Rule.Below != nil {
+		return Mark{Sensor: h.Sensor, Value: h.Value.Max}
+	}
+	return Mark{Sensor: h.Sensor, Value: h.Value.Min}
+}
+
+// marksOf returns what an ask keeps of some readings.
+func (a *Ask) marksOf(readings []Reading) (marks []Mark) {
+	for i := range readings {
+		if m := a.markFor(&readings[i]); a.size(m.Value) > int(a.Limit) {
+			marks = append(marks, m)
+		}
+	}
+	slices.SortFunc(marks, func(x, y Mark) int {
+		return cmp.Or(cmp.Compare(a.size(y.Value), a.size(x.Value)), cmp.Compare(x.Sensor, y.Sensor))
+	})
+	seen := map[roster.SensorID]bool{}
+	return slices.DeleteFunc(marks, func(m Mark) bool {
+		again := seen[m.Sensor]
+		seen[m.Sensor] = true
+		return again
+	})
+}
+
+func (a *Ask) markOf(sensor roster.SensorID) (rank int) {
+	return slices.IndexFunc(a.Marks, func(m Mark) bool { return m.Sensor == sensor })
+}
+
+// growth is how a reading goes beyond what an ask has shown.
+type growth int
+
+const (
+	none growth = iota
+	// risen says that its own sensor has risen by half, and outranks that it ranks half as high again as the one in its place did.
+	risen
+	outranks
+	// unlike says that the ask showed no value within a half of it.
+	unlike
+)
+
+// growthOver holds the mark of one rank against an earlier ask, by the limit of this one. Their times are so far apart.
+func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Duration) growth {
+	size := a.size(marks[rank].Value)
+	was := func(rank int) int {
+		if rank < 0 || rank >= len(earlier.Marks) {
+			return int(a.Limit)
+		}
+		return max(int(a.Limit), a.size(earlier.Marks[rank].Value))
+	}
+	switch {
+	case !slices.ContainsFunc(earlier.Marks, func(m Mark) bool { return alike(size, a.size(m.Value)) }):
+		return unlike
+	case earlier.Grown != 0 && alike(size, earlier.Grown) && apart < defaultOver: // one surge reaches sensor after sensor
+		return none
+	case rank < leaders && grown(size, was(rank)):
+		return outranks
+	// Sensors rise as they walk into the very boil that was shown. One sensor's word is not enough to say that it was.
+	case alike(size, was(0)) && alike(size, was(1)), earlier.Risen && alike(size, earlier.Grown) && apart < risenRest:
+		return none
+	case grown(size, was(earlier.markOf(marks[rank].Sensor))):
+		return risen
+	}
+	return none
+}
+
+// heights returns the readings by which growth is measured at some time.
+func (t *trial) heights(end roster.Time) []Reading {
+	own := t.Heard(0, end.Add(-t.memory), end)
+	if t.Beyond == nil {
+		return own
+	}
+	beyond := t.Beyond(end.Add(-t.memory), end)
+	if len(beyond) == 0 {
+		return own
+	}
+	all := slices.Concat(own, beyond)
+	for i := len(own); i < len(all); i++ {
+		all[i].Placed = false // its cell is the neighbour's
+	}
+	return all
+}
+
+// grown returns an ask if the danger stands at some time, and has a reading that every ask of its
+// spell or window falls short of. A rise's spell is over long before its water has gone, so there any ask counts.
+func (t *trial) grown(end roster.Time) *Ask {
+	ask := &Ask{Rule: t.Threshold, Limit: t.limit()}
+	var high []Reading
+	for _, h := range t.heights(end) {
+		if grown(ask.size(ask.markFor(&h).Value), int(ask.Limit)) {
+			high = append(high, h)
+		}
+	}
+	if len(high) == 0 {
+		return nil
+	}
+	met, _ := t.counts(t.Heard(0, end.Add(-t.Window()), end), end, t.AtLeast, t.beside(end))
+	if ask.Unmet = !met; !met && !slices.ContainsFunc(t.Stood, func(s Span) bool { return s.Has(end) }) {
+		return nil
+	}
+	marks, quiet := ask.marksOf(high), ^t.spells().lively(end)
+	for rank, m := range marks {
+		h := &high[slices.IndexFunc(high, func(h Reading) bool { return ask.markFor(&h) == m })]
+		least, where := unlike, t.spells().of(*h)
+		if where&quiet != 0 {
+			where = t.spells().all() // it is in no spell of its own, so any will do
+		}
+		for a, strips := range t.inForce(end) {
+			if since := end.Sub(a.At).Abs(); strips&where != 0 || since <= t.memory || t.Rise != nil {
+				least = min(least, ask.growthOver(a, marks, rank, since))
+			}
+		}
+		value := fmt.Sprint(m.Value.Float(), " ", api.Units[t.Kind])
+		switch least {
+		case none:
+			continue
+		case risen:
+			ask.Why = fmt.Sprintf("It may have grown below its peak: sensor %d has risen to %s.", m.Sensor, value)
+		case outranks:
+			ask.Why = fmt.Sprintf("It has grown: %d of its sensors have now reached %s.", rank+1, value)
+		case unlike:
+			ask.Why = fmt.Sprintf("Sensor %d has read %s, and nothing like that has been shown lately.", m.Sensor, value)
+		}
+		ask.Grown, ask.Risen = ask.size(m.Value), least == risen
+		return ask
+	}
+	return nil
+}

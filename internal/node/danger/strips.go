@@ -1,0 +1,142 @@
+package danger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// An ask covers a strip of the subregion for as long as the strip's spell lasts: a run of steps in
+// which it is lively. Missing readings keep nothing lively, so an outage or a stop ends a spell just as a calm does.
+
+const (
+	// Step is the grain of a spell, in the readings' own time.
+	Step = 5 * time.Second
+	// A strip is stripLength metres, unless a subregion would then have more than mostStrips.
+	stripLength, mostStrips = 25, 64
+	// A strip becomes lively when it and its neighbours have so many readings beyond the limit, and fewer keep it so.
+	beginsAt, lastsAt = 3, 2
+	// A spell ends after so long without a lively step.
+	breakAfter = 30 * time.Second
+	// onset is how soon after an ask a spell must begin, in a strip that the ask showed, to be the same danger.
+	onset = time.Minute
+	// followed is how far a spell is followed from a window. One that has lasted so long is taken to reach any ask beyond.
+	followed = time.Hour
+)
+
+// memoryOf is long enough for every sensor to be heard in it more than once.
+func memoryOf(plan *roster.Plan, rule api.Threshold) time.Duration {
+	return max(time.Duration(rule.Over), defaultOver, 2*plan.Period)
+}
+
+// stepOf returns the end of the step that has a time.
+func stepOf(t roster.Time) roster.Time {
+	step := roster.Time(Step)
+	return (t + step - 1) / step * step
+}
+
+// strips has the spells of each strip, as its first and last lively steps, throughout the times that are known.
+type strips struct {
+	plan   *roster.Plan
+	spells [][]Span
+	known  Span
+}
+
+func (s *strips) index(x uint8) int { return int(x) * len(s.spells) / cells }
+
+func (s *strips) all() uint64 { return 1<<len(s.spells) - 1 }
+
+// of returns the strips that a reading may lie in.
+func (s *strips) of(h Reading) uint64 {
+	if !h.Placed {
+		return s.all()
+	}
+	return 1 << s.index(h.X)
+}
+
+func (s *strips) within(subregion int, km api.KMRange) (strips uint64) {
+	for x := range cells {
+		if km.Contains(s.plan.KM(subregion, uint8(x))) {
+			strips |= 1 << s.index(uint8(x))
+		}
+	}
+	return strips
+}
+
+// where returns the strips that have a spell which passes a test.
+func (s *strips) where(test func(Span) bool) (strips uint64) {
+	for i, spells := range s.spells {
+		if slices.ContainsFunc(spells, test) {
+			strips |= 1 << i
+		}
+	}
+	return strips
+}
+
+func (s *strips) lively(t roster.Time) uint64 {
+	return s.where(func(spell Span) bool { return spell.Has(stepOf(t)) })
+}
+
+// continued returns the strips of an ask that are in the same spell at some step.
+func (s *strips) continued(a *Ask, step roster.Time) uint64 {
+	asked := min(max(a.At, s.known.From), s.known.To)
+	return a.Strips & s.where(func(spell Span) bool {
+		spell.To = spell.To.Add(breakAfter)
+		return spell.Has(step) && spell.From <= asked.Add(onset) && asked <= spell.To
+	})
+}
+
+// spells follows the strips from the trial's windows to its asks. It waits until they are needed, since most windows meet no rule.
+func (t *trial) spells() *strips {
+	if t.runs != nil {
+		return t.runs
+	}
+	known, most := t.ends, t.ends.Widen(followed)
+	for _, a := range t.asks {
+		known = Span{max(most.From, min(known.From, a.At)), min(most.To, max(known.To, a.At))}
+	}
+	s := &strips{t.Plan, make([][]Span, int(min(max(1, math.Round(t.Plan.Length/stripLength)), mostStrips))), known}
+	begins := beginsAt
+	for begins > 1 && t.reachable(int32(begins-1)) {
+		begins--
+	}
+	// counts has the readings beyond the limit in heard[first:next], for each strip with its neighbours.
+	from, to := stepOf(known.From.Add(-t.memory)), stepOf(known.To)
+	heard, counts, first, next := t.Heard(0, from.Add(-t.memory), to), make([]int, len(s.spells)), 0, 0
+	count := func(h *Reading, sign int) {
+		if t.Rise == nil && t.tallyOf(h).beyond > 0 {
+			near := counts
+			if h.Placed {
+				near = counts[max(0, s.index(h.X)-1):min(len(counts), s.index(h.X)+2)]
+			}
+			for i := range near {
+				near[i] += sign
+			}
+		}
+	}
+	for step := from; step <= to; step = step.Add(Step) {
+		for ; next < len(heard) && heard[next].Taken <= step; next++ {
+			count(&heard[next], +1)
+		}
+		for ; first < next && heard[first].Taken <= step.Add(-t.memory); first++ {
+			count(&heard[first], -1)
+		}
+		rising, stirring := false, false
+		if t.Rise != nil {
+			window := t.Heard(0, step.Add(-t.Window()), step)
+			rising, stirring = t.Met(window) || t.MayRise(window, step), t.Stirring(window)
+		}
+		for i, spells := range s.spells {
+			if n := len(spells); n > 0 && step.Sub(spells[n-1].To) <= breakAfter && (rising || stirring || counts[i] >= min(begins, lastsAt)) {
+				spells[n-1].To = step
+			} else if rising || counts[i] >= begins {
+				s.spells[i] = append(spells, Span{step, step})
+			}
+		}
+	}
+	t.runs = s
+	return s
+}
