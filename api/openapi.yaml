@@ -915,6 +915,7 @@ components:
         copies: {type: integer}
         challenges: {type: integer}
         inquiries: {type: integer}
+        dropped: {type: integer, description: "The sum of `dropped` over the sensors whose home is the subregion."}
         version: *version
         disk_free_bytes: *diskFree
         disk_size_bytes: *diskSize
@@ -1253,6 +1254,7 @@ components:
         x: {type: number, description: Metres along the levee.}
         "y": {type: number, description: Metres across it.}
         placed: {type: boolean, description: "False if it was last heard only by a digest, or never. Then x and y are guesses."}
+        dropped: {type: integer, description: "Readings that it has ever let go of with no receipt, because its flash was full. Some of them may have arrived."}
     Actions:
       type: object
       required: [actions]

@@ -77,6 +77,8 @@ type Node struct {
 	// node; inquiries include challenges and audits.
 	Challenges int `json:"challenges"`
 	Inquiries  int `json:"inquiries"`
+	// Dropped adds up Sensor.Dropped for the sensors whose home is the subregion.
+	Dropped int `json:"dropped,omitempty"`
 	Vitals
 }
 
@@ -107,6 +109,8 @@ type Sensor struct {
 	Y float64 `json:"y"`
 	// Placed is false if the sensor was last heard only by a digest, which gives no place, or never. X and Y are then guesses.
 	Placed bool `json:"placed"`
+	// Dropped is how many readings it has ever let go of with no receipt, by its own word, because its flash was full.
+	Dropped int `json:"dropped,omitempty"`
 }
 
 // Evidence is what the control center holds about one missing or withheld reading.

@@ -55,12 +55,12 @@ func printSensors(cmd *cobra.Command, asJSON bool, list *api.Sensors, noun strin
 		heading += fmt.Sprintf(", %d of them unheard and perhaps working: storage near them is out, or was until lately", len(unheard))
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), heading)
-	t := newTable(cmd.OutOrStdout(), "SENSOR", "KIND", "STATE", "HOME", "LAST HEARD", "IN SUBREGION", "METRES ALONG")
+	t := newTable(cmd.OutOrStdout(), "SENSOR", "KIND", "STATE", "HOME", "LAST HEARD", "IN SUBREGION", "METRES ALONG", "DROPPED")
 	for _, s := range list.Sensors {
 		if s.Unheard {
 			s.State = "unheard"
 		}
-		t.row(s.Sensor, s.Kind, s.State, s.Home, timeOrNever(s.LastHeard), s.Subregion, int(s.X))
+		t.row(s.Sensor, s.Kind, s.State, s.Home, timeOrNever(s.LastHeard), s.Subregion, int(s.X), s.Dropped)
 	}
 	return errors.Join(t.flush(), partial(list.Coverage))
 }

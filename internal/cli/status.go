@@ -42,6 +42,7 @@ func statusCommand() *cobra.Command {
 		}
 		printControls(out, status)
 		fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
+		printDropped(out, status.Nodes)
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
 		printTroubles(out, status)
 		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "DISK FREE", "VERSION", "REASON")
@@ -90,6 +91,19 @@ func printTroubles(out io.Writer, status *api.Status) {
 		if len(processes) > 0 {
 			fmt.Fprintf(out, "trouble    at %s, %s\n", strings.Join(processes, ", "), trouble.Advice())
 		}
+	}
+}
+
+func printDropped(out io.Writer, nodes []api.Node) {
+	var homes api.Subregions
+	dropped := 0
+	for _, n := range nodes {
+		if n.Dropped > 0 {
+			homes, dropped = append(homes, n.Subregion), dropped+n.Dropped
+		}
+	}
+	if dropped > 0 {
+		fmt.Fprintf(out, "dropped    %s, from the flash of sensors of %s\n", count(dropped, "reading"), homes.Named(nil))
 	}
 }
 

@@ -81,7 +81,7 @@ func (n *Node) Nodes(now roster.Time) (all []api.Node) {
 	for _, sub := range n.layout.ownedSubregions() {
 		primary := sub.holders[0].node
 		node := api.Node{Subregion: sub.index, Incarnation: incarnationName(primary.incarnation),
-			Audited: sub.audit.audited().Stamp(), Challenges: primary.challenged, Inquiries: primary.asked}
+			Audited: sub.audit.audited().Stamp(), Challenges: primary.challenged, Inquiries: primary.asked, Dropped: n.ledger.Dropped(sub.index)}
 		facts := n.assessor.shownFacts(sub)
 		reason := availability.Of(n.Plan, sub.index, facts, availability.Window{From: now, To: now, Watermark: n.Watermark(now)})
 		node.State = string(reason.State())

@@ -1,9 +1,8 @@
 // Package flash keeps a sensor's readings in its flash, from when they are taken until they have a receipt. It
-// lets go of one sooner only when no page is blank, and then counts it. Memory holds a few bits for each reading.
+// lets go of one sooner only when no page is blank or its bytes are damaged, and then counts it. Memory holds a few bits for each reading.
 package flash
 
 import (
-	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
@@ -49,21 +48,32 @@ type shelf struct {
 func Open(chip Chip) *Backlog {
 	b := &Backlog{chip: chip}
 	var pages []*page
+	var damaged []Place
 	for _, at := range chip.Used() {
-		switch data := chip.Read(at); data[0] {
-		case countPage:
-			b.dropped.found(at, binary.BigEndian.Uint64(data[1:]))
-		case ordinaryPage, alarmingPage:
-			pages = append(pages, parsePage(at, &data))
+		data := chip.Read(at)
+		if data[0] == countPage && b.dropped.found(chip, at, &data) {
+			continue
 		}
+		p, in, bad := parsePage(at, &data)
+		for _, record := range bad {
+			p.records, damaged = perPage, append(damaged, Place{p, record})
+		}
+		p.in, pages = in, append(pages, p)
+	}
+	b.dropped.add(chip, len(damaged))
+	for _, at := range damaged {
+		chip.Write(at.page.at, offsetOf(at.record), []byte{0xff})
 	}
 	slices.SortFunc(pages, byAge)
 	for _, p := range pages {
-		data := chip.Read(p.at)
-		b.turnTo(p)
-		for record := range p.records {
-			b.file(Place{p, record}, Marks(data[offsetOf(record)]))
+		if p.held() == 0 {
+			chip.Erase(p.at)
+			continue
 		}
+		in := p.in
+		p.in = [standings]uint32{}
+		b.fill(p, in)
+		b.turnTo(p)
 	}
 	return b
 }
@@ -73,30 +83,27 @@ func (b *Backlog) Add(r Reading) Place {
 	from := source{uint16(r.Subregion), r.Alarming}
 	p := b.shelf(from).open
 	if p == nil || !p.takes(r.Period) {
-		p = &page{source: from, first: r.Period}
+		p = &page{source: from, first: uint32(r.Period)}
 		if !b.begin(p) {
 			b.dropped.add(b.chip, 1)
 			return Place{}
 		}
 	}
 	at := Place{p, p.records}
-	b.chip.Write(p.at, offsetOf(at.record), p.appendRecord(make([]byte, 0, recordSize), &r))
+	b.chip.Write(p.at, offsetOf(at.record), p.record(&r))
 	p.records++
 	b.file(at, 0)
 	return at
 }
 
-// Mark adds to a reading's marks. It writes only if that changes the reading's standing.
-func (b *Backlog) Mark(at Place, more Marks) {
-	if !at.Held() {
+// Mark gives a reading one mark, and with it the lesser ones.
+func (b *Backlog) Mark(at Place, m Marks) {
+	if !at.Held() || m <= at.marks() {
 		return
 	}
-	was := at.marks()
-	if now := was | more; now&^was > was {
-		b.chip.Write(at.page.at, offsetOf(at.record), []byte{byte(now)})
-		b.file(at, now)
-		b.tidy(at.page)
-	}
+	b.chip.Write(at.page.at, offsetOf(at.record), []byte{byte(written | m | (m - 1))})
+	b.file(at, m)
+	b.tidy(at.page)
 }
 
 // marks returns the highest of a held reading's marks, which alone sets its standing.
@@ -159,13 +166,20 @@ func (b *Backlog) shelf(of source) *shelf {
 
 // file puts a reading in the queues that its marks call for, and in no other.
 func (b *Backlog) file(at Place, m Marks) {
-	s := b.shelf(at.page.source)
+	in := at.page.in
 	for standing := range standings {
-		records := at.page.in[standing] &^ (1 << at.record)
-		if m.has(standing) {
-			records |= 1 << at.record
+		if in[standing] &^= 1 << at.record; m.has(standing) {
+			in[standing] |= 1 << at.record
 		}
-		s.queues[standing].set(at.page, records)
+	}
+	b.fill(at.page, in)
+}
+
+// fill says which of a page's records are in each queue.
+func (b *Backlog) fill(p *page, in [standings]uint32) {
+	s := b.shelf(p.source)
+	for standing, records := range in {
+		s.queues[standing].set(p, records)
 	}
 }
 
@@ -190,19 +204,17 @@ func (b *Backlog) tidy(p *page) {
 }
 
 // begin finds room on the chip for a new page.
-func (b *Backlog) begin(p *page) (ok bool) {
-	b.dropped.reserve(b.chip)
-	for {
-		if p.at, ok = b.chip.Begin(p.header()); ok {
-			b.turnTo(p)
-			return true
-		}
+func (b *Backlog) begin(p *page) bool {
+	for b.chip.Blank() <= b.dropped.spare() {
 		least := b.least()
 		if least == nil || least.alarming && !p.alarming && least.held() != 0 {
 			return false
 		}
 		b.drop(least)
 	}
+	p.at = b.chip.Begin(p.header())
+	b.turnTo(p)
+	return true
 }
 
 // least returns the page to give up first: an empty one, else an ordinary one, else an alarming one. Of each
@@ -232,13 +244,8 @@ func (b *Backlog) least() (least *page) {
 
 // drop gives up a page. It counts first, so that a power cut cannot lose readings unseen.
 func (b *Backlog) drop(p *page) {
-	b.dropped.add(b.chip, bits.OnesCount64(p.held()))
-	s := b.shelf(p.source)
-	for i := range s.queues {
-		s.queues[i].set(p, 0)
-	}
-	if s.open == p {
-		s.open = nil
-	}
+	b.dropped.add(b.chip, bits.OnesCount32(p.held()))
+	b.fill(p, [standings]uint32{})
+	p.records = perPage
 	b.tidy(p)
 }

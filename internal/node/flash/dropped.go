@@ -1,44 +1,53 @@
 package flash
 
 import (
+	"bytes"
 	"encoding/binary"
-	"slices"
 )
 
-// dropCount is the number of readings dropped. It has two pages, and writes the one that has the lower
-// number, so that the other survives a power cut meanwhile.
+// dropCount is the number of readings dropped. Once there are any it has a page. A new
+// number is written to another before that is erased, so one of them survives a power cut.
 type dropCount struct {
 	total uint64
-	// pages has the one with the total last.
-	pages []Page
+	at    Page
 }
 
-// found takes a page that the chip has at power-on.
-func (d *dropCount) found(at Page, count uint64) {
-	if d.pages = append(d.pages, at); count < d.total {
-		slices.Reverse(d.pages)
+// spare returns how many pages must stay blank for it.
+func (d *dropCount) spare() int {
+	if d.total == 0 {
+		return 2
 	}
-	d.total = max(d.total, count)
-}
-
-// reserve takes the pages that it lacks, before readings can.
-func (d *dropCount) reserve(chip Chip) {
-	for len(d.pages) < 2 {
-		at, ok := chip.Begin(binary.BigEndian.AppendUint64([]byte{countPage}, d.total))
-		if !ok {
-			return
-		}
-		d.pages = append(d.pages, at)
-	}
+	return 1
 }
 
 func (d *dropCount) add(chip Chip, n int) {
-	if n == 0 {
-		return
+	if n > 0 {
+		total := d.total + uint64(n)
+		d.take(chip, dropCount{total, chip.Begin(encodeCount(total))})
 	}
-	if d.total += uint64(n); len(d.pages) == 2 {
-		chip.Erase(d.pages[0])
-		d.pages = slices.Delete(d.pages, 0, 1)
+}
+
+func encodeCount(total uint64) []byte {
+	b := binary.BigEndian.AppendUint64([]byte{countPage}, total)
+	return binary.BigEndian.AppendUint16(b, checksum(nil, b))
+}
+
+// found takes a page that the chip has at power-on, if it holds a count.
+func (d *dropCount) found(chip Chip, at Page, data *[PageData]byte) bool {
+	total := binary.BigEndian.Uint64(data[1:])
+	intact := bytes.HasPrefix(data[:], encodeCount(total))
+	if intact {
+		d.take(chip, dropCount{total, at})
 	}
-	d.reserve(chip)
+	return intact
+}
+
+// take keeps the higher of two counts that are on the chip.
+func (d *dropCount) take(chip Chip, other dropCount) {
+	if other.total > d.total {
+		*d, other = other, *d
+	}
+	if other.total > 0 {
+		chip.Erase(other.at)
+	}
 }

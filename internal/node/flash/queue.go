@@ -59,13 +59,13 @@ func (q *Queue) Has(at Place) bool {
 
 // Newest yields its readings from the newest back. The backlog must not change meanwhile.
 func (q *Queue) Newest() iter.Seq[Reading] {
-	return q.walk(slices.Backward(q.pages), func(left uint64) int { return bits.Len64(left) - 1 })
+	return q.walk(slices.Backward(q.pages), func(left uint32) int { return bits.Len32(left) - 1 })
 }
 
 // Before is Newest for those taken before a period. It reads no later page.
 func (q *Queue) Before(period roster.Period) iter.Seq[Reading] {
 	earlier := *q
-	n, _ := slices.BinarySearchFunc(q.pages, period, func(p *page, at roster.Period) int { return cmp.Compare(p.first, at) })
+	n, _ := slices.BinarySearchFunc(q.pages, period, func(p *page, at roster.Period) int { return cmp.Compare(roster.Period(p.first), at) })
 	earlier.pages = q.pages[:n]
 	return func(yield func(Reading) bool) {
 		earlier.Newest()(func(r Reading) bool { return r.Period >= period || yield(r) })
@@ -73,15 +73,16 @@ func (q *Queue) Before(period roster.Period) iter.Seq[Reading] {
 }
 
 // Oldest yields them from the oldest on.
-func (q *Queue) Oldest() iter.Seq[Reading] { return q.walk(slices.All(q.pages), bits.TrailingZeros64) }
+func (q *Queue) Oldest() iter.Seq[Reading] { return q.walk(slices.All(q.pages), bits.TrailingZeros32) }
 
-func (q *Queue) walk(pages iter.Seq2[int, *page], next func(left uint64) int) iter.Seq[Reading] {
+func (q *Queue) walk(pages iter.Seq2[int, *page], next func(left uint32) int) iter.Seq[Reading] {
 	return func(yield func(Reading) bool) {
 		for _, p := range pages {
 			data := q.chip.Read(p.at)
 			for left := p.in[q.Standing]; left != 0; {
 				record := next(left)
-				if left &^= 1 << record; !yield(p.reading(&data, uint8(record))) {
+				left &^= 1 << record
+				if r, intact := p.reading(&data, uint8(record)); intact && !yield(r) {
 					return
 				}
 			}
@@ -90,9 +91,9 @@ func (q *Queue) walk(pages iter.Seq2[int, *page], next func(left uint64) int) it
 }
 
 // set says which of a page's records are in the queue.
-func (q *Queue) set(p *page, records uint64) {
+func (q *Queue) set(p *page, records uint32) {
 	was := p.in[q.Standing]
-	p.in[q.Standing], q.count = records, q.count+bits.OnesCount64(records)-bits.OnesCount64(was)
+	p.in[q.Standing], q.count = records, q.count+bits.OnesCount32(records)-bits.OnesCount32(was)
 	if (was == 0) == (records == 0) {
 		return
 	}

@@ -80,11 +80,12 @@ var (
 	upDesc         = prometheus.NewDesc("levee_storage_up", "1 if the subregion's storage node is up and well.", []string{"subregion"}, nil)
 	copiesDesc     = prometheus.NewDesc("levee_storage_copies", "Running storage nodes that hold the subregion's log.", []string{"subregion"}, nil)
 	challengesDesc = prometheus.NewDesc("levee_challenges_total", "Challenges that this process has sent the storage node.", []string{"subregion"}, nil)
+	droppedDesc    = prometheus.NewDesc("levee_readings_dropped_total", "Readings that the subregion's sensors let go of with no receipt, because their flash was full.", []string{"subregion"}, nil)
 	alarmsDesc     = prometheus.NewDesc("levee_alarms_open", "Open alarms in this shard.", []string{"kind"}, nil)
 )
 
 func (c shardCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{readyDesc, clockDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, alarmsDesc} {
+	for _, d := range []*prometheus.Desc{readyDesc, clockDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, droppedDesc, alarmsDesc} {
 		out <- d
 	}
 }
@@ -104,6 +105,7 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(upDesc, truth[n.State == api.StateUp], subregion)
 		gauge(copiesDesc, float64(n.Copies), subregion)
 		out <- prometheus.MustNewConstMetric(challengesDesc, prometheus.CounterValue, float64(n.Challenges), subregion)
+		out <- prometheus.MustNewConstMetric(droppedDesc, prometheus.CounterValue, float64(n.Dropped), subregion)
 	}
 	open := map[api.AlarmKind]float64{}
 	for _, a := range alarm.Group(node.Episodes()) {

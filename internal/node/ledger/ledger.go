@@ -131,6 +131,8 @@ type saved struct {
 	Carried track `cbor:",omitempty"`
 	// Dockets are the periods that have yet to be judged for danger.
 	Dockets [dockets]track
+	// Dropped has the highest count of dropped readings that each home sensor has given.
+	Dropped map[roster.SensorID]uint32 `cbor:",omitempty"`
 	// Bound says that bands are bound by their report's date, but for those of the periods before Inherited.
 	Bound     bool
 	Inherited roster.Period `cbor:",omitempty"`

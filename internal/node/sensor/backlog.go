@@ -62,6 +62,17 @@ func (s *Sensor) hasKept(p roster.Period) bool {
 	return false
 }
 
+// tellDroppedEvery is the periods between reminders of an old count, for a control process that has lost it.
+const tellDroppedEvery = 16
+
+// droppedFor returns the count of dropped readings that a report is to tell, or 0. It can have grown only while there is a backlog.
+func (s *Sensor) droppedFor(e *entry) uint32 {
+	if e.from == nil && e.header.HasReading && (s.flash.Len() > 1 || (e.header.Period+roster.Period(s.id))%tellDroppedEvery == 0) {
+		return uint32(min(s.flash.Dropped(), roster.MaxPeriods))
+	}
+	return 0
+}
+
 func (s *Sensor) headerOf(r flash.Reading) report.Header {
 	return report.Header{Slot: roster.Slot{Sensor: s.id, Period: r.Period}, Subregion: r.Subregion, X: r.X, Y: r.Y, HasReading: true, Value: r.Value}
 }
@@ -125,6 +136,8 @@ func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
 	if now < last.due || len(waiting) == 0 {
 		return false
 	}
+	// After a clock has stepped back, flash has them out of order.
+	slices.SortStableFunc(waiting, func(a, b flash.Reading) int { return cmp.Compare(b.Period, a.Period) })
 	e := &entry{header: s.headerOf(waiting[0]), place: waiting[0].Place, alarming: q.Alarming(), from: q}
 	e.header.Attempt = report.Recalled + uint8(s.packs%(report.MaxAttempt-report.Recalled))
 	to, lane := s.backlogRoute(now, e, last.tries), uint8(0)

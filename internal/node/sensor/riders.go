@@ -41,7 +41,9 @@ func (s *Sensor) waiting(now roster.Time, queues []*flash.Queue, before roster.P
 			if len(list) > report.MaxRiders {
 				return list
 			}
-			if r.Period < before && !slices.ContainsFunc(s.entries, func(e *entry) bool { return e.awaits(now, r.Place) }) {
+			// A sensor that reboots at its slot's very time keeps that reading twice, and a pack has a slot once.
+			twice := slices.ContainsFunc(list, func(o flash.Reading) bool { return o.Period == r.Period })
+			if r.Period < before && !twice && !slices.ContainsFunc(s.entries, func(e *entry) bool { return e.awaits(now, r.Place) }) {
 				list = append(list, r)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Trail is a sender's account of the relays that it used. It is under the
+// Trail is a sender's account of the relays that it used, and of its flash. It is under the
 // sender's tag, so it is that sensor's word and no more.
 type Trail struct {
 	// Failed is the first hop of each earlier sending that earned no receipt.
@@ -17,6 +17,8 @@ type Trail struct {
 	Notes []Note
 	// Shedding says that it has lately refused to relay a report, of any kind.
 	Shedding bool
+	// Dropped, unless it is 0, is how many readings the sender has ever let go of with no receipt.
+	Dropped uint32
 }
 
 // Note says who took one sending of a report that was bound for its primary.
@@ -40,8 +42,9 @@ const (
 	// MaxNotedAttempts bounds Note.Attempt.
 	MaxNotedAttempts = 1 << attemptBits
 
-	// The first byte counts the notes and, under hopsMask, the failed hops.
-	hopsMask = 15
+	// The first byte has the flag hasDropped, then counts the notes and, under hopsMask, the failed hops.
+	hasDropped = 1 << 7
+	hopsMask   = 15
 	// A note's last byte holds, from the top: Courier, its age in periods, and Attempt or Eighth.
 	courierBit  = 1 << 7
 	attemptBits = 3
@@ -54,7 +57,9 @@ func (n Note) Fits(carrier roster.Period) bool {
 }
 
 // Empty reports whether there is nothing to tell.
-func (t *Trail) Empty() bool { return len(t.Failed) == 0 && len(t.Notes) == 0 && !t.Shedding }
+func (t *Trail) Empty() bool {
+	return len(t.Failed) == 0 && len(t.Notes) == 0 && !t.Shedding && t.Dropped == 0
+}
 
 // Ids go as differences from the sender's, which take two bytes or one. No
 // sensor hands a report to itself, so a difference of zero means the primary in a
@@ -65,7 +70,10 @@ func (t *Trail) append(out []byte, sender *Header) []byte {
 	if t.Shedding {
 		hops = append(slices.Clip(hops), sender.Sensor)
 	}
-	out = append(out, byte(len(t.Notes)<<4|len(hops)))
+	out = append(out, flag(hasDropped, t.Dropped > 0)|byte(len(t.Notes)<<4|len(hops)))
+	if t.Dropped > 0 {
+		out = binary.AppendVarint(out, int64(t.Dropped))
+	}
 	for _, relay := range hops {
 		out = binary.AppendVarint(out, relative(relay))
 	}
@@ -82,6 +90,11 @@ func (t *Trail) append(out []byte, sender *Header) []byte {
 func (t *Trail) parse(in *reader, sender *Header) {
 	sensor := func() roster.SensorID { return sender.Sensor + roster.SensorID(in.varint()) }
 	counts := in.byte()
+	if counts&hasDropped != 0 {
+		dropped := in.varint()
+		t.Dropped, counts = uint32(dropped), counts&^hasDropped
+		in.bad = in.bad || dropped < 1 || dropped > roster.MaxPeriods
+	}
 	in.bad = in.bad || counts>>4 > MaxNotes
 	for n := counts & hopsMask; n > 0 && !in.bad; n-- {
 		if relay := sensor(); relay == sender.Sensor && n == 1 {

@@ -3,10 +3,14 @@ package roles
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 
 	"example.com/levee/internal/node/daemon"
+	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/keys"
@@ -22,7 +26,15 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
-	all := &sensorsProcess{Process: p, links: links, running: map[roster.SensorID]bool{}}
+	if err := os.MkdirAll(p.DataDir(), 0o700); err != nil {
+		return err
+	}
+	// It stays open until the process ends, as its sensors stay on.
+	chips, err := flash.OpenFile(filepath.Join(p.DataDir(), "flash"), func(err error) { p.Abort(fmt.Errorf("the sensors' flash: %w", err)) })
+	if err != nil {
+		return err
+	}
+	all := &sensorsProcess{Process: p, links: links, chips: chips, running: map[roster.SensorID]bool{}}
 	if err := all.add(ctx, p.Directory, p.Keys); err != nil {
 		return err
 	}
@@ -41,6 +53,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 type sensorsProcess struct {
 	*cluster.Process
 	links   *transport.Links
+	chips   *flash.File
 	hosts   []*sensorsHost
 	running map[roster.SensorID]bool
 }
@@ -89,7 +102,7 @@ func (p *sensorsProcess) add(ctx context.Context, d *deploy.Directory, k deploy.
 		own.Growth = k.Growth
 		return own
 	}
-	h := &sensorsHost{plan: d.Plan, radios: radios, sensors: world.Sensors(ids, own, radios)}
+	h := &sensorsHost{plan: d.Plan, radios: radios, sensors: world.Sensors(ids, own, world.ChipsIn(p.chips), radios)}
 	h.timer = daemon.NewTimer(daemon.Now, func() { h.change(func(roster.Time) {}) })
 	h.change(func(now roster.Time) {
 		for _, f := range given {

@@ -14,6 +14,16 @@ func (s *Simulation) SendTo(control int, q api.Query, done func(*loadgen.Exchang
 	})
 }
 
+// RosterOf returns one control process's list of sensors, and its status of their homes.
+func (s *Simulation) RosterOf(control int) (sensors []api.Sensor, nodes []api.Node) {
+	h := s.controls[control]
+	nodes = h.control.Nodes(h.time())
+	for _, n := range nodes {
+		sensors = append(sensors, h.control.Sensors(h.time(), n.Subregion)...)
+	}
+	return sensors, nodes
+}
+
 // AlarmsOf returns one control process's own, which it lists whatever its clock.
 func (s *Simulation) AlarmsOf(control int) []api.Alarm {
 	return alarm.Group(s.controls[control].control.Episodes())

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -13,9 +14,10 @@ import (
 )
 
 // sensorsHost runs the sensors of one zone, and is their simulated.Air. They lose
-// their memory when it stops.
+// their memory when it stops, but not their flash.
 type sensorsHost struct {
 	*process
+	chips simulated.Chips
 	// groups has the sensors that it began with, and then each lot that was given keys later. keyed counts the steps of growth among them.
 	groups []*simulated.Sensors
 	keyed  int
@@ -37,6 +39,9 @@ func (h *sensorsHost) open() (message.Node, error) {
 	h.pausable = slices.ContainsFunc(h.sim.scenario.Faults, func(f scenario.Fault) bool {
 		return f.What == scenario.Pause && f.Who.Role == scenario.Sensors
 	})
+	if h.chips == nil {
+		h.chips = simulated.ChipsInMemory()
+	}
 	h.cuts = map[transceiver.Addr]radiosim.Cut{}
 	h.retuneRadios()
 	h.groups, h.keyed = nil, -1
@@ -56,7 +61,7 @@ func (h *sensorsHost) addKeyed() {
 		own := s.authority.Sensor(s.Plan, id)
 		own.Growth = s.notices
 		return own
-	}, h)
+	}, h.chips, h)
 	h.groups = append(h.groups, group)
 	group.Start(s.now)
 }
@@ -100,6 +105,10 @@ func (h *sensorsHost) Attach(now roster.Time, addr transceiver.Addr, station tra
 }
 
 func (h *sensorsHost) Detach(addr transceiver.Addr) { h.sim.medium.Detach(addr) }
+
+func (h *sensorsHost) UseFlash(addr transceiver.Addr, d time.Duration) {
+	h.sim.medium.UseFlash(addr, d)
+}
 
 func (h *sensorsHost) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
 	h.cuts[addr] = cut

@@ -179,6 +179,8 @@ func (r *radio) obey(now roster.Time, c *caller, rec *record) error {
 		} else if rec.frame.To != transceiver.Broadcast {
 			remote{c, rec.station}.Sent(now, rec.frame, false)
 		}
+	case rec.kind == flashed && role == message.Sensors && r.medium.Owns(rec.station):
+		r.medium.UseFlash(rec.station, time.Duration(rec.number)*time.Microsecond)
 	case rec.kind == lagged && role == message.Sensors:
 		recordLag(r.lag, time.Duration(rec.at), rec.number)
 	case (rec.kind == emission || rec.kind == publish) && role == message.Radio && r.neighbours[c.peer.Index] != nil:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -104,6 +105,11 @@ func (s *Sensors) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
 	p := s.port(addr)
 	p.cut = cut
 	p.attach()
+}
+
+// UseFlash charges a sensor's battery for a time in which its flash has worked.
+func (s *Sensors) UseFlash(addr transceiver.Addr, d time.Duration) {
+	s.host.out.add(&record{kind: flashed, station: addr, number: uint32(d.Microseconds())})
 }
 
 // GatewayOptions configure a storage node's place on the air.

@@ -40,6 +40,9 @@ const (
 	// About a spare's station: see spares.go.
 	shelved  // from the host that would run it
 	enrolled // from a Client to the radio, and from there to that host
+
+	// From a host of sensors to its radio.
+	flashed // station, whose flash has worked for number microseconds
 )
 
 // An emission's number has these flags, then a byte for the channel, and then

@@ -4,15 +4,19 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
 )
 
-// Battery turns the time that a sensor's radio is on into days of life. Currents are in mA.
+// Battery turns the time that a sensor's radio and flash are on into days of life. Currents are in mA.
 type Battery struct {
 	Capacity float64 `yaml:"capacity_mah" json:"capacity_mah"`
 	Send     float64 `yaml:"send_ma" json:"send_ma"`
 	// Receive is drawn whenever the radio is on and not sending.
 	Receive float64 `yaml:"receive_ma" json:"receive_ma"`
 	Sleep   float64 `yaml:"sleep_ma" json:"sleep_ma"`
+	// Flash is drawn while the flash is read, written or erased, and FlashSleep all the time.
+	Flash      float64 `yaml:"flash_ma" json:"flash_ma"`
+	FlashSleep float64 `yaml:"flash_sleep_ma" json:"flash_sleep_ma"`
 	// Other is drawn all the time, by GNSS and the processor.
 	Other float64 `yaml:"other" json:"other"`
 	// Mains says that sensors have mains power, and never run out. It keeps radios that are always
@@ -29,14 +33,17 @@ type use struct{ charge, seconds float64 }
 func (u *use) add(o use) { u.charge, u.seconds = u.charge+o.charge, u.seconds+o.seconds }
 
 // drawn returns what a sensor uses in a given number of seconds, of which its radio is on for some and
-// sends for some of those.
-func (b *Battery) drawn(seconds, on, sending float64) use {
-	return use{sending*b.Send + (on-sending)*b.Receive + (seconds-on)*b.Sleep + seconds*b.Other, seconds}
+// sends for some of those, and its flash works for some.
+func (b *Battery) drawn(seconds, on, sending, flash float64) use {
+	return use{sending*b.Send + (on-sending)*b.Receive + (seconds-on)*b.Sleep + flash*b.Flash + seconds*(b.FlashSleep+b.Other), seconds}
 }
 
 func (b *Battery) flat(u use) bool { return !b.Mains && u.charge >= b.Capacity*time.Hour.Seconds() }
 
 func (b *Battery) days(milliamps float64) float64 { return b.Capacity / milliamps / 24 }
+
+// UseFlash charges a sensor's battery for a time in which its flash has worked.
+func (m *Medium) UseFlash(addr transceiver.Addr, d time.Duration) { m.own(addr).usage.flash += d }
 
 // settling is how long a medium runs before its load counts as steady.
 const settling = time.Minute

@@ -68,7 +68,7 @@ func DefaultConfig() Config {
 	return Config{
 		Loss: 0.05, Burst: 3 * time.Second, BurstShare: 0.5, OneWay: 0.3, Unevenness: 0.25,
 		Retries: 3, Queue: 32, ClockError: 200 * time.Microsecond,
-		Battery: Battery{Capacity: 2500, Send: 17.4, Receive: 18.8, Sleep: 0.02},
+		Battery: Battery{Capacity: 2500, Send: 17.4, Receive: 18.8, Sleep: 0.02, Flash: 12, FlashSleep: 0.001},
 	}
 }
 
@@ -91,6 +91,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("clock_error %v: use 0 to 1s", c.ClockError)
 	case !(b.Capacity > 0 && b.Send > 0 && b.Receive > 0 && b.Sleep > 0):
 		return errors.New("the battery's capacity and currents must be positive")
+	case !(min(b.Flash, b.FlashSleep) >= 0) || math.IsInf(b.Flash+b.FlashSleep, 0):
+		return errors.New("battery.flash_ma and flash_sleep_ma: use currents in mA, of 0 or more")
 	case !(b.Other >= 0) || math.IsInf(b.Other, 0):
 		return fmt.Errorf("battery.other %v: use a current in mA, of 0 or more", b.Other)
 	}

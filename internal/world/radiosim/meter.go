@@ -26,7 +26,9 @@ type usage struct {
 	// current is the bytes sent in the open bucket, recent those in the window
 	// before it, and worst the most that recent has been.
 	current, recent, worst uint32
-	sent, received         uint64
+	// flash is how long the flash has worked since the last survey.
+	flash          time.Duration
+	sent, received uint64
 	// used covers the time that a sensor has been attached, and settled that
 	// after the medium's settling. on is the seconds of used with the radio on.
 	used, settled use
@@ -95,7 +97,8 @@ func (t *meter) read(m *Medium) {
 			h.ReceivedBytes += heard
 			h.OnSeconds += on
 			u.on += on
-			t.drain(m, n, m.Config.Battery.drawn(elapsed, on, airtime(uint32(sent)).Seconds()), settled)
+			t.drain(m, n, m.Config.Battery.drawn(elapsed, on, airtime(uint32(sent)).Seconds(), u.flash.Seconds()), settled)
+			u.flash = 0
 		}
 		m.publish(n)
 	}

@@ -109,6 +109,9 @@ func (l *Layout) check() error {
 	if l.Spares < 0 || l.Spares > roster.MaxSensors {
 		return fmt.Errorf("%d spares: use 0 to %d", l.Spares, roster.MaxSensors)
 	}
+	if l.FlashKB < 4 || l.FlashKB > 8192 {
+		return fmt.Errorf("flash_kb %d: use 4 to 8192", l.FlashKB)
+	}
 	err := cmp.Or(checkSensors(l.Sensors), l.checkStretches())
 	for _, size := range l.Sizes {
 		err = cmp.Or(err, size.Subregions.Check(l.Subregions), checkSensors(size.Sensors))

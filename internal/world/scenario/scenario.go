@@ -50,6 +50,8 @@ type Layout struct {
 	Uneven  float64 `yaml:"uneven"`
 	Sizes   []Size  `yaml:"sizes"`
 	Spares  int     `yaml:"spares"`
+	// FlashKB is each sensor's flash for its readings.
+	FlashKB int `yaml:"flash_kb"`
 
 	Length float64 `yaml:"length"`
 	Width  float64 `yaml:"width"`
@@ -119,7 +121,7 @@ func Default() *Scenario {
 	return &Scenario{
 		Version: Version, Seed: 1,
 		Layout: Layout{
-			Subregions: len(c.Sensors), Sensors: c.Sensors[0], Spares: c.Spares,
+			Subregions: len(c.Sensors), Sensors: c.Sensors[0], Spares: c.Spares, FlashKB: 512,
 			Length: c.Length, Width: c.Width, Range: c.Range,
 		},
 		Mobility: field.DefaultMobility(), Radio: radiosim.DefaultConfig(), Values: values.DefaultConfig(),

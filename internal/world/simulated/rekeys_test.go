@@ -36,7 +36,7 @@ func TestARebootedSensorStillRefusesAReplacedKey(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		sensors := w.Sensors([]roster.SensorID{0}, func(id roster.SensorID) keys.Sensor { return authority.Sensor(plan, id) }, o)
+		sensors := w.Sensors([]roster.SensorID{0}, func(id roster.SensorID) keys.Sensor { return authority.Sensor(plan, id) }, ChipsInMemory(), o)
 		for sensors.Start(0); o.wake < roster.Time(300*time.Second); {
 			if sensors.Due() <= o.wake {
 				sensors.Tick(sensors.Due())

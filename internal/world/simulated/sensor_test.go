@@ -24,9 +24,10 @@ type diary struct {
 func (d *diary) Transmit(transceiver.Frame) {}
 func (d *diary) WakeAt(t roster.Time)       { d.wake = t }
 
-func (d *diary) Port(transceiver.Addr) transceiver.Port { return d }
-func (d *diary) SetCut(transceiver.Addr, radiosim.Cut)  {}
-func (d *diary) Detach(transceiver.Addr)                { d.station, d.wake = nil, roster.Never }
+func (d *diary) Port(transceiver.Addr) transceiver.Port   { return d }
+func (d *diary) UseFlash(transceiver.Addr, time.Duration) {}
+func (d *diary) SetCut(transceiver.Addr, radiosim.Cut)    {}
+func (d *diary) Detach(transceiver.Addr)                  { d.station, d.wake = nil, roster.Never }
 
 func (d *diary) Attach(now roster.Time, addr transceiver.Addr, s transceiver.Station) {
 	if addr != transceiver.OfSensor(0) {
@@ -59,7 +60,7 @@ faults:
 	}
 	sensors := w.Sensors([]roster.SensorID{0, roster.SensorID(plan.Enrolled())}, func(id roster.SensorID) keys.Sensor {
 		return keys.Authority{}.Sensor(plan, id)
-	}, d)
+	}, ChipsInMemory(), d)
 	sensors.Start(roster.Time(from))
 	for min(d.wake, sensors.Due()) < roster.Time(200*time.Second) {
 		if sensors.Due() <= d.wake {

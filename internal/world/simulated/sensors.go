@@ -1,6 +1,8 @@
 package simulated
 
 import (
+	"time"
+
 	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -18,6 +20,7 @@ type Air interface {
 	Attach(now roster.Time, addr transceiver.Addr, s transceiver.Station)
 	Detach(transceiver.Addr)
 	SetCut(transceiver.Addr, radiosim.Cut)
+	UseFlash(transceiver.Addr, time.Duration)
 }
 
 // Sensors is the sensors of one run of a process, and what faults in the field
@@ -72,11 +75,11 @@ func (s sensorState) after(what scenario.Action) sensorState {
 const install scenario.Action = "install"
 
 // Sensors prepares some sensors, with the scenario's faults. They are off until Start.
-func (w *World) Sensors(ids []roster.SensorID, own func(roster.SensorID) keys.Sensor, on Air) *Sensors {
+func (w *World) Sensors(ids []roster.SensorID, own func(roster.SensorID) keys.Sensor, chips Chips, on Air) *Sensors {
 	s := &Sensors{world: w, air: on, keys: own, ids: ids, state: make(map[roster.SensorID]*sensorState, len(ids)),
 		rekeys: make(map[roster.SensorID]*keys.Rekeys, len(ids)), chips: make(map[roster.SensorID]flash.Chip, len(ids))}
 	for _, id := range ids {
-		s.rekeys[id], s.chips[id] = new(keys.Rekeys), flash.NewMemory(flash.Size)
+		s.rekeys[id], s.chips[id] = new(keys.Rekeys), &meteredChip{chips(id, w.flashSize), on, transceiver.OfSensor(id)}
 		s.state[id] = &sensorState{shelved: w.Plan.Spare(id)}
 	}
 	for _, f := range w.timeline {

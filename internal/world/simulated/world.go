@@ -23,6 +23,7 @@ type World struct {
 	Field *field.Field
 
 	seed      uint64
+	flashSize int
 	radio     radiosim.Config
 	truth     truth.Sink
 	adversary *attack.Adversary
@@ -38,7 +39,7 @@ func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, err
 	if err != nil {
 		return nil, err
 	}
-	w := &World{Plan: plan, Field: f, seed: sc.Seed, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan), replays: len(sc.Values.Replays) > 0}
+	w := &World{Plan: plan, Field: f, seed: sc.Seed, flashSize: sc.Layout.FlashKB << 10, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan), replays: len(sc.Values.Replays) > 0}
 	w.adversary = attack.New(attack.World{
 		Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, ReportLoss: sc.Radio.ReportLoss, Truth: sink,
 		Measure: func(s roster.Slot) (roster.Value, bool) { return f.Sensor(s.Sensor).Measure(s.Period) },

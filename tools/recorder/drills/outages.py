@@ -128,10 +128,13 @@ def long_outage(r: Run) -> None:
 
 @drill(scenario(subregions=6, sensors=80, flood="2-3").replace("extends: storm", "extends: calm"))
 def held_back(r: Run) -> None:
-    """The control site is out, then a node, and then one that is cut off loses its disk. The sensors get six minutes to send what they have kept."""
+    """The control site is out, then a node, and then one that is cut off loses its disk. The sensors reboot meanwhile, and get six minutes to send what they have kept."""
     r.at(20)
     r.fault("kill control 0", "kill control 1")
-    r.sleep(35)
+    r.sleep(25)
+    r.fault("restart subregion 2")
+    r.sleep(10)
+    r.fault("kill sensors 0", "restart sensors 0")
     r.fault("restart control 0", "restart control 1", "kill storage 1", "cut storage 4 --from backhaul")
     r.sleep(35)
     r.fault("restart storage 1", "wipe storage 4", "heal storage 4", "restart storage 4")

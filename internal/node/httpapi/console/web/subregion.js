@@ -67,7 +67,8 @@ async function look() {
   const [silent, resting] = [here.filter((s) => s.state === 'silent'), here.filter((s) => s.state === 'retired' || s.state === 'spare')];
   patch(facts, coverage(list), html('p', {},
     'Storage node ', html('b', {}, node.state), node.reason ? ` (${node.reason})` : '', `, its log on ${count(node.copies, 'node')}. Sensors: `,
-    [...states].sort().map(([state, members]) => `${members.length} ${state}`).join(', '), '.'), unheardNote(here));
+    [...states].sort().map(([state, members]) => `${members.length} ${state}`).join(', '), '.',
+    node.dropped ? ` With their flash full, they have dropped ${count(node.dropped, 'reading')}.` : ''), unheardNote(here));
   drawMap(map, subregion, here, pressure, radio);
   showTrend({ kind: 'pressure', subregions: asked, last: '30m', step: stepFor(now() - 1800000, now()) });
   update(idle, [silent, resting], () => [

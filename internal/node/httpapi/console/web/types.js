@@ -5,7 +5,7 @@
 /** @typedef {[number | null, number | null]} Band */
 /** @typedef {{unreachable?: number[], degraded?: boolean}} Coverage */
 /** @typedef {{low: number | null, high: number | null}} Limits */
-/** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number}} StorageNode */
+/** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number, dropped?: number}} StorageNode */
 /**
  * @typedef {{control: number, controls: {control: number, shard?: number, state: string, reason?: string, url?: string}[],
  *   stretches: {name: string, subregions: number[]}[], role: string, token_name?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
