@@ -1,12 +1,10 @@
 package main
 
 import (
-	"syscall"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/message"
 )
 
 func TestABacklogOutlastsTheProcessOfItsSensors(t *testing.T) {
@@ -15,9 +13,8 @@ func TestABacklogOutlastsTheProcessOfItsSensors(t *testing.T) {
 		r.fault("kill storage 0-3")
 		from := time.Now()
 		time.Sleep(7 * time.Second)
-		if err := syscall.Kill(r.pid(message.Sensors, 0), syscall.SIGKILL); err != nil {
-			t.Fatal(err)
-		}
+		r.fault("kill sensors 0")
+		r.fault("restart sensors 0")
 		r.fault("restart storage 0-3")
 		dark := api.Query{Kind: "pressure", From: api.TimeOf(from), To: api.TimeOf(from.Add(4 * time.Second))}
 		eventually(t, "the outage's readings", func() bool {

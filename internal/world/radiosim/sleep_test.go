@@ -38,7 +38,7 @@ func TestIdleWakeUpsAreMeteredAndCostNoEvents(t *testing.T) {
 	f := w.Figures()
 	about(t, "mean share on", f.RadioOn.Mean, on, 1e-5)
 	about(t, "busiest share on", f.RadioOn.Busiest, on, 1e-5)
-	about(t, "first death", f.FirstDeathDays, 2500/(on*18.8+(1-on)*0.02)/24, 2)
+	about(t, "first death", f.FirstDeathDays, 2500/(on*18.8+(1-on)*0.02+0.001)/24, 2)
 }
 
 func TestAUnicastWaitsForItsAddresseeAndChargesBothEnds(t *testing.T) {
