@@ -41,7 +41,7 @@ func (s *Sensor) waiting(now roster.Time, queues []*flash.Queue, before roster.P
 			if len(list) > report.MaxRiders {
 				return list
 			}
-			// A sensor that reboots at its slot's very time keeps that reading twice, and a pack has a slot once.
+			// After a clock has stepped back, flash may have a slot twice, and a pack has it once.
 			twice := slices.ContainsFunc(list, func(o flash.Reading) bool { return o.Period == r.Period })
 			if r.Period < before && !twice && !slices.ContainsFunc(s.entries, func(e *entry) bool { return e.awaits(now, r.Place) }) {
 				list = append(list, r)

@@ -60,14 +60,14 @@ func TestABacklogOutlastsReboots(t *testing.T) {
 	}
 }
 
-// The flash holds 37 minutes.
+// The flash holds 30 minutes.
 func TestAFullFlashDropsOrdinaryReadingsAndTheControlCenterLearnsHowMany(t *testing.T) {
 	t.Parallel()
-	s, lost := darkLevee(t, "48m", "4", `
-  - {what: restart, who: sensors 0, at: 47m}
-  - {what: restart, who: control 0, at: 64m}
-  - {what: wipe, who: control 1, at: 62m, for: 1s}`)
-	s.runUntil(65 * time.Minute)
+	s, lost := darkLevee(t, "40m", "4", `
+  - {what: restart, who: sensors 0, at: 39m}
+  - {what: restart, who: control 0, at: 54m}
+  - {what: wipe, who: control 1, at: 52m, for: 1s}`)
+	s.runUntil(55 * time.Minute)
 	s.strikeOut(lost)
 	bySensor := map[int]int{}
 	for r := range lost {
