@@ -22,8 +22,8 @@ const (
 )
 
 var (
-	// lookupHost is replaced in tests.
-	lookupHost = net.DefaultResolver.LookupHost
+	// lookupHost makes one lookup for all who ask at once. It is replaced in tests.
+	lookupHost = net.DefaultResolver.LookupIPAddr
 	// known has the last addresses of each name.
 	known      sync.Map
 	troubledAt atomic.Pointer[time.Time]
@@ -52,8 +52,8 @@ func TCP(ctx context.Context, d *net.Dialer, address string) (net.Conn, error) {
 		err  error
 	}
 	outcomes := make(chan outcome)
-	try := func(ip string) {
-		conn, err := d.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
+	try := func(ip net.IPAddr) {
+		conn, err := d.DialContext(ctx, "tcp", net.JoinHostPort(ip.String(), port))
 		select {
 		case outcomes <- outcome{conn, err}:
 		case <-ctx.Done():
@@ -101,7 +101,7 @@ func TLS(ctx context.Context, d *net.Dialer, config *tls.Config, address string)
 	return conn, nil
 }
 
-func resolve(ctx context.Context, host string) ([]string, error) {
+func resolve(ctx context.Context, host string) ([]net.IPAddr, error) {
 	var impatient <-chan time.Time
 	if _, found := known.Load(host); found {
 		impatient = time.After(lookupPatience)
@@ -126,7 +126,7 @@ func resolve(ctx context.Context, host string) ([]string, error) {
 		return nil, ctx.Err()
 	}
 	if addresses, found := known.Load(host); found {
-		return addresses.([]string), nil
+		return addresses.([]net.IPAddr), nil
 	}
 	return nil, err
 }

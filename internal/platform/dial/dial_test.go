@@ -23,7 +23,13 @@ func named(t *testing.T) (address string, answer func(func() ([]string, error)))
 	})
 	_, port, _ := net.SplitHostPort(l.Addr().String())
 	return "hq.test:" + port, func(reply func() ([]string, error)) {
-		lookupHost = func(context.Context, string) ([]string, error) { return reply() }
+		lookupHost = func(context.Context, string) (addresses []net.IPAddr, _ error) {
+			texts, err := reply()
+			for _, text := range texts {
+				addresses = append(addresses, net.IPAddr{IP: net.ParseIP(text)})
+			}
+			return addresses, err
+		}
 	}
 }
 

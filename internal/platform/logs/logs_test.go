@@ -32,9 +32,20 @@ func TestAReaderThatStopsHoldsUpNobodyAndIsNoticed(t *testing.T) {
 			t.Errorf("once the reader is back, failing is %v, and it has %d bytes", q.Failing(), got.Len())
 		}
 		_ = r.Close()
-		fmt.Fprintln(q, "last")
-		if q.Flush(); !q.Failing() {
-			t.Error("a closed pipe is not noticed")
+	})
+}
+
+func TestALogThatFailsIsNoticedUntilItIsMended(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "absent")
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(File(filepath.Join(folder, "log")))
+		fmt.Fprint(q, "kept")
+		if synctest.Wait(); !q.Failing() || os.Mkdir(folder, 0o700) != nil {
+			t.Error("it is not noticed")
+		}
+		time.Sleep(2 * retryEvery)
+		if text, err := os.ReadFile(filepath.Join(folder, "log")); q.Failing() || string(text) != "kept" {
+			t.Errorf("once it is mended, failing is %v, and the log has %q: %v", q.Failing(), text, err)
 		}
 	})
 }

@@ -12,11 +12,13 @@ const (
 	maxQueued = 256 << 10
 	// stuckAfter is how long a write may take before it counts as failing.
 	stuckAfter = 5 * time.Second
+	// retryEvery is how often a write that has failed is tried again.
+	retryEvery = 2 * time.Second
 	// flushPatience is how long a process that is ending waits for its last lines.
 	flushPatience = time.Second
 )
 
-// Queue is an io.Writer that neither blocks nor fails. It passes on what it can, in order, and loses the rest.
+// Queue is an io.Writer that neither blocks nor fails. It passes lines on in order, once that can be done, and loses those that find it full.
 type Queue struct {
 	to io.Writer
 
@@ -51,9 +53,16 @@ func (q *Queue) drain() {
 		lines := q.queued
 		q.queued, q.began = nil, time.Now()
 		q.mu.Unlock()
-		_, err := q.to.Write(lines)
+		n, err := q.to.Write(lines)
 		q.mu.Lock()
-		q.failed = err != nil
+		if q.failed = err != nil; q.failed {
+			if q.queued = append(lines[n:], q.queued...); len(q.queued) > 2*maxQueued {
+				q.queued = lines[n:]
+			}
+			q.mu.Unlock()
+			time.Sleep(retryEvery)
+			q.mu.Lock()
+		}
 	}
 	close(q.drained)
 	q.drained = nil
@@ -69,9 +78,9 @@ func (q *Queue) Failing() bool {
 // Flush waits a moment for what is queued to be written.
 func (q *Queue) Flush() {
 	q.mu.Lock()
-	drained := q.drained
+	drained, failed := q.drained, q.failed
 	q.mu.Unlock()
-	if drained != nil {
+	if drained != nil && !failed {
 		select {
 		case <-drained:
 		case <-time.After(flushPatience):
