@@ -224,33 +224,6 @@ func (h *header) checkNames(r *record) error {
 	return nil
 }
 
-// checkNotRenamed refuses the header of another table, if that has the Spec's column but for a unit in its name.
-func checkNotRenamed(r *record, spec *Spec) error {
-	wanted := withoutUnits(spec.Column)
-	for _, name := range r.cells {
-		if len(wanted) > 0 && len(name) <= longestRemark && slices.EqualFunc(withoutUnits(name), wanted, strings.EqualFold) {
-			return fmt.Errorf("this header has %.60q where another has %q: give the column one name, or split the file here", name, spec.Column)
-		}
-	}
-	return nil
-}
-
-// withoutUnits returns the words of a name that are no part of a unit, such as "kPa" or "ft of water".
-func withoutUnits(name string) (bare []string) {
-	const longestUnit = 4
-	for all := words(name); len(all) > 0; {
-		n := min(len(all), longestUnit)
-		for n > 0 && !isUnit(strings.Join(all[:n], " ")) {
-			n--
-		}
-		if n == 0 {
-			bare, n = append(bare, all[0]), 1
-		}
-		all = all[n:]
-	}
-	return bare
-}
-
 // learn takes the unit and the zone that a row of names or of units gives.
 func (h *header) learn(r *record, spec *Spec) error {
 	h.zone = cmp.Or(zoneIn(r.cell(h.at[dateCell])+" "+r.cell(h.at[timeCell])), h.zone)

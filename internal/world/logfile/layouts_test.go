@@ -44,8 +44,8 @@ func TestATwoDigitYearIsNeverGuessed(t *testing.T) {
 func TestARowIsReadOnlyByItsOwnHeader(t *testing.T) {
 	const first, want = "time,p,volts\n2024-05-01,81,12\n", "05-01 00:00=81"
 	check(t, map[string]layout{
-		"renamed":      {Spec{}, first + "TOA5,b,1\ntime,volts,p_avg\nTS,V,kPa\n2024-05-02,12,82", want},
-		"and back":     {Spec{}, first + "time,volts\n2024-05-02,12\nvolts,p,time\n12,83,2024-05-03", want + " 05-03 00:00=83"},
+		"renamed":      {Spec{}, first + "TOA5,b,1\ntime,volts,p_avg\nTS,V,kPa\n2024-05-02,12,82", `refused: line 6: the header on line 4 has no column "p"`},
+		"and back":     {Spec{}, first + "time,volts\nvolts,p,time\n12,83,2024-05-03", want + " 05-03 00:00=83"},
 		"all renamed":  {Spec{}, first + "Zeit,Volt,Druck\n2024-05-02,12,82", "refused: line 4: line 3 seems to give the columns new names"},
 		"a footer":     {Spec{}, first + "Exported by,the toe crew", want},
 		"a note":       {Spec{}, first + "Time\n2024-05-02,82,time", want + " 05-02 00:00=82"},

@@ -48,6 +48,9 @@ type Spec struct {
 	DateOrder  string   `yaml:"date_order,omitempty"`
 	Decimal    string   `yaml:"decimal,omitempty"`
 	Missing    []string `yaml:"missing,omitempty,flow"`
+
+	// measurement is the Column of the Spec whose barometer this one reads.
+	measurement string
 }
 
 // Kind returns what a checked Spec measures, which follows from its unit.
@@ -119,6 +122,7 @@ func ReadFile(path string, spec Spec) (*Series, error) {
 
 // barometer returns the Spec of the air pressure. Its file is written as the measurements' is.
 func (s Spec) barometer() *Spec {
+	s.measurement = s.Column
 	s.Column, s.Unit, s.Scale, s.Offset = s.Barometer, s.BarometerUnit, 0, 0
 	return &s
 }

@@ -12,6 +12,10 @@ var (
 	// unitLine and zoneLine match lines such as "UNIT: m", "#ts_unitsymbol;m" and "Time zone = UTC+1".
 	unitLine = regexp.MustCompile(`(?i)^[^:=,]*(?:\b|_)(?:units?(?:symbol|name)?|eenheid|einheit)\s*[:=,][\s,]*(.+)`)
 	zoneLine = regexp.MustCompile(`(?i)^[^:=,]*(?:time[ _]?zone|tijdzone|zeitzone)\s*[:=,][\s,]*(.+)`)
+	// zoneSentence matches "All times are in CET", but not the time of an export.
+	zoneSentence = regexp.MustCompile(`(?i)\btime(?: ?stamp)?s?(?: (?:are|is|given|recorded|reported|shown|in))+ (.+)`)
+	// noZone matches what a line of zoneLine's says if it leaves the zone to the scenario.
+	noZone   = regexp.MustCompile(`(?i)^(?:(?:local|logger|station|site)\b.*|lst|none|unknown|n/?a|-*)$`)
 	keyMarks = strings.NewReplacer(":", " ", "=", " ")
 )
 
@@ -22,13 +26,14 @@ const longestRemark, mostSubjects = 500, 1000
 type preamble []remark
 
 type remark struct {
-	line int
-	text string
+	line  int
+	text  string
+	cells []string
 }
 
 func (p *preamble) add(r *record) {
 	if text := strings.Join(r.cells, ", "); len(*p) < headerLines && len(text) <= longestRemark && !isDate(text) {
-		*p = append(*p, remark{r.line, text})
+		*p = append(*p, remark{r.line, text, slices.Clone(r.cells)})
 	}
 }
 
@@ -36,6 +41,9 @@ func (p *preamble) add(r *record) {
 func (p preamble) inform(h *header, spec *Spec) error {
 	for _, r := range p {
 		if m := zoneLine.FindStringSubmatch(r.text); m != nil {
+			// A zone that is not understood is kept too, so that the file is refused.
+			h.zone = cmp.Or(h.zone, zoneIn(m[1]), noZone.ReplaceAllString(m[1], ""))
+		} else if m := zoneSentence.FindStringSubmatch(r.text); m != nil {
 			h.zone = cmp.Or(h.zone, zoneIn(m[1]))
 		}
 	}
@@ -56,6 +64,22 @@ func (p preamble) inform(h *header, spec *Spec) error {
 		refusal = cmp.Or(refusal, fmt.Errorf("by line %d, %w", r.line, err))
 	}
 	return refusal
+}
+
+// head has a header learn from the rows just above it that give its column a unit, as it would from one below.
+func (p preamble) head(h *header, spec *Spec) error {
+	const headingRows = 3
+	for _, r := range p[max(0, len(p)-headingRows):] {
+		above := &record{line: r.line, cells: r.cells}
+		// "Unit, m" is a key and its value, which says nothing of the second column.
+		keyed := len(r.cells) == 2 && r.cells[0] != "" && h.named > 2
+		if !keyed && slices.ContainsFunc(phrases(above.cell(h.at[valueCell])), isUnit) {
+			if err := h.learn(above, spec); err != nil {
+				return fmt.Errorf("by line %d, %w", r.line, err)
+			}
+		}
+	}
+	return nil
 }
 
 // amend is inform for remarks among the data, and returns the header of the rows below them.
@@ -98,7 +122,7 @@ func (p preamble) about(h *header, spec *Spec) preamble {
 		for i, name := range h.names[:min(len(h.names), mostSubjects)] {
 			if rest, named := after(r.text, name); named && i != h.at[dateCell] && i != h.at[timeCell] {
 				if subject = i; i == h.at[valueCell] {
-					own = append(own, remark{r.line, rest})
+					own = append(own, remark{line: r.line, text: rest})
 					break
 				}
 			}
@@ -106,9 +130,9 @@ func (p preamble) about(h *header, spec *Spec) preamble {
 		switch m := unitLine.FindStringSubmatch(r.text); {
 		case m == nil:
 		case subject == h.at[valueCell]:
-			own = append(own, remark{r.line, m[1]})
+			own = append(own, remark{line: r.line, text: m[1]})
 		case subject == nobody && !spec.isSideColumn():
-			general = append(general, remark{r.line, m[1]})
+			general = append(general, remark{line: r.line, text: m[1]})
 		}
 	}
 	if slices.ContainsFunc(own, func(r remark) bool { return unitIn(r.text, spec.Kind()).written != "" }) {

@@ -64,6 +64,11 @@ type section struct {
 	rows   []row
 	// renamed is the line, among the data, of what may be a header that the Spec does not fit.
 	renamed int
+	// other is the line of a header without the Spec's column, and apart is set if its table is known to be another instrument's.
+	other int
+	apart bool
+	// unread is the line of a row that looks like data, if that was the last one passed over.
+	unread int
 }
 
 func readTable(text string, spec *Spec) (*table, error) {
@@ -85,9 +90,9 @@ func readTable(text string, spec *Spec) (*table, error) {
 			if err := t.end(s, spec); err != nil {
 				return nil, err
 			}
-			s, err = newSection(h, r, spec)
+			s, err = t.newSection(h, r, spec)
 		case r.comment || s.header == nil:
-			t.above.add(r)
+			err = t.passOver(s, r, spec)
 		default:
 			err = t.add(s, r, spec)
 		}
@@ -109,13 +114,13 @@ func (t *table) end(s *section, spec *Spec) error {
 	return cmp.Or(checkTorn(rows, spec), checkShifted(rows))
 }
 
-func newSection(h *header, r *record, spec *Spec) (*section, error) {
+func (t *table) newSection(h *header, r *record, spec *Spec) (*section, error) {
 	if h.at[valueCell] < 0 {
-		return new(section), checkNotRenamed(r, spec)
+		return &section{other: r.line, apart: index(r.cells, spec.Barometer, spec.measurement) >= 0}, nil
 	}
 	h.names = slices.Clone(r.cells)
 	h.statusAt = statusColumns(h.names, h.at[valueCell])
-	return &section{header: h}, cmp.Or(h.checkNames(r), h.learn(r, spec))
+	return &section{header: h}, cmp.Or(h.checkNames(r), t.above.head(h, spec), h.learn(r, spec))
 }
 
 // add takes a record under a header: a data row, a row of units or widths, or a note.
@@ -133,18 +138,16 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 		t.rdb = true
 		return nil
 	case len(r.cells) == 1 && !startsNumber(r.cells[0]):
-		t.above.add(r)
-		return nil
-	case inWords && len(s.rows) == 0:
+		return t.passOver(s, r, spec)
+	case inWords && len(s.rows) == 0 && !looksLikeData(r):
 		return h.learn(r, spec)
 	case inWords && stamp == "" && isUnit(value):
 		return checkUnit(value, spec)
 	case inWords:
-		t.above.add(r)
 		if stamp != "" && value != "" {
 			s.renamed = r.line
 		}
-		return nil
+		return t.passOver(s, r, spec)
 	case s.renamed != 0:
 		return fmt.Errorf("line %d seems to give the columns new names: give them the names above, split the file there, or begin that line with #", s.renamed)
 	case len(r.cells) > h.named && (r.width > h.width || t.splitNumber(r, h.named)):
@@ -168,7 +171,7 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 			return err
 		}
 	}
-	t.above = nil
+	t.above, s.unread = nil, 0
 	for i, cell := range r.cells {
 		if cell != "" {
 			taken.filled |= 1 << (i % 64)
@@ -179,6 +182,35 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 	}
 	s.rows = append(s.rows, taken)
 	return nil
+}
+
+// passOver takes a record that is no data of the Spec's column, unless it may be data under another name or in another form.
+// One such row may be a note, but not two running, nor one under a header.
+func (t *table) passOver(s *section, r *record, spec *Spec) error {
+	t.above.add(r)
+	switch {
+	case r.comment || s.apart:
+	case s.other != 0 && !slices.ContainsFunc(r.cells, func(cell string) bool { return !rdbWidth.MatchString(cell) }):
+		s.apart = true // RDB has a table for each site
+	case !looksLikeData(r):
+		s.unread = 0
+	case s.other != 0:
+		return fmt.Errorf("the header on line %d has no column %q, so this row would be left out: give the column one name, or remove that table", s.other, spec.Column)
+	case s.unread != 0:
+		return fmt.Errorf("this row and line %d look like data, but no header fits them: write them as the other rows are, under the same names, or begin them with #", s.unread)
+	default:
+		s.unread = r.line
+	}
+	return nil
+}
+
+// looksLikeData reports whether a record has a time and a number, whatever separates them.
+func looksLikeData(r *record) bool {
+	cells := r.cells
+	if len(cells) == 1 {
+		cells = strings.FieldsFunc(cells[0], func(c rune) bool { return slices.Contains(delimiters, c) || c == '"' })
+	}
+	return slices.ContainsFunc(cells, isDate) && slices.ContainsFunc(cells, func(cell string) bool { return startsNumber(cell) && !isDate(cell) })
 }
 
 // splitNumber reports whether a row's first cell without a name may be there

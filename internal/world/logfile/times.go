@@ -150,11 +150,21 @@ func (s stamp) inZone(header, stated, order string, zones map[string]*time.Locat
 	if s.zone != "" {
 		return s.instants(order, zones)
 	}
-	meanings, doubtful := doubtfulCodes[header]
-	if s.zone = stated; !doubtful {
+	if s.zone = stated; header == "" {
+		return s.instants(order, zones)
+	}
+	meanings := meaningsOf(header)
+	if meanings == nil {
+		if zones[header] == nil {
+			zone, err := zoneOf(header)
+			if err != nil {
+				return nil, fmt.Errorf("the file states an %w, or remove it from the file", err)
+			}
+			zones[header] = zone
+		}
 		s.zone, meanings = cmp.Or(stated, header), []string{header}
 	}
-	if header == "" || stated == "" {
+	if stated == "" {
 		return s.instants(order, zones)
 	}
 	wanted, _ := s.instants(order, zones)

@@ -22,7 +22,14 @@ var (
 		"ADT": {"-3"}, "NST": {"-3:30"}, "NDT": {"-2:30"}, "BRT": {"-3"}, "WAT": {"+1"}, "CAT": {"+2"}, "EAT": {"+3"}, "SAST": {"+2"},
 		"PKT": {"+5"}, "ICT": {"+7"}, "WIB": {"+7"}, "HKT": {"+8"}, "SGT": {"+8"}, "PHT": {"+8"}, "KST": {"+9"}, "ACST": {"+9:30"}, "ACDT": {"+10:30"},
 	}
-	offsetForm = regexp.MustCompile(`^(?i:UTC|GMT)? ?([+-]) ?(\d\d?)(?::?([0-5]\d)(?::00)?|[.,](\d\d?))?$`)
+	// regions are the zones that files name in words: each one's standard and summer offsets, and its name.
+	regions = map[string][3]string{
+		"eastern": {"-5", "-4", "America/New_York"}, "central": {"-6", "-5", "America/Chicago"}, "mountain": {"-7", "-6", "America/Denver"},
+		"pacific": {"-8", "-7", "America/Los_Angeles"}, "central european": {"+1", "+2", "Europe/Berlin"}, "w. europe": {"+1", "+2", "Europe/Berlin"},
+		"british": {"+0", "+1", "Europe/London"}, "greenwich mean": {"+0", "+0", "UTC"}, "coordinated universal": {"+0", "+0", "UTC"},
+	}
+	zoneInWords = regexp.MustCompile(`(?is)^(.*?)(?: (standard|daylight|summer)(?: savings?)?)?(?: time)?\.?$`)
+	offsetForm  = regexp.MustCompile(`^(?i:UTC|GMT)? ?([+-]) ?(\d\d?)(?::?([0-5]\d)(?::00)?|[.,](\d\d?))?$`)
 	// pointMinutes reads what follows an offset's decimal mark. Zones go by quarters of an hour, so 5.5 and 5.30 can only be one.
 	pointMinutes = map[string]int{"": 0, "0": 0, "00": 0, "25": 15, "5": 30, "50": 30, "30": 30, "75": 45, "45": 45}
 
@@ -68,5 +75,25 @@ func zoneIn(heading string) string {
 			return word
 		}
 	}
+	for _, phrase := range phrases(heading) {
+		if m := zoneInWords.FindStringSubmatch(phrase); meaningsOf(phrase) != nil || m[2] != "" && !noZone.MatchString(phrase) {
+			return phrase
+		}
+	}
 	return ""
+}
+
+// meaningsOf returns the zones that a doubtful code or a name in words may stand for, or nil if it is neither.
+func meaningsOf(zone string) []string {
+	m := zoneInWords.FindStringSubmatch(strings.ToLower(zone))
+	switch region, known := regions[m[1]]; {
+	case !known:
+		return doubtfulCodes[zone]
+	case m[2] == "":
+		return region[:]
+	case m[2] == "standard": // Windows says so all year
+		return []string{region[0], region[2]}
+	default:
+		return region[1:2]
+	}
 }
