@@ -49,7 +49,7 @@ func TestCheckAtItsEdges(t *testing.T) {
 	}{
 		{api.Query{To: latest, Sensors: api.SensorSet{{0, 0}, {1, 2}}, KM: new(api.KMRange)}, ""},
 		{api.Query{From: 1}, ""},
-		{api.Query{}, "must be before"},
+		{api.Query{}, "window is missing"},
 		{api.Query{Last: -1}, "positive"},
 		{api.Query{Last: m, From: 1}, "not both"},
 		{api.Query{Last: m, To: 1}, "not both"},

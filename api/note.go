@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 )
 
-// Limits on a Note, in bytes.
+// Limits on a Note, in characters as the OpenAPI file counts them.
 const (
 	maxName      = 100
 	maxComment   = 1000
@@ -15,11 +16,11 @@ const (
 
 // Check refuses a note that is too long for the operator log.
 func (n Note) Check() error {
-	if len(n.By) > maxName || len(n.Comment) > maxComment {
-		return fmt.Errorf("the note is too long: by may have %d bytes and comment %d", maxName, maxComment)
+	if utf8.RuneCountInString(n.By) > maxName || utf8.RuneCountInString(n.Comment) > maxComment {
+		return fmt.Errorf("the note is too long: by may have %d characters and comment %d", maxName, maxComment)
 	}
-	if len(n.RequestID) > maxRequestID {
-		return fmt.Errorf("request_id may have %d bytes", maxRequestID)
+	if utf8.RuneCountInString(n.RequestID) > maxRequestID {
+		return fmt.Errorf("request_id may have %d characters", maxRequestID)
 	}
 	return nil
 }

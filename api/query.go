@@ -106,6 +106,8 @@ func ParseQuery(v url.Values) (Query, error) {
 		return Query{}, errors.New("the window is missing: give last (such as last=10m), or from with or without to")
 	case to && q.From >= q.To:
 		return Query{}, q.backwards()
+	case from && !to:
+		q.From = max(q.From, 1) // or the epoch would pass for a window that was left out
 	}
 	return q, q.Check()
 }
@@ -205,8 +207,10 @@ func (q Query) Check() error {
 		return errors.New("give last, or from and to, but not both")
 	case q.Last == 0 && (q.From < earliest || q.To > latest):
 		return errors.New("from and to must lie between the years 1970 and 2200")
-	case q.Last == 0 && q.From >= cmp.Or(q.To, latest), q.Last == 0 && q.From == 0 && q.To == 0:
+	case q.Last == 0 && q.From >= cmp.Or(q.To, latest):
 		return q.backwards()
+	case q.Last == 0 && q.From == 0 && q.To == 0:
+		return errors.New("the window is missing: give Last, or a From after 1970-01-01T00:00:00Z")
 	}
 	return cmp.Or(q.checkBounds(), q.Sensors.check(), q.KM.check())
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/munnerz/goautoneg"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/export"
@@ -78,12 +80,12 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	return s.statusOf(c, a)
 }
 
-// takeFormat removes the parameter of that name. Without one, a client that accepts Arrow first gets it.
+// takeFormat removes the parameter of that name. Without one, a client that prefers Arrow gets it.
 func (c *call) takeFormat(params url.Values) (string, error) {
 	given := params["format"]
 	delete(params, "format")
 	switch {
-	case given == nil && strings.HasPrefix(c.Request.Header.Get("Accept"), export.ContentTypes["arrow"]):
+	case given == nil && prefersArrow(c.Request.Header.Get("Accept")):
 		return "arrow", nil
 	case given == nil:
 		return "json", nil
@@ -91,6 +93,11 @@ func (c *call) takeFormat(params url.Values) (string, error) {
 		return "", problem(http.StatusBadRequest, "format=%s: use json, csv or arrow, once", given[0])
 	}
 	return given[0], nil
+}
+
+func prefersArrow(accept string) bool {
+	types := goautoneg.ParseAccept(strings.ToLower(accept)) // the most wanted first
+	return len(types) > 0 && types[0].Q > 0 && types[0].Type+"/"+types[0].SubType == export.ContentTypes["arrow"]
 }
 
 func (s *Server) readings(c *call) error {

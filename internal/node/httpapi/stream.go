@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net"
 	"net/http"
 	"time"
 
@@ -91,12 +90,12 @@ func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error)
 		c.begin(http.StatusOK, api.StreamContentType)
 		return nil, nil, nil
 	}
-	conn, head, err := c.openOutlet()
+	conn, err := c.openOutlet()
 	if err != nil {
 		return nil, nil, err
 	}
 	write := func() error {
-		_, err := (&net.Buffers{head, o.text}).WriteTo(conn)
+		_, err := conn.Write(o.text)
 		for err == nil && o.next.isReady() && time.Since(o.next.made) > caughtUp && allowed() {
 			o.next, err = writeReady(conn, o.next)
 		}

@@ -5,9 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -63,5 +66,37 @@ func TestStreamsAndQueriesShareOneConnectionOverTLS(t *testing.T) {
 	stop()
 	if err := <-stopped; err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAStreamIsChunkedIfItsClientCanReadThat(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for version, want := range map[string][]string{"1.1": {"chunked"}, "1.0": nil} {
+		conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", w.web[0].Listener.Addr().String()))
+		fmt.Fprintf(conn, "GET /v1/readings/stream?kind=pressure&last=100s HTTP/%s\r\nHost: levee\r\nAuthorization: Bearer %s\r\n\r\n", version, viewerToken)
+		resp := must(http.ReadResponse(bufio.NewReader(conn), nil))
+		lines := bufio.NewReader(resp.Body)
+		if first := must(lines.ReadString('\n')); !slices.Equal(resp.TransferEncoding, want) || first != "event: answer\n" {
+			t.Errorf("HTTP/%s: %v, and it begins with %q", version, resp.TransferEncoding, first)
+		}
+		for labels := 0; labels < 2; {
+			if must(lines.ReadString('\n')) == "event: label\n" {
+				labels++
+			}
+		}
+		_, _ = conn.Close(), resp.Body.Close()
+	}
+}
+
+func TestAChunkedStreamEndsWhole(t *testing.T) {
+	server, client := net.Pipe()
+	go func() {
+		o := &takenOutlet{Conn: server, chunked: true}
+		_, _ = o.Write([]byte("event"))
+		o.end()
+	}()
+	if body, err := io.ReadAll(httputil.NewChunkedReader(client)); string(body) != "event" || err != nil {
+		t.Errorf("%q, %v", body, err)
 	}
 }

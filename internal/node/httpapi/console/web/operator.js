@@ -10,10 +10,10 @@ const [by, comment, confirm] = [byId('act-by', HTMLInputElement), byId('act-comm
 /** Ends the action that the dialog was last opened for. */
 let action = new AbortController();
 
-/** Has a field refuse more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} bytes */
-function limit(field, bytes) {
-  const over = new TextEncoder().encode(field.value).length - bytes;
-  field.setCustomValidity(over > 0 ? `This is too long for the log. Shorten it by up to ${over} characters.` : '');
+/** Has a field refuse more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} characters */
+function limit(field, characters) {
+  const over = [...field.value].length - characters;
+  field.setCustomValidity(over > 0 ? `This is too long for the log. Shorten it by ${over} characters.` : '');
 }
 
 /**
