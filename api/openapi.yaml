@@ -29,7 +29,7 @@ paths:
         - $ref: "#/components/parameters/require"
         - name: format
           in: query
-          description: Without it the answer is JSON, unless `Accept` begins with Arrow's media type.
+          description: Without it the answer is JSON, unless `Accept` prefers Arrow's media type.
           schema: {type: string, enum: [json, csv, arrow]}
       responses:
         "200": {$ref: "#/components/responses/Answer"}
@@ -1068,7 +1068,7 @@ components:
       required: [direction, per_minute, margin, from, to, readings]
       properties:
         direction:
-          description: "It is `rising` or `falling` only if `per_minute` is beyond the margin. Otherwise it is `steady` if the margin is at most 5, and else `unclear`."
+          description: "It is `rising` or `falling` only if `per_minute` is beyond the margin. Otherwise it is `steady` if it rules out a change of over 10 a minute, and else `unclear`."
           type: string
           enum: [rising, falling, steady, unclear]
         per_minute: {type: number, description: In the readings' unit.}
@@ -1147,6 +1147,7 @@ components:
         retired: {type: integer, description: Sensors with slots that are excused.}
         started: {type: string, format: date-time, description: Present if the subregion was added after the series begins. Steps that end before then are `unavailable`.}
         steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+        rate: {allOf: [{$ref: "#/components/schemas/Rate"}], description: "The rate at the end of the series, whatever its step. It is absent if there are too few readings."}
     Step:
       description: The readings after `from`, up to and including `to`. Its label is that of a query for all of them.
       type: object
@@ -1163,6 +1164,7 @@ components:
         over: {type: integer, description: Those that are beyond the limit.}
         missing: {type: integer, description: Slots that have no reading.}
         over_by_band: {type: integer, description: Missing readings whose band is beyond the limit.}
+        rate: {allOf: [{$ref: "#/components/schemas/Rate"}], description: "The rate at the step's end, from earlier steps too where it needs them. It is absent if there are too few readings."}
     Settings:
       type: object
       required: [control, edition, retention, seal_after, remind, stretches, webhook, subregions, spares, replicas, growth]

@@ -16,14 +16,14 @@ type Direction string
 const (
 	Rising  Direction = "rising"
 	Falling Direction = "falling"
-	// Steady has a Margin of at most SteadyMargin.
+	// Steady rules out a change of more than SteadyWithin.
 	Steady Direction = "steady"
-	// Unclear has a wider one, which could hide a fast rise.
+	// Unclear does not, so a fast rise could hide in it.
 	Unclear Direction = "unclear"
 )
 
-// SteadyMargin is in kPa or percent a minute.
-const SteadyMargin = 5
+// SteadyWithin is in kPa or percent a minute.
+const SteadyWithin = 10
 
 // Rate is how fast the mean of some readings changed: the slope of the straight line that fits them best.
 type Rate struct {

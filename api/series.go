@@ -79,6 +79,16 @@ func (s *Series) Caveat() string {
 	return a.Caveat()
 }
 
+// Worst returns the trend whose Rate beats all others, or nil if none has one.
+func (s *Series) Worst() (worst *Trend) {
+	for i := range s.Subregions {
+		if t := &s.Subregions[i]; t.Rate != nil && (worst == nil || t.Rate.Beats(worst.Rate)) {
+			worst = t
+		}
+	}
+	return worst
+}
+
 // Trend is one subregion's share of a Series. All have the same steps.
 type Trend struct {
 	Subregion int `json:"subregion"`
@@ -89,6 +99,8 @@ type Trend struct {
 	Retired int    `json:"retired"`
 	Started Time   `json:"started,omitempty"`
 	Steps   []Step `json:"steps"`
+	// Rate is that at the end of the series, whatever its step. It is nil if the readings show none.
+	Rate *Rate `json:"rate,omitempty"`
 }
 
 // Step sums up the readings in From < time <= To.
@@ -108,6 +120,8 @@ type Step struct {
 	// Missing counts the slots that have no reading, and OverByBand those of them whose band is beyond the limit.
 	Missing    int `json:"missing"`
 	OverByBand int `json:"over_by_band"`
+	// Rate is that at its end. It takes in earlier steps as it needs them, and is nil if the readings show none.
+	Rate *Rate `json:"rate,omitempty"`
 }
 
 // Limits puts a series' limits into words, as in "above 80 kPa".

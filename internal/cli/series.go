@@ -30,8 +30,9 @@ func seriesCommand() *cobra.Command {
 		Use:   "series [KIND | 'KIND > LIMIT']",
 		Short: "Show the trend: each subregion's lowest, mean and highest, step by step",
 		Long: `Show the trend of pressure or moisture: for each subregion and step, the count,
-lowest, mean and highest, the readings over the limit, and that step's label. The
-limit is the network's alarm limit unless one is given.
+lowest, mean and highest, the rate of rise, the readings over the limit, and that
+step's label. The limit is the network's alarm limit unless one is given. A rate
+that chance could explain is "steady", or "unclear" if a fast one could hide in it.
 
 Exit status, by the worst label: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable; 1 error, 2 usage.`,
 		Example: `  levee series --subregions 'Pump house' --last 30m --step 1m
@@ -89,6 +90,33 @@ func figure(x *float64, decimals int, none string) string {
 	return strconv.FormatFloat(*x, 'f', decimals, 64)
 }
 
+// riseCell gives a figure only for a rate that chance could not explain.
+func riseCell(r *api.Rate) string {
+	if r == nil {
+		return "-"
+	}
+	text, decimals := string(r.Direction), api.RateDecimals(r.Margin)
+	if r.Clear() {
+		text = fmt.Sprintf("%+.*f ±%.*f", decimals, r.PerMinute, decimals, r.Margin)
+	}
+	return fmt.Sprintf("%s (%v)", text, api.Duration(r.To.UTC().Sub(r.From.UTC()).Round(10*time.Second)))
+}
+
+func placeOfWorst(s *api.Series, worst *api.Trend) string {
+	if len(s.Subregions) == 1 {
+		return "At the end, the mean"
+	}
+	return fmt.Sprintf("At the end, the worst trend was in subregion %d. Its mean", worst.Subregion)
+}
+
+// rateFields are the CSV's last five.
+func rateFields(r *api.Rate) []string {
+	if r == nil {
+		return make([]string, 5)
+	}
+	return []string{string(r.Direction), figure(&r.PerMinute, -1, ""), figure(&r.Margin, -1, ""), r.From.String(), r.To.String()}
+}
+
 func printSeries(out io.Writer, s *api.Series) error {
 	fmt.Fprintf(out, "%s: %s in %s, in steps of %v up to %v\n", strings.ToUpper(string(s.Label)), s.Query.Kind, s.Query.Unit,
 		api.Duration(s.StepSeconds*float64(time.Second)), s.To)
@@ -102,15 +130,14 @@ func printSeries(out io.Writer, s *api.Series) error {
 	if excused := excusedIn(parts); excused != "" {
 		fmt.Fprintf(out, "Note that %s, once retired.\n", excused)
 	}
-	fmt.Fprintf(out, "OVER is readings %s. RISE is the mean's gain in a minute since the step before.\n\n", s.Query.Limits())
+	if worst := s.Worst(); worst != nil {
+		fmt.Fprintf(out, "%s was %s.\n", placeOfWorst(s, worst), worst.Rate.Text(s.Query.Unit))
+	}
+	fmt.Fprintf(out, "OVER is readings %s. RISE is the mean's gain in a minute, and the time that it was measured over.\n\n", s.Query.Limits())
 	t := newTable(out, "SUBREGION", "UP TO", "COUNT", "LOWEST", "MEAN", "HIGHEST", "RISE", "OVER", "MISSING", "LABEL")
 	for _, trend := range s.Subregions {
-		for i, step := range trend.Steps {
-			rise, over := "-", strconv.Itoa(step.Over)
-			if before := trend.Steps[max(0, i-1)]; i > 0 && before.Count > 0 && step.Count > 0 {
-				// From the middle of one step to the middle of the next.
-				rise = fmt.Sprintf("%+.1f", (*step.Mean-*before.Mean)/(step.To.UTC().Sub(before.From.UTC())/2).Minutes())
-			}
+		for _, step := range trend.Steps {
+			rise, over := riseCell(step.Rate), strconv.Itoa(step.Over)
 			if step.OverByBand > 0 {
 				over += fmt.Sprintf(" +%d by band", step.OverByBand)
 			}
@@ -121,15 +148,17 @@ func printSeries(out io.Writer, s *api.Series) error {
 }
 
 func printSeriesCSV(out io.Writer, s *api.Series) error {
-	records := [][]string{{"subregion", "from", "to", "kind", "unit", "count", "lowest", "mean", "highest", "over", "over_by_band", "missing", "label", "reason", "retired"}}
+	records := [][]string{{"subregion", "from", "to", "kind", "unit", "count", "lowest", "mean", "highest", "over", "over_by_band", "missing", "label", "reason", "retired",
+		"direction", "per_minute", "margin", "rate_from", "rate_to"}}
 	for _, trend := range s.Subregions {
 		for _, step := range trend.Steps {
 			if step.From+1 < trend.Started && trend.Started <= step.To {
 				step.From = trend.Started - 1 // a row has only its times to say what its label covers
 			}
-			records = append(records, []string{strconv.Itoa(trend.Subregion), step.From.String(), step.To.String(), s.Query.Kind, s.Query.Unit,
+			records = append(records, append([]string{strconv.Itoa(trend.Subregion), step.From.String(), step.To.String(), s.Query.Kind, s.Query.Unit,
 				strconv.Itoa(step.Count), figure(step.Lowest, -1, ""), figure(step.Mean, -1, ""), figure(step.Highest, -1, ""),
-				strconv.Itoa(step.Over), strconv.Itoa(step.OverByBand), strconv.Itoa(step.Missing), string(step.Label), step.Reason, strconv.Itoa(trend.Retired)})
+				strconv.Itoa(step.Over), strconv.Itoa(step.OverByBand), strconv.Itoa(step.Missing), string(step.Label), step.Reason, strconv.Itoa(trend.Retired)},
+				rateFields(step.Rate)...))
 		}
 	}
 	return csv.NewWriter(out).WriteAll(records)

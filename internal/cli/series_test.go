@@ -35,17 +35,22 @@ func TestAStepWithNoReadingHasNoFiguresAndNoRise(t *testing.T) {
 	}
 	series := &api.Series{Label: api.Unavailable, StepSeconds: 60, Query: api.Question{Kind: "pressure", Unit: "kPa", Above: new(80.0)}, Subregions: []api.Trend{{Steps: []api.Step{
 		step(0, new(50.0), api.Complete), step(1, new(62.5), api.Complete), step(2, nil, api.Unavailable), step(3, new(70.0), api.Complete)}}}}
+	steps := series.Subregions[0].Steps
+	steps[0].Rate = &api.Rate{Direction: api.Unclear, PerMinute: 73, Margin: 90, To: 60_000}
+	steps[1].Rate = &api.Rate{Direction: api.Rising, PerMinute: 12.5, Margin: 4.4, To: 120_000}
+	series.Subregions = append(series.Subregions, api.Trend{Subregion: 4, Rate: steps[1].Rate}, api.Trend{Subregion: 5, Rate: steps[0].Rate})
 	var text, csv strings.Builder
 	if printSeries(&text, series) != nil || printSeriesCSV(&csv, series) != nil {
 		t.Fatal("cannot print")
 	}
 	words := strings.Join(strings.Fields(text.String()), " ")
-	for _, want := range []string{"UNAVAILABLE: pressure in kPa, in steps of 1m", "62.5 +12.5 0 0 complete", "0 - - - - 0 0 unavailable", "70.0 - 0 0 complete"} {
+	for _, want := range []string{"UNAVAILABLE: pressure in kPa, in steps of 1m", "50.0 unclear (1m) 0 0", "62.5 +12.5 ±4.4 (2m) 0 0 complete",
+		"in subregion 4. Its mean was rising by 12.5 ± 4.4 kPa a minute from 1970-01-01 00:00:00 to 00:02:00 UTC", "0 - - - - 0 0 unavailable", "70.0 - 0 0 complete"} {
 		if !strings.Contains(words, want) {
 			t.Errorf("no %q in\n%s", want, &text)
 		}
 	}
-	if !strings.Contains(csv.String(), ",pressure,kPa,0,,,,0,0,0,unavailable,") {
+	if !strings.Contains(csv.String(), ",pressure,kPa,0,,,,0,0,0,unavailable,,0,,,,,\n") || !strings.Contains(csv.String(), ",rising,12.5,4.4,") {
 		t.Errorf("%s", &csv)
 	}
 }
@@ -78,7 +83,7 @@ func TestASeriesAndAWatchNameTheSensorsThatTheyExcuse(t *testing.T) {
 			t.Errorf("%s", out)
 		}
 	}
-	if !strings.Contains(csv.String(), ",retired\n") || !strings.HasSuffix(csv.String(), ",complete,,20\n") {
+	if !strings.Contains(csv.String(), ",retired,") || !strings.Contains(csv.String(), ",complete,,20,") {
 		t.Errorf("%s", &csv)
 	}
 }

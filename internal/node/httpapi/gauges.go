@@ -20,6 +20,7 @@ type leveeCollector struct{ s *Server }
 
 var (
 	pressureDesc = prometheus.NewDesc("levee_pressure_kpa", "The lowest, mean and highest pressure of the last 2 minutes. It is absent if no reading has arrived.", []string{"subregion", "stat"}, nil)
+	rateDesc     = prometheus.NewDesc("levee_pressure_rate_kpa_per_minute", "How fast mean pressure changed in the last 2 minutes. It is 0 if steady, and absent if the readings cannot tell.", []string{"subregion"}, nil)
 	readingsDesc = prometheus.NewDesc("levee_pressure_readings", "Pressure readings of the last 2 minutes that have arrived.", []string{"subregion"}, nil)
 	overDesc     = prometheus.NewDesc("levee_pressure_readings_over_limit", "Pressure readings of the last 2 minutes beyond the alarm limit, those known only by their band included.", []string{"subregion"}, nil)
 	missingDesc  = prometheus.NewDesc("levee_pressure_readings_missing", "Pressure readings of the last 2 minutes that have not arrived.", []string{"subregion"}, nil)
@@ -30,7 +31,7 @@ var (
 )
 
 func (c leveeCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{pressureDesc, readingsDesc, overDesc, missingDesc, retiredDesc, labelDesc, dangerDesc, stretchDesc} {
+	for _, d := range []*prometheus.Desc{pressureDesc, rateDesc, readingsDesc, overDesc, missingDesc, retiredDesc, labelDesc, dangerDesc, stretchDesc} {
 		out <- d
 	}
 }
@@ -66,6 +67,11 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(overDesc, float64(step.Over+step.OverByBand), s)
 		gauge(missingDesc, float64(step.Missing), s)
 		gauge(retiredDesc, float64(trend.Retired), s)
+		if r := trend.Rate; r.Clear() {
+			gauge(rateDesc, r.PerMinute, s)
+		} else if r != nil && r.Direction == api.Steady {
+			gauge(rateDesc, 0, s)
+		}
 		if step.Count > 0 {
 			gauge(pressureDesc, *step.Lowest, s, "lowest")
 			gauge(pressureDesc, *step.Mean, s, "mean")

@@ -19,7 +19,7 @@ func TestGaugesShowTheLevee(t *testing.T) {
 		`levee_subregion_label{label="unavailable",subregion="0"} 1`, `levee_subregion_label{label="complete",subregion="0"} 0`,
 		`levee_subregion_label{label="complete",subregion="2"} 1`, `levee_subregion_label{label="suspect",subregion="3"} 1`,
 		`levee_pressure_readings{subregion="2"} 80`, `levee_pressure_sensors_retired{subregion="2"} 0`, `levee_pressure_kpa{stat="highest",subregion="2"} 89.`,
-		`levee_danger_level{subregion="2"} 0`, `levee_stretch_info{stretch="Pump house",subregion="3"} 1`,
+		`levee_pressure_rate_kpa_per_minute{subregion="2"} `, `levee_danger_level{subregion="2"} 0`, `levee_stretch_info{stretch="Pump house",subregion="3"} 1`,
 	} {
 		if !strings.Contains(body, line) {
 			t.Errorf("no line %s", line)

@@ -11,8 +11,8 @@ import (
 
 // About what a step takes of a core and of memory, until it is sent.
 const (
-	stepCost  = time.Microsecond
-	stepBytes = 400
+	stepCost  = 3 * time.Microsecond
+	stepBytes = 700
 )
 
 func (s *Server) series(c *call) error {

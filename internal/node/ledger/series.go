@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -17,6 +18,7 @@ type stepCounts struct {
 	totals
 	gaps, withheld, silent, overByBand int
 	equivocator                        *roster.SensorID
+	fit                                rate.Fit
 }
 
 // trendBuilder gathers one subregion's steps. The partBuilder lends it the window, and judges each label.
@@ -27,12 +29,14 @@ type trendBuilder struct {
 	steps  []stepCounts
 	first  int
 	sealed intervalTotals
+	latest rate.Latest
 }
 
 // Trend returns the steps of subregion s, which the ledger must own. The query
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
 func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
 	tt := trendBuilder{tally: partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
+	tt.latest = rate.Until(min(q.To, q.Watermark), l.plan.Period)
 	tt.first, _ = st.Span(l.plan, q.From, q.To)
 	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
 	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
@@ -100,6 +104,7 @@ func (tt *trendBuilder) readInterval(periods run) (pages int) {
 func (tt *trendBuilder) addSealed(period roster.Period, sum totals) (enough bool) {
 	t := &tt.tally
 	enough = t.From < t.ledger.plan.PeriodStart(period) && t.ledger.plan.PeriodStart(period+1).Add(-time.Millisecond) <= min(t.To, t.Watermark)
+	stored := sum
 	if enough && tt.stepping.Normal != t.ledger.plan.Scales[t.Kind].Normal {
 		sum, enough = sum.recounted(tt.stepping.Normal)
 	}
@@ -107,6 +112,7 @@ func (tt *trendBuilder) addSealed(period roster.Period, sum totals) (enough bool
 		return false
 	}
 	tt.step(period).add(sum)
+	tt.fitTotals(period, stored)
 	if i := slices.IndexFunc(tt.sealed.Noted, func(n notedPage) bool { return n.Period == period }); i >= 0 {
 		tt.addPage(period, &tt.sealed.Noted[i].Page)
 	}
@@ -118,6 +124,7 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 	start, rs := t.ledger.plan.PeriodStart(period), narrow(&t.Filter, t.ledger.plan, t.part.Subregion, p.Rows[t.Kind])
 	if first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, min(t.To, t.Watermark)); first < end {
 		step.add(totalsOf(rs[first:end], tt.stepping.Normal))
+		tt.fitPage(period, p.Rows[t.Kind], rs[first:end])
 	}
 	for i := range p.Notes {
 		n := &p.Notes[i]
@@ -166,6 +173,7 @@ func (tt *trendBuilder) trend() api.Trend {
 	t := &tt.tally
 	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.ledger.plan, t.From, t.To)}
 	trend.Started = query.StartedAfter(t.ledger.plan, trend.Subregion, t.From)
+	trend.Rate = tt.latest.Rate()
 	figures := make([][3]float64, len(tt.steps))
 	for i, found := range tt.steps {
 		step := &trend.Steps[i]
@@ -174,6 +182,7 @@ func (tt *trendBuilder) trend() api.Trend {
 			figures[i] = [3]float64{found.lowest.Float(), math.Round(10*float64(found.sum)/float64(found.count)) / 100, found.highest.Float()}
 			step.Lowest, step.Mean, step.Highest = &figures[i][0], &figures[i][1], &figures[i][2]
 		}
+		step.Rate = tt.rateUpTo(trend.Steps[:i+1])
 		t.From, t.To = roster.TimeOf(step.From.UTC()), roster.TimeOf(step.To.UTC())
 		t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
 		step.Label, step.Reason = t.label()

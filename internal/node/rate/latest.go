@@ -1,6 +1,7 @@
 package rate
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -8,21 +9,27 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// windows is how many a Latest tries, each twice as long as the last.
-const windows = 4
+const (
+	// windows is how many a Latest tries, each twice as long as the last.
+	windows = 4
+	// Periods is the fewest reporting periods in the shortest.
+	Periods = 4
+)
 
 // Latest finds the rate at the end of some time. A fast change shows in a short window, and a slow one
-// only in a long one. So it takes the shortest that shows a change, but none that a shorter one contradicts.
+// only in a long one. So it takes the shortest that shows a change, but goes no further back than the readings lie on one line.
 type Latest struct {
 	end      roster.Time
 	shortest time.Duration
+	// least is the window that the readings must cover. Less is a sliver, in which each sensor reports once at most.
+	least time.Duration
 	// parts has the readings that each window adds to the one before.
 	parts [windows]Fit
 }
 
 // Until returns a Latest with no readings, for a network with the given reporting period.
 func Until(end roster.Time, period time.Duration) Latest {
-	return Latest{end: end, shortest: max(Window, 4*period)}
+	return Latest{end: end, shortest: max(Window, Periods*period), least: min(Window, Periods*period)}
 }
 
 // From returns the time after which readings count.
@@ -41,21 +48,30 @@ func (l *Latest) Add(f Fit) {
 // Rate returns nil if no window has a rate.
 func (l *Latest) Rate() (found *api.Rate) {
 	var window Fit
-	least, most := math.Inf(-1), math.Inf(1)
-	for _, part := range l.parts {
-		window.Add(part)
+	var newest *api.Rate
+	for _, older := range l.parts {
+		newer := window
+		window.Add(older)
 		r := window.Rate()
-		if r == nil {
+		if r == nil || !window.Covers(l.least) {
 			continue
 		}
-		if r.PerMinute < least || r.PerMinute > most {
+		// One wild sensor widens the scatter until no bend shows, so the figures are compared too.
+		if newest = cmp.Or(newest, r); found != nil && (bends(&newer, &older, &window) || math.Abs(r.PerMinute-newest.PerMinute) > api.SteadyWithin) {
 			break
 		}
 		if found = r; r.Clear() {
 			break
 		}
-		// Half the margin, since an old rate that is passed off as the present one does more harm than a wide margin.
-		least, most = max(least, r.PerMinute-r.Margin/2), min(most, r.PerMinute+r.Margin/2)
 	}
 	return found
+}
+
+// bend is the chi-square, with two degrees of freedom, that a straight line passes once in 100 tries.
+const bend = 9.2
+
+// bends reports whether two lines fit some readings markedly better than one. This is Chow's test.
+func bends(newer, older, both *Fit) bool {
+	apart := newer.residue() + older.residue()
+	return both.residue()-apart > bend*max(rounding, apart/float64(both.count-4))
 }

@@ -77,12 +77,20 @@ func (f *Fit) Slope() (perMinute, standardError float64) {
 	if !f.sloped() {
 		return 0, 0
 	}
-	return f.tv / f.tt, math.Sqrt(max(rounding, (f.vv-f.tv*f.tv/f.tt)/float64(f.count-2)) / f.tt)
+	return f.tv / f.tt, math.Sqrt(max(rounding, f.residue()/float64(f.count-2)) / f.tt)
 }
 
-// Rate returns nil if the readings are too few, or too close in time.
+// residue is the sum of the squares that the line leaves unexplained.
+func (f *Fit) residue() float64 {
+	if f.tt == 0 {
+		return f.vv
+	}
+	return f.vv - f.tv*f.tv/f.tt
+}
+
+// Rate returns nil if the readings are too few.
 func (f *Fit) Rate() *api.Rate {
-	if f.count < fewest || !f.Covers(Window) {
+	if f.count < fewest || !f.sloped() {
 		return nil
 	}
 	slope, standardError := f.Slope()
@@ -95,7 +103,7 @@ func (f *Fit) Rate() *api.Rate {
 		r.Direction = api.Rising
 	case r.PerMinute < -r.Margin:
 		r.Direction = api.Falling
-	case r.Margin <= api.SteadyMargin:
+	case math.Abs(r.PerMinute)+r.Margin <= api.SteadyWithin:
 		r.Direction = api.Steady
 	}
 	return r

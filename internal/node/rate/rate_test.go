@@ -108,7 +108,7 @@ func TestNoiseIsNoRiseHoweverFewTheReadings(t *testing.T) {
 func TestNoRateWithoutEvidence(t *testing.T) {
 	all := readings(rand.New(rand.NewPCG(5, 6)), 100, rate.Window, climbing(30))
 	for name, few := range map[string][]reading{"none": nil, "half a minute": all[:100], "seven": {all[0], all[60], all[120], all[180], all[240], all[300], all[360]}} {
-		if r := fitOf(few).Rate(); r != nil || latestOf(few) != nil {
+		if r := latestOf(few); r != nil {
 			t.Errorf("%s: %+v", name, r)
 		}
 	}
@@ -136,5 +136,18 @@ func TestTotalsGiveAboutTheRateOfTheirReadings(t *testing.T) {
 	}
 	if got, want := fit.Rate(), fitOf(all).Rate(); math.Abs(got.PerMinute-want.PerMinute) > 1 || math.Abs(got.Margin-want.Margin) > 1 || got.From != want.From || got.Readings != 400 {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestAStuckSensorDoesNotMakeAFloodSteady(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for range 100 {
+		all := readings(random, 100, 20*time.Minute, ramp(30, 2))
+		for i := 50; i < len(all); i += 100 {
+			all[i].value = 3000
+		}
+		if r := latestOf(all); r.Direction != api.Unclear {
+			t.Fatalf("%+v", r)
+		}
 	}
 }

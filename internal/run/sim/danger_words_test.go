@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -39,5 +40,17 @@ func TestAnAlarmSaysWhenSilenceHoldsItOpen(t *testing.T) {
 				t.Errorf("after it: %+v", a)
 			}
 		})
+	}
+}
+
+func TestAnAlarmSaysWhenTheWaterHasStoppedRising(t *testing.T) {
+	s := calmUntil(t, "values: {boils: [{km: 0.3, width: 80, lift: 70, at: 30s, rise: 2m}]}")
+	if a := s.danger(150 * time.Second); a.Rate == nil || a.Rate.Direction != api.Rising {
+		t.Errorf("as it rises: %+v", a)
+	}
+	a := s.danger(12 * time.Minute)
+	if a.Rate.Direction != api.Steady || a.Fastest.PerMinute < 25 || a.Fastest.To >= a.Rate.From ||
+		!strings.Contains(a.Reason, a.Rate.Text("kPa")) || !strings.Contains(a.Reason, a.Fastest.Text("kPa")) {
+		t.Errorf("ten minutes later: %+v", a)
 	}
 }

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/rate"
+	"example.com/levee/internal/proto/roster"
+)
+
+// fitPage adds a page's rows to the rates. Wanted is those of them that the query is for.
+func (tt *trendBuilder) fitPage(period roster.Period, all, wanted rows) {
+	t := &tt.tally
+	start := t.ledger.plan.PeriodStart(period)
+	from, to := max(t.From, start-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(period+1)-1)
+	if !tt.fair(totalsOf(all[t.upTo(all, start, from):t.upTo(all, start, to)], t.ledger.plan.Scales[t.Kind].Normal), to.Sub(from)) {
+		return
+	}
+	var fit rate.Fit
+	for _, r := range wanted {
+		fit.Add(rate.Of(r.key().taken(start), r.value().Float()))
+	}
+	tt.addFit(period, fit)
+}
+
+// fitTotals adds a sealed period to the rates.
+func (tt *trendBuilder) fitTotals(period roster.Period, sum totals) {
+	if plan := tt.tally.ledger.plan; sum.count > 0 && tt.fair(sum, plan.Period) {
+		tt.addFit(period, rate.OfTotals(plan.PeriodStart(period), plan.PeriodStart(period+1).Add(-time.Millisecond),
+			sum.count, sum.lowest.Float(), float64(sum.sum)/float64(10*sum.count), sum.highest.Float()))
+	}
+}
+
+// fair reports whether a subregion's readings of some time can stand for all. After an outage
+// the alarming ones arrive first, and beside whole periods those alone would fake a rise.
+func (tt *trendBuilder) fair(heard totals, over time.Duration) bool {
+	t := &tt.tally
+	return 2*heard.over <= heard.count || 2*float64(heard.count) >= danger.Usual(t.ledger.plan, t.part.Subregion, t.Kind, over)
+}
+
+func (tt *trendBuilder) addFit(period roster.Period, fit rate.Fit) {
+	tt.step(period).fit.Add(fit)
+	tt.latest.Add(fit)
+}
+
+// rateUpTo returns the rate at the end of the last of some steps, or nil if it has no readings to speak for.
+func (tt *trendBuilder) rateUpTo(steps []api.Step) *api.Rate {
+	last := len(steps) - 1
+	if tt.steps[last].fit.Count() == 0 {
+		return nil
+	}
+	// The shortest window is a whole step, if that is longer. The last may be only a sliver of one.
+	whole := steps[max(0, last-1)]
+	latest := rate.Until(roster.TimeOf(steps[last].To.UTC()), max(tt.tally.ledger.plan.Period, whole.To.UTC().Sub(whole.From.UTC())/rate.Periods))
+	for i := range slices.Backward(steps) {
+		if steps[i].To <= latest.From().Stamp() {
+			break
+		}
+		latest.Add(tt.steps[i].fit)
+	}
+	return latest.Rate()
+}
