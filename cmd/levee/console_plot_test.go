@@ -29,7 +29,7 @@ func plotFollowsASensor(p page) {
 	p.see("#followed", "Highest: sensor")
 
 	p.click("#follow")
-	p.see("#followed", "Sensor "+highest+", latest")
+	p.see("#followed", "Sensor "+highest+", last in this window")
 	p.see("#plot .followed circle", "drawn")
 	p.click("#to-map")
 	p.see("#map", "sensor "+highest)
@@ -41,9 +41,10 @@ func plotFollowsASensor(p page) {
 	p.enter("[name=sensors]", "all")
 	p.enter("[name=subregions]", "8\r")
 	p.see("#verdict", "in subregion 8.")
+	p.see("#followed", "Highest: sensor") // and not the one that was followed in the last answer
 	p.do(chromedp.SendKeys(chromedp.CSS("#plot > svg"), kb.ArrowUp+kb.ArrowDown+kb.Enter))
 	p.see("#plot .readout", "subregion 8", "kPa")
-	p.see("#followed", "latest")
+	p.see("#followed", "last in this window")
 	p.do(chromedp.SendKeys(chromedp.CSS("#plot > svg"), kb.Escape))
 	p.click("#subregion .line button:last-child")
 }

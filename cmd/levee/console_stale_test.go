@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"example.com/levee/api"
 )
 
 func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
@@ -20,6 +22,12 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		run  func(page, running)
 	}{
 		{"a trend names its time", trendNamesItsTime},
+		{"an old answer keeps its window", oldAnswerKeepsItsWindow},
+		{"a flood's trend is of its worst place", trendIsOfTheWorstPlace},
+		{"what was recovered outside the km is counted", recoveredOutsideTheKMIsCounted},
+		{"a filter keeps the focus", filterKeepsTheFocus},
+		{"a danger that asks again shows in the title and says why", dangerShowsInTheTitle},
+		{"a wrong token is no lost server", wrongTokenIsNoLostServer},
 		{"the foot of the page stays still", footStaysStill},
 		{"two files are saved at once", twoFilesAreSavedAtOnce},
 		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
@@ -84,10 +92,18 @@ func trendNamesItsTime(p page, r running) {
 	from, to := start+1999, start+7999 // three periods
 	eventually(p.T, "the window in the past", func() bool { return r.awaitComplete(7).Watermark > to })
 	p.visit(fmt.Sprintf("?kind=pressure&subregions=7&from=%v&to=%v&live=on", from, to))
-	want := fmt.Sprintf("a minute from %s to %s UTC", (from + 1).UTC().Format(time.DateTime), (to + 1).UTC().Format(time.TimeOnly))
+	var want string
+	eventually(p.T, "a rate", func() bool {
+		series, err := r.client.Series(p.Context(), api.SeriesQuery{Query: api.Query{Kind: "pressure", Subregions: []int{7}, From: from, To: to}})
+		if err != nil || series.Label != api.Complete {
+			return false
+		}
+		want = series.Subregions[0].Rate.Text("kPa")
+		return true
+	})
 	eventually(p.T, want, func() bool {
 		p.click("#query button") // a fixed window is asked once, and may have been unavailable then
-		return strings.Contains(p.text("#trend h3"), want)
+		return strings.Contains(p.text("#trend .rate"), want)
 	})
 }
 
@@ -246,7 +262,7 @@ func followedSensorIsDated(p page, r running) {
 	p.see("#followed", "As of ", " ago: Sensor "+sensor+": ", "and was then ", "It was last heard at ")
 	// Only the statement grows older, and not the sensor's last word.
 	p.require("document.querySelectorAll('#followed [data-since]').length === 1")
-	p.visit("?kind=pressure&subregions=7&last=1m&follow=" + sensor)
+	p.visit("?kind=pressure&subregions=7&last=1m&live=on&follow=" + sensor)
 	p.see("#followed", "As of ", " ago: Sensor "+sensor+", latest: ")
 }
 

@@ -60,9 +60,10 @@ func followedSensorIsSeenToFall(p page, r running) {
 		return false
 	})
 	p.visit(fmt.Sprintf("?kind=pressure&above=%v&subregions=8&from=%v&to=%v&follow=%d", last.Value, answer.From, last.Time, last.Sensor))
-	p.see("#followed", fmt.Sprintf("last in this window: %.1f kPa", last.Value), fmt.Sprintf("a minute, from %.1f kPa", before.Value), "Falling by")
+	p.see("#followed", fmt.Sprintf("last in this window: %.1f kPa", last.Value), fmt.Sprintf("Before that, %.1f kPa", before.Value))
+	p.lacks("#followed", "alling by") // two readings are no rate
 
-	p.visit(fmt.Sprintf("?kind=pressure&above=900&subregions=8&last=1m&follow=%d", last.Sensor))
+	p.visit(fmt.Sprintf("?kind=pressure&above=900&subregions=8&last=1m&live=on&follow=%d", last.Sensor))
 	p.see("#verdict", "Found 0 pressure readings")
 	p.see("#followed", fmt.Sprintf("Sensor %d, latest: ", last.Sensor))
 }

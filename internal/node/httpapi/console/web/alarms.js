@@ -2,7 +2,7 @@
 // Alarms, those that need someone first.
 import { get, poll } from './api.js';
 import { byId, focusOn, html, reveal, update } from './dom.js';
-import { clock, count, coverage, dated, doubtOf, measure, none, places, signed, unitOf, whereText } from './format.js';
+import { clock, count, coverage, dated, doubtOf, measure, none, places, unitOf, whereText } from './format.js';
 import { age, status } from './link.js';
 import { askAbout, openMap } from './navigate.js';
 import { actionButton, showFailure } from './operator.js';
@@ -30,10 +30,8 @@ const placeOf = (alarm) => [...(alarm.subregions.length ? [places(alarm.subregio
 /** Where to send a patrol, if more is known than the subregions. @param {Alarm} alarm */
 export const stretchOf = ({ stretches = [], km }) => [...stretches, ...(km ? [`km ${km.from} to ${km.to}`] : [])].join(', ');
 
-/** @param {Peak} peak @param {number} [rise] */
-export const peakText = (peak, rise) =>
-  `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.` +
-  (rise ? ` Fastest rise ${signed(rise)} ${unitOf(peak.kind)} a minute.` : '');
+/** @param {Peak} peak */
+export const peakText = (peak) => `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.`;
 
 /** When the danger was, if it was found only afterwards. Later readings may be missing still, so it is never called over. @param {Alarm} alarm */
 export const lateText = (alarm) => alarm.late && alarm.during &&
@@ -88,14 +86,15 @@ function card(alarm) {
     stretchOf(alarm) !== '' && html('p', {}, html('b', {}, stretchOf(alarm))),
     alarm.late && html('p', {}, html('b', {}, lateText(alarm))),
     html('p', {}, alarm.reason),
-    alarm.peak && html('p', {}, peakText(alarm.peak, alarm.rise)),
+    alarm.peak && html('p', {}, peakText(alarm.peak)),
     historyOf(alarm),
     recovered.length > 0 && html('p', { class: 'quiet' }, `Recovered: ${places(recovered)}.`),
     proven.length > 0 && html('p', {}, html('b', {}, 'Proven by signatures: '), proven.join(', ')),
     suspects.length > 0 && html('p', {}, html('b', {}, 'Suspects: '), suspects.map((s) => (alarm.weights?.[s] ? `${s} (${Math.round(100 * alarm.weights[s])}%)` : s)).join(', ')),
     alarm.acknowledgements.map(acknowledgement),
+    !seen && alarm.acknowledgements.length > 0 && html('p', { class: 'why' }, html('b', {}, 'Since then: '), alarm.why ?? 'It has spread or grown.'),
     html('div', { class: 'buttons' },
-      !seen && html('b', { class: 'new' }, alarm.acknowledgements.length ? ['Worse since then, ', age(raised), ' ago'] : 'New'),
+      !seen && html('b', { class: 'new' }, alarm.acknowledgements.length ? ['Asked again ', age(raised), ' ago'] : 'New'),
       alarm.subregions.length > 0 && [
         html('button', { 'data-key': 'map', onclick: () => showOnMap(alarm) }, 'Map'),
         html('button', { 'data-key': 'readings', onclick: () => askAbout(alarm.subregions, readingsOf(alarm)) }, 'Readings'),

@@ -5,8 +5,9 @@ import { byId, fill, focusOn, html, patch, reveal } from './dom.js';
 import { download, stamp } from './download.js';
 import { openEvidence } from './evidence.js';
 import { showFollowed, trackOf } from './follow.js';
-import { badge, bandText, clock, count, dated, highestOf, labels, measure, number, places, unitOf } from './format.js';
-import { age, status } from './link.js';
+import { field } from './form.js';
+import { badge, bandText, clock, count, dated, highestOf, labels, measure, number, places, spanText, unitOf } from './format.js';
+import { age, now, status } from './link.js';
 import { followButton } from './navigate.js';
 import { drawPlot } from './plot.js';
 import { descending } from './situation.js';
@@ -26,6 +27,14 @@ function rangeText(query) {
 /** @param {Answer} answer */
 const filterText = ({ query }) => `${query.km ? `, at km ${query.km}` : ''}${query.sensors ? `, from sensors ${query.sensors}` : ''}`;
 
+/** One that was recovered has a value, but is marked so only if it is among the rows. @param {Gap[]} withheld @param {Answer} answer */
+function withheldText(withheld, { query }) {
+  const recovered = withheld.filter((g) => g.value !== undefined);
+  const outside = recovered.filter((g) => !g.recovered).length;
+  const where = outside ? `, ${number(outside)} of them from outside km ${query.km}` : '';
+  return `Storage withheld ${count(withheld.length, 'reading')}; ${number(recovered.length)} recovered${where}.`;
+}
+
 /** What the answer means, worst news first. @param {URLSearchParams} query @param {Answer} answer */
 function sentence(query, answer) {
   /** @param {Label} label */
@@ -38,9 +47,10 @@ function sentence(query, answer) {
   const excusing = answer.subregions.filter((p) => p.retired > 0).map((p) => p.subregion);
   return [
     `Found ${count(answer.readings.length, `${query.get('kind')} reading`)}${rangeText(query)} in ${places(answer.subregions.map((p) => p.subregion))}${filterText(answer)}.`,
+    `The window is ${spanText(answer.from, answer.to)}.`,
     unavailable.length && `Nobody can vouch for ${places(unavailable)}: readings may be missing there without being listed.`,
     suspect.length && `There are signs of misbehaviour in ${places(suspect)}.`,
-    withheld.length && `Storage withheld ${count(withheld.length, 'reading')}; ${number(withheld.filter((g) => g.recovered).length)} recovered.`,
+    withheld.length && withheldText(withheld, answer),
     banded.length && `${count(banded.length, 'reading')} that may belong here never arrived.`,
     silent.size && `${count(silent.size, 'silent sensor')} could have measured anything, in ${count(answer.totals.silent, 'missing reading')}.`,
     excusing.length && `Nothing was expected of retired sensors in ${places(excusing)}.`,
@@ -89,7 +99,7 @@ const gaps = pagedTable('gaps', 'Gaps', 8, {
   'Time (UTC)': { text: (g) => (g.from === g.to ? dated(g.from) : `${dated(g.from)} to ${clock(g.to)}`), order: (g) => g.from },
   ...place,
   Measured: { text: (g) => (g.value !== undefined ? measure(g.value, unit) : g.band ? bandText(g.band, unit) : 'unknown'), order: (g) => g.value ?? g.band?.[0] ?? -Infinity },
-  Cause: { text: (g) => [g.cause, g.recovered && 'recovered', g.out_of_range && 'out of range'].filter(Boolean).join(', ') },
+  Cause: { text: (g) => [g.cause, g.value !== undefined && 'recovered', g.out_of_range ? 'out of range' : g.value !== undefined && !g.recovered && 'outside the km'].filter(Boolean).join(', ') },
   Why: { text: (g) => g.reason },
   '': { text: () => '', cell: (g) => html('button', { class: 'evidence', onclick: () => openEvidence(g, unit) }, 'Evidence') },
 });
@@ -115,15 +125,35 @@ const worstFirst = descending((p) => [-labels.indexOf(p.label), p.expected - p.d
 
 const showTrend = trendIn(byId('trend'));
 
-/** The trend is that of the subregion with the followed sensor, or else the highest reading, or else the worst part. @param {URLSearchParams} query @param {Answer} answer */
+/**
+ * The subregion whose readings together go furthest beyond the alarm limits. Which has the highest one is chance.
+ * A flood moves on, so a reading counts half as much for each fifth of the window that it is old. @param {Answer} answer
+ */
+function worstPlace({ query, readings, from, to, started }) {
+  const { low, high } = status.limits[query.kind];
+  const end = Math.min(Date.parse(to), now());
+  const halfLife = (end - Math.max(Date.parse(from), Date.parse(started))) / 5;
+  /** @type {Map<number, number>} */
+  const sums = new Map();
+  for (const { subregion, value, time } of readings) {
+    const beyond = Math.max(value - (high ?? Infinity), (low ?? -Infinity) - value);
+    if (beyond > 0) sums.set(subregion, (sums.get(subregion) ?? 0) + beyond * 2 ** ((Date.parse(time) - end) / halfLife));
+  }
+  return [...sums].map(([subregion, sum]) => ({ subregion, sum })).sort(descending((p) => [p.sum])).at(0);
+}
+
+/** The window that the figures are of. Only a live answer moves on with the present. @param {URLSearchParams} query @param {Answer} answer @returns {Record<string, string>} */
+const windowShown = (query, { query: { kind }, from, to }) => (field('live').checked ? { kind, last: query.get('last') ?? '' } : { kind, from, to });
+
+/** The trend is that of the subregion with the followed sensor, or else the worst place, or the highest reading, or the worst part. @param {URLSearchParams} query @param {Answer} answer */
 function drawFigures(query, answer) {
-  const track = trackOf(query);
+  const window = windowShown(query, answer);
+  const track = trackOf(window);
   drawPlot(byId('plot'), answer, unit, status.limits[answer.query.kind], track?.answer.query.kind === answer.query.kind ? track.readings : []);
-  showFollowed(byId('followed'), query, answer, track);
+  showFollowed(byId('followed'), query, answer, track, 'last' in window);
   const asked = answer.subregions.map((p) => p.subregion);
-  const { subregion } = track?.readings.findLast((r) => asked.includes(r.subregion)) ?? highestOf(answer.readings) ?? answer.subregions.toSorted(worstFirst)[0];
-  const window = [...query].filter(([name]) => ['kind', 'km', 'last', 'from', 'to'].includes(name));
-  showTrend({ ...Object.fromEntries(window), subregions: String(subregion), step: stepFor(answer.from, answer.to) });
+  const { subregion } = track?.readings.findLast((r) => asked.includes(r.subregion)) ?? worstPlace(answer) ?? highestOf(answer.readings) ?? answer.subregions.toSorted(worstFirst)[0];
+  showTrend({ ...window, ...(answer.query.km ? { km: answer.query.km } : null), subregions: String(subregion), step: stepFor(answer.from, answer.to) });
 }
 
 // What is on the way comes and goes all the time, so it is last.

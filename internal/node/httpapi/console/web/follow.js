@@ -4,16 +4,16 @@
 import { go } from './address.js';
 import { get, renewing } from './api.js';
 import { html, patch } from './dom.js';
-import { badge, clock, dated, highestOf, measure, whereText } from './format.js';
+import { badge, clock, dated, highestOf, measure, rateText, whereText } from './format.js';
 import { age, now } from './link.js';
 import { askAbout, followedSensor, openMap } from './navigate.js';
 
-/** @import {Answer, Reading, Sensor} from './types.js' */
+/** @import {Answer, Rate, Reading, Sensor, Series} from './types.js' */
 
 /**
  * One sensor in a window. Its readings are oldest first. Its entry in the roster is
  * fetched only if they do not tell how and where it is. Only a live answer has it renewed, so it says when it was asked for.
- * @typedef {{answer: Answer, readings: Reading[], asked: string, entry?: Sensor}} Track
+ * @typedef {{answer: Answer, readings: Reading[], asked: string, rate?: Rate, entry?: Sensor}} Track
  */
 
 /** @param {Record<string, string>} params @returns {Promise<Track>} */
@@ -24,10 +24,14 @@ async function fetchTrack(params) {
   // A map has sensors of both kinds, and the server refuses a query for the wrong one.
   const answer = await ask(params.kind).catch((error) => (error.status === 400 ? ask(params.kind === 'pressure' ? 'moisture' : 'pressure') : Promise.reject(error)));
   const readings = answer.readings.toSorted((a, b) => a.time.localeCompare(b.time));
-  if (readings.length && !missingAfter(answer, readings)) return { answer, readings, asked };
+  const latest = readings.at(-1);
+  /** @type {Series | undefined} */
+  const series = latest && await get('v1/series', { ...params, kind: answer.query.kind, subregions: String(latest.subregion) }, 30000);
+  const rate = series?.subregions[0].rate;
+  if (latest && !missingAfter(answer, readings)) return { answer, readings, asked, rate };
   /** @type {{sensors: Sensor[]}} */
   const { sensors } = await get('v1/sensors', { subregions: answer.subregions.map((p) => p.subregion).join() });
-  return { answer, readings, asked, entry: sensors.find((s) => String(s.sensor) === params.sensors) };
+  return { answer, readings, asked, rate, entry: sensors.find((s) => String(s.sensor) === params.sensors) };
 }
 
 /** @param {Answer} answer @param {Reading[]} readings */
@@ -41,11 +45,10 @@ const renew = renewing(fetchTrack, (track, failure) => {
   dispatchEvent(new Event('track'));
 });
 
-/** Returns what is known of the followed sensor, and announces any news of it with a track event. @param {URLSearchParams} query */
-export function trackOf(query) {
+/** Returns what is known of the followed sensor, and announces any news of it with a track event. @param {Record<string, string>} window with the kind */
+export function trackOf(window) {
   if (Number.isNaN(followedSensor())) return null;
-  const window = [...query].filter(([name]) => ['kind', 'last', 'from', 'to'].includes(name));
-  renew({ ...Object.fromEntries(window), sensors: String(followedSensor()) });
+  renew({ ...window, sensors: String(followedSensor()) });
   return known.track;
 }
 
@@ -54,30 +57,29 @@ export const stateText = ({ kind, state, unheard, last_heard: heard, subregion, 
   ...(heard ? ['It was last heard ', ...(present ? [age(heard), ' ago'] : [`at ${dated(heard)}`]), `, at ${whereText({ subregion, km: x / 1000 })}.`] : ['It has never been heard.']),
   unheard && ' It may well be working, and unheard because of an outage.'];
 
-/** @param {Reading} latest @param {Reading | undefined} before @param {string} unit */
-function changeText(latest, before, unit) {
-  const minutes = before ? (Date.parse(latest.time) - Date.parse(before.time)) / 60000 : 0;
-  if (!before || minutes === 0) return null;
-  const rate = (latest.value - before.value) / minutes;
-  return ` ${rate ? `${rate > 0 ? 'Rising' : 'Falling'} by ${measure(Math.abs(rate), unit)} a minute` : 'Unchanged'}, from ${measure(before.value, unit)} at ${clock(before.time)}.`;
+/** Two readings are mostly noise, so the rate is the server's, from all of them. @param {Track} track */
+function changeText({ answer: { query: { unit } }, readings, rate }) {
+  const before = readings.at(-2);
+  return `${before ? ` Before that, ${measure(before.value, unit)} at ${clock(before.time)}.` : ''}${rate ? ` Its readings were ${rateText(rate, unit)}.` : ''}`;
 }
 
 /** @param {number} sensor @param {Track} track @param {boolean} endsNow */
-function trackText(sensor, { answer, readings, asked, entry }, endsNow) {
+function trackText(sensor, track, endsNow) {
+  const { answer, readings, asked, entry } = track;
   const [latest, { kind, unit }] = [readings.at(-1), answer.query];
   return [
     (endsNow || entry) && html('span', { class: 'quiet' }, `As of ${clock(asked)}, `, age(asked), ' ago: '),
     html('b', {}, `Sensor ${sensor}`, latest ? `, ${endsNow ? 'latest' : 'last in this window'}: ` : ': '),
     latest ? `${measure(latest.value, unit)} at ${clock(latest.time)}, ${whereText(latest)}.` : `no ${kind} reading in this window.`,
-    latest && changeText(latest, readings.at(-2), unit),
+    latest && changeText(track),
     latest && missingAfter(answer, readings) && ' Its later readings are missing.',
     entry && html('span', {}, ' ', stateText(entry, false)),
     answer.label !== 'complete' && html('span', {}, ' ', badge(answer.label)),
   ];
 }
 
-/** Describes the followed sensor, or else names the highest reading. @param {HTMLElement} element @param {URLSearchParams} query @param {Answer} answer @param {Track | null} track */
-export function showFollowed(element, query, answer, track) {
+/** Describes the followed sensor, or else names the highest reading. @param {HTMLElement} element @param {URLSearchParams} query @param {Answer} answer @param {Track | null} track @param {boolean} live */
+export function showFollowed(element, query, answer, track, live) {
   const following = !Number.isNaN(followedSensor());
   const highest = highestOf(answer.readings);
   const sensor = following ? followedSensor() : highest?.sensor;
@@ -87,7 +89,7 @@ export function showFollowed(element, query, answer, track) {
   return patch(element,
     html('p', {},
       !following && highest && [html('b', {}, `Highest: sensor ${sensor}, `), `${measure(highest.value, answer.query.unit)} at ${clock(highest.time)}, ${whereText(highest)}.`],
-      following && (track ? trackText(sensor, track, !to) : [html('b', {}, `Sensor ${sensor}: `), known.failure ? `unknown. ${known.failure}` : 'fetching its readings…'])),
+      following && (track ? trackText(sensor, track, live) : [html('b', {}, `Sensor ${sensor}: `), known.failure ? `unknown. ${known.failure}` : 'fetching its readings…'])),
     html('button', { id: 'follow', onclick: () => go({ follow: following ? '' : String(sensor) }, 'show-plot') }, following ? 'Stop following' : 'Follow'),
     html('button', { id: 'own-readings', onclick: () => askAbout([], { kind: track?.answer.query.kind ?? kind, above: '', sensors: String(sensor), last, from, to, follow: String(sensor) }) }, 'All its readings'),
     place && html('button', { id: 'to-map', onclick: () => openMap(place.subregion, sensor) }, 'Map'));

@@ -2,7 +2,7 @@
 // The console's words, numbers and signs.
 import { html } from './dom.js';
 
-/** @import {Band, Coverage, Label, Reading, Sensor} from './types.js' */
+/** @import {Band, Coverage, Label, Rate, Reading, Sensor} from './types.js' */
 
 /** Each label has a sign and a word as well as a colour. Worst first. @type {Record<Label, string>} */
 export const signs = { unavailable: '✕', suspect: '!', 'gaps-explained': '≈', complete: '✓' };
@@ -27,6 +27,9 @@ export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 /** @param {string | number} time */
 export const dated = (time) => new Date(time).toISOString().slice(0, 19).replace('T', ' ');
 
+/** @param {string} from @param {string} to */
+export const spanText = (from, to) => `${dated(from)} to ${from.slice(0, 10) === to.slice(0, 10) ? clock(to) : dated(to)} UTC`;
+
 /** @param {number} ms */
 export function duration(ms) {
   const s = Math.max(0, Math.round(ms / 1000));
@@ -38,8 +41,14 @@ export function duration(ms) {
 /** @param {number} value @param {string} unit */
 export const measure = (value, unit) => `${value.toFixed(1)} ${unit}`;
 
-/** @param {number} change */
-export const signed = (change) => change.toLocaleString('en', { signDisplay: 'exceptZero', minimumFractionDigits: 1, maximumFractionDigits: 1 });
+/** The server's estimate, in the words of the Go type. A figure that chance could explain is given only as a bound. @param {Rate} rate @param {string} unit */
+export function rateText({ direction, per_minute: perMinute, margin, from, to }, unit) {
+  /** @param {number} x */
+  const figure = (x) => x.toFixed(Math.max(1, -Math.floor(Math.log10(margin))));
+  const [size, bound] = [figure(Math.abs(perMinute)), figure(Math.abs(perMinute) + margin)];
+  const words = direction === 'steady' ? `steady to within ${bound}` : direction === 'unclear' ? `too scattered to show a change of under ${bound}` : `${direction} by ${size} ± ${figure(margin)}`;
+  return `${words} ${unit} a minute from ${spanText(from, to)}`;
+}
 
 /** @param {Reading[]} readings @returns {Reading | undefined} */
 export const highestOf = (readings) => readings.reduce((a, b) => (b.value > a.value ? b : a), readings[0]);

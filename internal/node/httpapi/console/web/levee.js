@@ -4,7 +4,7 @@
 import { lateText, peakText, stretchOf } from './alarms.js';
 import { get, messageOf, poll } from './api.js';
 import { byId, html, patch, update } from './dom.js';
-import { badge, clock, count, labels, number, places, unitOf } from './format.js';
+import { badge, clock, count, labels, number, places, rateText, unitOf } from './format.js';
 import { age, lost, status } from './link.js';
 import { situation } from './situation.js';
 import { drawStrip } from './strip.js';
@@ -61,11 +61,18 @@ const signal = (id, tone, headline, detail) =>
 /** So many dangers are named in the signal. The list of alarms has them all. */
 const dangersNamed = 3;
 
+/** @param {Alarm} alarm */
+function latestRate({ rate, peak, km }) {
+  if (!rate || !peak) return null;
+  const place = rate.km.from === km?.from && rate.km.to === km.to ? 'It' : `At km ${rate.km.from} to ${rate.km.to} it`;
+  return html('span', {}, ` ${place} was ${rateText(rate, unitOf(peak.kind))}, `, age(rate.to), ' ago.');
+}
+
 /** Gives each danger its own headline and peak, so that none hides behind another. @param {Alarm[]} dangers @param {string} hidden */
 const nameDangers = (dangers, hidden) => update(byId('danger'), [dangers, hidden], () => [
   ...dangers.slice(0, dangersNamed).flatMap((alarm) => [
     html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}${alarm.late ? ', late' : ''}): ${[stretchOf(alarm), places(alarm.subregions, 3)].filter(Boolean).join(', ')}`),
-    html('p', {}, lateText(alarm), alarm.peak && peakText(alarm.peak, alarm.rise)),
+    html('p', {}, lateText(alarm), alarm.peak && peakText(alarm.peak), latestRate(alarm)),
   ]),
   dangers.length > dangersNamed && html('p', { class: 'headline danger' }, `And ${count(dangers.length - dangersNamed, 'more place')}`),
   hidden !== '' && html('p', {}, hidden),

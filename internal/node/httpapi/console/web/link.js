@@ -4,6 +4,7 @@ import { get, messageOf, poll, Problem, refresh, server, useServer } from './api
 import { byId, html, update } from './dom.js';
 import { clock, count, dated, duration } from './format.js';
 import { keepCopy } from './offline.js';
+import { situation } from './situation.js';
 
 /** @import {Status} from './types.js' */
 
@@ -48,12 +49,20 @@ function remember(latest) {
   showAddresses();
 }
 
+/** A tab that is out of sight shows only its title. */
+function showTitle() {
+  const waiting = situation.dangers?.filter((a) => !a.acknowledged) ?? [];
+  const level = waiting.some((a) => a.level === 'action') ? 'action' : 'warning';
+  document.title = [lost && 'NO SERVER', waiting.length && `▲ DANGER (${level})`, 'Levee'].filter(Boolean).join(' · ');
+}
+addEventListener('dangers', showTitle);
+
 /** @param {string} why */
 function setLost(why) {
   const changed = why !== lost;
   lost = why;
   document.body.classList.toggle('lost', why !== '');
-  document.title = why ? 'NO SERVER · Levee' : 'Levee';
+  showTitle();
   update(byId('link'), [why, server, status?.control], () => (why ? '✕ No server' : ['● Live', server && `, from control ${status.control} at `, server && addressLink(server)]));
   byId('lost').hidden = !why;
   if (status) showFitness();
@@ -110,6 +119,12 @@ function rivalsOf({ control, controls, doubts = 0 }) {
   return doubts & severed && doubts < cutOff ? controls.filter((c) => c.shard === shard) : controls;
 }
 
+/** @param {unknown} error */
+const isRefusal = (error) => error instanceof Problem && error.status === 401;
+
+/** A process that cannot reach the others does not call a token wrong, since it may be new. @param {unknown} error */
+const doubtsToken = (error) => messageOf(error).includes('does not know the token');
+
 /** Moves to another control process if the one in use fails or is unfit, and another is better. */
 async function statusOfAny() {
   try {
@@ -119,13 +134,13 @@ async function statusOfAny() {
     if (error instanceof Problem && error.final) throw error;
     const others = (unfit ? rivalsOf(unfit) : controls).flatMap((c) => (c.url && c.control !== (unfit ?? status)?.control ? [c.url] : []));
     const [address, found] = await Promise.any(others.map(async (url) => /** @type {const} */ ([url, await statusOf(url)])))
-      .catch(({ errors }) => leastUnfit(unfit, errors) ?? Promise.reject(error));
+      .catch(({ errors }) => leastUnfit(unfit, errors) ?? Promise.reject(errors.find(isRefusal) ?? errors.find(doubtsToken) ?? error));
     if (address !== server) useServer(address);
     return found;
   }
 }
 
-/** Resolves once the server has answered, and watches it from then on. @param {() => void} refused @returns {Promise<void>} */
+/** Resolves once the server has answered, and watches it from then on. @param {(why: string) => void} refused @returns {Promise<void>} */
 export function connect(refused) {
   setInterval(() => status && tick(), 250);
   showAddresses();
@@ -140,6 +155,10 @@ export function connect(refused) {
       setLost('');
       resolve();
     };
-    poll(pause, beat, (error) => (error instanceof Problem && error.status === 401 ? refused() : setLost(messageOf(error))));
+    poll(pause, beat, (error) => {
+      if (isRefusal(error)) refused('The server does not accept that token.');
+      else if (!heard && doubtsToken(error)) refused('The server does not know that token. If it is a new one, leave this page open: the server may have yet to learn of it.');
+      else setLost(messageOf(error));
+    });
   });
 }

@@ -41,7 +41,7 @@ if (/[^!-~]/.test(token())) {
   askForToken('That token is damaged. Paste it again.');
 } else if (token()) {
   byId('sign-out').hidden = false;
-  await connect(() => askForToken('The server does not accept that token.'));
+  await connect(askForToken);
   byId('sign-in').hidden = true;
   byId('console').hidden = false;
   for (const start of [watchLevee, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();

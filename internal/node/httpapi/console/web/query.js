@@ -109,7 +109,9 @@ function refuse(error) {
 function submit(live) {
   try {
     const query = readForm();
-    askFor({ ...query, live: live && query.last ? 'on' : '' });
+    // A sensor was followed for the sake of one answer. It may have nothing to do with another.
+    const followed = byId('edited').hidden || query.sensors === params().get('follow') ? params().get('follow') ?? '' : '';
+    askFor({ ...query, follow: followed, live: live && query.last ? 'on' : '' });
   } catch (error) {
     refuse(error);
   }

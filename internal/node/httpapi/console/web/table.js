@@ -69,7 +69,8 @@ export function pagedTable(id, title, size, columns) {
     const items = chosen();
     const page = items.slice(view.first, view.first + size);
     const position = items.length ? `${number(view.first + 1)}–${number(view.first + page.length)} of ${number(items.length)}` : 'none';
-    element.hidden = data.items.length === 0;
+    // Hiding it would take the focus from someone who is typing a filter.
+    element.hidden = data.items.length === 0 && !(document.activeElement instanceof HTMLInputElement && element.contains(document.activeElement));
     patch(element,
       html('div', { class: 'line' },
         html('h3', {}, title),

@@ -1,8 +1,11 @@
 // @ts-check
-// The ends of a window as people type them, in UTC. The command line reads the same forms by the same rules.
+// The ends of a window as people type them, in UTC. The command line reads the same forms.
 import { dated } from './format.js';
 
 const day = 86400000;
+
+/** A longer window that passes midnight, such as 23:00 to 22:00, more likely has its ends swapped. */
+const longestNight = 18 * 3600000;
 
 /**
  * Makes RFC 3339 of a typed time, or throws if it is none.
@@ -27,5 +30,11 @@ function instant(text, name, latest) {
  */
 export function windowOf(start, end, now) {
   const from = instant(start, 'Start', now);
-  return { from, to: end === 'now' ? '' : instant(end, 'End', Math.min(Date.parse(from) + day, now + day / 2)) };
+  if (end === 'now') return { from, to: '' };
+  const to = instant(end, 'End', Math.min(Date.parse(from) + day, now + day / 2));
+  const length = Date.parse(to) - Date.parse(from);
+  if (!/^\d{4}-/.test(end) && to.slice(0, 10) > from.slice(0, 10) && length > longestNight && length < day) {
+    throw new Error(`End “${end}” is earlier in the day than the start. Swap them, or write ${dated(to).slice(0, 16)} for the next day.`);
+  }
+  return { from, to };
 }

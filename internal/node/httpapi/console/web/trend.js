@@ -3,29 +3,18 @@
 import { get, renewing } from './api.js';
 import { axes, keySymbol } from './axes.js';
 import { html, patch, svg } from './dom.js';
-import { clock, dated, signed } from './format.js';
+import { clock, dated, rateText } from './format.js';
 import { status } from './link.js';
 
-/** @import {Series, Step} from './types.js' */
+/** @import {Series} from './types.js' */
 
 const height = 170;
 
-/** The mean's gain in a minute, by least squares. @param {Step[]} steps two or more, each with readings */
-function rise(steps) {
-  const points = steps.map((s) => ({ minute: (Date.parse(s.from) + Date.parse(s.to)) / 120000, mean: s.mean ?? 0, weight: s.count }));
-  /** @param {(p: typeof points[0]) => number} term */
-  const sum = (term) => points.reduce((total, p) => total + p.weight * term(p), 0);
-  const middle = sum((p) => p.minute) / sum(() => 1);
-  return sum((p) => (p.minute - middle) * p.mean) / sum((p) => (p.minute - middle) ** 2);
-}
-
-/** The gain over the newest steps. It names their times, since neither the window nor its readings need reach to now. @param {Step[]} steps @param {string} unit */
-function riseText(steps, unit) {
-  const newest = steps.slice(-6);
-  const heard = newest.filter((s) => s.mean !== null);
-  if (heard.length < 2) return '';
-  const doubt = newest.some((s) => s.label === 'unavailable') ? ', but readings may be missing' : '';
-  return `: ${signed(rise(heard))} ${unit} a minute from ${dated(Date.parse(heard[0].from) + 1)} to ${clock(Date.parse(heard[heard.length - 1].to) + 1)} UTC${doubt}`;
+/** How the window ends. The rate names its own times, since neither the window nor its readings need reach to now. @param {Series} series */
+function riseText({ subregions: [{ rate, steps }], query }) {
+  if (!rate) return 'There are too few readings for a rate.';
+  const doubt = steps.some((s) => s.to > rate.from && s.label === 'unavailable') ? ', but readings may be missing' : '';
+  return `The mean was ${rateText(rate, query.unit)}${doubt}.`;
 }
 
 /** @param {HTMLElement} element @param {Series} series */
@@ -38,7 +27,8 @@ function draw(element, series) {
   const spread = steps.map((s) => (s.lowest === null || s.highest === null ? '' : `M${x(s.from)} ${y(s.lowest)}V${y(s.highest)}H${x(s.to)}V${y(s.lowest)}z`));
   const mean = steps.map((s, i) => (s.mean === null ? '' : `${(steps[i - 1]?.mean ?? null) === null ? 'M' : 'L'}${x(s.from)} ${y(s.mean)}H${x(s.to)}`));
   patch(element,
-    html('h3', {}, `Trend of all ${kind} readings in subregion ${subregion}${km ? `, at km ${km}` : ''}`, riseText(steps.filter((s) => s.to >= (started ?? '')), unit)),
+    html('h3', {}, `Trend of all ${kind} readings in subregion ${subregion}${km ? `, at km ${km}` : ''}`),
+    html('p', { class: 'rate' }, riseText(series)),
     svg('svg', { width, height, role: 'img', 'aria-label': `The lowest, mean and highest ${kind} in subregion ${subregion}` },
       grid, svg('path', { class: 'spread', d: spread.join('') }), svg('path', { class: 'mean', d: mean.join('') }), limitLines,
       steps.map((s) => svg('rect', { class: `step ${s.label}`, x: x(s.from), y: lane - 4, width: x(s.to) - x(s.from), height: 8 },

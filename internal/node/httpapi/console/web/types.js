@@ -24,8 +24,9 @@
 /** @typedef {{sensor: number, subregion: number, time: string, band: Band, km?: number}} Pending */
 /** @typedef {{sensor: number, subregion: number, time: string, value: number, km?: number}} Reading */
 /** @typedef {{kind: string, unit: string, km?: string, sensors?: string}} Question */
+/** @typedef {{direction: 'rising' | 'falling' | 'steady' | 'unclear', per_minute: number, margin: number, from: string, to: string}} Rate */
 /** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null}} Step */
-/** @typedef {{label: Label, from: string, to: string, query: Question, subregions: {subregion: number, started?: string, steps: Step[]}[]}} Series */
+/** @typedef {{label: Label, from: string, to: string, query: Question, subregions: {subregion: number, started?: string, steps: Step[], rate?: Rate}[]}} Series */
 /** @typedef {{kind: string, value: number, low?: boolean, by_band?: boolean, sensor: number, subregion: number, time: string, km?: number}} Peak */
 /**
  * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, query: Question, totals: {silent: number}, subregions: Part[],
@@ -36,7 +37,8 @@
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
  *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
  *   acknowledged: Action | null, acknowledgements: Action[], weights?: Record<string, number>,
- *   stretches?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rise?: number, late?: boolean, during?: {from: string, to: string},
+ *   stretches?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rate?: Rate & {km: {from: number, to: number}}, why?: string,
+ *   late?: boolean, during?: {from: string, to: string},
  *   history?: {at: string, level: string, subregions: string, peak: number}[]}} Alarm
  */
 /** @typedef {{sensor: number, kind: string, state: string, unheard?: boolean, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
