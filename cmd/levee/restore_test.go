@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 )
@@ -168,4 +169,51 @@ func TestABackupTakesNoShardsStoreForAnothers(t *testing.T) {
 		return strings.Contains(levee(t, 1, "backup", filepath.Join(t.TempDir(), "saved"), "--dir", older), "not of shard")
 	})
 	backUp(t, r.dir)
+}
+
+func TestALostControlSiteNeedsOnlyTheAuthorityRestored(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, []string{"hq-1 0 control", "hq-2 1 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"})
+	saved := backUp(t, s.dir)
+	levee(t, 0, "tokens", "add", "dana", "--role", "viewer", "--dir", s.dir)
+	since := s.answerSince()
+	s.ups["hq-1"].end(syscall.SIGTERM)
+	s.ups["hq-2"].end(syscall.SIGTERM)
+
+	s.dir = filepath.Join(t.TempDir(), "authority")
+	levee(t, 0, "restore", saved, "--authority-only", "--dir", s.dir)
+	for _, host := range []string{"hq-1", "hq-2"} {
+		s.shares[host] = filepath.Join(t.TempDir(), host)
+		levee(t, 0, "init", "--host", host, "--dir", s.dir, "--out", s.shares[host])
+	}
+	s.start("hq-1", "hq-2")
+	s.running = open(t, s.dir)
+	s.requireRows(since)
+	s.untilDone("settings", "set", "retention=60d", "--dir", s.dir)
+	if said := levee(t, 0, "tokens", "list", "--dir", s.dir); !strings.Contains(said, "dana") {
+		t.Errorf("the tokens are: %s", said)
+	}
+}
+
+func TestTheReadingsOfAnOldBackupStayUntilAnOperatorDecides(t *testing.T) {
+	t.Parallel()
+	supervisor, r := up(t, t.TempDir(), small, "--set", "retention=30s")
+	before := r.awaitComplete()
+	saved, dir := backUp(t, r.dir), t.TempDir()
+	supervisor.end(syscall.SIGTERM)
+	time.Sleep(30 * time.Second) // until all of it is older than the retention
+	if said := levee(t, 1, "restore", saved, "--authority-only", "--dir", dir); !strings.Contains(said, "one machine") {
+		t.Errorf("it says: %s", said)
+	}
+	if said := levee(t, 0, "restore", saved, "--dir", dir); !strings.Contains(said, "levee settings set retention=30s") {
+		t.Errorf("it says: %s", said)
+	}
+	_, r = up(t, dir)
+	r.answerSince()
+	r.requireRows(before)
+	levee(t, 0, "settings", "set", "retention=30s", "--yes", "--dir", dir)
+	eventually(t, "the readings gone", func() bool {
+		a, err := r.client.Query(t.Context(), api.Query{Kind: "pressure", From: before.From, To: before.To})
+		return err == nil && len(a.Readings) == 0
+	})
 }
