@@ -477,7 +477,7 @@ paths:
                         km: {type: number}
                         kind: {type: string}
                         reason: {type: string}
-                  refused: {type: integer, description: "Reports, batches, segments and revisions that are not genuine."}
+                  refused: {type: integer, description: "Reports, batches and segments that are not genuine."}
                   unrepeated: {type: array, items: {$ref: "#/components/schemas/Action"}, description: The lost network's changes that this one has not made.}
                   onward: {type: string, format: byte, description: Says which batches lead to a sensor's revocation.}
         default: {$ref: "#/components/responses/Problem"}

@@ -22,7 +22,7 @@ type Imported struct {
 	Known int `json:"known"`
 	// Left has the genuine readings that cannot be taken.
 	Left []LeftReading `json:"left,omitempty"`
-	// Refused counts the reports, batches, segments and revisions that are not genuine.
+	// Refused counts the reports, batches and segments that are not genuine.
 	Refused int `json:"refused"`
 	// Unrepeated has the lost network's changes that this one has not made.
 	Unrepeated []Action `json:"unrepeated,omitempty"`

@@ -171,22 +171,34 @@ func TestABackupTakesNoShardsStoreForAnothers(t *testing.T) {
 	backUp(t, r.dir)
 }
 
+// One control process has moved since the backup, so only the storage nodes know which certificate it needs.
 func TestALostControlSiteNeedsOnlyTheAuthorityRestored(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, []string{"hq-1 0 control", "hq-2 1 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"})
-	saved := backUp(t, s.dir)
+	others := []string{"hq-1 0 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"}
+	s := newSite(t, append(others, "hq-2 1 control"))
+	saved, moved := backUp(t, s.dir), s.list(append(others, "hq-3 5 control")...)
 	levee(t, 0, "tokens", "add", "dana", "--role", "viewer", "--dir", s.dir)
+	s.apply(3, moved)
+	s.start("hq-3")
+	s.untilDone("hosts", "apply", moved, "--dir", s.dir)
 	since := s.answerSince()
-	s.ups["hq-1"].end(syscall.SIGTERM)
-	s.ups["hq-2"].end(syscall.SIGTERM)
+	for _, host := range []string{"hq-1", "hq-2", "hq-3"} {
+		s.ups[host].end(syscall.SIGTERM)
+	}
 
 	s.dir = filepath.Join(t.TempDir(), "authority")
 	levee(t, 0, "restore", saved, "--authority-only", "--dir", s.dir)
-	for _, host := range []string{"hq-1", "hq-2"} {
+	kept, err := os.ReadFile(filepath.Join(s.shares["b"], "storage/1/revisions.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.writeFile(filepath.Join(s.dir, "revisions.json"), kept)
+	levee(t, 0, "hosts", "--dir", s.dir)
+	for _, host := range []string{"hq-1", "hq-3"} {
 		s.shares[host] = filepath.Join(t.TempDir(), host)
 		levee(t, 0, "init", "--host", host, "--dir", s.dir, "--out", s.shares[host])
 	}
-	s.start("hq-1", "hq-2")
+	s.start("hq-1", "hq-3")
 	s.running = open(t, s.dir)
 	s.requireRows(since)
 	s.untilDone("settings", "set", "retention=60d", "--dir", s.dir)

@@ -223,6 +223,7 @@ func answerIn(t *testing.T, path string) *api.Answer {
 	if err := files.ReadJSON(path, a); err != nil {
 		t.Fatal(err)
 	}
+	a.Watermark = min(a.Watermark, a.To) // requireRows asks up to that
 	return a
 }
 
@@ -265,7 +266,7 @@ func TestAnOperatorDatesTheBackupThatAnEarlierReleaseRestored(t *testing.T) {
 	path := unpackRelease(t, "backups/2a44dd6")
 	r, was := resumeRelease(t, filepath.Join(path, "restored")), answerIn(t, filepath.Join(path, "pressure.json"))
 	r.requireRowsOnce(was, "the undated window", func(a *api.Answer) bool {
-		return len(a.Readings) >= len(was.Readings) && strings.Contains(a.Subregions[0].Reason, "date-backup")
+		return len(a.Readings) == len(was.Readings) && strings.Contains(a.Subregions[0].Reason, "date-backup")
 	})
 	var contents struct{ Began string }
 	if err := files.ReadJSON(filepath.Join(path, "backup/backup.json"), &contents); err != nil {

@@ -88,7 +88,7 @@ func (im *importer) run(path, leftPath string) error {
 	}
 	im.cmd.Printf("Imported %d readings, which every holder has proved. The file has %d copies of readings that the network had.\n", im.total.New, im.total.Known)
 	if im.total.Refused > 0 {
-		im.cmd.Printf("Left out %d reports, batches, segments or revisions that are not genuine.\n", im.total.Refused)
+		im.cmd.Printf("Left out %d reports, batches or segments that are not genuine.\n", im.total.Refused)
 	}
 	if len(im.written) > 0 {
 		if err := os.Rename(out.Name(), leftPath); err != nil {
@@ -132,16 +132,16 @@ func (im *importer) settle(ctx context.Context, part api.Salvage) (*api.Imported
 	fresh := 0
 	for pause, giveUpAt := 100*time.Millisecond, time.Now().Add(importPatience); ; pause = min(2*pause, 2*time.Second) {
 		reply, err := im.client.Import(ctx, part)
-		if err != nil {
-			return nil, err
-		}
-		if fresh = max(fresh, reply.New); len(reply.Pending) == 0 {
-			reply.New, reply.Known = fresh, reply.Known-fresh
-			return reply, nil
-		}
-		if time.Now().After(giveUpAt) {
-			return nil, exitError{statusPending, fmt.Errorf("not every holder of subregions %v has proved the readings: "+
+		if err == nil {
+			if fresh = max(fresh, reply.New); len(reply.Pending) == 0 {
+				reply.New, reply.Known = fresh, reply.Known-fresh
+				return reply, nil
+			}
+			err = exitError{statusPending, fmt.Errorf("not every holder of subregions %v has proved the readings: "+
 				"give the command again once 'levee status' shows them with all their copies", api.Subregions(reply.Pending))}
+		}
+		if p := refusal(err); !isPending(err) && (p == nil || !p.Temporary()) || time.Now().After(giveUpAt) {
+			return nil, err
 		}
 		time.Sleep(pause)
 	}

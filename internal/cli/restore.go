@@ -54,6 +54,7 @@ Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 erro
 				return err
 			}
 			fmt.Fprintf(out, "Restored the authority of network %s as of %v in %s. The network itself is not changed.\n"+
+				"If machines have been changed or rekeyed since, copy a storage node's revisions.json into it, and run 'levee hosts' there.\n"+
 				"Make a share for each lost machine with:\n  levee init --host NAME --dir %[3]s --out SHARE\n", plain(b.Network), b.Began, dir)
 			return nil
 		}

@@ -280,7 +280,7 @@ func TestAnImportTakesNothingThatDoesNotProveItself(t *testing.T) {
 	batch := signedlog.Sign(stranger, signedlog.Contents{Log: signedlog.Log{Subregion: 2},
 		Entries: [][]byte{forged, nil, b.seal(heard), b.seal(b.reading(25, b.plan.LastDue(25, b.now)+100, alarming))}})
 	got := b.importParts(api.Salvage{Revisions: []revision.Signed{{Body: []byte{1}}}, Batches: [][]byte{batch.Signed, {1}}, Segments: [][]byte{unsigned, nil}, Onward: []byte{1}})
-	if got.New != 0 || got.Refused != 6 || len(got.Left) != 2 {
+	if got.New != 0 || got.Refused != 5 || len(got.Left) != 2 {
 		t.Errorf("it gives %+v", got)
 	}
 	b.run(30 * time.Second)
@@ -321,4 +321,70 @@ func TestAnImportedFloodRaisesItsAlarm(t *testing.T) {
 	if all := b.alarmsOfKind(api.Danger); len(all) != 1 || all[0].Acknowledged != nil {
 		t.Errorf("the danger alarms are %+v", all)
 	}
+}
+
+// The imported segments have no originals in any log, so nothing else would make a process wait for them.
+func TestAnEmptyReplicaAnswersNoWindowBeforeItHasReadWhatWasImported(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	backup := lost.saved()
+	lost.hear(2, lost.skip(21))
+	lost.run(30 * time.Second)
+	q := lost.above80(2)
+	b, survivors := lost.restore(lost.plan, backup)
+	b.imports(nil, survivors[store(2)])
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		if m.SegmentReply != nil {
+			return nil
+		}
+		return m
+	}
+	if a := b.fromStorageAlone(q); a.Label != api.Unavailable {
+		t.Errorf("it is %s, with %d rows", a.Label, len(a.Readings))
+	}
+}
+
+func TestAnImportIsPendingUntilItsEntriesAreStored(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	backup := lost.saved()
+	lost.run(30 * time.Second)
+	b, survivors := lost.restore(lost.plan, backup)
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if to == store(3) && slices.ContainsFunc(m.SignedBatches(), func(batch *signedlog.Batch) bool { return batch.Log.Office }) {
+			return nil
+		}
+		return m
+	}
+	parts := b.salvaged(nil, survivors[store(2)])
+	for _, part := range parts {
+		b.offer(part)
+	}
+	b.run(5 * time.Second)
+	var pending []int
+	for _, part := range parts {
+		got := b.offer(part)
+		if pending = append(pending, got.Pending...); got.New > 0 {
+			t.Fatalf("%d readings are not proved", got.New)
+		}
+	}
+	if !slices.Contains(pending, 2) {
+		t.Errorf("while a holder lacks the entries, only %v are pending", pending)
+	}
+}
+
+func TestTwoVersionsInAnImportAccuseNobody(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	b, _ := lost.restore(lost.plan, lost.saved())
+	missing := b.skip(21)
+	b.run(time.Minute)
+	batch := signedlog.Sign(b.authority.Storage(2).Signer, signedlog.Contents{Log: signedlog.Log{Subregion: 2},
+		Entries: [][]byte{b.seal(missing), b.seal(b.reading(21, missing.Period, ordinary))}})
+	b.importParts(api.Salvage{Batches: [][]byte{batch.Signed}})
+	b.run(30 * time.Second)
+	if a := b.ask(2); len(a.Readings) != 1 || a.Label != api.Suspect {
+		t.Errorf("it is %s, with the rows %+v", a.Label, a.Readings)
+	}
+	b.expectNoMisbehaviour()
 }

@@ -85,7 +85,6 @@ func (sf Sifter) Sift(part api.Salvage) ([]*segment.Segment, api.Imported, error
 func (s *sifting) readRevisions(signed []revision.Signed) {
 	own, lost := s.Revisions.State(), revision.NewBook(s.Revisions.Signers)
 	genuine := slices.DeleteFunc(slices.Clone(signed), func(r revision.Signed) bool { return !lost.Signers.Genuine(r) })
-	s.Refused += len(signed) - len(genuine)
 	_ = lost.Adopt(genuine...) // each has been checked
 	for _, state := range []*revision.State{own, lost.State()} {
 		for _, r := range state.Revocations() {

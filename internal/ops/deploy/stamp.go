@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,10 +24,15 @@ var stampKey = []byte("!stamp")
 
 func (d *Directory) stamp() Stamp { return Stamp{d.KnownEra(), d.Practice()} }
 
-// StampStore must be called for a store that has passed CheckStore, before anything else is written to it.
-func (d *Directory) StampStore(store disk.Disk) {
-	text, _ := json.Marshal(d.stamp()) // numbers always encode
-	store.Write(disk.Change{Key: stampKey, Value: text})
+// StampStore must be called before anything else is written to a store. One with no stamp must have passed CheckStore.
+func (d *Directory) StampStore(store disk.Disk) error {
+	own, _ := json.Marshal(d.stamp()) // numbers always encode
+	if found := store.Get(stampKey); found == nil {
+		store.Write(disk.Change{Key: stampKey, Value: own})
+	} else if !bytes.Equal(found, own) {
+		return ErrOtherStore
+	}
+	return nil
 }
 
 // ReadStamp returns a store's stamp. It returns nil if there is none, as in those of 0.4.0 and before.
@@ -38,6 +44,9 @@ func ReadStamp(scan pebbledisk.Scanner) (stamp *Stamp, err error) {
 // CheckStore refuses a process's store that is of another era, and so must not be opened, overwritten or deleted.
 // One that cannot be read passes, since its process only sets it aside.
 func (d *Directory) CheckStore(who message.Addr) error {
+	if !exists(d.DataDir(who)) {
+		return nil
+	}
 	var stamp *Stamp
 	used := false
 	err := pebbledisk.Read(d.DataDir(who), func(scan pebbledisk.Scanner) (err error) {
@@ -48,6 +57,8 @@ func (d *Directory) CheckStore(who message.Addr) error {
 	})
 	own := err != nil || !used
 	switch folder := d.File(ProcessDir(who)); {
+	case errors.Is(err, pebbledisk.ErrInUse):
+		return fmt.Errorf("%s: %w", d.DataDir(who), err)
 	case stamp != nil:
 		own = *stamp == d.stamp()
 	case !own && !d.manifest.Stamped: // a folder that has never run has only what a restore or a move gave it
@@ -67,7 +78,8 @@ func (d *Directory) restamp(dir string) error {
 	if err != nil {
 		return err
 	}
-	d.StampStore(store)
+	store.Write(disk.Delete(stampKey))
+	err = d.StampStore(store)
 	store.Sync(1)
-	return errors.Join(damage, store.Close())
+	return errors.Join(err, damage, store.Close())
 }

@@ -18,7 +18,7 @@ func (a authority) runIn(d *Directory, who message.Addr, stamper *Directory) {
 	store, err := pebbledisk.Open(d.DataDir(who), pebbledisk.Options{Synced: func(uint64) {}})
 	a.must(err)
 	if stamper != nil {
-		stamper.StampStore(store)
+		a.must(stamper.StampStore(store))
 	}
 	a.must(errors.Join(disk.Claim(store, "a node"), store.Close(), files.Write(d.FileOf(who, LogFile), nil)))
 }

@@ -56,9 +56,11 @@ func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk,
 			return nil
 		},
 	})
+	if err == nil {
+		err = p.StampStore(store)
+	}
 	if err != nil {
 		return nil, err
 	}
-	p.StampStore(store)
 	return store, saveLoose(p, store)
 }

@@ -1,10 +1,9 @@
 """Drills in which a network is backed up and restored."""
 
 import os
-import shutil
 
 from common import millis, now, stamp
-from drills.kit import TINY, drill, in_force, restore, scenario, strike, wipe_controls
+from drills.kit import TINY, drill, in_force, refuse_store, restore, rows_in, salvage, scenario, strike, wipe_controls
 from recording.run import Run
 
 
@@ -25,7 +24,7 @@ def backup(r: Run) -> None:
 
 @drill(TINY % ", spares: 0")
 def survivor(r: Run) -> None:
-    """After the backup, spares are added and the retention is cut by mistake. One storage node outlives that network, and joins the restored one."""
+    """After the backup, spares are added and the retention is cut by mistake. One storage node outlives that network, and is imported."""
     r.at(70)
     r.pin(kind="pressure", from_=stamp(r.began), to=stamp(r.began + 40000))
     r.say("backup")
@@ -39,19 +38,27 @@ def survivor(r: Run) -> None:
     r.say("shortened", to=60000)
     r.levee("settings set retention=1m --yes")
     r.sleep(70)
+    window = {"from": stamp(now() - 40000), "to": stamp(now() - 8000)}
+    confirmed = rows_in(r, 0, 1, window)
     r.operating = False
     r.down()
     lost, r.dir = r.dir, os.path.join(r.folder, "restored")
     r.levee("restore " + os.path.join(r.folder, "backup"))
-    shutil.rmtree(r.dir + "/storage/1")
-    shutil.copytree(lost + "/storage/1", r.dir + "/storage/1")
     r.say("restored")
     r.up()
     r.operating = True
     r.whole(60)
+    for who in ("storage 1", "control 1"):
+        refuse_store(r, lost, who)
+    left = salvage(r, lost + "/storage/1")
+    r.expect("P91", "only the added sensors' readings go to the CSV file", left and min(x[0] for x in left) >= added["first_sensor"], sorted(left)[:3])
     r.sleep(30)
     in_force(r, retention="840h", spares=0)
     strike(r, "storage 3", "kill", 10)
     r.whole(40)
     wipe_controls(r)
+    for c in r.ports:
+        lacking = lambda: confirmed - left - rows_in(r, c, 1, window)
+        back = r.until(lambda: not lacking(), 60)
+        r.expect("P91", "a survivor's readings are back, or in the CSV file", confirmed and back, f"control {c} lacks {len(lacking())} of {len(confirmed)}")
     r.finish(limit=40)

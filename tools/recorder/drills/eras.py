@@ -6,7 +6,7 @@ import pathlib
 import shutil
 
 from common import now, stamp
-from drills.kit import drill, open_alarms, scenario, sensors_in, strike
+from drills.kit import drill, open_alarms, rows_in, salvage, scenario, sensors_in, strike
 from drills.machines import SMALL, apply, stores
 from recording.run import Run
 
@@ -112,7 +112,7 @@ def deaf_move(r: Run) -> None:
 
 @drill(scenario(subregions=5, sensors=60, flood="1-2"))
 def outlived(r: Run) -> None:
-    """After the backup, a sensor is retired and an alarm acknowledged. The restored network rekeys a node, whose old backup then joins it."""
+    """After the backup, a sensor is retired and an alarm acknowledged. The restored network rekeys a node, whose old backup's disk is then imported."""
     r.acking = False
     r.at(30)
     r.fault("kill sensor 71")
@@ -126,8 +126,7 @@ def outlived(r: Run) -> None:
     since = now()
     r.sleep(30)
     window = {"from": stamp(since), "to": stamp(now() - 8000)}
-    rows = lambda c: {(x["sensor"], x["time"]) for x in r.read(c, "/v1/readings", kind="pressure", subregions=2, **window).get("readings", [])}
-    confirmed = rows(0)
+    confirmed = rows_in(r, 0, 2, window)
     r.operating = False
     r.sleep(8)
     r.down()
@@ -142,14 +141,11 @@ def outlived(r: Run) -> None:
         r.expect("P132", "a danger that is met after a restore asks again", asks, open_alarms(r, "danger", 1, c))
     r.levee("rekey storage 2")
     r.whole()
-    r.fault("wipe storage 1")
-    shutil.rmtree(r.dir + "/storage/1")
-    shutil.copytree(lost + "/storage/1", r.dir + "/storage/1")
-    r.fault("restart storage 1")
-    r.whole(60)
+    salvage(r, lost + "/storage/1")
     for c in r.ports:
-        back = r.until(lambda: confirmed <= rows(c), 90)
-        r.expect("P124", "a survivor's readings outlast a rekey", confirmed and back, f"control {c} lacks {len(confirmed - rows(c))} of {len(confirmed)}")
-        withdrawn = r.until(lambda: [x for x in r.read(c, "/v1/actions").get("actions", []) if x["what"] == "withdraw" and x["subject"].endswith(" 71")], 20)
-        r.expect("P122", "a survivor's retirement is withdrawn", withdrawn and 71 in sensors_in(r, c, "silent"), f"control {c}: {withdrawn}")
+        lacking = lambda: confirmed - rows_in(r, c, 2, window)
+        back = r.until(lambda: not lacking(), 20)
+        r.expect("P124", "a survivor's readings outlast a rekey", confirmed and back, f"control {c} lacks {len(lacking())} of {len(confirmed)}")
+        retired = [x for x in r.read(c, "/v1/actions").get("actions", []) if x["subject"].endswith(" 71")]
+        r.expect("P122", "a survivor's retirement is not imported", not retired and 71 in sensors_in(r, c, "silent"), f"control {c}: {retired}")
     r.finish()

@@ -1,6 +1,10 @@
 """What drills are made of."""
 
+import csv
 import os
+import pathlib
+import shutil
+import subprocess
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -83,6 +87,44 @@ def restore(r: Run) -> None:
     r.whole()
     r.sleep(20)
     strike(r, "storage 1", "kill", 10)  # An alarm, for the webhook.
+
+
+Row = tuple[int, str, float]
+
+
+def rows_in(r: Run, replica: int, subregions: object, window: dict[str, str]) -> set[Row]:
+    """Returns the sensor, time and value of each pressure reading in a window."""
+    return {(x["sensor"], x["time"], x["value"]) for x in r.read(replica, "/v1/readings", kind="pressure", subregions=subregions, **window).get("readings", [])}
+
+
+def salvage(r: Run, folder: str) -> set[Row]:
+    """Salvages a lost network's folder and imports it twice, by the runbook. Returns the readings that went to the CSV file."""
+    file = os.path.join(r.folder, "survivor.salvage")
+    look = lambda: {path: path.stat().st_mtime_ns for path in pathlib.Path(folder).rglob("*")}
+    before = look()
+    status = subprocess.run([r.binary, "salvage", folder, "--out", file], stdout=subprocess.DEVNULL, check=False).returncode
+    r.expect("P148", "salvage reads a store and changes nothing", status == 0 and look() == before, status)
+    r.levee(f"import {file} --yes")
+    r.levee(f"import {file} --yes")
+    r.expect("P148", "an import that is repeated brings nothing more", "Imported 0 readings" in r.said, r.said)
+    if not os.path.exists(file + ".csv"):
+        return set()
+    with open(file + ".csv", newline="") as left:
+        return {(int(x["sensor"]), x["time"], float(x["value"])) for x in csv.DictReader(left)}
+
+
+def refuse_store(r: Run, lost: str, who: str) -> None:
+    """Puts only a lost network's store in a process's folder, where it must be neither opened nor deleted. The process then starts empty."""
+    store = "/" + who.replace(" ", "/") + "/data"
+    r.fault("wipe " + who)
+    shutil.copytree(lost + store, r.dir + store)
+    for fault in ("restart", "wipe"):
+        refused = subprocess.run([r.binary, "fault", fault, *who.split(), "--dir", r.dir], capture_output=True, text=True, check=False)
+        kept = sorted(os.listdir(r.dir + store)) == sorted(os.listdir(lost + store))
+        r.expect("P148", "a lost network's store is neither opened nor deleted", kept and "levee salvage" in refused.stderr, f"{fault} {who}: {refused.stderr}")
+    shutil.rmtree(r.dir + store)
+    r.fault("restart " + who)
+    r.whole(60)
 
 
 def open_alarms(r: Run, kind: str, subregion: int, replica: int = 0) -> list[Json]:

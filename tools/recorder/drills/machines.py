@@ -51,13 +51,13 @@ def practice(r: Run) -> None:
     r.at(45)
     backup, copy, since, before = os.path.join(r.folder, "backup"), os.path.join(r.folder, "practice"), now(), stores(r)
     r.levee("backup " + backup)
-    r.levee("restore " + backup, dir=copy)
+    r.levee("restore --practice " + backup, dir=copy)
     lab = {"lab-" + name: "%s %s" % (r.address(101 + i), line.split()[1]) for i, (name, line) in enumerate(r.hosts.items())}
     line = "hosts apply " + r.hosts_file(lab)
     r.levee(line, dir=copy, may_refuse=True)
     started = [name for name in lab if os.path.isdir(os.path.join(copy, "hosts", name))]
     for name in started:
-        r.launch(name, "--host", name, "--dir", os.path.join(copy, "hosts", name), "--webhook", "none")
+        r.launch(name, "--host", name, "--dir", os.path.join(copy, "hosts", name))
     r.sleep(5)
     r.levee(line, dir=copy, may_refuse=True, kill_after=60)
     r.sleep(10)

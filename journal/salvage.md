@@ -1,0 +1,66 @@
+# A survivor is read, and never joins
+
+## The problem
+
+Until 0.4.0, a storage node that had outlived its network joined the restored one with the same keys. So every kind of state needed a rule for what came from the lost network:
+horizons, plans, moves, actions, pins, revocations and indexes. A model's review of the 276 recorded bugs put 22 down to this, and 16 of those lost data or gave a wrong `complete`. Twelve of the last 22 such losses were here.
+Five faults were still open:
+
+- A restored process took a lost control store for its own.
+- The readings of sensors that were added after the backup never came back.
+- A window could be `complete` after a restore by 0.3.0.
+- A survivor's retirement counted for a moment, and an old backup's guessed date could be 2 s late.
+- A copy for practice posted to the real webhook.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Go on patching | Each of the last four rounds of tests found new cases: 9, 1, 2 and 6 |
+| Discard survivors | The simplest, but it loses confirmed readings |
+| Refuse every other era, and import readings that prove themselves | Chosen. Segments already add up by union, and a report's tag needs no log behind it |
+
+The price is a visit to each surviving machine. `restore --authority-only` avoids that in the commonest disaster, the loss of the control site.
+
+## Decisions
+
+- **The stamp is a key in the store.** A file beside it is what failed before: it is left behind when only `data` is moved, and replaced when a share is copied over the folder. The supervisor reads the stamp without writing, before each start, wipe, move or deletion.
+- **A store with no stamp** goes by its folder's revisions, unless the folder has never run. In a network that this release has restored, every store has a stamp, so one without is refused.
+- **The API keeps no state.** Each request has one part of the file and its revisions, and is sent again until nothing is pending. So any replica can take over. One long request would have needed its own retries.
+- **A revoked sensor's chain of hashes** can span many parts. The file has each chain newest first, and each reply carries the batches that are known to lead to a revocation, signed by the Authority.
+- **No plan of the lost network is needed.** A sensor's kind, phase and key follow from its id, so even a survivor that never heard of a growth gives whole rows for the CSV file.
+- **An imported segment is marked in its entry.** Others may be left unread while their originals are in a log. This one has none. Dating it 0 would have done that too, but would have set off the alarm about unlisted history.
+- **A second version goes to the CSV file** if the network has another. Two versions in one part both go in, and make the slot `suspect`, with nobody accused.
+- **An old backup gets a retention of ten years.** A hold in the expirer would have been a new mechanism, and a refusal one more step in an emergency. Shortening the retention already says what it deletes, and asks. The limit is half the retention, since a backup just under the whole would lose nearly all of its readings as quietly.
+- **A backup with no date** now ends with its newest reading, not 2 s later. A window that ends between that reading and the backup is no longer `complete`.
+
+## What stayed, against the plan
+
+The review expected 1,500 lines to go and 500 to come. About 1,400 went, and as many came, since that change also brought the stamp, three kinds of restore, the dating of old backups and a migration. Salvage and import alone are about 850.
+
+Equality stops honest machines. A captured node can name any era, and may have kept the lost network's signed records. So these stay:
+
+- horizons name their era, and a restore signs the backup's again;
+- a lost network's revisions are void, and its acknowledgements and retirements are withdrawn;
+- a rekey after a restore outranks every certificate of the lost network.
+
+So does what opens the stores of networks that 0.3.0 restored, or that a survivor had joined.
+
+## What was given up
+
+- In a network that 0.3.0 restored, horizons that name no era bind again. 0.4.0 tried to tell a survivor's from the network's own by a vote among the holders. No honest survivor can bring one now, but a captured node that kept one could.
+- A radio no longer tells a copy that 0.3.0 restored from the real network.
+- A restore by 0.2.0 left no trace, so nothing can refuse `complete` after it.
+- A copy that was restored without `--practice` cannot be told from a lost network. Its readings can be imported, though not over any that the network has.
+
+## Figures
+
+`levee bench history --days 3 --subregions 3` made the store. Each figure is one run, on four shared cores and loopback links.
+
+| Step | Time |
+|---|--:|
+| `salvage` of one node: 5.2 million readings, a file of 26 MB | 1.6 s |
+| `import` when the backup has nearly all of them | 4.6 s |
+| `import` when it has none | 40 s |
+
+During the last, `levee query` took 19 ms at the median and 136 ms at most. Three windows of five hours then had the same 540,000 rows as before.
