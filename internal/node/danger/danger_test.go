@@ -167,7 +167,7 @@ func TestALaterRuleOfOneNameTakesOverInItsStretch(t *testing.T) {
 }
 
 func TestTheDefaultCountsFollowTheRoster(t *testing.T) {
-	for sensors, want := range map[int][]int{200: {20, 10, 9, 20}, 20: {8, 5, 5, 8}} {
+	for sensors, want := range map[int][]int{200: {20, 10, 9, 20, 9}, 20: {8, 5, 5, 8, 5}} {
 		var counts []int
 		for _, r := range danger.Defaults(planOf(t, sensors)) {
 			counts = append(counts, r.Count)

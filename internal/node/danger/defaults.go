@@ -1,6 +1,7 @@
 package danger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -36,16 +37,30 @@ func Defaults(plan *roster.Plan) (rules []api.Rule) {
 
 func defaultsFor(plan *roster.Plan, kind roster.Kind, side string, limit api.Threshold) []api.Rule {
 	limit.Kind = kind.String()
-	rules := func(name string, level api.Level, share float64, over time.Duration, within float64) []api.Rule {
-		t := limit
+	rules := func(name string, t api.Threshold, level api.Level, share float64, over time.Duration, within float64) []api.Rule {
 		t.Level, t.Share, t.Over, t.Within = level, share, api.Duration(over), within
 		return fitted(plan, kind, api.Rule{Name: name + " " + side + " " + t.Kind, Threshold: t})
 	}
 	return slices.Concat(
-		rules("widespread", api.LevelWarning, 0.05, defaultOver, 0),
-		rules("sudden", api.LevelWarning, 0.15, 20*time.Second, 0),
-		rules("local", api.LevelWarning, 0.25, defaultOver, 50),
-		rules("severe", api.LevelAction, 0.2, defaultOver, 0))
+		rules("widespread", limit, api.LevelWarning, 0.05, defaultOver, 0),
+		rules("sudden", limit, api.LevelWarning, 0.15, 20*time.Second, 0),
+		rules("local", limit, api.LevelWarning, 0.25, defaultOver, 50),
+		rules("severe", limit, api.LevelAction, 0.2, defaultOver, 0),
+		rules(extreme, further(limit), api.LevelAction, 0.25, defaultOver, 50))
+}
+
+// extreme begins the name of the default rule that earlier releases lacked.
+const extreme = "extreme"
+
+// further returns a limit that is half as far again. One boil is too short to meet a whole subregion's share, however high it reads.
+func further(t api.Threshold) api.Threshold {
+	limit := int(roster.ValueOf(*cmp.Or(t.Above, t.Below)))
+	if t.Above != nil {
+		t.Above = new(roster.Value(min(limit+margin(limit), int(roster.MaxValue)-1)).Float())
+	} else {
+		t.Below = new(roster.Value(max(limit-margin(limit), int(roster.MinValue)+1)).Float())
+	}
+	return t
 }
 
 // fitted returns a rule once for each count and window that some subregions need. The commonest

@@ -44,8 +44,10 @@ func (a *Ask) size(v roster.Value) int {
 	return int(v)
 }
 
-// grown reports whether a size is half as large again as another, and by 3 kPa or percent at least.
-func grown(size, before int) bool { return size >= before+max(30, before/2) }
+// margin is half of a size, and 3 kPa or percent at least.
+func margin(size int) int { return max(30, size/2) }
+
+func grown(size, before int) bool { return size >= before+margin(before) }
 
 func alike(a, b int) bool { return !grown(a, b) && !grown(b, a) }
 

@@ -25,8 +25,8 @@ func TestTheDefaultsFitEachSubregion(t *testing.T) {
 		t.Fatal(err)
 	}
 	// Subregion 3 has one pressure sensor, and subregion 4 no moisture sensor.
-	large, tiny := "20/2m 10/20s 9/2m 20/2m", "7/12m 4/20s 4/2m 7/12m"
-	for s, want := range []string{large + " " + large, "7/2m 5/20s 5/2m 7/2m 7/2m 5/20s 5/2m 7/2m", large + " " + large, tiny + " 7/6m 4/20s 4/2m 7/6m", tiny + " " + tiny} {
+	large, tiny := "20/2m 10/20s 9/2m 20/2m 9/2m", "7/12m 4/20s 4/2m 7/12m 4/2m"
+	for s, want := range []string{large + " " + large, "7/2m 5/20s 5/2m 7/2m 5/2m 7/2m 5/20s 5/2m 7/2m 5/2m", large + " " + large, tiny + " 7/6m 4/20s 4/2m 7/6m 4/2m", tiny + " " + tiny} {
 		var got []string
 		for _, r := range book.In(s) {
 			got = append(got, fmt.Sprint(r.Count, "/", r.Over))
@@ -35,7 +35,7 @@ func TestTheDefaultsFitEachSubregion(t *testing.T) {
 			t.Errorf("subregion %d has %v", s, got)
 		}
 	}
-	if first, last := book.In(0)[0], book.In(0)[7]; first.Subregions != "" || book.In(1)[0].Subregions != "1" || last.Name != "severe low moisture" || last.Measures != roster.Moisture || *last.Below != 10 {
+	if first, last := book.In(0)[0], book.In(0)[9]; first.Subregions != "" || book.In(1)[0].Subregions != "1" || last.Name != "extreme low moisture" || last.Measures != roster.Moisture || *last.Below != 5 {
 		t.Errorf("the first is %+v, and the last %+v", first.Rule, last.Rule)
 	}
 	if even := danger.Defaults(planOf(t, 200)); even[0].Subregions != "" {

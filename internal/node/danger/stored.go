@@ -51,7 +51,7 @@ func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, err
 // rules. That passed over a list with a long description, and took an expansion literally.
 func (b *Book) Mended(s int) bool { return b.mended.Contains(s) }
 
-// expands reports whether the book is another one, as that stood in a network of at least so many subregions.
+// expands reports whether the book is the default one, as that stood in a network of at least so many subregions.
 func (b *Book) expands(other *Book, had int) bool {
 	same := func(a, b *Rule) bool { return a.Name == b.Name && reflect.DeepEqual(a.Threshold, b.Threshold) }
 	for s, rules := range b.in {
@@ -61,7 +61,8 @@ func (b *Book) expands(other *Book, had int) bool {
 				continue
 			}
 		}
-		if !slices.EqualFunc(b.in[s], other.in[s], same) {
+		earlier := slices.DeleteFunc(slices.Clone(other.in[s]), func(r *Rule) bool { return strings.HasPrefix(r.Name, extreme) })
+		if !slices.EqualFunc(b.in[s], other.in[s], same) && !slices.EqualFunc(b.in[s], earlier, same) {
 			return false
 		}
 	}

@@ -111,8 +111,8 @@ func TestTheDefaultRulesFitSubregionsThatAreAdded(t *testing.T) {
 	for _, sensors := range [][]int{{200, 200, 200, 200}, {12, 200, 12, 12}} {
 		before, after := beforeAndAfterGrowth(t, sensors...)
 		book := checked(t, before)
-		// An earlier release stored them with every subregion of an uneven levee named.
-		expanded := slices.Clone(book.Rules())
+		// An earlier release stored its four, with every subregion of an uneven levee named.
+		expanded := slices.DeleteFunc(slices.Clone(book.Rules()), func(r api.Rule) bool { return strings.HasPrefix(r.Name, "extreme") })
 		for i := range expanded {
 			if sensors[0] != sensors[1] && expanded[i].Subregions == "" {
 				expanded[i].Subregions = "0,2-3"
@@ -123,7 +123,7 @@ func TestTheDefaultRulesFitSubregionsThatAreAdded(t *testing.T) {
 				t.Errorf("%v: %+v gives %+v", sensors, stored, got)
 			}
 		}
-		if copied := readBack(t, after, checked(t, before, book.Rules()...).Stored()); len(copied.In(5)) != 4 {
+		if copied := readBack(t, after, checked(t, before, book.Rules()...).Stored()); len(copied.In(5)) != 5 {
 			t.Errorf("%v: a copy of the defaults gives an added subregion %d rules", sensors, len(copied.In(5)))
 		}
 	}

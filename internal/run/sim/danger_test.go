@@ -112,6 +112,19 @@ func TestABoilIsPlacedAndASpikeAlarmsOnlyUnderARuleForIt(t *testing.T) {
 	})
 }
 
+// Each is a tenth of its subregion, so it meets no rule for the whole of that at the level of action.
+func TestABoilCallsForActionOnceItIsHalfAsHighAgainAsTheLimit(t *testing.T) {
+	for lift, level := range map[int]api.Level{40: api.LevelWarning, 80: api.LevelAction} {
+		t.Run(fmt.Sprint(lift), func(t *testing.T) {
+			t.Parallel()
+			s := calmStory(t, fmt.Sprintf("layout: {subregions: 2}\nqueries: {rate: 0, watch: 0, census: 0}\nvalues: {boils: [{km: 0.25, width: 50, lift: %d, at: 20s}]}\n", lift))
+			if a := s.danger(3 * time.Minute); a.Level != level || !a.KM.Contains(0.25) {
+				t.Errorf("%+v", a)
+			}
+		})
+	}
+}
+
 func TestABoilOnABorderIsJudgedWhole(t *testing.T) {
 	// Subregions 2 and 3 are of different shards. Neither half of the boil has enough readings.
 	const boil = "values: {boils: [{km: 0.6, width: 60, at: 20s, for: 2m}]}\ndanger: [{above: 80, count: 24, share: 0.25, within: 60}]"
