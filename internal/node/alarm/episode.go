@@ -99,9 +99,9 @@ func Episodes(subregion int, events []Event) []Episode {
 	return all
 }
 
-// standing yields the events that have not been withdrawn.
+// standing yields the events that have not been withdrawn, with their dates put right.
 func standing(events []Event) iter.Seq[Event] {
-	withdrawn := map[api.Action]bool{}
+	withdrawn, moved := map[api.Action]bool{}, movesOf(events)
 	for i := range events {
 		if events[i].Step == Withdraw {
 			withdrawn[*events[i].Action] = true
@@ -109,7 +109,7 @@ func standing(events []Event) iter.Seq[Event] {
 	}
 	return func(yield func(Event) bool) {
 		for _, ev := range events {
-			if (ev.Action == nil || !withdrawn[*ev.Action]) && !yield(ev) {
+			if ev.Step != Redate && (ev.Action == nil || !withdrawn[*ev.Action]) && !yield(moved.apply(ev)) {
 				return
 			}
 		}

@@ -90,6 +90,8 @@ const (
 	// Earlier releases recorded steps 7 and 8, which change nothing that is shown.
 	_
 	_
+	// Redate moves the events of every kind that have the dates Ahead to just after its own.
+	Redate
 )
 
 // Event is one thing that happened to a subregion's alarm of one kind. It is a
@@ -120,6 +122,9 @@ type Event struct {
 	During    Span     `cbor:",omitzero"`
 	// Asks is what a danger's Raise asks about, and may cover later readings. Earlier releases recorded none.
 	Asks []danger.Ask `cbor:",omitempty"`
+
+	// Ahead is a Redate's, ascending.
+	Ahead []roster.Time `cbor:",omitempty"`
 
 	// Bystanders is set on the Raise that opens a silence. It has the sensors around that had been silent for too long to be of its cluster.
 	Bystanders []int `cbor:",omitempty"`

@@ -22,9 +22,10 @@ const (
 type Log struct {
 	subregion int
 	events    []Event
-	// episodes and doubts follow from events, unless stale. Neither is ever changed in place.
+	// episodes, doubts and the latest of their dates follow from events, unless stale. Neither is ever changed in place.
 	episodes []Episode
 	doubts   []Doubt
+	latest   roster.Time
 	stale    bool
 	// said is the trouble that this process sees. Each is raised once, when first seen. A
 	// replica that sees otherwise may end it, and the two must not then raise and end it in
@@ -67,9 +68,9 @@ func (l *Log) AppendEvents(to []PlacedEvent) []PlacedEvent {
 // Episodes returns the subregion's history. The caller must not change it.
 func (l *Log) Episodes() []Episode {
 	if l.stale {
-		l.episodes, l.doubts, l.stale = Episodes(l.subregion, l.events), nil, false
+		l.episodes, l.doubts, l.latest, l.stale = Episodes(l.subregion, l.events), nil, 0, false
 		for _, e := range l.episodes {
-			l.doubts = append(l.doubts, e.Doubts...)
+			l.doubts, l.latest = append(l.doubts, e.Doubts...), max(l.latest, e.Events[len(e.Events)-1].At)
 		}
 	}
 	return l.episodes
@@ -169,9 +170,13 @@ func (l *Log) End(now roster.Time, kind api.AlarmKind, cause string, hold time.D
 // Order moves a new event after all of its kind that the log has. Events replay
 // by time, and a faster clock may have written some.
 func (l *Log) Order(e *Event) {
+	moved := movesOf(l.events)
 	for i := range l.events {
-		if l.events[i].Kind == e.Kind {
-			e.At = max(e.At, l.events[i].At+1)
+		if l.events[i].Kind == e.Kind && e.Step != Redate {
+			e.At = max(e.At, moved.of(l.events[i].At)+1)
 		}
+	}
+	for moved.of(e.At) != e.At {
+		e.At++
 	}
 }

@@ -54,3 +54,28 @@ func TestAnOutageOfNeighboursSaysThatTheirSensorsAreUnheard(t *testing.T) {
 		}
 	}
 }
+
+func TestARedatedAlarmKeepsItsIDAndItsAnswer(t *testing.T) {
+	const hour = 3600
+	l, down := NewLog(1), Finding{Kind: api.NodeDown, Extent: Extent{Level: LevelDown}}
+	add := func(ev *Event) {
+		l.Order(ev)
+		l.Number(ev, true, 0)
+		l.Add(*ev)
+	}
+	add(l.Raise(at(hour), down))
+	// The answer is on its way, and each replica redates by itself.
+	answer, first, second := l.Episodes()[0].Answer(at(5), Acknowledge, api.Action{}), l.Redating(at(10)), l.Redating(at(11))
+	add(second)
+	add(first)
+	l.Add(*answer)
+	add(l.End(at(20), api.NodeDown, "", 0))
+	add(l.Raise(at(hour), down))
+	all := Group(l.Episodes())
+	if len(all) != 2 || all[0].ID != "node-down-1-1" || all[0].Opened != at(10).Stamp() || all[0].Acknowledged == nil || *all[0].Closed != at(20).Stamp() {
+		t.Fatalf("%+v", all)
+	}
+	if all[1].Opened != at(hour).Stamp() || all[1].Acknowledged != nil || l.Redating(at(hour)) != nil {
+		t.Errorf("once that hour has come: %+v", all[1])
+	}
+}

@@ -41,6 +41,17 @@ func (w *watcher) watchLosses() {
 	}
 }
 
+// watchDates brings back the records that fast clocks have dated ahead. Most of storage must
+// vouch for this clock, and the subregion's sensors must have reported lately by it, and not for any later time.
+func (w *watcher) watchDates(sub *subregion) {
+	now := w.clock.Date()
+	if ev := sub.alarms.Redating(now); ev != nil && w.clock.Seconded() && w.clock.mayOutdate(ev.Ahead[len(ev.Ahead)-1]) {
+		if age := now.Sub(w.ledger.ReportedIn(sub.index)); age >= 0 && age <= w.plan.Period+w.plan.Lag {
+			w.office.record(sub, record{Event: ev}, nil)
+		}
+	}
+}
+
 // AlarmEventsAfter is AlarmEvents without those of each owned subregion that are known
 // already. It also returns how many each has. Until it restarts, a process only adds to them.
 func (n *Node) AlarmEventsAfter(known []int) (events []alarm.PlacedEvent, counts []int) {

@@ -164,6 +164,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	if !n.layout.owned.Contains(sub.index) {
 		return
 	}
+	n.watcher.watchDates(sub)
 	if begun {
 		n.watcher.watchStuck(sub)
 		n.watcher.watchIsolation(sub)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 )
 
 // untilNodeDownAfterBoot has every server start with its clock so far ahead for a minute. It returns how long a later outage's alarm takes.
@@ -85,7 +84,7 @@ func TestADropperIsNamedAfterAllServersRacedAheadTogether(t *testing.T) {
 }
 
 // The cut of the radio is recorded an hour ahead, and later records of its kind must replay after it.
-func TestKnownIssueAnAlarmIsDatedAheadAfterOneThatFastServersRecorded(t *testing.T) {
+func TestAlarmsHaveTrueDatesAfterOneThatFastServersRecorded(t *testing.T) {
 	t.Parallel()
 	s := calmStory(t, oneReplica+"  - {what: power-loss, who: cluster, at: 2m, for: 2s}\n  - {what: cut, who: storage 0-2, from: radio, at: 115s, for: 45s}\n"+
 		"  - {what: kill, who: storage 1, at: 7m}\n"+allSlow(-time.Hour, 121*time.Second, 90*time.Second))
@@ -93,9 +92,14 @@ func TestKnownIssueAnAlarmIsDatedAheadAfterOneThatFastServersRecorded(t *testing
 	if len(open) != 1 {
 		t.Fatalf("the alarms are %+v", open)
 	}
-	found := ""
-	if opened := s.into(open[0].Opened); opened > 8*time.Minute {
-		found = fmt.Sprintf("an outage at 7m has an alarm that opened at %v", opened)
+	if opened := s.into(open[0].Opened); opened < 7*time.Minute || opened > 8*time.Minute || !slices.Equal(open[0].Affected, []int{1}) {
+		t.Errorf("an outage at 7m has an alarm that opened at %v: %+v", opened, open[0])
 	}
-	known.Issue(t, found)
+	for _, a := range s.alarmsAt(8*time.Minute, api.NodeDown) {
+		if s.into(a.Raised) > 8*time.Minute {
+			t.Errorf("this is still dated ahead: %+v", a)
+		}
+	}
+	s.ActOnAlarm(open[0].ID, api.VerbAck)
+	s.asksNothing(8*time.Minute+10*time.Second, api.NodeDown)
 }
