@@ -54,8 +54,15 @@ func (j *judge) pastDanger(o *loadgen.Observation, node api.Node) {
 		earliest(&state.upSince, at)
 	}
 	grace := hindsightGrace + 4*millis(h.options.RoundTrip) + h.skew
-	if !before(state.upSince, at-grace) || !h.judging(o.Control, s, interval{at, at}) ||
-		slices.ContainsFunc(h.near(s, 1), func(p subregionHistory) bool { return p.backlogAt > at-grace }) {
+	settled := func() bool {
+		return before(state.upSince, at-grace) && h.judging(o.Control, s, interval{at, at}) &&
+			!slices.ContainsFunc(h.near(s, 1), func(p subregionHistory) bool { return p.backlogAt > at-grace })
+	}
+	if fresh := h.subregions[s].backlog[state.backlog:]; len(fresh) > 0 && settled() {
+		// Each second, ten subregions have ten minutes of what is older than that judged, and it may take two passes.
+		grace += 2 * second * ((at - grace - slices.Min(fresh)) / (10 * minute)) * api.Time((len(h.subregions)+9)/10)
+	}
+	if !settled() {
 		return
 	}
 	for _, taken := range h.subregions[s].backlog[state.backlog:] {

@@ -40,13 +40,18 @@ func (l *Log) NextRound() (round int) {
 	return round + 1
 }
 
-// Stood returns the times, around a given one, for which some of a danger's Raises have stood, and the episodes that have those.
-func (l *Log) Stood(during Span, which func(*Event) bool) (spans []Span, in Incident) {
+// Stood returns the times, around a given one, for which some of a danger's Raises have stood.
+func (l *Log) Stood(during Span, which func(*Event) bool) []Span {
+	spans, _ := l.stood(during, which, 0, 0)
+	return spans
+}
+
+func (l *Log) stood(during Span, which func(*Event) bool, lead, slack time.Duration) (spans []Span, in Incident) {
 	for _, e := range l.Episodes() {
 		if shownAs(e.Kind) != api.Danger || e.Lasted().To < during.From {
 			continue
 		}
-		if own := slices.DeleteFunc(e.stood(which), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
+		if own := slices.DeleteFunc(e.stood(which, lead, slack), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
 			spans, in = append(spans, own...), append(in, e)
 		}
 	}
@@ -55,7 +60,7 @@ func (l *Log) Stood(during Span, which func(*Event) bool) (spans []Span, in Inci
 
 // StoodThroughout returns the episodes that between them have shown such a danger for all of some time, or nil.
 func (l *Log) StoodThroughout(during Span, level int, like *api.Peak) Incident {
-	spans, in := l.Stood(during, func(ev *Event) bool { return ev.Shows(level, like) })
+	spans, in := l.stood(during, func(ev *Event) bool { return ev.Shows(level, like) }, hindsight, lateSlack)
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	for _, s := range spans {
 		if s.From > during.From {
@@ -68,7 +73,8 @@ func (l *Log) StoodThroughout(during Span, level int, like *api.Peak) Incident {
 	return nil
 }
 
-func (e *Episode) stood(which func(*Event) bool) (spans []Span) {
+// stood has a Raise on time count from lead before it, and a late one for slack longer at each end.
+func (e *Episode) stood(which func(*Event) bool, lead, slack time.Duration) (spans []Span) {
 	// standing has each such cause's place in spans, and renewed when it was last raised.
 	standing, renewed := map[string]int{}, roster.Time(0)
 	for i := range e.Events {
@@ -76,12 +82,12 @@ func (e *Episode) stood(which func(*Event) bool) (spans []Span) {
 		at, stands := standing[ev.Cause]
 		switch such := ev.Step == Raise && which(ev); {
 		case such && e.Kind == LateDanger:
-			spans = append(spans, ev.During.Widen(lateSlack))
+			spans = append(spans, ev.During.Widen(slack))
 		case such && !stands:
 			standing[ev.Cause], renewed = len(spans), ev.Judged()
 			// It was shown from when it was recorded, which a wrong clock may have put far ahead.
-			shown := max(renewed, min(ev.At, renewed.Add(hindsight)))
-			spans = append(spans, Span{From: shown.Add(-hindsight), To: roster.Never})
+			shown := max(renewed, min(ev.At, renewed.Add(lead)))
+			spans = append(spans, Span{From: shown.Add(-lead), To: roster.Never})
 		case such:
 			renewed = ev.Judged()
 		case stands && (ev.Step == End || ev.Step == Raise):

@@ -118,7 +118,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	}
 	for _, st := range o.standing(l.subregion) {
 		if !hasRule(rules, st.rule) {
-			o.follow(l, st, o.met(l.subregion, st.rule, o.read(l.subregion, st.rule, st.rule.Window(), l.present), l.present), true)
+			o.follow(l, st, o.metNow(l, st.rule), true)
 		}
 	}
 }
@@ -148,7 +148,7 @@ func (o *dangerMonitor) mostBeyond(s int, t roster.Time) bool {
 // where moves a look to the other time that may be the present, if the rule is met only there.
 // A sensor that has reported for a later time has no say in that: by its own word, its reading is old.
 func (o *dangerMonitor) where(l evaluation, r *danger.Rule) evaluation {
-	if l.other == 0 || o.met(l.subregion, r, o.read(l.subregion, r, r.Window(), l.present), l.present) {
+	if l.other == 0 || o.metNow(l, r) {
 		return l
 	}
 	latest := slices.DeleteFunc(o.read(l.subregion, r, r.Window(), l.other), func(h danger.Reading) bool {
@@ -163,6 +163,10 @@ func (o *dangerMonitor) where(l evaluation, r *danger.Rule) evaluation {
 // met tries a rule on the readings of a window that ends at a given time.
 func (o *dangerMonitor) met(s int, r *danger.Rule, heard []danger.Reading, end roster.Time) bool {
 	return r.MetWith(heard, o.neighbour(s, r, end)) || r.MayRise(heard, end)
+}
+
+func (o *dangerMonitor) metNow(l evaluation, r *danger.Rule) bool {
+	return o.met(l.subregion, r, o.read(l.subregion, r, r.Window(), l.present), l.present)
 }
 
 // read returns a subregion's readings in a window that ends at a given time.
@@ -193,7 +197,7 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 
 // judge holds a rule that is in force against the present. One that has an alarm already is tried for what that leaves uncovered only if due.
 func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, seen *evidence, due bool) {
-	met, st := o.met(l.subregion, r, o.read(l.subregion, r, r.Window(), l.present), l.present), o.standsAs(l.subregion, r)
+	met, st := o.metNow(l, r), o.standsAs(l.subregion, r)
 	if st == nil {
 		delete(o.calmSince, standingRule{l.subregion, causeOf(r)})
 	}
@@ -226,7 +230,7 @@ func (o *dangerMonitor) follow(l evaluation, st stand, met, takenAway bool) {
 	delete(o.calmSince, standingRule{l.subregion, last.Cause})
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
 	if hold, news := o.holdOf(l, st, silent); (met || l.clear) && (news || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
-		ev := o.raising(l, r, last, met)
+		ev := o.raising(l, r, met)
 		ev.Reason += silenceText(silent, met, hold)
 		if ev.Measure.Hold, ev.Sequel = hold, takenAway; takenAway {
 			ev.Reason += " Its rule has been taken away, so the alarm stands until that has ceased or an operator clears it."
@@ -237,12 +241,8 @@ func (o *dangerMonitor) follow(l evaluation, st stand, met, takenAway bool) {
 
 // silentFor counts a rule's silent slots. Slots are silent only up to the watermark, so the window that must be calm ends there.
 func (o *dangerMonitor) silentFor(l evaluation, r *danger.Rule) int {
-	return o.silentOver(l, r, max(r.Window(), shortestSilence))
-}
-
-func (o *dangerMonitor) silentOver(l evaluation, r *danger.Rule, window time.Duration) int {
 	watermark := watermarkAt(o.plan, l.present)
-	return o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-window), watermark)
+	return o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-max(r.Window(), shortestSilence)), watermark)
 }
 
 func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
@@ -309,25 +309,21 @@ func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
 
 // raise records a rule that is met. With asks, or if it is graver than what stands, that calls for attention.
 func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, asks []danger.Ask) {
-	var last *alarm.Event
-	if st := o.standsAs(l.subregion, r); st != nil {
-		last = st.last
-	}
-	ev := o.raising(l, r, last, true)
+	ev := o.raising(l, r, true)
 	if open := o.openDanger(l.subregion); open != nil && ev.Level > open.DangerLevel() {
 		ev.Round = o.logOf(l.subregion).NextRound()
 	}
 	o.recordAsking(l.subregion, ev, asks)
 }
 
-// raising returns a rule's Raise, which follows the last if the rule stands.
-func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, last *alarm.Event, met bool) *alarm.Event {
+// raising returns a rule's Raise, which keeps the place of the last if the rule is not met.
+func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, met bool) *alarm.Event {
 	s, heard := l.subregion, o.read(l.subregion, r, r.Window(), l.present)
 	f := alarm.Finding{Kind: api.Danger, Cause: causeOf(r), Name: r.Name, Reason: l.asOf() + r.Explain(s, heard)}
 	places := r.Places(o.plan, s, heard)
-	if last != nil {
-		if f.Cause = last.Cause; !met {
-			places = []api.KMRange{last.KM}
+	if st := o.standsAs(s, r); st != nil {
+		if f.Cause = st.last.Cause; !met {
+			places = []api.KMRange{st.last.KM}
 		}
 	}
 	m := &alarm.Measure{Peak: o.peak(l, r), Rule: new(r.Threshold), Unmet: !met, Stirring: roster.Span{First: s, Last: s}}

@@ -15,7 +15,7 @@ import (
 func (o *dangerMonitor) caseOf(s int, e *edition, r *danger.Rule, seen *evidence, ends alarm.Span) danger.Case {
 	log := o.logOf(s)
 	c := danger.Case{Plan: o.plan, Subregion: s, Remind: o.plan.Remind, Restored: o.restored(ends.To), Asks: log.DangerAsks(ends.Around(o.plan.Remind))}
-	c.Stood, _ = log.Stood(ends, func(ev *alarm.Event) bool { return o.follows(s, e, r, ev) })
+	c.Stood = log.Stood(ends, func(ev *alarm.Event) bool { return o.follows(s, e, r, ev) })
 	c.Heard = func(side int, from, to roster.Time) []danger.Reading {
 		return seen.heard(side, r.Measures, alarm.Span{From: from, To: to}, ends)
 	}
@@ -59,7 +59,7 @@ func (o *dangerMonitor) raiseUnmet(l evaluation, r *danger.Rule, asks []danger.A
 	if st == nil || l.present < st.open.Events[0].Judged() {
 		return false
 	}
-	ev := o.raising(l, st.rule, st.last, false)
+	ev := o.raising(l, st.rule, false)
 	ev.Measure.Hold = st.last.Measure.Hold
 	o.recordAsking(l.subregion, ev, asks)
 	return true

@@ -38,7 +38,7 @@ func (o *dangerMonitor) unfollowed(s int, r *danger.Rule, readings []danger.Read
 	if len(readings) == 0 || !o.owned.Contains(s) {
 		return readings
 	}
-	shown, _ := o.logOf(s).Stood(during.Widen(r.Window()), func(ev *alarm.Event) bool { return ev.Shows(0, likeOf(r)) })
+	shown := o.logOf(s).Stood(during.Widen(r.Window()), func(ev *alarm.Event) bool { return ev.Shows(0, likeOf(r)) })
 	return slices.DeleteFunc(readings, func(h danger.Reading) bool {
 		return slices.ContainsFunc(shown, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })
 	})

@@ -12,6 +12,8 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -226,25 +228,50 @@ func TestAWeeksBacklogAsksOnceForEachSpellAndDelaysNothing(t *testing.T) {
 }
 
 func TestBacklogsShareABudgetAndNoneStarves(t *testing.T) {
-	for _, waiting := range []int{1, 7, 20, 21, 200} {
+	for _, waiting := range []int{1, 7, 10, 11, 200} {
 		o := dangerMonitor{reviews: make([]review, 200)}
 		for s := range waiting {
 			o.reviews[s*(200/waiting)].waiting = 1
 		}
 		served := map[int]bool{}
-		for turn := range 10 {
+		for turn := range 20 {
 			looks := 0
 			for s := range o.reviews {
-				if o.reviews[s].waiting != 0 && o.looksFor(s, turn) > 0 {
-					looks, served[s] = looks+o.looksFor(s, turn), true
+				if o.reviews[s].waiting != 0 && o.rationed(s, turn) {
+					looks, served[s] = looks+1, true
 				}
 			}
-			if looks > looksInAll {
-				t.Errorf("%d backlogs take %d looks in a turn", waiting, looks)
+			if looks > rationsEachTurn {
+				t.Errorf("%d backlogs take %d rations in a turn", waiting, looks)
 			}
 		}
 		if len(served) != waiting {
-			t.Errorf("of %d backlogs, %d have had a look in ten turns", waiting, len(served))
+			t.Errorf("of %d backlogs, %d have had a look in twenty turns", waiting, len(served))
 		}
+	}
+}
+
+// BenchmarkJudging has 100 pressure sensors under the default rules. A second's look is at the present, and a backlog's at ten minutes.
+func BenchmarkJudging(b *testing.B) {
+	for name, kPa := range map[string]float64{"calm": 50, "flood": 110} {
+		c := roster.DefaultConfig(1.8e18, 5)
+		c.Reach = 0
+		plan, _ := roster.NewPlan(c)
+		r := &rig{signers: map[int]keys.Storage{}}
+		r.open(Options{Plan: plan, Authority: keys.Authority{Secret: keys.Secret{1}}, Disk: disk.NewMemory(), Out: r})
+		crowd := &crowd{rig: r, sensors: slices.DeleteFunc(slices.Clone(plan.Members(2)[:200]), func(id roster.SensorID) bool { return plan.Kind(id) != roster.Pressure })}
+		for period := range 230 {
+			crowd.judges(crowd.boils(func(i int, _ uint8) float64 { return 30 + (kPa-30)*float64((i+period)%5)/3 })...)
+		}
+		b.Run(name+"/second", func(b *testing.B) {
+			for turn := 0; b.Loop(); turn++ {
+				r.watcher.watchDanger(r.sub, turn)
+			}
+		})
+		b.Run(name+"/backlog", func(b *testing.B) {
+			for b.Loop() {
+				r.dangerMonitor.rejudge(evaluation{subregion: 2, now: r.now(), date: r.now(), present: r.now()}, ledger.Arrived, 160, 179)
+			}
+		})
 	}
 }

@@ -20,8 +20,9 @@ const (
 	// One look at a subregion's backlog covers so long a time. It begins as much earlier again,
 	// to know whether a rule was standing.
 	reviewAtOnce = 10 * time.Minute
-	// The subregions share so many such looks at each docket in a second, and one takes no more than looksEach of them.
-	looksInAll, looksEach = 20, 4
+	// In a second, so many subregions get a ration of such looks at each docket. A ration
+	// ends with a look that finds a rule met, since that costs more than all the others.
+	rationsEachTurn, looksEachRation = 10, 10
 	// After a pass through a docket, it rests so long for each look that it took, and at most restLongest.
 	// Readings that trickle in are then judged many at a time, and the work does not grow with their number.
 	restEach, restLongest = 10 * time.Second, 30 * time.Second
@@ -87,15 +88,18 @@ func (o *dangerMonitor) lookBack(l evaluation, turn int) {
 func (o *dangerMonitor) work(l evaluation, d ledger.Docket, p *passes, due roster.Period, turn int) {
 	recent := max(0, due-roster.Period(reviewAtOnce/o.plan.Period))
 	o.rejudgeNext(l, d, &p.recent, recent, due)
-	for range o.looksFor(l.subregion, turn) {
-		if d != ledger.Postponed || !o.continueLate(l, due) {
-			o.rejudgeNext(l, d, &p.older, 0, recent-1)
+	if !o.rationed(l.subregion, turn) || d == ledger.Postponed && o.continueLate(l, recent-1) {
+		return
+	}
+	for range looksEachRation {
+		if o.rejudgeNext(l, d, &p.older, 0, recent-1) {
+			return
 		}
 	}
 }
 
-// looksFor returns a subregion's share of one turn's looks at backlogs.
-func (o *dangerMonitor) looksFor(s, turn int) int {
+// rationed reports whether it is a subregion's turn, among those that have a backlog.
+func (o *dangerMonitor) rationed(s, turn int) bool {
 	before, all := 0, 0
 	for i, state := range o.reviews {
 		if i == s-o.owned.First {
@@ -105,26 +109,24 @@ func (o *dangerMonitor) looksFor(s, turn int) int {
 			all++
 		}
 	}
-	if turns := (all + looksInAll - 1) / looksInAll; (turn+before)%turns != 0 {
-		return 0
-	}
-	return max(1, min(looksEach, looksInAll/all))
+	return (turn+before)%((all+rationsEachTurn-1)/rationsEachTurn) == 0
 }
 
-// continueLate judges the postponed periods next to a late danger, if there are any. So one
-// spell is followed outwards from where it was found, and its other parts do not ask as new ones.
+// continueLate judges the periods that are listed next to a late danger, if there are any, and puts none off.
+// So one spell is followed outwards from where it was found, and its other parts do not ask as new ones.
 func (o *dangerMonitor) continueLate(l evaluation, due roster.Period) bool {
 	s, most := l.subregion, roster.Period(reviewAtOnce/o.plan.Period)
 	for _, e := range o.logOf(s).Episodes() {
 		if e.Kind != alarm.LateDanger {
 			continue
 		}
-		from, to := o.plan.PeriodAt(e.During.From), o.plan.PeriodAt(e.During.To)
-		first, _, found := o.ledger.Listed(ledger.Postponed, s, max(0, from-most), min(due, to+most))
-		if found {
-			_, last, _ := o.ledger.Listed(ledger.Postponed, s, first, min(due, first+most))
-			o.rejudge(l, ledger.Postponed, first, last)
-			return true
+		for _, d := range []ledger.Docket{ledger.Postponed, ledger.Arrived} {
+			if first, _, found := o.ledger.Listed(d, s, max(0, o.plan.PeriodAt(e.During.From)-most), min(due, o.plan.PeriodAt(e.During.To)+most)); found {
+				_, last, _ := o.ledger.Listed(d, s, first, min(due, first+most))
+				o.ledger.Strike(d, s, first, last)
+				o.rejudge(l, ledger.Postponed, first, last)
+				return true
+			}
 		}
 	}
 	return false
@@ -155,22 +157,23 @@ func sinceWhen(holds bool, since, now roster.Time) roster.Time {
 }
 
 // rejudgeNext takes the next periods of a docket, among those from one to due, unless it is resting. They stay listed until then.
-func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, p *pass, from, due roster.Period) {
+func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, p *pass, from, due roster.Period) (met bool) {
 	if l.now.Sub(p.ended).Abs() < p.rest {
-		return
+		return false
 	}
 	if first, _, found := o.ledger.Listed(d, l.subregion, max(from, p.next), due); found {
 		_, last, _ := o.ledger.Listed(d, l.subregion, first, min(due, first+roster.Period(reviewAtOnce/o.plan.Period)))
 		p.next, p.looks = last+1, p.looks+1
-		o.rejudge(l, d, first, last)
+		met = o.rejudge(l, d, first, last)
 	}
 	if _, _, more := o.ledger.Listed(d, l.subregion, max(from, p.next), due-1); !more {
 		*p = pass{ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
 	}
+	return met
 }
 
-// rejudge takes periods off a docket, and tries the rules of their time on every window that holds part of them.
-func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roster.Period) {
+// rejudge takes periods off a docket, and tries the rules of their time on every window that holds part of them. It reports whether any was met.
+func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roster.Period) (met bool) {
 	s, from, until := l.subregion, o.plan.PeriodStart(first)-1, o.plan.PeriodStart(last+1)
 	o.ledger.Strike(d, s, first, last)
 	if readFrom := o.readFrom(s); first < readFrom {
@@ -181,7 +184,7 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 	if l.inStep {
 		checked = l.date
 	}
-	look := retrospect{evaluation: l, seen: o.evidenceOf(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
+	look := &retrospect{evaluation: l, seen: o.evidenceOf(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
 	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
 		for _, r := range gravestFirst(e.In(s)) {
 			to := min(to, until.Add(r.Window()))
@@ -194,6 +197,7 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 			}
 		}
 	})
+	return look.met
 }
 
 // retrospect is one look at the past.
@@ -203,10 +207,11 @@ type retrospect struct {
 	// patient says that it may put windows off until the backlog has settled. askedLate is the review's, as the look began.
 	patient   bool
 	askedLate [3]roster.Time
+	met       bool
 }
 
 // rejudgeRule reports whether a window has been put off.
-func (o *dangerMonitor) rejudgeRule(l retrospect, e *edition, began roster.Time, r *danger.Rule, ends alarm.Span) (putOff bool) {
+func (o *dangerMonitor) rejudgeRule(l *retrospect, e *edition, began roster.Time, r *danger.Rule, ends alarm.Span) (putOff bool) {
 	if ends.From >= ends.To {
 		return false
 	}
@@ -221,7 +226,7 @@ func (o *dangerMonitor) rejudgeRule(l retrospect, e *edition, began roster.Time,
 	}
 	spells, unsure := r.Spells(c.Heard(0, from.Add(-r.Window()), ends.To), from, ends.To, c.AtLeast, c.Beside(r))
 	for _, spell := range spells {
-		c.Stood = append(c.Stood, alarm.Span{From: spell.First, To: spell.Last})
+		c.Stood, l.met = append(c.Stood, alarm.Span{From: spell.First, To: spell.Last}), true
 	}
 	asks, doubt := r.Uncovered(c, ends.From, ends.To)
 	// A backlog can come in pieces, each of which would ask. Once one has, the others wait until they can be seen together.

@@ -73,10 +73,10 @@ func (s Span) Join(o Span) Span { return Span{min(cmp.Or(s.From, o.From), o.From
 func (s Span) Has(t roster.Time) bool { return s.From <= t && t <= s.To }
 
 // Around returns the times of the asks that can bear on some windows.
-func (s Span) Around(remind time.Duration) Span { return s.Widen(remind + overdue) }
+func (s Span) Around(remind time.Duration) Span { return s.Widen(overdue(remind)) }
 
-// overdue is how long after its time a reminder is still known for one.
-const overdue = 30 * time.Minute
+// overdue returns how long after an ask a reminder is still known for one. A backlog's may be found well after it fell due.
+func overdue(remind time.Duration) time.Duration { return 2*remind + 30*time.Minute }
 
 // Uncovered returns the asks that a rule must make for the windows that end in from < time <= to. It reads no clock, keeps
 // nothing, and does not know whether a reading is late. Given its own asks as well, it returns none. unsure is as for Spells.
@@ -90,7 +90,7 @@ func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool)
 		before := end
 		end = min(to, end-end%step+step)
 		ask, doubt := t.met(end)
-		if unsure = unsure || doubt; ask == nil && (end == to || before/roster.Time(Step) != end/roster.Time(Step)) {
+		if unsure = unsure || doubt; ask == nil && (end == to || before/roster.Time(growthEvery) != end/roster.Time(growthEvery)) {
 			ask = t.grown(end)
 		}
 		if ask != nil {
@@ -175,11 +175,10 @@ func (t *trial) beside(end roster.Time) Neighbour { return t.Beside(t.Rule)(end)
 // met returns an ask if the readings that are not covered meet the rule, in the window with some end.
 func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 	window := t.Heard(0, end.Add(-t.Window()), end)
-	if t.Rise == nil && !t.reachable(t.tally(window).beyond) {
-		return nil, false
-	}
-	if met, _ := t.counts(window, end, 0, t.beside(end)); !met {
-		return nil, false
+	if t.runs == nil { // the spells cost more than this
+		if met, _ := t.counts(window, end, 0, t.beside(end)); !met {
+			return nil, false
+		}
 	}
 	rest := t.rest(window, end)
 	if met, unsure := t.counts(rest, end, t.AtLeast, t.beside(end)); !met {
@@ -194,7 +193,7 @@ func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 	return ask, false
 }
 
-// rest returns a window in which the covered readings are calm. A rise is covered as a whole.
+// rest returns a window in which the covered readings are calm, or nil if all are covered. A rise is covered as a whole.
 func (t *trial) rest(window []Reading, end roster.Time) []Reading {
 	var placed, unplaced uint64
 	var near []*Ask
@@ -217,8 +216,11 @@ func (t *trial) rest(window []Reading, end roster.Time) []Reading {
 		return window
 	}
 	grid := t.spells()
+	if unplaced == grid.all() {
+		return nil
+	}
 	return t.Discount(window, func(h Reading) bool {
-		if h.Placed && placed&grid.of(h) != 0 || !h.Placed && unplaced == grid.all() {
+		if h.Placed && placed&grid.of(h) != 0 {
 			return true
 		}
 		return slices.ContainsFunc(near, func(a *Ask) bool {
@@ -243,7 +245,7 @@ const FirstWhy = "A rule is met."
 // explain says why some readings were not covered.
 func (t *trial) explain(ask *Ask, window, rest []Reading, end roster.Time) {
 	c := t.Case
-	c.Remind, c.Asks = c.Remind+overdue, slices.Concat(c.Asks, t.asks)
+	c.Remind, c.Asks = overdue(c.Remind), slices.Concat(c.Asks, t.asks)
 	longer := t.try(c, Span{end, end})
 	longer.lenient = true
 	earlier, goesOn, covered := false, false, uint64(0)

@@ -19,6 +19,8 @@ const (
 	// risenRest is how long an ask about one sensor's rise stands for others to about that size.
 	// Sensors that walk into the lesser of two boils rise just so, for as long as it lasts.
 	risenRest = 30 * time.Minute
+	// growthEvery is how far apart the past windows are that are tried for growth. Each reading is in several.
+	growthEvery = defaultOver / 4
 )
 
 // Mark is a sensor's furthest reading. It is a stored format.
@@ -152,10 +154,13 @@ func (t *trial) grown(end roster.Time) *Ask {
 	if ask.Unmet = !met; !met && !slices.ContainsFunc(t.Stood, func(s Span) bool { return s.Has(end) }) {
 		return nil
 	}
+	places := map[Mark]uint64{}
+	for i := range high {
+		places[ask.markFor(&high[i])] |= t.spells().of(high[i])
+	}
 	marks, quiet := ask.marksOf(high), ^t.spells().lively(end)
 	for rank, m := range marks {
-		h := &high[slices.IndexFunc(high, func(h Reading) bool { return ask.markFor(&h) == m })]
-		least, where := unlike, t.spells().of(*h)
+		least, where := unlike, places[m]
 		if where&quiet != 0 {
 			where = t.spells().all() // it is in no spell of its own, so any will do
 		}
@@ -164,15 +169,15 @@ func (t *trial) grown(end roster.Time) *Ask {
 				least = min(least, ask.growthOver(a, marks, rank, since))
 			}
 		}
-		value := fmt.Sprint(m.Value.Float(), " ", api.Units[t.Kind])
-		switch least {
-		case none:
+		if least == none {
 			continue
+		}
+		switch value := fmt.Sprint(m.Value.Float(), " ", api.Units[t.Kind]); least {
 		case risen:
 			ask.Why = fmt.Sprintf("It may have grown below its peak: sensor %d has risen to %s.", m.Sensor, value)
 		case outranks:
 			ask.Why = fmt.Sprintf("It has grown: %d of its sensors have now reached %s.", rank+1, value)
-		case unlike:
+		default:
 			ask.Why = fmt.Sprintf("Sensor %d has read %s, and nothing like that has been shown lately.", m.Sensor, value)
 		}
 		ask.Grown, ask.Risen = ask.size(m.Value), least == risen

@@ -45,6 +45,9 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, nei
 		for ; first < end && readings[first].Taken <= t.Add(-r.Window()); first++ {
 			beyond -= r.tallyOf(&readings[first]).beyond
 		}
+		if n := len(spells); n > 0 && t+step <= to && t.Sub(spells[n-1].Last) < r.Window()/12 {
+			continue // it is much the same window as one that has just met the rule
+		}
 		window := readings[first:end]
 		met, doubt := false, false
 		if r.Rise != nil || r.reachable(beyond) {
@@ -74,7 +77,7 @@ func (r *Rule) counts(window []Reading, end roster.Time, atLeast int, neighbour 
 	if r.MayRise(window, end) {
 		return true, false
 	}
-	met = r.MetWith(window, neighbour)
+	met = len(window) > 0 && r.MetWith(window, neighbour)
 	unsure = met && len(window) < atLeast && !r.metAmong(window, atLeast)
 	return met && !unsure, unsure
 }
