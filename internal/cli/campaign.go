@@ -20,7 +20,8 @@ func campaignCommand() *cobra.Command {
 		Short: "Simulate random mixes of faults and attackers, and check promises and recovery",
 		Long: `Each seed draws a small network with faults and attackers, and simulates nine
 minutes of it. It passes if no promise is broken and the network recovers in
-full once the faults stop. The command exits with status 1 if a seed fails.
+full once the faults stop. A few seeds begin with an outage of up to five hours.
+The command exits with status 1 if a seed fails.
 
 Given files that --show or --shrink printed, it runs those in place of seeds.`,
 		Example: `  levee campaign --seeds 2000
@@ -32,6 +33,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 	cmd.Flags().Uint64Var(&options.First, "seed", 1, "the first seed")
 	addSeedsFlags(cmd, &options.Seeds, 100, &options.Workers)
 	cmd.Flags().IntVar(&options.StopAfter, "stop-after", 0, "stop once `N` seeds have failed")
+	cmd.Flags().DurationVar(&options.Outage, "outage", 0, "begin every seed with an outage of so long, such as 12h or 3d")
 	cmd.Flags().BoolVar(&show, "show", false, "print the seed's scenario and run nothing")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "print the seed's scenario without the faults and attackers that its failure does not need")
 	for _, single := range []string{"show", "shrink"} {
@@ -41,6 +43,9 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
 		if len(files) > 0 && (cmd.Flags().Changed("seed") || cmd.Flags().Changed("seeds")) {
 			return usagef("give either files or --seed and --seeds")
+		}
+		if cmd.Flags().Changed("outage") && (len(files) > 0 || options.Outage < campaign.MinOutage || options.Outage > 14*day) {
+			return usagef("--outage %v: use 15m to 14d, with seeds and not files", options.Outage)
 		}
 		for _, path := range files {
 			sc, err := campaign.Load(path)
@@ -91,7 +96,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 func onlyScenario(o campaign.Options) (*scenario.Scenario, error) {
 	switch len(o.Saved) {
 	case 0:
-		return campaign.Draw(o.First)
+		return campaign.DrawAfter(o.First, o.Outage)
 	case 1:
 		return o.Saved[0], nil
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,8 @@ import (
 type Options struct {
 	First uint64
 	Seeds int
+	// Outage, unless it is 0, has every seed begin with an outage of so long.
+	Outage time.Duration
 	// Saved scenarios, if there are any, are run in place of the seeds. See Load.
 	Saved []*scenario.Scenario
 	// Workers is how many seeds run side by side: one a core if 0.
@@ -82,7 +85,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		defer mu.Unlock()
 		return o.StopAfter > 0 && len(r.Failed) >= o.StopAfter
 	}
-	draw := func(i int) (*scenario.Scenario, error) { return Draw(o.First + uint64(i)) }
+	draw := func(i int) (*scenario.Scenario, error) { return DrawAfter(o.First+uint64(i), o.Outage) }
 	if len(o.Saved) > 0 {
 		o.Seeds, draw = len(o.Saved), func(i int) (*scenario.Scenario, error) { return o.Saved[i], nil }
 	}

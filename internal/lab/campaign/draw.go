@@ -20,7 +20,7 @@ import (
 // stormUntil. At end the network must have recovered, and clearBefore that an
 // operator clears the alarms. An aged network first runs for oldAge without
 // faults, so that its queries reach past what the control center keeps in
-// memory. That, and replacing the disks, puts off the end: see endOf.
+// memory. That, a long outage, and replacing the disks put off the end: see endOf.
 const (
 	stormFrom   = 20 * time.Second
 	stormUntil  = 5 * time.Minute
@@ -49,7 +49,10 @@ type dice struct {
 
 // Draw returns a seed's scenario: a small network with a random mix of faults
 // and attackers, all of which end in time for it to recover.
-func Draw(seed uint64) (*scenario.Scenario, error) {
+func Draw(seed uint64) (*scenario.Scenario, error) { return DrawAfter(seed, 0) }
+
+// DrawAfter is Draw with a long outage before the rest, unless that is 0. Some seeds have one anyway.
+func DrawAfter(seed uint64, outage time.Duration) (*scenario.Scenario, error) {
 	d := &dice{Rand: rand.New(rand.NewPCG(seed, uint64(chance.From(seed, "campaign")))), Scenario: scenario.Default()}
 	d.Name, d.Seed = fmt.Sprint("campaign-", seed), seed
 	d.network()
@@ -90,31 +93,37 @@ func Draw(seed uint64) (*scenario.Scenario, error) {
 	d.stoppedClock()
 	d.slowBoot()
 	d.localWater()
-	if l := d.Layout; l.Subregions*l.Sensors < 200 && d.oneIn(12) {
-		d.age()
+	switch small := d.Layout.Subregions*d.Layout.Sensors < 200; {
+	case outage > 0:
+		d.longOutage(outage)
+	case small && d.oneIn(12):
+		d.age(oldAge)
+	case small && d.oneIn(10):
+		d.longOutage(d.scaled(MinOutage, longestDrawn))
 	}
 	return d.Scenario, d.Check()
 }
 
-func (d *dice) age() {
+// age puts off all that has been drawn.
+func (d *dice) age(by time.Duration) {
 	for i := range d.Faults {
-		d.Faults[i].At += oldAge
+		d.Faults[i].At += by
 	}
 	for i := range d.Changes {
-		d.Changes[i].At += oldAge
+		d.Changes[i].At += by
 		d.Changes[i].Retention = 0 // its queries reach too far back for that
 	}
 	for i := range d.Attackers {
-		d.Attackers[i].At += oldAge
+		d.Attackers[i].At += by
 	}
 	for i := range d.Values.Floods {
-		d.Values.Floods[i].At += oldAge
+		d.Values.Floods[i].At += by
 	}
 	for i := range d.Values.Boils {
-		d.Values.Boils[i].At += oldAge
+		d.Values.Boils[i].At += by
 	}
-	d.Queries.MaxWindow += oldAge
-	d.Protocol.Retention = pick(d, d.Protocol.Retention+oldAge, oldAge+shortRetention)
+	d.Queries.MaxWindow += by
+	d.Protocol.Retention = pick(d, d.Protocol.Retention+by, by+shortRetention)
 }
 
 // endOf returns how long a drawn scenario runs. Its queries reach back as far.

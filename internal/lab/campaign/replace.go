@@ -32,10 +32,7 @@ func (d *dice) replaceEveryDisk() {
 
 // stormEnd returns when a drawn scenario's storm is over.
 func stormEnd(sc *scenario.Scenario) time.Duration {
-	if endOf(sc) > oldAge {
-		return oldAge + stormUntil
-	}
-	return stormUntil
+	return (endOf(sc) - end).Truncate(leadStep) + stormUntil
 }
 
 // isReplacement reports whether a step is one of replaceEveryDisk's wipes.

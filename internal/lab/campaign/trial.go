@@ -28,6 +28,7 @@ const (
 	RulesAreInReach check.Rule = "a flood can meet the default danger rules in a subregion of any size"
 	LabelsReturn    check.Rule = "recovery: labels return"
 	SensorsReturn   check.Rule = "recovery: readings arrive again"
+	ReadingsReturn  check.Rule = "recovery: every reading of a surviving sensor comes back"
 	CopiesReturn    check.Rule = "recovery: every acknowledged reading is on all its holders"
 	ExpiryGoesOn    check.Rule = "recovery: old readings expire"
 	SealingGoesOn   check.Rule = "recovery: settled readings are sealed"
@@ -61,6 +62,7 @@ type trial struct {
 	// storedEarly counts those that had their receipt before any fault.
 	storedEarly     int
 	capturedSensors map[message.Name]bool
+	dead            map[roster.SensorID]bool
 	// confirmed has the operator's actions by subregion. controlLost has when each control process lost its disk.
 	confirmed   map[int][]api.Action
 	controlLost map[int][]api.Time
@@ -79,7 +81,7 @@ type trial struct {
 func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	t := &trial{
 		Outcome: Outcome{Seed: sc.Seed}, produced: map[roster.Slot]int{}, values: map[roster.Slot][]roster.Value{},
-		capturedSensors: map[message.Name]bool{}, confirmed: map[int][]api.Action{}, controlLost: map[int][]api.Time{},
+		dead: map[roster.SensorID]bool{}, capturedSensors: map[message.Name]bool{}, confirmed: map[int][]api.Action{}, controlLost: map[int][]api.Time{},
 	}
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
@@ -150,7 +152,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.checkActions()
 	t.checkExpiry()
 	t.checkSealing()
-	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.lookAgain(ctx), t.clearAgain(ctx, sc), t.lookAgain(ctx)); err != nil {
+	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.lookAgain(ctx), t.clearAgain(ctx, sc), t.lookAgain(ctx), t.checkReadings(ctx, sc)); err != nil {
 		return err
 	}
 	t.Verdict, t.Receipts = t.Result().Result, len(t.stored)
@@ -185,6 +187,8 @@ func (t *trial) Record(e truth.Event) {
 		t.checkReceipt(t.slot(e))
 	case e.Event == truth.Captured && who.Role == scenario.Sensor:
 		t.capturedSensors[e.Who] = true
+	case (e.Event == truth.Fault || e.Event == truth.Repair) && who.Role == scenario.Sensor:
+		t.noteDeath(e, roster.SensorID(who.Index))
 	case e.Event == truth.Fault && who.Role == scenario.Control && truth.LosesDisk(e.What):
 		t.controlLost[who.Index] = append(t.controlLost[who.Index], e.At)
 		t.loseMarooned(who.Index, e.What == truth.Rollback)
