@@ -51,6 +51,8 @@ type Archive struct {
 	lastRival *arrival
 	// appended is the last batch that this copy signed itself.
 	appended Head
+	// unpruned is set while pruneIndex has more to do.
+	unpruned bool
 }
 
 // Open reads the log's position from the disk.
@@ -161,7 +163,11 @@ func (a *Archive) write(b *Batch) Outcome {
 		a.lastRival.next.Store(rival)
 		a.lastRival = rival
 	}
-	a.disk.Write(a.index(b, key, disk.Change{Key: key, Value: b.Signed}, a.tips.advance(a.tipBefore(b), b.Head))...)
+	var pruning []disk.Change
+	if a.unpruned {
+		pruning = a.pruneIndex()
+	}
+	a.disk.Write(a.index(b, key, append(pruning, disk.Change{Key: key, Value: b.Signed}, a.tips.advance(a.tipBefore(b), b.Head))...)...)
 	return outcome
 }
 

@@ -142,6 +142,27 @@ func TestSealingDeletesTheIndexOfItsBatchesAndOfNoOthers(t *testing.T) {
 	}
 }
 
+func TestTheIndexOfALongBacklogIsDeletedALittleAtATime(t *testing.T) {
+	const batches = 2*mostPruned/MaxEntries + 1
+	a, d := filled(t, 0)
+	var last *Batch
+	for i := range roster.Period(batches) {
+		var all [][]byte
+		for p := range roster.Period(MaxEntries) {
+			all = append(all, entries(1+i*MaxEntries+p)...)
+		}
+		last = a.Append(primary, 9, all)
+	}
+	a.Expire(Horizon{Log: log, Floor: Vector{last.Head}, Sealed: 1}.Sign(authority.Signer()))
+	for fresh, stale := range []int{mostPruned + MaxEntries, MaxEntries, 0} {
+		held := 0
+		if d.Scan([]byte{tableIndex}, []byte{tableIndex + 1}, func(_, _ []byte) bool { held++; return true }); held != stale+fresh {
+			t.Errorf("after %d more batches, the index has %d entries", fresh, held)
+		}
+		a.Append(primary, 9, entries(batches*MaxEntries+1))
+	}
+}
+
 func TestASnapshotKnowsWhetherARivalHasComeSince(t *testing.T) {
 	a, _ := filled(t, 2)
 	before := a.Snapshot()

@@ -138,12 +138,16 @@ func (a *Archive) Contains(row Row) (found bool) {
 	return found
 }
 
+// mostPruned bounds one call of pruneIndex to a few milliseconds. A backlog of days leaves millions of entries, which go with the next batches.
+const mostPruned = 16384
+
 // pruneIndex deletes the entries of batches that are below their floors. Those
 // are of the earliest periods, so it stops once it has passed many that stay.
 // An entry that it misses does no harm: inquiries span only what is above the floors.
 func (a *Archive) pruneIndex() (changes []disk.Change) {
 	const patience = 4096
-	staying := 1
+	staying, pruned := 1, 0
+	defer func() { a.unpruned = pruned == mostPruned }()
 	a.disk.Scan(a.indexKey(0), a.indexKey(roster.MaxPeriods), func(key, _ []byte) bool {
 		position := key[positionAt:]
 		if !a.Expired(Head{Incarnation: Incarnation(binary.BigEndian.Uint64(position)), Seq: binary.BigEndian.Uint64(position[8:])}) {
@@ -155,7 +159,8 @@ func (a *Archive) pruneIndex() (changes []disk.Change) {
 		}
 		run := &changes[len(changes)-1]
 		run.End = append(append(run.End[:0], key...), 0)
-		return true
+		pruned++
+		return pruned < mostPruned
 	})
 	return changes
 }
