@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -61,6 +62,23 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 				t.Errorf("no seed does %s to %s", what, role)
 			}
 		}
+	}
+}
+
+func TestAFewSeedsBeginWithALongOutageOfEachKind(t *testing.T) {
+	seeds, kinds := 0, map[string]bool{}
+	for seed := range uint64(2000) {
+		sc, _ := Draw(seed)
+		if i := slices.IndexFunc(sc.Faults, func(f scenario.Fault) bool { return f.For > MinOutage-stormUntil }); i >= 0 {
+			f := sc.Faults[i]
+			seeds, kinds[fmt.Sprint(f.What, f.Who.Role, f.For > 4*time.Hour)] = seeds+1, true
+			if stormEnd(sc) != f.At+f.For+stormUntil {
+				t.Errorf("seed %d: the storm ends at %v, after %+v", seed, stormEnd(sc), f)
+			}
+		}
+	}
+	if seeds > 100 || len(kinds) != 6 {
+		t.Errorf("%d seeds have %v", seeds, kinds)
 	}
 }
 

@@ -43,6 +43,8 @@ var plants = []plant{
 		{"node/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
+	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"node/sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
+
 	{"danger/silence-is-calm", "neither close nor lower", []edit{
 		{"node/control/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
 	}},
@@ -138,6 +140,8 @@ var smallLimits = plant{name: "small limits", edits: []edit{
 	{"node/storage/holdings.go", "maxAnnounced = 32", "maxAnnounced = 2"},
 	{"node/control/recall.go", "recallPage = 2048", "recallPage = 8"},
 	{"node/control/checkpoint.go", "maxUnsaved = 8192", "maxUnsaved = 8"},
+	{"node/ledger/runs.go", "chunkOfPeriods = 256", "chunkOfPeriods = 3"},
+	{"proto/signedlog/index.go", "mostPruned = 16384", "mostPruned = 5"},
 	{"node/control/pins.go", "maxPinned = 4096", "maxPinned = 3"},
 }}
 
