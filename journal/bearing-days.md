@@ -1,0 +1,38 @@
+# Bearing a backlog of days
+
+## The problem
+
+Sensors used to keep four hours of readings. With flash they keep weeks, and send them back several times faster than they took them. Everything behind the radio had only ever seen four hours.
+I looked for what would break in two ways: by reading each bound and timer, and by `levee study days`, which was written for this, with profiles of its heap and CPU.
+
+## What broke, and what each change gains by itself
+
+| What | How I knew | Change | Gain |
+|---|---|---|---|
+| A primary's ration saved up half an hour | By calculation. An honest log takes up to an eighth of its ration, so that covered about six hours. The rest of a week would be read at 10 KiB/s, for 0.08 of the outage at the default density | It saves up for three days | The link sets the pace. A cheat's bytes a day are as before |
+| Carried digests were all in memory, and every start read them all | By calculation: a week's flood in 60 subregions is tens of millions | Old pages stay on the disk, as rows do | A start after a week reads under 2 B a period, and memory holds 65 minutes |
+| Every checkpoint wrote every track whole | Alarming readings come first, so a week in a flood breaks a track into about 4,500 runs. That is 7 MB a subregion, every 30 s, with the lock held | Only a track's last run is saved with its subregion. The rest is in chunks, written when they change | Two readings write under 10 kB, where a test's three broken tracks took 320 kB |
+| Each old reading sent the next audit back 65 minutes | By reading | Rows older than that are left to the review | An audit in a drain costs what it usually does |
+| A challenge scanned two hours of the index, ten times over, for a few scattered slots | 28% of a simulated outage's CPU | It reads only its slots' periods | 4% |
+| The alarm that sealing has stalled opened after a day of outage, and again while a backlog drained | By reading, and then a test | An outage's alarm excuses it, and deleting counts as progress while the oldest report grows older | No second alarm for one outage |
+| The index of deleted batches waits behind older entries, and was then scanned in one call | A count of each table through a drain: 86,000 entries fell to 17,000 at once, after only ten hours of 20 sensors | 16,384 entries a call, and the rest with the next batches | Milliseconds, where a week would hold the lock for about a second a subregion |
+| A sensor that rebooted at the instant of its slot took the reading twice. No pack with both copies was accepted | The study's first test waited for ever for two receipts | It looks in its flash first | Those readings get their receipts |
+| Each unanswered report kept the earlier ones in memory | 100 MB after ten hours of 150 sensors | Packs name places in flash | Level |
+
+## Options that I did not take
+
+- **No ration for batches that bring authentic readings.** It needs no savings, and would serve a control process with a new disk too. But a captured node with captured sensors could then write 32 versions of every slot of the retention at full speed.
+- **Full savings on a new disk.** Every wipe would give a cheat three days at once. So a replica that loses its disk late in an outage, and then leads the node, reads at the ration's pace. The answers are right, and `unavailable` for longer.
+- **Holding back sealing until a backlog is in.** A batch that speaks of a missing reading is kept whole, so the hours of a drained outage took about 45 B a reading in one run, and not 2.3. Waiting would let one stranded sensor stop sealing for weeks.
+
+## Wrong guesses
+
+- I expected a cut-off node's memory of 131,072 readings to need replacing. When it is full, a reading that is still being sent is logged once more, which is harmless.
+- I expected the detector's four hours of arrears to be too short. They renew themselves for as long as reports are left behind.
+- I blamed the audit for the scans in the profile. They were the challenges'.
+- I expected a backlog to make a clock look fast. That takes most of the roster with no live report in time, and fresh reports keep coming.
+
+## The campaign
+
+About one seed in thirty has a long outage before its storm, of 15 minutes to 5 hours, so that the usual faults strike while the backlog drains. Only small networks get one, which keeps a batch quick. `--outage` gives every seed one.
+Every seed now demands a row for each reading of a surviving sensor. It waits for as long as the backlog shrinks, and 20 minutes more.
