@@ -15,6 +15,41 @@ const lookBack = 8
 type locator struct {
 	*Ledger
 	pages map[[2]int]*page
+	// searches has each sensor's latest, since in an outage one is needed for each of its slots in turn.
+	searches map[roster.SensorID]search
+}
+
+// search is a sensor's newest reading in some periods, if km is not nil.
+type search struct {
+	run
+	found roster.Period
+	km    *float64
+}
+
+// newestRow returns the km of a sensor's newest reading in some periods, or nil.
+func (l *locator) newestRow(id roster.SensorID, periods run) *float64 {
+	now, unseen := search{run: periods}, periods.First
+	if last, made := l.searches[id]; made && last.First <= periods.First && periods.First <= last.Last && last.Last <= periods.Last {
+		if unseen = last.Last + 1; last.found >= periods.First {
+			now.found, now.km = last.found, last.km
+		}
+	}
+	home, _ := l.plan.Home(id)
+	at, kind := slotKeyOf(l.plan, id), l.plan.Kind(id)
+scan:
+	for period := periods.Last; period >= unseen; period-- {
+		for s := range l.plan.Around(home).All {
+			if found := l.page(s, period).Rows[kind].at(at); len(found) > 0 {
+				now.found, now.km = period, new(l.plan.KM(s, found[0].x()))
+				break scan
+			}
+		}
+	}
+	if l.searches == nil {
+		l.searches = map[roster.SensorID]search{}
+	}
+	l.searches[id] = now
+	return now.km
 }
 
 func (l *locator) page(s int, period roster.Period) *page {
@@ -61,7 +96,6 @@ func (l *locator) stillNear(slot roster.Slot) *float64 {
 // lastKnown returns the km of the sensor's newest delivered reading at or
 // before a slot, or nil if none is near.
 func (l *locator) lastKnown(slot roster.Slot) *float64 {
-	home, _ := l.plan.Home(slot.Sensor)
 	before := l.runBefore(slot)
 	if before == nil {
 		return nil
@@ -69,13 +103,9 @@ func (l *locator) lastKnown(slot roster.Slot) *float64 {
 	if last := before.Last; last.Exact && last.Period <= slot.Period {
 		return new(l.plan.KM(int(last.Subregion), last.X))
 	}
-	newest, at := min(slot.Period, before.Last.Period), slotKeyOf(l.plan, slot.Sensor)
-	for period := newest; period >= max(l.floor, newest-lookBack); period-- {
-		for s := range l.plan.Around(home).All {
-			if found := l.page(s, period).Rows[l.plan.Kind(slot.Sensor)].at(at); len(found) > 0 {
-				return new(l.plan.KM(s, found[0].x()))
-			}
-		}
+	newest := min(slot.Period, before.Last.Period)
+	if km := l.newestRow(slot.Sensor, run{max(l.floor, newest-lookBack), newest}); km != nil {
+		return km
 	}
 	for _, f := range slices.Backward(l.kept[slot.Sensor]) {
 		if f.Exact && f.Period <= newest && f.Period >= newest-lookBack {
