@@ -147,3 +147,14 @@ func TestARiseWithinTheNoiseSaysSo(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestABoilsRateShowsInsideALongDanger(t *testing.T) {
+	plan, readings, boil := planOf(t, 200), line(400, 2*time.Minute, 0), line(30, 2*time.Minute, 35)
+	for i := range readings {
+		readings[i].X = uint8(20 + i*7%230)
+	}
+	all := api.KMRange{From: plan.KM(2, 0), To: plan.KM(2, 255)}
+	if got := rule(t, api.Threshold{Above: new(80.0)}).RateAt(plan, 2, append(readings, boil...), all); got.PerMinute != 35 || got.KM.To > all.From+0.05 {
+		t.Errorf("%+v", got)
+	}
+}

@@ -2,16 +2,60 @@ package danger
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
 )
 
+// aroundPeak is how many km to either side of the highest reading a boil is looked for.
+var aroundPeak = []float64{0.015, 0.04}
+
 // RateAt returns the latest rate at the worst of some lengths of subregion s, or nil. The whole subregion's would hide a boil.
 func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...api.KMRange) (worst *api.LocalRate) {
-	// What has been logged of an outage is no fair sample, so only the time since then counts.
-	var outage, end roster.Time
+	readings, end := r.fairSample(readings)
+	at := func(km api.KMRange) (_ *api.LocalRate, highest Reading) {
+		latest := rate.Until(end, plan.Period)
+		for _, reading := range readings {
+			if !km.Contains(plan.KM(s, reading.X)) {
+				continue
+			}
+			latest.Add(rate.Of(reading.Taken, middle(reading.Value)))
+			if end.Sub(reading.Taken) < rate.Window && reading.Value.Min > highest.Value.Min {
+				highest = reading
+			}
+		}
+		if found := latest.Rate(); found != nil {
+			return &api.LocalRate{Rate: *found, Subregion: s, KM: km}, highest
+		}
+		return nil, highest
+	}
+	consider := func(found *api.LocalRate) {
+		if found != nil && (worst == nil || found.Beats(&worst.Rate)) {
+			worst = found
+		}
+	}
+	for _, km := range places {
+		whole, highest := at(km)
+		consider(whole)
+		// A long place hides a boil too. A short length of it counts if it may well be rising fast, and faster.
+		for _, reach := range aroundPeak {
+			peak := plan.KM(s, highest.X)
+			near, _ := at(api.KMRange{From: max(km.From, math.Round(1000*(peak-reach))/1000), To: min(km.To, math.Round(1000*(peak+reach))/1000)})
+			if whole != nil && near != nil && near.PerMinute-near.Margin/2 > max(api.SteadyWithin, whole.PerMinute) {
+				consider(near)
+			}
+		}
+	}
+	return worst
+}
+
+// fairSample returns the placed readings that can stand for all, and when the last of any was taken.
+// What has been logged of an outage cannot, since alarming readings go first.
+func (r *Rule) fairSample(readings []Reading) (_ []Reading, end roster.Time) {
+	var outage roster.Time
 	for i := range readings {
 		if end = max(end, readings[i].Taken); readings[i].Carried && !readings[i].Stray {
 			outage = max(outage, readings[i].Taken)
@@ -20,18 +64,7 @@ func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...ap
 	if r.fewCarried(readings) {
 		outage = 0
 	}
-	for _, km := range places {
-		latest := rate.Until(end, plan.Period)
-		for _, reading := range readings {
-			if !reading.Carried && reading.Taken >= outage && reading.Placed && km.Contains(plan.KM(s, reading.X)) {
-				latest.Add(rate.Of(reading.Taken, middle(reading.Value)))
-			}
-		}
-		if found := latest.Rate(); found != nil && (worst == nil || found.Beats(&worst.Rate)) {
-			worst = &api.LocalRate{Rate: *found, Subregion: s, KM: km}
-		}
-	}
-	return worst
+	return slices.DeleteFunc(slices.Clone(readings), func(x Reading) bool { return x.Carried || !x.Placed || x.Taken < outage }), end
 }
 
 // explainRise says what a rise is judged by. Its author may have set the threshold within the noise.
