@@ -15,6 +15,9 @@ const (
 	stepBytes = 700
 )
 
+// fitHourCost is about what the rates take for an hour of one subregion that is not yet sealed.
+const fitHourCost = 400 * time.Microsecond
+
 func (s *Server) series(c *call) error {
 	checkWindow := s.watchWindow()
 	params, err := c.only(api.SeriesParameters...)
@@ -48,6 +51,8 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	all, old := s.window(&q.Query)
+	cost += time.Duration((all - old).Hours() * float64(len(q.Subregions)) * float64(fitHourCost))
 	steps := len(q.Subregions) * q.Stepping.Count(s.Plan, q.From, q.To)
 	cost += time.Duration(steps) * stepCost
 	if err := c.permit.Expect(cost); err != nil {

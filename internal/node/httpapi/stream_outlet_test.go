@@ -75,7 +75,10 @@ func TestAStreamIsChunkedIfItsClientCanReadThat(t *testing.T) {
 	for version, want := range map[string][]string{"1.1": {"chunked"}, "1.0": nil} {
 		conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", w.web[0].Listener.Addr().String()))
 		fmt.Fprintf(conn, "GET /v1/readings/stream?kind=pressure&last=100s HTTP/%s\r\nHost: levee\r\nAuthorization: Bearer %s\r\n\r\n", version, viewerToken)
-		resp := must(http.ReadResponse(bufio.NewReader(conn), nil))
+		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		lines := bufio.NewReader(resp.Body)
 		if first := must(lines.ReadString('\n')); !slices.Equal(resp.TransferEncoding, want) || first != "event: answer\n" {
 			t.Errorf("HTTP/%s: %v, and it begins with %q", version, resp.TransferEncoding, first)
