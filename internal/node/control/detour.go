@@ -1,7 +1,6 @@
 package control
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 // when their transmit budget runs short. So only a mass silence means anything there, and the load decides how large.
 
 const (
-	// relayingTime is what one report costs the busiest relays in a storm, with its repeats and its receipt.
-	relayingTime = 25 * time.Millisecond
 	// Up to promptLoad, most reports take the detour on time. Up to patientLoad, most sensors
 	// get one through within relayRecovery. Beyond that, most may be unheard until the repair, and the alarm says no more than that.
 	promptLoad, patientLoad = 1, 1.5
@@ -72,26 +69,15 @@ func (w *watcher) detourFallsShort(sub *subregion, h *hearing, silent []api.Sens
 func (w *watcher) behindBreak(sub *subregion, h *hearing, path *passages, sensor api.Sensor) bool {
 	backup := w.plan.Backups(sub.index)[0]
 	asFarOut := func(x float64) bool { return (x-sensor.X)*float64(sub.index-backup) >= 0 }
-	return !w.plan.BetweenBackups(sub.index) && !(sensor.Placed && slices.ContainsFunc(path.through, asFarOut)) &&
+	return !w.plan.BetweenBackups(sub.index) && (!sensor.Placed || !slices.ContainsFunc(path.through, asFarOut)) &&
 		h.now.Sub(h.lastHeard(sensor)) < max(alarm.BreakLasts(w.plan, sub.index), alarm.BreakLasts(w.plan, backup))
 }
 
-// detourLoad returns how many transmit budgets the sensors beside a neighbour's node need to stand in
-// for node s. They carry half of their own subregion and half of s, or all of s at an end of the levee.
+// detourLoad returns Plan.DetourLoad for the busiest backup that stands in for node s while the other works too.
 func detourLoad(plan *roster.Plan, s int) float64 {
-	around := plan.Widen(roster.Span{First: s, Last: s}, 1)
-	neighbours, reports := around.Last-around.First, 0.0
-	if neighbours == 0 {
-		return math.Inf(1)
+	backups := plan.Backups(s)
+	if !plan.BetweenBackups(s) {
+		return plan.DetourLoad(s, backups[0], false)
 	}
-	if plan.TransmitBudget <= 0 {
-		return 0
-	}
-	for n := range around.All {
-		if n != s {
-			relays := float64(plan.Sensors[n]) * min(1, plan.Range/plan.Length)
-			reports = max(reports, (float64(plan.Sensors[n])/2+float64(plan.Sensors[s])/float64(neighbours))/relays)
-		}
-	}
-	return reports * relayingTime.Seconds() / (plan.Period.Seconds() * plan.TransmitBudget)
+	return max(plan.DetourLoad(s, backups[0], true), plan.DetourLoad(s, backups[1], true))
 }

@@ -20,11 +20,14 @@ func TestADetoursLoadFollowsFromTheLayout(t *testing.T) {
 		"long subregions":    {[]int{200, 200, 200}, 1000, 1, 1.67},
 		"the end of those":   {[]int{200, 200, 200}, 1000, 0, 2.5},
 		"a sparse neighbour": {[]int{200, 200, 100}, 500, 1, 1.25},
-		"no neighbour":       {[]int{200}, 500, 0, math.Inf(1)},
 	} {
-		c := roster.DefaultConfig(1, len(tc.sensors))
+		c := roster.DefaultConfig(0, len(tc.sensors))
 		c.Sensors, c.Length = tc.sensors, tc.length
-		if got := detourLoad(&roster.Plan{Config: c}, tc.out); math.Round(100*got)/100 != tc.want {
+		plan, err := roster.NewPlan(c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := detourLoad(plan, tc.out); math.Round(100*got)/100 != tc.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -15,14 +15,15 @@ type Need float64
 
 // The shedding order.
 const (
-	// futileFailover is relaying to a backup that has not answered this sensor either, while trains need the budget.
-	futileFailover Need = 0.3
 	// Repeat is carrying an old digest along the levee once more.
 	Repeat Need = 0.35
 	// secondDelivery is carrying standbys on from a connected node to the next.
 	secondDelivery Need = 0.4
 	// relayedRepeat is passing on a Repeat. It is above that, so that few are shed on the way.
-	relayedRepeat Need = 0.55
+	relayedRepeat Need = 0.5
+	// futileFailover is relaying to a backup that has not answered this sensor either, while trains need the
+	// budget. It is above the repeats, which would otherwise keep a detour closed, and so keep themselves going.
+	futileFailover Need = 0.6
 	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much.
 	Spare Need = 0.72
 	// Routine is relaying ordinary readings, resending its own, and answering solicitations.

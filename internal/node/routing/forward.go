@@ -138,6 +138,7 @@ func (r *Router) accept(now roster.Time, j *job) {
 	passage := path{
 		report: j.report, at: now, slot: j.header.Slot, destination: int32(j.destination), from: j.from,
 		hasReading: j.header.HasReading, urgent: j.urgent, late: j.rank.late(), toBackup: j.parcel.Holder != 0,
+		longWay: r.choseLongWay(&j.header, j.parcel.Holder),
 	}
 	looped := r.looped(j)
 	if (r.paths.add(passage) || looped) && r.forward(now, j) {

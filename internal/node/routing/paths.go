@@ -32,8 +32,8 @@ type path struct {
 	// from a real one, so the first does not close the path.
 	answers uint8
 	// last is the tag of the latest. A copy of it, which a lost link ack makes, goes no further.
-	last                               keys.Tag
-	hasReading, urgent, late, toBackup bool
+	last                                        keys.Tag
+	hasReading, urgent, late, toBackup, longWay bool
 	// blamed says that to has had its strike for a false answer.
 	blamed bool
 }
@@ -113,6 +113,11 @@ func (t *paths) futile(now roster.Time, destination int) bool {
 // failsOver reports whether a stub is for a report that went to a backup.
 func (t *paths) failsOver(s Stub) bool {
 	return slices.ContainsFunc(t.list, func(p path) bool { return p.toBackup && p.report.ref() == s.Ref })
+}
+
+// cameLongWay reports whether it is for one that went to the further backup.
+func (t *paths) cameLongWay(s Stub) bool {
+	return s.Custody && slices.ContainsFunc(t.list, func(p path) bool { return p.longWay && p.report.ref() == s.Ref })
 }
 
 // answer sends each stub to those who brought its report, other than the

@@ -19,7 +19,7 @@ type Owner interface {
 	Answered(now roster.Time, s Stub)
 	// Receipted reports whether the sensor's latest reading has had a genuine receipt.
 	Receipted() bool
-	// Unheard reports whether no storage node has answered for its latest readings.
+	// Unheard reports whether no storage node has answered for its latest readings, and none is likely to.
 	Unheard() bool
 	// InFlood reports whether many of its neighbours' readings are alarming.
 	InFlood() bool
@@ -68,6 +68,8 @@ type Router struct {
 	courseDue roster.Time
 	// switchedOn is when the sensor began to listen.
 	switchedOn roster.Time
+	// longWayUntil counts the answers that have come the long way: see OnLongWay.
+	longWayUntil roster.Time
 	// refused is when it last would not relay a report.
 	refused roster.Time
 }
@@ -208,6 +210,9 @@ func (r *Router) hearReceipts(now roster.Time, f transceiver.Frame) {
 	r.paths.answer(f.From, in.Stubs, func(to transceiver.Addr, stubs []Stub) {
 		if !stubs[0].Custody || r.paths.failsOver(stubs[0]) {
 			r.carrier.wellUntil = now.Add(r.plan.Period)
+		}
+		if r.paths.cameLongWay(stubs[0]) {
+			r.countLongWay(now)
 		}
 		if to == r.self {
 			for _, s := range stubs {

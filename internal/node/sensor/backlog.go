@@ -133,7 +133,7 @@ func (s *Sensor) mostDoublings(futile bool) int {
 func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
 	last := s.setbacks[q]
 	waiting := s.waiting(now, []*flash.Queue{q}, roster.MaxPeriods)
-	if now < last.due || len(waiting) == 0 {
+	if now < last.due || len(waiting) == 0 || s.gathers(now, q) {
 		return false
 	}
 	// After a clock has stepped back, flash has them out of order.
@@ -171,10 +171,13 @@ func (s *Sensor) backlogRoute(now roster.Time, e *entry, tries int) route {
 		routes = routes[1:]
 	}
 	away := func(to route) float64 {
-		x, _ := s.plan.StorageAt(s.router.Destination(&e.header, s.holder(&e.header, to)))
+		x, _ := s.plan.StorageAt(s.router.Destination(&e.header, s.holder(now, &e.header, to)))
 		return math.Abs(x - here)
 	}
-	slices.SortStableFunc(routes, func(a, b route) int { return cmp.Compare(away(a), away(b)) })
+	// Where two nodes are dead, the nearest may be the other one.
+	if len(routes) == 3 || !s.twoAreOut(now) && e.header.Subregion == s.standIn.dead {
+		slices.SortStableFunc(routes, func(a, b route) int { return cmp.Compare(away(a), away(b)) })
+	}
 	if tries%3 < 2 {
 		return routes[0]
 	}

@@ -18,7 +18,7 @@ type boarding struct {
 }
 
 var (
-	// carriedAtOnce is for a sensor whose last reading no storage node answered either.
+	// carriedAtOnce is for a sensor whose last reading no storage node answered either, or that has only one try at a backup.
 	carriedAtOnce = []boarding{{0, false}, {2 * routing.TrainEvery, true}}
 	// carriedLater lets the quick attempts go first. As an outage begins, relays
 	// still take their nodes for connected, so the last waits until they know better.
@@ -33,7 +33,7 @@ func (s *Sensor) bookTrains(now roster.Time, e *entry) {
 		return
 	}
 	e.booked, e.trains = now, carriedLater
-	if s.unheard > 0 {
+	if s.unheard > 0 || s.sparesDetour(e) {
 		e.trains = carriedAtOnce
 	}
 }
@@ -53,6 +53,6 @@ func (s *Sensor) boardTrain(now roster.Time, e *entry) {
 	}
 }
 
-func (r *routed) Unheard() bool { return r.unheard >= quietAfter }
+func (r *routed) Unheard() bool { return r.unheard >= quietAfter && !r.primaryAlone && !r.crowded }
 
 func (r *routed) Receipted() bool { return r.everReceipted && r.unreceipted == 0 }

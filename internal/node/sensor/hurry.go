@@ -73,7 +73,7 @@ func (s *Sensor) announce(now roster.Time, e *entry, b routing.Beacon, couriers 
 // sendAsCourier sends at once the digest that a neighbour has asked this sensor to take.
 func (s *Sensor) sendAsCourier(now roster.Time, b *routing.Beacon) {
 	if !s.plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band) ||
-		s.courierTurns >= maxCourierTurns || s.onlyProbes(now, true) || !s.router.CanHurry(now) {
+		s.courierTurns >= maxCourierTurns || s.onlyProbes(now, true) || s.crowded && s.gauge.flood() || !s.router.CanHurry(now) {
 		return
 	}
 	e := &entry{header: s.header(now, max(0, s.next-1)), block: report.Block{Plain: []report.Digest{b.Digest}}, asCourier: true}

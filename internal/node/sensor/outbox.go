@@ -65,11 +65,7 @@ type outbox struct {
 	// unreceipted counts the readings since the last receipt, if there has been any.
 	unreceipted   int
 	everReceipted bool
-	// standIn is the backup that has answered last, if any has since a primary did.
-	standIn struct {
-		node  int
-		known bool
-	}
+	detour
 	// notedAt is when a primary last said that it is cut off, and logs what it hears.
 	notedAt roster.Time
 	backlog
@@ -89,7 +85,10 @@ func (s *Sensor) post(now roster.Time, e *entry) {
 	if e.header.HasReading {
 		s.unreceipted++
 		s.unanswered++
-		s.unheard++
+		s.unheard += min(1, len(e.steps)) // one that is only gathered expects no answer
+	}
+	if len(e.steps) == 0 {
+		s.shelve(now, e)
 	}
 	s.entries = append(s.entries, e)
 }
@@ -140,7 +139,7 @@ func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
 func (s *Sensor) transmit(now roster.Time, e *entry, to route, lane uint8, waiting []flash.Reading) {
 	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes, Shedding: s.router.Shedding(now), Dropped: s.droppedFor(e)}}
 	encoded, members, c := s.pack(e, &r, waiting)
-	id, holder := members[0], s.holder(&e.header, to)
+	id, holder := members[0], s.holder(now, &e.header, to)
 	if len(members) > 1 {
 		id = report.IDOf(encoded)
 	}
@@ -179,7 +178,7 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 	for _, r := range sent.lists {
 		s.flash.Mark(r.Place, flash.Told)
 	}
-	s.standIn.node, s.standIn.known = sent.node, sent.to != primary
+	s.noteStandIn(&e.header, sent)
 	if sent.to == primary {
 		s.unanswered = 0
 	}

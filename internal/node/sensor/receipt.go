@@ -31,12 +31,15 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 				s.router.ToldCutOff(sent.at, e.header.Subregion)
 				s.leaveWithPrimary(now, e, sent)
 				return
+			case stub.Custody && s.receipts.Single(stub.Tag, []int{e.header.Subregion}, sent.members.LoneTag):
+				s.leaveWithLonePrimary(now, e, sent)
+				return
 			}
 		}
 	}
 }
 
-// leaveWithPrimary acts on a primary's own custody note, which says that it is cut off and has logged the reading. A captured
+// leaveWithPrimary acts on a primary's own custody note, which says that it has logged the reading, but is cut off or has no backup. A captured
 // one could use that to keep a reading from the backups, so it counts only while no backup answers either, and it
 // ends only probes: an alarming reading goes on looking for a way out. The reading is then on one disk and in no answer,
 // so it still goes to a backup if one of those answers first.

@@ -30,7 +30,7 @@ type lap struct {
 
 // repeatCarried must be called once a period, before its reading is taken.
 func (s *Sensor) repeatCarried(now roster.Time, period roster.Period) {
-	if s.unheard == 0 || s.plan.Witnesses == 0 || !s.router.Affords(now, routing.Repeat) {
+	if s.unheard == 0 || s.primaryAlone || s.crowded || s.plan.Witnesses == 0 || !s.router.Affords(now, routing.Repeat) {
 		return
 	}
 	every := roster.Period((soonEvery + s.plan.Period - 1) / s.plan.Period)

@@ -20,13 +20,13 @@ const maxEarlier = 4
 type cargo struct{ riders, lists []flash.Reading }
 
 // riders returns the readings that may go with a sending of a fresh report, the most needed first.
-// An alarming one goes alone, and so does a resend to the same node, in case they were what it failed for.
+// An alarming one goes alone, except on a crowded detour. So does a resend to the same node, in case they were what it failed for.
 func (s *Sensor) riders(now roster.Time, e *entry, to route) []flash.Reading {
 	primaryIsOut := s.unanswered > 1 && s.standIn.known
 	switch {
-	case s.backlogDue == roster.Never, e.alarming, !e.header.HasReading, primaryIsOut == (to == primary):
+	case s.backlogDue == roster.Never, e.alarming && !s.sparesDetour(e), !e.header.HasReading, primaryIsOut == (to == primary):
 		return nil
-	case s.silent() && now.Sub(s.notedAt) > 2*s.plan.Period, slices.ContainsFunc(e.sendings, func(sent sending) bool { return sent.to == to }):
+	case s.silent() && !s.crowded && now.Sub(s.notedAt) > 2*s.plan.Period, slices.ContainsFunc(e.sendings, func(sent sending) bool { return sent.to == to }):
 		return nil
 	}
 	return s.waiting(now, slices.DeleteFunc(s.queues(now), func(q *flash.Queue) bool {

@@ -1,7 +1,6 @@
 package sensor
 
 import (
-	"slices"
 	"time"
 
 	"example.com/levee/internal/node/routing"
@@ -57,8 +56,10 @@ func (s *Sensor) schedule(now roster.Time, e *entry) []step {
 	// The period's own reading is in the count while its receipt is on the way.
 	quiet := s.unanswered >= 1 && (!e.asCourier || s.unanswered >= 2)
 	switch {
+	case s.sparesDetour(e):
+		return s.detourSteps(now, e)
 	case e.header.HasReading && s.onlyProbes(now, e.alarming):
-		return s.probes(e)
+		return s.probes(now, e)
 	case e.asCourier && quiet:
 		return courierRound
 	case e.asCourier:
@@ -113,7 +114,7 @@ func (s *Sensor) affords(now roster.Time, e *entry, to route) bool {
 	if e.header.Attempt == 0 && e.header.HasReading && len(e.steps) > 0 {
 		return s.router.Affords(now, routing.Own)
 	}
-	return s.router.Admits(now, &e.header, s.holder(&e.header, to))
+	return s.router.Admits(now, &e.header, s.holder(now, &e.header, to))
 }
 
 // plead broadcasts the entry's digest again, if a beacon can still name it.
@@ -142,17 +143,11 @@ func (s *Sensor) lane(e *entry) uint8 {
 }
 
 // holder returns the route's index in Plan.Holders.
-func (s *Sensor) holder(h *report.Header, to route) uint8 {
+func (s *Sensor) holder(now roster.Time, h *report.Header, to route) uint8 {
 	if to == primary {
 		return 0
 	}
-	// Backups come lower neighbour first; at an end of the levee, nearer first.
-	// One that has answered counts as the nearer, since the other may be down too.
-	secondIsNear := s.plan.BetweenBackups(h.Subregion) && h.X >= 128
-	if i := slices.Index(s.plan.Backups(h.Subregion), s.standIn.node); s.standIn.known && i >= 0 {
-		secondIsNear = i == 1
-	}
-	if secondIsNear == (to == nearBackup) {
+	if secondIsFirst := s.firstBackup(now, h) == 1; secondIsFirst == (to == nearBackup) {
 		return 2
 	}
 	return 1

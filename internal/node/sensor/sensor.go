@@ -142,6 +142,7 @@ func (s *Sensor) jitter(upTo time.Duration) time.Duration {
 // If the probe gives nothing, the report still carries the witness records.
 func (s *Sensor) takeReading(now roster.Time, period roster.Period) {
 	e := &entry{header: s.header(s.plan.TimeOf(roster.Slot{Sensor: s.id, Period: period}), period)}
+	s.reviewDetour(now, &e.header)
 	e.notes = s.custody.take(period)
 	e.block, e.wanted = s.takeBlock(now, &e.header)
 	e.header.Value, e.header.HasReading = s.instruments.Measure(period)

@@ -11,6 +11,7 @@ func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 	if p.Now != 0 {
 		n.takeTime(p.Now)
 	}
+	n.holdings.probed(n.now, p.Version)
 	status := &message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
 	if status.Holdings, status.Whole = n.holdings.since(p.Version, n.describe); status.Whole {
 		status.Incarnation, status.Chain = n.Incarnation, n.chain
@@ -27,10 +28,14 @@ func (n *Node) trouble() message.Trouble {
 		return message.DiskStalled
 	case n.radio.lost(n.now):
 		return message.RadioQuiet
-	case n.unconfirmed != 0 && n.now.Sub(n.unconfirmed) > steady.Stall:
+	case n.lacksBackups():
 		return message.NoBackup
 	}
 	return message.Well
+}
+
+func (n *Node) lacksBackups() bool {
+	return n.unconfirmed != 0 && n.now.Sub(n.unconfirmed) > steady.Stall
 }
 
 // answerInquiry signs only what the node can stand by. A refusal proves

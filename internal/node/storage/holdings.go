@@ -6,6 +6,7 @@ import (
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
 )
 
 // maxAnnounced is how many versions a control process can be behind, and still be told only what has moved.
@@ -15,6 +16,9 @@ const maxAnnounced = 32
 type holdings struct {
 	// version rises with any change to a copy.
 	version uint32
+	// known is the latest that a probe has named, and knownAt when one first did.
+	known   uint32
+	knownAt steady.Time
 	// announced is the latest versions that have been told, oldest first.
 	announced []announcement
 }
@@ -26,7 +30,14 @@ type announcement struct {
 
 // newHoldings counts from a random number, so that a version of an earlier start means nothing.
 func newHoldings(start signedlog.Incarnation) holdings {
-	return holdings{version: uint32(start>>33) + 1}
+	return holdings{version: uint32(start>>33) + 1, known: uint32(start >> 33)}
+}
+
+// probed notes the version that a probe has named.
+func (h *holdings) probed(now steady.Time, version uint32) {
+	if h.known < version && version <= h.version {
+		h.known, h.knownAt = version, now
+	}
 }
 
 // since returns what has moved since a version that has been told; or else everything.

@@ -98,6 +98,9 @@ func TestWhateverIsLostEachReplyNamesEveryBatchWithAReceipt(t *testing.T) {
 					rt.Fatalf("the replies add up to %+v, not %+v", known, whole)
 				}
 				for _, receipt := range r.receipts {
+					if receipt.Custody {
+						continue // a note, for which no sensor lets go of a reading
+					}
 					b := batches[slices.IndexFunc(batches, func(b *signedlog.Batch) bool {
 						return slices.ContainsFunc(b.Entries, func(e []byte) bool { return report.IDOf(e) == receipt.Report })
 					})]

@@ -34,6 +34,8 @@ type flight struct {
 	// named is set once replies to probes name it, which is once a backup has
 	// confirmed it, and so before any receipt goes, or else after a Lapse.
 	named bool
+	// noted is set once its reports have had custody notes for want of a backup.
+	noted bool
 	// due is when to name it, to stop waiting for a second backup's shares, or to abandon it.
 	due steady.Time
 }
@@ -97,6 +99,9 @@ func (n *Node) release() {
 		if n.now >= f.due {
 			n.name(n.flights[:i+1])
 		}
+		if !f.noted && f.ticket <= n.synced && n.standsAlone() {
+			n.noteCustody(f)
+		}
 	}
 	n.flights = slices.DeleteFunc(n.flights, func(f *flight) bool {
 		confirmed, overdue := f.confirmations(), n.now >= f.due
@@ -117,6 +122,28 @@ func (n *Node) release() {
 		}
 		return false
 	})
+}
+
+// standsAlone reports whether both of the node's backups are out, while the control center still learns of its new batches.
+func (n *Node) standsAlone() bool {
+	return n.lacksBackups() && n.now.Sub(n.holdings.knownAt) < 2*steady.Lapse
+}
+
+// noteCustody answers a flight that no backup will confirm. The node may be the only way into answers, for its own
+// subregion and for a dead backup's, and sensors stop trying a node that says nothing. A note acknowledges nothing.
+func (n *Node) noteCustody(f *flight) {
+	var notes []report.Receipt
+	for _, e := range f.entries {
+		tag := e.id.CustodyTag
+		if e.Subregion == n.Index {
+			tag = e.id.LoneTag
+		}
+		if e.via == n.Index {
+			notes = append(notes, report.Receipt{Report: e.id, Slot: e.Slot, Tag: tag(n.ring.For(e.Sensor)), Custody: true})
+		}
+	}
+	f.noted = true
+	n.Air(n.hostNow, notes)
 }
 
 // acknowledge sends the receipts that need wait no longer, and reports whether that was the last.

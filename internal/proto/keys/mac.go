@@ -28,6 +28,7 @@ const (
 	ForReceipt
 	ForCustody
 	ForErrand
+	ForLoneCustody
 )
 
 // MAC makes tags under one key. It is not safe for concurrent use.

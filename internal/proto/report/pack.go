@@ -30,17 +30,17 @@ const RiderSize = 5 + keys.TagSize
 type Members []ID
 
 // Share is ID.Share for all the members.
-func (m Members) Share(pair *keys.MAC) (sum keys.Tag) {
-	for _, id := range m {
-		sum ^= id.Share(pair)
-	}
-	return sum
-}
+func (m Members) Share(pair *keys.MAC) keys.Tag { return m.sum(pair, ID.Share) }
 
 // CustodyTag is ID.CustodyTag for all the members.
-func (m Members) CustodyTag(pair *keys.MAC) (sum keys.Tag) {
+func (m Members) CustodyTag(pair *keys.MAC) keys.Tag { return m.sum(pair, ID.CustodyTag) }
+
+// LoneTag is ID.LoneTag for all the members.
+func (m Members) LoneTag(pair *keys.MAC) keys.Tag { return m.sum(pair, ID.LoneTag) }
+
+func (m Members) sum(pair *keys.MAC, tag func(ID, *keys.MAC) keys.Tag) (sum keys.Tag) {
 	for _, id := range m {
-		sum ^= id.CustodyTag(pair)
+		sum ^= tag(id, pair)
 	}
 	return sum
 }

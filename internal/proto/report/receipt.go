@@ -35,3 +35,6 @@ func (id ID) Share(pair *keys.MAC) keys.Tag { return pair.Tag(keys.ForReceipt, i
 
 // CustodyTag returns the tag of a custody note, given the same key.
 func (id ID) CustodyTag(pair *keys.MAC) keys.Tag { return pair.Tag(keys.ForCustody, id[:]) }
+
+// LoneTag is CustodyTag for a primary that is not cut off, but has no backup to make a receipt with.
+func (id ID) LoneTag(pair *keys.MAC) keys.Tag { return pair.Tag(keys.ForLoneCustody, id[:]) }

@@ -1,0 +1,49 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/world/truth"
+)
+
+// The subregions have the default size and density, at which one backup's relays have no room for a second subregion's reports.
+func TestADeadNodesSubregionIsStillHeard(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		dead     []int
+		scenario string
+	}{
+		"the first": {[]int{0}, "layout: {subregions: 3}\nfaults: [{what: kill, who: storage 0, at: 1m}]"},
+		"the last, in a flood": {[]int{2}, `layout: {subregions: 3}
+values: {floods: [{subregions: 2, at: 2m, share: 0.33}]}
+faults: [{what: kill, who: storage 2, at: 1m}]`},
+		// The nodes that are left are each other's only hope too: neither has a backup.
+		"two, on a border of shards": {[]int{1, 2}, `layout: {subregions: 4}
+faults: [{what: kill, who: storage 1-2, at: 1m}]`},
+		"the first that was added": {[]int{2}, `layout: {subregions: 2}
+changes: [{at: 10s, subregions: 5}]
+faults: [{what: kill, who: storage 2, at: 2m}]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := watch(t, "deployment: {replicas: 1, shard_size: 2, backhaul: cellular}\n"+tc.scenario)
+			late, all := 0, 0
+			for at := 6 * time.Minute; at < 10*time.Minute; at += 30 * time.Second {
+				w.runUntil(at + 5*time.Minute)
+				lacking, of := w.unshown(at, at+30*time.Second, false, func(e truth.Event) bool { return slices.Contains(tc.dead, e.Subregion) })
+				late, all = late+lacking, all+of
+			}
+			t.Log(late, all)
+			if all < 500 || late*100 > all {
+				t.Errorf("%d of %d readings were no rows within five minutes", late, all)
+			}
+			w.expect(w.Elapsed(), tc.dead[0], api.Unavailable)
+			if silence := w.alarmsAt(w.Elapsed(), api.Silence); len(silence) > 0 {
+				t.Errorf("got %+v", silence)
+			}
+		})
+	}
+}
