@@ -58,18 +58,6 @@ func (r running) requireRows(before *api.Answer) {
 	r.requireRowsOnce(before, "the old window complete", func(a *api.Answer) bool { return a.Label == api.Complete })
 }
 
-// requireSurvivingRows is requireRows for a window that may reach past a backup, which no survivor can make complete.
-// A part has that reason only if nothing else stands against it, not even a gap.
-func (r running) requireSurvivingRows(before *api.Answer) {
-	r.Helper()
-	short := func(p api.Part) bool {
-		return p.Label != api.Complete && !strings.Contains(p.Reason, "between a backup and its restore")
-	}
-	r.requireRowsOnce(before, "the old window filled", func(a *api.Answer) bool {
-		return len(a.Gaps) == 0 && len(a.Subregions) == len(before.Subregions) && !slices.ContainsFunc(a.Subregions, short)
-	})
-}
-
 func (r running) requireRowsOnce(before *api.Answer, what string, whole func(*api.Answer) bool) {
 	r.Helper()
 	q := api.Query{Kind: "pressure", From: before.From, To: before.Watermark}

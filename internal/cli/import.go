@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/salvage"
+	"example.com/levee/internal/platform/files"
 )
 
 // importPatience is how long the storage nodes may take to prove one part of a file.
@@ -91,7 +93,7 @@ func (im *importer) run(path, leftPath string) error {
 		im.cmd.Printf("Left out %d reports, batches or segments that are not genuine.\n", im.total.Refused)
 	}
 	if len(im.written) > 0 {
-		if err := os.Rename(out.Name(), leftPath); err != nil {
+		if err := errors.Join(os.Rename(out.Name(), leftPath), files.Sync(filepath.Dir(leftPath))); err != nil {
 			return err
 		}
 	}
@@ -162,7 +164,8 @@ func (im *importer) repeat(changes []api.Action) error {
 	}
 	for _, a := range revocations {
 		_, name, _ := strings.Cut(a.Subject, " ")
-		note, err := api.Note{By: im.note.By, Comment: cmp.Or(im.note.Comment, "repeats the lost network's of "+a.At.String())}, error(nil)
+		note := api.Note{By: im.note.By, Comment: cmp.Or(im.note.Comment, "repeats the lost network's of "+a.At.String())}
+		var err error
 		if sensor, _ := strconv.Atoi(name); a.What == api.VerbRevoke {
 			_, err = im.client.RevokeSensor(im.cmd.Context(), sensor, note)
 		} else {

@@ -60,7 +60,7 @@ Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 erro
 		}
 		posts := postsAlarms(b.Directory)
 		if in, ok := cmd.InOrStdin().(*os.File); ok && posts && !cmd.Flags().Changed("practice") && term.IsTerminal(int(in.Fd())) {
-			answered := false
+			var answered bool
 			if *practice, answered = ask(cmd, "This network posts its alarms to a webhook. Is this a copy for practice, which must post none? [y/n] "); !answered {
 				return errors.New("nothing was restored: answer y or n")
 			}
