@@ -24,7 +24,7 @@ var stampKey = []byte("!stamp")
 
 func (d *Directory) stamp() Stamp { return Stamp{d.KnownEra(), d.Practice()} }
 
-// StampStore must be called before anything else is written to a store. One with no stamp must have passed CheckStore.
+// StampStore must be called before a node is given a store. One with no stamp must have passed CheckStore.
 func (d *Directory) StampStore(store disk.Disk) error {
 	own, _ := json.Marshal(d.stamp()) // numbers always encode
 	if found := store.Get(stampKey); found == nil {

@@ -57,10 +57,10 @@ func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk,
 		},
 	})
 	if err == nil {
-		err = p.StampStore(store)
+		err = saveLoose(p, store)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return store, saveLoose(p, store)
+	return store, p.StampStore(store)
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/node/daemon"
 	"example.com/levee/internal/node/salvage"
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
@@ -51,8 +52,11 @@ func salvageFile(p *cluster.Process) string {
 
 // saveLoose migrates the store of a survivor that 0.4.0 had let into a restored network, and that was still joining it.
 func saveLoose(p *cluster.Process, store *pebbledisk.Disk) error {
+	if stamp, _ := deploy.ReadStamp(salvage.ScannerOf(store)); stamp != nil || p.Self.Role != message.Storage || p.KnownEra() == 0 {
+		return nil
+	}
 	loose := signedlog.Loose(store, p.Plan.Subregions())
-	if p.Self.Role != message.Storage || p.KnownEra() == 0 || loose == nil {
+	if loose == nil {
 		return nil
 	}
 	err := salvage.Write(salvageFile(p), api.Salvage{Revisions: p.Revisions.State().Signed()}, func(w *salvage.Writer) error { return w.Add(salvage.ScannerOf(store)) })
