@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -20,7 +22,7 @@ func TestADeadNodesSubregionIsStillHeard(t *testing.T) {
 		"the last, in a flood": {[]int{2}, `layout: {subregions: 3}
 values: {floods: [{subregions: 2, at: 2m, share: 0.33}]}
 faults: [{what: kill, who: storage 2, at: 1m}]`},
-		// The nodes that are left are each other's only hope too: neither has a backup.
+		// Neither of the nodes that are left has a backup.
 		"two, on a border of shards": {[]int{1, 2}, `layout: {subregions: 4}
 faults: [{what: kill, who: storage 1-2, at: 1m}]`},
 		"the first that was added": {[]int{2}, `layout: {subregions: 2}
@@ -30,15 +32,8 @@ faults: [{what: kill, who: storage 2, at: 2m}]`},
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := watch(t, "deployment: {replicas: 1, shard_size: 2, backhaul: cellular}\n"+tc.scenario)
-			late, all := 0, 0
-			for at := 6 * time.Minute; at < 10*time.Minute; at += 30 * time.Second {
-				w.runUntil(at + 5*time.Minute)
-				lacking, of := w.unshown(at, at+30*time.Second, false, func(e truth.Event) bool { return slices.Contains(tc.dead, e.Subregion) })
-				late, all = late+lacking, all+of
-			}
-			t.Log(late, all)
-			if all < 500 || late*100 > all {
-				t.Errorf("%d of %d readings were no rows within five minutes", late, all)
+			if late := w.lateRows(tc.dead); late != "" {
+				t.Error(late)
 			}
 			w.expect(w.Elapsed(), tc.dead[0], api.Unavailable)
 			if silence := w.alarmsAt(w.Elapsed(), api.Silence); len(silence) > 0 {
@@ -46,4 +41,25 @@ faults: [{what: kill, who: storage 2, at: 2m}]`},
 			}
 		})
 	}
+}
+
+// One backup is left for both subregions, and its relays have no room for all their packs.
+func TestKnownIssueTheTwoOutermostNodesDeadLeaveReadingsLate(t *testing.T) {
+	t.Parallel()
+	w := watch(t, "layout: {subregions: 4}\ndeployment: {replicas: 1}\nfaults: [{what: kill, who: storage 0-1, at: 1m}]")
+	known.Issue(t, w.lateRows([]int{0, 1}))
+}
+
+// lateRows follows some subregions' readings from 6 to 10 minutes. It returns "" if 99% were rows within five minutes.
+func (w *watched) lateRows(subregions []int) string {
+	late, all := 0, 0
+	for at := 6 * time.Minute; at < 10*time.Minute; at += 30 * time.Second {
+		w.runUntil(at + 5*time.Minute)
+		lacking, of := w.unshown(at, at+30*time.Second, false, func(e truth.Event) bool { return slices.Contains(subregions, e.Subregion) })
+		late, all = late+lacking, all+of
+	}
+	if all < 500 || late*100 > all {
+		return fmt.Sprintf("%d of %d readings were no rows within five minutes", late, all)
+	}
+	return ""
 }

@@ -1,0 +1,35 @@
+# Alarming readings that missed their trains
+
+## The problem
+
+With 10 sensors in 120 m and a link on one side, 5.5% of an outage's alarming readings never came out. I logged the last event of each digest on each train, in three runs of an hour. For the 147 readings of 1,634 that reached no link:
+
+| The digest's end | Trains |
+|---|--:|
+| It waited at a relay with no neighbour ahead, and was dropped after 40 s | 237 |
+| A relay took it in and passed nothing on, probably as a copy of one that had gone in a circle | 49 |
+| Its next stop was too far from the relay | 5 |
+| Shed for budget | 0 |
+
+So the chain was broken, for longer than both of a reading's trains waited. I had guessed that trains missed the one connected node.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Relays hold a stuck train for minutes | Not built. It mends only the first row, and nothing when every link is down. Overheard tickets could be replayed for as long |
+| A receipt from the control center, by a train back | Not built. It is nearly as large as the digest, so it doubles the load in order to save repeats that use only spare budget |
+| **The origin repeats blindly, in a class that is shed first** | Kept |
+
+A reading goes again each minute for four minutes, and then in laps. The sensor keeps one cursor, and nothing for each reading.
+
+| | Before | After |
+|---|--:|--:|
+| That layout, 12 seeds: never out; p99 | 352 of 6,389; never | 0; 124 s |
+| … the busiest sensor's transmit time | 0.28% | 0.42% |
+| Every link down until 80 minutes after a flood: its readings shown ten minutes after one is back | 0 of 138 | Over 99% |
+| `levee study sight --seed 7 --apart 10 --for 15m`, p99 of fresh readings | 20.8 s | 20.8 to 21.0 s |
+
+In a deep flood at full density the budget has little room for repeats, so they mostly wait until it ends.
+
+A carried digest has 12 bits of its period, so repeats end after 1,792 periods. The control center took none over 65 minutes old, since to compare one costs a read of the disk. It now takes them for slots that are still silent.
