@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/httpapi/webhook"
 )
 
 // renewWithin is how long before a certificate expires it has an alarm. One with a short life has that only in the last
@@ -41,7 +42,7 @@ func (s *Server) watchCertificates(ctx context.Context) {
 			own = alarm.Finding{Extent: alarm.Extent{Level: alarm.LevelDown}, Reason: fmt.Sprintf(
 				"The --tls-cert or --tls-key of %s cannot be used, so clients that do not trust the network's CA refuse the API: write a good pair over them.", self)}
 		} else if shown != nil {
-			own = judgeCertificate(now, shown.Leaf, "The --tls-cert of "+self, "clients that do not trust the network's CA refuse the API")
+			own = judgeCertificate(now, firstToExpire(shown), "The --tls-cert of "+self, "clients that do not trust the network's CA refuse the API")
 		}
 		s.Node.SawCertificate(s.Now(), "api", own)
 		var receivers alarm.Finding
@@ -58,6 +59,11 @@ func (s *Server) watchCertificates(ctx context.Context) {
 		case <-time.After(time.Second):
 		}
 	}
+}
+
+func firstToExpire(shown *tls.Certificate) *x509.Certificate {
+	issuers, _ := x509.ParseCertificates(slices.Concat(shown.Certificate[1:]...)) // clients refuse any that cannot be read
+	return webhook.FirstToExpire(append(issuers, shown.Leaf))
 }
 
 // judgeCertificate returns the level and reason of a certificate's alarm. They are zero if it needs none, or is nil.

@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/levee/internal/node/transport"
 )
 
 func TestACertificateHasAnAlarmBeforeItExpiresButNotBeforeItsUsualRenewal(t *testing.T) {
@@ -17,5 +20,13 @@ func TestACertificateHasAnAlarmBeforeItExpiresButNotBeforeItsUsualRenewal(t *tes
 		if f := judgeCertificate(now, certificate, "It", "harm"); !strings.Contains(f.Reason, c.want) || (f.Level == 0) != (c.want == "") {
 			t.Errorf("with %d of %d days left: %+v", c.left, c.life, f)
 		}
+	}
+}
+
+func TestAChainExpiresWithItsIssuer(t *testing.T) {
+	issuer := must(transport.Identity(must(transport.NewCA())).KeyPair()).Leaf
+	shown := &tls.Certificate{Leaf: &x509.Certificate{NotAfter: issuer.NotAfter.Add(time.Hour)}, Certificate: [][]byte{nil, issuer.Raw}}
+	if first := firstToExpire(shown); !first.Equal(issuer) {
+		t.Errorf("it goes by the one that expires at %v", first.NotAfter)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -62,9 +63,9 @@ func (c *connector) check(ctx context.Context, to *url.URL) (*x509.Certificate, 
 	var shown atomic.Pointer[x509.Certificate]
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(s tls.ConnectionState, err error) {
 		if refusal, found := errors.AsType[*tls.CertificateVerificationError](err); found {
-			shown.Store(refusal.UnverifiedCertificates[0])
+			shown.Store(FirstToExpire(refusal.UnverifiedCertificates))
 		} else if err == nil {
-			shown.Store(s.PeerCertificates[0])
+			shown.Store(FirstToExpire(s.VerifiedChains[0]))
 		}
 	}})
 	conn, err := c.current.Load().NewClientConn(ctx, to.Scheme, net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), "443")))
@@ -72,6 +73,11 @@ func (c *connector) check(ctx context.Context, to *url.URL) (*x509.Certificate, 
 		_ = conn.Close()
 	}
 	return shown.Load(), err
+}
+
+// FirstToExpire returns the certificate that ends a chain's validity, which may be a CA's.
+func FirstToExpire(chain []*x509.Certificate) *x509.Certificate {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 }
 
 // receiverState is what the checks of one address have found.
