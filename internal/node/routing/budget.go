@@ -24,9 +24,9 @@ const (
 	// futileFailover is relaying to a backup that has not answered this sensor either, while trains need the
 	// budget. It is above the repeats, which would otherwise keep a detour closed, and so keep themselves going.
 	futileFailover Need = 0.6
-	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much.
+	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much. Beyond it a relay is tired.
 	Spare Need = 0.72
-	// Routine is relaying ordinary readings, resending its own, and answering solicitations.
+	// Routine is resending ordinary readings, its own or others', and answering solicitations.
 	Routine Need = 0.8
 	// wholeTrain is taking on a train of any size.
 	wholeTrain Need = 0.85
@@ -41,7 +41,7 @@ const (
 
 const (
 	budgetWindow = 5 * time.Minute
-	budgetSlices = 10
+	budgetSlices = 30
 	budgetSlice  = budgetWindow / budgetSlices
 
 	frameOverhead = transceiver.PHYHeader + transceiver.MACHeader
@@ -127,13 +127,20 @@ func (r *Router) Affords(now roster.Time, need Need) bool {
 	return r.plan.TransmitBudget <= 0 || r.meter.share(now) < float64(need)*r.plan.TransmitBudget
 }
 
+// affordsFirstTry is Affords for relaying an ordinary reading's first sending, which may bring its sensor's backlog too. That may
+// go as far as in a flood, less what the sensor goes on sending of its own, which in a small budget would leave nothing for Urgent.
+func (r *Router) affordsFirstTry(now roster.Time) bool {
+	const ownBytes = 800
+	return r.Affords(now, Routine) || r.meter.share(now)+shareOf(ownBytes) < float64(routineInFlood)*r.plan.TransmitBudget
+}
+
 // flooded reports whether urgent frames have been too many to go before everything else.
 func (r *Router) flooded(now roster.Time) bool {
 	return r.urgentMeter.share(now) >= floodShare*r.plan.TransmitBudget
 }
 
 func (r *Router) load(now roster.Time) uint8 {
-	if !r.Affords(now, Routine) {
+	if !r.affordsFirstTry(now) {
 		return overloaded
 	}
 	return uint8(min(overloaded-1, r.meter.share(now)/fullLoad*255))

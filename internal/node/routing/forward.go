@@ -74,7 +74,7 @@ func (r *Router) relay(now roster.Time, from transceiver.Addr, p Parcel) {
 		if id, ok := report.SenderOf(p.Encoded); ok {
 			r.Stranger(now, from, id)
 		}
-	case r.willRelay(now, from, &h, p.Holder):
+	case r.willRelay(now, from, &h, p.Holder) && !r.defers(now, &h, p):
 		r.accept(now, &job{parcel: p, header: h, report: fingerprintOf(report.IDOf(p.Encoded)), from: from})
 	default:
 		r.refused = now
@@ -128,6 +128,10 @@ func (r *Router) accept(now roster.Time, j *job) {
 	})
 	r.blameForResend(now, &j.header)
 	r.resume(now)
+	// A lost link ack forks a report. Where the forks meet, a second way on or back is a luxury.
+	if !j.urgent && r.paths.has(j.report) && r.pressure(now) > 0 {
+		return
+	}
 	room := maxJobs
 	if j.rank.late() {
 		room /= 2

@@ -41,11 +41,18 @@ func (r *Router) rankOf(now roster.Time, h *report.Header) rank {
 	return retry
 }
 
-// limits has, for each rank of repeats, how much the sensor may have sent of all kinds in any stretch of
-// the last five minutes: a pace, as a share of the budget's rate, and a burst, as a share of the budget.
-// Over the meter's 1.1 windows each comes to less than where first tries are shed.
-// Late readings are in no hurry, so their bursts are small.
-var limits = [...]struct{ pace, burst float64 }{
+// limit is how much the sensor may have sent of all kinds in any stretch of the last
+// five minutes: a pace, as a share of the budget's rate, and a burst, as a share of the budget.
+type limit struct{ pace, burst float64 }
+
+func (l limit) allows(length, share, budget float64) bool {
+	return share < (l.pace*length+l.burst)*budget
+}
+
+// limits has one for each rank. Over the whole window each of the repeats' comes to less than where first tries are shed.
+// Late readings are in no hurry, so their bursts are small. For that of first tries, see defers.
+var limits = [...]limit{
+	firstTry:  {0.55, 0.33},
 	hurry:     {0.55, 0.3},
 	retry:     {0.46, 0.28},
 	lateAlarm: {0.55, 0.15},
@@ -76,7 +83,7 @@ func (r *Router) pressure(now roster.Time) (p Pressure) {
 	}
 	for length, share := range r.meter.stretches(now) {
 		for ; p < most; p++ {
-			if l := limits[backlog-rank(p)]; share < (l.pace*length+l.burst)*r.plan.TransmitBudget {
+			if limits[backlog-rank(p)].allows(length, share, r.plan.TransmitBudget) {
 				break
 			}
 		}
@@ -94,8 +101,24 @@ func (r *Router) Admits(now roster.Time, h *report.Header, holder uint8) bool {
 		return false // later resends and failover grow with a jam, and keep it going
 	case r.urgent(h) && !k.late():
 		return r.Affords(now, Urgent)
+	case k == firstTry:
+		return r.affordsFirstTry(now)
 	}
 	return r.Affords(now, Routine)
+}
+
+// defers reports whether to refuse an ordinary first try that comes alone. At a thin place even first tries can be too many, and would
+// leave the relay nothing for minutes. The reading is back a period later as a rider, for a fraction of the cost, and packs pass.
+func (r *Router) defers(now roster.Time, h *report.Header, p Parcel) bool {
+	if r.plan.TransmitBudget <= 0 || r.urgent(h) || h.Attempt > 0 {
+		return false
+	}
+	for length, share := range r.meter.stretches(now) {
+		if !limits[firstTry].allows(length, share, r.plan.TransmitBudget) {
+			return len(report.Unpack(r.plan, p.Encoded)) == 1
+		}
+	}
+	return false
 }
 
 // CanHurry reports whether there is room around the sensor for couriers' reports. They are shed before they

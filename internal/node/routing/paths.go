@@ -84,6 +84,10 @@ func (t *paths) add(p path) (fresh bool) {
 	return fresh
 }
 
+func (t *paths) has(report fingerprint) bool {
+	return slices.ContainsFunc(t.list, func(p path) bool { return p.report == report })
+}
+
 func (t *paths) find(report fingerprint, from transceiver.Addr) *path {
 	for i := len(t.list) - 1; i >= 0; i-- {
 		if p := &t.list[i]; p.report == report && p.from == from {

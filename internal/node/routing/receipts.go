@@ -21,6 +21,8 @@ type Stub struct {
 	Ref     Ref
 	Custody bool
 	Tag     keys.Tag
+	// Tired says that a relay on the way back is short of budget. It holds for the whole frame, and no tag covers it.
+	Tired bool
 }
 
 // StubOf returns the part of a receipt that goes on the air.
@@ -40,6 +42,7 @@ type Receipts struct {
 const (
 	receiptsDetour = 1 << 0
 	detoursShift   = 1
+	receiptsTired  = 1 << 3
 	maxDetours     = 3
 	detourSize     = 3
 	stubSize       = 3 + keys.TagSize
@@ -55,6 +58,7 @@ func (r Receipts) Encode() []byte {
 		out = appendUint24(out, uint32(r.For))
 	}
 	for _, s := range r.Stubs {
+		out[0] |= flag(receiptsTired, s.Tired)
 		out = appendUint24(out, uint32(s.Ref)<<1|uint32(flag(1, s.Custody)))
 		out = binary.BigEndian.AppendUint64(out, uint64(s.Tag))
 	}
@@ -74,7 +78,9 @@ func ParseReceipts(payload []byte, buf []Stub) (Receipts, error) {
 		return Receipts{}, ErrMalformed
 	}
 	for ; len(in) > 0; in = in[stubSize:] {
-		r.Stubs = append(r.Stubs, Stub{Ref: Ref(uint24(in) >> 1), Custody: in[2]&1 != 0, Tag: keys.Tag(binary.BigEndian.Uint64(in[3:]))})
+		r.Stubs = append(r.Stubs, Stub{
+			Ref: Ref(uint24(in) >> 1), Custody: in[2]&1 != 0, Tag: keys.Tag(binary.BigEndian.Uint64(in[3:])), Tired: payload[0]&receiptsTired != 0,
+		})
 	}
 	return r, nil
 }

@@ -19,8 +19,8 @@ const (
 	backlogPace = 20 * time.Second
 	// pacedCrowd is the most sensors of a subregion that can keep that pace without jamming its storage node. More share the same rate.
 	pacedCrowd = 200
-	// The wait between packs that get no answer doubles up to maxDoublings times, or futileDoublings if none is likely.
-	maxDoublings, futileDoublings = 2, 5
+	// Each pack that gets no answer adds a pace to the wait for the next, up to mostPaces, or futilePaces while none is likely.
+	mostPaces, futilePaces = 4, 30
 	// longestRest bounds how long logged readings make way after an outage.
 	longestRest = 6 * time.Minute
 )
@@ -114,25 +114,25 @@ func (s *Sensor) drain(now roster.Time) {
 		s.backlogDue = roster.Never
 		return
 	}
-	doublings := 0
+	wait := s.pace()
 	if slices.ContainsFunc(s.queues(now), func(q *flash.Queue) bool { return s.sendPack(now, q) }) {
-		doublings = min(s.backlogMisses, s.mostDoublings(s.silent()))
 		s.backlogMisses++
+		wait = s.backoff(s.backlogMisses, s.silent())
 	}
-	s.backlogDue = now.Add(s.spread(s.pace() << doublings))
+	s.backlogDue = now.Add(s.spread(wait))
 }
 
-func (s *Sensor) mostDoublings(futile bool) int {
+func (s *Sensor) backoff(misses int, futile bool) time.Duration {
 	if futile {
-		return futileDoublings
+		return s.pace() * time.Duration(min(misses, futilePaces))
 	}
-	return maxDoublings
+	return s.pace() * time.Duration(min(misses, mostPaces))
 }
 
 // sendPack sends the newest readings of a queue, and reports whether any could go.
 func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
 	last := s.setbacks[q]
-	waiting := s.waiting(now, []*flash.Queue{q}, roster.MaxPeriods)
+	waiting := s.waiting(now, []*flash.Queue{q}, s.next)
 	if now < last.due || len(waiting) == 0 || s.gathers(now, q) {
 		return false
 	}
@@ -153,7 +153,7 @@ func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
 		s.setbacks = map[*flash.Queue]setback{}
 	}
 	// Only its primary can add to a backup's custody note, and it may be dead for days.
-	s.setbacks[q] = setback{last.tries + 1, now.Add(s.pace() / 2 << min(last.tries, s.mostDoublings(q.Standing == flash.WithBackup)))}
+	s.setbacks[q] = setback{last.tries + 1, now.Add(s.backoff(last.tries, q.Standing == flash.WithBackup))}
 	return true
 }
 

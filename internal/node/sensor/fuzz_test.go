@@ -76,8 +76,12 @@ type carried struct {
 }
 
 // opened returns nothing unless the frame is a whole report or pack.
-func opened(plan *roster.Plan, f transceiver.Frame) (c carried) {
+func opened(plan *roster.Plan, f transceiver.Frame) carried {
 	p, _ := new(routing.Assembler).Add(0, f)
+	return unpacked(plan, p)
+}
+
+func unpacked(plan *roster.Plan, p routing.Parcel) (c carried) {
 	for _, encoded := range report.Unpack(plan, p.Encoded) {
 		if r, err := report.Parse(plan, encoded); err == nil {
 			c.reports, c.Members = append(c.reports, r), append(c.Members, report.IDOf(encoded))

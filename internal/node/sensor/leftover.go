@@ -32,9 +32,9 @@ func (all *leftoverRecords) keep(records []report.Digest) {
 	}
 }
 
-// takeLeftover moves a few into a new report, if that is an ordinary one and likely to be answered.
+// takeLeftover moves a few into a new report, if that is an ordinary one and its way is open and rested.
 func (s *Sensor) takeLeftover(now roster.Time, e *entry) {
-	if len(s.leftover) == 0 || e.alarming || s.unheard > 0 || !s.router.Affords(now, routing.Spare) ||
+	if len(s.leftover) == 0 || e.alarming || s.unheard > 0 || now < s.thriftUntil || !s.router.Affords(now, routing.Spare) ||
 		slices.ContainsFunc(s.queues(now), func(q *flash.Queue) bool { return q.Standing == flash.Unlogged }) {
 		return
 	}

@@ -99,6 +99,8 @@ type store struct {
 	mute bool
 	// cheat makes it answer without a backup's share.
 	cheat bool
+	// head is the period of the last report that was no rider. It picks the backup.
+	head  roster.Period
 	batch []report.Receipt
 	due   roster.Time
 }
@@ -165,17 +167,22 @@ func (l *levee) hear(now roster.Time, node int, encoded []byte) {
 			f.stored = min(f.stored, now)
 		}
 	}
+	if !r.Rider() {
+		s.head = r.Period
+	}
 	receipt := report.Receipt{Report: report.IDOf(encoded), Slot: r.Slot, Custody: node != r.Subregion}
 	if receipt.Custody {
 		receipt.Tag = receipt.Report.CustodyTag(s.pairs.For(r.Sensor))
 	} else if receipt.Tag = receipt.Report.Share(s.pairs.For(r.Sensor)); !s.cheat {
 		backups := l.plan.Backups(node)
-		receipt.Tag ^= receipt.Report.Share(l.stores[backups[int(r.Period)%len(backups)]].pairs.For(r.Sensor))
+		receipt.Tag ^= receipt.Report.Share(l.stores[backups[int(s.head)%len(backups)]].pairs.For(r.Sensor))
 	}
 	wait := roster.BatchWait
-	if r.Alarming(l.plan) || !r.HasReading {
+	switch {
+	case r.Rider():
+	case r.Alarming(l.plan) || !r.HasReading:
 		wait = 200 * time.Millisecond
-	} else if r.Attempt > 0 {
+	case r.Attempt > 0:
 		wait = roster.ResendWait
 	}
 	s.batch, s.due = append(s.batch, receipt), min(s.due, now.Add(wait))

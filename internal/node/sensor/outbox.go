@@ -68,6 +68,8 @@ type outbox struct {
 	detour
 	// notedAt is when a primary last said that it is cut off, and logs what it hears.
 	notedAt roster.Time
+	// thriftUntil is how long the way to the primary counts as open, but tired.
+	thriftUntil roster.Time
 	backlog
 }
 
@@ -191,7 +193,7 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 		s.mark(e, sent, flash.Custody)
 		e.custody = true
 		s.shelve(now, e)
-		if e.from != nil {
+		if e.from != nil && e.from.Standing == flash.Unlogged {
 			s.restUntil = now.Add(longestRest)
 		}
 		return

@@ -25,6 +25,9 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 			switch {
 			case sent.ref != stub.Ref:
 			case s.genuine(e.header.Subregion, sent.members, stub):
+				if stub.Tired && !stub.Custody && sent.to == primary {
+					s.thriftUntil = now.Add(thriftFor * s.plan.Period)
+				}
 				s.settle(now, e, sent, stub.Custody)
 				return
 			case stub.Custody && s.receipts.Single(stub.Tag, []int{e.header.Subregion}, sent.members.CustodyTag):

@@ -13,8 +13,14 @@ import (
 // Most of a hop's airtime goes on waking the relay, on headers and on the receipt. So old readings
 // ride in the spare room of a frame that goes anyway, and share its receipt. See report.Pack.
 
-// maxEarlier is how many bands a report lists.
-const maxEarlier = 4
+const (
+	// maxEarlier is how many bands a report lists.
+	maxEarlier = 4
+	// An ordinary report takes another frame if its own have no room for leastRiders.
+	leastRiders = 2
+	// After futileAfter readings that nobody has answered, riders would only drain the batteries on the way.
+	futileAfter = 10
+)
 
 // cargo is what a sending has besides its own report: readings that ride, and those of which it lists only the band.
 type cargo struct{ riders, lists []flash.Reading }
@@ -26,7 +32,7 @@ func (s *Sensor) riders(now roster.Time, e *entry, to route) []flash.Reading {
 	switch {
 	case s.backlogDue == roster.Never, e.alarming && !s.sparesDetour(e), !e.header.HasReading, primaryIsOut == (to == primary):
 		return nil
-	case s.silent() && !s.crowded && now.Sub(s.notedAt) > 2*s.plan.Period, slices.ContainsFunc(e.sendings, func(sent sending) bool { return sent.to == to }):
+	case s.unheard > futileAfter && now.Sub(s.notedAt) > 2*s.plan.Period, slices.ContainsFunc(e.sendings, func(sent sending) bool { return sent.to == to }):
 		return nil
 	}
 	return s.waiting(now, slices.DeleteFunc(s.queues(now), func(q *flash.Queue) bool {
@@ -41,14 +47,19 @@ func (s *Sensor) waiting(now roster.Time, queues []*flash.Queue, before roster.P
 			if len(list) > report.MaxRiders {
 				return list
 			}
-			// After a clock has stepped back, flash may have a slot twice, and a pack has it once.
-			twice := slices.ContainsFunc(list, func(o flash.Reading) bool { return o.Period == r.Period })
-			if r.Period < before && !twice && !slices.ContainsFunc(s.entries, func(e *entry) bool { return e.awaits(now, r.Place) }) {
+			if r.Period < before && s.fits(r, list) && !slices.ContainsFunc(s.entries, func(e *entry) bool { return e.awaits(now, r.Place) }) {
 				list = append(list, r)
 			}
 		}
 	}
 	return list
+}
+
+// fits reports whether a reading can join a pack. After a clock has stepped back, flash may have a slot twice.
+// One that storage would not take, whatever put it in flash, must not cost the others their receipt.
+func (s *Sensor) fits(r flash.Reading, pack []flash.Reading) bool {
+	return s.plan.Allows(roster.Slot{Sensor: s.id, Period: r.Period}, r.Subregion) &&
+		!slices.ContainsFunc(pack, func(o flash.Reading) bool { return o.Period == r.Period })
 }
 
 // awaits reports whether the entry may yet get a receipt for the reading at a place.
@@ -67,13 +78,15 @@ func (s *Sensor) pack(e *entry, r *report.Report, waiting []flash.Reading) (enco
 	bands, n, room := s.bands(e, maxEarlier+len(waiting)), 0, report.MaxSize
 	if len(waiting) > 0 {
 		size := len(r.Encode(s.plan, s.own))
-		room = routing.Room(size)
+		if room = routing.Room(size); !e.alarming {
+			room = routing.Room(size + leastRiders*report.RiderSize)
+		}
 		n = min(len(waiting), report.MaxRiders, (room-size)/report.RiderSize)
 	}
 	for ; ; n-- {
 		c, r.Earlier = cargo{riders: waiting[:n]}, nil
 		for _, b := range bands {
-			if h := s.headerOf(b); len(c.lists) < maxEarlier && !has(c.riders, b.Place) {
+			if h := s.headerOf(b); len(c.lists) < maxEarlier && s.fits(b, nil) && !has(c.riders, b.Place) {
 				c.lists, r.Earlier = append(c.lists, b), append(r.Earlier, h.Claim(s.plan))
 			}
 		}

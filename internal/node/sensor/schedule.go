@@ -35,6 +35,8 @@ type step struct {
 // receiptWait is the least wait for a receipt. The first sendings of an ordinary reading wait for its batch too.
 const receiptWait = 2 * time.Second
 
+const thriftFor = 3
+
 // Every schedule ends before the default watermark passes the reading.
 var (
 	// usual turns to a backup, several times as far away, only when loss no
@@ -44,6 +46,9 @@ var (
 		{to: nearBackup, wait: receiptWait}, {to: primary, wait: receiptWait}, {to: nearBackup, plead: true, wait: receiptWait},
 		{to: farBackup, wait: receiptWait}, {to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait},
 	}
+	// thrifty is for thriftFor periods after a tired relay has brought a receipt. Silence then means that it is shedding, and the long
+	// way to a backup would only tire more relays. The reading rides with the next instead, for a twentieth of the airtime.
+	thrifty = usual[:2]
 	// primaryQuiet asks the primary once, to learn when it is back.
 	primaryQuiet = []step{
 		{to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait}, {to: nearBackup, wait: receiptWait},
@@ -68,6 +73,8 @@ func (s *Sensor) schedule(now roster.Time, e *entry) []step {
 		return hurriedRound
 	case e.alarming:
 		return hurried
+	case now < s.thriftUntil:
+		return thrifty
 	case quiet:
 		return primaryQuiet
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -82,5 +83,23 @@ func TestANeighboursReplaysNeitherDrawReceiptsAwayNorCountAsResends(t *testing.T
 		replay(x)
 		x.Attempt++
 		r.confirm(replay(x))
+	}
+}
+
+// A head that comes again gets the other backup's share, though that one is slow. Its riders are new, and must get it too.
+func TestOneBackupServesAWholePack(t *testing.T) {
+	r := newRig(t)
+	head := r.reading(self, 0)
+	for attempt, want := range []int{2, 4} {
+		head.Attempt = uint8(attempt)
+		rider := *head
+		rider.Period, rider.Attempt = head.Period-1-roster.Period(attempt), report.MaxAttempt+1
+		b := r.log(head, &rider)
+		r.sync()
+		r.tell(stored(2, b))
+		r.wait(800 * time.Millisecond)
+		if r.tell(stored(4, b)); r.backupOf(head) != want || r.backupOf(&rider) != want {
+			t.Errorf("sending %d has the share of %d, and its rider that of %d", attempt, r.backupOf(head), r.backupOf(&rider))
+		}
 	}
 }

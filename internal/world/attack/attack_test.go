@@ -169,3 +169,40 @@ func TestQuietRelaysDropTheWorstReadingsUnnoticed(t *testing.T) {
 		t.Errorf("%d alarms; dropped %d readings of %.1f kPa on average, among alarming ones of %.1f", result.MisbehaviourAlarms, n, dropped, all)
 	}
 }
+
+// The attack begins as the power comes back, so the old alarming readings come by in packs.
+func TestRelaysDropAndSpoilRiders(t *testing.T) {
+	for _, kind := range []string{"drop-alarming", "alter-digests", "mask-and-lie", "spoof-receipts"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			const repair = 5 * time.Minute
+			sc, err := scenario.Load("storm", scenario.Overrides{Subregions: 2, Set: []string{
+				"layout.sensors=60", "layout.length=200", "queries.rate=0.2", "replicas=1", "values.floods=[{subregions: 0-1, for: 4m, share: 0.6}]",
+				"faults=[{what: power-loss, who: storage 0-1, at: 1m, for: 4m}]",
+				fmt.Sprintf("attackers=[{subregions: 1, at: %v, for: 2m, kind: %s, sensors: 20, budget: 0.5}]", repair, kind),
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var log events
+			result, err := sim.Run(t.Context(), sc, sim.Options{For: 15 * time.Minute, Truth: &log})
+			if err != nil || result.BrokenPromises > 0 {
+				t.Fatal(err, result.Details())
+			}
+			old := 0
+			for _, e := range log.of(truth.Attacked) {
+				if e.Time < sim.Start.Add(repair-time.Minute).Stamp() {
+					old++
+				}
+				if !slices.ContainsFunc(log, func(o truth.Event) bool {
+					return o.Event == truth.Acknowledged && o.Sensor == e.Sensor && o.Time == e.Time
+				}) {
+					t.Errorf("no receipt ever came for %+v", e)
+				}
+			}
+			if old < 5 {
+				t.Errorf("only %d old readings were attacked", old)
+			}
+		})
+	}
+}

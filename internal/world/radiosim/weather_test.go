@@ -116,3 +116,17 @@ func TestReportLossIsEndToEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFramesLongerThanUsualAreLostMoreOften(t *testing.T) {
+	o := clearSky(t, 2, field.Mobility{}, nil)
+	o.Config.Loss, o.Config.Unevenness, o.Config.BurstShare, o.Config.Retries = 0.2, 0, 0, 0
+	const headers, frames = transceiver.PHYHeader + transceiver.MACHeader, 8000
+	for payload, want := range map[int]float64{1: 0.2, usualFrame - headers: 0.2, transceiver.MaxPayload: 0.354} {
+		w := newWorld(t, o)
+		for range frames {
+			w.send(w.near(storage)[0], storage, make([]byte, payload))
+			w.wait(time.Second)
+		}
+		about(t, fmt.Sprint("loss of ", payload, " bytes"), 1-float64(len(w.at[storage].heard))/frames, want, 0.015)
+	}
+}
