@@ -55,7 +55,8 @@ func TestNoReceiptUntilBothDisksHaveSynced(t *testing.T) {
 			}
 			id := b.hear(2, b.skip(21))
 			b.run(15 * time.Second)
-			if _, sent := b.receipts[id]; sent {
+			// A primary whose own disk has synced may say so in a note, for which no sensor lets go of a reading.
+			if r, sent := b.receipts[id]; sent && (name == "primary" || !r.Custody || r.Tag != id.LoneTag(b.authority.Storage(2).Ring().For(r.Slot.Sensor))) {
 				t.Fatal("a receipt went out for a report on one disk")
 			}
 			if a := b.ask(2); a.Label != api.Unavailable {
