@@ -1039,7 +1039,7 @@ components:
         peak: {$ref: "#/components/schemas/Peak"}
         why: {type: string, description: "A sentence that says why it last asked for attention. The reason has it too, unless it is only that a rule is met."}
         rate: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: "While it stands, the worst of the rates that were last recorded for its places, in the peak's unit."}
-        fastest: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: The steepest rise that was recorded at any time.}
+        fastest: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: "The steepest rise that was recorded at any time, going by `per_minute` less `margin`."}
         rise: {type: number, description: "The figure of the steepest rise, without its time or margin. Show `rate` or `fastest` to people."}
         late: {type: boolean, description: "The danger's beginning, or a peak half as high again, was found only after its time, from readings that arrived late."}
         during:

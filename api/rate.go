@@ -41,9 +41,13 @@ type Rate struct {
 func (r *Rate) Clear() bool { return r != nil && (r.Direction == Rising || r.Direction == Falling) }
 
 // Beats reports whether r is the worse news: a rise, then what could hide one, then no change, then a fall, then nil.
+// Two rises are compared by the least that each can be, or the wider margin would win by chance.
 func (r *Rate) Beats(o *Rate) bool {
 	if r == nil || o == nil {
 		return r != nil
+	}
+	if r.Direction == Rising && o.Direction == Rising {
+		return r.PerMinute-r.Margin > o.PerMinute-o.Margin
 	}
 	order := []Direction{Falling, Steady, Unclear, Rising}
 	return cmp.Or(cmp.Compare(slices.Index(order, r.Direction), slices.Index(order, o.Direction)), cmp.Compare(r.PerMinute, o.PerMinute)) > 0

@@ -46,6 +46,7 @@ A `rise` rule uses the same line with its own thresholds. In 100,000 random wind
 - **`steady` first meant a margin of at most 5.** A default subregion's margin is 4.3 to 5.3, so the storm night's flood was "too scattered" by chance. It now means that 10 a minute is ruled out.
 - **A stuck sensor was thought to give only `unclear`.** It hid the bend too, so 16 minutes of a flood came out `steady`. A longer window must now stay within 10 of the shortest one's figure.
 - **The alarm's own place was thought to be the worst place.** A 30 m boil inside a seeping subregion gave "steady to within 0.6" for the whole subregion. The 30 and 80 m round the highest reading are now tried too. Taking any clear rise there called 3 of 8 such boils rising 4 to 9 minutes after their crest, so only a fast one counts.
+- **The fastest rise was the greatest figure.** In the storm night's flood of 11.6 a minute, 30 m then gave "22.1 ± 19.5". Two rises are now compared by the least that each can be.
 
 ## What is left
 

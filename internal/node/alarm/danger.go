@@ -17,7 +17,7 @@ type Measure struct {
 	Peak *api.Peak `cbor:",omitempty"`
 	Rise float64   `cbor:",omitempty"`
 	Hold Hold      `cbor:",omitempty"`
-	// Rate is that of the Finding's place, and Rise its figure if it is rising. Earlier releases recorded only a Rise.
+	// Rate is that of the Finding's worst place. Earlier releases recorded a Rise instead, with no time or margin.
 	Rate *api.LocalRate `cbor:",omitempty"`
 	// Stirring is the subregions, this one among them, that showed signs of the same flood.
 	Stirring roster.Span

@@ -6,13 +6,6 @@ import (
 	"example.com/levee/api"
 )
 
-// SetRate records a rate, which may be nil.
-func (m *Measure) SetRate(r *api.LocalRate) {
-	if m.Rate, m.Rise = r, 0; r != nil && r.Direction == api.Rising {
-		m.Rise = r.PerMinute
-	}
-}
-
 // describeRates fills in the rates of an alarm that has a peak, and adds them to its reason.
 func (in Incident) describeRates(a *api.Alarm) {
 	for i := range in {
@@ -22,8 +15,9 @@ func (in Incident) describeRates(a *api.Alarm) {
 			if m == nil || m.Peak == nil || m.Peak.Kind != a.Peak.Kind {
 				continue
 			}
-			if m.Rise > a.Rise {
-				a.Rise, a.Fastest = m.Rise, m.Rate
+			a.Rise = max(a.Rise, m.Rise)
+			if r := m.Rate; r != nil && r.Direction == api.Rising && (a.Fastest == nil || r.Beats(&a.Fastest.Rate)) {
+				a.Fastest = r
 			}
 			if m.Rate != nil && (last == nil || m.Rate.To >= last.To) {
 				last = m.Rate
@@ -33,6 +27,9 @@ func (in Incident) describeRates(a *api.Alarm) {
 		if last != nil && in[i].Open() && in[i].Kind == api.Danger && (a.Rate == nil || last.Beats(&a.Rate.Rate)) {
 			a.Rate = last
 		}
+	}
+	if a.Fastest != nil {
+		a.Rise = max(a.Rise, a.Fastest.PerMinute)
 	}
 	unit := api.Units[a.Peak.Kind]
 	if r := a.Rate; r != nil {

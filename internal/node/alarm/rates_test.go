@@ -10,12 +10,14 @@ import (
 func TestAnAlarmDatesItsRatesAndGivesThatOfItsWorstPlace(t *testing.T) {
 	rated := func(second, s int, direction api.Direction, perMinute float64) PlacedEvent {
 		e := met(second, s, "high", api.LevelWarning, 100)
-		e.Measure.SetRate(&api.LocalRate{Subregion: s, KM: api.KMRange{From: float64(s) / 2, To: float64(s)/2 + 0.1},
-			Rate: api.Rate{Direction: direction, PerMinute: perMinute, Margin: 4, To: api.Time(1000 * second)}})
+		e.Measure.Rate = &api.LocalRate{Subregion: s, KM: api.KMRange{From: float64(s) / 2, To: float64(s)/2 + 0.1},
+			Rate: api.Rate{Direction: direction, PerMinute: perMinute, Margin: 4, To: api.Time(1000 * second)}}
 		return PlacedEvent{s, e}
 	}
+	lucky := rated(3, 4, api.Rising, 40) // of a few readings
+	lucky.Event.Measure.Rate.Margin = 38
 	a := Incident(Replay([]PlacedEvent{
-		rated(1, 3, api.Rising, 30), rated(2, 4, api.Rising, 20), rated(8, 4, api.Rising, 9), rated(9, 3, api.Steady, 3), rated(9, 5, api.Falling, -12),
+		rated(1, 3, api.Rising, 30), rated(2, 4, api.Rising, 20), lucky, rated(8, 4, api.Rising, 9), rated(9, 3, api.Steady, 3), rated(9, 5, api.Falling, -12),
 	})).Alarm()
 	if a.Rate.Subregion != 4 || a.Rate.PerMinute != 9 || a.Fastest.Subregion != 3 || a.Rise != 30 {
 		t.Errorf("it is %+v, and was %+v", a.Rate, a.Fastest)

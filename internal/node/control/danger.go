@@ -327,7 +327,7 @@ func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, met bool) *alarm.E
 		}
 	}
 	m := &alarm.Measure{Peak: o.peak(l, r), Rule: new(r.Threshold), Unmet: !met, Stirring: roster.Span{First: s, Last: s}}
-	m.SetRate(o.rateAt(s, r, l.present, places...))
+	m.Rate = o.rateAt(s, r, l.present, places...)
 	if o.openDanger(s) == nil {
 		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}
 	}

@@ -270,7 +270,7 @@ func TestADangerRecordsHowFastTheWaterRoseAndWhatIsUnknown(t *testing.T) {
 	again.At = r.now().Add(-2 * time.Minute)
 	r.office.record(r.sub, record{Event: &again}, nil)
 	r.Plan.Range = 1
-	if e := r.look(); e == nil || e.Measure.Rise > 0 || strings.Contains(e.Reason, "Nothing is known") {
+	if e := r.look(); e == nil || e.Measure.Rate != nil && e.Measure.Rate.Direction == api.Rising || strings.Contains(e.Reason, "Nothing is known") {
 		t.Errorf("in a calm: %+v", e)
 	}
 }

@@ -286,7 +286,7 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 		return false
 	}
 	places := r.Places(o.plan, s, spell.Worst)
-	m.SetRate(r.RateAt(o.plan, s, spell.Worst, places...))
+	m.Rate = r.RateAt(o.plan, s, spell.Worst, places...)
 	o.reviews[s-o.owned.First].askedLate[levelOf(r)] = l.now
 	o.recordAsking(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{Kind: alarm.LateDanger,
 		Cause: causeOf(r), Name: r.Name, Reason: r.Explain(s, spell.Worst), KM: hull(places), Extent: alarm.DangerExtent(r.Level, m.Peak)}}, asks)

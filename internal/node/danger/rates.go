@@ -40,11 +40,11 @@ func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...ap
 	for _, km := range places {
 		whole, highest := at(km)
 		consider(whole)
-		// A long place hides a boil too. A short length of it counts if it may well be rising fast, and faster.
+		// A long place hides a boil too. A short length of it counts if it may well be rising fast.
 		for _, reach := range aroundPeak {
 			peak := plan.KM(s, highest.X)
 			near, _ := at(api.KMRange{From: max(km.From, math.Round(1000*(peak-reach))/1000), To: min(km.To, math.Round(1000*(peak+reach))/1000)})
-			if whole != nil && near != nil && near.PerMinute-near.Margin/2 > max(api.SteadyWithin, whole.PerMinute) {
+			if near != nil && near.PerMinute-near.Margin/2 > api.SteadyWithin {
 				consider(near)
 			}
 		}
