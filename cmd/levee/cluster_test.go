@@ -169,8 +169,8 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 		t.Fatalf("up with another seed said: %s", out)
 	}
 	// One unusable folder keeps only its own process down. Its ruined store is then rebuilt.
-	log := filepath.Join(dir, "storage/3/log")
-	if err := errors.Join(os.Remove(log), os.Mkdir(log, 0o700)); err != nil {
+	keys := filepath.Join(dir, "storage/3/keys.json")
+	if err := errors.Join(os.Rename(keys, keys+".kept"), os.Mkdir(keys, 0o700)); err != nil {
 		t.Fatal(err)
 	}
 	manifests, _ := filepath.Glob(filepath.Join(dir, "storage/3/data/MANIFEST-*"))
@@ -184,7 +184,7 @@ func noProcessOutlivesUpAndTheNextResumes(t *testing.T) {
 	}
 	second, r := up(t, dir)
 	r.requireUnavailable(3)
-	if err := os.Remove(log); err != nil {
+	if err := errors.Join(os.Remove(keys), os.Rename(keys+".kept", keys)); err != nil {
 		t.Fatal(err)
 	}
 	r.fault("restart storage 3")
