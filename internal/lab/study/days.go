@@ -100,6 +100,8 @@ type LongOutage struct {
 	// Inside and Draining are the p99 of the worst hour, from an alarming reading to the control center's news of it, which is what a stream is sent.
 	Inside   check.Took `json:"surface_inside_p99"`
 	Draining check.Took `json:"surface_draining_p99"`
+	// Timely is the readings taken there meanwhile that were rows within the lag.
+	Timely check.Ratio `json:"rows_within_lag_draining"`
 	// BatteryDays is what the outage and the recovery cost the busiest sensor, in days of an average sensor's usual current.
 	BatteryDays    float64 `json:"battery_days"`
 	TransmitShare  float64 `json:"transmit_share"`
@@ -186,7 +188,8 @@ func (o *LongOutage) run(ctx context.Context) error {
 	if o.Missing, err = w.unreturned(ctx, counted); err != nil {
 		return err
 	}
-	o.Prompt, o.Inside, o.Draining = w.figures()
+	o.Prompt, o.Timely = w.prompt, w.timely
+	o.Inside, o.Draining = w.timesToSurface()
 	r := w.Result()
 	if o.TransmitShare, o.BrokenPromises = r.Busiest.TransmitShare, r.BrokenPromises; r.BrokenPromises > 0 {
 		o.Breaches = r.Details()
@@ -226,7 +229,7 @@ func (o *LongOutage) recover(ctx context.Context, w *following) error {
 			left = left || *m.at == check.Took(check.Infinite)
 		}
 	}
-	return w.runTo(ctx, max(w.Elapsed(), o.repair()+watchFor))
+	return w.runTo(ctx, max(w.Elapsed()+w.Plan.Lag, o.repair()+watchFor))
 }
 
 // extraDays compares the most that a sensor has drawn in some time with what the average one drew before the outage.
@@ -247,7 +250,7 @@ func (all LongOutages) Broken() bool {
 func (all LongOutages) String() string {
 	var b strings.Builder
 	b.WriteString("| Case | Backhaul | For | Seed | Readings missing (halfway) | Rows in 5 min | Available | Complete above 80 kPa | With no threshold | Drained " +
-		"| Time to surface inside | While draining | Battery days | Transmit time | Alarms (times asked) | Broken promises |\n|---|---|" + strings.Repeat("--:|", 12) + "---|--:|\n")
+		"| Time to surface inside | While draining | Rows within lag then | Battery days | Transmit time | Alarms (times asked) | Broken promises |\n|---|---|" + strings.Repeat("--:|", 13) + "---|--:|\n")
 	for _, o := range all {
 		share := func(t check.Took) string {
 			if t == 0 || t == check.Took(check.Infinite) {
@@ -255,9 +258,13 @@ func (all LongOutages) String() string {
 			}
 			return fmt.Sprintf("%s (%.2g)", roughly(t), float64(t)/float64(o.For))
 		}
-		fmt.Fprintf(&b, "| %s | %s | %s | %d | %d of %d (%d) | %.1f%% | %s | %s | %s | %s | %s | %s | %.1f | %.2f%% | %v | %d |\n", o.Name, o.Backhaul, roughly(o.For), o.Seed,
+		timely := ""
+		if o.Timely.Of > 0 {
+			timely = fmt.Sprintf("%.2f%%", 100*o.Timely.Value())
+		}
+		fmt.Fprintf(&b, "| %s | %s | %s | %d | %d of %d (%d) | %.1f%% | %s | %s | %s | %s | %s | %s | %s | %.1f | %.2f%% | %v | %d |\n", o.Name, o.Backhaul, roughly(o.For), o.Seed,
 			o.Missing.Count, o.Missing.Of, o.MissingHalfway, 100*o.Prompt.Value(), share(o.Available), share(o.Complete), share(o.CompleteAll), share(o.Drained),
-			roughly(o.Inside), roughly(o.Draining), o.BatteryDays, 100*o.TransmitShare, o.Asks, o.BrokenPromises)
+			roughly(o.Inside), roughly(o.Draining), timely, o.BatteryDays, 100*o.TransmitShare, o.Asks, o.BrokenPromises)
 	}
 	for _, o := range all {
 		b.WriteString(o.Breaches)

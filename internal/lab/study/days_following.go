@@ -30,15 +30,15 @@ type following struct {
 	progress   func(string)
 	travelling map[roster.Slot]fate
 	// taken counts the readings of each minute, and unreceipted those up to the repair that have no receipt.
-	taken       []int
-	unreceipted int
-	prompt      check.Ratio
+	taken          []int
+	unreceipted    int
+	prompt, timely check.Ratio
 	// inside and draining have the time to surface by the hour.
 	inside, draining map[time.Duration]*check.Spread
 }
 
-// fate is what has yet to happen to a reading.
-type fate struct{ watched, unseen, noRow, noReceipt bool }
+// fate is what has yet to happen to a reading. A fresh one was taken while the backlog drained.
+type fate struct{ watched, fresh, unseen, noRow, noReceipt bool }
 
 func newFollowing(o *LongOutage) *following {
 	w := &following{out: o.Case.out, from: sim.Start.Add(daysOutAt), to: sim.Start.Add(o.repair()), progress: func(string) {},
@@ -77,6 +77,7 @@ func (w *following) Record(e truth.Event) {
 		return
 	}
 	f = fate{watched: w.out.Contains(e.Subregion) && taken > w.from, noRow: true, noReceipt: true}
+	f.fresh = f.watched && taken > w.to.Add(repairGrace) && w.unreceipted > 0
 	f.unseen = f.watched && e.Kind == roster.Pressure.String() && e.Value > alarmLimit
 	w.note(slot, f)
 	minute := int(max(0, taken.Sub(sim.Start)-1) / time.Minute)
@@ -86,6 +87,9 @@ func (w *following) Record(e truth.Event) {
 	}
 	if f.watched && taken <= w.to.Add(-promptWithin) {
 		w.prompt.Of++
+	}
+	if f.fresh {
+		w.timely.Of++
 	}
 }
 
@@ -104,6 +108,9 @@ func (w *following) hear(news []query.News) {
 		}
 		if f.watched && f.noRow && n.Delivered && took <= promptWithin && n.Taken <= w.to.Add(-promptWithin) {
 			w.prompt.Count++
+		}
+		if f.fresh && f.noRow && n.Delivered && took <= w.Plan.Lag {
+			w.timely.Count++
 		}
 		f.unseen, f.noRow = false, f.noRow && !n.Delivered
 		w.note(slot, f)
@@ -133,8 +140,8 @@ func (w *following) overdue() (count int) {
 	return count
 }
 
-// figures may be called once, at the end.
-func (w *following) figures() (prompt check.Ratio, inside, draining check.Took) {
+// timesToSurface may be called once, at the end.
+func (w *following) timesToSurface() (inside, draining check.Took) {
 	for slot, f := range w.travelling {
 		if taken := w.Plan.TimeOf(slot); f.unseen && w.Now().Sub(taken) > promptWithin {
 			w.surfaced(taken, check.Infinite)
@@ -146,7 +153,7 @@ func (w *following) figures() (prompt check.Ratio, inside, draining check.Took) 
 		}
 		return p99
 	}
-	return w.prompt, worst(w.inside), worst(w.draining)
+	return worst(w.inside), worst(w.draining)
 }
 
 // completion returns a test of whether the outage's own window is complete. It asks an hour at a time, and not again about one that was.
