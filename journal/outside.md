@@ -33,6 +33,7 @@ Nothing in the handshake named a release. A storage node of 0.3.0 and a control 
 A caller now names its release among its TLS protocols, and the welcome names the callee's. A refused caller waits 15 to 30 s.
 
 A caller of 0.4.0 or earlier cannot be told. It takes any four bytes for a welcome, and dials again within 2 s of a close. But it waits 15 s for the welcome, so it gets none, and that is its back-off.
+With the real 0.4.0 on one storage machine of six, behind a cellular backhaul, its link carried 28 MB a day. A linked node's carried 488 MB. Each is one minute's count.
 The name is checked after the certificate, so a stranger cannot put words in the status.
 
 ## The last replica

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/platform/logs"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -71,5 +72,5 @@ func holdsPlan(folder string) bool {
 // definesNetwork leaves out what belongs to one run. On one machine, cluster.json does.
 func (d *Directory) definesNetwork(name string) bool {
 	base := filepath.Base(name)
-	return !slices.Contains([]string{lockFile, LogFile, AddressFile}, base) && filepath.Ext(base) != ".new" && (base != InfoFile || len(d.Hosts()) > 0)
+	return !slices.Contains([]string{lockFile, LogFile, LogFile + logs.OlderSuffix, AddressFile}, base) && filepath.Ext(base) != ".new" && (base != InfoFile || len(d.Hosts()) > 0)
 }

@@ -15,10 +15,10 @@ func TestAPlanIsSavedThroughLinksToOtherDisks(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := errors.Join(os.Symlink(other, d.File("load")), d.SavePlan(saved)); err != nil {
+	if err := errors.Join(os.Symlink(other, d.File("load")), os.WriteFile(d.File("storage/1/log.1"), nil, 0o600), d.SavePlan(saved)); err != nil {
 		t.Fatal(err)
 	}
-	for name, want := range map[string]bool{"storage/1/" + keysFile: true, "control/0/" + keysFile: true, operatorFile: true, "load": false} {
+	for name, want := range map[string]bool{"storage/1/" + keysFile: true, "control/0/" + keysFile: true, operatorFile: true, "load": false, "storage/1/log.1": false} {
 		if _, err := os.Stat(filepath.Join(saved, name)); want != (err == nil) {
 			t.Errorf("%s: want it saved %v, got %v", name, want, err)
 		}

@@ -7,8 +7,8 @@ import (
 	"syscall"
 )
 
-// maxFile is the size at which a log's lines move to a file with olderSuffix, in place of those that were there.
-const maxFile, olderSuffix = 4 << 20, ".1"
+// OlderSuffix names the file to which a log's lines move at maxFile bytes, in place of those that were there.
+const OlderSuffix, maxFile = ".1", 4 << 20
 
 // File is the path of a log. It is opened for each write, so it may be moved or deleted at any time.
 type File string
@@ -39,7 +39,7 @@ func (f File) copyToOlder() {
 		return
 	}
 	defer from.Close()
-	if to, err := os.OpenFile(string(f)+olderSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+	if to, err := os.OpenFile(string(f)+OlderSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
 		defer to.Close()
 		if size, err := from.Seek(0, io.SeekEnd); err == nil {
 			_, _ = io.Copy(to, io.NewSectionReader(from, max(0, size-2*maxFile), size)) // an earlier release's may be huge

@@ -61,7 +61,7 @@ func TestALogKeepsItsNewestLinesWithinABound(t *testing.T) {
 		fmt.Fprint(File(path), strings.Repeat(string(letter), maxFile/4))
 	}
 	fmt.Fprint(crashes, "!")
-	older, _ := os.ReadFile(path + olderSuffix)
+	older, _ := os.ReadFile(path + OlderSuffix)
 	newer, _ := os.ReadFile(path)
 	if len(older) != maxFile || older[0] != 'e' || len(newer) != maxFile/2+1 || newer[0] != 'i' || newer[maxFile/2] != '!' {
 		t.Errorf("the files have %d and %d bytes", len(older), len(newer))
