@@ -24,7 +24,7 @@ const (
 	// futileFailover is relaying to a backup that has not answered this sensor either, while trains need the
 	// budget. It is above the repeats, which would otherwise keep a detour closed, and so keep themselves going.
 	futileFailover Need = 0.6
-	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much. Beyond it a relay is tired.
+	// Spare is witness records beyond the first few, and relaying for a neighbour that sends too much.
 	Spare Need = 0.72
 	// Routine is resending ordinary readings, its own or others', and answering solicitations.
 	Routine Need = 0.8

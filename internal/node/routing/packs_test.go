@@ -101,7 +101,7 @@ func TestOnlyARelayWithBudgetToSpareTakesBothForksOfAReport(t *testing.T) {
 }
 
 func TestATiredRelaySaysSoInTheReceiptsThatItPassesBack(t *testing.T) {
-	for spent, tired := range map[float64]bool{0.7: false, 0.75: true} {
+	for spent, tired := range map[float64]bool{0.2: false, 0.3: true} {
 		r := newRelay(t)
 		pack := r.freshPack(spent, 1)
 		r.passesOn(100, pack)

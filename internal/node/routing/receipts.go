@@ -21,7 +21,7 @@ type Stub struct {
 	Ref     Ref
 	Custody bool
 	Tag     keys.Tag
-	// Tired says that a relay on the way back is short of budget. It holds for the whole frame, and no tag covers it.
+	// Tired says that a relay on the way back has no budget for ordinary resends. It holds for the whole frame, and no tag covers it.
 	Tired bool
 }
 

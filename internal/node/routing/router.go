@@ -219,7 +219,7 @@ func (r *Router) hearReceipts(now roster.Time, f transceiver.Frame) {
 				r.owner.Answered(now, s)
 			}
 		} else if r.Affords(now, Urgent) {
-			stubs[0].Tired = stubs[0].Tired || !r.Affords(now, Spare)
+			stubs[0].Tired = stubs[0].Tired || r.pressure(now).refuses(retry)
 			r.port.Transmit(transceiver.Frame{From: r.self, To: to, Payload: Receipts{Stubs: stubs}.Encode()})
 		}
 	})
