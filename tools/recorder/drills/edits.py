@@ -57,6 +57,38 @@ def edited_rules(r: Run) -> None:
     r.finish(15)
 
 
+@drill("""extends: calm
+layout: {subregions: 4, sensors: 100, length: 250}
+danger: [{name: wet, above: 80, share: 0.4, count: 15, over: 40s}]
+values: {floods: [{subregions: 1, at: 10s, rise: 5s, share: 0.9}]}
+""")
+def reminded(r: Run) -> None:
+    """A flood stands. It is acknowledged, reminds once the setting is short, outlasts its rule, and is cleared."""
+
+    def asking(c: int = 0) -> list[Json]:
+        return [a for a in open_alarms(r, "danger", 1, c) if not a["acknowledged"]]
+
+    def answer(verb: str) -> None:
+        for a in open_alarms(r, "danger", 1):
+            r.post(f"/v1/alarms/{a['id']}/{verb}", shown={"raised": a["raised"], "affected": a["affected"]})
+        r.sleep(3)
+
+    r.acking = False
+    r.at(110)
+    answer("ack")
+    r.expect("P106", "a steady danger asks nothing", stays(r, lambda c: not asking(c), 60), asking())
+    r.levee("settings set remind=1m")
+    r.whole()
+    for _ in range(2):
+        r.expect("P106", "a danger that stands reminds, and says so", r.until(lambda: [a for a in asking() if "reminder" in a["why"]], 70), asking())
+        answer("ack")
+    apply_rules(r, "danger: [{name: wet, above: 250}]\n")
+    r.expect("P107", "a loosened rule ends no alarm", stays(r, lambda c: open_alarms(r, "danger", 1, c), 60))
+    answer("clear")
+    r.expect("P107", "once it is cleared it stays closed", stays(r, lambda c: not open_alarms(r, "danger", 1, c), 45), open_alarms(r, "danger", 1))
+    r.finish(15)
+
+
 @drill("""extends: storm
 layout: {subregions: 7, sensors: 60, length: 300}
 danger: [{name: blind, above: 250}]

@@ -96,6 +96,7 @@ def second_flood(r: Run) -> None:
     r.expect("P106", "sensors that drown after a clear raise an alarm", open_alarms(r, "silence", 5), "subregion 5")
     asks = r.until(lambda: [a for a in open_alarms(r, "danger", 1) if not a["acknowledged"]], 70)
     r.expect("P106", "a second flood asks again", asks, open_alarms(r, "danger", 1))
+    r.expect("P106", "an ask says why", all(a.get("why") for a in asks or []), asks)
     if asks and asks[0]["id"] == first["id"]:
         reply = r.post(f"/v1/alarms/{first['id']}/clear", shown={"raised": first["raised"], "affected": first["affected"]})
         r.expect("P54", "a clear of less than there is gets 409", reply.get("status") == 409, reply.get("status"))

@@ -1,0 +1,94 @@
+package danger_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// caseOf has some readings in subregion 1, oldest first, and the same in each neighbour.
+func caseOf(plan *roster.Plan, readings []danger.Reading) danger.Case {
+	after := func(t roster.Time) int {
+		i, _ := slices.BinarySearchFunc(readings, t+1, func(h danger.Reading, t roster.Time) int { return int(h.Taken - t) })
+		return i
+	}
+	return danger.Case{Plan: plan, Subregion: 1, Remind: 10 * time.Minute,
+		Heard: func(_ int, from, to roster.Time) []danger.Reading { return readings[after(from):after(to)] }}
+}
+
+// anyReadings has a reading each second for half an hour, in changing weather: calm, wet in places, unheard, or only carried.
+func anyReadings(random *rand.Rand) (readings []danger.Reading) {
+	for len(readings) == 0 || readings[len(readings)-1].Taken < second(1800) {
+		from := 1
+		if len(readings) > 0 {
+			from = int(readings[len(readings)-1].Taken/second(1)) + 1 + random.IntN(2)*random.IntN(240)
+		}
+		west, width, share, kPa, carried := random.IntN(256), 1<<random.IntN(9), random.Float64(), []float64{5, 85, 100, 160, 900}[random.IntN(5)], random.IntN(5) == 0
+		for s := range 20 + random.IntN(400) {
+			sensor := (from + s) % 30
+			h := danger.Reading{Taken: second(from + s), Sensor: roster.SensorID(sensor), Value: exactly(50), X: uint8(sensor*8 + random.IntN(20)), Placed: !carried, Carried: carried}
+			if int(h.X-uint8(west)) < width && random.Float64() < share {
+				h.Value = exactly(kPa * (1 + random.Float64()/3))
+			}
+			readings = append(readings, h)
+		}
+	}
+	return readings
+}
+
+func TestRecordingWhatIsUncoveredLeavesNothing(t *testing.T) {
+	plan := planOf(t, 60)
+	var rules []*danger.Rule
+	for _, threshold := range []api.Threshold{
+		{Above: new(80.0), Count: 20, Share: 0.2, Level: api.LevelAction}, {Above: new(80.0), Count: 6, Share: 0.25, Within: 50},
+		{Above: new(80.0), Count: 4, Share: 0.15, Over: api.Duration(20 * time.Second)}, {Above: new(150.0), Over: api.Duration(time.Second)},
+		{Above: new(90.0), Count: 5, Over: api.Duration(20 * time.Minute)}, {Below: new(10.0), Count: 2}, {Rise: new(5.0)},
+	} {
+		rules = append(rules, rule(t, threshold))
+	}
+	made := 0
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		c := caseOf(plan, anyReadings(random))
+		c.Stood, c.Restored = []danger.Span{{From: second(random.IntN(3600)), To: roster.Never}}, second(random.IntN(3600))
+		// The rules are tried in any order, on pieces of time in any order.
+		const pieces, length = 6, 300
+		trials := random.Perm(pieces * len(rules))
+		uncovered := func(trial int) []danger.Ask {
+			asks, _ := rules[trial/pieces].Uncovered(c, second(trial%pieces*length), second(trial%pieces*length+length))
+			return asks
+		}
+		for _, trial := range trials {
+			c.Asks = append(c.Asks, uncovered(trial)...)
+		}
+		made += len(c.Asks)
+		random.Shuffle(len(c.Asks), func(i, j int) { c.Asks[i], c.Asks[j] = c.Asks[j], c.Asks[i] })
+		for _, trial := range trials {
+			if left := uncovered(trial); left != nil {
+				t.Errorf("seed %d: this is left: %+v", seed, left)
+			}
+		}
+		if slices.ContainsFunc(c.Asks, func(a danger.Ask) bool { return a.Why == "" || !a.Answers(&a) }) {
+			t.Errorf("seed %d: an ask does not say why, or does not answer itself", seed)
+		}
+	}
+	if made < 300 {
+		t.Errorf("the stories make only %d asks", made)
+	}
+}
+
+func TestALowPressureAsksAgainAsItFalls(t *testing.T) {
+	var readings []danger.Reading
+	for s := 1; s <= 540; s++ {
+		readings = append(readings, danger.Reading{Taken: second(s), Value: exactly([]float64{19, 12, 4}[(s-1)/180]), Placed: true})
+	}
+	asks, _ := rule(t, api.Threshold{Below: new(20.0)}).Uncovered(caseOf(planOf(t, 60), readings), 0, second(540))
+	if len(asks) != 2 || asks[1].Marks[0].Value != roster.ValueOf(4) {
+		t.Errorf("%+v", asks)
+	}
+}
