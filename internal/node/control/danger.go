@@ -177,12 +177,17 @@ func (o *dangerMonitor) read(s int, r *danger.Rule, window time.Duration, end ro
 
 // appendWindow is the ledger's AppendHeard, with the strays marked.
 func (o *dangerMonitor) appendWindow(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
-	if all = o.ledger.AppendHeard(all, s, kind, from, to); slices.ContainsFunc(all, isCarried) && o.undisturbed(s, from) {
-		for i := range all {
-			all[i].Stray = all[i].Carried
+	all = o.ledger.AppendHeard(all, s, kind, from, to)
+	o.markStrays(all, s, from)
+	return all
+}
+
+func (o *dangerMonitor) markStrays(window []danger.Reading, s int, from roster.Time) {
+	if slices.ContainsFunc(window, isCarried) && o.undisturbed(s, from) {
+		for i := range window {
+			window[i].Stray = window[i].Carried
 		}
 	}
-	return all
 }
 
 // neighbour reads the window that ends at a given time in the subregions beside s.

@@ -20,7 +20,7 @@ func (o *dangerMonitor) caseOf(s int, e *edition, r *danger.Rule, seen *evidence
 		return seen.heard(side, r.Measures, alarm.Span{From: from, To: to}, ends)
 	}
 	c.Beyond = func(from, to roster.Time) (all []danger.Reading) {
-		for _, b := range o.beyondBorders(s, e, r, c.Heard(0, from, to), alarm.Span{From: from, To: to}) {
+		for _, b := range o.beyondBorders(s, e, r, c.Heard(0, from, to), alarm.Span{From: from, To: to}, c.Heard) {
 			all = append(all, b.readings...)
 		}
 		return all
@@ -89,27 +89,25 @@ func (o *dangerMonitor) evidenceOf(s int) *evidence { return &evidence{monitor: 
 
 // heard is danger.Case.Heard. If it has to read the ledger, it reads enough for all the windows with some ends.
 func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []danger.Reading {
-	if !e.monitor.ledger.Covers(e.subregion + side) {
+	o, s, kept := e.monitor, e.subregion+side, &e.kept[side+1][kind]
+	if !o.ledger.Covers(s) {
 		return nil
 	}
-	read := func(during alarm.Span) []danger.Reading {
-		all := e.monitor.appendWindow(nil, e.subregion+side, kind, during.From, during.To)
-		slices.SortStableFunc(all, func(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) })
-		return all
-	}
-	kept := &e.kept[side+1][kind]
 	if during.From < kept.during.From || during.To > kept.during.To {
 		kept.during = kept.during.Join(during).Join(ends.Widen(danger.Step))
-		kept.readings = read(kept.during)
+		kept.readings = o.ledger.AppendHeard(nil, s, kind, kept.during.From, kept.during.To)
+		slices.SortStableFunc(kept.readings, func(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) })
 		kept.carried = slices.ContainsFunc(kept.readings, isCarried)
 	}
 	after := func(t roster.Time) int {
 		i, _ := slices.BinarySearchFunc(kept.readings, t+1, func(h danger.Reading, t roster.Time) int { return cmp.Compare(h.Taken, t) })
 		return i
 	}
-	readings := slices.Clip(kept.readings[after(during.From):after(during.To)])
+	readings := kept.readings[after(during.From):after(during.To)]
 	if kept.carried && slices.ContainsFunc(readings, isCarried) {
-		return read(during) // how many unheard ones they bring with them depends on the window
+		readings = slices.Clone(readings)
+		o.ledger.CountUnheard(readings, s, kind, during.From)
+		o.markStrays(readings, s, during.From)
 	}
 	return readings
 }

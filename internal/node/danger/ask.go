@@ -170,17 +170,18 @@ func (c Case) Beside(r *Rule) func(end roster.Time) Neighbour {
 	}
 }
 
+func (t *trial) window(end roster.Time) []Reading { return t.Heard(0, end.Add(-t.Window()), end) }
+
 func (t *trial) beside(end roster.Time) Neighbour { return t.Beside(t.Rule)(end) }
 
 // met returns an ask if the readings that are not covered meet the rule, in the window with some end.
 func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
-	window := t.Heard(0, end.Add(-t.Window()), end)
 	if t.runs == nil { // the spells cost more than this
-		if met, _ := t.counts(window, end, 0, t.beside(end)); !met {
+		if met, _ := t.counts(t.window(end), end, 0, t.beside(end)); !met {
 			return nil, false
 		}
 	}
-	rest := t.rest(window, end)
+	rest := t.rest(end)
 	if met, unsure := t.counts(rest, end, t.AtLeast, t.beside(end)); !met {
 		return nil, unsure
 	}
@@ -189,12 +190,12 @@ func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 		// A flood meets such a rule before most of its strips are lively. Operators are shown its whole length.
 		ask.Strips = t.spells().within(t.Subregion, ask.KM)
 	}
-	t.explain(ask, window, rest, end)
+	t.explain(ask, rest, end)
 	return ask, false
 }
 
 // rest returns a window in which the covered readings are calm, or nil if all are covered. A rise is covered as a whole.
-func (t *trial) rest(window []Reading, end roster.Time) []Reading {
+func (t *trial) rest(end roster.Time) []Reading {
 	var placed, unplaced uint64
 	var near []*Ask
 	for a, strips := range t.inForce(end) {
@@ -213,13 +214,13 @@ func (t *trial) rest(window []Reading, end roster.Time) []Reading {
 		if placed != 0 || slices.ContainsFunc(near, func(a *Ask) bool { return end.Sub(a.At).Abs() <= breakAfter }) {
 			return nil
 		}
-		return window
+		return t.window(end)
 	}
 	grid := t.spells()
 	if unplaced == grid.all() {
 		return nil
 	}
-	return t.Discount(window, func(h Reading) bool {
+	return t.Discount(t.window(end), func(h Reading) bool {
 		if h.Placed && placed&grid.of(h) != 0 {
 			return true
 		}
@@ -233,7 +234,7 @@ func (t *trial) rest(window []Reading, end roster.Time) []Reading {
 func (t *trial) showedRule(a *Ask) bool {
 	shown, known := t.metAt[a.At]
 	if !known && t.spells().known.Has(a.At) {
-		shown, _ = t.counts(t.Heard(0, a.At.Add(-t.Window()), a.At), a.At, 0, t.beside(a.At))
+		shown, _ = t.counts(t.window(a.At), a.At, 0, t.beside(a.At))
 		t.metAt[a.At] = shown
 	}
 	return shown || Same(a.Rule, t.Threshold)
@@ -243,7 +244,7 @@ func (t *trial) showedRule(a *Ask) bool {
 const FirstWhy = "A rule is met."
 
 // explain says why some readings were not covered.
-func (t *trial) explain(ask *Ask, window, rest []Reading, end roster.Time) {
+func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 	c := t.Case
 	c.Remind, c.Asks = overdue(c.Remind), slices.Concat(c.Asks, t.asks)
 	longer := t.try(c, Span{end, end})
@@ -256,7 +257,7 @@ func (t *trial) explain(ask *Ask, window, rest []Reading, end roster.Time) {
 			}
 		}
 	}
-	switch news, _ := t.counts(longer.rest(window, end), end, 0, t.beside(end)); {
+	switch news, _ := t.counts(longer.rest(end), end, 0, t.beside(end)); {
 	case !news:
 		if grown := longer.grown(end); grown != nil {
 			ask.Why, ask.Grown, ask.Risen = grown.Why, grown.Grown, grown.Risen

@@ -92,3 +92,20 @@ func TestALowPressureAsksAgainAsItFalls(t *testing.T) {
 		t.Errorf("%+v", asks)
 	}
 }
+
+// One sensor at the edge of a flood is wet later than the others, and much later reads what they have shown.
+func TestAFloodsEdgeIsHeldAgainstWhatTheFloodHasShown(t *testing.T) {
+	var readings []danger.Reading
+	for s := 1; s <= 500; s++ {
+		h := danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 20), Value: exactly(110), X: uint8(s % 20 * 13), Placed: true}
+		if h.Sensor < 3 && s < 100 {
+			h.Value = exactly(50)
+		} else if s == 400 {
+			h.Value = exactly(125)
+		}
+		readings = append(readings, h)
+	}
+	if asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 60}).Uncovered(caseOf(planOf(t, 60), readings), 0, second(500)); len(asks) != 1 {
+		t.Errorf("%+v", asks)
+	}
+}

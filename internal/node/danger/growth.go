@@ -150,7 +150,7 @@ func (t *trial) grown(end roster.Time) *Ask {
 	if len(high) == 0 {
 		return nil
 	}
-	met, _ := t.counts(t.Heard(0, end.Add(-t.Window()), end), end, t.AtLeast, t.beside(end))
+	met, _ := t.counts(t.window(end), end, t.AtLeast, t.beside(end))
 	if ask.Unmet = !met; !met && !slices.ContainsFunc(t.Stood, func(s Span) bool { return s.Has(end) }) {
 		return nil
 	}
@@ -158,11 +158,15 @@ func (t *trial) grown(end roster.Time) *Ask {
 	for i := range high {
 		places[ask.markFor(&high[i])] |= t.spells().of(high[i])
 	}
-	marks, quiet := ask.marksOf(high), ^t.spells().lively(end)
+	marks, lively := ask.marksOf(high), t.spells().lively(end)
 	for rank, m := range marks {
 		least, where := unlike, places[m]
-		if where&quiet != 0 {
+		if where&^lively != 0 {
 			where = t.spells().all() // it is in no spell of its own, so any will do
+		}
+		// Lively strips that lie side by side are one danger, even if an ask came before some of them stirred.
+		for before := uint64(0); before != where; {
+			before, where = where, where|(where<<1|where>>1)&lively
 		}
 		for a, strips := range t.inForce(end) {
 			if since := end.Sub(a.At).Abs(); strips&where != 0 || since <= t.memory || t.Rise != nil {

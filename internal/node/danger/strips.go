@@ -126,7 +126,7 @@ func (t *trial) spells() *strips {
 		}
 		rising, stirring := false, false
 		if t.Rise != nil {
-			window := t.Heard(0, step.Add(-t.Window()), step)
+			window := t.window(step)
 			rising, stirring = t.Met(window) || t.MayRise(window, step), t.Stirring(window)
 		}
 		for i, spells := range s.spells {

@@ -219,25 +219,38 @@ func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, fr
 			all = append(all, reading)
 		}
 	})
-	carried := all[first:]
-	if len(carried) == 0 {
-		return all
+	if len(all) > first {
+		l.countUnheard(all, s, kind, from)
 	}
-	// Each brings those since the one before, so any part of a long window has its own. Digests are still on their way for the time after the newest.
+	return all
+}
+
+// CountUnheard sets Among anew, in the part of what AppendHeard gave that is after some time. It must have a carried reading.
+func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, from roster.Time) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	l.countUnheard(window, s, kind, from)
+}
+
+// countUnheard has each carried reading bring those since the one before, so any part of a long
+// window has its own. Digests are still on their way for the time after the newest.
+func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time) {
 	var logged []roster.Time
-	for i := range all[:first] {
-		if all[i].Taken > from {
+	var carried []*danger.Reading
+	for i := range all {
+		if all[i].Carried {
+			carried = append(carried, &all[i])
+		} else if all[i].Taken > from {
 			logged = append(logged, all[i].Taken)
 		}
 	}
 	slices.Sort(logged)
 	unheard, inService := 0, l.shareInService(s, kind, l.plan.PeriodAt(carried[len(carried)-1].Taken))
-	for i := range carried {
-		heard, _ := slices.BinarySearch(logged, carried[i].Taken+1)
-		sofar := max(0, int(inService*danger.Usual(l.plan, s, kind, carried[i].Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-i-1)
-		carried[i].Among, unheard = int32(sofar-unheard), sofar
+	for i, reading := range carried {
+		heard, _ := slices.BinarySearch(logged, reading.Taken+1)
+		sofar := max(0, int(inService*danger.Usual(l.plan, s, kind, reading.Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-i-1)
+		reading.Among, unheard = int32(sofar-unheard), sofar
 	}
-	return all
 }
 
 // shareInService returns how many sensors of a kind a subregion has in service in a period, spares too, as a share of its own.

@@ -82,7 +82,7 @@ def reminded(r: Run) -> None:
     for _ in range(2):
         r.expect("P106", "a danger that stands reminds, and says so", r.until(lambda: [a for a in asking() if "reminder" in a["why"]], 70), asking())
         answer("ack")
-    apply_rules(r, "danger: [{name: wet, above: 250}]\n")
+    r.post("/v1/rules/apply", rules=[dict(name="wet", above=250)])
     r.expect("P107", "a loosened rule ends no alarm", stays(r, lambda c: open_alarms(r, "danger", 1, c), 60))
     answer("clear")
     r.expect("P107", "once it is cleared it stays closed", stays(r, lambda c: not open_alarms(r, "danger", 1, c), 45), open_alarms(r, "danger", 1))
