@@ -82,7 +82,7 @@ func (f *File) take() slot {
 }
 
 func (f *File) free(s slot) {
-	f.check(f.file.WriteAt(make([]byte, ownerSize), s.offset()))
+	f.check(writeAt(f.file, make([]byte, ownerSize), s.offset()))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	end := len(f.taken)
@@ -111,16 +111,16 @@ func (c *fileChip) Begin(data []byte) Page {
 	s, page := c.in.take(), make([]byte, PageSize)
 	binary.BigEndian.PutUint64(page, c.owner)
 	copy(page[ownerSize:], data)
-	c.in.check(c.in.file.WriteAt(page, s.offset()))
+	c.in.check(writeAt(c.in.file, page, s.offset()))
 	return c.add(s)
 }
 
 func (c *fileChip) Write(p Page, offset int, data []byte) {
-	c.in.check(c.in.file.WriteAt(data, c.kept[p].offset()+ownerSize+int64(offset)))
+	c.in.check(writeAt(c.in.file, data, c.kept[p].offset()+ownerSize+int64(offset)))
 }
 
 func (c *fileChip) Read(p Page) (data [PageData]byte) {
-	c.in.check(c.in.file.ReadAt(data[:], c.kept[p].offset()+ownerSize))
+	c.in.check(readAt(c.in.file, data[:], c.kept[p].offset()+ownerSize))
 	return data
 }
 

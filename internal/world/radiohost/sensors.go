@@ -109,7 +109,7 @@ func (s *Sensors) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
 
 // UseFlash charges a sensor's battery for a time in which its flash has worked.
 func (s *Sensors) UseFlash(addr transceiver.Addr, d time.Duration) {
-	s.host.out.add(&record{kind: flashed, station: addr, number: uint32(d.Microseconds())})
+	s.port(addr).flash += d
 }
 
 // GatewayOptions configure a storage node's place on the air.

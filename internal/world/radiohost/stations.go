@@ -54,8 +54,10 @@ type port struct {
 	station transceiver.Station
 	addr    transceiver.Addr
 	index   int32
-	cut     radiosim.Cut
-	spare   bool
+	// flash is the time that is yet to be charged. It waits for the next frame, to cost no packet of its own.
+	flash time.Duration
+	cut   radiosim.Cut
+	spare bool
 	// unsettled is the unicasts whose outcome the radio owes, oldest first.
 	unsettled []transceiver.Frame
 }
@@ -81,6 +83,10 @@ func newStations(lock sync.Locker, addrs []transceiver.Addr) *stations {
 
 // Transmit implements transceiver.Port.
 func (p *port) Transmit(f transceiver.Frame) {
+	if p.flash > 0 {
+		p.host.out.add(&record{kind: flashed, station: p.addr, number: uint32(p.flash.Microseconds())})
+		p.flash = 0
+	}
 	h := p.host
 	switch unicast := f.To != transceiver.Broadcast; {
 	case h.out.conn != nil && len(p.unsettled) < maxUnsettled:
