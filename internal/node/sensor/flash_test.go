@@ -46,7 +46,7 @@ func TestEveryReadingOfFourteenDaysArrivesThroughReboots(t *testing.T) {
 	live(slot(first+day), slot(first+2*day))                      // at the very time of a reading
 	live(slot(first+2*day).Add(-5*time.Minute), slot(repair+day)) // with a clock that has stepped back
 	live(slot(repair+day)+1, slot(repair+4*day))
-	for p := roster.Period(first); p < repair; p++ {
+	for p := first; p < repair; p++ {
 		if !arrived[p] {
 			t.Fatalf("reading %d of %d is lost", p-first, repair-first)
 		}
