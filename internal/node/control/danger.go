@@ -80,6 +80,7 @@ type evaluation struct {
 	recordsUnread bool
 	// presentOnly has the past wait for the readings that are still being read.
 	presentOnly bool
+	seen        *evidence
 }
 
 func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To: l.present} }
@@ -103,11 +104,12 @@ func (w *watcher) watchDanger(sub *subregion, turn int) {
 func (o *dangerMonitor) watch(l evaluation, turn int) {
 	o.rules.follow()
 	l.present, l.other = o.present(l)
-	rules, seen := o.rules.current().In(l.subregion), o.evidenceOf(l.subregion)
+	l.seen = o.evidenceOf(l.subregion)
+	rules := o.rules.current().In(l.subregion)
 	for _, r := range gravestFirst(rules) {
 		every := max(1, min(int(r.Step()/heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat))
 		if (turn+l.subregion)%every == 0 {
-			o.judge(o.where(l, r), r, seen, every > 1 || turn%int(danger.Step/heartbeat) == 0)
+			o.judge(o.where(l, r), r, every > 1 || turn%int(danger.Step/heartbeat) == 0)
 		}
 	}
 	if l.presentOnly {
@@ -201,7 +203,7 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 }
 
 // judge holds a rule that is in force against the present. One that has an alarm already is tried for what that leaves uncovered only if due.
-func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, seen *evidence, due bool) {
+func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, due bool) {
 	met, st := o.metNow(l, r), o.standsAs(l.subregion, r)
 	if st == nil {
 		delete(o.calmSince, standingRule{l.subregion, causeOf(r)})
@@ -210,7 +212,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, seen *evidence, due 
 	if !l.checking && (met || l.awake && l.inStep && o.openDanger(l.subregion) != nil) {
 		var asks []danger.Ask
 		if due || met && st == nil || o.gathersReminders(l) {
-			asks = o.uncoveredNow(l, r, seen)
+			asks = o.uncoveredNow(l, r)
 		}
 		if met && (st == nil || asks != nil) {
 			o.raise(l, r, asks)
@@ -308,8 +310,7 @@ func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Epi
 func recentFor(r *danger.Rule) time.Duration { return max(r.Window(), rate.Window) }
 
 func (o *dangerMonitor) peak(l evaluation, r *danger.Rule) *api.Peak {
-	own := o.read(l.subregion, r, recentFor(r), l.present)
-	return o.peakOf(l.subregion, o.rules.current(), r, own, alarm.Span{From: l.present.Add(-recentFor(r)), To: l.present})
+	return o.peakOf(l, o.rules.current(), r, alarm.Span{From: l.present.Add(-recentFor(r)), To: l.present})
 }
 
 // raise records a rule that is met. With asks, or if it is graver than what stands, that calls for attention.

@@ -12,15 +12,15 @@ import (
 // Package danger decides whether to ask. This gives it the readings and the earlier asks, and records what it returns.
 
 // caseOf returns what a rule of some edition is tried on, for the windows that end in some time.
-func (o *dangerMonitor) caseOf(s int, e *edition, r *danger.Rule, seen *evidence, ends alarm.Span) danger.Case {
-	log := o.logOf(s)
+func (o *dangerMonitor) caseOf(l evaluation, e *edition, r *danger.Rule, ends alarm.Span) danger.Case {
+	s, log := l.subregion, o.logOf(l.subregion)
 	c := danger.Case{Plan: o.plan, Subregion: s, Remind: o.plan.Remind, Restored: o.restored(ends.To), Asks: log.DangerAsks(ends.Around(o.plan.Remind))}
 	c.Stood = log.Stood(ends, func(ev *alarm.Event) bool { return o.follows(s, e, r, ev) })
 	c.Heard = func(side int, from, to roster.Time) []danger.Reading {
-		return seen.heard(side, r.Measures, alarm.Span{From: from, To: to}, ends)
+		return l.seen.heard(side, r.Measures, alarm.Span{From: from, To: to}, ends)
 	}
 	c.Beyond = func(from, to roster.Time) (all []danger.Reading) {
-		for _, b := range o.beyondBorders(s, e, r, c.Heard(0, from, to), alarm.Span{From: from, To: to}, c.Heard) {
+		for _, b := range o.beyondBorders(l, e, r, alarm.Span{From: from, To: to}, ends) {
 			all = append(all, b.readings...)
 		}
 		return all
@@ -29,8 +29,8 @@ func (o *dangerMonitor) caseOf(s int, e *edition, r *danger.Rule, seen *evidence
 }
 
 // uncoveredNow returns a rule's asks for the present.
-func (o *dangerMonitor) uncoveredNow(l evaluation, r *danger.Rule, seen *evidence) []danger.Ask {
-	c, gathers := o.caseOf(l.subregion, o.rules.current(), r, seen, l.window()), o.gathersReminders(l)
+func (o *dangerMonitor) uncoveredNow(l evaluation, r *danger.Rule) []danger.Ask {
+	c, gathers := o.caseOf(l, o.rules.current(), r, l.window()), o.gathersReminders(l)
 	if gathers {
 		c.Remind /= 2
 	}
@@ -94,7 +94,11 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 		return nil
 	}
 	if during.From < kept.during.From || during.To > kept.during.To {
-		kept.during = kept.during.Join(during).Join(ends.Widen(danger.Step))
+		wanted := during.Join(ends.Widen(danger.Step))
+		if wanted.Overlaps(kept.during) { // with a wrong clock, two times that may be the present can be years apart
+			wanted = wanted.Join(kept.during)
+		}
+		kept.during = wanted
 		kept.readings = o.ledger.AppendHeard(nil, s, kind, kept.during.From, kept.during.To)
 		slices.SortStableFunc(kept.readings, func(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) })
 		kept.carried = slices.ContainsFunc(kept.readings, isCarried)

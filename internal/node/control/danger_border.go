@@ -6,7 +6,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
-	"example.com/levee/internal/proto/roster"
 )
 
 // A length across a border has its alarm on one side, and may have its highest readings on the other.
@@ -17,8 +16,9 @@ type beyondBorder struct {
 	readings  []danger.Reading
 }
 
-// beyondBorders returns those of some time, in which subregion s has its own. Those that a neighbour's own alarm follows are left to it.
-func (o *dangerMonitor) beyondBorders(s int, e *edition, r *danger.Rule, own []danger.Reading, during alarm.Span, heard func(side int, from, to roster.Time) []danger.Reading) (all []beyondBorder) {
+// beyondBorders returns those of some time, for a look at the windows with some ends. Those that a neighbour's own alarm follows are left to it.
+func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, during, ends alarm.Span) (all []beyondBorder) {
+	s, own := l.subregion, l.seen.heard(0, r.Measures, during, ends)
 	for _, side := range []int{-1, +1} {
 		var widest *danger.Rule
 		for _, other := range e.In(s) {
@@ -27,7 +27,7 @@ func (o *dangerMonitor) beyondBorders(s int, e *edition, r *danger.Rule, own []d
 			}
 		}
 		if widest != nil && o.ledger.Covers(s+side) {
-			readings := widest.Adjoining(slices.Clone(heard(side, during.From, during.To)), side)
+			readings := widest.Adjoining(slices.Clone(l.seen.heard(side, r.Measures, during, ends)), side)
 			all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings, during)})
 		}
 	}
@@ -46,12 +46,9 @@ func (o *dangerMonitor) unfollowed(s int, r *danger.Rule, readings []danger.Read
 }
 
 // peakOf returns that of a subregion's own readings of some time, and of those beyond its borders.
-func (o *dangerMonitor) peakOf(s int, e *edition, r *danger.Rule, own []danger.Reading, during alarm.Span) *api.Peak {
-	peak := r.Peak(o.plan, s, own)
-	heard := func(side int, from, to roster.Time) []danger.Reading {
-		return o.ledger.AppendHeard(nil, s+side, r.Measures, from, to)
-	}
-	for _, b := range o.beyondBorders(s, e, r, own, during, heard) {
+func (o *dangerMonitor) peakOf(l evaluation, e *edition, r *danger.Rule, during alarm.Span) *api.Peak {
+	peak := r.Peak(o.plan, l.subregion, l.seen.heard(0, r.Measures, during, during))
+	for _, b := range o.beyondBorders(l, e, r, during, during) {
 		if p := r.Peak(o.plan, b.subregion, b.readings); p.Beats(peak) {
 			peak = p
 		}

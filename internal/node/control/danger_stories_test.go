@@ -105,7 +105,7 @@ func TestRandomStoriesLeaveNothingUncovered(t *testing.T) {
 			o, all := &r.dangerMonitor, alarm.Span{From: r.Plan.PeriodStart(first), To: r.Plan.PeriodStart(last + 10)}
 			o.rules.during(all.From, all.To, roster.Never, func(e *edition, _, from, to roster.Time) {
 				for _, rule := range e.In(2) {
-					if asks, _ := rule.Uncovered(o.caseOf(2, e, rule, o.evidenceOf(2), all), from, to); asks != nil {
+					if asks, _ := rule.Uncovered(o.caseOf(evaluation{subregion: 2, seen: o.evidenceOf(2)}, e, rule, all), from, to); asks != nil {
 						t.Errorf("of %+v, this is left: %+v", waters, asks)
 					}
 				}

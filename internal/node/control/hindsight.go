@@ -184,7 +184,8 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 	if l.inStep {
 		checked = l.date
 	}
-	look := &retrospect{evaluation: l, seen: o.evidenceOf(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
+	l.seen = o.evidenceOf(s) // or each look would read all that those before it did
+	look := &retrospect{evaluation: l, patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
 	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
 		for _, r := range gravestFirst(e.In(s)) {
 			to := min(to, until.Add(r.Window()))
@@ -203,7 +204,6 @@ func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roste
 // retrospect is one look at the past.
 type retrospect struct {
 	evaluation
-	seen *evidence
 	// patient says that it may put windows off until the backlog has settled. askedLate is the review's, as the look began.
 	patient   bool
 	askedLate [3]roster.Time
@@ -220,7 +220,7 @@ func (o *dangerMonitor) rejudgeRule(l *retrospect, e *edition, began roster.Time
 	if old {
 		from = max(from.Add(-reviewAtOnce), began)
 	}
-	c := o.caseOf(s, e, r, l.seen, alarm.Span{From: from, To: ends.To})
+	c := o.caseOf(l.evaluation, e, r, alarm.Span{From: from, To: ends.To})
 	if old && l.patient {
 		c.AtLeast = int(mostlyHeard * danger.Usual(o.plan, s, r.Measures, r.Window()))
 	}
@@ -243,8 +243,7 @@ func (o *dangerMonitor) rejudgeRule(l *retrospect, e *edition, began roster.Time
 	for _, a := range asks {
 		then := l.evaluation
 		if then.present = a.At; !o.raiseUnmet(then, r, []danger.Ask{a}) {
-			window := c.Heard(0, a.At.Add(-recentFor(r)), a.At)
-			o.tell(l.evaluation, e, r, &danger.Spell{First: a.At, Last: a.At, Worst: window, All: window}, []danger.Ask{a}, false)
+			o.tell(l.evaluation, e, r, &danger.Spell{First: a.At, Last: a.At, Worst: c.Heard(0, a.At.Add(-r.Window()), a.At)}, []danger.Ask{a}, false)
 		}
 	}
 	return putOff || unsure || doubt
@@ -275,7 +274,7 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 		}
 	}
 	m := &alarm.Measure{Rule: new(r.Threshold), Stirring: roster.Span{First: s, Last: s},
-		Peak: o.peakOf(s, e, r, spell.All, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})}
+		Peak: o.peakOf(l, e, r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})}
 	if told := log.StoodThroughout(during, levelOf(r), likeOf(r)); told != nil && len(asks) == 0 {
 		if m.Peak.Beats(told.Peak()) {
 			o.record(s, told[0].Amendment(l.date, m))

@@ -16,8 +16,8 @@ func (r *Rule) Step() time.Duration { return time.Second * max(1, r.Window()/def
 type Spell struct {
 	// First and Last are the ends of the first and the last window that met it.
 	First, Last roster.Time
-	// Worst is the window with the most readings beyond the limit, and All has those of every window.
-	Worst, All []Reading
+	// Worst is the window with the most readings beyond the limit.
+	Worst []Reading
 }
 
 // Spells tries the rule on the windows that end in from < time <= to, and sorts the readings
@@ -32,10 +32,10 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, nei
 	}
 	slices.SortStableFunc(readings, func(a, b Reading) int { return cmp.Compare(a.Taken, b.Taken) })
 	var (
-		// The window is readings[first:end], and the standing spell began at readings[began].
-		first, end, began int
-		beyond, most      int32
-		standing          bool
+		// The window is readings[first:end].
+		first, end   int
+		beyond, most int32
+		standing     bool
 	)
 	step := roster.Time(r.Step())
 	for t := from - from%step + step; t <= to; t += step {
@@ -60,10 +60,10 @@ func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, nei
 			standing = standing && len(window) > 0 && !r.Ceased(window, 0)
 		default:
 			if !standing {
-				spells, standing, began, most = append(spells, Spell{First: t}), true, first, 0
+				spells, standing, most = append(spells, Spell{First: t}), true, 0
 			}
 			spell := &spells[len(spells)-1]
-			spell.Last, spell.All = t, readings[began:end]
+			spell.Last = t
 			if beyond > most {
 				spell.Worst, most = window, beyond
 			}

@@ -28,8 +28,8 @@ func series(marks string) (readings []danger.Reading) {
 
 func TestSpells(t *testing.T) {
 	r := rule(t, api.Threshold{Above: new(80.0), Share: 0.5, Count: 3, Over: api.Duration(8 * time.Second)})
-	// A spell is the seconds at which it was first and last met, where its worst window begins and how long that is, and its number of readings.
-	type spell [5]int
+	// A spell is the seconds at which it was first and last met, and where its worst window begins and how long that is.
+	type spell [4]int
 	for _, c := range []struct {
 		marks         string
 		from, atLeast int
@@ -37,22 +37,22 @@ func TestSpells(t *testing.T) {
 		unsure        bool
 	}{
 		{marks: "........###........."},
-		{marks: "........####........", want: []spell{{12, 16, 5, 8, 12}}},
-		{marks: "........####........", from: 12, want: []spell{{13, 16, 6, 8, 11}}},
-		{marks: "........####", atLeast: 8, want: []spell{{12, 12, 5, 8, 8}}},
-		{marks: "........####...#...#..#####.", want: []spell{{12, 28, 20, 8, 24}}},
-		{marks: ".......#####............####", want: []spell{{11, 16, 5, 8, 13}, {28, 28, 21, 8, 8}}},
-		{marks: "###          ###", want: []spell{{3, 8, 1, 3, 3}, {16, 16, 14, 3, 3}}},
-		{marks: "###..............####", from: 2, want: []spell{{3, 6, 1, 3, 6}, {21, 21, 14, 8, 8}}},
-		{marks: "#####....####        ", from: 4, want: []spell{{5, 18, 1, 5, 13}}},
+		{marks: "........####........", want: []spell{{12, 16, 5, 8}}},
+		{marks: "........####........", from: 12, want: []spell{{13, 16, 6, 8}}},
+		{marks: "........####", atLeast: 8, want: []spell{{12, 12, 5, 8}}},
+		{marks: "........####...#...#..#####.", want: []spell{{12, 28, 20, 8}}},
+		{marks: ".......#####............####", want: []spell{{11, 16, 5, 8}, {28, 28, 21, 8}}},
+		{marks: "###          ###", want: []spell{{3, 8, 1, 3}, {16, 16, 14, 3}}},
+		{marks: "###..............####", from: 2, want: []spell{{3, 6, 1, 3}, {21, 21, 14, 8}}},
+		{marks: "#####....####        ", from: 4, want: []spell{{5, 18, 1, 5}}},
 		{marks: "###", atLeast: 8, unsure: true},
-		{marks: "####", atLeast: 8, want: []spell{{4, 4, 1, 4, 4}}, unsure: true},
-		{marks: "#####", atLeast: 6, want: []spell{{3, 5, 1, 5, 5}}},
+		{marks: "####", atLeast: 8, want: []spell{{4, 4, 1, 4}}, unsure: true},
+		{marks: "#####", atLeast: 6, want: []spell{{3, 5, 1, 5}}},
 	} {
 		spells, unsure := r.Spells(series(c.marks), second(c.from)+1, second(len(c.marks)), c.atLeast, alone)
 		var got []spell
 		for _, s := range spells {
-			got = append(got, spell{int(s.First / 1e9), int(s.Last / 1e9), int(s.Worst[0].Taken / 1e9), len(s.Worst), len(s.All)})
+			got = append(got, spell{int(s.First / 1e9), int(s.Last / 1e9), int(s.Worst[0].Taken / 1e9), len(s.Worst)})
 		}
 		if !slices.Equal(got, c.want) || unsure != c.unsure {
 			t.Errorf("%q after %d s, among %d: %v, and unsure is %v", c.marks, c.from, c.atLeast, got, unsure)
