@@ -98,7 +98,7 @@ func DrawAfter(seed uint64, outage time.Duration) (*scenario.Scenario, error) {
 		d.longOutage(outage)
 	case small && d.oneIn(12):
 		d.age(oldAge)
-	case small && d.oneIn(10):
+	case d.plan.Enrolled() < 200 && d.oneIn(10):
 		d.longOutage(d.scaled(MinOutage, longestDrawn))
 	}
 	return d.Scenario, d.Check()
