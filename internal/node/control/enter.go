@@ -125,6 +125,9 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	if source == nil {
 		return
 	}
+	if leader == nil && in.expirer.doubts(node, reply.Horizon) {
+		reply = catchup.Decline(reply.Fetch, message.NotYet)
+	}
 	if reply = in.legible(sender(leader, node), reply); reply.Horizon != nil {
 		in.expirer.takeHorizon(reply.Horizon)
 	}

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
@@ -48,6 +50,38 @@ func (x *expirer) takeHorizon(signed codec.Signed) {
 	if err == nil && x.layout.followed.Contains(theirs.Log.Subregion) {
 		x.grant(x.layout.subregion(theirs.Log.Subregion), signed)
 	}
+}
+
+// doubts reports whether a horizon that a node shows may be the lost network's, in one that 0.3.0 restored. Neither's name
+// an era, and an empty replica needs the network's own. So it goes by the primary and a backup, of which one is honest.
+func (x *expirer) doubts(node *storageNode, signed codec.Signed) bool {
+	if signed == nil || x.public.Era().Number == 0 {
+		return false
+	}
+	theirs, err := signedlog.OpenHorizon(signed, x.public)
+	shown, h := node.source(theirs.Log)
+	if err != nil || theirs.Era != 0 || shown == nil {
+		return err == nil && theirs.Era == 0
+	}
+	own, _ := shown.Archive.Horizon()
+	agreeing := 0
+	for rank, other := range h.sub.holders {
+		switch s, _ := other.node.source(theirs.Log); {
+		case other.node.replied != 0 && s.bearsOut(own.Merge(theirs)):
+			agreeing++
+		case other.node.down:
+		case rank == 0 || theirs.Time > x.clock.Date().Add(-x.plan.Retention):
+			return true
+		}
+	}
+	return agreeing < min(2, len(h.sub.holders))
+}
+
+// bearsOut reports whether a holder has expired as much as a horizon allows, or is so new that it has nothing to lose by it.
+func (s *source) bearsOut(h signedlog.Horizon) bool {
+	held := func(floor signedlog.Head) bool { return s.Claimed().Of(floor.Incarnation).Seq != 0 }
+	return !s.reminders.claimed.Behind(catchup.ExpiredBy(h)) ||
+		s.reminders.claimed == message.Expired{} && !s.Listing() && len(h.Floor) > 0 && !slices.ContainsFunc(h.Floor, held)
 }
 
 // compareHorizons must be called once a heartbeat for each holder that is up.

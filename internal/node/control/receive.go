@@ -120,7 +120,7 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.inquiries.takeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
 		n.history.catalog.Take(n.clock.Steady(), node.addr, m.SegmentReply)
-	case m.Horizon != nil:
+	case m.Horizon != nil && !n.expirer.doubts(node, m.Horizon):
 		n.expirer.takeHorizon(m.Horizon)
 	case m.Carried != nil:
 		n.terminus.takeFromNode(node, m.Carried)

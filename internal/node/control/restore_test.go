@@ -4,6 +4,9 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -201,5 +204,73 @@ func TestEmptyReplicasFillWithOneHolderDeadInANetworkThatAnEarlierReleaseRestore
 	b.run(time.Minute)
 	if got := b.askAt(0, q); len(want.Readings) == 0 || len(got.Readings) != len(want.Readings) || got.Label == api.Unavailable {
 		t.Errorf("of %d rows it has %d, and is %s", len(want.Readings), len(got.Readings), got.Label)
+	}
+}
+
+// A captured node can have kept any horizon of the lost network, and in such a network that looks like one of its own.
+func TestNoLostHorizonIsObeyedInANetworkThatAnEarlierReleaseRestored(t *testing.T) {
+	t.Parallel()
+	expired, sealed := roster.Amendment{Retention: time.Minute}, roster.Amendment{SealAfter: time.Minute}
+	for name, tc := range map[string]struct {
+		change roster.Amendment
+		kept   []message.Addr
+	}{
+		"the primary expired the backup": {expired, []message.Addr{store(2)}},
+		"the primary sealed the backup":  {sealed, []message.Addr{store(2)}},
+		"a backup expired it":            {expired, []message.Addr{store(1)}},
+		"both backups expired it":        {expired, []message.Addr{store(1), store(3)}},
+		"both backups sealed it":         {sealed, []message.Addr{store(1), store(3)}},
+		"most holders expired it":        {expired, []message.Addr{store(2), store(3)}},
+	} {
+		for _, empty := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", with empty replicas: ", empty), func(t *testing.T) {
+				t.Parallel()
+				lost := running(t, func(c *roster.Config) { c.Interval = 2 })
+				flood := lost.skip(21)
+				lost.hear(2, flood)
+				lost.run(5 * time.Second)
+				plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+				lost.restartUnder(tc.change)
+				lost.run(6 * time.Minute)
+				if lost.original(tc.kept[0], 2, flood.Period) {
+					t.Fatal("the lost network has deleted nothing")
+				}
+				survivors, b := maps.Clone(lost.disks), lost.beginEra(plan, false)
+				b.restoreBut(message.Addr{}, backup)
+				honest := slices.DeleteFunc([]message.Addr{store(1), store(2), store(3)}, func(who message.Addr) bool { return slices.Contains(tc.kept, who) })
+				for _, who := range honest {
+					b.kill(who)
+				}
+				if empty {
+					b.startInEra(center(0), disk.NewMemory())
+					b.startInEra(center(1), disk.NewMemory())
+				}
+				for _, who := range tc.kept {
+					b.startInEra(who, survivors[who])
+				}
+				if len(tc.kept) == 1 { // or else too many are out at once
+					b.run(30 * time.Second)
+				}
+				for _, who := range honest {
+					b.startInEra(who, b.disks[who])
+				}
+				b.run(time.Minute)
+				for c := range 2 {
+					b.nodes[center(c)].Receive(b.now, tc.kept[0], &message.Message{Horizon: b.logOn(tc.kept[0], 2).Reminder(0)})
+				}
+				b.run(time.Minute)
+				for _, who := range append(honest, center(0), center(1)) {
+					if !b.original(who, 2, flood.Period) {
+						t.Errorf("%v lacks the restored batch", who)
+					}
+				}
+				for c := range 2 {
+					if a := b.askAt(c, b.above80(2)); len(a.Readings) != 1 {
+						t.Errorf("at control %d it is %s, with %d rows", c, a.Label, len(a.Readings))
+					}
+				}
+				b.expectNoMisbehaviour()
+			})
+		}
 	}
 }

@@ -43,6 +43,11 @@ func HoldingBefore(a *signedlog.Archive, newest []*signedlog.Batch) message.Hold
 // Expired returns how far a copy has expired.
 func Expired(a *signedlog.Archive) message.Expired {
 	horizon, _ := a.Horizon()
+	return ExpiredBy(horizon)
+}
+
+// ExpiredBy returns how far a copy has expired that has obeyed just one horizon.
+func ExpiredBy(horizon signedlog.Horizon) message.Expired {
 	e := message.Expired{Time: horizon.Time}
 	for _, floor := range horizon.Floor {
 		e.Batches += floor.Seq
