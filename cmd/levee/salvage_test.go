@@ -239,6 +239,20 @@ func TestTheStoresOfEveryReleaseCanBeSalvaged(t *testing.T) {
 	}
 }
 
+func TestSalvageSaysThatAStoreHasLostAFile(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"*.log", "MANIFEST-*"} {
+		dir := filepath.Join(unpackRelease(t, "backups/ae4e430"), "lost")
+		lost, _ := filepath.Glob(filepath.Join(dir, "storage/1/data", pattern))
+		for _, file := range lost {
+			_ = os.Remove(file)
+		}
+		if said := levee(t, 3, "salvage", dir, "--out", filepath.Join(t.TempDir(), "salvage")); !strings.Contains(said, "storage/1/data could not all be read") {
+			t.Errorf("without %s it says: %s", pattern, said)
+		}
+	}
+}
+
 func TestANodeThatWasStillJoiningLeavesASalvageFileAtTheUpgrade(t *testing.T) {
 	t.Parallel()
 	path := unpackRelease(t, "backups/ae4e430")

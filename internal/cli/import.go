@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net/http"
 	"os"
@@ -31,7 +33,7 @@ func importCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Give a restored network the readings that 'levee salvage' has read",
 		Long: `Send the readings in FILE to the control center, which takes those that prove
-themselves. Genuine ones that it cannot take are written to a CSV file. The command
+themselves. Genuine ones that it cannot take are added to a CSV file. The command
 lists the lost network's later changes, and asks whether to repeat its revocations.
 It is safe to repeat.
 
@@ -40,11 +42,11 @@ revocation has not been repeated, so give it again, 1 error, 2 usage.`,
 		Example: "  levee import east-2.salvage --dir restored",
 		Args:    cobra.ExactArgs(1),
 	}
-	im := importer{cmd: cmd, note: noteFlags(cmd), written: map[api.Reading]bool{}, reasons: map[string]int{}}
+	im := importer{cmd: cmd, note: noteFlags(cmd), left: map[api.Reading]api.LeftReading{}, reasons: map[string]int{}}
 	// This lets a script repeat the revocations. It is off because nothing undoes
 	// one. Turn it on where nobody is there to answer. See journal/salvage.md.
 	cmd.Flags().BoolVar(&im.yes, "yes", false, "repeat the lost network's revocations without asking")
-	leftPath := cmd.Flags().String("csv", "", "the `file` for the readings that cannot be taken (default FILE.csv)")
+	leftPath := cmd.Flags().String("csv", "", "the `file` to which readings that cannot be taken are added (default FILE.csv)")
 	cmd.RunE = withClient(clusterFlags(cmd), func(_ *cobra.Command, args []string, c *client.Client) error {
 		im.client = c
 		return im.run(args[0], cmp.Or(*leftPath, args[0]+".csv"))
@@ -61,9 +63,8 @@ type importer struct {
 
 	parts, unrevoked int
 	total            api.Imported
-	left             *csv.Writer
-	// written has each reading in the CSV file, since each is in several logs. reasons counts them.
-	written map[api.Reading]bool
+	// left has each reading for the CSV file once, though it is in several logs. reasons counts them.
+	left    map[api.Reading]api.LeftReading
 	reasons map[string]int
 }
 
@@ -73,29 +74,18 @@ func (im *importer) run(path, leftPath string) error {
 		return err
 	}
 	defer in.Close()
-	out, err := os.Create(leftPath + ".new")
-	if err != nil {
-		return fmt.Errorf("%w: name another file with --csv", err)
-	}
-	defer func() { _ = os.Remove(out.Name()) }() // unless it has been renamed
-	im.left = csv.NewWriter(out)
-	_ = im.left.Write([]string{"kind", "sensor", "subregion", "time", "value", "km", "reason"}) // Error tells
-	err = salvage.Read(in, im.send)
-	im.left.Flush()
-	if err := errors.Join(err, im.left.Error(), out.Sync(), out.Close()); err != nil {
+	if err := salvage.Read(in, im.send); err != nil {
 		return fmt.Errorf("%s is not all imported: %w", path, err)
 	}
-	if im.total.New+im.total.Known+len(im.written) == 0 && im.total.Refused > 0 {
+	if im.total.New+im.total.Known+len(im.left) == 0 && im.total.Refused > 0 {
 		return fmt.Errorf("no reading in %s is genuine: it is of another network", path)
 	}
 	im.cmd.Printf("Imported %d readings, which every holder has proved. The file has %d copies of readings that the network had.\n", im.total.New, im.total.Known)
 	if im.total.Refused > 0 {
 		im.cmd.Printf("Left out %d reports, batches or segments that are not genuine.\n", im.total.Refused)
 	}
-	if len(im.written) > 0 {
-		if err := errors.Join(os.Rename(out.Name(), leftPath), files.Sync(filepath.Dir(leftPath))); err != nil {
-			return err
-		}
+	if err := addToCSV(leftPath, im.left); err != nil {
+		return fmt.Errorf("%d readings cannot be taken, and are not written either: %w: give the command again with another --csv", len(im.left), err)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(im.reasons)) {
 		im.cmd.Printf("Wrote %d readings to %s. Of each, %s.\n", im.reasons[reason], leftPath, plain(reason))
@@ -107,6 +97,30 @@ func (im *importer) run(path, leftPath string) error {
 	return nil
 }
 
+// addToCSV keeps the rows that the file has, since the disk that they came from may be gone.
+func addToCSV(path string, left map[api.Reading]api.LeftReading) error {
+	if len(left) == 0 {
+		return nil
+	}
+	const header = "kind,sensor,subregion,time,value,km,reason\n"
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	earlier, ours := strings.CutPrefix(string(text), header)
+	if len(text) > 0 && (!ours || !bytes.HasSuffix(text, []byte("\n"))) {
+		return fmt.Errorf("%s is not as an import wrote it", path)
+	}
+	rows := bytes.NewBufferString(earlier)
+	w := csv.NewWriter(rows)
+	for _, r := range left {
+		_ = w.Write([]string{r.Kind, strconv.Itoa(r.Sensor), strconv.Itoa(r.Subregion), r.Time.String(), fmt.Sprint(r.Value), fmt.Sprint(r.KM), r.Reason}) // to memory
+	}
+	w.Flush()
+	text = []byte(header + strings.Join(slices.Compact(slices.Sorted(strings.Lines(rows.String()))), ""))
+	return errors.Join(files.Write(path, text), files.Sync(filepath.Dir(path)))
+}
+
 // send returns once every holder has proved a part's readings.
 func (im *importer) send(part api.Salvage) error {
 	part.Onward = im.total.Onward
@@ -116,10 +130,9 @@ func (im *importer) send(part api.Salvage) error {
 	}
 	im.total.New, im.total.Known, im.total.Onward = im.total.New+reply.New, im.total.Known+reply.Known, reply.Onward
 	for _, r := range reply.Left {
-		if !im.written[r.Reading] {
-			im.written[r.Reading] = true
+		if _, known := im.left[r.Reading]; !known {
+			im.left[r.Reading] = r
 			im.reasons[r.Reason]++
-			_ = im.left.Write([]string{r.Kind, strconv.Itoa(r.Sensor), strconv.Itoa(r.Subregion), r.Time.String(), fmt.Sprint(r.Value), fmt.Sprint(r.KM), r.Reason})
 		}
 	}
 	im.total.Refused += reply.Refused

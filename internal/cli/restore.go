@@ -106,6 +106,9 @@ func printRestored(out io.Writer, b *backup.Backup, d *deploy.Directory, posts b
 		fmt.Fprintf(out, "The backup is so old that most of its readings would be deleted at once, so the retention is now %v. To let them go:\n"+
 			"  levee settings set retention=%v --dir %s\n", api.Duration(d.Plan.Retention), api.Duration(was), d.Path)
 	}
+	if !d.Practice() {
+		fmt.Fprintln(out, "If the old sensors/N/data folders are left, copy them into the new directory before it starts. Their flash has the readings that were still unconfirmed.")
+	}
 	if len(d.Hosts()) == 0 {
 		fmt.Fprintf(out, "Start it with:\n  levee up --dir %s\n", d.Path)
 	} else {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,7 +47,7 @@ Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 
 		err = salvage.Write(*out, first, func(w *salvage.Writer) error {
 			for _, store := range stores {
 				w.Batches, w.Segments = 0, 0
-				if err := pebbledisk.Read(store, w.Add); err != nil {
+				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store)); err != nil {
 					damage = errors.Join(damage, fmt.Errorf("%s could not all be read, so keep it, and salvage its neighbours too: %w", store, err))
 				}
 				cmd.Printf("%s: %d batches and %d segments\n", store, w.Batches, w.Segments)
@@ -76,7 +77,7 @@ func findStores(dir string, above ...fs.FileInfo) (stores []string, _ error) {
 	}
 	entries, err := os.ReadDir(dir)
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
-		return strings.HasPrefix(e.Name(), "MANIFEST-") || filepath.Ext(e.Name()) == ".sst"
+		return strings.HasPrefix(e.Name(), "MANIFEST-") || strings.HasPrefix(e.Name(), "OPTIONS-") || filepath.Ext(e.Name()) == ".sst"
 	}) {
 		return []string{dir}, err
 	}

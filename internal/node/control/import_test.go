@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -387,4 +388,21 @@ func TestTwoVersionsInAnImportAccuseNobody(t *testing.T) {
 		t.Errorf("it is %s, with the rows %+v", a.Label, a.Readings)
 	}
 	b.expectNoMisbehaviour()
+}
+
+func TestAnImportRefusesACopyThatWasRestoredLater(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	first := b.beginEra(b.plan, true)
+	b.now = b.now.Add(time.Hour)
+	second := b.beginEra(b.plan, true)
+	for _, tc := range []struct {
+		network, file *revision.Book
+		want          error
+	}{{b.emptyBook(), first.era, salvage.ErrCopy}, {first.era, second.era, salvage.ErrCopy}, {second.era, first.era, nil}, {first.era, first.era, nil}} {
+		_, _, err := salvage.Sifter{Plan: b.plan, Authority: b.authority, Revisions: tc.network}.Sift(api.Salvage{Revisions: tc.file.State().Signed()})
+		if !errors.Is(err, tc.want) {
+			t.Errorf("era %d, given a file of era %d: %v", tc.network.State().Era, tc.file.State().Era, err)
+		}
+	}
 }

@@ -19,6 +19,9 @@ import (
 // ErrPractice refuses readings that were taken in a rehearsal.
 var ErrPractice = errors.New("the file is from a copy that was restored for practice, so its readings are not real")
 
+// ErrCopy refuses those of a rehearsal that was not called one. A lost network is older than the one that replaces it.
+var ErrCopy = errors.New("the file is from a copy that was restored later than this network began: import it only into a network that replaces that copy")
+
 // kindOnward differs from every other kind that the Authority signs.
 const kindOnward = 'I'
 
@@ -53,7 +56,9 @@ func (sf Sifter) Sift(part api.Salvage) ([]*segment.Segment, api.Imported, error
 		return nil, api.Imported{}, ErrPractice
 	}
 	s := sifting{Sifter: sf, taken: map[segment.Interval]segment.Readings{}, revoked: map[roster.SensorID]roster.Period{}, leads: map[lead]bool{}}
-	s.readRevisions(part.Revisions)
+	if err := s.readRevisions(part.Revisions); err != nil {
+		return nil, api.Imported{}, err
+	}
 	var onward []lead
 	if signed := codec.Signed(part.Onward); signed.By(s.Authority.Key()) && signed.Peek(kindOnward, &onward) == nil {
 		for _, l := range onward {
@@ -82,10 +87,13 @@ func (sf Sifter) Sift(part api.Salvage) ([]*segment.Segment, api.Imported, error
 }
 
 // readRevisions finds the revocations of both networks, and the changes that only the lost one has made.
-func (s *sifting) readRevisions(signed []revision.Signed) {
+func (s *sifting) readRevisions(signed []revision.Signed) error {
 	own, lost := s.Revisions.State(), revision.NewBook(s.Revisions.Signers)
 	genuine := slices.DeleteFunc(slices.Clone(signed), func(r revision.Signed) bool { return !lost.Signers.Genuine(r) })
 	_ = lost.Adopt(genuine...) // each has been checked
+	if lost.State().Era > own.Era {
+		return ErrCopy
+	}
 	for _, state := range []*revision.State{own, lost.State()} {
 		for _, r := range state.Revocations() {
 			if first, known := s.revoked[r.Sensor]; !known || r.First < first {
@@ -107,6 +115,7 @@ func (s *sifting) readRevisions(signed []revision.Signed) {
 			s.Unrepeated = append(s.Unrepeated, a)
 		}
 	}
+	return nil
 }
 
 // readBatch needs no signature, since each report has its sensor's tag, and the hash shows where the batch leads.

@@ -1,6 +1,7 @@
 package pebbledisk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -59,6 +60,22 @@ func lastWrite(db *pebble.DB) (uint64, error) {
 		return 0, fmt.Errorf("writes are missing between numbers %v", numbers)
 	}
 	return numbers[0], nil
+}
+
+// writtenAfter reports whether a log's bytes have a later write than n, which shows as two numbers in a row.
+func writtenAfter(log []byte, n uint64) bool {
+	var before uint64
+	for _, rest := range bytes.Split(log, writePrefix)[1:] {
+		if len(rest) < 8 {
+			continue
+		}
+		next := binary.BigEndian.Uint64(rest)
+		if next > n && next == before+1 {
+			return true
+		}
+		before = next
+	}
+	return false
 }
 
 // beginNumbering gives a store of format 1 its first numbered write. That goes

@@ -2,10 +2,12 @@ package pebbledisk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,6 +32,30 @@ func Read(dir string, read func(Scanner) error) (err error) {
 		return err
 	}
 	return errors.Join(read(func(from, to []byte, visit func(key, value []byte) bool) error { return scan(db, from, to, visit) }), db.Close())
+}
+
+// Hidden returns any damage behind which Read may have missed writes without noticing. Pebble takes
+// a bad record for the end of its log or manifest, which will do only while other copies are alive.
+func Hidden(dir string) error {
+	s := store{dir: dir, fs: readerFS{vfs.Default}, log: slog.New(slog.DiscardHandler), fail: func(error) {}}
+	last, err := s.inspect()
+	if err != nil {
+		return err
+	}
+	logs, err := fs.Glob(os.DirFS(dir), "*.log")
+	if len(logs) == 0 {
+		return errors.Join(err, fmt.Errorf("%w: its log is missing", ErrDamaged))
+	}
+	for _, name := range logs {
+		log, err := os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		if writtenAfter(log, last+1) { // one write may have been cut short
+			return fmt.Errorf("%w: %s goes on after a bad record", ErrDamaged, name)
+		}
+	}
+	return nil
 }
 
 // readerFS takes a reader's lock, which needs no leave to write.
