@@ -88,13 +88,11 @@ func (sf Sifter) Sift(part api.Salvage) ([]*segment.Segment, api.Imported, error
 
 // readRevisions finds the revocations of both networks, and the changes that only the lost one has made.
 func (s *sifting) readRevisions(signed []revision.Signed) error {
-	own, lost := s.Revisions.State(), revision.NewBook(s.Revisions.Signers)
-	genuine := slices.DeleteFunc(slices.Clone(signed), func(r revision.Signed) bool { return !lost.Signers.Genuine(r) })
-	_ = lost.Adopt(genuine...) // each has been checked
-	if lost.State().Era > own.Era {
+	own, lost := s.Revisions.State(), s.Revisions.Signers.StateOf(signed)
+	if lost.Era > own.Era {
 		return ErrCopy
 	}
-	for _, state := range []*revision.State{own, lost.State()} {
+	for _, state := range []*revision.State{own, lost} {
 		for _, r := range state.Revocations() {
 			if first, known := s.revoked[r.Sensor]; !known || r.First < first {
 				s.revoked[r.Sensor] = r.First
@@ -110,7 +108,7 @@ func (s *sifting) readRevisions(signed []revision.Signed) error {
 	for _, a := range own.Actions {
 		made[[2]string{a.What, a.Subject}]++
 	}
-	for _, a := range lost.State().Actions {
+	for _, a := range lost.Actions {
 		if made[[2]string{a.What, a.Subject}]--; made[[2]string{a.What, a.Subject}] < 0 {
 			s.Unrepeated = append(s.Unrepeated, a)
 		}

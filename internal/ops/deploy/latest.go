@@ -15,35 +15,21 @@ import (
 // AsKnownTo returns the directory under the revisions that it and some of its processes have kept. It changes
 // nothing, so they may be running. Like them, it passes over a damaged file.
 func (d *Directory) AsKnownTo(processes ...message.Addr) *Directory {
-	paths, signers := []string{d.File(revisionsFile)}, revision.Signers{}
+	kept, signers := KeptRevisions(d.Path), revision.Signers{}
 	for _, who := range processes {
 		if !HasStore(who) {
 			continue
 		}
-		paths = append(paths, d.FileOf(who, revisionsFile))
+		kept = append(kept, KeptRevisions(d.File(ProcessDir(who)))...)
 		if signers.Root == nil {
 			if k, err := d.ReadKeys(who); err == nil { // or else another's will do
 				signers = k.emptyBook().Signers
 			}
 		}
 	}
-	var genuine []revision.Signed
-	seen := map[string]bool{}
-	for _, path := range paths {
-		var kept []revision.Signed
-		_ = files.ReadJSON(path, &kept)
-		for _, s := range kept {
-			if !seen[string(s.Signature)] && signers.Genuine(s) {
-				genuine = append(genuine, s)
-			}
-			seen[string(s.Signature)] = true
-		}
-	}
-	book := revision.NewBook(signers)
-	_ = book.Adopt(genuine...) // each has been checked
 	own := *d
 	own.changes = newChanges(d.changes.get())
-	return own.Under(book.State())
+	return own.Under(signers.StateOf(kept))
 }
 
 // CatchUp brings the manifest up to the revisions, if it would otherwise run

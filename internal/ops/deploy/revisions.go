@@ -47,21 +47,15 @@ func openBook(path string, id transport.Identity, authority ed25519.PublicKey, t
 	return book, nil
 }
 
-// addKept adds the revisions in another book's file. It ignores a damaged file, which that book's owner
-// will replace.
-func addKept(book *revision.Book, path string) {
-	var kept []revision.Signed
-	if files.ReadJSON(path, &kept) == nil {
-		_ = book.Adopt(kept...)
-	}
-}
+// addKept adds the revisions in another book's folder. It ignores a damaged file, which that book's owner will replace.
+func addKept(book *revision.Book, folder string) { _ = book.Adopt(KeptRevisions(folder)...) }
 
 // OpenBook reads the revisions that a process has kept, and any that the root in
 // the same directory has signed while the process was stopped.
 func (d *Directory) OpenBook(who message.Addr, id transport.Identity, authority ed25519.PublicKey, trouble func(error)) (*revision.Book, error) {
 	book, err := openBook(d.FileOf(who, revisionsFile), id, authority, trouble)
 	if err == nil {
-		addKept(book, d.File(revisionsFile))
+		addKept(book, d.Path)
 	}
 	return book, err
 }

@@ -120,7 +120,7 @@ func (r *Root) Close() error { return r.lock.Close() }
 // files here, which is all that there is to ask while the network is stopped.
 func (r *Root) learnFromControls() error {
 	for i := range r.Count(message.Control) {
-		addKept(r.issuer.book, r.FileOf(message.Addr{Role: message.Control, Index: i}, revisionsFile))
+		addKept(r.issuer.book, r.File(ProcessDir(message.ControlAddr(i))))
 	}
 	return r.Learn(nil)
 }

@@ -14,6 +14,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"maps"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/codec"
@@ -89,10 +91,18 @@ func (k Signers) ByRoot(s Signed) bool {
 	return k.Root != nil && ecdsa.VerifyASN1(k.Root, message(s.Body), s.Signature)
 }
 
-// Genuine reports whether the revision is signed by a key that may make its change.
-func (k Signers) Genuine(s Signed) bool {
-	_, err := k.open(s)
-	return err == nil
+// StateOf returns what the genuine ones among some revisions put in force.
+func (k Signers) StateOf(all []Signed) *State {
+	genuine := map[ID]entry{}
+	for _, s := range all {
+		if _, twice := genuine[idOf(s)]; twice {
+			continue
+		}
+		if e, err := k.open(s); err == nil {
+			genuine[e.id] = e
+		}
+	}
+	return newState(slices.Collect(maps.Values(genuine)))
 }
 
 func (k Signers) open(s Signed) (e entry, err error) {
