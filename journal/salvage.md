@@ -48,10 +48,10 @@ So does what opens the stores of networks that 0.3.0 restored, or that a survivo
 
 ## What was given up
 
-- In a network that 0.3.0 restored, horizons that name no era bind again. 0.4.0 tried to tell a survivor's from the network's own by a vote among the holders. No honest survivor can bring one now, but a captured node that kept one could.
-- A radio no longer tells a copy that 0.3.0 restored from the real network.
+- In a network that 0.3.0 restored, a survivor that was let in then, and still has the lost network's horizons, is no longer cured of them. They are [not obeyed](bugs/lost-horizon-obeyed-again.md), and its subregion can be `unavailable` until it is wiped.
+- A radio no longer tells a copy that 0.3.0 restored from the real network. The copy's storage node could push the real one off the air. It could give no receipt, since the real control processes refuse it.
 - A restore by 0.2.0 left no trace, so nothing can refuse `complete` after it.
-- A copy that was restored without `--practice` cannot be told from a lost network. Its readings can be imported, though not over any that the network has.
+- A copy that was restored without `--practice` is refused only by networks that are older than it. One that is restored later cannot tell it from a lost network, and takes its readings, though not over any that it has.
 
 ## Figures
 
