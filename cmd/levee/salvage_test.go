@@ -91,20 +91,20 @@ func TestASurvivorIsRefusedAndItsReadingsAreImported(t *testing.T) {
 	s := newSite(t, fourMachines, "--set", "deployment.shard_size=2")
 	levee(t, 0, "tokens", "add", "dana", "--role", "operator", "--dir", s.dir)
 	saved := backUp(t, s.dir)
+	s.untilDone("grow", "--subregions", "5", "--dir", s.dir) // it begins in a minute, which the next steps use
 	moved := s.list(fourMachines[0], fourMachines[1], "d 4 storage", fourMachines[3])
 	s.apply(3, moved)
 	s.start("d")
 	s.untilDone("hosts", "apply", moved, "--dir", s.dir)
-	s.untilDone("grow", "--subregions", "5", "--dir", s.dir)
+	if said := levee(t, 1, "salvage", s.shares["d"], "--out", filepath.Join(t.TempDir(), "running")); !strings.Contains(said, "stop 'levee up'") {
+		t.Errorf("of a running machine it says: %s", said)
+	}
 	s.running = open(t, s.dir)
 	s.awaitComplete(api.Span(0, 4)...)
 	confirmed := s.answerSince(api.Span(0, 4)...)
 	levee(t, 0, "sensors", "revoke", "3", "--dir", s.dir)
 	levee(t, 0, "tokens", "revoke", "dana", "--dir", s.dir)
 	levee(t, 0, "rekey", "storage", "2", "--dir", s.dir)
-	if said := levee(t, 1, "salvage", s.shares["d"], "--out", filepath.Join(t.TempDir(), "running")); !strings.Contains(said, "stop 'levee up'") {
-		t.Errorf("of a running machine it says: %s", said)
-	}
 	survivors := s.shares
 	s.loseAndRestore(saved)
 
