@@ -32,6 +32,8 @@ const (
 	spoilChance = 0.1
 	// spoilBar is the bar of such a block. No honest block is spoiled, so it costs no allowance.
 	spoilBar = 14
+	// freshRecord is the most periods by which a digest just heard can be older than the report that carries it.
+	freshRecord = 8
 )
 
 // Detector watches the logs of one control shard. It is not safe for concurrent use.
@@ -151,6 +153,11 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 			for _, n := range r.Trail.Notes {
 				d.note(now, taken, &r.Header, n)
 			}
+		}
+		// A record that has waited out an outage says nothing of who is about now.
+		stale := func(c report.Claim) bool { return c.Period < r.Period-freshRecord }
+		if slices.ContainsFunc(spoiled, stale) {
+			spoiled = slices.DeleteFunc(slices.Clone(spoiled), stale)
 		}
 		if len(spoiled) > 0 && d.owned.Contains(home.index) {
 			home.spoiledAt = max(home.spoiledAt, taken)

@@ -152,7 +152,7 @@ func TestEachSensorsBlockIsOneTrialAPeriodWhileBlocksAreSpoiled(t *testing.T) {
 		after              roster.Period
 		witnessed, spoiled []report.Claim
 		trials             int
-	}{{0, claims, nil, 0}, {1, nil, claims, 1}, {1, nil, claims, 1}, {2, nil, nil, 1}, {2, claims, nil, 2}} {
+	}{{0, claims, nil, 0}, {1, nil, claims, 1}, {1, nil, claims, 1}, {2, nil, nil, 1}, {2, claims, nil, 2}, {12, nil, claims, 2}} {
 		r := reading(first, step.after, false, 0)
 		k.now = k.plan.TimeOf(r.Slot)
 		k.detector.Report(k.now, watched, r, step.witnessed, step.spoiled)
