@@ -83,13 +83,13 @@ The backlog has one pace for all its readings, so neither an outage nor its repa
 | The backlog | |
 |---|---|
 | Order | Alarming readings that no node has logged, then ordinary ones, then those that lack only a receipt; the newest first. The last kind rests for up to 6 minutes after an outage |
-| Convoys | Up to four readings leave together, and each relay gives them the same next hop. They share its wake-up, and their receipts share a frame |
+| Packs | Old readings ride behind a fresh ordinary report, or behind the newest of their own. See [packs](packs.md) |
 | Destination | Whichever of the primary and its backups is nearest now, and every third time another. Only the primary, once a backup has custody |
-| Pace | 12 s for one reading and 30 s for four, or 20 and 50 s once they are logged. It is slower in proportion in a subregion of over 200 sensors, and up to eight times slower while nothing is answered |
+| Pace | A pack every 20 s, or slower in proportion in a subregion of over 200 sensors. Each that gets no answer adds 20 s, up to 80 s, or 10 minutes while nobody answers or only a dead primary could |
 | Buffer | Four hours. It gives up readings in custody first and alarming ones last |
 
-Every report also lists the bands of up to four earlier readings that no storage node is known to hold. A fresh one lists the newest, alarming ones first.
-One from the backlog lists the oldest whose bands no node has yet. A band settles every query that it lies outside, so such a query is `complete` long before the backlog is empty.
+Every report also lists the bands of up to four earlier readings that no storage node is known to hold. A fresh one lists the last four, alarming ones first.
+Any room left is for the oldest whose bands no node has yet. A band settles every query that it lies outside, so such a query is `complete` long before the backlog is empty.
 A quick resend names the first hops of the sendings that failed.
 
 ## Witness records
@@ -147,7 +147,8 @@ A sensor adds up its own transmit time over five minutes, and sheds traffic befo
 | Budget used | It stops |
 |---|---|
 | 72% | Carrying more than two ordinary witness records, and relaying for a neighbour that brings many reports |
-| 80%, or 92% in a flood | Relaying and resending ordinary reports. Its beacons say so, and neighbours stop offering them |
+| 80%, or 92% in a flood | Resending ordinary reports |
+| 91%, or 92% in a flood | Relaying their first tries. Its beacons say so, and neighbours stop offering them. Beyond a pace of 55% and a burst of 33% it takes only packs |
 | 95% | Relaying alarming readings, couriers' reports and receipts |
 | 98% | Sending its own ordinary readings, which wait in the buffer |
 
