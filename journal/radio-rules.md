@@ -148,7 +148,7 @@ A sensor adds up its own transmit time over five minutes, and sheds traffic befo
 |---|---|
 | 72% | Carrying more than two ordinary witness records, and relaying for a neighbour that brings many reports |
 | 80%, or 92% in a flood | Resending ordinary reports |
-| 91%, or 92% in a flood | Relaying their first tries. Its beacons say so, and neighbours stop offering them. Beyond a pace of 55% and a burst of 33% it takes only packs |
+| 91%, or 92% in a flood | Relaying their first tries. Its beacons say so, and neighbours stop offering them. Beyond a pace of 55% and a burst of 33% it takes only packs, and beyond a burst of 42% none |
 | 95% | Relaying alarming readings, couriers' reports and receipts |
 | 98% | Sending its own ordinary readings, which wait in the buffer |
 

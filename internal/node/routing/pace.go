@@ -107,18 +107,25 @@ func (r *Router) Admits(now roster.Time, h *report.Header, holder uint8) bool {
 	return r.Affords(now, Routine)
 }
 
-// defers reports whether to refuse an ordinary first try that comes alone. At a thin place even first tries can be too many, and would
-// leave the relay nothing for minutes. The reading is back a period later as a rider, for a fraction of the cost, and packs pass.
+// packLimit is that of an ordinary first try with riders.
+var packLimit = limit{0.55, 0.42}
+
+// defers reports whether to refuse an ordinary first try for now. At a thin place even first tries can be too many, and would leave the
+// relay nothing for minutes. The reading is back a period later as a rider, at a fraction of the cost, so packs are refused last.
 func (r *Router) defers(now roster.Time, h *report.Header, p Parcel) bool {
 	if r.plan.TransmitBudget <= 0 || r.urgent(h) || h.Attempt > 0 {
 		return false
 	}
+	return !r.within(now, limits[firstTry]) && (!r.within(now, packLimit) || len(report.Unpack(r.plan, p.Encoded)) == 1)
+}
+
+func (r *Router) within(now roster.Time, l limit) bool {
 	for length, share := range r.meter.stretches(now) {
-		if !limits[firstTry].allows(length, share, r.plan.TransmitBudget) {
-			return len(report.Unpack(r.plan, p.Encoded)) == 1
+		if !l.allows(length, share, r.plan.TransmitBudget) {
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // CanHurry reports whether there is room around the sensor for couriers' reports. They are shed before they

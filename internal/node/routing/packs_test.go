@@ -77,12 +77,12 @@ func (r *relay) freshPack(spent float64, riders int) []byte {
 	return pack
 }
 
-func TestARelayThatOutrunsItsBudgetTakesOnlyPacks(t *testing.T) {
+func TestARelayThatOutrunsItsBudgetRefusesPacksLast(t *testing.T) {
 	for _, c := range []struct {
 		spent  float64
 		riders int
 		passes bool
-	}{{0.3, 0, true}, {0.4, 0, false}, {0.4, 1, true}, {0.9, 1, true}, {0.92, 1, false}} {
+	}{{0.3, 0, true}, {0.4, 0, false}, {0.4, 1, true}, {0.45, 1, false}} {
 		if r := newRelay(t); r.passesOn(100, r.freshPack(c.spent, c.riders)) != c.passes {
 			t.Errorf("%+v went the other way", c)
 		}

@@ -46,9 +46,9 @@ var (
 		{to: nearBackup, wait: receiptWait}, {to: primary, wait: receiptWait}, {to: nearBackup, plead: true, wait: receiptWait},
 		{to: farBackup, wait: receiptWait}, {to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait},
 	}
-	// thrifty is for thriftFor periods after a tired relay has brought a receipt. Silence then means that it is shedding, and the long
-	// way to a backup would only tire more relays. The reading rides with the next instead, for a twentieth of the airtime.
-	thrifty = usual[:2]
+	// thrifty is for thriftFor periods after a tired relay has brought a receipt. Silence then means that it is shedding, and resends
+	// would only tire more relays. The reading rides with the next instead, for a twentieth of the airtime.
+	thrifty = []step{{to: primary, wait: receiptWait}}
 	// primaryQuiet asks the primary once, to learn when it is back.
 	primaryQuiet = []step{
 		{to: primary, wait: receiptWait}, {to: nearBackup, wait: receiptWait}, {to: nearBackup, wait: receiptWait},
