@@ -114,3 +114,19 @@ and writing the answer and `net/http` about a tenth each. With 32 clients it cos
 ## History
 
 Old windows are read from segments: see [history](../docs/storage.md#sealed-history), which also says how they are measured.
+
+## Measured again, after 0.4.0
+
+The README still gave 1.2 times PostgreSQL's rate, from 0.3.0. A review of 0.4.0 on a busy machine had found 0.5 to 0.9, and an answer a fifth dearer.
+These runs were taken in turn on a quiet one, with `-rounds 1 -each 4s`. Three of each were begun, and one of each was cut off by a time limit of 500 s that was too tight.
+
+| Storage | Queries, clients | `ae4e4300` | `807608bb` |
+|---|---|---|---|
+| Same cores | Example, 8 | 0.17, 0.14 | 0.17, 0.12 |
+| | Example, 256 | 1.02, 0.82 | 0.94, 0.92 |
+| Elsewhere | Example, 32 | 0.60, 0.47 | 0.56, 0.44 |
+| | Example, 256 | 1.70, 1.48 | 1.47, 1.47 |
+| | Varied, 32 | 0.42, 0.49 | 0.46, 0.44 |
+| | Varied, 256 | 0.95, 1.21 | 1.08, 1.12 |
+
+Two runs each cannot tell the commits apart. The manual now has the worse of the later commit's. The benchmark does not yet say whether the process that it asks is the leader.

@@ -50,7 +50,7 @@ func main() {
 		return nil
 	})
 	flag.StringVar(&o.cores, "cores", "0-3", "the `cores` that each system gets in turn; clients and sensors get the rest")
-	// This takes the example query from 1.19 times PostgreSQL's rate to 1.50. It is off because the
+	// This takes the example query from 0.9 times PostgreSQL's rate to 1.5. It is off because the
 	// plain comparison charges Levee for all its processes. Turn it on to size a control machine.
 	// See journal/query-figures.md.
 	flag.BoolVar(&o.alone, "alone", false, "give the cores to the control process that is asked, with storage elsewhere as on a levee, and count only its CPU")
