@@ -82,15 +82,27 @@ func overdue(remind time.Duration) time.Duration { return 2*remind + 30*time.Min
 // nothing, and does not know whether a reading is late. Given its own asks as well, it returns none. unsure is as for Spells.
 func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool) {
 	t := r.try(c, Span{from, to})
-	if all := c.Heard(0, from.Add(-t.memory), to); r.Rise == nil && !r.reachable(r.tally(all).beyond) && len(c.Stood) == 0 {
-		return nil, false
+	// Most windows have too few readings beyond the limit to be worth a look.
+	var beyond []roster.Time
+	for _, h := range c.Heard(0, from.Add(-r.Window()), to) {
+		if r.tallyOf(&h).beyond > 0 {
+			beyond = append(beyond, h.Taken)
+		}
+	}
+	upTo := func(t roster.Time) int32 {
+		n, _ := slices.BinarySearch(beyond, t+1)
+		return int32(n)
 	}
 	step := roster.Time(r.Step())
 	for end := from; end < to; {
 		before := end
 		end = min(to, end-end%step+step)
-		ask, doubt := t.met(end)
-		if unsure = unsure || doubt; ask == nil && (end == to || before/roster.Time(growthEvery) != end/roster.Time(growthEvery)) {
+		var ask *Ask
+		mayMeet, doubt := r.Rise != nil || r.reachable(upTo(end)-upTo(end.Add(-r.Window()))), false
+		if mayMeet {
+			ask, doubt = t.met(end)
+		}
+		if unsure = unsure || doubt; ask == nil && (mayMeet || t.stood(end)) && (end == to || before/roster.Time(growthEvery) != end/roster.Time(growthEvery)) {
 			ask = t.grown(end)
 		}
 		if ask != nil {
@@ -168,6 +180,10 @@ func (c Case) Beside(r *Rule) func(end roster.Time) Neighbour {
 	return func(end roster.Time) Neighbour {
 		return func(side int) []Reading { return c.Heard(side, end.Add(-r.Window()), end) }
 	}
+}
+
+func (t *trial) stood(end roster.Time) bool {
+	return slices.ContainsFunc(t.Stood, func(s Span) bool { return s.Has(end) })
 }
 
 func (t *trial) window(end roster.Time) []Reading { return t.Heard(0, end.Add(-t.Window()), end) }

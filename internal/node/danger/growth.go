@@ -151,7 +151,7 @@ func (t *trial) grown(end roster.Time) *Ask {
 		return nil
 	}
 	met, _ := t.counts(t.window(end), end, t.AtLeast, t.beside(end))
-	if ask.Unmet = !met; !met && !slices.ContainsFunc(t.Stood, func(s Span) bool { return s.Has(end) }) {
+	if ask.Unmet = !met; !met && !t.stood(end) {
 		return nil
 	}
 	places := map[Mark]uint64{}
