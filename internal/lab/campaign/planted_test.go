@@ -79,7 +79,7 @@ var plants = []plant{
 	}},
 	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "x.plan.PeriodAt(x.agreed().Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
 
-	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"node/storage/receipts.go", "f.ticket <= n.synced && ", ""}}},
+	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"node/storage/receipts.go", "case f.ticket <= n.synced && ", "case "}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
 		{"node/storage/copies.go", "n.sync(c, func() { n.Out.Send(to, &message.Message{Stored: stored}) })", "n.Out.Send(to, &message.Message{Stored: stored})\nn.sync(c, nil)"},
 	}},
