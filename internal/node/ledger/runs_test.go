@@ -3,12 +3,15 @@ package ledger_test
 import (
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -47,6 +50,31 @@ func TestBrokenTracksSurviveRestarts(t *testing.T) {
 			if a.restart(); !reflect.DeepEqual(before, gaps()) {
 				t.Fatalf("after %d readings, a restart changes the gaps", i)
 			}
+		}
+	}
+}
+
+// Release 0.4.0 saved whole tracks with their subregion, and no list of the carried pages.
+func TestTheCheckpointOfAnEarlierReleaseOpensWhole(t *testing.T) {
+	a := newAccount(t)
+	for _, p := range []roster.Period{1, 4, 7} {
+		a.enter(reading(a.id, p, 2, 400))
+	}
+	a.carry(reading(a.id, 5, 2, 900))
+	want, key := a.about(a.id, 2), []byte{'D', 0, 2}
+	a.Checkpoint(a.now)
+	var saved map[string]any
+	if err := codec.DecodeOwn(a.disk.Get(key), &saved); err != nil {
+		t.Fatal(err)
+	}
+	tracks := saved["Tracks"].([]any)
+	tracks[0] = slices.Concat(a.disk.Get([]byte{'Z', 0, 2, 0, 0, 0, 0, 0, 0, 0, 0}), tracks[0].([]byte))
+	delete(saved, "Carried")
+	a.disk.Write(disk.Change{Key: key, Value: codec.Encode(saved)}, disk.Change{Key: []byte{'Z'}, End: []byte{'Z' + 1}})
+	a.Ledger = nil
+	for range 3 {
+		if a.restart(); !reflect.DeepEqual(a.about(a.id, 2), want) {
+			t.Fatalf("the answer is %+v, and was %+v", a.about(a.id, 2), want)
 		}
 	}
 }
