@@ -1,5 +1,4 @@
-// Package dial makes TCP connections that depend little on the name servers. It may use an address that
-// a name had earlier, so the caller must check by TLS whom it has reached.
+// Package dial makes TCP connections that depend little on the name servers, or on any one of a name's addresses.
 package dial
 
 import (
@@ -36,7 +35,19 @@ func NamesFail() bool {
 }
 
 // TCP is d.DialContext, except that d.Timeout leaves out the lookup. The system moves on from a silent name server only after 5 s.
+// It may use an address that the name had earlier, so the caller must check by TLS whom it has reached.
 func TCP(ctx context.Context, d *net.Dialer, address string) (net.Conn, error) {
+	return firstToAnswer(ctx, d, address, resolve)
+}
+
+// Fresh is TCP with only the addresses that the name has now.
+func Fresh(ctx context.Context, d *net.Dialer, address string) (net.Conn, error) {
+	return firstToAnswer(ctx, d, address, func(ctx context.Context, host string) ([]net.IPAddr, error) { return lookUp(ctx, lookupHost, host) })
+}
+
+type resolver = func(ctx context.Context, host string) ([]net.IPAddr, error)
+
+func firstToAnswer(ctx context.Context, d *net.Dialer, address string, resolve resolver) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || net.ParseIP(host) != nil {
 		return d.DialContext(ctx, "tcp", address)
@@ -108,13 +119,9 @@ func resolve(ctx context.Context, host string) ([]net.IPAddr, error) {
 	}
 	looked, lookup := make(chan error, 1), lookupHost
 	go func() {
-		began := time.Now()
-		addresses, err := lookup(context.WithoutCancel(ctx), host) // the resolver has its own time limits
+		addresses, err := lookUp(context.WithoutCancel(ctx), lookup, host) // the resolver has its own time limits
 		if err == nil {
 			known.Store(host, addresses)
-		}
-		if err != nil || time.Since(began) >= slowLookup {
-			troubledAt.Store(new(time.Now()))
 		}
 		looked <- err
 	}()
@@ -129,4 +136,14 @@ func resolve(ctx context.Context, host string) ([]net.IPAddr, error) {
 		return addresses.([]net.IPAddr), nil
 	}
 	return nil, err
+}
+
+// lookUp notes any trouble, for NamesFail.
+func lookUp(ctx context.Context, lookup resolver, host string) ([]net.IPAddr, error) {
+	began := time.Now()
+	addresses, err := lookup(ctx, host)
+	if err != nil && ctx.Err() == nil || time.Since(began) >= slowLookup {
+		troubledAt.Store(new(time.Now()))
+	}
+	return addresses, err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -82,5 +84,29 @@ func TestANameThatMovesIsFollowedAtAnyOfItsAddresses(t *testing.T) {
 		if time.Now().After(limit) {
 			t.Fatal("it never reaches the new address")
 		}
+	}
+}
+
+func TestAFreshDialPassesOverASilentAddressAndUsesNoOldOne(t *testing.T) {
+	address, answer := named(t)
+	answer(func() ([]string, error) { return []string{"127.0.0.2", "127.0.0.1"}, nil })
+	d := &net.Dialer{ControlContext: func(ctx context.Context, _, to string, _ syscall.RawConn) error {
+		if strings.HasPrefix(to, "127.0.0.2:") {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, dial := range []func(context.Context, *net.Dialer, string) (net.Conn, error){TCP, Fresh} {
+		conn, err := dial(ctx, d, address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = conn.Close()
+	}
+	answer(func() ([]string, error) { return nil, errors.New("server failure") })
+	if _, err := Fresh(ctx, d, address); err == nil {
+		t.Error("it has gone to an address that the name may have lost")
 	}
 }

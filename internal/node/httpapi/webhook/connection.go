@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"example.com/levee/internal/platform/dial"
 )
 
 // An https receiver is called without a post once in checkEvery, so that its trouble shows before an alarm needs it.
@@ -33,7 +35,15 @@ func newConnector() *connector {
 }
 
 func (c *connector) trust(roots *x509.CertPool) {
-	c.current.Store(&http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{RootCAs: roots}})
+	// A transport goes on connecting after its request has ended, so each step needs a limit of its own.
+	c.current.Store(&http.Transport{
+		Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, ForceAttemptHTTP2: true,
+		TLSClientConfig: &tls.Config{RootCAs: roots}, TLSHandshakeTimeout: timeout,
+		// Over plain HTTP, a stranger at a name's old address could take an alarm.
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dial.Fresh(ctx, &net.Dialer{Timeout: timeout}, address)
+		},
+	})
 }
 
 func (c *connector) RoundTrip(r *http.Request) (*http.Response, error) {

@@ -1,8 +1,11 @@
 package webhook
 
 import (
+	"context"
 	"encoding/pem"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -10,9 +13,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/dial"
 )
 
 // secureReceiver returns one that tells where each post came from, and a function that adds it to the machine's roots.
@@ -63,5 +68,32 @@ func TestAReceiversCertificateIsCheckedBeforeAnAlarmNeedsIt(t *testing.T) {
 	}
 	if shown, _ := s.Certificate(); !shown.Equal(server.Certificate()) || !strings.Contains(s.State().Failure, "unknown authority") || len(callers) > 0 {
 		t.Errorf("it has seen a certificate: %v; its state is %+v; it has made %d requests", shown != nil, s.State(), len(callers))
+	}
+}
+
+// The kernel takes connections for a receiver that is frozen. Each one that stayed open would cost a descriptor.
+func TestAHandshakeThatGetsNoAnswerIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := newPoster(secret, nil, nil)
+		near, far := net.Pipe()
+		defer far.Close()
+		p.connector.current.Load().DialContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
+		if outcome, _ := p.attempt(t.Context(), "https://127.0.0.1/hook", &api.Notice{}); outcome != Failed {
+			t.Fatal(outcome)
+		}
+		_ = far.SetDeadline(time.Now().Add(timeout))
+		if _, err := io.Copy(io.Discard, far); err != nil {
+			t.Errorf("the connection is still open: %v", err)
+		}
+	})
+}
+
+// Only a dial that does so also tries all of a name's addresses in time.
+func TestTheReceiversNameIsLookedUpLikeAnyOther(t *testing.T) {
+	p, _ := newPoster(secret, nil, nil)
+	const malformed = "no..name:80" // so no name server is asked
+	p.connector.current.Load().Proxy = nil
+	if outcome, err := p.attempt(t.Context(), "http://"+malformed, &api.Notice{}); outcome != Failed || !dial.NamesFail() {
+		t.Errorf("it has %s with %v, and the trouble is noticed: %v", outcome, err, dial.NamesFail())
 	}
 }
