@@ -39,7 +39,7 @@ func (s *Server) postLists(ctx context.Context) {
 			continue
 		}
 		// Each attempt has a new list, since an old one could undo what the receiver has heard meanwhile.
-		if list, whole := s.openAlarms(ctx); whole && s.webhook.PostOnce(ctx, s.listNotice(list)) {
+		if list, whole := s.openAlarms(ctx); whole && s.webhook.PostList(ctx, s.listNotice(list)) {
 			record.SetDelivered("list" + losses)
 		}
 		inTouchSince = time.Now()

@@ -148,15 +148,18 @@ func (s *Sender) State() api.Webhook {
 	return api.Webhook{Waiting: len(s.dueAt), Refused: len(s.refused), Failure: cmp.Or(s.failure, s.receiver.failure)}
 }
 
-// PostOnce makes one attempt at a notice that is of no story. It reports whether that is done with: taken, or objected to.
-func (s *Sender) PostOnce(ctx context.Context, n *api.Notice) (done bool) {
+// PostList makes one attempt at a list of the open alarms, and reports whether it was taken. After an objection it returns only when the next is due.
+func (s *Sender) PostList(ctx context.Context, n *api.Notice) (taken bool) {
 	address := s.options.Address()
 	if address == "" {
 		return false
 	}
 	outcome, err := s.poster.attempt(ctx, address, n)
-	s.attempted(n.ID, outcome, err)
-	return outcome != Failed
+	s.attempted("list", outcome, err) // each attempt has a new id
+	if outcome == Refused {
+		sleep(ctx, objectionPatience)
+	}
+	return outcome == Delivered
 }
 
 // Run delivers until ctx ends.

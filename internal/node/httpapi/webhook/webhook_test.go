@@ -225,3 +225,25 @@ func (lead strictClock) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return w.Result(), nil
 }
+
+// Many receivers answer 400 while they have the wrong key.
+func TestAListThatIsObjectedToIsNotDoneWith(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		rc.reply = func(w http.ResponseWriter, _ *http.Request, id string, _ int) {
+			if id != "third" {
+				w.WriteHeader(http.StatusBadRequest)
+			}
+		}
+		s, _ := New(Options{URL: "http://127.0.0.1/hook", Secret: secret, Count: func(Outcome) {}, Log: slog.New(slog.DiscardHandler)})
+		s.poster.client.Transport = rc
+		began := time.Now()
+		for _, id := range []string{"first", "second", "third"} {
+			if taken := s.PostList(rc.Context(), &api.Notice{ID: id}); taken != (id == "third") {
+				rc.Errorf("the %s is done with: %v", id, taken)
+			}
+		}
+		if state := s.State(); state.Refused != 1 || state.Failure != "" || time.Since(began) != 2*objectionPatience {
+			rc.Errorf("after %v the state is %+v", time.Since(began), state)
+		}
+	})
+}
