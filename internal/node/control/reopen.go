@@ -110,7 +110,8 @@ func (r *reopening) due() bool {
 		}
 		// Whatever keeps away one that has had its turn would keep this one away too.
 		away := r.clock.Steady().Sub(p.heardAt) > heartbeat
-		covered, missing = covered || p.said.Ready && !away, missing || away && p.heardAt != 0 && r.since.Sub(p.heardAt) < turnPatience
+		starting := !p.said.Ready && p.edition >= next.Edition()
+		covered, missing = covered || p.said.Ready && !away, missing || (away || starting) && p.heardAt != 0 && r.since.Sub(p.heardAt) < turnPatience
 	}
 	return covered || impatient && !missing
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -34,7 +35,16 @@ func TestTheLastReplicaKeepsItsPlanUntilTheFirstIsBack(t *testing.T) {
 		t.Fatal("it stops, and leaves no replica")
 	}
 	b.plan = b.plan.Under([]roster.Amendment{amendment})
-	if b.startInEra(center(0), b.disks[center(0)]); !goesWithin(time.Minute) {
+	b.tamper = func(from, _ message.Addr, m *message.Message) *message.Message {
+		if from == center(0) && m.Leading != nil {
+			m.Leading.Ready = false
+		}
+		return m
+	}
+	if b.startInEra(center(0), b.disks[center(0)]); goesWithin(time.Minute) {
+		t.Fatal("it stops while the first has yet to catch up, and leaves no replica that answers")
+	}
+	if b.tamper = nil; !goesWithin(time.Minute) {
 		t.Error("it never takes up the plan")
 	}
 }
