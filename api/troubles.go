@@ -18,7 +18,9 @@ const (
 	TroubleWebhook
 )
 
-var troubleWords = []struct{ name, advice string }{
+type troubleText struct{ name, advice string }
+
+var troubleWords = []troubleText{
 	{"log", "the log cannot be written: check its file and disk"},
 	{"output", "nothing takes the output of 'levee up', so its notices are lost"},
 	{"names", "a name lookup has failed or been slow in the last 10 minutes: check the name servers"},
@@ -44,23 +46,26 @@ func (t Troubles) Each(yield func(Troubles) bool) {
 	}
 }
 
+// Name is that of the first of the troubles.
+func (t Troubles) Name() string { return t.first().name }
+
 // Advice says what is wrong, for the first of the troubles.
-func (t Troubles) Advice() string {
+func (t Troubles) Advice() string { return t.first().advice }
+
+func (t Troubles) first() troubleText {
 	for i, words := range troubleWords {
 		if t&(1<<i) != 0 {
-			return words.advice
+			return words
 		}
 	}
-	return ""
+	return troubleText{}
 }
 
 // MarshalJSON implements json.Marshaler.
 func (t Troubles) MarshalJSON() ([]byte, error) {
 	names := []string{}
-	for i, words := range troubleWords {
-		if t&(1<<i) != 0 {
-			names = append(names, words.name)
-		}
+	for one := range t.Each {
+		names = append(names, one.Name())
 	}
 	return json.Marshal(names)
 }

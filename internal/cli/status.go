@@ -41,7 +41,6 @@ func statusCommand() *cobra.Command {
 				float64(slices.Min(s.Subregions))*status.Length/1000, float64(slices.Max(s.Subregions)+1)*status.Length/1000)
 		}
 		printControls(out, status)
-		fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
 		printDropped(out, status.Nodes)
 		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
 		printTroubles(out, status)
@@ -62,6 +61,7 @@ func printControls(out io.Writer, status *api.Status) {
 	for _, c := range unwell {
 		fmt.Fprintf(out, "           control %d is %s: %s\n", c.Control, c.State, plain(c.Reason))
 	}
+	fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
 	if w := status.Webhook; w != nil {
 		fmt.Fprintf(out, "webhook    %s waiting, %d refused\n", count(w.Waiting, "event"), w.Refused)
 		if w.Failure != "" {

@@ -27,11 +27,12 @@ var (
 	diskFreeDesc = prometheus.NewDesc("levee_disk_free_bytes", "Space left for the process's store.", []string{"role", "index"}, nil)
 	diskSizeDesc = prometheus.NewDesc("levee_disk_size_bytes", "Size of the file system that holds the process's store.", []string{"role", "index"}, nil)
 	damagedDesc  = prometheus.NewDesc("levee_damaged_stores", "Damaged stores that the process has set aside.", []string{"role", "index"}, nil)
+	troubleDesc  = prometheus.NewDesc("levee_trouble", "1 while something outside the process is failing it.", []string{"role", "index", "name"}, nil)
 	backhaulDesc = prometheus.NewDesc("levee_backhaul_bytes_total", "IP bytes on a storage node's backhaul since it started, with headers.", []string{"subregion", "direction"}, nil)
 )
 
 func (vitalsCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{versionDesc, diskFreeDesc, diskSizeDesc, damagedDesc, backhaulDesc} {
+	for _, d := range []*prometheus.Desc{versionDesc, diskFreeDesc, diskSizeDesc, damagedDesc, troubleDesc, backhaulDesc} {
 		out <- d
 	}
 }
@@ -49,6 +50,9 @@ func (c vitalsCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(diskFreeDesc, v.DiskFree)
 		gauge(diskSizeDesc, v.DiskSize)
 		gauge(damagedDesc, int64(v.DamagedStores))
+		for trouble := range v.Troubles.Each {
+			gauge(troubleDesc, 1, trouble.Name())
+		}
 		if role == message.Storage {
 			for direction, bytes := range map[string]int64{"sent": v.BackhaulSent, "received": v.BackhaulReceived} {
 				out <- prometheus.MustNewConstMetric(backhaulDesc, prometheus.CounterValue, float64(max(bytes, 0)), strconv.Itoa(index), direction)

@@ -8,6 +8,7 @@ import { badge, clock, count, labels, number, places, rateText, unitOf } from '.
 import { age, lost, status } from './link.js';
 import { situation } from './situation.js';
 import { drawStrip } from './strip.js';
+import { showTroubles } from './troubles.js';
 
 /** @import {Cell} from './situation.js' */
 /** @import {Alarm, Overview, Status, StorageNode} from './types.js' */
@@ -172,8 +173,10 @@ async function look() {
   const limits = alarmLimits();
   const asked = limits.length ? limits : [{ isHighPressure: false, params: { kind: 'pressure', last: '2m' } }];
   /** @type {[Overview[], Status]} */
-  const [overviews, { nodes }] = await Promise.all([Promise.all(asked.map((limit) => get('v1/overview', limit.params))), get('v1/status')]);
+  const [overviews, latest] = await Promise.all([Promise.all(asked.map((limit) => get('v1/overview', limit.params))), get('v1/status')]);
   if (lost) return;
+  showTroubles(latest);
+  const { nodes } = latest;
   const cells = overviews
     .map((overview, i) => cellsOf(overview, asked[i].isHighPressure))
     .reduce((all, more) => all.slice(0, more.length).map((s, i) => merge(s, more[i]))) // more subregions may begin between two replies

@@ -5,9 +5,9 @@
 /** @typedef {[number | null, number | null]} Band */
 /** @typedef {{unreachable?: number[], degraded?: boolean}} Coverage */
 /** @typedef {{low: number | null, high: number | null}} Limits */
-/** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number, dropped?: number}} StorageNode */
+/** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number, dropped?: number, troubles?: string[]}} StorageNode */
 /**
- * @typedef {{control: number, controls: {control: number, shard?: number, state: string, reason?: string, url?: string}[],
+ * @typedef {{control: number, controls: {control: number, shard?: number, state: string, reason?: string, url?: string, troubles?: string[]}[],
  *   stretches: {name: string, subregions: number[]}[], role: string, token_name?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
  *   period_seconds: number, length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
  */
