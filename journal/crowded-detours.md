@@ -20,6 +20,8 @@ The figures are the dead subregions' readings that were rows within 5 minutes, 1
 
 I had expected packs to be enough, since a reading that is shed rides with the next. But they add no room, and the same far sensors are shed each time.
 
+With everything else in place and no gathering, node 0 gives 99.6% and nodes 2 and 3 give 96%, with the busiest relay at 0.8% of its time in place of 0.6%.
+
 ## Who gathers
 
 | Option | Verdict |
