@@ -22,6 +22,11 @@ I had expected packs to be enough, since a reading that is shed rides with the n
 
 With everything else in place and no gathering, node 0 gives 99.6% and nodes 2 and 3 give 96%, with the busiest relay at 0.8% of its time in place of 0.6%.
 
+Not probing the primary was half undone. After a repair, sensors went on gathering for up to 90 s, and a run with 15 minutes of outage in 25 had only 99.2% delivered by the watermark. With the probe it has 100%.
+In a flood the probe took nodes 2 and 3 from 99.5% to 97.4%, so there a sensor goes by the receipts that it relays.
+
+At first a primary that had missed two readings counted as dead. On long, poor paths with no fault, that cost up to a point of delivery by the watermark, in two seeds of ten. With four it costs nothing.
+
 ## Who gathers
 
 | Option | Verdict |
@@ -59,6 +64,6 @@ The third row was a trap of my own making. Unanswered sensors repeated their dig
 With the two outermost nodes dead, the way is 1,250 m and the load twice the budget. Packs of six, retries in every other period, paths that live for 20 s, and never taking that way for closed gave 70 to 95% for the outer subregion, alone or together. None was kept.
 The relays' pace for resends is the limit. At a growth's border a live node stands next door, but older sensors have no key for its notes.
 
-Beside an end, the first five minutes of two dead nodes' readings reach only 85 to 93%, while relays recover from everybody's first tries.
+With two dead nodes, the readings of the first five minutes reach only 97 to 98%, and less in a flood, while relays recover from everybody's first tries.
 
 A sensor that drowns takes up to three gathered readings with it. None of them is alarming.

@@ -38,6 +38,9 @@ func (r *Router) TrainsRun(now roster.Time) bool {
 // AnswersPass reports whether the sensor has lately relayed a receipt, or a backup's custody note.
 func (r *Router) AnswersPass(now roster.Time) bool { return now < r.carrier.wellUntil }
 
+// ReceiptsPass is AnswersPass for receipts alone.
+func (r *Router) ReceiptsPass(now roster.Time) bool { return now < r.receiptsUntil }
+
 // Carry puts the digest of the sensor's own alarming reading on the next train in each direction.
 func (r *Router) Carry(now roster.Time, d report.Digest, standby bool) {
 	x, c := r.here(now).x, d.Carried(r.plan).Marked(standby)

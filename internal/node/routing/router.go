@@ -68,6 +68,8 @@ type Router struct {
 	courseDue roster.Time
 	// switchedOn is when the sensor began to listen.
 	switchedOn roster.Time
+	// receiptsUntil is a period after the last receipt came by.
+	receiptsUntil roster.Time
 	// longWayUntil counts the answers that have come the long way: see OnLongWay.
 	longWayUntil roster.Time
 	// refused is when it last would not relay a report.
@@ -210,6 +212,9 @@ func (r *Router) hearReceipts(now roster.Time, f transceiver.Frame) {
 	r.paths.answer(f.From, in.Stubs, func(to transceiver.Addr, stubs []Stub) {
 		if !stubs[0].Custody || r.paths.failsOver(stubs[0]) {
 			r.carrier.wellUntil = now.Add(r.plan.Period)
+		}
+		if !stubs[0].Custody {
+			r.receiptsUntil = now.Add(r.plan.Period)
 		}
 		if r.paths.cameLongWay(stubs[0]) {
 			r.countLongWay(now)

@@ -160,7 +160,9 @@ func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
 // backlogRoute picks the holder that is nearest now, since the sensor may have walked far, and any holder puts the readings
 // in answers. Every third try goes to another, in case that one is down or ignores them.
 func (s *Sensor) backlogRoute(now roster.Time, e *entry, tries int) route {
-	if e.from.Standing == flash.WithBackup || s.silent() {
+	// A primary that lacks its backups is itself a backup for the subregion next door.
+	nextDoor := s.primaryAlone && e.header.Subregion != s.subregion
+	if e.from.Standing == flash.WithBackup || s.silent() && !nextDoor {
 		return primary // only it can add to a custody note, or give one while cut off
 	}
 	if e.from.Standing == flash.WithPrimary && !e.alarming && s.unanswered <= 1 && tries%3 < 2 {
@@ -175,7 +177,7 @@ func (s *Sensor) backlogRoute(now roster.Time, e *entry, tries int) route {
 		return math.Abs(x - here)
 	}
 	// Where two nodes are dead, the nearest may be the other one.
-	if len(routes) == 3 || !s.twoAreOut(now) && e.header.Subregion == s.standIn.dead {
+	if len(routes) == 3 || nextDoor || !s.twoAreOut(now) && e.header.Subregion == s.standIn.dead {
 		slices.SortStableFunc(routes, func(a, b route) int { return cmp.Compare(away(a), away(b)) })
 	}
 	if tries%3 < 2 {

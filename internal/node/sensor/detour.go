@@ -10,6 +10,8 @@ import (
 // or beside a second dead node, nor for half in a flood. On such a detour a sensor gathers its ordinary readings, and sends them in one pack.
 
 const (
+	// A primary is taken for dead once it has missed deadAfter readings in a row. On a long, poor path a live one misses two or three.
+	deadAfter = 4
 	// gatherReadings fit in a frame with their witness records, and leave time for several tries within five minutes.
 	gatherReadings = 4
 	// A pack that gets no answer goes again with each new reading, up to detourTries times. Every otherEvery-th goes to the other backup.
@@ -46,7 +48,8 @@ func (s *Sensor) reviewDetour(now roster.Time, h *report.Header) {
 	}
 	s.primaryAlone = s.aloneAt != 0 && now.Sub(s.aloneAt) < 2*s.plan.Period
 	s.crowded = false
-	if in := s.standIn; in.known && in.dead == h.Subregion && s.unanswered >= quietAfter && s.unheard <= detourTries {
+	// Receipts on their way to others show that the primary is alive, or back.
+	if in := s.standIn; in.known && !s.router.ReceiptsPass(now) && in.dead == h.Subregion && s.unanswered >= deadAfter && s.unheard <= detourTries {
 		load := s.plan.DetourLoad(in.dead, in.node, s.plan.BetweenBackups(in.dead) && !s.twoAreOut(now))
 		s.crowded = load > 1 || load > floodedLoad && s.gauge.flood()
 	}
@@ -106,12 +109,27 @@ func (s *Sensor) gathers(now roster.Time, q *flash.Queue) bool {
 	return (s.unheard > 0 || !q.Alarming() && q.Len() < gatherReadings) && s.plan.SubregionAt(fix.X+fix.VX*s.plan.Period.Seconds()) == s.subregion
 }
 
-// detourSteps returns the attempts of a new reading on a crowded detour, or none if it is to wait for more.
-func (s *Sensor) detourSteps(now roster.Time, e *entry) []step {
+// waitsForMore reports whether a new reading is one that the sensor gathers. It then expects no answer.
+func (s *Sensor) waitsForMore(now roster.Time, e *entry) bool {
+	if !s.crowded || s.unheard > 0 {
+		return false
+	}
 	for q := range s.flash.Queues() {
-		if q.Has(e.place) && s.unheard == 0 && s.gathers(now, q) {
-			return nil
+		if q.Has(e.place) && s.gathers(now, q) {
+			return true
 		}
+	}
+	return false
+}
+
+// detourSteps returns the attempts of a new reading on a crowded detour. Each goes to the primary, in case that is back.
+// A flood leaves no room to do that with one that is gathered.
+func (s *Sensor) detourSteps(now roster.Time, e *entry) []step {
+	if s.waitsForMore(now, e) {
+		if s.gauge.flood() {
+			return []step{{to: nowhere}}
+		}
+		return []step{{to: primary, wait: receiptWait}}
 	}
 	to := nearBackup
 	if s.unheard%otherEvery == otherEvery-1 {

@@ -87,10 +87,9 @@ func (s *Sensor) post(now roster.Time, e *entry) {
 	if e.header.HasReading {
 		s.unreceipted++
 		s.unanswered++
-		s.unheard += min(1, len(e.steps)) // one that is only gathered expects no answer
-	}
-	if len(e.steps) == 0 {
-		s.shelve(now, e)
+		if !s.waitsForMore(now, e) {
+			s.unheard++
+		}
 	}
 	s.entries = append(s.entries, e)
 }

@@ -63,3 +63,13 @@ func (w *watched) lateRows(subregions []int) string {
 	}
 	return ""
 }
+
+// A sensor that gathers its readings must not wait for its next pack to learn that the primary is back.
+func TestReadingsArePromptAsSoonAsAnEndNodeIsBack(t *testing.T) {
+	t.Parallel()
+	w := watch(t, "layout: {subregions: 3}\ndeployment: {replicas: 1}\nfaults: [{what: kill, who: storage 0, at: 1m, for: 4m}]")
+	w.runUntil(5*time.Minute + 45*time.Second)
+	if late, all := w.unshown(5*time.Minute+10*time.Second, 5*time.Minute+27*time.Second, false, func(e truth.Event) bool { return e.Subregion == 0 }); late*10 > all {
+		t.Errorf("%d of %d readings were no rows by the watermark", late, all)
+	}
+}
