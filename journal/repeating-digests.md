@@ -17,7 +17,7 @@ So the chain was broken, for longer than both of a reading's trains waited. I ha
 
 | Option | Verdict |
 |---|---|
-| Relays hold a stuck train for minutes | Not built. It mends only the first row, and nothing when every link is down. Overheard tickets could be replayed for as long |
+| **Relays hold a stuck train for 6 minutes** | Kept as well, near thin places only, since overheard tickets can be replayed for as long. It does nothing when every link is down |
 | A receipt from the control center, by a train back | Not built. It is nearly as large as the digest, so it doubles the load in order to save repeats that use only spare budget |
 | **The origin repeats blindly, in a class that is shed first** | Kept |
 
@@ -29,6 +29,8 @@ A reading goes again each minute for four minutes, and then in laps. The sensor 
 | … the busiest sensor's transmit time | 0.28% | 0.42% |
 | Every link down until 80 minutes after a flood: its readings shown ten minutes after one is back | 0 of 138 | Over 99% |
 | `levee study sight --seed 7 --apart 10 --for 15m`, p99 of fresh readings | 20.8 s | 20.8 to 21.0 s |
+
+I had taken repeats to be enough. But a repeat needs the whole path at once, and five subregions of 60 m width seldom have that. Of their alarming readings, 94% came out within 5 minutes with repeats alone, and 99.7% once trains waited too.
 
 In a deep flood at full density the budget has little room for repeats, so they mostly wait until it ends.
 

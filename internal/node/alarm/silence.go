@@ -35,17 +35,12 @@ const (
 // SilenceLooksBack is how long before their alarm the sensors of a patch can have been last heard.
 const SilenceLooksBack = patchTime + driftTime
 
-// inRange returns how many of a subregion's sensors are within radio range of a point, on average.
-func inRange(plan *roster.Plan, s int) float64 {
-	return float64(plan.Sensors[s]) * min(1, 2*plan.Range/plan.Length)
-}
-
 // Clustered reports whether the silent sensors last heard in subregion s call
 // for an alarm, and not just for maintenance. A cluster may lie across a border, so
 // beside has those of the neighbouring subregions.
 func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.Sensor) bool {
 	all := plan.Sensors[s]
-	if inRange(plan, s) < enoughInRange && len(silent)*sparseOneIn < all {
+	if plan.InRange(s) < enoughInRange && len(silent)*sparseOneIn < all {
 		drifting := func(o api.Sensor) bool { return o.LastHeard != nil && now.UTC().Sub(o.LastHeard.UTC()) < driftTime }
 		silent, beside = slices.DeleteFunc(slices.Clone(silent), drifting), slices.DeleteFunc(slices.Clone(beside), drifting)
 	}
@@ -62,12 +57,9 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 	})
 }
 
-// With unbrokenInRange, the next sensor is out of range for one in 20,000. With 14 it is for one in 1,000, and groups are cut off now and then.
-const unbrokenInRange = 20
-
 // BreakLasts returns for how long the chain of sensors through a subregion can stay broken with nothing wrong.
 func BreakLasts(plan *roster.Plan, s int) time.Duration {
-	if inRange(plan, s) < unbrokenInRange {
+	if plan.Thin(s) {
 		return driftTime
 	}
 	return 0
@@ -91,7 +83,7 @@ func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) 
 	switch {
 	case stopped == 0 && !clearPath:
 		f.Reason = fmt.Sprintf(either, unheard, s, "The radio there is losing living sensors' reports too")
-	case inRange(plan, s) < unbrokenInRange:
+	case plan.Thin(s):
 		f.Reason = fmt.Sprintf(either, unheard, s, "Sensors there are few enough to walk out of contact")
 	case stopped == 0:
 		f.Reason = fmt.Sprintf(either, unheard, s, "No radio path to them is known to work")
@@ -109,7 +101,7 @@ func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) 
 // open. Where sensors are sparse, groups come and go, and each would otherwise be a new alarm.
 // The loss of nearly all of them is no such drift.
 func SilenceHold(plan *roster.Plan, e *Episode) time.Duration {
-	if e != nil && inRange(plan, e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
+	if e != nil && plan.InRange(e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
 		return 2 * driftTime
 	}
 	return 0
@@ -132,6 +124,6 @@ func crowded(sensors []api.Sensor, s, n int, d time.Duration) bool {
 // RadioPatience returns how long a storage node may hear nothing on its radio
 // before that is a fault. With few sensors, there is at times none in its range.
 func RadioPatience(plan *roster.Plan, s int) time.Duration {
-	shortfall := max(0, enoughInRange/inRange(plan, s)-1)
+	shortfall := max(0, enoughInRange/plan.InRange(s)-1)
 	return time.Duration(shortfall * float64(driftTime) / 2)
 }

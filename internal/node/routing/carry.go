@@ -66,7 +66,8 @@ func (r *Router) hearWagon(now roster.Time, f transceiver.Frame) {
 func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	x := r.here(now).x
 	departs, here := r.timetable.Passes(w.Train, x), r.plan.SubregionAt(x)
-	if departs.Sub(now) > mostEarly || now.Sub(departs) > mostLate || max(w.Stop-here, here-w.Stop) > 1+int(r.plan.Range/r.plan.Length) {
+	ends := departs.Add(r.patienceAt(here))
+	if departs.Sub(now) > mostEarly || now > ends || max(w.Stop-here, here-w.Stop) > 1+int(r.plan.Range/r.plan.Length) {
 		return
 	}
 	if w.Deliveries == 0 && from != r.self {
@@ -74,7 +75,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	}
 	p := r.passageOf(w.Train)
 	if p == nil {
-		p = newPassage(w.Train, departs)
+		p = newPassage(w.Train, departs, ends)
 		r.carrier.passages = append(r.carrier.passages, p)
 	}
 	if from != r.self && !r.takesOn(now, p, from, w) {
@@ -91,6 +92,16 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 		}
 	}
 	r.dispatch(now, p)
+}
+
+// patienceAt returns how late a train may be in a subregion.
+func (r *Router) patienceAt(subregion int) time.Duration {
+	for s := range r.plan.Widen(roster.Span{First: subregion, Last: subregion}, roster.CarryReach).All {
+		if r.plan.Thin(s) {
+			return thinLate
+		}
+	}
+	return mostLate
 }
 
 // cameBack reports whether a wagon may have been here before. Stale positions can lead one in a
@@ -113,13 +124,13 @@ func (c *carrier) due() roster.Time {
 		if len(p.waiting) > 0 && len(p.underway) == 0 {
 			due = min(due, p.due)
 		}
-		due = min(due, p.departs.Add(mostLate+1))
+		due = min(due, p.ends+1)
 	}
 	return due
 }
 
 func (r *Router) runTrains(now roster.Time) {
-	r.carrier.passages = slices.DeleteFunc(r.carrier.passages, func(p *passage) bool { return now.Sub(p.departs) > mostLate })
+	r.carrier.passages = slices.DeleteFunc(r.carrier.passages, func(p *passage) bool { return now > p.ends })
 	for _, p := range r.carrier.passages {
 		r.dispatch(now, p)
 	}

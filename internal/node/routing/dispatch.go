@@ -23,8 +23,8 @@ const (
 	aloneAfter, aloneWait = 10, 15 * time.Second
 	// fullTrain is the airtime that it takes to pass on trainLoad, with retries.
 	fullTrain = 180 * time.Millisecond
-	// stuckWait is how long a train that has no next relay waits before it tries them all again. A later one waits as long as it is late.
-	stuckWait = 700 * time.Millisecond
+	// stuckWait is how long a train that has no next relay waits before it tries them all again. A later one waits as long as it is late, up to longestWait.
+	stuckWait, longestWait = 700 * time.Millisecond, 20 * time.Second
 )
 
 // dispatch sends a train's next wagons, if it is time. A part load waits for those ahead of it, since more may come.
@@ -52,7 +52,7 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 		next, ok := r.nextRelay(now, p, here, first.Stop)
 		if !ok {
 			r.solicitTowards(now, p.Eastward)
-			p.failed, p.due = nil, now.Add(max(stuckWait, now.Sub(p.departs)))
+			p.failed, p.due = nil, now.Add(max(stuckWait, min(now.Sub(p.departs), longestWait)))
 			p.setbacks++
 			return
 		}

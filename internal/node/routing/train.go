@@ -19,6 +19,8 @@ const (
 	maxBoarded  = 4 * trainLoad
 	// A relay deals with a train from mostEarly before its time until mostLate after.
 	mostEarly, mostLate = 2 * TrainEvery, 40 * time.Second
+	// Within reach of a thin place it may be thinLate, since it waits at each break in the chain of sensors. A wagon can name one that is 127 trains late.
+	thinLate = 6 * time.Minute
 )
 
 // class is the order in which digests leave, and from the last, the order in which they are shed.
@@ -49,10 +51,10 @@ type passenger struct {
 // passage is one train's way through one relay.
 type passage struct {
 	Train
-	// departs is the train's time here, and due when wagons may next leave.
-	departs, due roster.Time
-	waiting      []passenger
-	underway     []dispatched
+	// departs is the train's time here, due when wagons may next leave, and ends when the relay gives it up.
+	departs, due, ends roster.Time
+	waiting            []passenger
+	underway           []dispatched
 	// boarded has every digest that has come, so that its copies go no further.
 	boarded  map[journey]bool
 	bringers map[transceiver.Addr]standing
@@ -75,9 +77,9 @@ type passage struct {
 	stopAnswers bool
 }
 
-func newPassage(t Train, departs roster.Time) *passage {
+func newPassage(t Train, departs, ends roster.Time) *passage {
 	return &passage{
-		Train: t, departs: departs, due: departs, boarded: map[journey]bool{}, bringers: map[transceiver.Addr]standing{},
+		Train: t, departs: departs, due: departs, ends: ends, boarded: map[journey]bool{}, bringers: map[transceiver.Addr]standing{},
 		brought: map[consignment]int{}, ofOrigin: map[origin]int{}, ofSubregion: map[int]int{}, ofBringer: map[transceiver.Addr]int{},
 		doubt: map[transceiver.Addr]int{}, handed: map[transceiver.Addr][]passenger{},
 	}

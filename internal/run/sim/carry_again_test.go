@@ -74,15 +74,7 @@ mobility: {roam: 85}
 deployment: {backhaul: cellular}
 values: {floods: [{subregions: 0-1, at: 2m, rise: 1m, share: 0.8}]}
 faults: [{what: cut, who: storage 0-3, from: backhaul, at: 1m}]`)
-	late, all := 0, 0
-	for at := 3 * time.Minute; at < 40*time.Minute; at += time.Minute {
-		w.runUntil(at + 5*time.Minute)
-		lacking, of := w.unshown(at, at+time.Minute, true, alarming)
-		late, all = late+lacking, all+of
-	}
-	if all < 400 || late*100 > all {
-		t.Errorf("%d of %d alarming readings were not shown within five minutes", late, all)
-	}
+	w.requireShownWithinFiveMinutes(40 * time.Minute)
 }
 
 // The flood is long over when the first link comes back, four subregions from it.
@@ -96,5 +88,28 @@ faults: [{what: power-loss, who: storage 0-3, at: 1m}, {what: cut, who: storage 
 	w.runUntil(100 * time.Minute)
 	if lacking, all := w.unshown(2*time.Minute, 15*time.Minute, true, alarming); all < 100 || lacking*100 > all {
 		t.Errorf("%d of %d alarming readings are not shown, ten minutes after a link came back", lacking, all)
+	}
+}
+
+// So long a path is seldom whole at any one time.
+func TestTrainsWaitAtEachBreakOfALongThinPath(t *testing.T) {
+	t.Parallel()
+	w := watch(t, `
+layout: {subregions: 6, sensors: 10, length: 120}
+deployment: {backhaul: cellular, replicas: 1}
+values: {floods: [{subregions: 1-5, at: 2m, share: 0.33}]}
+faults: [{what: power-loss, who: storage 1-5, at: 1m}]`)
+	w.requireShownWithinFiveMinutes(85 * time.Minute)
+}
+
+func (w *watched) requireShownWithinFiveMinutes(until time.Duration) {
+	late, all := 0, 0
+	for at := 3 * time.Minute; at < until; at += time.Minute {
+		w.runUntil(at + 5*time.Minute)
+		lacking, of := w.unshown(at, at+time.Minute, true, alarming)
+		late, all = late+lacking, all+of
+	}
+	if all < 400 || late*100 > all {
+		w.Errorf("%d of %d alarming readings were not shown within five minutes", late, all)
 	}
 }
