@@ -99,7 +99,7 @@ func (n *Node) release() {
 		if n.now >= f.due {
 			n.name(n.flights[:i+1])
 		}
-		if !f.noted && f.ticket <= n.synced && n.standsAlone() {
+		if !f.noted && n.standsAlone() && f.ticket <= n.synced {
 			n.noteCustody(f)
 		}
 	}
