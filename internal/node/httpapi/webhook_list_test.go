@@ -41,3 +41,14 @@ func TestAReplicaOnANewDiskListsTheOpenAlarmsOnceAllAreInTouch(t *testing.T) {
 	}
 	w.eventually("it is not posted again", func() bool { return s.Node.Deliveries().Delivered("list" + s.losses(time.Now())) })
 }
+
+// It would end every open alarm of that shard.
+func TestThereIsNoListWhileAShardsRecordsAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.kill(0)
+	w.kill(1)
+	if list, whole := w.servers[2].openAlarms(t.Context()); whole {
+		t.Errorf("it would post %+v", list)
+	}
+}
