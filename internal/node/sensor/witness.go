@@ -120,7 +120,7 @@ const maxOfOrigin = 3
 // records keep their own tags, so that no spoiled aggregate can hide them.
 func (s *Sensor) takeBlock(now roster.Time, carrier *report.Header) (block report.Block, wanted []report.Digest) {
 	spare := maxRecords
-	if !s.router.Affords(now, routing.Spare) || now < s.thriftUntil {
+	if !s.router.Affords(now, routing.Spare) {
 		spare = leanRecords
 	}
 	for _, r := range slices.Backward(s.held) {
