@@ -45,6 +45,9 @@ records alone gained nothing either, until those that begin a page were raw too.
 In `levee sim storm --subregions 20 --for 10m --seed 83 --set queries.rate=10`, the first battery lasts 495 days, and 499 with the flash's currents set to 0. So short a run has hardly any erases, which would take another half day, by calculation.
 The currents and times are assumptions, and come from no data sheet.
 
+On real processes, 12 sensors with 4 KB each and a period of 1 s had no storage for 370 s, and then their process was killed. The status said 439 dropped, and 440 slots stayed gaps; the one more was not traced.
+The file did not shrink afterwards, since one page that is still in use pins its end. Its free pages are used again.
+
 ## What went wrong on the way
 
 - The first chip in memory ORed what was written, and a mark relied on that to keep the bit that says "written". The file overwrites, so its readings vanished at the next start. A test that

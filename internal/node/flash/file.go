@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// File holds the chips of the sensors that one process simulates, and is as long as their pages in use need. Each write goes
+// File holds the chips of the sensors that one process simulates, and ends at the last page in use. Each write goes
 // straight to the kernel, so it outlasts the process. Nothing is synced, but no page straddles a disk's sectors, so a
 // power cut leaves each as it once was. It is safe for concurrent use, and each of its chips for one goroutine's.
 //
