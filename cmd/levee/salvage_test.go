@@ -27,9 +27,11 @@ var fourMachines = []string{"hq 0 control,radio,sensors", "a 1 storage,control",
 func newSite(t *testing.T, machines []string, flags ...string) *site {
 	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 70), map[string]string{}, map[string]*command{}}
 	levee(t, 0, append([]string{"init", small, "--dir", s.dir, "--start-in", "5s", "--hosts", s.list(machines...)}, flags...)...)
+	var hosts []string
 	for _, line := range machines {
-		s.start(strings.Fields(line)[0])
+		hosts = append(hosts, strings.Fields(line)[0])
 	}
+	s.start(hosts...) // together, since each waits for the others
 	s.running = open(t, s.dir)
 	s.awaitComplete()
 	return s
