@@ -35,6 +35,8 @@ type Backlog struct {
 	chip    Chip
 	shelves []*shelf
 	dropped dropCount
+	// damaged has the readings that have failed their checksum since the last Add.
+	damaged []Place
 }
 
 // shelf is the pages of one source.
@@ -62,7 +64,7 @@ func Open(chip Chip) *Backlog {
 	}
 	b.dropped.add(chip, len(damaged))
 	for _, at := range damaged {
-		chip.Write(at.page.at, offsetOf(at.record), []byte{0xff})
+		chip.Write(at.page.at, offsetOf(at.record), []byte{byte(released)})
 	}
 	slices.SortFunc(pages, byAge)
 	for _, p := range pages {
@@ -80,6 +82,7 @@ func Open(chip Chip) *Backlog {
 
 // Add keeps a new reading. If the flash is full of readings that matter more, it counts as dropped, and its Place is not Held.
 func (b *Backlog) Add(r Reading) Place {
+	b.dropDamaged()
 	from := source{uint16(r.Subregion), r.Alarming}
 	p := b.shelf(from).open
 	if p == nil || !p.takes(r.Period) {
@@ -154,7 +157,7 @@ func (b *Backlog) shelf(of source) *shelf {
 	}
 	s := new(shelf)
 	for standing := range standings {
-		s.queues[standing] = Queue{Standing: standing, source: of, chip: b.chip}
+		s.queues[standing] = Queue{Standing: standing, source: of, of: b}
 	}
 	if of.alarming {
 		b.shelves = slices.Insert(b.shelves, 0, s)
@@ -240,6 +243,16 @@ func (b *Backlog) least() (least *page) {
 		}
 	}
 	return least
+}
+
+func (b *Backlog) dropDamaged() {
+	for _, at := range b.damaged {
+		if at.Held() {
+			b.dropped.add(b.chip, 1)
+			b.Release(at)
+		}
+	}
+	b.damaged = nil
 }
 
 // drop gives up a page. It counts first, so that a power cut cannot lose readings unseen.

@@ -187,7 +187,7 @@ func TestDamageGivesNoFalseReadingAndIsCountedOnce(t *testing.T) {
 	for bit := range 8 * offsetOf(perPage) {
 		at := bit / 8
 		if at >= headerSize && (at-headerSize)%recordSize == 0 {
-			continue // marks have no checksum
+			continue // see TestDamagedMarksReleaseNoReading
 		}
 		chip := NewMemory(4 << 10)
 		b := Open(chip)
@@ -206,6 +206,39 @@ func TestDamageGivesNoFalseReadingAndIsCountedOnce(t *testing.T) {
 			if b = Open(chip); b.Len()+int(b.Dropped()) != 2*perPage || b.Dropped() == 0 || at >= headerSize && b.Dropped() > 1 {
 				t.Fatalf("after bit %d and %d boots it holds %d, and has dropped %d", bit, boots+1, b.Len(), b.Dropped())
 			}
+		}
+	}
+}
+
+func TestDamagedMarksReleaseNoReading(t *testing.T) {
+	for _, m := range []Marks{0, Told, Noted, Custody} {
+		for bit := range 8 {
+			chip := NewMemory(4 << 10)
+			b := Open(chip)
+			b.Mark(b.Add(Reading{Period: 7}), m)
+			chip.kept[0][offsetOf(0)] ^= 1 << bit
+			if len(contents(t, Open(chip))) != 1 {
+				t.Errorf("with marks %b, bit %d releases it", m, bit)
+			}
+		}
+	}
+}
+
+func TestDamageIsCountedWithNoReboot(t *testing.T) {
+	chip := NewMemory(4 << 10)
+	b := Open(chip)
+	for p := range roster.Period(2 * perPage) {
+		b.Add(Reading{Period: p})
+	}
+	clear(chip.kept[0][:])
+	chip.kept[1][offsetOf(3)+4]++
+	for q := range b.Queues() {
+		_, _ = slices.Collect(q.Oldest()), slices.Collect(q.Newest())
+	}
+	b.Add(Reading{Period: 2 * perPage})
+	for _, b := range []*Backlog{b, Open(chip)} {
+		if b.Len() != perPage || b.Dropped() != perPage+1 {
+			t.Errorf("it holds %d, and has dropped %d", b.Len(), b.Dropped())
 		}
 	}
 }

@@ -12,9 +12,9 @@ import (
 
 // File holds the chips of the sensors that one process simulates, and ends at the last page in use. Each write goes
 // straight to the kernel, so it outlasts the process. Nothing is synced, but no page straddles a disk's sectors, so a
-// power cut leaves each as it once was. It is safe for concurrent use, and each of its chips for one goroutine's.
+// power cut leaves each as it once was, and so does a copy made while it is in use. It is safe for concurrent use, and each of its chips for one goroutine's.
 //
-// The file is a row of pages. Each begins with its owner (8 bytes), or with zeros if it is free.
+// The file is a row of pages. Each begins with its owner (8 bytes), or is all zeros if it is free.
 type File struct {
 	file *os.File
 	fail func(error)
@@ -82,7 +82,7 @@ func (f *File) take() slot {
 }
 
 func (f *File) free(s slot) {
-	f.check(writeAt(f.file, make([]byte, ownerSize), s.offset()))
+	f.check(writeAt(f.file, make([]byte, PageSize), s.offset()))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	end := len(f.taken)

@@ -36,7 +36,8 @@ const (
 	// Custody says that a backup has logged it.
 	Custody
 	written
-	released
+	// released takes every bit, since marks have no checksum: no lesser damage lets go of a reading.
+	released Marks = 0xff
 )
 
 // source is what the readings of a page have in common.
@@ -80,7 +81,7 @@ func parsePage(at Page, data *[PageData]byte) (p *page, in [standings]uint32, da
 		}
 		p.records = record + 1
 		r, intact := p.reading(data, record)
-		if !intact && r.Marks&released == 0 {
+		if !intact && r.Marks != released {
 			damaged = append(damaged, record)
 		}
 		for standing := range standings {
@@ -106,8 +107,12 @@ func (p *page) record(r *Reading) []byte {
 
 func (p *page) reading(data *[PageData]byte, record uint8) (_ Reading, intact bool) {
 	b := data[offsetOf(record):]
+	marks := Marks(b[0])
+	if marks != released {
+		marks &= written - 1
+	}
 	return Reading{
 		Period: roster.Period(p.first) + roster.Period(binary.BigEndian.Uint16(b[1:])), Subregion: int(p.subregion), Alarming: p.alarming,
-		Value: roster.Value(binary.BigEndian.Uint16(b[3:])), X: b[5], Y: b[6], Marks: Marks(b[0]) &^ written, Place: Place{p, record},
+		Value: roster.Value(binary.BigEndian.Uint16(b[3:])), X: b[5], Y: b[6], Marks: marks, Place: Place{p, record},
 	}, binary.BigEndian.Uint16(b[7:]) == checksum(data[:headerSize], b[1:7])
 }

@@ -23,7 +23,7 @@ const (
 
 func (m Marks) has(s Standing) bool {
 	switch {
-	case m&released != 0:
+	case m == released:
 		return false
 	case m&Custody != 0:
 		return s == WithBackup
@@ -37,7 +37,7 @@ func (m Marks) has(s Standing) bool {
 type Queue struct {
 	Standing Standing
 	source
-	chip  Chip
+	of    *Backlog
 	count int
 	// pages is those that have any of them, oldest first.
 	pages []*page
@@ -78,11 +78,13 @@ func (q *Queue) Oldest() iter.Seq[Reading] { return q.walk(slices.All(q.pages), 
 func (q *Queue) walk(pages iter.Seq2[int, *page], next func(left uint32) int) iter.Seq[Reading] {
 	return func(yield func(Reading) bool) {
 		for _, p := range pages {
-			data := q.chip.Read(p.at)
+			data := q.of.chip.Read(p.at)
 			for left := p.in[q.Standing]; left != 0; {
 				record := next(left)
 				left &^= 1 << record
-				if r, intact := p.reading(&data, uint8(record)); intact && !yield(r) {
+				if r, intact := p.reading(&data, uint8(record)); !intact {
+					q.of.damaged = append(q.of.damaged, r.Place)
+				} else if !yield(r) {
 					return
 				}
 			}
