@@ -16,10 +16,37 @@ func TestABacklogOutlastsTheProcessOfItsSensors(t *testing.T) {
 		r.fault("kill sensors 0")
 		r.fault("restart sensors 0")
 		r.fault("restart storage 0-3")
-		dark := api.Query{Kind: "pressure", From: api.TimeOf(from), To: api.TimeOf(from.Add(4 * time.Second))}
-		eventually(t, "the outage's readings", func() bool {
-			a, err := r.client.Query(t.Context(), dark)
-			return err == nil && a.Label == api.Complete && len(a.Readings) > 0
-		})
+		r.awaitReadingsOf(from)
+	})
+}
+
+func TestABacklogMovesWithItsSensors(t *testing.T) {
+	t.Parallel()
+	s := &site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}
+	list := func(field string) string {
+		return s.list("hq 0 control,radio", "a 1 storage,control", "b 2 storage", "c 3 storage", field)
+	}
+	levee(t, 0, "init", small, "--dir", s.dir, "--start-in", "5s", "--hosts", list("old 4 sensors"))
+	s.start("hq", "a", "b", "c", "old")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	s.apply(3, list("new 5 sensors"))
+	s.start("new")
+
+	levee(t, 0, "fault", "kill", "radio", "0", "--dir", s.shares["hq"])
+	from := time.Now()
+	time.Sleep(7 * time.Second)
+	s.apply(0, list("new 5 sensors"))
+	levee(t, 0, "fault", "restart", "radio", "0", "--dir", s.shares["hq"])
+	s.awaitReadingsOf(from)
+}
+
+// awaitReadingsOf waits until the first seconds of an outage are complete.
+func (r running) awaitReadingsOf(from time.Time) {
+	r.Helper()
+	dark := api.Query{Kind: "pressure", From: api.TimeOf(from), To: api.TimeOf(from.Add(4 * time.Second))}
+	eventually(r.T, "the outage's readings", func() bool {
+		a, err := r.client.Query(r.Context(), dark)
+		return err == nil && a.Label == api.Complete && len(a.Readings) > 0
 	})
 }

@@ -108,7 +108,7 @@ func (c *HostChange) checkControlLoss(w shareWriter, m Move) error {
 		"unless every node has had all its copies since. Put a restored share back in %s. Otherwise: %s", m.From, m.Who, w.SharePath(m.From), lossAdvice)
 }
 
-// copyStores takes each store from the machine that has it or, if that is silent, as it was restored.
+// copyStores takes each store, or the flash of sensors, from the machine that has it or, if that is silent, as it was restored.
 func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move) error {
 	remote := func(name string) (remote, error) {
 		h, err := w.Host(name)
@@ -120,7 +120,7 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 	group, ctx := errgroup.WithContext(ctx)
 	for _, m := range round {
 		restored := w.restoredStore(m.Who)
-		if !HasStore(m.Who) || !c.answers(m.From) && restored == "" {
+		if m.Who.Role == message.Radio || !c.answers(m.From) && restored == "" {
 			continue
 		}
 		group.Go(func() error {

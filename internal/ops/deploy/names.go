@@ -35,6 +35,8 @@ const (
 	LogFile     = "log"
 	StoreDir    = "data"
 	SnapshotDir = "snapshot"
+	// FlashFile is all that a sensors process has in its StoreDir.
+	FlashFile = "flash"
 )
 
 // ProcessDir returns a process's folder, relative to the cluster's directory.

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -109,7 +111,7 @@ func (c *Cluster) takeDisturbed(w http.ResponseWriter, r *http.Request) error {
 func (c *Cluster) processIn(r *http.Request) (message.Addr, error) {
 	index, err := strconv.Atoi(r.PathValue("index"))
 	who := message.Addr{Role: message.Role(r.PathValue("role")), Index: index}
-	if err != nil || !deploy.HasStore(who) || index < 0 || index >= c.Directory().Count(who.Role) {
+	if err != nil || !deploy.HasStore(who) && who.Role != message.Sensors || index < 0 || index >= c.Directory().Count(who.Role) {
 		return who, fmt.Errorf("%s has no store", who)
 	}
 	return who, nil
@@ -125,6 +127,9 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 	if m == nil {
 		return fmt.Errorf("%s does not run here", who)
 	}
+	if who.Role == message.Sensors {
+		return giveFlash(w, filepath.Join(c.Directory().DataDir(who), deploy.FlashFile))
+	}
 	m.mu.Lock()
 	err = machine{c, m}.copyStore(r.Context(), transitDir)
 	m.mu.Unlock()
@@ -134,6 +139,29 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 		panic(http.ErrAbortHandler) // so that the part that was sent cannot pass for the whole
 	}
 	return err
+}
+
+// giveFlash sends the file as it is, since that needs no snapshot.
+func giveFlash(w io.Writer, path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	if _, err := io.Copy(w, file); err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+// unpack writes what giveStore has sent into a new folder.
+func unpack(who message.Addr, sent io.Reader, dir string) error {
+	if who.Role == message.Sensors {
+		return errors.Join(os.Mkdir(dir, 0o700), pebbledisk.CreateFile(filepath.Join(dir, deploy.FlashFile), sent))
+	}
+	return pebbledisk.Unpack(sent, dir)
 }
 
 // takeStore keeps a store for a process that is about to move here. It is whole and on disk, or absent.
@@ -150,13 +178,16 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	}
 	arriving, store := c.Directory().FileOf(who, transitDir), c.Directory().DataDir(who)
 	defer func() { _ = os.RemoveAll(arriving) }()
-	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), pebbledisk.Unpack(r.Body, arriving)); err != nil {
+	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), unpack(who, r.Body, arriving)); err != nil {
 		return err
 	}
 	if files, _ := os.ReadDir(arriving); len(files) == 0 {
 		return nil // it had none
 	}
-	if err := errors.Join(pebbledisk.Verify(arriving), files.SyncFilesystem(arriving)); err != nil {
+	if deploy.HasStore(who) {
+		err = pebbledisk.Verify(arriving)
+	}
+	if err := errors.Join(err, files.SyncFilesystem(arriving)); err != nil {
 		return err
 	}
 	return errors.Join(os.RemoveAll(store), os.Rename(arriving, store), files.Sync(filepath.Dir(store)))

@@ -30,7 +30,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 		return err
 	}
 	// It stays open until the process ends, as its sensors stay on.
-	chips, err := flash.OpenFile(filepath.Join(p.DataDir(), "flash"), func(err error) { p.Abort(fmt.Errorf("the sensors' flash: %w", err)) })
+	chips, err := flash.OpenFile(filepath.Join(p.DataDir(), deploy.FlashFile), func(err error) { p.Abort(fmt.Errorf("the sensors' flash: %w", err)) })
 	if err != nil {
 		return err
 	}
