@@ -59,6 +59,8 @@ With a third of the pressure readings alarming, on `cellular`:
 
 The third row was a trap of my own making. Unanswered sensors repeated their digests, the repeats kept relays above the level at which a detour gives way to trains, and so the sensors stayed unanswered.
 
+`levee study days dead-end dead-one dead-two --backhaul cellular --for 1h --seed 906` has a flood from the outage's first minute, and gives 99.4%, 99.9% and 97.1%. Over 12 hours, at slightly earlier commits, the first and the last gave 99.8% and 99.1%.
+
 ## What is left
 
 With the two outermost nodes dead, the way is 1,250 m and the load twice the budget. Packs of six, retries in every other period, paths that live for 20 s, and never taking that way for closed gave 70 to 95% for the outer subregion, alone or together. None was kept.

@@ -32,6 +32,8 @@ A reading goes again each minute for four minutes, and then in laps. The sensor 
 
 I had taken repeats to be enough. But a repeat needs the whole path at once, and five subregions of 60 m width seldom have that. Of their alarming readings, 94% came out within 5 minutes with repeats alone, and 99.7% once trains waited too.
 
+In `levee study days sparse --for 13h`, the worst hour's p99 is 3.8 minutes if sensors roam 85 m. If they roam only 30 m it is 56 minutes, presumably because a break then lasts that long. I did not trace it.
+
 In a deep flood at full density the budget has little room for repeats, so they mostly wait until it ends.
 
 A carried digest has 12 bits of its period, so repeats end after 1,792 periods. The control center took none over 65 minutes old, since to compare one costs a read of the disk. It now takes them for slots that are still silent.
