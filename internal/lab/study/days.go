@@ -63,7 +63,7 @@ var DaysCases = func() []DaysCase {
 		{Name: "control-week", About: "the same for the whole control site", Lengths: week, subregions: 3, out: roster.Span{Last: 2}, faults: []string{noControl}, mishaps: true},
 		{Name: "wide", About: "nine nodes of eleven lose their power", Lengths: []time.Duration{day}, subregions: 11, out: roster.Span{First: 1, Last: 9}, faults: []string{noPower}, endless: true},
 		{Name: "sparse", About: "the last five of six do, with 10 sensors in 120 m", Lengths: []time.Duration{day}, subregions: 6, out: roster.Span{First: 1, Last: 5}, faults: []string{noPower}, endless: true,
-			set: []string{"layout.sensors=10", "layout.length=120"}},
+			set: []string{"layout.sensors=10", "layout.length=120", "layout.width=40", "mobility.roam=85"}},
 		{Name: "dead-end", About: "the first node is dead", Lengths: hours[:1], subregions: 4, out: one(0), faults: []string{noPower}, endless: true},
 		{Name: "dead-one", About: "one inside the levee is", Lengths: hours[:1], subregions: 5, out: one(2), faults: []string{noPower}, endless: true},
 		{Name: "dead-two", About: "two side by side are", Lengths: hours[:1], subregions: 6, out: roster.Span{First: 2, Last: 3}, faults: []string{noPower}, endless: true},
