@@ -69,7 +69,7 @@ func TestAfterAnOutageReadingsInCustodyMakeWayForThoseThatNoNodeHas(t *testing.T
 	if err != nil {
 		t.Fatal(err)
 	}
-	const id, unheard, repair = roster.SensorID(5), 8, 20
+	const id, quiet, unheard, repair = roster.SensorID(5), 3, 8, 20
 	authority, b := keys.Authority{}, &bench{}
 	s := sensor.New(plan, id, authority.Sensor(plan, id), b, b, flash.NewMemory(flash.Size), 1)
 	s.Wake(start)
@@ -97,11 +97,53 @@ func TestAfterAnOutageReadingsInCustodyMakeWayForThoseThatNoNodeHas(t *testing.T
 			s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
 		}
 	}
-	for p := roster.Period(unheard); p < repair-1; p++ {
+	resting := 0
+	for p := roster.Period(quiet); p < repair-1; p++ {
+		if noted[p] {
+			resting++
+		}
 		if at := resent[p]; !noted[p] && (at == 0 || at > repair+1) {
 			t.Errorf("no node has reading %d, and it was sent again in period %d", p, at)
 		} else if noted[p] && at < repair+10 {
 			t.Errorf("reading %d is in custody, and was sent again in period %d", p, resent[p])
+		}
+	}
+	if resting < 8 {
+		t.Errorf("only %d readings had a note", resting)
+	}
+}
+
+// Any node may give a note for a reading that is on one disk, and a relay may pass it off as a receipt.
+func TestNoNoteReleasesAReading(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(start, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const id, periods = roster.SensorID(5), 20
+	authority := keys.Authority{}
+	for name, tag := range map[string]func(report.Members, *keys.MAC) keys.Tag{
+		"custody": report.Members.CustodyTag, "lone": report.Members.LoneTag, "share": report.Members.Share,
+	} {
+		for _, node := range plan.Holders(0) {
+			for _, custody := range []bool{true, false} {
+				for _, value := range []roster.Value{ordinary, alarming} {
+					b, chip := &bench{}, flash.NewMemory(flash.Size)
+					s := sensor.New(plan, id, authority.Sensor(plan, id), b, measuring{b, value}, chip, 1)
+					for s.Wake(start); b.wake < plan.PeriodStart(periods); {
+						now := b.wake
+						for s.Wake(now); len(b.sent) > 0; b.sent = b.sent[1:] {
+							if sent := opened(plan, b.sent[0]); sent.reports != nil {
+								s.Sent(now, b.sent[0], true)
+								note := routing.Stub{Ref: sent.ref, Custody: custody, Tag: tag(sent.Members, authority.Storage(node).Ring().For(id))}
+								s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{note}}.Encode()})
+							}
+						}
+					}
+					if held := flash.Open(chip).Len(); held != periods {
+						t.Errorf("with node %d's %s tags (as notes: %v) for value %v, it holds %d of %d", node, name, custody, value, held, periods)
+					}
+				}
+			}
 		}
 	}
 }
