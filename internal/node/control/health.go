@@ -125,6 +125,7 @@ func (w *watcher) watchIsolation(sub *subregion) {
 func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 	n.lock(now)
 	defer n.mu.Unlock()
+	answers = answers && n.watcher.otherRelease(message.ControlAddr(index)) == "" // or it answers, but reads nothing
 	n.watcher.watchControl(index, answers || !n.reopening.latest().HasControl(index))
 }
 
@@ -162,7 +163,9 @@ func (w *watcher) watchControl(index int, answers bool) {
 	case other.outFor(w.clock.Now(), downAfter):
 		owned := w.plan.Owned(index)
 		reason := fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))
-		if w.probes.isolated.Load() {
+		if refusal := w.otherRelease(message.ControlAddr(index)); refusal != "" {
+			reason = fmt.Sprintf("A replica for subregions %v is out: %s.", api.Span(owned.First, owned.Last), refusal)
+		} else if w.probes.isolated.Load() {
 			reason += fmt.Sprintf(" Or else control %d is, which says so: it cannot reach most of its storage nodes either.", w.index)
 		}
 		w.office.raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who, Reason: reason})

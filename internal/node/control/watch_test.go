@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -284,5 +285,22 @@ func TestAnotherControlsAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing
 			t.Fatalf("after %d s: %+v", seconds, e)
 		}
 		r.after(time.Second)
+	}
+}
+
+// It answers over HTTP, but reads no log.
+func TestAReplicaThatHasMissedAnUpgradeHasAnAlarm(t *testing.T) {
+	r := newRig(t)
+	refusal := "control 1 runs another release"
+	r.watcher.otherRelease = func(message.Addr) string { return refusal }
+	for _, open := range []bool{true, false} {
+		for range 10 {
+			r.SawControl(r.now(), 1, true)
+			r.after(time.Second)
+		}
+		if all := r.Episodes(); len(all) != 1 || all[0].Open() != open || !strings.Contains(all[0].Reason, "runs another release") {
+			t.Fatalf("with the refusal %q: %+v", refusal, all)
+		}
+		refusal = ""
 	}
 }
