@@ -64,7 +64,7 @@ What failed:
 - **Shorter hops,** and **a cap on old riders.** Neither helped.
 - **Resting after every custody note.** Readings that lacked only a receipt then left at 110 an hour. Only a note for readings that no node had now begins a rest.
 
-Packs cure loss, and not lateness. In seed 1900176, 94.5% of readings arrive by the watermark, against 90.8% with packs alone. With no budget at all, its busiest relays would send for 1.4% of the time, and a fifth of their hops fail.
+Over 24 hours, 1900176 had 1 reading outstanding halfway and 2 at the end, and 1900170 had 3 and 0. Packs cure loss, and not lateness. In seed 1900176, 94.5% of readings arrive by the watermark, against 90.8% with packs alone. With no budget at all, its busiest relays would send for 1.4% of the time, and a fifth of their hops fail.
 
 ## Outages
 
@@ -74,9 +74,13 @@ These are for the default density in a storm, with a third of the pressures alar
 |---|--:|--:|--:|
 | 1 hour, before packs; five nodes of eleven | 14.5 min (0.24) | 40 min (0.67) | |
 | 1 hour, `levee study days power`, the first version | 7.9 min (0.13) | 10.3 min (0.17) | 0.66% |
+| 1 hour, as it is now, with the detours round dead nodes | 5.3 min (0.09) | 7.8 min (0.13) | 0.85% |
+| 12 hours, with a flood only from the last hour on | 38 min (0.05) | 90 min (0.12) | 0.87% |
 | 12 hours, three nodes of three, with storage that only gives receipts | 71 min (0.10) | 108 min (0.15) | 0.78% |
 
 The drain does not hold up fresh readings. In the first minute after the repair 94% of them arrive by the watermark, since a sensor only probes until its first receipt. After that all do. Fewer riders or a slower drain changed neither figure.
+
+`levee study floods` gave no false alarm in 53 flooded subregion-hours. That is too few to confirm the bound of one in 200.
 
 ## A receipt from the control center
 
@@ -85,4 +89,4 @@ After a cut of the links, the primary holds the whole backlog already, and each 
 Storage cannot check a tag, so only the control center can say that a slot's true reading is on two holders. It would tag, under the sensor's own key, a run of periods in which that holds for every slot. The primary would send that back with the receipt for the sensor's next report: 14 bytes.
 The sensor would release all that it has in the run. The control center would need to know for each sensor which rows rest on batches that a second holder has, which it now knows only by the log.
 
-It would save the drain and nothing else. With packs, an hour without power and its drain cost the busiest sensor under 0.05 days of battery. That does not pay for a second kind of receipt, in which a mistake loses readings for good.
+It would save the drain and nothing else. With packs, 12 hours without power and their drain cost the busiest sensor 0.3 days of battery, which bounds the gain at under a day for each day cut off. That does not pay for a second kind of receipt, in which a mistake loses readings for good.
