@@ -9,6 +9,8 @@
 **Fix.** The operator log marks the action as `pending` until it is confirmed, or until a holder or a replica is seen to have it. Rules and tokens are marked in the same way. The marks are on the disk, so a restart in an outage keeps them.
 To work them out from the holders' claims instead would have marked years of confirmed actions after such a restart. The checker no longer demands an action that was only ever shown as pending.
 
+**A mark that stuck.** The recorder's `unseen-floods` (seed 61207) then found a confirmed acknowledgement that one process marked for good. A process keeps what other shards have listed, by content, so it kept the marked copy beside the confirmed one. The mark is no longer part of that key, and a confirmed copy wins.
+
 **Cost.** One small write for each action. An alarm does not repeat the mark: if its acknowledgement is lost, it asks again.
 
-**Tests.** `TestAnActionThatCanGoWithItsOnlyDiskIsListedAsPending`, `TestRecordsAndRevisionsArePendingOnlyUntilASecondDiskHasThem` and `TestAPendingActionIsStillPendingAfterAPowerCut`.
+**Tests.** `TestAnActionThatCanGoWithItsOnlyDiskIsListedAsPending`, `TestRecordsAndRevisionsArePendingOnlyUntilASecondDiskHasThem`, `TestAPendingActionIsStillPendingAfterAPowerCut` and `TestARelayedActionIsPendingOnlyUntilAReplicaShowsItConfirmed`.

@@ -69,8 +69,26 @@ type relayedRecords[T any] struct {
 type givenRecords[T any] struct {
 	// first is the number of the first reply that gave any.
 	first uint64
-	// records is keyed by content.
+	// records is keyed by content, without the mark of a pending action.
 	records map[string]T
+}
+
+// unmarked returns a record as it will be once it is confirmed, and whether it is pending.
+func unmarked[T any](record T) (_ T, pending bool) {
+	if a, is := any(&record).(*api.Action); is {
+		pending, a.Pending = a.Pending, false
+	}
+	return record, pending
+}
+
+// mergeRecords adds records to others. An action that either has as confirmed stays so.
+func mergeRecords[T any](into, records map[string]T) {
+	for key, record := range records {
+		_, had := into[key]
+		if _, pending := unmarked(record); !had || !pending {
+			into[key] = record
+		}
+	}
 }
 
 // collect returns, in no order, the records of the shards that own the subregions, and
@@ -122,7 +140,8 @@ func (r *relayedRecords[T]) ask() uint64 {
 func (r *relayedRecords[T]) take(list recordList[T]) {
 	records := make(map[string]T, len(list.Records))
 	for _, record := range list.Records {
-		records[string(codec.Encode(record))] = record
+		content, _ := unmarked(record)
+		records[string(codec.Encode(content))] = record
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -139,7 +158,7 @@ func (r *relayedRecords[T]) take(list recordList[T]) {
 		return life != list.Life && len(list.Doubted) == 0 && given.first <= list.asked
 	})
 	if given := lives[list.Life]; given != nil {
-		maps.Copy(given.records, records)
+		mergeRecords(given.records, records)
 	} else {
 		lives[list.Life] = &givenRecords[T]{r.replies, records}
 	}
@@ -176,7 +195,7 @@ func (r *relayedRecords[T]) union(controls []int) map[string]T {
 	all := map[string]T{}
 	for _, control := range controls {
 		for _, given := range r.byControl[control] {
-			maps.Copy(all, given.records)
+			mergeRecords(all, given.records)
 		}
 	}
 	return all

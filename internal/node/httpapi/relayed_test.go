@@ -198,3 +198,30 @@ func TestAProcessThatHasReachedNobodySaysThatItsListsMayBeShort(t *testing.T) {
 		t.Errorf("having heard its twin, it may lack %v", got)
 	}
 }
+
+func TestARelayedActionIsPendingOnlyUntilAReplicaShowsItConfirmed(t *testing.T) {
+	confirmed := api.Action{What: api.VerbAck, Subject: "danger-1-1"}
+	pending := confirmed
+	pending.Pending = true
+	from := func(control int, a api.Action) recordList[api.Action] {
+		return recordList[api.Action]{Control: control, Life: 1, Records: []api.Action{a}}
+	}
+	for name, c := range map[string]struct {
+		replies []recordList[api.Action]
+		want    api.Action
+	}{
+		"unconfirmed":          {[]recordList[api.Action]{from(2, pending), from(2, pending)}, pending},
+		"confirmed":            {[]recordList[api.Action]{from(2, pending), from(2, confirmed)}, confirmed},
+		"a late reply":         {[]recordList[api.Action]{from(2, confirmed), from(2, pending)}, confirmed},
+		"at the later replica": {[]recordList[api.Action]{from(2, pending), from(3, confirmed)}, confirmed},
+		"at the first replica": {[]recordList[api.Action]{from(3, pending), from(2, confirmed)}, confirmed},
+	} {
+		var r relayedRecords[api.Action]
+		for _, reply := range c.replies {
+			r.take(reply)
+		}
+		if got := slices.Collect(maps.Values(r.union([]int{2, 3}))); !slices.Equal(got, []api.Action{c.want}) {
+			t.Errorf("%s: the relay shows %+v", name, got)
+		}
+	}
+}
