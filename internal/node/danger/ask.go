@@ -108,12 +108,22 @@ func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool)
 		if ask != nil {
 			ask.At, ask.Rule, ask.Limit = end, r.Threshold, r.limit()
 			if ask.Marks = ask.marksOf(t.heights(end)); !ask.Reminder {
-				ask.Strips |= t.spells().lively(end)
+				ask.Strips |= t.showing(ask)
 			}
 			asks, t.asks, t.continued = append(asks, *ask), append(t.asks, *ask), nil
 		}
 	}
 	return asks, unsure
+}
+
+// showing returns the lively strips that an ask puts before operators: those in the length that its alarm
+// gives, and those that adjoin them. A place that is only stirring elsewhere has not been shown.
+func (t *trial) showing(a *Ask) uint64 {
+	km, grid := a.KM, t.spells()
+	for _, place := range t.Places(t.Plan, t.Subregion, t.window(a.At)) {
+		km = km.Join(place)
+	}
+	return adjoining(a.Strips|grid.within(t.Subregion, km), grid.lively(a.At))
 }
 
 // trial is one rule's pass over some windows.

@@ -109,3 +109,25 @@ func TestAFloodsEdgeIsHeldAgainstWhatTheFloodHasShown(t *testing.T) {
 		t.Errorf("%+v", asks)
 	}
 }
+
+// The second place has a few high readings when the first asks, too few for the alarm to name it.
+func TestAPlaceThatWasOnlyStirringAsksOnceItMeetsTheRule(t *testing.T) {
+	var readings []danger.Reading
+	for s := 1; s <= 500; s++ {
+		first := danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 10), Value: exactly(50), X: 40, Placed: true}
+		other := first
+		other.Sensor, other.X = first.Sensor+10, 200
+		if s > 100 {
+			first.Value = exactly(95)
+		}
+		if s > 300 || s%30 == 0 {
+			other.Value = exactly(95)
+		}
+		readings = append(readings, first, other)
+	}
+	plan := planOf(t, 60)
+	asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 9, Share: 0.25, Within: 50}).Uncovered(caseOf(plan, readings), 0, second(500))
+	if len(asks) != 2 || !asks[1].KM.Contains(plan.KM(1, 200)) {
+		t.Errorf("%+v", asks)
+	}
+}

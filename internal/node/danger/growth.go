@@ -165,9 +165,7 @@ func (t *trial) grown(end roster.Time) *Ask {
 			where = t.spells().all() // it is in no spell of its own, so any will do
 		}
 		// Lively strips that lie side by side are one danger, even if an ask came before some of them stirred.
-		for before := uint64(0); before != where; {
-			before, where = where, where|(where<<1|where>>1)&lively
-		}
+		where |= adjoining(where, lively)
 		for a, strips := range t.inForce(end) {
 			if since := end.Sub(a.At).Abs(); strips&where != 0 || since <= t.memory || t.Rise != nil {
 				least = min(least, ask.growthOver(a, marks, rank, since))
@@ -184,7 +182,7 @@ func (t *trial) grown(end roster.Time) *Ask {
 		default:
 			ask.Why = fmt.Sprintf("Sensor %d has read %s, and nothing like that has been shown lately.", m.Sensor, value)
 		}
-		ask.Grown, ask.Risen = ask.size(m.Value), least == risen
+		ask.Grown, ask.Risen, ask.Strips = ask.size(m.Value), least == risen, places[m]&lively
 		return ask
 	}
 	return nil

@@ -80,6 +80,15 @@ func (s *strips) lively(t roster.Time) uint64 {
 	return s.where(func(spell Span) bool { return spell.Has(stepOf(t)) })
 }
 
+// adjoining returns the lively strips among some, and all that lie side by side with those.
+func adjoining(some, lively uint64) uint64 {
+	found := some & lively
+	for before := uint64(0); before != found; {
+		before, found = found, found|(found<<1|found>>1)&lively
+	}
+	return found
+}
+
 // continued returns the strips of an ask that are in the same spell at some step.
 func (s *strips) continued(a *Ask, step roster.Time) uint64 {
 	asked := min(max(a.At, s.known.From), s.known.To)
