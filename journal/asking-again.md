@@ -40,6 +40,7 @@ The code is only about 200 lines shorter, where 900 were expected. The estimate 
 
 - **An ask covers only 2 minutes before itself.** It was to cover `remind` either way. When a backlog came just as its flood ended, the present was judged first, and that ask covered the whole flood. The alarm closed 45 s later with nobody having seen it, and no late one opened. Two existing stories caught it.
 - **An ask also covers the very readings that it lists.** Readings that are too sparse to make a strip lively would otherwise ask every 5 s.
+- **An ask covers only the lively strips that it shows, or that adjoin those.** With all of them, [a second boil was hidden](bugs/stirring-boil-covered-unseen.md).
 - **A rule for a share of the whole subregion covers the length that it shows.** It is met before most strips are lively.
 - **A reading with no place is also covered if its rule was met when the ask was made.** Otherwise each default rule would ask in turn as an outage begins.
 - **Reminders gather.** A front that reaches 200 subregions one by one would remind every 9 s for ever. When one falls due, those that are half way go with it. A grid of fixed times would have been pure, but reminds a lone boil up to 15 minutes early. Counting from the acknowledgement does nothing for an alarm that nobody answers. Neither was built.

@@ -131,3 +131,18 @@ func TestAPlaceThatWasOnlyStirringAsksOnceItMeetsTheRule(t *testing.T) {
 		t.Errorf("%+v", asks)
 	}
 }
+
+func TestAnAskAboutGrowthShowsThePlaceThatItCovers(t *testing.T) {
+	var readings []danger.Reading
+	for s := 1; s <= 400; s++ {
+		readings = append(readings, danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 10), Value: exactly(85), X: 40, Placed: true})
+		if s%30 == 0 {
+			readings = append(readings, danger.Reading{Taken: second(s), Sensor: 11, Value: exactly(float64(85 + s/300*70)), X: 200, Placed: true})
+		}
+	}
+	plan := planOf(t, 60)
+	asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 9, Share: 0.25, Within: 50}).Uncovered(caseOf(plan, readings), 0, second(400))
+	if len(asks) != 2 || asks[1].Grown == 0 || !asks[1].KM.Contains(plan.KM(1, 200)) {
+		t.Errorf("%+v", asks)
+	}
+}

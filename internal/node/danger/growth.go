@@ -182,7 +182,12 @@ func (t *trial) grown(end roster.Time) *Ask {
 		default:
 			ask.Why = fmt.Sprintf("Sensor %d has read %s, and nothing like that has been shown lately.", m.Sensor, value)
 		}
-		ask.Grown, ask.Risen, ask.Strips = ask.size(m.Value), least == risen, places[m]&lively
+		ask.Grown, ask.Risen = ask.size(m.Value), least == risen
+		for _, h := range high {
+			if km := t.Plan.KM(t.Subregion, h.X); h.Placed && ask.markFor(&h) == m && places[m]&lively != 0 {
+				ask.KM = ask.KM.Join(api.KMRange{From: km, To: km}) // the ask will cover that place, so it must show it
+			}
+		}
 		return ask
 	}
 	return nil
