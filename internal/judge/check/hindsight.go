@@ -59,8 +59,8 @@ func (j *judge) pastDanger(o *loadgen.Observation, node api.Node) {
 			!slices.ContainsFunc(h.near(s, 1), func(p subregionHistory) bool { return p.backlogAt > at-grace })
 	}
 	if fresh := h.subregions[s].backlog[state.backlog:]; len(fresh) > 0 && settled() {
-		// Each second, ten subregions have ten minutes of what is older than that judged, and it may take two passes.
-		grace += 2 * second * ((at - grace - slices.Min(fresh)) / (10 * minute)) * api.Time((len(h.subregions)+9)/10)
+		// Each second, ten subregions get a look at a flood, and it may take two passes.
+		grace += 2 * second * looksAt(fresh, at-grace) * api.Time((len(h.subregions)+9)/10)
 	}
 	if !settled() {
 		return
@@ -83,6 +83,18 @@ func (j *judge) pastDanger(o *loadgen.Observation, node api.Node) {
 			}
 		}
 	}
+}
+
+// looksAt returns how many rationed looks a backlog takes: one for each ten minutes that it
+// has readings of, however old they are. The ten minutes before a given time are not rationed.
+func looksAt(backlog []api.Time, until api.Time) api.Time {
+	looks := map[api.Time]bool{}
+	for _, taken := range backlog {
+		if look := (until - taken) / (10 * minute); look > 0 {
+			looks[look] = true
+		}
+	}
+	return api.Time(len(looks))
 }
 
 // surelyMet reports whether the readings that were stored before an interval, and
