@@ -48,9 +48,23 @@ A `rise` rule uses the same line with its own thresholds. In 100,000 random wind
 - **The alarm's own place was thought to be the worst place.** A 30 m boil inside a seeping subregion gave "steady to within 0.6" for the whole subregion. The 30 and 80 m round the highest reading are now tried too. Taking any clear rise there called 3 of 8 such boils rising 4 to 9 minutes after their crest, so only a fast one counts.
 - **The fastest rise was the greatest figure.** In the storm night's flood of 11.6 a minute, 30 m then gave "22.1 ± 19.5". Two rises are now compared by the least that each can be.
 
+## A small boil in a seepage
+
+Six sensors give a margin of about 20, so a small boil is at the edge of what can be seen. In those 8 runs, 20 s after the crest, the alarm called the boil rising in 3 and unclear in 1. In 4 it still gave the subregion's mean as steady.
+The highest reading was often the seepage's, somewhere else, and a short length counted only at nearly four errors. The table has made-up readings as in `TestABoilInASeepageIsNotCalledSteady`, with each change added to those above it.
+
+| Change | `steady` at the crest | `rising` then | `unclear` with no boil | `rising` with no boil |
+|---|--:|--:|--:|--:|
+| None | 58% | 22% | 0.5% | 1 in 4,000 |
+| A length counts if its estimate is over 10, and two errors | 22% | 32% | 5% | 0 in 200 |
+| It is the wettest length, and not that of the highest reading | 2% | 61% | 12% | 9 in 4,000 |
+| Its margin is a fifth wider, since it was picked | 4% | 30% | 11% | 2 in 4,000 |
+
+The last is built: a false rise would stay in `fastest` for good, and `unclear` misleads nobody.
+
 ## What is left
 
-Six sensors give a margin of about 20, so a small boil is at the edge of what can be seen. In those 8 runs, 20 s after the crest, the alarm called the boil rising in 3 and unclear in 1. In 4 it still gave the subregion's mean, with its km, as steady.
+A minute into such a boil, 58% of tries still say steady, and 24% after 80 s. Four minutes after its crest 16% say rising, where 10% did. The rate is also only as new as the alarm's last record.
 Sixteen steady seepages and boils, of 20 minutes each, recorded no rise.
 
 Sealed totals have no sum of squares. Their scatter is taken from each period's range, as if normal, which spares a new stored format.

@@ -10,46 +10,55 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// aroundPeak is how many km to either side of the highest reading a boil is looked for.
-var aroundPeak = []float64{0.015, 0.04}
+// boilReaches is how many km to either side of its middle a boil is looked for.
+var boilReaches = []float64{0.015, 0.04}
 
 // RateAt returns the latest rate at the worst of some lengths of subregion s, or nil. The whole subregion's would hide a boil.
 func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...api.KMRange) (worst *api.LocalRate) {
 	readings, end := r.fairSample(readings)
-	at := func(km api.KMRange) (_ *api.LocalRate, highest Reading) {
-		latest := rate.Until(end, plan.Period)
-		for _, reading := range readings {
-			if !km.Contains(plan.KM(s, reading.X)) {
-				continue
-			}
-			latest.Add(rate.Of(reading.Taken, middle(reading.Value)))
-			if end.Sub(reading.Taken) < rate.Window && reading.Value.Min > highest.Value.Min {
-				highest = reading
-			}
-		}
-		if found := latest.Rate(); found != nil {
-			return &api.LocalRate{Rate: *found, Subregion: s, KM: km}, highest
-		}
-		return nil, highest
+	in := func(km api.KMRange, readings []Reading) []Reading {
+		return slices.DeleteFunc(slices.Clone(readings), func(h Reading) bool { return !km.Contains(plan.KM(s, h.X)) })
 	}
-	consider := func(found *api.LocalRate) {
-		if found != nil && (worst == nil || found.Beats(&worst.Rate)) {
-			worst = found
+	consider := func(km api.KMRange, counts func(*api.Rate) bool) {
+		latest := rate.Until(end, plan.Period)
+		for _, reading := range in(km, readings) {
+			latest.Add(rate.Of(reading.Taken, middle(reading.Value)))
+		}
+		if found := latest.Rate(); found != nil && counts(found) && (worst == nil || found.Beats(&worst.Rate)) {
+			worst = &api.LocalRate{Rate: *found, Subregion: s, KM: km}
 		}
 	}
 	for _, km := range places {
-		whole, highest := at(km)
-		consider(whole)
-		// A long place hides a boil too. A short length of it counts if it may well be rising fast.
-		for _, reach := range aroundPeak {
-			peak := plan.KM(s, highest.X)
-			near, _ := at(api.KMRange{From: max(km.From, math.Round(1000*(peak-reach))/1000), To: min(km.To, math.Round(1000*(peak+reach))/1000)})
-			if near != nil && near.PerMinute-near.Margin/2 > api.SteadyWithin {
-				consider(near)
-			}
+		consider(km, func(*api.Rate) bool { return true })
+		// A long place hides a boil too. Its wettest short length counts if that is likely to be faster than steady, even if the rate is unclear.
+		recent := slices.DeleteFunc(in(km, readings), func(h Reading) bool { return end.Sub(h.Taken) >= max(rate.Window/2, plan.Period) })
+		for _, reach := range boilReaches {
+			at := wettest(plan, s, recent, reach)
+			consider(api.KMRange{From: max(km.From, math.Round(1000*(at-reach))/1000), To: min(km.To, math.Round(1000*(at+reach))/1000)},
+				func(near *api.Rate) bool {
+					fast := near.PerMinute > max(api.SteadyWithin, near.Margin/2)
+					rate.AllowForChoice(near)
+					return fast
+				})
 		}
 	}
 	return worst
+}
+
+// wettest returns the km around which some readings are furthest above their mean, in sum. In a seepage, the highest single one may be anywhere.
+func wettest(plan *roster.Plan, s int, readings []Reading, reach float64) (km float64) {
+	var mean float64
+	for _, h := range readings {
+		mean += middle(h.Value) / float64(len(readings))
+	}
+	var excess [cells]float64
+	side := int(reach * 1000 * cells / plan.Length)
+	for _, h := range readings {
+		for x := max(0, int(h.X)-side); x <= min(cells-1, int(h.X)+side); x++ {
+			excess[x] += middle(h.Value) - mean
+		}
+	}
+	return plan.KM(s, uint8(slices.Index(excess[:], slices.Max(excess[:]))))
 }
 
 // fairSample returns the placed readings that can stand for all, and when the last of any was taken.

@@ -96,8 +96,19 @@ func (f *Fit) Rate() *api.Rate {
 	slope, standardError := f.Slope()
 	margin := standardError * studentErrors(float64(f.count-2))
 	scale := math.Pow10(api.RateDecimals(margin))
-	r := &api.Rate{Direction: api.Unclear, PerMinute: math.Round(slope*scale)/scale + 0, Margin: math.Ceil(margin*scale) / scale,
-		From: f.first.Stamp(), To: f.last.Stamp(), Readings: f.count}
+	r := &api.Rate{PerMinute: math.Round(slope*scale)/scale + 0, From: f.first.Stamp(), To: f.last.Stamp(), Readings: f.count}
+	setMargin(r, margin)
+	return r
+}
+
+// AllowForChoice widens the margin of a rate whose place was picked, among a few dozen, for its high readings.
+// Noise then passes it about as seldom as at a fixed place.
+func AllowForChoice(r *api.Rate) { setMargin(r, r.Margin*1.2) }
+
+// setMargin also sets the direction that follows from it.
+func setMargin(r *api.Rate, margin float64) {
+	scale := math.Pow10(api.RateDecimals(margin))
+	r.Direction, r.Margin = api.Unclear, math.Ceil(margin*scale)/scale
 	switch {
 	case r.PerMinute > r.Margin:
 		r.Direction = api.Rising
@@ -106,7 +117,6 @@ func (f *Fit) Rate() *api.Rate {
 	case math.Abs(r.PerMinute)+r.Margin <= api.SteadyWithin:
 		r.Direction = api.Steady
 	}
-	return r
 }
 
 // studentErrors widens errors for a scatter that is itself estimated. It approximates the quantile of Student's t.
