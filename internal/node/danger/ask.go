@@ -275,9 +275,14 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 	c.Remind, c.Asks = overdue(c.Remind), slices.Concat(c.Asks, t.asks)
 	longer := t.try(c, Span{end, end})
 	longer.lenient = true
-	earlier, goesOn, covered := false, false, uint64(0)
+	earlier, lesser, goesOn, covered := false, false, false, uint64(0)
 	for a, strips := range longer.inForce(end) {
-		if earlier = earlier || a.At < end; !a.Unmet && strips != 0 {
+		if a.Limit != t.limit() && !asGrave(a.Rule, t.Threshold) {
+			lesser = lesser || a.At < end // this rule's spells cannot show whether there has been a calm since
+		} else {
+			earlier = earlier || a.At < end
+		}
+		if !a.Unmet && strips != 0 {
 			if goesOn = true; asGrave(a.Rule, t.Threshold) {
 				covered |= strips
 			}
@@ -299,6 +304,8 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 		ask.Why = "It now meets a graver rule."
 	case earlier:
 		ask.Why = fmt.Sprintf("A rule is met anew at km %v, after a calm or a time without readings.", &ask.KM)
+	case lesser:
+		ask.Why = fmt.Sprintf("A graver rule is met at km %v.", &ask.KM)
 	default:
 		ask.Why = FirstWhy
 	}

@@ -3,6 +3,7 @@ package danger_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,6 +144,19 @@ func TestAnAskAboutGrowthShowsThePlaceThatItCovers(t *testing.T) {
 	plan := planOf(t, 60)
 	asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 9, Share: 0.25, Within: 50}).Uncovered(caseOf(plan, readings), 0, second(400))
 	if len(asks) != 2 || asks[1].Grown == 0 || !asks[1].KM.Contains(plan.KM(1, 200)) {
+		t.Errorf("%+v", asks)
+	}
+}
+
+func TestABoilThatReachesAHigherLimitIsNotSaidToFollowACalm(t *testing.T) {
+	var readings []danger.Reading
+	for s := 1; s <= 400; s++ {
+		readings = append(readings, danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 10), Value: exactly(float64(100 + s/300*30)), X: 40, Placed: true})
+	}
+	c := caseOf(planOf(t, 60), readings)
+	c.Asks, _ = rule(t, api.Threshold{Above: new(80.0), Count: 9}).Uncovered(c, 0, second(400))
+	asks, _ := rule(t, api.Threshold{Above: new(120.0), Count: 9, Level: api.LevelAction}).Uncovered(c, 0, second(400))
+	if len(asks) != 1 || !strings.Contains(asks[0].Why, "graver") {
 		t.Errorf("%+v", asks)
 	}
 }
