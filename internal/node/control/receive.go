@@ -177,6 +177,7 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 		}
 		n.sharer.connected(p)
 		n.comparer.connected(p)
+		n.history.catalog.PeerReconnected(who)
 		p.unrecalled = true
 		n.watcher.shareVitals(n.Out, p)
 	} else if distant := n.terminus.findDistant(who); distant != nil {

@@ -478,3 +478,27 @@ func TestShardsSavedAtDifferentTimesHaveEverySegmentThatTheyName(t *testing.T) {
 	b.run(2 * time.Minute)
 	b.requireSame(want, b.askAt(0, old))
 }
+
+func TestSegmentsThatWereAskedOfAPeerOverABrokenLinkAreAskedForAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	q := b.everything()
+	was := b.askAt(0, q)
+	b.run(sealedWithin)
+	lost := 0
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(0) && to == center(1) && m.SegmentRequest != nil {
+			lost++
+			return nil
+		}
+		return m
+	}
+	b.start(center(0), disk.NewMemory())
+	b.run(8 * time.Second)
+	if lost == 0 || b.askAt(0, q).Label != api.Unavailable {
+		t.Fatalf("with %d requests lost, nothing waits for them", lost)
+	}
+	b.heal()
+	b.run(3 * time.Second)
+	b.requireSame(was, b.askAt(0, q))
+}

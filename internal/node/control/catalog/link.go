@@ -169,6 +169,15 @@ func (c *Catalog) Reconnected(node int) {
 	}
 }
 
+// PeerReconnected forgets the requests that a broken link to a peer may have lost, so that the next Tend asks again.
+func (c *Catalog) PeerReconnected(peer message.Addr) {
+	for _, l := range c.links {
+		for _, r := range c.withdraw(l, func(r *request) bool { return r.to == peer }) {
+			r.item.fetchAt = 0
+		}
+	}
+}
+
 // Restarted forgets what a node has shown, since its disk may be another one.
 func (c *Catalog) Restarted(node int, incarnation signedlog.Incarnation) {
 	c.Reconnected(node)
