@@ -68,7 +68,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A11: sensors that dated a report ahead made a live flood late](a11-sensors-dated-ahead.md) | Fixed |
 | [A12: Half of a subregion drowned behind a dead node, with no alarm](a12-drowning-behind-a-dead-node.md) | Fixed |
 | [A13: a replaced control machine had no webhook](a13-webhook-lost-with-a-replica.md) | Fixed |
-| [A14: after a withdrawn clear, the webhook's last word was `closed`](a14-webhook-after-withdrawal.md) | Fixed in part |
+| [A14: after a withdrawn clear, the webhook's last word was `closed`](a14-webhook-after-withdrawal.md) | Fixed |
 | [A15: A late alarm for two crests could not be acknowledged or cleared](a15-late-alarm-never-closes.md) | Fixed |
 | [A16: One late finding made a whole alarm late](a16-late-finding-makes-all-late.md) | Fixed |
 | [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed |
@@ -144,7 +144,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
 | [A boil on the border of a stretch with its own limit raised no alarm](x-border-between-two-rules.md) | Fixed |
 | [A boil on a border grew unasked on its smaller side](x-border-growth-unseen.md) | Fixed |
-| [Relays spent their budgets on stale courses, and had none for the backlog](x-budgets-spent-on-stale-courses.md) | Fixed in part |
+| [Relays spent their budgets on stale courses, and had none for the backlog](x-budgets-spent-on-stale-courses.md) | Fixed |
 | [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
 | [Four seeds of a fresh campaign](x-campaign-windows.md) | Fixed in part |
 | [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
@@ -197,12 +197,12 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A Go query with `Last` and `To` was answered for another window](x-last-with-to-in-go.md) | Fixed |
 | [A replica's stale last word stood at the webhook once it had lost its disk](x-last-word-lost-with-a-disk.md) | Fixed |
 | [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
-| [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed in part |
+| [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed |
 | [A late boil between two acknowledged ones asked nobody](x-late-boil-between-two.md) | Fixed |
 | [A second boil that was a little late asked nobody if it met another rule](x-late-boil-of-another-rule.md) | Fixed |
-| [A part that was `complete` gained a silent gap when a late digest came](x-late-digest-widens-a-silence.md) | Fixed in part |
+| [A part that was `complete` gained a silent gap when a late digest came](x-late-digest-widens-a-silence.md) | Fixed |
 | [Late growth on a border boil's far side asked nobody while its rule stood unmet](x-late-growth-across-a-border-unmet.md) | Fixed |
-| [An action was listed before it was confirmed, and went with its only disk](x-listed-before-it-was-confirmed.md) | Open |
+| [An action was listed before it was confirmed, and went with its only disk](x-listed-before-it-was-confirmed.md) | Fixed |
 | [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
 | [A lock was still held after it had been closed](x-lock-held-by-a-child.md) | Fixed |
 | [A storage node did not start while its killed predecessor still had the lock](x-lock-of-a-dying-process.md) | Fixed |
@@ -212,7 +212,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [After a restart in a wide outage, the one node that was left was ignored](x-lone-node-after-a-restart.md) | Fixed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
 | [A rule with a long `within` did not cross borders](x-long-within.md) | Fixed |
-| [A lost network's control folder was accepted if it had no revisions](x-lost-control-folder-without-revisions.md) | Fixed in part |
+| [A lost network's control folder was accepted if it had no revisions](x-lost-control-folder-without-revisions.md) | Fixed |
 | [A survivor brought back the lost network's retirements and acknowledgements](x-lost-networks-actions.md) | Fixed |
 | [The lost network's moves bound the restored one](x-lost-networks-moves.md) | Fixed |
 | [Five lost packets called a healthy node down](x-lost-probes-call-a-node-down.md) | Fixed |
@@ -318,6 +318,28 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed |
 | [A wrong clock hid growth under a rule that stood unmet](x-wrong-clock-hides-unmet-growth.md) | Fixed |
 
+| Found after 0.4.0 | State |
+|---|---|
+| [After all clocks ran fast, later alarms showed that future date](bugs/alarms-dated-ahead.md) | Fixed |
+| [Alarms stopped for a dead connection, a certificate, a name server or a pipe](bugs/alarms-stopped-by-their-surroundings.md) | Fixed |
+| [A backlog was left behind when its sensors moved](bugs/backlog-left-behind-by-a-move.md) | Fixed |
+| [A backlog was lost to age or a reboot](bugs/backlog-lost-by-age-or-reboot.md) | Fixed |
+| [A break behind a dead end node passed for a drowning](bugs/break-behind-a-dead-end-node.md) | Fixed |
+| [Damaged flash lost readings without counting them](bugs/damaged-flash-lost-readings-uncounted.md) | Fixed |
+| [A logger file's rows, units and zone were passed over](bugs/logger-rows-passed-over.md) | Fixed |
+| [One node's lost horizon deleted a restored network's readings](bugs/lost-horizon-obeyed-again.md) | Fixed |
+| [A lost network's store passed for the restored one's, and its added sensors' readings were dropped](bugs/lost-network-passed-for-the-restored-one.md) | Fixed |
+| [A restored backup that was older than the retention deleted its readings](bugs/old-backup-expired-on-restore.md) | Fixed |
+| [Rates of rise came from noise, or had no time](bugs/rates-of-rise-from-noise.md) | Fixed |
+| [The console counted recovered readings as lost](bugs/recovered-readings-counted-as-lost.md) | Fixed |
+| [A restore left readings behind, and said that all was well](bugs/salvage-left-readings-behind.md) | Fixed |
+| [A sound replica was `unavailable` for a segment that nothing rested on](bugs/segment-filed-late.md) | Fixed |
+| [Sensors stopped at the last period](bugs/sensors-stopped-at-the-last-period.md) | Fixed |
+| [A boil of 175 kPa stayed a warning](bugs/severe-boil-stayed-a-warning.md) | Fixed |
+| [An ask covered a second boil that it had not shown](bugs/stirring-boil-covered-unseen.md) | Fixed |
+| [The webhook stuck at a dead address](bugs/webhook-stuck-at-a-dead-address.md) | Fixed |
+| [A cheat's subregion was "catching up" for good, and did not say why](bugs/withheld-log-called-catching-up.md) | Fixed |
+
 ## The link and replication
 
 - [One crossing for each thing](relayed-link.md)
@@ -339,6 +361,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Answering over a backhaul](backhaul.md). **Replaced** by [One crossing for each thing](relayed-link.md)
 - [Recovering over a full backhaul](full-backhaul.md). **Replaced** by [One crossing for each thing](relayed-link.md)
 - [Each segment and horizon crosses a link once](segments-once.md)
+- [Bearing a backlog of days](bearing-days.md)
+- [What Levee relies on outside itself](outside.md)
 
 ## Answers and their speed
 
@@ -374,6 +398,11 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Routing in a fringe](fringe.md)
 - [The last readings that did not come back](stale-courses.md)
 - [Carrying alarms along the levee](trains.md)
+- [Alarming readings that missed their trains](repeating-digests.md)
+- [A sensor's backlog in flash](sensor-flash.md)
+- [Packs: a cheap backlog](packs.md)
+- [Hearing a whole subregion through one backup](crowded-detours.md)
+- [Periods past 2²⁴](no-end-date.md)
 
 ## Finding attackers
 
@@ -389,11 +418,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 ## Alarms and the console
 
 - [Danger alarms](danger-alarms.md). **Partly replaced** by [Danger that is found late](late-danger.md)
-- [Danger that is found late](late-danger.md)
+- [Danger that is found late](late-danger.md). **Partly replaced** by [One rule for asking again](asking-again.md)
 - [Which silence is an alarm](crying-wolf.md). **Partly replaced** by [Silence during an outage, and one alarm for it](silence-in-outages.md)
 - [Silence during an outage, and one alarm for it](silence-in-outages.md). **Partly replaced** by [Drowned, or only unheard](drowned-or-unheard.md)
 - [Drowned, or only unheard](drowned-or-unheard.md)
 - [An acknowledgement covers what was shown](acknowledgements.md)
+- [One rule for asking again](asking-again.md)
+- [How fast is it rising?](rates-of-rise.md)
 - [One id, one body, from either replica](webhook.md)
 - [The console](console.md)
 - [A console that stays still](console-live.md)
@@ -412,6 +443,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Scenario files](scenario-files.md)
 - [Real data](real-data.md)
 - [Logger files that were misread](logger-layouts.md)
+- [A survivor is read, and never joins](salvage.md)
 
 ## Checking
 

@@ -47,3 +47,17 @@ After the later fixes, `2a44dd6` and `37c1d304` ran Peak in the same way, for 60
 | Half | 411 s | 313 s |
 | Nine tenths | 298 s | 66 s |
 | Nine tenths, in a flood | 197 s | 73 s |
+
+## After flash, packs and one rule for asking
+
+`ae4e4300` and `cb6e28d7` ran `levee bench peak --seed 61301 --for 80s --warmup 20s` in turn on a quiet machine, three times each. No promise broke, and every guard held.
+
+| Figure, run by run | 0.4.0 | After |
+|---|--:|--:|
+| Time to surface, p99 of 387 readings | 0.87, 0.78, 0.82 s | 0.73, 0.78, 0.79 s |
+| Query wait, p50 | 2.6, 2.8, 3.6 ms | 2.6, 2.9, 3.7 ms |
+| Query wait away from the starved node, p99 | 9.1, 10.5, 13.7 ms | 9.9, 10.9, 15.9 ms |
+| Cores | 2.65, 2.68, 3.34 | 2.62, 2.88, 3.49 |
+| Memory | 2.93 GB each time | 3.03 GB each time |
+
+The machine slowed from run to run, and the later commit always ran second, so the cores and waits cannot be told apart. Memory did grow: by 57 MB in the sensors, which now have a flash, and 35 MB in the 200 storage processes.

@@ -419,3 +419,20 @@ Of the commits from `b567b781` to `abfed583`, 72 changed both code and a test. I
 | The planted bug `judged-by-a-time-that-ran-ahead` no longer hides an alarm in 200 seeds | A process whose time has run ahead now restarts, which masks it. The plant takes that restart out too, and **is still not caught** in 200 seeds, so the full run of planted bugs fails on it |
 | The checker wanted a length across a border to have its readings near that border | Wrong since [carried ones count there](x-carried-boil-on-a-border.md), which have no place: campaign seed 95 failed on an alarm for a real flood. Where a side has had a fault, all its readings now count. **Looser than the manual**, since a fault of a backup or a control process counts too |
 | The tests of lost growths, of the webhook's eras, of two windows in a query and of stale courses | As strict, or stricter. One had stopped demanding `complete` just before a growth, and does again |
+
+## After 0.4.0
+
+Each change was read by a model tester that had not written it, unless the row says otherwise.
+
+| Change | Verdict |
+|---|---|
+| Control's tests of a survivor that joins, and the drills `survivor`, `outlived` and `practice`, now salvage and import | They demand the same rows, or more. The replacements in `transport`, `deploy` and `cmd/levee` were not compared line by line |
+| Five tests of unmarked horizons, in a network that 0.3.0 restored, were removed | That [lost readings](bugs/lost-horizon-obeyed-again.md). Twelve stories demand the same rows again. **Still looser:** a node that keeps such horizons is not cured until it is wiped |
+| The test that a copy which 0.3.0 restored displaces nobody at a radio was removed | **Looser.** Such a copy can displace a node there, but gets no receipt past the real control processes |
+| Tests of growth, edits, unseen spells and carried floods follow the one rule for asking | The same floods. Each changed expectation asks more often, or is that an edit changes nothing |
+| The checker's grace for a late danger grew with the backlog's age | Too wide. It now counts the ten-minute stretches that have a backlog. **Still looser** than the old 75 s, and ten times what a calm backlog needs |
+| `TestNoReceiptUntilBothDisksHaveSynced` allowed a lone primary's custody note | Looser, since a note could hide a receipt. Restored, and `TestNoNoteReleasesAReading` is new |
+| Sensor tests read packs, and the convoy's test went with convoys | As strict, but for one that checked 3 resting readings of 10. It now checks 8 |
+| The webhook's known issue became a test of the list of open alarms | Looser, since nothing failed if the list was never sent. Two tests were added |
+| Logger tests that demanded dropped rows demand a refusal | As strict. The console's changed tests were not read |
+| The guard on two witnesses counts only healthy parts | Narrower on purpose, like the other guards |
