@@ -66,6 +66,22 @@ What failed:
 
 Over 24 hours, 1900176 had 1 reading outstanding halfway and 2 at the end, and 1900170 had 3 and 0. Packs cure loss, and not lateness. In seed 1900176, 94.5% of readings arrive by the watermark, against 90.8% with packs alone. With no budget at all, its busiest relays would send for 1.4% of the time, and a fifth of their hops fail.
 
+### Seed 1900176 still fails now and then
+
+The saved scenario passed as chosen, with 23 slots missing, and later failed with 35 where 33 are allowed. The commit that flipped it is "Gather readings only while the primary is surely dead".
+With only its stricter condition for gathering taken back, 24 are missing. That looked like a regression, and is none. These are 16 draws of the radio's backoffs, the saved one among them, with the same layout, faults and floods. Each figure is for the worse kind of reading.
+
+| | Missing slots | Mean | Runs that fail |
+|---|---|--:|--:|
+| As chosen ("Pace packs too, and make no quick resends behind a tired relay") | 19 21 21 23 23 24 29 30 31 31 34 36 38 38 43 54 | 31 | 6 |
+| With the later commits | 11 14 21 21 22 24 25 28 28 31 32 33 33 33 35 44 | 27 | 2 |
+| The same with twice the transmit budget, on the two draws that fail | 2 3 | | 0 |
+
+The first two rows differ by no more than chance, since draws have a standard deviation of 9. So the six draws that the design was chosen on, 21 to 28, overstated its margin. The condition stays: taking it back would only draw again.
+
+The cause is the budget, and needs no flood or fault. With neither, 93.7% to 94.9% of this layout's readings arrive by the watermark over six draws, and 99.3% to 99.9% with twice the budget. A cure must make a reading cheaper for those relays, and none was tried beyond those above.
+`TestKnownIssueReadingsComeLateBehindAThinPlace` holds that share against the 99% that is wanted with a fringe, so no draw flips it.
+
 ## Outages
 
 These are for the default density in a storm, with a third of the pressures alarming. Times are from the repair, and as a share of the outage.
