@@ -144,7 +144,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
 | [A boil on the border of a stretch with its own limit raised no alarm](x-border-between-two-rules.md) | Fixed |
 | [A boil on a border grew unasked on its smaller side](x-border-growth-unseen.md) | Fixed |
-| [Relays spent their budgets on stale courses, and had none for the backlog](x-budgets-spent-on-stale-courses.md) | Fixed |
+| [Relays spent their budgets on stale courses, and had none for the backlog](x-budgets-spent-on-stale-courses.md) | Fixed in part |
 | [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
 | [Four seeds of a fresh campaign](x-campaign-windows.md) | Fixed in part |
 | [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
