@@ -27,6 +27,8 @@ type agreement struct {
 	// the same for proposed since proposedAt, unless that is 0.
 	confirmed, proposed roster.Time
 	proposedAt          steady.Time
+	// outageAt is when an outage was last wide enough to take the agreement away, or 0.
+	outageAt steady.Time
 }
 
 // recentPeriods is how old the reports of most of the roster may be, beyond the lag.
@@ -49,7 +51,9 @@ func (x *expirer) agreed() roster.Time {
 // watchAgreement must be called once a heartbeat.
 func (x *expirer) watchAgreement() {
 	a := &x.agreement
-	a.time = 0
+	if a.time = 0; x.wideOutage() {
+		a.outageAt = x.clock.Steady()
+	}
 	if x.clock.Now().Add(-min(x.plan.Retention, x.plan.SealAfter)) <= x.plan.Start || !x.startup.ready.Load() {
 		return // nothing is due to be deleted
 	}
@@ -72,7 +76,23 @@ func (x *expirer) watchAgreement() {
 	}
 }
 
+// wideOutage reports whether a third of the owned subregions have an outage's alarm. With some
+// sensors lost besides, that can leave no majority. A lone dead node of many excuses nothing.
+func (x *expirer) wideOutage() bool {
+	owned, out := x.layout.ownedSubregions(), 0
+	for _, sub := range owned {
+		if openOutage(sub) != nil {
+			out++
+		}
+	}
+	return 3*out >= len(owned)
+}
+
+// warnOfKeeping leaves a wide outage to its own alarm, and gives nodes and sensors time to be heard after it.
 func (x *expirer) warnOfKeeping(why string) {
+	if at := x.agreement.outageAt; at != 0 && x.clock.Steady().Sub(at) <= steady.Seldom+recentPeriods*x.plan.Period {
+		return
+	}
 	x.office.raise(x.layout.keeper(), alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
 		"Old readings of subregions %d-%d are being kept, since most of their %s. Disks will fill.", x.layout.owned.First, x.layout.owned.Last, why)})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
@@ -37,6 +38,28 @@ func TestAgreementOnTheTimeLapsesWithEitherOfItsWitnesses(t *testing.T) {
 		if agreed != tc.agreed || told != tc.told {
 			t.Errorf("%s: agreed %v, alarm %v", name, agreed, told)
 		}
+	}
+}
+
+func TestOnlyAWideOutageExcusesALackOfAgreementAndNotForLongAfterIt(t *testing.T) {
+	r := newRig(t, keepsFiveMinutes)
+	r.allReport(59)
+	toldAfter := func(d time.Duration) bool {
+		r.after(d)
+		r.expirer.watchAgreement()
+		return r.layout.keeper().alarms.Standing(api.Clock, expiryCause) != nil
+	}
+	for _, s := range []int{1, 2} {
+		r.office.raise(r.layout.subregion(s), alarm.Finding{Kind: api.NodeDown})
+	}
+	if toldAfter(time.Hour) {
+		t.Fatal("an alarm in the outage")
+	}
+	if r.office.end(r.layout.subregion(2), api.NodeDown, ""); toldAfter(time.Minute) {
+		t.Fatal("an alarm before the sensors could report")
+	}
+	if !toldAfter(time.Minute) {
+		t.Error("no alarm with one node of five down")
 	}
 }
 

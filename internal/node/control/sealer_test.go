@@ -247,6 +247,21 @@ func TestAnOutageAndItsBacklogRaiseNoAlarmAboutSealing(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfMostNodesRaisesNoAlarmAboutSealingAsItEnds(t *testing.T) {
+	s := newSealing(t)
+	s.log(readingOf(21, 20))
+	s.history.tend(s.sub)
+	s.office.raise(s.sub, alarm.Finding{Kind: alarm.Isolation})
+	s.after(2 * stalledAges * time.Minute)
+	s.startup.cutOffAt = s.now()
+	s.history.tend(s.sub)
+	s.office.endAfter(s.sub, alarm.Isolation, "", 0)
+	s.after(settleAfter)
+	if s.history.tend(s.sub); s.sub.alarms.Standing(api.Disk, sealingCause) != nil {
+		t.Error("it does")
+	}
+}
+
 func TestSegmentsMoveOnlyOnceRecentWindowsCanBeAnswered(t *testing.T) {
 	for name, hinder := range map[string]func(*rig){
 		"":                      func(*rig) {},

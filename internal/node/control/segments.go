@@ -97,13 +97,14 @@ func (hist *history) watchSealing(sub *subregion) {
 		state.deletedAt, state.deleted = hist.clock.Steady(), deleted
 	}
 	state.originalsFrom = from
+	if hist.outageStopsSealing(sub) { // also one that is too wide for the process to be settled
+		state.deletedAt = hist.clock.Steady()
+	}
 	patience := stalledAges * hist.plan.SealAfter
 	switch {
 	case !hist.startup.settled() || patience >= hist.plan.Retention:
 	case hist.clock.Date().Sub(from) < patience:
 		hist.office.end(sub, api.Disk, sealingCause)
-	case hist.outageStopsSealing(sub):
-		state.deletedAt = hist.clock.Steady()
 	case hist.clock.Steady().Sub(state.deletedAt) >= patience:
 		hist.office.raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(
 			"Old readings of subregion %d are not being sealed, so its disks fill some thirty times as fast. That takes all the copies of it "+
