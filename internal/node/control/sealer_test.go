@@ -234,8 +234,8 @@ func TestAnOutageAndItsBacklogRaiseNoAlarmAboutSealing(t *testing.T) {
 		t.Fatal("an alarm in the outage")
 	}
 	s.office.end(backup, api.NodeDown, "")
-	// The newest of the backlog comes first.
-	for p := roster.Period(19); p > 15; p-- {
+	// The newest of the backlog comes first, and its oldest period can keep coming.
+	for _, p := range []roster.Period{19, 18, 17, 16, 16, 16, 16} {
 		next := s.log(readingOf(21, p)).Head
 		s.expireTo(signedlog.Horizon{Floor: signedlog.Vector{oldest}, Sealed: 1})
 		if oldest = next; alarmedAfter(patience / 2) {

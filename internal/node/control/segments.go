@@ -92,8 +92,8 @@ func (hist *history) tend(sub *subregion) {
 // watchSealing raises an alarm while a subregion's originals pile up, unless an outage's alarm accounts for that.
 func (hist *history) watchSealing(sub *subregion) {
 	state, from := &sub.sealing, min(hist.clock.Date(), hist.plan.PeriodStart(sub.data.FirstPeriod()))
-	// While a backlog drains, the oldest report can grow older for days, though batches are deleted as usual.
-	if deleted := catchup.Expired(sub.data).Batches; from > state.originalsFrom || from < state.originalsFrom && deleted > state.deleted {
+	// While a backlog drains, the oldest report can stay or grow older for days, though batches are deleted as usual.
+	if deleted := catchup.Expired(sub.data).Batches; from > state.originalsFrom || deleted > state.deleted {
 		state.deletedAt, state.deleted = hist.clock.Steady(), deleted
 	}
 	state.originalsFrom = from
