@@ -339,6 +339,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An ask covered a second boil that it had not shown](bugs/stirring-boil-covered-unseen.md) | Fixed |
 | [The webhook stuck at a dead address](bugs/webhook-stuck-at-a-dead-address.md) | Fixed |
 | [A cheat's subregion was "catching up" for good, and did not say why](bugs/withheld-log-called-catching-up.md) | Fixed |
+| [A healed replica was `unavailable` for 18 s, waiting for segments](bugs/segments-awaited-from-a-broken-link.md) | Fixed |
+| [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Open |
 
 ## The link and replication
 

@@ -36,3 +36,17 @@ I looked for what would break in two ways: by reading each bound and timer, and 
 
 About one seed in thirty has a long outage before its storm, of 15 minutes to 5 hours, so that the usual faults strike while the backlog drains. Only small networks get one, which keeps a batch quick. `--outage` gives every seed one.
 Every seed now demands a row for each reading of a surviving sensor. It waits for as long as the backlog shrinks, and 20 minutes more.
+
+## False alarms in a wide outage
+
+Runs of 12 hours to 3 days each raised one `clock` or `disk` alarm with no such fault. Those runs were not repeated. A sparse network with `seal_after: 1m`, and five of six nodes out for 19 minutes, showed three causes:
+
+- Deleting needs most storage nodes to confirm the settings. After 10 minutes without that, the `clock` alarm opened. It is now withheld while a third of the shard has an outage alarm, which says what is known.
+- An outage excused stalled sealing only while most nodes were in reach.
+- Deletions did not count as progress while the oldest period stayed the same. That showed only once the second was fixed.
+
+| Build | Seeds | False `clock` | False `disk` |
+|---|--:|--:|--:|
+| Before | 18 | 18 | 17 |
+| The first two fixes | 12 | 0 | 3 |
+| All three | 12 | 0 | 0 |

@@ -11,6 +11,8 @@ To work them out from the holders' claims instead would have marked years of con
 
 **A mark that stuck.** The recorder's `unseen-floods` (seed 61207) then found a confirmed acknowledgement that one process marked for good. A process keeps what other shards have listed, by content, so it kept the marked copy beside the confirmed one. The mark is no longer part of that key, and a confirmed copy wins.
 
+The first version left another shard's confirmed action marked for good, since a relayed list is a union. Nine drills showed that.
+
 **Cost.** One small write for each action. An alarm does not repeat the mark: if its acknowledgement is lost, it asks again.
 
 **Tests.** `TestAnActionThatCanGoWithItsOnlyDiskIsListedAsPending`, `TestRecordsAndRevisionsArePendingOnlyUntilASecondDiskHasThem`, `TestAPendingActionIsStillPendingAfterAPowerCut` and `TestARelayedActionIsPendingOnlyUntilAReplicaShowsItConfirmed`.
