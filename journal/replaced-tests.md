@@ -426,7 +426,8 @@ Each change was read by a model tester that had not written it, unless the row s
 
 | Change | Verdict |
 |---|---|
-| Control's tests of a survivor that joins, and the drills `survivor`, `outlived` and `practice`, now salvage and import | They demand the same rows, or more. The replacements in `transport`, `deploy` and `cmd/levee` were not compared line by line |
+| Control's tests of a survivor that joins, and the drills `survivor`, `outlived` and `practice`, now salvage and import | They demand the same rows, or more. |
+| Their like in `transport`, `deploy` and `cmd/levee` | Most are covered, or mean nothing now. **Two no longer hold,** by reading, if 0.4.0 is upgraded while a survivor has joined and `hosts apply` has not run: its store is not set aside, and its later certificate can lock out the restored node. The changelog says to finish first. Two hold but lost their tests: that meeting a newer certificate locks out the older, and that a move overwrites no lost store |
 | Five tests of unmarked horizons, in a network that 0.3.0 restored, were removed | That [lost readings](bugs/lost-horizon-obeyed-again.md). Twelve stories demand the same rows again. **Still looser:** a node that keeps such horizons is not cured until it is wiped |
 | The test that a copy which 0.3.0 restored displaces nobody at a radio was removed | **Looser.** Such a copy can displace a node there, but gets no receipt past the real control processes |
 | Tests of growth, edits, unseen spells and carried floods follow the one rule for asking | The same floods. Each changed expectation asks more often, or is that an edit changes nothing |
@@ -434,5 +435,5 @@ Each change was read by a model tester that had not written it, unless the row s
 | `TestNoReceiptUntilBothDisksHaveSynced` allowed a lone primary's custody note | Looser, since a note could hide a receipt. Restored, and `TestNoNoteReleasesAReading` is new |
 | Sensor tests read packs, and the convoy's test went with convoys | As strict, but for one that checked 3 resting readings of 10. It now checks 8 |
 | The webhook's known issue became a test of the list of open alarms | Looser, since nothing failed if the list was never sent. Two tests were added |
-| Logger tests that demanded dropped rows demand a refusal | As strict. The console's changed tests were not read |
+| Logger tests that demanded dropped rows demand a refusal | As strict. So are the console's, but that nothing checks a followed sensor's rate |
 | The guard on two witnesses counts only healthy parts | Narrower on purpose, like the other guards |
