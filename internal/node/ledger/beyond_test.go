@@ -133,6 +133,18 @@ func TestASilenceAfterADigestStaysWhereItWasOnceTheLastReadingExpires(t *testing
 	}
 }
 
+// A replica whose horizon is ahead may have deleted the reading already, so a proof cannot count on its report.
+func TestAReadingIsKeptFromJustBeforeItExpires(t *testing.T) {
+	for floor := range roster.Period(6) {
+		l := lastWitnessed(t)
+		l.Expire(l.plan.PeriodStart(floor))
+		kept := slices.ContainsFunc(l.KeptFor(l.plan.Kind(0), roster.Span{Last: 1}), func(s Sighting) bool { return s.Fix.Exact })
+		if mayBeDeleted := floor+expiringPeriods > 4; kept != mayBeDeleted || (l.BeyondFrom() > 4) != mayBeDeleted {
+			t.Errorf("with the floor at %d, kept is %v, and the pages are read from %d", floor, kept, l.BeyondFrom())
+		}
+	}
+}
+
 // The proofs of release 0.4.0 have no kept fixes, and their answers went without.
 func TestAVerifierCountsOnlyTheExpiredFixesThatAProofHas(t *testing.T) {
 	verifier := lastWitnessed(t)
