@@ -13,7 +13,7 @@ RELAYS = ["masking", "drop-alarming", "drop-in-turns", "drop-and-vouch", "drop-i
 RELAYS += ["drop-victim", "drop-blind", "alter-digests", "spoof-receipts", "invent-digests", "spoil-aggregates", "spoof-reports", "frame"]
 HIDES_FOR = 390
 ALARM_WITHIN = 80000  # A replica waits 15 s for a node at its start, the alarm a minute more, and the rest is for starting and looking.
-KEPT_BACK = "has more in its log than the audit has read"
+KEPT_BACK = "has not handed over batches that it says it has logged"
 
 
 def attacked_by(kinds: list[str], apart: int, layout: str) -> str:
