@@ -228,6 +228,42 @@ A run at `c9d4beff` shared its machine with other work, and the load passed 500 
 42 drills passed, 51 failed and 6 were stopped. None showed a wrong `complete` or a lost reading, and most failures were not traced one by one.
 It showed [a proof that did not verify](x-proof-while-a-log-is-unread.md) and [an id that was used twice](x-renewal-takes-an-old-id.md), and the same model found a further hole in [a lone replica's doubt](x-revision-on-a-dead-twin.md).
 
+## With seed 61207
+
+A model that had written none of the code played 89 drills, on builds from 99a11dcd to 87819bb6. After two fixes, 85 passed.
+
+| Drill | Promise | Cause |
+|---|---|---|
+| Nine drills | P57 | A bug: a confirmed action stayed `pending`. [Fixed](x-listed-before-it-was-confirmed.md) |
+| mixed | P17 | A bug: a healed replica waited for segments. [Fixed](bugs/segments-awaited-from-a-broken-link.md) |
+| contradict | P81, P12 | A wrong `complete` for 2 s, after a captured sensor gave [two places for one slot](bugs/two-places-for-one-slot.md). Now a known issue |
+| jammed | P35 | One answer had an extra gap, under 3 s after both control disks were wiped. The sensor's last fix was probably in a segment that had not been read yet |
+| grow-faults | P78 | The rule ends the lost time at any shard's first reply, but each shard ends it at its own start. The rule is unchanged |
+| repeats | | The recorder's test of itself assumes the default rules |
+| shards | P18 | One 503 `overload`, 22 ms after four paused processes were resumed. A waking process's refusal was probably passed on. A later play, for the fix of P57, passed |
+
+## With seed 61553
+
+Another such model played all 100 drills at f89e2a7a, once, in 19 minutes, with a load of up to 44 on 32 cores: 1,275 faults, 455,899 answers and 302,247 stream labels. There was no wrong `complete`, lost reading or missed flood. Five failed:
+
+| Drill | Promise | Cause |
+|---|---|---|
+| signs | P98 | A bug of 347f6152. When the sensors stop, each node gets a `node-down` alarm for hearing none. That passed for a wide outage, so no `clock` alarm said that data is kept. It is open |
+| cheats | P81 | The drill looked for a reason that e14dd3ab had reworded. It now looks for the new one. The record meets its other conditions, and it was not played again |
+| The three `known-*` | P18, P27, P70, P128 | Known issues |
+
+The five drills that were left open with seed 61207 passed, but none of their causes has been removed.
+
+### A second reading of four changes
+
+| Change | Finding |
+|---|---|
+| The checker owes no action that was only ever `pending` (75e0502e) | **Looser**, by what the manual now allows. A campaign still wants each confirmed action, unmarked, at its end, but only the recorder limits how long the mark stays. No test of the checker has a pending action. The known issue's replacement is stricter |
+| The ledger's tests of a silence after a digest (d44594c1) | Stricter about gaps, restarts and verifiers. **Looser** in one point: they passed without the margin of two periods above the floor. `TestAReadingIsKeptFromJustBeforeItExpires` restores that |
+| The grace for a late danger counts a backlog's stretches (6d13b248) | Never more grace than just before it, and the same floods are owed. **Still looser** than 0.4.0's 75 s |
+| P98 excepts a wide outage (347f6152) | **Looser.** In a shard of three, one dead node holds the `clock` alarm back for as long as it is dead, whatever else keeps the data |
+| Any deletion counts as sealing getting on (be315e42) | **Looser**, and P98 does not say so. If one chain of a log is stuck while another is deleted, no `disk` alarm opens. It did before |
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
