@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -77,11 +78,12 @@ func (x *expirer) watchAgreement() {
 }
 
 // wideOutage reports whether a third of the owned subregions have an outage's alarm. With some
-// sensors lost besides, that can leave no majority. A lone dead node of many excuses nothing.
+// sensors lost besides, that can leave no majority. A lone dead node of many excuses nothing,
+// and nor do nodes that only hear no sensor.
 func (x *expirer) wideOutage() bool {
 	owned, out := x.layout.ownedSubregions(), 0
 	for _, sub := range owned {
-		if openOutage(sub) != nil {
+		if openOutage(sub) != nil && sub.outage.cause != availability.RadioCut {
 			out++
 		}
 	}

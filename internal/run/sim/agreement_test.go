@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,5 +30,17 @@ func TestAWideOutageIsNoFaultOfClocksOrDisks(t *testing.T) {
 				t.Errorf("the alarms are %+v", o.Alarms)
 			}
 		})
+	}
+}
+
+// Each node has a node-down alarm, but none is out: all of them confirm the settings, and the sensors confirm no time.
+func TestNodesThatHearNoSensorExcuseNoLackOfAgreement(t *testing.T) {
+	t.Parallel()
+	sc := small(t, "protocol: {retention: 3m}\nfaults: [{what: cut, who: storage 0-3, from: radio, at: 30s, for: 6m}]")
+	sc.Layout.Sensors, sc.Layout.Length = 20, 100
+	s := tellWith(t, sc, sim.Options{})
+	s.runUntil(6 * time.Minute)
+	if o, _ := s.Observe(0); !slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Clock }) {
+		t.Errorf("the alarms are %+v", o.Alarms)
 	}
 }
