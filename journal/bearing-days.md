@@ -50,3 +50,9 @@ Runs of 12 hours to 3 days each raised one `clock` or `disk` alarm with no such 
 | Before | 18 | 18 | 17 |
 | The first two fixes | 12 | 0 | 3 |
 | All three | 12 | 0 | 0 |
+
+## Runs that ended later
+
+On `610734fb`, `links --for 12h` lost 0 of 1,460,001 readings and drained in 93 minutes, and `links-week` lost 0 of 2,421,601 and drained in 11.1 hours. Each raised the false `clock` alarm above, which that build still had.
+The flood of the first asked 59 times, and the second's worst hour took 65 s to surface. Neither was traced.
+`power --for 12h` and `power-week` were stopped after their repair and before their backlog had drained, so neither has shown that no reading is lost. No case has run on a LAN.
