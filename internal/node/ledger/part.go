@@ -28,6 +28,8 @@ type partBuilder struct {
 	// shared is the rows that follow answer.Readings. If it is nil, all rows are copied there.
 	shared *excerpt.List
 	part   api.Part
+	// matches is set if the rows are only counted.
+	matches *Matches
 
 	// gaps and withheld count the missing and the withheld readings that may be in range, up
 	// to the watermark. Silent slots are counted in part.
@@ -55,7 +57,12 @@ var partBuilders = sync.Pool{New: func() any { return new(partBuilder) }}
 // between after each chunk, without the lock. If that fails, the answer is of no use.
 // Unless shared is nil, the answer's rows are a.Readings and then those of shared.
 func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Query, s int, standing Standing, between func() error) error {
+	return l.appendPart(a, shared, nil, q, s, standing, between)
+}
+
+func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matches, q query.Query, s int, standing Standing, between func() error) error {
 	t := partBuilders.Get().(*partBuilder)
+	t.matches = matches
 	defer func() {
 		*t = partBuilder{found: t.found, naming: naming{witnessed: t.witnessed[:0]}}
 		partBuilders.Put(t)

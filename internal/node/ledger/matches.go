@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"math"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Matches sums up the rows that a part would list. The other fields mean nothing while Count is 0.
+type Matches struct {
+	Count           int
+	Lowest, Highest roster.Value
+	Newest          api.Time
+}
+
+// Add takes in more rows.
+func (m *Matches) Add(o Matches) {
+	switch {
+	case m.Count == 0:
+		*m = o
+	case o.Count > 0:
+		*m = Matches{m.Count + o.Count, min(m.Lowest, o.Lowest), max(m.Highest, o.Highest), max(m.Newest, o.Newest)}
+	}
+}
+
+// CountPart is AppendLongPart, but that it counts the rows and lists none. In sealed history it need not read them.
+func (l *Ledger) CountPart(a *api.Answer, q query.Query, s int, standing Standing, between func() error) (m Matches, err error) {
+	listed := len(a.Readings)
+	err = l.appendPart(a, nil, &m, q, s, standing, func() error {
+		for _, r := range a.Readings[listed:] {
+			v := roster.Value(math.Round(10 * r.Value))
+			m.Add(Matches{1, v, v, r.Time})
+		}
+		a.Readings = a.Readings[:listed]
+		return between()
+	})
+	return m, err
+}
