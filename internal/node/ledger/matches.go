@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
@@ -37,4 +38,15 @@ func (l *Ledger) CountPart(a *api.Answer, q query.Query, s int, standing Standin
 		return between()
 	})
 	return m, err
+}
+
+// AppendRows appends only the rows of subregion s, in q.From < time <= reached. It stops short of q.To once it has about so many.
+func (l *Ledger) AppendRows(rows []api.Reading, q query.Query, s, most int) (_ []api.Reading, reached roster.Time) {
+	t := partBuilder{ledger: l, Query: q, answer: &api.Answer{Readings: rows}, part: api.Part{Subregion: s}}
+	for first, last := max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.lastPeriod(&q); first <= last; {
+		if first = t.readChunk(run{first, last}); len(t.answer.Readings)-len(rows) >= most {
+			return t.answer.Readings, min(q.To, l.plan.PeriodStart(first).Add(-time.Millisecond))
+		}
+	}
+	return t.answer.Readings, q.To
 }
