@@ -40,6 +40,11 @@ For storage and control also:
   skew-clock  set its clock wrong by --offset, or have it --stop for a time
   heal        end cut, slow, fill-disk and skew-clock
 
+ROLE 'site' is replica N of every shard. It takes kill, restart, pause, resume,
+wipe, power-loss, cut, slow and heal, and:
+
+  degrade     put it behind a poor link; see --round-trip, --loss and --mbits
+
 ROLE may also be 'sensor', for one in the field, or 'subregion', for the sensors
 whose home it is (see --share):
 
@@ -52,6 +57,7 @@ whose home it is (see --share):
   levee fault cut storage 7 --from control --direction out
   levee fault heal storage 7
   levee fault cut storage 5-14 --from backhaul
+  levee fault degrade site 0 --round-trip 600ms --mbits 1
   levee fault skew-clock control 0 --offset -5h
   levee fault strand sensor 8101`,
 		Args: cobra.RangeArgs(2, 3),
@@ -89,6 +95,10 @@ whose home it is (see --share):
 	flags.StringVar((*string)(&f.Direction), "direction", "", "the `way` to cut them: both (the default), in or out")
 	flags.Float64Var(&f.CPU, "cpu", 0, "the `share` of time that a slow process runs (0.1 unless --delay is given)")
 	flags.DurationVar(&f.Delay, "delay", 0, "what each sync of a slow process takes extra (200ms unless --cpu is given)")
+	flags.DurationVar(&f.RoundTrip, "round-trip", 0, "what a degraded site's link adds to each round trip")
+	flags.DurationVar(&f.Jitter, "jitter", 0, "the most that chance adds to that")
+	flags.Float64Var(&f.Loss, "loss", 0, "the `share` of packets that a degraded site's link loses each way")
+	flags.Float64Var(&f.Mbits, "mbits", 0, "the `rate` of a degraded site's link, in Mbit/s (no limit by default)")
 	flags.Func("offset", "the `time` by which a skewed clock is ahead, such as 40d or -5h", func(text string) (err error) {
 		f.Offset, err = scenario.ParseDuration(text)
 		return err

@@ -60,6 +60,8 @@ type Options struct {
 	// RadioMap, if set, fetches the simulator's view of a subregion for the
 	// console. The server passes it on unread.
 	RadioMap func(ctx context.Context, subregion int) (any, error)
+	// Detour, if set, wraps what Serve serves. The simulator imitates a site's poor link with it.
+	Detour func(http.Handler) http.Handler
 	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
 	CopyStore func() (dir string, err error)
 	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands. It replaces
@@ -187,6 +189,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 		HTTP2:     &http.HTTP2Config{WriteByteTimeout: writePatience},
 		ConnState: s.sockets.Track, ConnContext: withConnection, DisableGeneralOptionsHandler: true,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+	if s.Detour != nil {
+		web.Handler = s.Detour(s)
 	}
 	var background sync.WaitGroup
 	defer background.Wait()

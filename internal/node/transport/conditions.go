@@ -1,13 +1,27 @@
 package transport
 
-// Conditions cut a process's cable, for faults. A cut loses packets and frames
+import (
+	"cmp"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// Conditions cut or slow a process's cable, for faults. A cut loses packets and frames
 // without a sign, and no connection is made across it. Streams are spared.
 type Conditions struct {
 	// Mute loses what this process sends, Deaf what it is sent.
 	Mute, Deaf bool
 	// SessionsOnly spares a control process's links to other control processes.
 	SessionsOnly bool
+	// Detour, if set, takes the place of Options.Detour. Once set, it must stay so, as must Hold.
+	Detour Detour
+	// Hold, if set, is passed by every frame to or from another control process. It copies the frame and gives
+	// it to next in its turn, or else reports that the connection breaks.
+	Hold func(peer message.Addr, sent bool, frame []byte, next func([]byte)) (crosses bool)
 }
+
+// detour returns what the sessions' packets pass, or nil.
+func (l *Links) detour() Detour { return cmp.Or(l.conditions.Load().Detour, l.options.Detour) }
 
 func (c Conditions) cut() bool { return c.Mute || c.Deaf }
 

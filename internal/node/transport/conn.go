@@ -50,8 +50,16 @@ func (c *Conn) Close() { _ = c.wire.Close() }
 // SendFrames copies frames to another control process in one write, without
 // blocking. A peer that falls maxBacklog behind is dropped.
 func (c *Conn) SendFrames(frames ...[]byte) {
-	if !c.links.conditions.Load().on(false).Mute {
+	switch conditions := c.links.conditions.Load(); {
+	case conditions.on(false).Mute:
+	case conditions.Hold == nil:
 		c.write(frames)
+	default:
+		for _, frame := range frames {
+			if !c.wire.closed.Load() && !conditions.Hold(c.Peer, true, frame, func(frame []byte) { c.write([][]byte{frame}) }) {
+				c.Close()
+			}
+		}
 	}
 }
 
@@ -86,7 +94,7 @@ func (c *Conn) run(caller bool) error {
 	if !c.admitted() {
 		return errors.New("its certificate was replaced during the handshake")
 	}
-	limit, take := MaxFrame, c.takeFrame
+	limit, take := MaxFrame, c.holdFrame
 	if c.isSession() {
 		s, err := openSession(c, caller)
 		if err != nil {
@@ -122,6 +130,14 @@ func (c *Conn) end() {
 	defer c.handling.Unlock()
 	c.up = false
 	c.links.options.Down(c)
+}
+
+func (c *Conn) holdFrame(frame []byte) {
+	if hold := c.links.conditions.Load().Hold; hold == nil {
+		c.takeFrame(frame)
+	} else if !hold(c.Peer, false, frame, func(frame []byte) { c.takeFrame(frame); c.links.drained() }) {
+		c.Close()
+	}
 }
 
 // takeFrame passes a frame to the Handler unless the connection is closed. The end of a cut closes it,

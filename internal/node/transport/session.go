@@ -126,9 +126,9 @@ func (s *session) send(packet []byte) {
 	case len(packet) == 0 || len(packet) > MaxPacket:
 		l.options.Log.Error("a packet of this size cannot be sent", "to", s.conn.Peer.String(), "bytes", len(packet))
 	case l.conditions.Load().Mute:
-	case l.options.Detour == nil:
+	case l.detour() == nil:
 		s.transmit(packet)
-	case !l.options.Detour.Send(packet, s.transmit):
+	case !l.detour().Send(packet, s.transmit):
 		l.meter.sent.Add(int64(s.headers + idSize + numberSize + len(packet) + tagSize)) // a lost packet is paid for too
 	}
 }
@@ -270,10 +270,10 @@ func (s *session) hailOthers() {
 func (s *session) take(packet []byte) {
 	switch l := s.conn.links; {
 	case len(packet) == 0 || l.conditions.Load().Deaf:
-	case l.options.Detour == nil:
+	case l.detour() == nil:
 		s.conn.deliver(packet)
 	default:
-		l.options.Detour.Receive(packet, func(packet []byte) {
+		l.detour().Receive(packet, func(packet []byte) {
 			s.conn.deliver(packet)
 			l.drained()
 		})

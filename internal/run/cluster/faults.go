@@ -51,6 +51,9 @@ func CheckCommand(l deploy.Layout, f scenario.Fault) error {
 
 // struckBy returns the processes that a fault is given to, unless it strikes the whole cluster.
 func struckBy(l deploy.Layout, f scenario.Fault) (runners []message.Addr) {
+	if f.Who.Role == scenario.Site {
+		return scenario.AtSite(l.Plan, f.Who.Index)
+	}
 	if !f.Who.InField() {
 		for _, one := range f.Each() {
 			runners = append(runners, one.Who.Process())
@@ -93,18 +96,21 @@ func (c *Cluster) Apply(f scenario.Fault) error {
 	return err
 }
 
-func (c *Cluster) targets(f scenario.Fault) (targets []*member, _ error) {
+func (c *Cluster) targets(f scenario.Fault) (targets []*member, err error) {
 	if f.Who.Role == scenario.Cluster {
 		return c.members(), nil
 	}
 	for _, who := range struckBy(c.Directory().Layout, f) {
-		m := c.member(who)
-		if m == nil {
-			return nil, fmt.Errorf("%s runs on %s: give the command there", f.Who, c.Directory().HostOf(who))
+		if m := c.member(who); m != nil {
+			targets = append(targets, m)
+		} else {
+			err = fmt.Errorf("%s runs on %s: give the command there", f.Who, c.Directory().HostOf(who))
 		}
-		targets = append(targets, m)
 	}
-	return targets, nil
+	if f.Who.Role == scenario.Site && targets != nil { // each of its machines does its own part
+		return targets, nil
+	}
+	return targets, err
 }
 
 // recordStart gives the members the truth log, and ends whatever faults the

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -76,12 +77,20 @@ func RestartIfHere(ctx context.Context, dir string, who message.Addr) (restarted
 	return err == nil, err
 }
 
-// InjectEach is Inject for a fault that may strike a run of nodes. Neighbours
+// InjectEach is Inject for a fault that may strike a site or a run of nodes. Neighbours
 // are placed on different machines, so there it strikes those that run on this
 // one, and returns the others. It fails if none does.
 func InjectEach(ctx context.Context, d *deploy.Directory, f scenario.Fault) (elsewhere []scenario.Target, _ error) {
+	if f.Who.Role == scenario.Site && len(d.Hosts()) > 0 {
+		there := struckBy(d.Layout, f)
+		for _, who := range there {
+			if d.HostOf(who) != cmp.Or(d.Share(), d.HostOf(there[0])) {
+				elsewhere = append(elsewhere, scenario.Target{Role: who.Role, Index: who.Index})
+			}
+		}
+	}
 	if f.Who.More == 0 || len(d.Hosts()) == 0 {
-		return nil, Inject(ctx, d.Path, f)
+		return elsewhere, Inject(ctx, d.Path, f)
 	}
 	var group errgroup.Group
 	group.SetLimit(maxFaultCallers / 2)

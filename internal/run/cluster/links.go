@@ -87,7 +87,11 @@ func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 
 func (p *Process) impair() {
 	t := p.Troubles()
-	p.links.Impair(transport.Conditions{Mute: t.Cut(scenario.Outbound), Deaf: t.Cut(scenario.Inbound), SessionsOnly: t.SparesPeers()})
+	c := transport.Conditions{Mute: t.Cut(scenario.Outbound), Deaf: t.Cut(scenario.Inbound), SessionsOnly: t.SparesPeers()}
+	if p.Self.Role == message.Control {
+		p.slowSite(&c)
+	}
+	p.links.Impair(c)
 }
 
 // listensAt returns the address that a process binds, if it does and the network has several machines.

@@ -39,8 +39,9 @@ type Launch struct {
 	Record bool
 	// Observer lets a radio that records tell real readings from forged ones.
 	Observer *keys.Authority `json:",omitempty"`
-	Backhaul backhaul.Link
-	Troubles fault.Troubles
+	// Backhaul is a storage node's link, and Between that from a control process's site to the others.
+	Backhaul, Between backhaul.Link
+	Troubles          fault.Troubles
 	// OutputFails says that the supervisor's does.
 	OutputFails bool `json:",omitempty"`
 
@@ -108,6 +109,7 @@ type Process struct {
 	outputFails atomic.Bool
 	troubles    atomic.Pointer[fault.Troubles]
 	links       *transport.Links
+	site        site
 	// api is the web server's half of a port that it shares with the links.
 	api   net.Listener
 	truth *truth.Writer

@@ -48,6 +48,10 @@ func (c *Cluster) doer(f scenario.Fault) func(scenario.Fault) error {
 		return c.operate
 	case f.Who.Role == scenario.Cluster || c.member(f.Who.Process()) != nil:
 		return c.Apply
+	case f.Who.Role == scenario.Site:
+		if _, elsewhere := c.targets(f); elsewhere == nil {
+			return c.Apply
+		}
 	}
 	return nil
 }

@@ -68,6 +68,7 @@ func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ 
 			}
 			return dir, d.Snapshot(dir)
 		},
+		Detour:   p.BehindSiteLink,
 		RadioMap: func(ctx context.Context, subregion int) (any, error) { return radios.Map(ctx, subregion) },
 	})
 	if err != nil {

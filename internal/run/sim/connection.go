@@ -177,12 +177,13 @@ func (s *side) hungUp() {
 // stream sends a message to another control process.
 func (s *side) stream(m *message.Message) {
 	p, far := s.process, s.far.process
-	s.arrivesAt = max(s.arrivesAt, p.sim.now.Add(p.sim.transit()))
+	delay, crosses := p.streamTo(far, m)
+	s.arrivesAt = max(s.arrivesAt, p.sim.now.Add(delay+p.sim.transit()))
 	p.sim.at(s.arrivesAt, func() {
 		switch {
 		case p.cutFrom(far) || far.unplugged || p.life != s.life && p.unplugged:
 			s.spoiled = true
-		case s.spoiled || far.life != s.far.life || !s.far.offer(func() { s.far.deliver(m) }):
+		case s.spoiled || !crosses || far.life != s.far.life || !s.far.offer(func() { s.far.deliver(m) }):
 			s.spoiled = true
 			s.hungUp()
 			s.far.hungUp()

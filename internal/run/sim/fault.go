@@ -15,11 +15,17 @@ import (
 )
 
 // targets returns the processes that a fault strikes, in the order in which they start.
-func (s *Simulation) targets(who scenario.Target) []*process {
+func (s *Simulation) targets(who scenario.Target) (struck []*process) {
 	if who.Role == scenario.Cluster {
 		return slices.Concat(s.processes[message.Radio], s.processes[message.Storage], s.processes[message.Control], s.processes[message.Sensors])
 	}
-	return s.processes[who.Role][who.Index:][:1]
+	if who.Role != scenario.Site {
+		return s.processes[who.Role][who.Index:][:1]
+	}
+	for _, c := range scenario.AtSite(s.Plan, who.Index) {
+		struck = append(struck, s.processes[c.Role][c.Index])
+	}
+	return struck
 }
 
 // PutOff delays all that is still to happen to processes and their stores. It does not move faults in the field.

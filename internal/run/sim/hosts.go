@@ -10,7 +10,6 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
-	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"
@@ -41,13 +40,12 @@ func (s *Simulation) placeProcesses() {
 	}
 	for n, link := range s.scenario.Deployment.Backhaul.Links(s.Plan.Subregions()) {
 		h := &storageHost{process: add(message.Storage, roster.Span{First: n, Last: n})}
-		if link != (backhaul.Link{}) {
-			h.backhaul = &backhaul.Line{Link: link, Random: s.random}
-		}
+		h.backhaul = s.line(link)
 		h.host, s.storage = h, append(s.storage, h)
 	}
 	for c := range s.Plan.Controls() {
 		h := &controlHost{process: add(message.Control, s.Plan.Owned(c))}
+		h.site, h.between = s.Plan.Rank(c), s.line(s.scenario.Deployment.Sites.Between.SharedBy(s.Plan.Shards()))
 		h.host, s.controls = h, append(s.controls, h)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/world/attack"
-	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
 )
@@ -125,15 +124,13 @@ func (p *process) transmit(to message.Addr, packet []byte) {
 
 // carry calls arrive when a packet has crossed to another process, unless it is lost. It reports whether it will.
 func (p *process) carry(to *process, size int, arrive func()) bool {
-	at, line, way := p.sim.now, p.backhaul, backhaul.Up
-	if line == nil {
-		line, way = to.backhaul, backhaul.Down
-	}
-	if line != nil {
-		var arrives bool
-		if at, arrives = line.Datagram(at, way, size); !arrives {
+	at := p.sim.now
+	for _, h := range p.hopsTo(to, make([]hop, 0, 3)) {
+		out, arrives := h.Datagram(p.sim.now, h.way, size)
+		if !arrives {
 			return false
 		}
+		at = at.Add(out.Sub(p.sim.now))
 	}
 	if p.cutFrom(to) {
 		return false

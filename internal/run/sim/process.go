@@ -56,8 +56,10 @@ type process struct {
 	sides map[message.Addr]*side
 	ends  map[message.Addr]*linkEnd
 	dirty []*linkEnd
-	// backhaul is nil where nothing slows the process's links.
-	backhaul *backhaul.Line
+	// backhaul is a storage node's link, or a degraded site's. between leads from a control process's
+	// site to the others. Each is nil if it slows nothing.
+	backhaul, between *backhaul.Line
+	site              int
 }
 
 const (

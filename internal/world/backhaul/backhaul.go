@@ -1,4 +1,4 @@
-// Package backhaul imitates a storage node's link to the rest of the network.
+// Package backhaul imitates a storage node's link to the rest of the network, or a control site's.
 // The simulator and the cluster use the same model: a queue that empties at the
 // link's rate, then delay, jitter and loss, each drawn anew for every packet.
 package backhaul
@@ -12,7 +12,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Link describes one storage node's backhaul. The zero Link slows nothing.
+// Link describes one such link. The zero Link slows nothing.
 type Link struct {
 	RoundTrip time.Duration `yaml:"round_trip"`
 	// Jitter is the most that chance adds to a round trip, half of it each way.
@@ -40,21 +40,27 @@ func (l Link) Name() string {
 	return fmt.Sprintf("%v+%v, %g%% loss, %g Mbit/s", l.RoundTrip, l.Jitter, 100*l.Loss, l.Mbits)
 }
 
-// Check says what is wrong with the link.
-func (l Link) Check() error {
+// Check says what is wrong with the link. Its owner's name, as in "the backhaul's", begins the error.
+func (l Link) Check(whose string) error {
 	switch {
 	case l.RoundTrip < 0 || l.Jitter < 0 || !(l.Mbits >= 0):
-		return errors.New("the backhaul's round_trip, jitter and mbits cannot be negative")
+		return errors.New(whose + " round_trip, jitter and mbits cannot be negative")
 	case l.Mbits > 0 && l.Mbits < 0.001:
-		return errors.New("the backhaul's mbits must be 0.001 at least, or 0 for no limit")
+		return errors.New(whose + " mbits must be 0.001 at least, or 0 for no limit")
 	case !(l.Loss >= 0 && l.Loss <= 0.5):
-		return errors.New("the backhaul's loss is a share from 0 to 0.5, such as 0.03 for 3%")
+		return errors.New(whose + " loss is a share from 0 to 0.5, such as 0.03 for 3%")
 	}
 	return nil
 }
 
 // Longest returns the round trip with all its jitter.
 func (l Link) Longest() time.Duration { return l.RoundTrip + l.Jitter }
+
+// SharedBy returns one of so many equal parts of the link.
+func (l Link) SharedBy(users int) Link {
+	l.Mbits /= float64(users)
+	return l
+}
 
 const (
 	// What IP and UDP add to a packet, and the seal each way.
@@ -65,6 +71,13 @@ const (
 	// as in a modem with far too large a buffer. More are lost.
 	maxQueued    = 16 << 20
 	longestQueue = 30 * time.Second
+
+	// TCP sends segments of so many bytes, and so many more for its headers and those of IP and TLS.
+	segment, segmentHeaders = 1400, 80
+	// It repeats a lost one after a round trip and leastTimeout, and then waits twice as long each time, up to mostTimeout.
+	leastTimeout, mostTimeout = 200 * time.Millisecond, 2 * time.Second
+	// A connection breaks if something would take longer than this to cross.
+	longestCrossing = 10 * time.Second
 )
 
 // Handshake is about how many bytes go up and then down, in each round trip of a new session.
@@ -73,7 +86,7 @@ var Handshake = [][2]int{{10, 10}, {330, 850}, {710, 30}}
 // Direction is one way of a link.
 type Direction int
 
-// Up is away from the storage node.
+// Up is away from the storage node or site.
 const (
 	Up Direction = iota
 	Down
@@ -95,6 +108,23 @@ func (l *Line) Datagram(now roster.Time, way Direction, size int) (_ roster.Time
 		return 0, false
 	}
 	return l.enqueue(now, way, size+headers+[...]int{Up: sealUp, Down: sealDown}[way]).Add(l.delay()), !l.lost()
+}
+
+// Stream returns how long so many bytes of a TCP connection take to cross, unless the connection breaks.
+// The caller keeps them in order.
+func (l *Line) Stream(now roster.Time, way Direction, size int) (took time.Duration, crosses bool) {
+	if l.free[way].Sub(now) > longestCrossing {
+		return 0, false
+	}
+	for ; size > 0; size -= segment {
+		bytes, stall := min(size, segment)+segmentHeaders, time.Duration(0)
+		for timeout := l.RoundTrip + leastTimeout; l.lost(); timeout *= 2 {
+			l.enqueue(now, way, bytes)
+			stall += min(timeout, mostTimeout)
+		}
+		took = max(took, l.enqueue(now, way, bytes).Sub(now)+l.delay()+stall)
+	}
+	return took, took <= longestCrossing
 }
 
 func (l *Line) full(now roster.Time, way Direction) bool {

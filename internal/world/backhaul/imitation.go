@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Imitation is a Line on the real clock. It is the transport.Detour of a storage node in a cluster.
+// Imitation is a Line on the real clock. It is a process's transport.Detour in a cluster.
 type Imitation struct {
 	began time.Time
 	// timer rings for the first of held.
@@ -34,12 +34,28 @@ func Imitate(l Link) *Imitation {
 	return &Imitation{began: time.Now(), timer: time.NewTimer(0), line: Line{Link: l, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}}
 }
 
-// Send takes a packet away from the storage node.
+// Change puts another link in its place, with nothing queued.
+func (i *Imitation) Change(l Link) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if l != i.line.Link {
+		i.line = Line{Link: l, Random: i.line.Random}
+	}
+}
+
+// Stream is Line.Stream for bytes that are sent now.
+func (i *Imitation) Stream(way Direction, size int) (took time.Duration, crosses bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.line.Stream(roster.Time(time.Since(i.began)), way, size)
+}
+
+// Send takes a packet Up.
 func (i *Imitation) Send(packet []byte, next func([]byte)) (arrives bool) {
 	return i.cross(Up, packet, next)
 }
 
-// Receive takes a packet to the storage node.
+// Receive takes a packet Down.
 func (i *Imitation) Receive(packet []byte, next func([]byte)) { i.cross(Down, packet, next) }
 
 // cross has Run call next when the packet has crossed, unless it is lost.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -78,6 +79,14 @@ func (t Troubles) stepsBack() bool {
 
 func (t Troubles) skews() Troubles {
 	return slices.DeleteFunc(slices.Clone(t), func(f scenario.Fault) bool { return f.What != scenario.SkewClock })
+}
+
+// SiteLink returns a control process's part of the poor link that its site is behind, or the zero Link.
+func (t Troubles) SiteLink(plan *roster.Plan) backhaul.Link {
+	if f, ok := t.latest(scenario.Degrade); ok {
+		return f.Link().SharedBy(plan.Shards())
+	}
+	return backhaul.Link{}
 }
 
 // DiskFull reports whether every write fails.

@@ -59,12 +59,13 @@ func (b Backhaul) MarshalYAML() (any, error) {
 }
 
 func (b Backhaul) check(subregions int) error {
-	err := b.Check()
+	const whose = "the backhaul's"
+	err := b.Check(whose)
 	for _, entry := range b.List {
 		if misplaced := entry.Subregions.Check(subregions); misplaced != nil {
 			return fmt.Errorf("a backhaul: %w", misplaced)
 		}
-		err = cmp.Or(err, entry.Check())
+		err = cmp.Or(err, entry.Check(whose))
 	}
 	return err
 }

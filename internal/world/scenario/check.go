@@ -29,7 +29,8 @@ func (s *Scenario) Check() error {
 		return err
 	}
 	n := plan.Subregions()
-	err = cmp.Or(s.Values.Check(n), s.Queries.Validate(n), s.Deployment.Backhaul.check(n), s.Values.CheckLocal(plan), s.checkRulePlaces())
+	err = cmp.Or(s.Values.Check(n), s.Queries.Validate(n), s.Deployment.Backhaul.check(n), s.Deployment.Sites.Between.Check("the sites'"),
+		s.Values.CheckLocal(plan), s.checkRulePlaces())
 	if err == nil {
 		_, err = danger.NewBook(plan, plan.Danger)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/damage"
 )
 
@@ -38,13 +39,15 @@ const (
 	Cut Action = "cut"
 	// Slow leaves a process Fault.CPU of its time and adds Fault.Delay to each sync.
 	Slow Action = "slow"
+	// Degrade puts a site behind a poor link, to storage and to the other sites: see Fault.Link.
+	Degrade Action = "degrade"
 	// FillDisk makes every write fail.
 	FillDisk Action = "fill-disk"
 	// SkewClock sets a process's clock Fault.Offset ahead, and has it stand still for Fault.Stop.
 	SkewClock Action = "skew-clock"
 	// Strand puts sensors out of everyone's radio reach. They go on measuring.
 	Strand Action = "strand"
-	// Heal ends Cut, Slow, FillDisk, SkewClock and Strand.
+	// Heal ends Cut, Slow, Degrade, FillDisk, SkewClock and Strand.
 	Heal Action = "heal"
 	// Enroll switches a sensor on and has an operator enrol it. Retire
 	// switches it off and has an operator retire it.
@@ -64,6 +67,7 @@ const (
 var actions = map[Role][]Action{
 	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey, Move},
 	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey, Move},
+	Site:      {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Cut, Slow, Degrade, Heal},
 	Radio:     {Kill, Restart, Pause, Resume},
 	Sensors:   {Kill, Restart, Pause, Resume},
 	Cluster:   {Kill, Restart, PowerLoss},
@@ -74,7 +78,7 @@ var actions = map[Role][]Action{
 // repairs gives the action that ends each lasting one.
 var repairs = map[Action]Action{
 	Kill: Restart, Wipe: Restart, PowerLoss: Restart, Rollback: Restart, Corrupt: Restart, Rekey: Restart, Move: Restart, Pause: Resume,
-	Cut: Heal, Slow: Heal, FillDisk: Heal, SkewClock: Heal, Strand: Heal, Retire: Enroll,
+	Cut: Heal, Slow: Heal, Degrade: Heal, FillDisk: Heal, SkewClock: Heal, Strand: Heal, Retire: Enroll,
 }
 
 // ActionsOn returns what can be done to a role.
@@ -119,6 +123,10 @@ type Fault struct {
 	Delay     time.Duration `yaml:"delay,omitempty" json:"delay,omitempty"`
 	Offset    time.Duration `yaml:"offset,omitempty" json:"offset,omitempty"`
 	Stop      time.Duration `yaml:"stop,omitempty" json:"stop,omitempty"`
+	RoundTrip time.Duration `yaml:"round_trip,omitempty" json:"round_trip,omitempty"`
+	Jitter    time.Duration `yaml:"jitter,omitempty" json:"jitter,omitempty"`
+	Loss      float64       `yaml:"loss,omitempty" json:"loss,omitempty"`
+	Mbits     float64       `yaml:"mbits,omitempty" json:"mbits,omitempty"`
 	// Since is when a Stop began. It is set as the fault is done.
 	Since roster.Time `yaml:"-" json:"since,omitempty"`
 	// Age makes a scenario take a Snapshot this long before its Rollback.
@@ -202,7 +210,7 @@ func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
 	_, lasting := repairs[f.What]
 	count := map[Role]int{
 		Storage: plan.Subregions(), Subregion: plan.Subregions(), Control: plan.Controls(), Radio: processes, Sensors: processes,
-		Sensor: plan.IDs(),
+		Sensor: plan.IDs(), Site: plan.Replicas,
 	}[f.Who.Role]
 	switch {
 	case !known:
@@ -238,6 +246,8 @@ func (f Fault) checkOptions() error {
 		return errors.New("cpu and share go from 0 to 1")
 	case (f.Offset != 0 || f.Stop != 0) != (f.What == SkewClock):
 		return errors.New("skew-clock needs an offset or a stop, and nothing else takes them")
+	case (f.Link() != backhaul.Link{}) != (f.What == Degrade):
+		return errors.New("degrade needs a round trip, jitter, loss or mbits, and nothing else takes them")
 	case f.Age != 0 && f.What != Rollback:
 		return errors.New("only rollback takes an age")
 	case f.Age > f.At:
@@ -253,7 +263,7 @@ func (f Fault) checkOptions() error {
 	case f.Share != 0 && f.Who.Role != Subregion:
 		return errors.New("only a subregion takes a share")
 	}
-	return nil
+	return f.Link().Check("a site's")
 }
 
 // Timeline returns the faults as single steps in order of time, each on one

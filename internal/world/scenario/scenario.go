@@ -103,6 +103,7 @@ type Deployment struct {
 	// was measured, and it has no entry of its own; journal/supervisor.md has how processes are run.
 	SensorsPerProcess int      `yaml:"sensors_per_process"`
 	Backhaul          Backhaul `yaml:"backhaul"`
+	Sites             Sites    `yaml:"sites"`
 	// Webhook is the URL that alarms are posted to, if any.
 	Webhook string `yaml:"webhook"`
 }

@@ -8,7 +8,7 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// Role is a kind of thing that a fault can strike: a kind of process, or one of three more.
+// Role is a kind of thing that a fault can strike: a kind of process, or one of four more.
 type Role = message.Role
 
 // The roles. The first four are processes.
@@ -19,6 +19,8 @@ const (
 	Sensors = message.Sensors
 	// Cluster is every process at once. It has no index.
 	Cluster Role = "cluster"
+	// Site is one control process of every shard: see Sites.
+	Site Role = "site"
 	// Sensor is one sensor in the field, by id.
 	Sensor = message.Sensor
 	// Subregion is the sensors whose home it is, or Fault.Share of them.
@@ -43,7 +45,7 @@ func ParseTarget(text string) (Target, error) {
 	first, last, isRun := strings.Cut(number, "-")
 	index, err := strconv.Atoi(strings.TrimSpace(first))
 	if _, known := actions[Role(role)]; !known || Role(role) == Cluster || err != nil {
-		return Target{}, fmt.Errorf("%q is not a target: use storage, control, radio, sensors, sensor or subregion with a number, or cluster", text)
+		return Target{}, fmt.Errorf("%q is not a target: use storage, control, site, radio, sensors, sensor or subregion with a number, or cluster", text)
 	}
 	t := Target{Role: Role(role), Index: index}
 	if !isRun {

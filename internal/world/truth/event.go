@@ -72,6 +72,9 @@ const (
 // LosesDisk reports whether a fault may take from a process's disk what it had synced.
 func LosesDisk(what string) bool { return what == Wipe || what == Rollback || what == Corrupt }
 
+// Degrade is the fault of a control process whose site is behind a poor link.
+const Degrade = "degrade"
+
 // SkewClock is the fault of a process whose clock is wrong.
 const SkewClock = "skew-clock"
 
