@@ -18,10 +18,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/lab/bench/backfill"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -66,7 +65,8 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 		return err
 	}
 	log.Print("filling the storage nodes with a window of readings")
-	if _, err := backfill.Create(ctx, backfill.Options{Dir: o.dir, Scenario: sc, Age: o.window * 3 / 2}, func(roster.Time) {}); err != nil {
+	sc.Past = scenario.Past{For: o.window * 3 / 2, Originals: o.window * 3 / 2}
+	if _, err := cluster.Create(o.dir, sc, cluster.WithPast(ctx, sc, func(message string) { log.Print(message) })); err != nil {
 		return err
 	}
 	up := exec.CommandContext(context.WithoutCancel(ctx), o.levee, "up", "--dir", o.dir, "--listen", "127.0.0.1:0")
@@ -83,12 +83,6 @@ func (l *levee) start(ctx context.Context, o options, scratch string) error {
 	if err != nil {
 		l.stop()
 		return err
-	}
-	// The made-up readings reach a little into the future, and until that has come they make the clocks seem slow.
-	log.Print("waiting for the sensors to take over")
-	select {
-	case <-time.After(75 * time.Second):
-	case <-ctx.Done():
 	}
 	return nil
 }

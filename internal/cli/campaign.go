@@ -70,7 +70,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 		meter := newMeter(cmd.ErrOrStderr(), float64(options.Seeds))
 		options.Done = func(o campaign.Outcome) {
 			fmt.Fprint(cmd.ErrOrStderr(), o)
-			meter.add(1)
+			meter.Add(1)
 		}
 		sim.PreferHugePages()
 		report, err := campaign.Run(cmd.Context(), options)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,7 @@ type scenarioFlags struct {
 	subregions int
 	seed       uint64
 	set        []string
+	past       time.Duration
 }
 
 // addScenarioFlags adds --subregions, --seed and --set.
@@ -42,9 +44,18 @@ func addScenarioFlags(cmd *cobra.Command) *scenarioFlags {
 	return f
 }
 
+// withPast adds --past.
+func (f *scenarioFlags) withPast() *scenarioFlags {
+	f.cmd.Flags().DurationVar(&f.past, "past", 0, "begin with this much history, such as 30d; each day of a subregion takes about 12 MB")
+	return f
+}
+
 // load returns the scenario that args name, or the default one, with the flags applied.
 func (f *scenarioFlags) load(args []string) (*scenario.Scenario, error) {
 	o := scenario.Overrides{Set: f.set}
+	if f.cmd.Flags().Changed("past") {
+		o.Past = &f.past
+	}
 	if f.cmd.Flags().Changed("subregions") {
 		o.Subregions = f.subregions
 		if o.Subregions == 0 {

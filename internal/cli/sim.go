@@ -5,11 +5,11 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/internal/platform/progress"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
@@ -80,8 +80,9 @@ It exits with status 1 if a promise is broken.`,
 		if float64(subregions*seeds)*options.For.Minutes() >= longRun {
 			sim.PreferHugePages()
 		}
-		meter := newMeter(cmd.ErrOrStderr(), float64(len(scenarios)*seeds)*options.For.Seconds())
-		options.Progress = func(step time.Duration) { meter.add(step.Seconds()) }
+		began, total := time.Now(), float64(len(scenarios)*seeds)*options.For.Seconds()
+		meter := newMeter(cmd.ErrOrStderr(), total)
+		options.Progress = func(step time.Duration) { meter.Add(step.Seconds()) }
 		results := [][]*sim.Result{{nil}}
 		if record != "" {
 			results[0][0], err = sim.Record(cmd.Context(), scenarios[0], options, record)
@@ -91,8 +92,8 @@ It exits with status 1 if a promise is broken.`,
 		if err != nil {
 			return err
 		}
-		took := time.Since(meter.began)
-		fmt.Fprintf(cmd.ErrOrStderr(), "took %v: %.1f times real time\n", took.Round(100*time.Millisecond), meter.total/took.Seconds())
+		took := time.Since(began)
+		fmt.Fprintf(cmd.ErrOrStderr(), "took %v: %.1f times real time\n", took.Round(100*time.Millisecond), total/took.Seconds())
 		if compare != nil {
 			return printComparison(cmd, variants, results, *asJSON)
 		}
@@ -141,30 +142,6 @@ func printSim(cmd *cobra.Command, results []*sim.Result, asJSON bool) error {
 	return nil
 }
 
-// meter tells how far a long run has got. It is safe for concurrent use.
-type meter struct {
-	out   io.Writer
-	total float64
-	began time.Time
-
-	mu   sync.Mutex
-	done float64
-	told time.Time
-}
-
-func newMeter(out io.Writer, total float64) *meter {
-	now := time.Now()
-	return &meter{out: out, total: total, began: now, told: now}
-}
-
-func (m *meter) add(amount float64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.done += amount
-	if time.Since(m.told) < 10*time.Second {
-		return
-	}
-	m.told = time.Now()
-	left := time.Duration(float64(time.Since(m.began)) * (m.total - m.done) / m.done)
-	fmt.Fprintf(m.out, "%.0f%% done, about %v left\n", 100*m.done/m.total, left.Round(time.Second))
+func newMeter(out io.Writer, total float64) *progress.Meter {
+	return progress.NewMeter(total, func(message string) { fmt.Fprintln(out, message) })
 }

@@ -71,7 +71,7 @@ func (f *jobFlags) run(cmd *cobra.Command, jobs []study.Job, saved []string, sum
 		meter := newMeter(cmd.ErrOrStderr(), float64(len(jobs)))
 		sim.PreferHugePages()
 		err = study.RunMasking(cmd.Context(), jobs, f.workers, func(o study.Outcome) error {
-			meter.add(1)
+			meter.Add(1)
 			return take(o)
 		})
 	}

@@ -92,7 +92,7 @@ func (f *radioStudyFlags) prepare(args []string, variants int) (*scenario.Scenar
 		return nil, err
 	}
 	meter := newMeter(cmd.ErrOrStderr(), float64(f.seeds*variants)*f.options.For.Seconds())
-	f.options.Progress = func(step time.Duration) { meter.add(step.Seconds()) }
+	f.options.Progress = func(step time.Duration) { meter.Add(step.Seconds()) }
 	return sc, makePlotsDir(f.plots)
 }
 

@@ -44,12 +44,13 @@ SCENARIO is a YAML file or a built-in name; the default is demo. On a directory
 that holds a network, up resumes it with the stored data.`,
 		Example: `  levee up
   levee up storm --subregions 20 --dir /tmp/storm --record --for 12m
+  levee up calm --subregions 16 --past 30d
   levee up --host east-3 --dir /var/lib/levee`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: f.run,
 	}
 	dirFlag(cmd, &f.options.Dir)
-	f.scenario = addScenarioFlags(cmd)
+	f.scenario = addScenarioFlags(cmd).withPast()
 	flags := cmd.Flags()
 	flags.StringVar(&f.options.Listen, "listen", "", "the `address` of the API and console; off loopback they use TLS (default 127.0.0.1:7070, or a free port)")
 	flags.DurationVar(&f.duration, "for", 0, "stop this long after the cluster is ready")
@@ -68,7 +69,7 @@ func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if f.duration < 0 {
 		return usagef("--for cannot be negative")
 	}
-	if len(args) > 0 || slices.ContainsFunc([]string{"subregions", "seed", "set"}, cmd.Flags().Changed) {
+	if len(args) > 0 || slices.ContainsFunc([]string{"subregions", "seed", "set", "past"}, cmd.Flags().Changed) {
 		f.options.Scenario, err = f.scenario.load(args)
 		if err != nil {
 			return err

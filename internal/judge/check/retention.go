@@ -27,7 +27,7 @@ func retentionChanges(sc *scenario.Scenario, plan *roster.Plan) (changes []Reten
 		}
 		c := RetentionChange{Edition: a.Edition, Retention: a.Retention}
 		if len(sc.Changes) == plan.Edition() {
-			c.NotBefore = plan.Start.Add(sc.Changes[i].At).Stamp()
+			c.NotBefore = sc.Present(plan).Add(sc.Changes[i].At).Stamp()
 		}
 		changes = append(changes, c)
 	}

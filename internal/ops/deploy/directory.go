@@ -150,6 +150,8 @@ type Options struct {
 	Record bool
 	// Start is when the first period begins. The default is soon.
 	Start time.Time
+	// Fill, if set, writes the first contents of the stores. Unless it succeeds, the directory holds no network.
+	Fill func(*Directory) error
 }
 
 // maxRadioSize keeps a radio process within a fraction of a core.
@@ -171,15 +173,17 @@ func (dep Options) manifest(n Network) manifest {
 	return m
 }
 
-// startSoon leaves one machine the time to start every process, and its
-// sensors the time to find routes.
-func (d *Directory) startSoon() {
+// Lead returns the time that one machine needs to start every process, and its sensors to find routes.
+func (d *Directory) Lead() time.Duration {
 	each := 40 * time.Millisecond
 	if d.ProcessPerSensor {
 		each = 4 * time.Second
 	}
-	start := time.Now().Add(6*time.Second + time.Duration(d.Plan.Subregions())*each)
-	d.Plan.Start = roster.TimeOf(start.Truncate(time.Millisecond))
+	return 6*time.Second + time.Duration(d.Plan.Subregions())*each
+}
+
+func (d *Directory) startSoon() {
+	d.Plan.Start = roster.TimeOf(time.Now().Add(d.Lead()).Truncate(time.Millisecond))
 	d.manifest.Network.Start = d.Plan.Start
 }
 

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func Create(path string, n Network, dep Options) (*Directory, error) {
 	if err := n.Check(d.Layout); err != nil {
 		return nil, err
 	}
-	if err := requireUnused(path); err != nil {
+	if err := cmp.Or(d.dropUnfilled(), requireUnused(path)); err != nil {
 		return nil, err
 	}
 	var authority keys.Authority
@@ -110,6 +111,9 @@ func Create(path string, n Network, dep Options) (*Directory, error) {
 		err = files.WriteJSON(d.File(InfoFile), info)
 	} else {
 		err = d.writeKeys(from, d.On(""))
+	}
+	if err == nil && dep.Fill != nil {
+		err = d.fill(dep.Fill)
 	}
 	if err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ func (c *Cluster) strikeSensors(ctx context.Context, m *member, f scenario.Fault
 	if err != nil {
 		return err
 	}
-	f.At = time.Since(c.Directory().Plan.Start.UTC())
+	f.At = time.Since(c.Present().UTC())
 	if err := files.WriteJSON(c.Directory().FileOf(m.who, fieldFile), append(faults, f)); err != nil {
 		return err
 	}

@@ -15,6 +15,9 @@ func Create(path string, sc *scenario.Scenario, o deploy.Options) (*deploy.Direc
 	if len(sc.Changes) > 0 {
 		return nil, errors.New("only the simulator takes a scenario's changes: on real processes, use 'levee grow' or 'levee settings set'")
 	}
+	if sc.Past.Length() > 0 && o.Fill == nil {
+		return nil, errors.New("only a network on one machine can be given a past: use 'levee up --past'")
+	}
 	text, err := sc.YAML()
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ func (c *Cluster) followSchedule() {
 	// Steps on one target stay in order, and a slow one delays no other target.
 	previous := map[scenario.Target]chan struct{}{}
 	for _, f := range c.scenario.Timeline(c.Directory().Plan) {
-		at := c.Directory().Plan.Start.Add(f.At).UTC()
+		at := c.Present().Add(f.At).UTC()
 		do := c.doer(f)
 		if do == nil || c.resumed && at.Before(began) {
 			continue

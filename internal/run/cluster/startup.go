@@ -29,6 +29,7 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
 	for _, m := range c.members() {
 		group.Go(func() error {
+			c.awaitPresent(ctx, m.who)
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			err := c.launch(ctx, m)

@@ -144,7 +144,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := c.openDirectory(); err != nil {
+	if err := c.openDirectory(ctx); err != nil {
 		return err
 	}
 	var members []*member
@@ -213,7 +213,7 @@ func (c *Cluster) awaitWatermark(ctx context.Context) error {
 }
 
 // openDirectory locks the directory, and makes a network there if it has none.
-func (c *Cluster) openDirectory() (err error) {
+func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 	o := &c.options
 	if o.Host != "" {
 		o.Dir, err = deploy.FindShare(o.Dir, o.Host)
@@ -234,7 +234,7 @@ func (c *Cluster) openDirectory() (err error) {
 				return err
 			}
 		}
-		dir, err = Create(o.Dir, o.Scenario, deploy.Options{})
+		dir, err = Create(o.Dir, o.Scenario, WithPast(ctx, o.Scenario, func(message string) { c.notify("%s", message) }))
 	} else if err == nil {
 		dir, err = dir.CatchUp()
 	}
@@ -271,8 +271,10 @@ func (c *Cluster) openDirectory() (err error) {
 }
 
 func sameSettings(a, b *scenario.Scenario) bool {
-	textA, errA := a.WithoutSecrets().YAML()
-	textB, errB := b.WithoutSecrets().YAML()
+	a, b = a.WithoutSecrets(), b.WithoutSecrets()
+	a.Past.Overrun = b.Past.Overrun
+	textA, errA := a.YAML()
+	textB, errB := b.YAML()
 	return errA == nil && errB == nil && bytes.Equal(textA, textB)
 }
 

@@ -21,6 +21,8 @@ type Options struct {
 	Field  *field.Field
 	Seed   uint64
 	Config Config
+	// Past is how long after the network's start the times of Config begin.
+	Past time.Duration
 	// Trace is the file that Config.Trace names, from LoadTrace.
 	Trace *Trace
 	// Exempt is the captured sensors. They never sleep, win any shared slot that

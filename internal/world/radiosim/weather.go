@@ -74,7 +74,7 @@ func newWeather(m *Medium) weather {
 	first := int(west / patchMetres)
 	return weather{
 		links: chance.From(m.Seed, "links"), reports: chance.From(m.Seed, "reports"), levels: chance.From(m.Seed, "levels"),
-		oneWay: m.Config.OneWay, fringe: m.Config.Fringe, reach: m.plan.Range * perMetre, start: m.plan.Start, trace: m.Trace,
+		oneWay: m.Config.OneWay, fringe: m.Config.Fringe, reach: m.plan.Range * perMetre, start: m.plan.Start.Add(m.Past), trace: m.Trace,
 		patches: make([]patch, int(east/patchMetres)-first+2), firstPatch: first,
 		offset: int32((west - float64(first)*patchMetres) * perMetre),
 	}

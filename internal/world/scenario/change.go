@@ -63,7 +63,7 @@ func (s *Scenario) LastPlan(start roster.Time) (*roster.Plan, error) {
 		if c.At < 0 || i > 0 && c.At < s.Changes[i-1].At {
 			return nil, errors.New("changes must be listed in order of time, and at cannot be negative")
 		}
-		if plan, err = plan.Amended(c.Amendment(plan, plan.Start.Add(c.At), s.Layout.Sensors)); err != nil {
+		if plan, err = plan.Amended(c.Amendment(plan, s.Present(plan).Add(c.At), s.Layout.Sensors)); err != nil {
 			err = fmt.Errorf("the change at %v: %w", c.At, err)
 		}
 	}

@@ -50,7 +50,7 @@ func (s *Scenario) Check() error {
 		}
 	}
 	if err == nil { // so no run is longer than the levee
-		err = cmp.Or(checkRollbacks(s.Faults), s.Wear.check(plan))
+		err = cmp.Or(checkRollbacks(s.Faults), s.Wear.check(plan), s.Past.check(plan))
 	}
 	for _, h := range s.Hints {
 		err = cmp.Or(err, h.check(n))

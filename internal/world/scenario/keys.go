@@ -75,7 +75,7 @@ func endingIn(section reflect.Type, key string) [][]string {
 		if k == key {
 			paths = append(paths, []string{k})
 		}
-		if t := fields[k].Type; isSection(t) {
+		if t := fields[k].Type; isSection(t) && t != reflect.TypeFor[Past]() { // "floods" alone means those of the present
 			for _, rest := range endingIn(t, key) {
 				paths = append(paths, append([]string{k}, rest...))
 			}

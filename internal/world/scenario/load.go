@@ -13,6 +13,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml"
 )
@@ -46,6 +47,7 @@ type Overrides struct {
 	// Subregions resizes the network, unless it is 0. Set is applied after it.
 	Subregions int
 	Seed       *uint64
+	Past       *time.Duration
 	// Set holds KEY=VALUE settings.
 	Set []string
 }
@@ -108,6 +110,9 @@ func (o Overrides) settings() ([]setting, error) {
 	}
 	for _, pair := range o.Set {
 		err = errors.Join(err, add("--set "+pair, pair))
+	}
+	if o.Past != nil {
+		err = errors.Join(err, add("--past", "past.for="+o.Past.String()))
 	}
 	return resizeFirst(settings), err
 }

@@ -16,7 +16,7 @@ import (
 // Version is the version of the file format.
 const Version = 1
 
-// Scenario is one run's settings. Its times count from the network's start.
+// Scenario is one run's settings. Its times count from the network's start, or from the end of its past.
 type Scenario struct {
 	Version     int    `yaml:"version"`
 	Name        string `yaml:"name"`
@@ -33,6 +33,7 @@ type Scenario struct {
 	// Danger is the rules of danger alarms. None means the default ones.
 	Danger []Rule `yaml:"danger"`
 
+	Past      Past       `yaml:"past,omitempty"`
 	Attackers []Attacker `yaml:"attackers"`
 	Faults    []Fault    `yaml:"faults"`
 	Changes   []Change   `yaml:"changes,omitempty"`
@@ -141,7 +142,7 @@ func Default() *Scenario {
 func (s *Scenario) Attacks(plan *roster.Plan) []attack.Attack {
 	var attacks []attack.Attack
 	for _, a := range s.Attackers {
-		from, until := plan.Start.Add(a.At), roster.Never
+		from, until := s.Present(plan).Add(a.At), roster.Never
 		if a.For > 0 {
 			until = from.Add(a.For)
 		}
@@ -158,6 +159,7 @@ func (s *Scenario) Field(plan *roster.Plan) (*field.Field, error) {
 	if err != nil {
 		return nil, err
 	}
+	source.GivePast(s.Past.Length(), s.pastSurges(plan))
 	return field.New(plan, s.Seed, s.Mobility, source.Probe)
 }
 

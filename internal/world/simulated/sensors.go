@@ -92,7 +92,7 @@ func (w *World) Sensors(ids []roster.SensorID, own func(roster.SensorID) keys.Se
 func (s *Sensors) Schedule(f scenario.Fault) {
 	for _, id := range f.Victims(s.world.Plan) {
 		if s.state[id] != nil && !f.OrderOnly && f.What != scenario.Revoke {
-			s.steps.Add(s.world.Plan.Start.Add(f.At), step{id, f.What})
+			s.steps.Add(s.world.present.Add(f.At), step{id, f.What})
 		}
 	}
 }

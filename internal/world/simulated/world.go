@@ -22,6 +22,8 @@ type World struct {
 	Plan  *roster.Plan
 	Field *field.Field
 
+	// present is the moment from which the scenario's times count.
+	present   roster.Time
 	seed      uint64
 	flashSize int
 	radio     radiosim.Config
@@ -39,7 +41,7 @@ func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, err
 	if err != nil {
 		return nil, err
 	}
-	w := &World{Plan: plan, Field: f, seed: sc.Seed, flashSize: sc.Layout.FlashKB << 10, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan), replays: len(sc.Values.Replays) > 0}
+	w := &World{Plan: plan, Field: f, present: sc.Present(plan), seed: sc.Seed, flashSize: sc.Layout.FlashKB << 10, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan), replays: len(sc.Values.Replays) > 0}
 	w.adversary = attack.New(attack.World{
 		Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, ReportLoss: sc.Radio.ReportLoss, Truth: sink,
 		Measure: func(s roster.Slot) (roster.Value, bool) { return f.Sensor(s.Sensor).Measure(s.Period) },
@@ -51,7 +53,7 @@ func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, err
 // it needs to tell real records and receipts from false ones, the radio writes
 // witnessed and acknowledged.
 func (w *World) Medium(authority *keys.Authority) (radiosim.Options, error) {
-	o := radiosim.Options{Field: w.Field, Seed: w.seed, Config: w.radio, Identify: routing.Identify}
+	o := radiosim.Options{Field: w.Field, Seed: w.seed, Config: w.radio, Past: w.present.Sub(w.Plan.Start), Identify: routing.Identify}
 	for _, id := range w.adversary.Captured() {
 		o.Exempt = append(o.Exempt, transceiver.OfSensor(id))
 	}

@@ -5,6 +5,7 @@ package values
 import (
 	"cmp"
 	"math"
+	"sort"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -16,7 +17,9 @@ const wetting = 0.8
 
 // Source is immutable, and safe for concurrent use.
 type Source struct {
-	plan           *roster.Plan
+	plan *roster.Plan
+	// past is how long after the network's start the settings' times begin.
+	past           time.Duration
 	normal         [roster.Kinds]Normal
 	noise, stagger chance.Draw
 	ground         []ground
@@ -29,6 +32,8 @@ type ground struct {
 	// tapes is nil for a kind that is drawn from its Normal.
 	tapes  [roster.Kinds]*tape
 	swells []swell
+	// bygone are the floods of the past, in order. No two are at once.
+	bygone []swell
 }
 
 // swell is a Surge in one subregion.
@@ -58,20 +63,34 @@ func New(c Config, seed uint64, plan *roster.Plan) (*Source, error) {
 			s.ground[sub].tapes[r.Kind()] = t
 		}
 	}
-	for _, surge := range c.surges() {
-		where := surge.Subregions.In(n)
+	s.addSurges(c.surges())
+	return s, nil
+}
+
+// GivePast puts some time before that of the settings, with floods of its own and no replays. Call it before any other method.
+func (s *Source) GivePast(length time.Duration, floods []*Surge) {
+	s.past = length
+	s.addSurges(floods)
+}
+
+func (s *Source) addSurges(surges []*Surge) {
+	for _, surge := range surges {
+		where := surge.Subregions.In(s.plan.Subregions())
 		for _, sub := range where {
 			g := &s.ground[sub]
-			exceeded := c.Pressure.Mean - c.Pressure.Spread*quantile(surge.Share)
-			if t := g.tapes[roster.Pressure]; t != nil {
+			exceeded := s.normal[roster.Pressure].Mean - s.normal[roster.Pressure].Spread*quantile(surge.Share)
+			if t := g.tapes[roster.Pressure]; t != nil && surge.At >= 0 {
 				exceeded = t.exceeded(surge.Share)
 			}
 			// Values are rounded to tenths, so "above 80" begins at 80.05.
 			crest := cmp.Or(surge.Above, 80) + 0.05 - exceeded
-			g.swells = append(g.swells, swell{Surge: surge, crest: crest, origin: float64(where[0]) * plan.Length})
+			if w := (swell{Surge: surge, crest: crest, origin: float64(where[0]) * s.plan.Length}); surge.At < 0 {
+				g.bygone = append(g.bygone, w)
+			} else {
+				g.swells = append(g.swells, w)
+			}
 		}
 	}
-	return s, nil
 }
 
 // Probe is Measure in the form of a field.Probe.
@@ -83,16 +102,21 @@ func (s *Source) Probe(slot roster.Slot, x, _ float64) (roster.Value, bool) {
 // means that it has no measurement. Drawn readings are independent of each
 // other, so a protocol gains nothing by guessing one from the last.
 func (s *Source) Measure(id roster.SensorID, x float64, t roster.Time) (roster.Value, bool) {
-	elapsed, kind, g := t.Sub(s.plan.Start), s.plan.Kind(id), &s.ground[s.plan.SubregionAt(x)]
+	elapsed, kind, g := t.Sub(s.plan.Start)-s.past, s.plan.Kind(id), &s.ground[s.plan.SubregionAt(x)]
 	var v, lift float64
-	if tape := g.tapes[kind]; tape != nil {
+	if tape := g.tapes[kind]; tape != nil && elapsed >= 0 {
 		v = tape.at(s.stagger.With(uint64(id)), elapsed)
 	} else {
 		n := s.normal[kind]
-		v = n.Mean + n.Spread*quantile(s.noise.With(uint64(id)).With(uint64(elapsed)).Between(1e-12, 1-1e-12))
+		v = n.Mean + n.Spread*quantile(s.noise.With(uint64(id)).With(uint64(elapsed+s.past)).Between(1e-12, 1-1e-12))
 	}
-	for i := range g.swells {
-		lift = max(lift, g.swells[i].crest*g.swells[i].level(x, elapsed))
+	swells := g.swells
+	if elapsed < 0 {
+		later := sort.Search(len(g.bygone), func(i int) bool { return g.bygone[i].At > elapsed })
+		swells = g.bygone[max(0, later-1):later]
+	}
+	for i := range swells {
+		lift = max(lift, swells[i].crest*swells[i].level(x, elapsed))
 	}
 	for i := range s.boils {
 		lift = max(lift, s.boils[i].lift(x, elapsed))

@@ -1,3 +1,4 @@
+// Package backfill measures what old data costs a cluster that was started with a past.
 package backfill
 
 import (
@@ -14,14 +15,19 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/world/past"
 	"example.com/levee/internal/world/scenario"
 )
 
 // MinAge leaves an hour of history that is sealed, at the default age for that.
 const MinAge = 6 * time.Hour
+
+// High is the value above which the whole history is asked for, in kPa.
+const High = 100.0
 
 // Options describe one run of Bench.
 type Options struct {
@@ -38,9 +44,6 @@ type Options struct {
 	// Executable is the levee binary. The default is this one.
 	Executable string
 	Notify     func(message string)
-	// onlyPast ends the logs before the present, and so leaves the cluster's start as a silence.
-	// Readings from the future make a control process doubt its clock until they are due.
-	onlyPast bool
 }
 
 // Report is what history costs.
@@ -99,8 +102,9 @@ type run struct {
 	cluster *cluster.Cluster
 	client  *client.Client
 	// truth measures again, with no help from the cluster.
-	truth filler
-	past  *Past
+	truth     *past.Past
+	plan      *roster.Plan
+	authority keys.Authority
 	// began is when the cluster was started.
 	began time.Time
 }
@@ -117,19 +121,12 @@ func Bench(ctx context.Context, o Options) (*Report, error) {
 // perform takes the steps on a filled and running cluster, and then stops it.
 func (r *run) perform(ctx context.Context, steps ...func(context.Context) error) (err error) {
 	o := r.Options
-	told := time.Now()
-	r.past, err = Create(ctx, o, func(reached roster.Time) {
-		if time.Since(told) > 10*time.Second {
-			told = time.Now()
-			o.Notify(fmt.Sprint("filled up to ", reached))
-		}
-	})
-	if err != nil {
-		return err
+	o.Scenario.Past = scenario.CalmPast(o.Age)
+	// The control center is left one interval to seal, which is the most that it ever has.
+	if o.Scenario.Past.Originals = o.Scenario.Protocol.SealAfter * 5 / 4; o.Unsealed {
+		o.Scenario.Past.Originals = o.Age
 	}
-	o.Notify("starting")
-	r.Report.Readings, r.began = r.past.Readings, time.Now()
-	r.cluster, err = cluster.Start(ctx, cluster.Options{Dir: o.Dir, Listen: "127.0.0.1:0", Executable: o.Executable, Notify: o.Notify})
+	r.cluster, err = cluster.Start(ctx, cluster.Options{Dir: o.Dir, Scenario: o.Scenario, Listen: "127.0.0.1:0", Executable: o.Executable, Notify: o.Notify})
 	if err != nil {
 		return err
 	}
@@ -159,24 +156,13 @@ func (r *run) connect() error {
 	if err != nil {
 		return err
 	}
-	plan := r.cluster.Plan()
-	authority, err := r.cluster.Directory().Authority()
-	if err != nil {
+	r.plan, r.began = r.cluster.Plan(), r.cluster.Present().UTC()
+	r.Report.Subregions, r.Report.Readings = r.plan.Subregions(), r.plan.Enrolled()*int(r.plan.PeriodAt(r.cluster.Present()))
+	if r.authority, err = r.cluster.Directory().Authority(); err != nil {
 		return err
 	}
-	land, err := r.Scenario.Field(plan)
-	if err != nil {
-		return err
-	}
-	first, _, err := r.cluster.Directory().FirstKeys()
-	if err != nil {
-		return err
-	}
-	r.truth.plan, r.truth.authority, r.Report.Subregions = plan, authority, plan.Subregions()
-	for s := range plan.Subregions() {
-		r.truth.logs = append(r.truth.logs, newSubregionLog(land, authority, first[s], s))
-	}
-	return nil
+	r.truth, err = past.New(r.Scenario, r.plan)
+	return err
 }
 
 func (r *run) awaitUp(ctx context.Context) error {
@@ -194,7 +180,7 @@ func (r *run) do(what scenario.Action, role scenario.Role) error {
 }
 
 func (r *run) weigh(context.Context) error {
-	plan, bytes := r.truth.plan, map[message.Role]float64{}
+	plan, bytes := r.plan, map[message.Role]float64{}
 	for _, p := range r.cluster.Info().Processes {
 		err := eachFile(r.cluster.Directory().DataDir(message.Addr{Role: p.Role, Index: p.Index}), func(_ string, size int64) error {
 			bytes[p.Role] += float64(size)

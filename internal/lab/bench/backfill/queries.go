@@ -12,7 +12,7 @@ import (
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/world/past"
 )
 
 // question is a query, and the rows that it must give.
@@ -30,18 +30,24 @@ func (q *question) judge(a *api.Answer) error {
 
 // window asks for one subregion's pressures, so long after the start.
 func (r *run) window(s int, after, length time.Duration) *question {
-	plan := r.truth.plan
-	from := plan.Start.Add(after.Truncate(time.Millisecond))
-	to := from.Add(length)
-	for home := range plan.Around(s).All {
-		r.truth.logs[home].measure(plan.PeriodAt(from), plan.PeriodAt(to))
+	from := r.plan.Start.Add(after.Truncate(time.Millisecond))
+	return r.question(api.Query{Kind: "pressure", Subregions: api.Span(s, s), From: from.Stamp(), To: from.Add(length).Stamp()})
+}
+
+// question works out the rows of a query for pressures.
+func (r *run) question(asked api.Query) *question {
+	q := &question{Query: asked}
+	for _, s := range q.Subregions {
+		first, last := max(0, r.plan.PeriodAt(roster.TimeOf(q.From.UTC()))), r.plan.PeriodAt(roster.TimeOf(q.To.UTC()))
+		r.truth.Survey(roster.Span{First: s, Last: s}, roster.Pressure).Each(first, last, func(x *past.Reading) {
+			if taken := r.plan.TimeOf(x.Slot).Stamp(); q.From < taken && taken <= q.To && q.Matches(x.Value.Float()) {
+				q.want = append(q.want, api.Reading{Sensor: int(x.Sensor), Subregion: s, Time: taken, Value: x.Value.Float(), KM: r.plan.KM(s, x.X)})
+			}
+		})
 	}
-	q := &question{Query: api.Query{Kind: "pressure", Subregions: api.Span(s, s), From: from.Stamp(), To: to.Stamp()}}
-	for _, x := range r.truth.takenIn(s) {
-		if plan.Kind(x.Sensor) == roster.Pressure && from < x.taken && x.taken <= to {
-			q.want = append(q.want, rowOf(plan, s, segment.Reading{Slot: x.Slot, Value: x.Value, X: x.X}))
-		}
-	}
+	slices.SortFunc(q.want, func(a, b api.Reading) int {
+		return cmp.Or(cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Sensor, b.Sensor))
+	})
 	return q
 }
 
@@ -49,13 +55,7 @@ func (r *run) recent() *question { return r.window(0, r.Age-10*time.Minute, 10*t
 
 // whole asks for the high pressures of the first two subregions, in all that was filled in.
 func (r *run) whole() *question {
-	q := &question{Query: api.Query{Kind: "pressure", Above: new(High), Subregions: api.Span(0, 1),
-		From: r.truth.plan.Start.Stamp() - 1, To: r.truth.plan.Start.Add(r.Age).Stamp()}}
-	q.want = slices.DeleteFunc(slices.Clone(r.past.High), func(row api.Reading) bool { return row.Subregion > 1 || row.Time > q.To })
-	slices.SortFunc(q.want, func(a, b api.Reading) int {
-		return cmp.Or(cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Sensor, b.Sensor))
-	})
-	return q
+	return r.question(api.Query{Kind: "pressure", Above: new(High), Subregions: api.Span(0, 1), From: r.plan.Start.Stamp() - 1, To: r.plan.Start.Add(r.Age).Stamp()})
 }
 
 // await asks until there is an answer that is not unavailable, which must be right.
@@ -96,7 +96,7 @@ func (r *run) timeCold(ctx context.Context, next func() *question) (waits []time
 func (r *run) askCold(ctx context.Context) error {
 	dice := rand.New(rand.NewPCG(r.Scenario.Seed, 0))
 	waits, err := r.timeCold(ctx, func() *question {
-		q := r.window(dice.IntN(r.truth.plan.Subregions()), time.Duration(dice.Int64N(int64(r.Age-MinAge+time.Minute))), time.Hour)
+		q := r.window(dice.IntN(r.plan.Subregions()), time.Duration(dice.Int64N(int64(r.Age-MinAge+time.Minute))), time.Hour)
 		r.Report.Rows = len(q.want)
 		return q
 	})
@@ -157,7 +157,7 @@ func (r *run) prove(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	verdict, err := proof.Verify(reply.Body, r.truth.authority.Public(roster.Span{}).Authority, &r.truth.authority)
+	verdict, err := proof.Verify(reply.Body, r.authority.Public(roster.Span{}).Authority, &r.authority)
 	if err == nil && (verdict.Label != api.Complete || verdict.Readings != len(q.want) || verdict.Segments == 0) {
 		err = fmt.Errorf("the proof of the %d readings of the first ten minutes says %+v", len(q.want), verdict)
 	}

@@ -29,7 +29,6 @@ func (r *Recovery) String() string {
 // Recover fills a cluster with an hour of history or more, and empties each
 // storage node in turn. A wrong answer is an error.
 func Recover(ctx context.Context, o Options) (*Recovery, error) {
-	o.onlyPast = true
 	r, result := &run{Options: o}, new(Recovery)
 	return result, r.perform(ctx, func(ctx context.Context) error {
 		for node := range r.cluster.Plan().Subregions() {

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/world/scenario"
@@ -26,7 +30,7 @@ func poll(ctx context.Context, done func() (bool, error)) error {
 
 // awaitSealing waits until no original is left that was due to go when the cluster started.
 func (r *run) awaitSealing(ctx context.Context) error {
-	plan := r.truth.plan
+	plan := r.plan
 	due := segment.IntervalAt(plan, 0, plan.PeriodAt(plan.Start.Add(r.Age-plan.SealAfter))).First
 	err := poll(ctx, func() (bool, error) {
 		status, err := r.client.Status(ctx)
@@ -41,10 +45,6 @@ func (r *run) awaitSealing(ctx context.Context) error {
 // rebuild starts control 0 with an empty disk, and with nothing of the storage nodes' cached.
 func (r *run) rebuild(ctx context.Context) error {
 	recent, whole := r.recent(), r.whole()
-	// Until then the logs hold reports from the future, which make a control process doubt its clock.
-	if err := poll(ctx, func() (bool, error) { return time.Since(r.began) > overlap, nil }); err != nil {
-		return err
-	}
 	if err := errors.Join(r.do(scenario.Wipe, scenario.Control), evict(r.Dir)); err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (r *run) onFirstSegment(visit func(segment.Store, segment.ID)) error {
 		return err
 	}
 	store := segment.Store{Disk: d}
-	ids := store.In(segment.IntervalAt(r.truth.plan, 0, 0))
+	ids := store.In(segment.IntervalAt(r.plan, 0, 0))
 	if len(ids) == 0 {
 		return errors.Join(errors.New("storage 0 has no segment of its first span"), d.Close())
 	}
@@ -104,7 +104,7 @@ func (r *run) tamper(ctx context.Context) error {
 			for i := range seg.Readings {
 				seg.Readings[i].Value = min(seg.Readings[i].Value, roster.ValueOf(60))
 			}
-			_, forged := seg.Sign(r.truth.logs[0].keys.Signer)
+			_, forged := seg.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 			store.Put(id, forged)
 		}
 	})
@@ -134,4 +134,10 @@ func (r *run) tamper(ctx context.Context) error {
 		err = errors.New("an altered segment was not repaired")
 	}
 	return err
+}
+
+func openDisk(dir *deploy.Directory, n int) (*pebbledisk.Disk, error) {
+	return pebbledisk.Open(dir.DataDir(message.Addr{Role: message.Storage, Index: n}), pebbledisk.Options{
+		Synced: func(uint64) {}, Fail: func(err error) { panic(fmt.Errorf("the disk of storage %d: %w", n, err)) },
+	})
 }

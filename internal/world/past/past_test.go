@@ -1,7 +1,6 @@
-package backfill
+package past
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -25,14 +24,10 @@ func must[T any](v T, err error) T {
 
 func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 	for _, encoding := range []string{roster.EncodingPlain, roster.EncodingBitmap} {
-		path := t.TempDir()
-		sc := must(scenario.Load("calm", scenario.Overrides{Subregions: 3, Set: []string{"encoding=" + encoding}}))
-		must(Create(t.Context(), Options{Dir: path, Scenario: sc, Age: 2 * time.Minute}, func(roster.Time) {}))
-		dir, now := must(deploy.Open(path)), roster.TimeOf(time.Now())
-		plan, authority, all := dir.Plan, must(dir.Authority()), roster.Span{Last: 2}
-		_, public, _ := dir.FirstKeys()
-		for n := range all.All { // with three subregions, each node holds every log
-			d := must(openDisk(dir, n))
+		sc := must(scenario.Load("calm", scenario.Overrides{Subregions: 3, Past: new(2 * time.Minute), Set: []string{"encoding=" + encoding}}))
+		w := written(t, sc)
+		plan, authority, public, all, now := w.plan, w.Authority, w.Public, roster.Span{Last: 2}, sc.Present(w.plan)
+		for n, d := range w.Disks { // with three subregions, each node holds every log
 			l := must(ledger.Open(now, plan, disk.NewMemory(), authority, all))
 			reports, witnessed := 0, 0
 			for s := range all.All {
@@ -42,6 +37,9 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 						t.Fatalf("%s: batch %d of log %d is not sound", encoding, b.Head.Seq, s)
 					}
 					for _, r := range verified {
+						if plan.TimeOf(r.Slot) >= now {
+							t.Fatalf("%+v is from the future", r.Slot)
+						}
 						reports, witnessed = reports+1, witnessed+len(r.Witnessed)
 					}
 				}
@@ -50,18 +48,20 @@ func TestEveryCopyOfAHistoryAccountsForEverySlot(t *testing.T) {
 			for s := range all.All {
 				l.AppendPart(a, query.Query{Values: roster.AllValues, To: end, Watermark: end}, s, ledger.Standing{Facts: availability.Sound()})
 			}
-			if err := d.Close(); err != nil || a.Label != api.Complete || len(a.Readings) != 4*300 || witnessed < 7*reports {
-				t.Errorf("%s, storage %d: %s, %d rows, %d witness records in %d reports, %v", encoding, n, a.Label, len(a.Readings), witnessed, reports, err)
+			if a.Label != api.Complete || len(a.Readings) != 4*300 || witnessed < 7*reports {
+				t.Errorf("%s, storage %d: %s, %d rows, %d witness records in %d reports", encoding, n, a.Label, len(a.Readings), witnessed, reports)
 			}
 		}
 	}
 }
 
-func TestOnlyPastLogsNothingFromTheFuture(t *testing.T) {
-	sc := must(scenario.Load("calm", scenario.Overrides{Subregions: 2, Set: []string{"values.pressure.mean=130"}}))
-	past := must(Create(t.Context(), Options{Dir: t.TempDir(), Scenario: sc, Age: 2 * time.Minute, onlyPast: true}, func(roster.Time) {}))
-	now := roster.TimeOf(time.Now()).Stamp()
-	if len(past.High) == 0 || slices.ContainsFunc(past.High, func(r api.Reading) bool { return r.Time > now }) {
-		t.Errorf("%d high readings: want some, and none after %v", len(past.High), now)
+func written(t testing.TB, sc *scenario.Scenario) *Writer {
+	t.Helper()
+	dir := must(deploy.Create(t.TempDir(), deploy.Network{Config: sc.Config(0), Check: func(deploy.Layout) error { return nil }}, deploy.Options{}))
+	stores := Stores{Authority: must(dir.Authority())}
+	stores.Keys, stores.Public, _ = dir.FirstKeys()
+	for range stores.Keys {
+		stores.Disks = append(stores.Disks, disk.NewMemory())
 	}
+	return must(must(New(sc, dir.Plan)).Write(t.Context(), stores, sc.Present(dir.Plan), func(float64) {}))
 }
