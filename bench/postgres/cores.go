@@ -15,28 +15,44 @@ import (
 	"example.com/levee/api"
 )
 
-type coreSets struct{ all, measured, rest unix.CPUSet }
+// coreSets keeps the clients and their checks apart from what is measured, and from the rest of the network, whose replies it waits for.
+type coreSets struct{ all, measured, clients, network unix.CPUSet }
 
-func splitCores(list string) (c coreSets, err error) {
-	numbers, err := api.ParseSubregions(list) // the same notation
-	if err != nil {
-		return c, fmt.Errorf("-cores %s: use the form 0-3", list)
-	}
+func splitCores(measured, clients string) (c coreSets, err error) {
 	if err := unix.SchedGetaffinity(0, &c.all); err != nil {
 		return c, err
 	}
-	c.rest = c.all
-	for _, n := range numbers {
-		if !c.all.IsSet(n) {
-			return c, fmt.Errorf("-cores %s: this machine has no core %d", list, n)
+	c.network = c.all
+	err = c.take(&c.measured, measured)
+	if clients != "" {
+		err = errors.Join(err, c.take(&c.clients, clients))
+	}
+	for n := len(c.all) * 64; clients == "" && c.clients.Count()+1 < c.network.Count(); n-- {
+		if c.network.IsSet(n) {
+			c.clients.Set(n)
+			c.network.Clear(n)
 		}
-		c.measured.Set(n)
-		c.rest.Clear(n)
 	}
-	if c.rest.Count() == 0 {
-		return c, fmt.Errorf("-cores %s leaves no core for the clients and sensors", list)
+	if err == nil && (c.network.Count() == 0 || c.clients.Count() == 0) {
+		err = errors.New("the clients and the network each need a core besides those of -cores")
 	}
-	return c, nil
+	return c, err
+}
+
+// take moves some cores from the network to another set.
+func (c *coreSets) take(to *unix.CPUSet, list string) error {
+	numbers, err := api.ParseSubregions(list) // the same notation
+	if err != nil {
+		return fmt.Errorf("cores %s: use the form 0-3", list)
+	}
+	for _, n := range numbers {
+		if !c.network.IsSet(n) {
+			return fmt.Errorf("cores %s: core %d is not free for this program", list, n)
+		}
+		to.Set(n)
+		c.network.Clear(n)
+	}
+	return nil
 }
 
 // pin confines every thread of the processes. New threads and children inherit it.

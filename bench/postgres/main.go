@@ -1,15 +1,19 @@
 //go:build linux
 
-// Command postgres compares Levee's verified queries with PostgreSQL's plain
-// ones, on the same readings and the same cores, checking every answer. It
-// tries three indexes, and compares with the best. It also times the duty
-// engineer's queries while a crowd overloads Levee.
+// Command postgres compares Levee's verified queries with PostgreSQL's plain ones, on the same
+// readings and the same cores, checking every answer. It also measures the roofline, a server
+// that only probes, and times the duty engineer's queries while a crowd overloads Levee.
 //
 //	go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin
 //
-// It starts the full calm network with a quarter of an hour already in its logs,
-// or uses the cluster that -dir names. Levee keeps taking readings throughout;
-// PostgreSQL has a still copy, and the cores to itself.
+// It starts the networks that the workloads need, each of full size with a quarter of an hour
+// already in its logs. Levee keeps taking readings throughout. PostgreSQL has a still copy, the
+// best of three indexes, and the cores to itself.
+//
+// Starting a network takes two minutes. To measure one cell in seconds, keep one running:
+//
+//	go run ./bench/postgres -up -dir /tmp/bench -workloads gaps &
+//	go run ./bench/postgres -dir /tmp/bench -workloads gaps -rounds 1
 package main
 
 import (
@@ -19,6 +23,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -31,38 +36,47 @@ import (
 )
 
 type options struct {
-	dir, levee, postgres, cores, workloads string
-	subregions, rounds                     int
-	window, each                           time.Duration
-	clients                                []int
-	settings                               []string
-	alone                                  bool
+	dir, levee, postgres, cores, clientCores, storage, workloads string
+	subregions, rounds                                           int
+	seed                                                         uint64
+	window, each                                                 time.Duration
+	clients                                                      []int
+	settings                                                     []string
+	up, roofline                                                 bool
 }
 
+// Where storage runs: on other cores, as on a levee, or on the measured ones with both replicas.
+const elsewhere, same = "elsewhere", "same"
+
 func main() {
+	if playRooflinePart() {
+		return
+	}
 	var o options
 	flag.StringVar(&o.postgres, "postgres", "", "PostgreSQL's bin `directory`; without it only Levee is measured")
-	flag.StringVar(&o.dir, "dir", "", "use the running cluster in this `directory`")
+	flag.StringVar(&o.dir, "dir", "", "use the running cluster in this `directory` for every workload")
+	flag.BoolVar(&o.up, "up", false, "measure nothing: run the first workload's network in -dir until interrupted")
 	flag.StringVar(&o.levee, "levee", "", "the levee `binary` to start (default: build this checkout's)")
 	flag.IntVar(&o.subregions, "subregions", 200, "the size of the network to start")
 	flag.Func("set", "a scenario `KEY=VALUE` for the network to start; repeatable", func(s string) error {
 		o.settings = append(o.settings, s)
 		return nil
 	})
-	flag.StringVar(&o.cores, "cores", "0-3", "the `cores` that each system gets in turn; clients and sensors get the rest")
-	// This takes the example query from 0.9 times PostgreSQL's rate to 1.5. It is off because the
-	// plain comparison charges Levee for all its processes. Turn it on to size a control machine.
-	// See journal/query-figures.md.
-	flag.BoolVar(&o.alone, "alone", false, "give the cores to the control process that is asked, with storage elsewhere as on a levee, and count only its CPU")
-	flag.StringVar(&o.workloads, "workloads", workloadNames(), "which to run")
+	flag.StringVar(&o.cores, "cores", "0-3", "the `cores` that each system gets in turn")
+	flag.StringVar(&o.clientCores, "client-cores", "", "the `cores` of the clients and their checks; the network gets the rest (default: half of those left)")
+	flag.StringVar(&o.storage, "storage", elsewhere, "where the storage nodes and the other replica run: elsewhere, same (on the measured cores), or both with a comma")
+	flag.BoolVar(&o.roofline, "roofline", true, "also measure a server that only probes, in the workload example")
+	flag.StringVar(&o.workloads, "workloads", workloadNames(), "which to run; example:8:1024 gives one its numbers of clients")
 	flag.Func("clients", "the `numbers` of clients to try, such as 8,64 (default: each workload's own)", func(s string) (err error) {
 		o.clients, err = api.ParseSubregions(s) // the same notation
 		return err
 	})
 	flag.DurationVar(&o.window, "window", 10*time.Minute, "the example query's window")
-	flag.DurationVar(&o.each, "each", 5*time.Second, "how long each measurement lasts")
+	flag.DurationVar(&o.each, "each", 2*time.Second, "how long each measurement lasts")
 	flag.IntVar(&o.rounds, "rounds", 3, "how many times to measure each system, alternately")
+	flag.Uint64Var(&o.seed, "seed", 0, "the seed of the queries (default: a fresh one)")
 	flag.Parse()
+	o.seed = cmp.Or(o.seed, rand.Uint64N(1e6))
 	log.SetFlags(log.Ltime)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -78,18 +92,22 @@ func run(ctx context.Context, o options) (err error) {
 	if err != nil {
 		return err
 	}
-	cores, err := splitCores(o.cores)
-	if err != nil {
-		return err
+	b := bench{options: o, placements: strings.Split(o.storage, ",")}
+	if slices.ContainsFunc(b.placements, func(p string) bool { return p != elsewhere && p != same }) {
+		return fmt.Errorf("-storage %s: use %s, %s or both", o.storage, elsewhere, same)
 	}
-	debug.SetGCPercent(400) // the clients make much garbage, and must not be the limit
+	debug.SetGCPercent(800) // the clients make much garbage, and must not be the limit
 	scratch, err := os.MkdirTemp("", "levee-postgres-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-
-	b := bench{options: o, cores: cores}
+	if o.up {
+		return keepNetwork(ctx, o, chosen[0].condition, scratch)
+	}
+	if b.cores, err = splitCores(o.cores, o.clientCores); err != nil {
+		return err
+	}
 	if o.postgres != "" {
 		b.database, err = startPostgres(ctx, o.postgres, scratch)
 		if err != nil {
@@ -97,80 +115,123 @@ func run(ctx context.Context, o options) (err error) {
 		}
 		defer b.database.stop()
 	}
-	b.network, err = openLevee(ctx, o, scratch)
+	b.networks, err = openNetworks(ctx, o, chosen, scratch)
+	defer b.networks.stop()
 	if err != nil {
 		return err
 	}
-	defer b.network.stop()
-	defer func() { err = errors.Join(err, pin(b.everyone(), cores.all)) }()
+	defer func() { err = errors.Join(err, pin(b.networks.processes(), b.cores.all)) }()
 
-	for round := range o.rounds {
-		for _, w := range chosen {
-			if err := b.run(ctx, w, uint64(round)); err != nil {
-				return fmt.Errorf("%s: %w", w.name, err)
-			}
+	for i, w := range chosen {
+		if err := b.run(ctx, w); err != nil {
+			return fmt.Errorf("%s: %w", w.name, err)
+		}
+		if !slices.ContainsFunc(chosen[i+1:], func(later workload) bool { return later.condition == w.condition }) {
+			b.networks[w.condition].stop()
 		}
 	}
-	fmt.Println(o.comparison())
+	fmt.Printf("Cores %s, seed %d\n", o.cores, o.seed)
 	return b.results.print(os.Stdout)
 }
 
-// comparison says what had the measured cores.
-func (o options) comparison() string {
-	if o.alone {
-		return fmt.Sprintf("Storage elsewhere: one control process had cores %s. The storage nodes and the other replicas had others, and are not counted.", o.cores)
-	}
-	return fmt.Sprintf("Storage on the same cores: every storage and control process had cores %s.", o.cores)
-}
-
 type bench struct {
-	options options
-	cores   coreSets
-	network *levee
+	options    options
+	placements []string
+	cores      coreSets
+	networks   networks
 	// database is nil if only Levee is measured.
 	database *postgres
 	results  report
 }
 
-// everyone returns the processes that never rest.
-func (b *bench) everyone() []int {
-	return slices.Concat(b.network.field, b.network.processes(), []int{os.Getpid()})
-}
-
-// run measures each system in turn, on a new copy of the readings.
-func (b *bench) run(ctx context.Context, w workload, seed uint64) error {
-	data, err := b.network.snapshot(ctx, b.options.window)
+// run measures each of a workload's cells, on a new copy of the readings.
+func (b *bench) run(ctx context.Context, w workload) error {
+	ours, err := b.networks[w.condition].connect(ctx, w.replica)
 	if err != nil {
 		return err
 	}
-	systems := []system{b.network}
+	defer ours.client.Close()
+	data, err := ours.snapshot(ctx, b.options.window, w.condition)
+	if err != nil {
+		return err
+	}
+	if w.rate > 0 {
+		w.clients = []int{0}
+	} else if b.options.clients != nil {
+		w.clients = b.options.clients
+	}
+	systems := []system{ours}
 	if b.database != nil && w.crowd == nil {
 		if err := b.database.load(ctx, data); err != nil {
 			return err
 		}
-		systems = append(systems, b.database.systems(w.shape, data)...)
-	}
-	counts := w.clients
-	if w.rate > 0 {
-		counts = []int{0}
-	} else if b.options.clients != nil {
-		counts = b.options.clients
-	}
-	for _, s := range systems {
-		if err := errors.Join(pin(b.everyone(), b.cores.rest), pin(s.processes(), b.cores.measured)); err != nil {
+		best, err := b.bestOf(ctx, b.database.systems(w, data), w, data)
+		if err != nil {
 			return err
 		}
-		time.Sleep(time.Second) // until Go's runtime has noticed its cores
-		for _, clients := range counts {
-			disperse := b.network.gather(ctx, w.crowd, data)
-			r := (&trial{system: s, workload: w, data: data, seed: seed, clients: clients, spare: b.cores.rest.Count()}).measure(ctx, b.options.each)
-			r.notes, err = disperse()
-			if err != nil {
-				r.failures, r.firstFailure = r.failures+1, cmp.Or(r.firstFailure, err)
+		systems = append(systems, best)
+	}
+	if w.roofline && b.options.roofline {
+		roof, err := startRoofline(ctx, ours, data)
+		if err != nil {
+			return err
+		}
+		defer roof.stop()
+		systems = append(systems, roof)
+	}
+	for _, storage := range b.placements {
+		for round := range uint64(b.options.rounds) {
+			for _, s := range systems {
+				if err := b.place(s, storage); err != nil {
+					return err
+				}
+				for _, clients := range w.clients {
+					b.measure(ctx, ours, &trial{system: s, workload: w, cell: cell{w.name, storage, clients}, data: data, seed: b.options.seed + round})
+				}
 			}
-			log.Print(r)
-			b.results = append(b.results, r)
+			slices.Reverse(systems)
 		}
 	}
 	return ctx.Err()
+}
+
+// place gives a system the measured cores, and takes them from every other.
+func (b *bench) place(s system, storage string) error {
+	err := errors.Join(pin([]int{os.Getpid()}, b.cores.clients), pin(append(b.networks.processes(), s.processes(same)...), b.cores.network),
+		pin(s.processes(storage), b.cores.measured))
+	if _, isPostgres := s.(indexed); !isPostgres {
+		time.Sleep(time.Second) // until Go's runtime has noticed its cores
+	}
+	return err
+}
+
+// bestOf returns the index with which PostgreSQL answers most, in a short trial.
+func (b *bench) bestOf(ctx context.Context, candidates []system, w workload, data *snapshot) (best system, _ error) {
+	most := -1.0
+	w.rate = 0
+	for _, s := range candidates {
+		if err := b.place(s, elsewhere); err != nil {
+			return nil, err
+		}
+		t := trial{system: s, workload: w, cell: cell{w.name, elsewhere, connections}, data: data, seed: b.options.seed}
+		if r := t.measure(ctx, b.options.each/4); r.perSecond > most {
+			best, most = s, r.perSecond
+		}
+	}
+	return best, nil
+}
+
+func (b *bench) measure(ctx context.Context, ours *levee, t *trial) {
+	disperse := ours.gather(ctx, t.workload.crowd, t.data)
+	r := t.measure(ctx, b.options.each)
+	notes, err := disperse()
+	if err != nil {
+		r.failures, r.firstFailure = r.failures+1, cmp.Or(r.firstFailure, err)
+	}
+	r.notes, r.clientLoad = notes, r.clientLoad/float64(b.cores.clients.Count())
+	if t.system == ours {
+		r.leads = ours.leads(ctx)
+	}
+	log.Print(r)
+	b.results = append(b.results, r)
 }

@@ -5,7 +5,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -18,8 +17,9 @@ import (
 
 type system interface {
 	name() string
-	processes() []int
-	// ask returns once the whole reply has arrived. After finish, a holds it.
+	// processes returns those that get the measured cores, and whose CPU counts.
+	processes(storage string) []int
+	// ask returns once the whole reply has arrived. finish reads it into a, and checks it.
 	ask(ctx context.Context, q api.Query, format string, s *snapshot, a *api.Answer) (finish func() error, err error)
 }
 
@@ -29,9 +29,7 @@ type trial struct {
 	workload workload
 	data     *snapshot
 	seed     uint64
-	clients  int
-	// spare is how many cores the clients have.
-	spare int
+	cell
 
 	// A client waits for its answer to be checked only if unchecked is full.
 	checking  sync.WaitGroup
@@ -44,15 +42,16 @@ type trial struct {
 
 func (t *trial) measure(ctx context.Context, length time.Duration) result {
 	t.unchecked = make(chan struct{}, 256)
-	warmUp := t.run(ctx, length/3) // opens connections
+	warmUp := t.run(ctx, length/4) // opens connections
 	r := t.run(ctx, length)
 	r.failures, r.firstFailure, r.memory = r.failures+warmUp.failures, cmp.Or(warmUp.firstFailure, r.firstFailure), max(r.memory, warmUp.memory)
 	return r
 }
 
 func (t *trial) run(ctx context.Context, length time.Duration) result {
-	t.waits, t.result = nil, result{cell: cell{t.workload.name, t.clients}, system: t.system.name()}
-	began, before, peak := time.Now(), cpuTime(t.system.processes()), watchMemory(t.system.processes())
+	t.waits, t.result = nil, result{cell: t.cell, system: t.system.name()}
+	pids := t.system.processes(t.storage)
+	before, peak, began := cpuTime(pids), watchMemory(pids), time.Now()
 	self := []int{os.Getpid()}
 	ownBefore := cpuTime(self)[self[0]]
 	var asking sync.WaitGroup
@@ -71,13 +70,13 @@ func (t *trial) run(ctx context.Context, length time.Duration) result {
 		asking.Go(func() { t.query(ctx, q, due) })
 	}
 	asking.Wait()
-	took, after := time.Since(began), cpuTime(t.system.processes())
+	took, after := time.Since(began), cpuTime(pids)
 	own := cpuTime(self)[self[0]] - ownBefore
 	t.checking.Wait()
 
 	r, n := t.result, max(1, len(t.waits))
-	r.perSecond, r.rows, r.memory = float64(n-r.failures)/took.Seconds(), r.rows/n, peak()
-	r.clientLoad = own.Seconds() / took.Seconds() / float64(t.spare)
+	r.perSecond, r.rows, r.gaps, r.memory = float64(n-r.failures)/took.Seconds(), r.rows/n, r.gaps/n, peak()
+	r.clientLoad = own.Seconds() / took.Seconds()
 	for pid, used := range after {
 		r.cpu += (used - before[pid]) / time.Duration(n)
 		r.busiest = max(r.busiest, (used-before[pid])/time.Duration(n))
@@ -91,29 +90,21 @@ var answers = sync.Pool{New: func() any { return new(api.Answer) }}
 
 func (t *trial) query(ctx context.Context, q api.Query, due time.Time) {
 	a := answers.Get().(*api.Answer)
-	*a = api.Answer{Readings: a.Readings[:0]}
+	*a = api.Answer{Readings: a.Readings[:0], Gaps: a.Gaps[:0]}
 	finish, err := t.system.ask(ctx, q, t.workload.format, t.data, a)
 	wait := time.Since(due)
 	t.unchecked <- struct{}{}
 	t.checking.Go(func() {
 		if err == nil {
-			err = cmp.Or(finish(), vouched(q, a), t.data.check(q, a))
+			err = finish()
 		}
-		t.record(wait, len(a.Readings), err)
+		t.record(wait, a, err)
 		answers.Put(a)
 		<-t.unchecked
 	})
 }
 
-// vouched fails an answer that vouches for nothing, which is no work done.
-func vouched(q api.Query, a *api.Answer) error {
-	if i := slices.IndexFunc(a.Subregions, func(p api.Part) bool { return p.Label == api.Unavailable }); i >= 0 {
-		return fmt.Errorf("%s was unavailable: %s", q.Values().Encode(), a.Subregions[i].Reason)
-	}
-	return nil
-}
-
-func (t *trial) record(wait time.Duration, rows int, err error) {
+func (t *trial) record(wait time.Duration, a *api.Answer, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err != nil {
@@ -122,5 +113,6 @@ func (t *trial) record(wait time.Duration, rows int, err error) {
 		t.result.firstFailure = cmp.Or(t.result.firstFailure, err)
 	}
 	t.waits = append(t.waits, wait)
-	t.result.rows += rows
+	t.result.rows += len(a.Readings)
+	t.result.gaps += len(a.Gaps)
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -12,6 +13,7 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"net"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -63,19 +65,25 @@ type indexed struct {
 	*postgres
 	index index
 	sql   string
+	// via is the pool to ask through.
+	via *pgxpool.Pool
 }
 
 func (p indexed) name() string { return p.index.name }
 
-// systems returns those that can answer the queries of a shape.
-func (p *postgres) systems(shape shape, s *snapshot) (all []system) {
+// systems returns those that can answer the queries of a workload.
+func (p *postgres) systems(w workload, s *snapshot) (all []system) {
+	via := p.pool
+	if w.condition == encrypted {
+		via = p.encrypted
+	}
 	lowest := math.Inf(1)
 	for r, i := mathrand.New(mathrand.NewPCG(0, 0)), 0; i < 1000; i++ {
-		lowest = min(lowest, *shape(r, s).Above)
+		lowest = min(lowest, *w.shape(r, s).Above)
 	}
 	for _, index := range indexes {
 		if lowest >= index.floor {
-			all = append(all, indexed{p, index, fmt.Sprintf(selectRows, index.name, index.condition())})
+			all = append(all, indexed{p, index, fmt.Sprintf(selectRows, index.name, index.condition()), via})
 		}
 	}
 	return all
@@ -84,6 +92,7 @@ func (p *postgres) systems(shape shape, s *snapshot) (all []system) {
 var (
 	kindNumbers = map[string]int16{"pressure": 0, "moisture": 1}
 	settings    = []string{"listen_addresses=127.0.0.1", "unix_socket_directories=", "shared_buffers=1GB", "max_connections=100",
+		"ssl=on", "ssl_cert_file=../" + certificateFile, "ssl_key_file=../" + keyFile,
 		"jit=off", "enable_seqscan=off", "enable_bitmapscan=off", "track_activities=off", "track_counts=off", "update_process_title=off",
 		"max_parallel_workers_per_gather=0", "plan_cache_mode=force_generic_plan", "autovacuum=off", "log_min_messages=panic"}
 )
@@ -92,12 +101,13 @@ var (
 const connections = 32
 
 type postgres struct {
-	pool *pgxpool.Pool
-	pid  int
-	stop func()
+	// encrypted is pool with TLS.
+	pool, encrypted *pgxpool.Pool
+	pid             int
+	stop            func()
 }
 
-func (p *postgres) processes() []int {
+func (p *postgres) processes(string) []int {
 	pids := []int{p.pid}
 	children, _ := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", p.pid))
 	for child := range strings.FieldsSeq(string(children)) {
@@ -110,12 +120,15 @@ func (p *postgres) processes() []int {
 func startPostgres(ctx context.Context, bin, scratch string) (*postgres, error) {
 	home, password := filepath.Join(scratch, "postgres"), rand.Text()
 	passwordFile, data := filepath.Join(home, "password"), filepath.Join(home, "data")
-	err := errors.Join(os.Mkdir(home, 0o700), os.WriteFile(passwordFile, []byte(password), 0o600))
+	err := errors.Join(os.Mkdir(home, 0o700), os.WriteFile(passwordFile, []byte(password), 0o600), writeCertificate(home))
 	var user *syscall.Credential
 	if os.Geteuid() == 0 { // PostgreSQL refuses to run as root
 		const nobody = 65534
 		user = &syscall.Credential{Uid: nobody, Gid: nobody}
-		err = errors.Join(err, os.Chmod(scratch, 0o711), os.Chown(home, nobody, nobody), os.Chown(passwordFile, nobody, nobody))
+		err = errors.Join(err, os.Chmod(scratch, 0o711))
+		for _, name := range []string{".", "password", certificateFile, keyFile} {
+			err = errors.Join(err, os.Chown(filepath.Join(home, name), nobody, nobody))
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -136,7 +149,12 @@ func startPostgres(ctx context.Context, bin, scratch string) (*postgres, error) 
 	for _, setting := range settings {
 		server.Args = append(server.Args, "-c", setting)
 	}
-	pool, err := pgxpool.New(ctx, fmt.Sprintf("postgres://bench:%s@127.0.0.1:%d/postgres?sslmode=disable&pool_max_conns=%d", password, port, connections))
+	address := fmt.Sprintf("postgres://bench:%s@127.0.0.1:%d/postgres?pool_max_conns=%d", password, port, connections)
+	pool, err := pgxpool.New(ctx, address+"&sslmode=disable")
+	if err != nil {
+		return nil, err
+	}
+	encrypted, err := pgxpool.New(ctx, address+"&sslmode=verify-full&sslrootcert="+url.QueryEscape(filepath.Join(home, authorityFile)))
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +162,7 @@ func startPostgres(ctx context.Context, bin, scratch string) (*postgres, error) 
 	if err != nil {
 		return nil, err
 	}
-	p := &postgres{pool: pool, pid: server.Process.Pid, stop: func() { pool.Close(); stop() }}
+	p := &postgres{pool: pool, encrypted: encrypted, pid: server.Process.Pid, stop: func() { pool.Close(); encrypted.Close(); stop() }}
 	var version string
 	if err := await(ctx, "postgres", ended, func() error { return pool.QueryRow(ctx, "show server_version").Scan(&version) }); err != nil {
 		p.stop()
@@ -190,7 +208,7 @@ func (p *postgres) load(ctx context.Context, s *snapshot) error {
 // ask ends the window where the copy ends.
 func (p indexed) ask(ctx context.Context, q api.Query, _ string, s *snapshot, a *api.Answer) (finish func() error, err error) {
 	a.From, a.To = s.end-millis(q.Last), s.end
-	rows, err := p.pool.Query(ctx, p.sql, kindNumbers[q.Kind], []int(q.Subregions), a.From.UTC(), a.To.UTC(), *q.Above)
+	rows, err := p.via.Query(ctx, p.sql, kindNumbers[q.Kind], []int(q.Subregions), a.From.UTC(), a.To.UTC(), *q.Above)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +222,7 @@ func (p indexed) ask(ctx context.Context, q api.Query, _ string, s *snapshot, a 
 	}
 	return func() error {
 		defer receivedRows.Put(received)
-		return decodeRows(*received, a)
+		return cmp.Or(decodeRows(*received, a), s.checkRows(q, a))
 	}, rows.Err()
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -16,14 +17,16 @@ import (
 
 // cell is what one line of the report is about.
 type cell struct {
-	workload string
-	clients  int
+	workload, storage string
+	clients           int
 }
 
 type result struct {
 	cell
-	system    string
-	rows      int
+	system     string
+	rows, gaps int
+	// leads is how many storage nodes the replica led afterwards.
+	leads     string
 	perSecond float64
 	// cpu is all that the system's processes used, for each query, and busiest one process's part.
 	p50, p99, cpu, busiest time.Duration
@@ -39,8 +42,8 @@ type result struct {
 }
 
 func (r result) String() string {
-	text := fmt.Sprintf("%s, %s: %.0f/s, %d clients, %d rows, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %d MB, clients %.0f%% busy",
-		r.workload, r.system, r.perSecond, r.clients, r.rows, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.memory>>20, 100*r.clientLoad)
+	text := fmt.Sprintf("%s, storage %s, %s: %.0f/s, %d clients, %d rows, %d gaps, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %d MB, clients %.0f%% busy",
+		r.workload, r.storage, r.system, r.perSecond, r.clients, r.rows, r.gaps, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.memory>>20, 100*r.clientLoad)
 	if r.failures > 0 {
 		text += fmt.Sprintf("; %d FAILED, first: %v", r.failures, r.firstFailure)
 	}
@@ -57,7 +60,7 @@ func p99(r result) float64       { return ms(r.p99) }
 // print gives the medians over the rounds, beside those of PostgreSQL's best index. It fails if any query did.
 func (all report) print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(w, "workload\tclients\t/s\tp99 ms\tCPU µs\tMB\tfailed\tbest index\t/s\tp99 ms\tratio")
+	fmt.Fprintln(w, "workload\tstorage\tclients\tleads\tgaps\t/s\tp99 ms\tCPU µs\tMB\tfailed\tbest index\t/s\tp99 ms\tratio\troofline\tshare")
 	var failure error
 	var notes []string
 	var printed []cell
@@ -71,16 +74,23 @@ func (all report) print(out io.Writer) error {
 		}
 		printed = append(printed, r.cell)
 		ours, failures := all.of(r.cell, leveeName), 0
+		var leads []string
 		for _, round := range ours {
-			failures, notes = failures+round.failures, append(notes, round.notes...)
+			failures, notes, leads = failures+round.failures, append(notes, round.notes...), append(leads, round.leads)
 		}
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%.0f\t%.0f\t%d", r.workload, r.clients, ours.spread("%.0f", perSecond), ours.spread("%.1f", p99),
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%.0f\t%.0f\t%d", r.workload, r.storage, r.clients, strings.Join(slices.Compact(leads), ","), ours[0].gaps,
+			ours.spread("%.0f", perSecond), ours.spread("%.1f", p99),
 			ours.median(func(r result) float64 { return ms(r.cpu) * 1000 }), slices.Max(ours.sorted(func(r result) float64 { return float64(r.memory >> 20) })), failures)
-		if best := all.bestIndex(r.cell); best != nil {
+		if best := all.ofPostgres(r.cell); len(best) > 0 {
 			fmt.Fprintf(w, "\t%s\t%s\t%s", best[0].system, best.spread("%.0f", perSecond), best.spread("%.1f", p99))
 			if r.clients > 0 { // at a fixed rate both answer as many
 				fmt.Fprintf(w, "\t%.2f", ours.median(perSecond)/best.median(perSecond))
 			}
+		} else {
+			fmt.Fprint(w, "\t\t\t\t")
+		}
+		if roof := all.of(r.cell, rooflineName); len(roof) > 0 {
+			fmt.Fprintf(w, "\t%s\t%.0f%%", roof.spread("%.0f", perSecond), 100*ours.median(perSecond)/roof.median(perSecond))
 		}
 		fmt.Fprintln(w)
 	}
@@ -94,20 +104,11 @@ func (all report) of(c cell, system string) report {
 	return slices.DeleteFunc(slices.Clone(all), func(r result) bool { return r.cell != c || r.system != system })
 }
 
-// bestIndex returns the rounds of the index that answered most, or at a fixed rate soonest.
-func (all report) bestIndex(c cell) (best report) {
-	merit := func(rounds report) float64 {
-		if c.clients == 0 {
-			return -rounds.median(p99)
-		}
-		return rounds.median(perSecond)
-	}
+func (all report) ofPostgres(c cell) (rounds report) {
 	for _, index := range indexes {
-		if rounds := all.of(c, index.name); len(rounds) > 0 && (best == nil || merit(rounds) > merit(best)) {
-			best = rounds
-		}
+		rounds = append(rounds, all.of(c, index.name)...)
 	}
-	return best
+	return rounds
 }
 
 func (all report) median(figure func(result) float64) float64 {

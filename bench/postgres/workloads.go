@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -23,6 +24,11 @@ type workload struct {
 	format string
 	// crowd asks Levee meanwhile, with the viewer's token.
 	crowd []group
+	// condition is that of the network, and replica the one to ask. Control 0 leads.
+	condition condition
+	replica   int
+	// roofline is set if the server that only probes can answer it.
+	roofline bool
 }
 
 // shape makes a query about the snapshot's subregions.
@@ -30,7 +36,7 @@ type shape func(r *rand.Rand, s *snapshot) api.Query
 
 // anywhere puts a query at a random place.
 func anywhere(r *rand.Rand, s *snapshot, above float64, width int, last time.Duration) api.Query {
-	subregions := len(s.rows["pressure"])
+	subregions := s.subregions()
 	width = min(width, subregions)
 	first := r.IntN(subregions - width + 1)
 	return api.Query{Kind: "pressure", Above: &above, Subregions: api.Span(first, first+width-1), Last: last}
@@ -43,6 +49,26 @@ func varied(r *rand.Rand, s *snapshot) api.Query {
 	return anywhere(r, s, 72+23*r.Float64(), 1+r.IntN(32), last.Round(time.Millisecond))
 }
 
+// skewed is varied, with most queries about a few places.
+func skewed(r *rand.Rand, s *snapshot) api.Query {
+	q := varied(r, s)
+	places := s.subregions() - len(q.Subregions) + 1
+	first := (int(rand.NewZipf(r, 1.2, 1, uint64(places-1)).Uint64())*73 + 40) % s.subregions() % places
+	q.Subregions = api.Span(first, first+len(q.Subregions)-1)
+	return q
+}
+
+// around returns the example, at places that include a storage node.
+func around(node func(subregions int) int) shape {
+	return func(r *rand.Rand, s *snapshot) api.Query {
+		q := example(r, s)
+		width := len(q.Subregions)
+		first := min(max(0, node(s.subregions())-r.IntN(width)), s.subregions()-width)
+		q.Subregions = api.Span(first, first+width-1)
+		return q
+	}
+}
+
 func flood(r *rand.Rand, s *snapshot) api.Query { return anywhere(r, s, s.floodAbove, 16, s.window) }
 
 func everyRow(r *rand.Rand, s *snapshot) api.Query { return anywhere(r, s, -1000, 100, s.window) }
@@ -53,8 +79,10 @@ const readings, proofs = "/v1/readings", "/v1/proof"
 
 var workloads = []workload{
 	{name: "steady", rate: 300, shape: example, format: "json"},
-	{name: "example", clients: []int{8, 32, 256}, shape: example, format: "json"},
-	{name: "varied", clients: []int{8, 32, 256}, shape: varied, format: "json"},
+	{name: "example", clients: []int{8, 32, 256, 1024}, shape: example, format: "json", roofline: true},
+	{name: "follower", clients: []int{256}, shape: example, format: "json", replica: 1},
+	{name: "varied", clients: []int{256}, shape: varied, format: "json"},
+	{name: "skewed", clients: []int{256}, shape: skewed, format: "json"},
 	{name: "flood", clients: []int{8, 32, 256}, shape: flood, format: "arrow"},
 	{name: "flood-json", clients: []int{32}, shape: flood, format: "json"},
 	{name: "crowd", rate: 300, shape: example, format: "json", crowd: []group{
@@ -69,6 +97,12 @@ var workloads = []workload{
 		{name: "unread proofs", clients: 40, path: proofs, shape: example, stalls: true},
 		{name: "read proofs", clients: 1, path: proofs, shape: example, every: time.Second},
 	}},
+	{name: "tls", clients: []int{256}, shape: example, format: "json", condition: encrypted},
+	{name: "dead-node", clients: []int{256}, shape: around(deadNode), format: "json", condition: stricken},
+	{name: "lying-node", clients: []int{256}, shape: around(lyingNode), format: "json", condition: stricken},
+	{name: "gaps", clients: []int{256}, shape: example, format: "json", condition: thinned},
+	{name: "gaps-varied", clients: []int{256}, shape: varied, format: "json", condition: thinned},
+	{name: "gaps-arrow", clients: []int{256}, shape: example, format: "arrow", condition: thinned},
 }
 
 func workloadNames() string {
@@ -80,12 +114,20 @@ func workloadNames() string {
 }
 
 func chooseWorkloads(names []string) (chosen []workload, err error) {
-	for _, name := range names {
+	for _, text := range names {
+		name, clients, hasClients := strings.Cut(text, ":")
 		i := slices.IndexFunc(workloads, func(w workload) bool { return w.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("unknown workload %q: use %s", name, workloadNames())
 		}
-		chosen = append(chosen, workloads[i])
+		w := workloads[i]
+		w.condition = cmp.Or(w.condition, calm)
+		if hasClients {
+			if w.clients, err = api.ParseSubregions(strings.ReplaceAll(clients, ":", ",")); err != nil {
+				return nil, fmt.Errorf("workload %q: give numbers of clients as in example:8:256", text)
+			}
+		}
+		chosen = append(chosen, w)
 	}
 	return chosen, nil
 }
