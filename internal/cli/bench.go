@@ -20,11 +20,12 @@ attackers and queries. Promises are checked from the first query; guards and
 figures are measured after the warm-up. A broken promise gives exit status 3.`,
 		Example: `  levee bench peak --for 10m
   levee bench storm --subregions 20 --set 'faults+={what: kill, who: storage 3, at: 1m, for: 30s}'
+  levee bench storm --subregions 8 --past 7d --rate 5 --set queries.max_window=7d
   levee bench calm --rate 20000 --set queries.example=1 --warmup 1m --for 1m --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var o bench.Options
-	scenarioFlags, asJSON, flags := addScenarioFlags(cmd), addJSONFlag(cmd), cmd.Flags()
+	scenarioFlags, asJSON, flags := addScenarioFlags(cmd).withPast(), addJSONFlag(cmd), cmd.Flags()
 	flags.DurationVar(&o.For, "for", 5*time.Minute, "how long to measure")
 	flags.DurationVar(&o.Warmup, "warmup", 30*time.Second, "how long to send queries before that")
 	flags.StringVar(&o.Dir, "dir", "", "keep the cluster and its recording in this new `directory` (default: a temporary one)")

@@ -102,10 +102,10 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 	} else if missing {
 		return sc, nil, nil
 	}
-	if d, err := deploy.Open(dir); err == nil && d.Plan.Edition() > 0 {
+	if d, err := deploy.Open(dir); err == nil && (d.Plan.Edition() > 0 || sc.Past.For > 0) {
 		return sc, d.Plan, nil
 	}
-	plan, err := sc.LastPlan(sim.Start) // only the simulator makes a scenario's changes
+	plan, err := sc.LastPlan(sim.Start.Add(-sc.Past.Length())) // only the simulator makes a scenario's changes
 	return sc, plan, err
 }
 

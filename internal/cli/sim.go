@@ -42,7 +42,7 @@ It exits with status 1 if a promise is broken.`,
   levee sim peak --subregions 10 --record run && levee check run --warmup 1m`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags, asJSON := addScenarioFlags(cmd), addJSONFlag(cmd)
+	flags, asJSON := addScenarioFlags(cmd).withPast(), addJSONFlag(cmd)
 	cmd.Flags().DurationVar(&options.For, "for", sim.DefaultFor, "how much virtual time to run")
 	cmd.Flags().BoolVar(&verbose, "verbose", false, "print the control processes' logs")
 	cmd.Flags().StringVar(&record, "record", "", "write the truth, answers and alarms into a new `DIR`, for levee check")

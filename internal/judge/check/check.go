@@ -55,7 +55,13 @@ type Checker struct {
 // New returns a Checker that knows nothing yet.
 func New(o Options) *Checker {
 	h := newHistory(o)
-	return &Checker{history: h, judge: newJudge(h), figures: newFigures(h)}
+	c := &Checker{history: h, judge: newJudge(h), figures: newFigures(h)}
+	if o.Past != nil {
+		if err := h.enterPast(o.Past.Scenario, o.Past.Plan); err != nil {
+			c.judge.breach(truthIsSound, 0, "%v", err)
+		}
+	}
+	return c
 }
 
 // Record implements truth.Sink.

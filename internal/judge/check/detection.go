@@ -116,6 +116,9 @@ func (d *detection) sum(r *Result) {
 			continue
 		}
 		counted[alarm.ID] = true
+		if alarm.Opened <= h.bygone.end {
+			continue
+		}
 		r.Alarms[alarm.Kind]++
 		r.MisbehaviourAlarms += count(alarm.Kind == api.Misbehaviour)
 		r.FalseAlarms += count(h.unfounded(&alarm))

@@ -134,17 +134,17 @@ func (j *judge) counted(p *part) {
 	if p.label != nil && p.label.Totals == nil {
 		return // the stream did not ask for counts
 	}
-	if p.Label != api.Complete || j.history.options.Covers != nil || p.answer.From < j.history.forgotten || p.Retired > 0 || p.query.KM != nil {
+	if p.Label != api.Complete || j.history.options.Covers != nil || max(p.answer.From, j.history.bygone.end) < j.history.forgotten || p.Retired > 0 || p.query.KM != nil {
 		return
 	}
 	s := &j.history.subregions[p.Subregion].series[p.kind]
 	first := s.after(p.answer.From)
 	all := s.readings[first:max(first, s.after(min(p.answer.To, p.answer.Watermark)))]
-	if len(p.query.Sensors) == 0 && len(all) == p.Expected {
+	if len(p.query.Sensors) == 0 && p.bygone+len(all) == p.Expected {
 		return
 	}
 	// The ledger cannot count a spare's readings until it has heard of one, or of an order to enrol it.
-	taken, unowed := 0, 0
+	taken, unowed := p.bygone, 0
 	for _, r := range all {
 		if p.wantsSensor(r.sensor.id) {
 			taken, unowed = taken+1, unowed+count(j.unknownSpare(r, p))

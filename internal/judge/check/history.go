@@ -37,6 +37,7 @@ type history struct {
 	first, latest api.Time
 	// Readings up to forgotten are gone. More are forgotten at forgetAt.
 	forgotten, forgetAt api.Time
+	bygone              bygone
 }
 
 // subregionHistory is what is known about one subregion.

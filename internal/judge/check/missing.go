@@ -46,7 +46,7 @@ func (j *judge) retained(p *part) {
 		return
 	}
 	expired := h.expiredBy(p.flight.to) + clockError
-	if p.own && strings.Contains(p.Reason, "expired") && p.answer.To > h.first && max(p.answer.From, h.first-h.period) > expired {
+	if p.own && strings.Contains(p.Reason, "expired") && p.answer.To > h.oldest() && max(p.answer.From, h.oldest()-h.period) > expired {
 		j.broke(nothingExpires, p, "%s", p.Reason)
 	}
 	// Another shard's part comes empty if that shard is too busy to answer.

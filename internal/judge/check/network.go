@@ -39,6 +39,8 @@ type Network struct {
 	// Sharded says that answers and observations merge those of several control processes.
 	Sharded bool
 
+	// Past is set if the network was started with one.
+	Past *Past
 	// Added has the runs of subregions that were added while the network ran, in order.
 	Added []Addition
 	// Owes, if set, tells whether a sensor that was added is no spare.
@@ -85,6 +87,9 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	}
 	for s := range plan.Subregions() {
 		n.Dense, n.RadioCutShows = append(n.Dense, isDense(plan, s)), append(n.RadioCutShows, radioCutShows(plan, s))
+	}
+	if sc.Past.For > 0 {
+		n.Past = &Past{sc, plan}
 	}
 	first := plan.Origin()
 	n.Owes = func(id int) bool { return id >= first.IDs() && id < plan.IDs() && !plan.Spare(roster.SensorID(id)) }

@@ -15,12 +15,15 @@ type part struct {
 	pending []api.Pending
 	// wanted is the readings that belong in it, in order of time, once the judge has found them.
 	wanted []*reading
+	// bygone counts its slots in the past that the network was started with.
+	bygone int
 	// own says that it is in the Checker's scope, and healthy that no fault or attacker was near.
 	own, healthy bool
 }
 
 func (j *judge) part(p *part) {
 	j.stamp++
+	j.past(p)
 	j.want(p)
 	j.rows(p)
 	for i := range p.gaps {
@@ -118,7 +121,7 @@ func (j *judge) knows(sensor int, t api.Time) bool {
 	if !j.history.covers(sensor) {
 		return false
 	}
-	j.verdict.Unchecked += count(t <= j.history.forgotten)
+	j.verdict.Unchecked += count(j.history.bygone.end < t && t <= j.history.forgotten)
 	return t > j.history.forgotten
 }
 
@@ -137,8 +140,8 @@ func (j *judge) availability(p *part) {
 		j.broke(watermarkIsSound, p, "the window lies wholly after the watermark")
 	}
 	// Every sensor takes its first reading within a period of the network's start.
-	if h := j.history; p.answer.To < h.first-h.period {
-		j.broke(canBeMet, p, "the window lies wholly before the first reading, at %v", h.first)
+	if h := j.history; p.answer.To < h.oldest()-h.period {
+		j.broke(canBeMet, p, "the window lies wholly before the first reading, at %v", h.oldest())
 	}
 	if p.Subregion >= j.history.existing(min(p.answer.To, p.answer.Watermark)) {
 		j.broke(canBeMet, p, "the subregion had not begun by the window's end, or by the watermark")

@@ -51,6 +51,9 @@ func (j *judge) entryKM(p *part, sensor int, t api.Time, km *float64) {
 	if km == nil || !h.covers(sensor) || h.forgotten >= h.first {
 		return
 	}
+	if h.bygone.Past != nil && (t <= h.bygone.end || p.Label == api.Unavailable) {
+		return // it may be from before the readings that were entered
+	}
 	s := h.sensor(sensor)
 	for _, r := range slices.Backward(s.slots[:len(s.slots)-len(s.from(t+1))]) {
 		if !r.placed() || math.Abs(*km-r.km) <= h.kmError() {

@@ -62,7 +62,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Result, err = check.Recorded(context.WithoutCancel(ctx), files, check.Options{Network: check.NetworkOf(o.Scenario, c.Plan()), Since: roster.TimeOf(since)})
+	r.Result, err = check.Recorded(context.WithoutCancel(ctx), files, check.Options{Network: check.NetworkOf(c.Scenario(), c.Plan()), Since: roster.TimeOf(since)})
 	if err != nil {
 		return nil, err
 	}

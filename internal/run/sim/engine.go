@@ -74,16 +74,20 @@ func (e *engine) contents() (*disk.Memory, error) {
 	var err error
 	failure := catchFailure(func() {
 		if err = reader.open(nil); err == nil {
-			reader.store.Scan(nil, bytes.Repeat([]byte{0xff}, 64), func(key, value []byte) bool {
-				found.Write(disk.Change{Key: bytes.Clone(key), Value: append([]byte{}, value...)})
-				return true
-			})
+			copyAll(found, reader.store)
 		}
 	})
 	if e.unscrubbed = failure != nil; e.unscrubbed {
 		return disk.NewMemory(), nil
 	}
 	return found.Copy(0), err
+}
+
+func copyAll(to, from disk.Disk) {
+	from.Scan(nil, bytes.Repeat([]byte{0xff}, 64), func(key, value []byte) bool {
+		to.Write(disk.Change{Key: bytes.Clone(key), Value: append([]byte{}, value...)})
+		return true
+	})
 }
 
 func (e *engine) snapshot() error {

@@ -32,7 +32,7 @@ import (
 	"example.com/levee/internal/world/truth"
 )
 
-// Start is when every simulated network begins.
+// Start is when every simulated network begins, or when its past ends.
 var Start = roster.TimeOf(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC))
 
 // Defaults of Options.
@@ -133,7 +133,7 @@ type Simulation struct {
 
 // New starts every process of a scenario, at time zero.
 func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
-	plan, err := sc.LastPlan(Start)
+	plan, err := sc.LastPlan(Start.Add(-sc.Past.Length()))
 	if err != nil {
 		return nil, err
 	}
@@ -172,6 +172,9 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	s.placeProcesses()
+	if err := s.givePast(); err != nil {
+		return nil, err
+	}
 	s.scheduleChanges()
 	for _, f := range sc.Timeline(plan) {
 		among := len(s.processes[f.Who.Role])

@@ -140,6 +140,15 @@ func (v *Survey) Each(first, last roster.Period, visit func(*Reading)) {
 	}
 }
 
+// At returns one slot. That of a sensor which the past lacks counts as Delivered.
+func (p *Past) At(slot roster.Slot) (found Reading) {
+	if int(slot.Sensor) < p.plan.Enrolled() && slot.Period >= 0 {
+		v := Survey{p, p.plan.Territory(slot.Sensor), []roster.SensorID{slot.Sensor}, []*field.Sensor{p.land.Sensor(slot.Sensor)}}
+		v.Each(slot.Period, slot.Period, func(r *Reading) { found = *r })
+	}
+	return found
+}
+
 // InOrder returns the slots of some periods in the order of an answer: by time, then sensor.
 func (v *Survey) InOrder(first, last roster.Period) []Reading {
 	periods := make([][]Reading, max(0, last-first+1))
