@@ -116,7 +116,7 @@ func (d *detection) sum(r *Result) {
 			continue
 		}
 		counted[alarm.ID] = true
-		if alarm.Opened <= h.bygone.end {
+		if alarm.Opened < h.bygone.end {
 			continue
 		}
 		r.Alarms[alarm.Kind]++

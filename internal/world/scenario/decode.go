@@ -95,9 +95,9 @@ func (s setting) decodeScalar(target reflect.Value) error {
 		case kind == reflect.Bool:
 			value, err = strconv.ParseBool(text)
 		case target.CanInt():
-			value, err = strconv.ParseInt(text, 10, t.Bits())
+			value, err = strconv.ParseInt(text, 10, target.Type().Bits())
 		case target.CanUint():
-			value, err = strconv.ParseUint(text, 10, t.Bits())
+			value, err = strconv.ParseUint(text, 10, target.Type().Bits())
 		case target.CanFloat():
 			value, err = parseNumber(text)
 		}

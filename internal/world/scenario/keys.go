@@ -127,7 +127,9 @@ func describe(t reflect.Type) string {
 		return "a list"
 	case k == reflect.Int || k == reflect.Uint64:
 		return "a whole number"
-	case k == reflect.Float64 || k == reflect.Pointer:
+	case k == reflect.Pointer:
+		return describe(t.Elem())
+	case k == reflect.Float64:
 		return "a number"
 	case k == reflect.Bool:
 		return "true or false"
