@@ -46,25 +46,25 @@ var plants = []plant{
 	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"node/sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{
-		{"node/control/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
+		{"node/control/watch/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
 	}},
 	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
 		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
-	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/danger.go", "o.lookBack(l, turn)", "_ = o.lookBack"}}},
+	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/watch/danger.go", "o.lookBack(l, turn)", "_ = o.lookBack"}}},
 	{"danger/judged-by-a-time-that-ran-ahead", "raise a danger alarm", []edit{
-		{"node/control/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
+		{"node/control/watch/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
 		{"node/control/schedule.go", "n.watchOverrun()", ""},
 	}},
 	{"danger/counts-follow-the-largest-subregion", "of any size", []edit{
 		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
 	}},
 	{"silence/unheard-is-drowned", "without silent sensors", []edit{
-		{"node/control/silence.go", "return c >= missing ||", "return true ||"},
-		{"node/control/earshot.go", "return r == availability.Available || r == availability.RadioCut", "return true"},
+		{"node/control/watch/silence.go", "return c >= missing ||", "return true ||"},
+		{"node/control/watch/audible.go", "return r == availability.Available || r == availability.RadioCut", "return true"},
 	}},
-	{"silence/never-within-earshot", "die together", []edit{{"node/control/earshot.go", "e.looked == 0,", "true,"}}},
+	{"silence/never-audible", "die together", []edit{{"node/control/watch/audible.go", "e.looked == 0,", "true,"}}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
 	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
 
@@ -75,9 +75,9 @@ var plants = []plant{
 	{"clock/own-clock-is-trusted", "window", []edit{{"node/control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{
 		{"node/control/clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
-		{"node/control/expiry.go", "x.plan.PeriodAt(x.agreed().Add(", "x.plan.PeriodAt(x.clock.Now().Add("},
+		{"node/control/history/expiry.go", "x.plan.PeriodAt(agreed.Add(", "x.plan.PeriodAt(x.clock.Now().Add("},
 	}},
-	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/expiry.go", "x.plan.PeriodAt(x.agreed().Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
+	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/history/expiry.go", "x.plan.PeriodAt(agreed.Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
 
 	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"node/storage/receipts.go", "case f.ticket <= n.synced && ", "case "}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
@@ -90,7 +90,7 @@ var plants = []plant{
 	{"link/leader-passes-on-no-claims", "promise", []edit{{"node/control/links.go", "node.chain, node.holdings\n", "node.chain, nil\n"}}},
 	{"link/leader-hides-trouble", "down or cut off", []edit{{"node/control/links.go", "Trouble: node.trouble, ", ""}}},
 
-	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
+	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/history/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
 	{"sealing/missing-readings-dropped", "promise", []edit{
 		{"node/ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
 		{"node/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
@@ -101,7 +101,7 @@ var plants = []plant{
 		{"node/control/catalog/tasks.go", " && *reply.Fingerprint == question.Fingerprint(own)", ""},
 		{"proto/segment/holder.go", "if q.Check.ID.Names(signed) {", "if signed != nil {"},
 	}},
-	{"sealing/nothing-is-deleted", "are sealed", []edit{{"node/control/sealing.go", "if len(moved) == 0 {", "if true {"}}},
+	{"sealing/nothing-is-deleted", "are sealed", []edit{{"node/control/history/sealing.go", "if len(moved) == 0 {", "if true {"}}},
 
 	{"recovery/incarnation-reused", "honest node", []edit{{"node/storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},
 	// Storage and control each guard against this one, so both guards must go.
@@ -138,11 +138,11 @@ var smallLimits = plant{name: "small limits", edits: []edit{
 	{"proto/message/bounds.go", "PageSize = 1024", "PageSize = 3"},
 	{"proto/segment/message.go", "MaxListed = 64", "MaxListed = 4"},
 	{"node/storage/holdings.go", "maxAnnounced = 32", "maxAnnounced = 2"},
-	{"node/control/recall.go", "recallPage = 2048", "recallPage = 8"},
+	{"node/control/carried/recall.go", "recallPage = 2048", "recallPage = 8"},
 	{"node/control/checkpoint.go", "maxUnsaved = 8192", "maxUnsaved = 8"},
 	{"node/ledger/runs.go", "chunkOfPeriods = 256", "chunkOfPeriods = 3"},
 	{"proto/signedlog/index.go", "mostPruned = 16384", "mostPruned = 5"},
-	{"node/control/pins.go", "maxPinned = 4096", "maxPinned = 3"},
+	{"node/control/office/revoked.go", "MaxHeads = 4096", "MaxHeads = 3"},
 }}
 
 var firstSmall, smallSeeds = flag.Int("small.seed", 1, "the first seed with small limits"), flag.Int("small.seeds", 50, "how many")

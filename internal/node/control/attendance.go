@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 )
@@ -34,14 +35,14 @@ func (a *Attendance) Note(wall roster.Time) {
 		return
 	}
 	date := n.clock.Date()
-	if date.Sub(a.to).Abs() > downAfter {
+	if date.Sub(a.to).Abs() > view.DownAfter {
 		a.from, a.saved = date, 0
 	}
 	a.to = date
 	n.Disk.Write(disk.Change{Key: binary.BigEndian.AppendUint64([]byte(attendedPrefix), uint64(a.from)), Value: binary.BigEndian.AppendUint64(nil, uint64(a.to))})
-	if date.Sub(a.saved) >= downAfter-time.Second {
+	if date.Sub(a.saved) >= view.DownAfter-time.Second {
 		a.saved = date
-		n.office.sync()
+		n.office.Sync()
 	}
 }
 

@@ -1,22 +1,24 @@
 package control
 
 import (
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
+// The pace that package audit keeps to.
+const auditRows, reviewEvery, challengeEvery = 8192, 8, 4 * time.Second
+
 // audit lets an audit come due, answers it, and returns what it asked.
 func (r *rig) audit(lies ...func(*signedlog.Statement)) []*signedlog.Inquiry {
-	r.after(r.auditor.auditEvery())
-	r.auditor.audit(r.sub)
+	r.after(r.Plan.Lag / 7)
+	r.auditor.Audit(r.sub.view)
 	return r.answerAll(lies...)
 }
 
@@ -39,11 +41,11 @@ func TestAnAuditAsksForWhatIsNewOrWasLoggedLate(t *testing.T) {
 	r.after(time.Hour / 2)
 	first := r.audit()
 	r.requireCover(first, r.Plan.Start-1, r.now(), time.Hour)
-	if r.auditor.audit(r.sub); len(r.asked()) > 0 {
+	if r.auditor.Audit(r.sub.view); len(r.asked()) > 0 {
 		t.Error("the next audit follows at once")
 	}
 	for _, late := range [][]*report.Report{nil, {readingOf(21, 9), readingOf(21, 5), readingOf(21, 7)}, nil, {readingOf(21, 999)}} {
-		from := r.sub.audit.audited()
+		from := r.auditor.Audited(r.sub.view)
 		for _, rep := range late {
 			from = min(from, r.Plan.TimeOf(rep.Slot)-1)
 			r.log(rep)
@@ -55,16 +57,16 @@ func TestAnAuditAsksForWhatIsNewOrWasLoggedLate(t *testing.T) {
 
 func TestAnAuditGoesInPiecesOneAtATime(t *testing.T) {
 	r := newRig(t, func(c *roster.Config) { c.Sensors[2] = 200 })
-	r.auditor.audit(r.sub)
+	r.auditor.Audit(r.sub.view)
 	m := r.onlyAsked()
-	if r.auditor.audit(r.sub); len(r.asked()) > 0 {
+	if r.auditor.Audit(r.sub.view); len(r.asked()) > 0 {
 		t.Error("a second audit begins during the first")
 	}
 	r.reply(m, r.statement(m))
 	all := append([]*signedlog.Inquiry{&m.Inquiry.Inquiry}, r.answerAll()...)
 	r.requireCover(all, r.Plan.Start-1, r.now(), auditRows*r.Plan.Period/200)
-	if len(all) != 2 || r.primary.asked != 2 {
-		t.Errorf("it takes %d pieces, and counts %d", len(all), r.primary.asked)
+	if counted, _ := r.auditor.Asked(r.primary); len(all) != 2 || counted != 2 {
+		t.Errorf("it takes %d pieces, and counts %d", len(all), counted)
 	}
 }
 
@@ -80,88 +82,8 @@ func TestAStatementThatCannotBeJudgedMovesNoAudit(t *testing.T) {
 		r := newRig(t)
 		r.at(r.Plan.PeriodStart(2))
 		r.log(readingOf(21, 0))
-		if r.audit(func(s *signedlog.Statement) { spoil(r, s) }); r.sub.audit.audited() != 0 {
+		if r.audit(func(s *signedlog.Statement) { spoil(r, s) }); r.auditor.Audited(r.sub.view) != 0 {
 			t.Errorf("%s, and it counts", name)
-		}
-	}
-}
-
-func TestARefusalIsAskedAgainOnlyIfTheFloorHasMovedUnderIt(t *testing.T) {
-	for name, tc := range map[string]struct {
-		floor, down bool
-		// horizon is how far the horizon's time moves past the start of the window.
-		horizon time.Duration
-		again   bool
-	}{
-		"nothing has changed":    {},
-		"the floor has moved":    {floor: true, again: true},
-		"the primary is down":    {floor: true, down: true},
-		"the window has expired": {floor: true, horizon: 1},
-	} {
-		r := newRig(t)
-		head, from, finished := r.log(readingOf(21, 0)).Head, r.Plan.PeriodStart(50), false
-		r.auditor.auditWindow(r.sub, from, r.now(), func(left []signedlog.Scope) { finished = len(left) > 0 })
-		m := r.onlyAsked()
-		if tc.floor {
-			r.expireTo(signedlog.Horizon{Floor: signedlog.Vector{head}, Time: from.Add(tc.horizon)})
-		}
-		r.primary.down = tc.down
-		if r.reply(m, nil); (len(r.asked()) > 0) != tc.again || finished == tc.again {
-			t.Errorf("%s: it gives up: %v", name, finished)
-		}
-	}
-}
-
-func TestInquiriesFailInTheOrderOfAsking(t *testing.T) {
-	r := newRig(t)
-	var failed []int
-	for i := range 20 {
-		r.auditor.auditWindow(r.sub, r.now()-1, r.now(), func([]signedlog.Scope) { failed = append(failed, i) })
-	}
-	if r.inquiries.fail(func(*inquiry) bool { return true }); len(failed) != 20 || !slices.IsSorted(failed) {
-		t.Errorf("they fail as %v", failed)
-	}
-}
-
-func TestReviewsGoRoundAllThatTheLogHolds(t *testing.T) {
-	const sensors, stride = 200, 10 * time.Second * reviewRows / 200
-	r := newRig(t, func(c *roster.Config) { c.Sensors[2] = sensors })
-	if r.auditor.review(r.sub); len(r.asked()) > 0 {
-		t.Error("it reviews an empty log")
-	}
-	r.log(readingOf(21, 40))
-	oldest := r.Plan.PeriodStart(40) - 1
-	r.at(oldest)
-	if r.auditor.review(r.sub); len(r.asked()) > 0 {
-		t.Error("it reviews what is not yet past")
-	}
-	r.at(oldest.Add(3 * stride))
-	round := func() (asked []*signedlog.Inquiry) {
-		for reviews := 0; len(asked) == 0 || asked[len(asked)-1].To < r.now(); reviews++ {
-			if r.auditor.review(r.sub); reviews == 3 {
-				t.Fatal("the round does not end")
-			}
-			asked = append(asked, r.answerAll()...)
-		}
-		return asked
-	}
-	first := round()
-	if first[0].From <= oldest {
-		t.Error("a start begins at the oldest")
-	}
-	r.requireCover(first, first[0].From, r.now(), stride)
-	for range 2 {
-		r.requireCover(round(), oldest, r.now(), stride)
-	}
-	// A round that ends at the present begins again.
-	r.sub.audit.reviewed = r.now()
-	r.requireCover(round(), oldest, r.now(), stride)
-	// The round begins again even though there are newer rows by then.
-	r.after(time.Hour)
-	for _, from := range []roster.Time{oldest, oldest.Add(stride)} {
-		r.auditor.review(r.sub)
-		if asked := r.answerAll(); asked[0].From != from {
-			t.Errorf("it goes on from %v, not %v", asked[0].From, from)
 		}
 	}
 }
@@ -180,7 +102,7 @@ func TestEveryEighthAuditReviewsThePast(t *testing.T) {
 func TestChallengesArePacedAndEachKeepsItsOwnReplies(t *testing.T) {
 	r := newRig(t)
 	challenge := func() []sentMessage {
-		r.auditor.challenge(r.sub, r.now())
+		r.auditor.Challenge(r.sub.view, r.now())
 		return r.asked()
 	}
 	lost := []*report.Report{readingOf(21, 50), readingOf(23, 51), readingOf(25, 52)}
@@ -214,52 +136,16 @@ func TestChallengesArePacedAndEachKeepsItsOwnReplies(t *testing.T) {
 
 	// They expire with the challenge's newest slot.
 	denial := r.ledger.EvidenceFor(lost[0].Slot)[0].Denial
+	seg := &segment.Segment{Interval: segment.Interval{Subregion: 2}, Notes: []segment.Note{{Denial: denial}}}
 	for floor, kept := range []bool{true, false} {
-		r.expirer.agreement.time = r.Plan.PeriodStart(roster.Period(52 + floor)).Add(r.Plan.Retention)
-		if r.expirer.expire(r.sub); (r.Disk.Get(denialKey(2, *denial)) != nil) != kept {
+		agreed := r.Plan.PeriodStart(roster.Period(52 + floor)).Add(r.Plan.Retention)
+		if r.history.Expire(r.sub.view, agreed); (r.auditor.RepliesFor(seg) != nil) != kept {
 			t.Errorf("with the floor at %d, they are kept: %v", 51+floor, !kept)
 		}
 	}
 }
 
 func hideAll(s *signedlog.Statement) { s.Rows = nil }
-
-func TestACheatIsAccusedOnceAndItsFurtherProofsAreRationed(t *testing.T) {
-	r := newRig(t)
-	r.at(r.Plan.PeriodStart(2))
-	hide := func(rep ...*report.Report) (events, proofs int) {
-		for _, one := range rep {
-			r.log(one)
-		}
-		r.audit(hideAll)
-		for _, filed := range r.records() {
-			if proofs++; filed.Event != nil {
-				events++
-			}
-		}
-		return events, proofs
-	}
-	for range 2 {
-		if !r.sub.proofs.Take(r.steady(), 2*maxProofBytes) {
-			t.Error("one audit cannot bring many proofs to light")
-		}
-	}
-	r.sub.proofs.Saved, r.sub.proofs.PerSecond = 0, 1
-	for i, step := range []struct {
-		hidden         []*report.Report
-		events, proofs int
-	}{
-		{[]*report.Report{readingOf(21, 1), readingOf(23, 1)}, 1, 1},
-		{[]*report.Report{readingOf(21, 2)}, 1, 2}, // that spends the ration
-		{[]*report.Report{readingOf(21, 3)}, 1, 2},
-		{[]*report.Report{readingOf(21, 0)}, 2, 3}, // an earlier time comes into doubt, so it is on record regardless
-	} {
-		r.after(r.Plan.Period)
-		if events, proofs := hide(step.hidden...); events != step.events || proofs != step.proofs {
-			t.Errorf("step %d: %d accusations in %d records", i, events, proofs)
-		}
-	}
-}
 
 func TestAnInventedRowIsOnRecordOnce(t *testing.T) {
 	r := newRig(t)
@@ -278,7 +164,7 @@ func TestAHoleInItsOwnIndexAccusesNobodyHoweverLateItOpens(t *testing.T) {
 	rep := readingOf(21, 60)
 	r.log(rep)
 	r.after(r.Plan.Period)
-	r.auditor.audit(r.sub)
+	r.auditor.Audit(r.sub.view)
 	m := r.onlyAsked()
 	honest := r.statement(m)
 	disk.Clear(r.Disk, []byte{'i'}, []byte{'i' + 1})
@@ -296,36 +182,6 @@ func TestOnlyItsOwnShardAccusesASensor(t *testing.T) {
 	other.Value = 100
 	if r.log(readingOf(21, 3), other); len(r.records()) > 0 {
 		t.Errorf("it files %+v", r.records())
-	}
-}
-
-// overfill logs more rows of two slots than one statement holds.
-func (r *rig) overfill(slots ...*report.Report) {
-	for _, rep := range slots {
-		header := r.entries(rep)[0]
-		for batch := range signedlog.MaxRows / signedlog.MaxEntries * 5 / 8 {
-			entries := make([][]byte, signedlog.MaxEntries)
-			for i := range entries {
-				entries[i] = slices.Clone(header)
-				binary.BigEndian.PutUint16(entries[i][len(header)-keys.TagSize-2:], uint16(1000+batch*signedlog.MaxEntries+i))
-			}
-			r.sub.data.Append(r.signers[2].Signer, live, entries)
-		}
-	}
-}
-
-func TestNoInquiryAsksForMoreThanAStatementHoldsAndNoneIsJudgedOnMore(t *testing.T) {
-	r := newRig(t)
-	lost := []*report.Report{readingOf(21, 50), readingOf(23, 51)}
-	r.log(r.telling(lost[0], 55), r.telling(lost[1], 55))
-	r.overfill(lost...)
-	r.auditor.challenge(r.sub, r.now())
-	if slots := r.asked()[0].Inquiry.Slots; len(slots) != 1 {
-		t.Errorf("it challenges %v", slots)
-	}
-	ask, _ := r.inquiries.newInquiry(r.sub, signedlog.Scope{To: r.now(), Values: signedlog.Everything})
-	if r.auditor.judge(r.sub, &signedlog.Statement{Inquiry: *ask, Rows: signedlog.Rows{{Slot: lost[0].Slot}}}, nil) || len(r.records()) > 0 {
-		t.Errorf("it judges, and files %+v", r.records())
 	}
 }
 
@@ -355,13 +211,13 @@ func TestEachWithheldVersionIsShownWithItsOwnProofAndWitnesses(t *testing.T) {
 
 func TestAnAuditThatBreaksOffGoesOnFromThere(t *testing.T) {
 	r := newRig(t, func(c *roster.Config) { c.Sensors[2] = 200 })
-	r.auditor.audit(r.sub)
+	r.auditor.Audit(r.sub.view)
 	first := r.onlyAsked()
 	r.reply(first, r.statement(first))
 	second := r.onlyAsked()
 	r.reply(second, nil)
-	r.auditor.audit(r.sub)
-	if again := r.onlyAsked(); again.Inquiry.From != second.Inquiry.From || r.sub.audit.audited() != 0 {
-		t.Errorf("it broke off at %v, goes on at %v, and counts as audited up to %v", second.Inquiry.From, again.Inquiry.From, r.sub.audit.audited())
+	r.auditor.Audit(r.sub.view)
+	if again := r.onlyAsked(); again.Inquiry.From != second.Inquiry.From || r.auditor.Audited(r.sub.view) != 0 {
+		t.Errorf("it broke off at %v, goes on at %v, and counts as audited up to %v", second.Inquiry.From, again.Inquiry.From, r.auditor.Audited(r.sub.view))
 	}
 }

@@ -53,7 +53,7 @@ func (f *follower) busy(node *storageNode) bool {
 // Its time must then count, and it could keep itself waiting at will.
 func (f *follower) pressing(h *holder) bool {
 	primary := h.sub.holders[0]
-	return f.holdsUp(h) && !primary.data.FarAhead() && !primary.office.FarAhead() && !primary.lacksEarlierStarts()
+	return f.holdsUp(h) && !primary.data.FarAhead() && !primary.office.FarAhead() && !primary.LacksEarlierStarts()
 }
 
 // nextTurn returns the place in the queue of a fetch that may go now, or -1.

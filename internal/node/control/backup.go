@@ -41,7 +41,7 @@ func (t *PendingQuery) CatchingUp() bool {
 	n := t.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return !n.history.catalog.AllRead(n.layout.followed) || slices.ContainsFunc(t.parts, func(s ledger.Standing) bool {
+	return !n.history.Catalog().AllRead(n.layout.followed) || slices.ContainsFunc(t.parts, func(s ledger.Standing) bool {
 		return s.Facts.Storage.State() == availability.CatchingUp || s.Facts.UnreadFrom < s.Facts.UnreadUntil
 	})
 }

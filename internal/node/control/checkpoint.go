@@ -22,7 +22,7 @@ func (rd *reader) checkpoint() {
 		cursors[i] = sub.data.Vector()
 	}
 	rd.saveLedger(cursors)
-	rd.office.sync()
+	rd.office.Sync()
 }
 
 func (rd *reader) checkpointIfFull() {
@@ -59,15 +59,15 @@ func (rd *reader) replay() error {
 				rd.saveLedger(cursors)
 			}
 		}
-		rd.revoker.enterPutOff(sub)
+		rd.revoker.EnterPutOff(sub.view)
 		// The last incarnation may have died before it put a fork on record.
 		for _, tip := range sub.data.Vector().Highest() {
 			if sub.data.Vector().Forked(tip.Incarnation) {
-				rd.auditor.noteFork(sub, sub.data.Fork(tip.Incarnation), false)
+				rd.auditor.NoteFork(sub.view, sub.data.Fork(tip.Incarnation), false)
 			}
 		}
 	}
 	rd.readAgain()
-	rd.auditor.restoreDenials(rd.checkpoint)
-	return rd.history.recallUntold()
+	rd.auditor.RestoreDenials(rd.checkpoint)
+	return rd.history.RecallUntold()
 }

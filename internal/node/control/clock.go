@@ -5,11 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/ledger"
-	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -27,7 +25,7 @@ type timekeeping struct {
 	// and it goes on after a step back that is too small to be one.
 	steady   steady.Time
 	steadyAt roster.Time
-	// ahead is the latest date that mayOutdate has found still to come, and aheadSeen the Now at which it did.
+	// ahead is the latest date that MayOutdate has found still to come, and aheadSeen the Now at which it did.
 	ahead, aheadSeen roster.Time
 	// monotonic may be nil.
 	monotonic func() steady.Time
@@ -47,21 +45,18 @@ func (t *timekeeping) start(wall roster.Time, plan *roster.Plan, book *ledger.Le
 	t.Reached(book.Reported())
 }
 
-// moment is when something happened, by Now and by a time that the wall clock cannot move.
-type moment struct {
-	now roster.Time
-	at  steady.Time
-}
-
-func (t *timekeeping) moment() moment {
+// Moment returns the present.
+func (t *timekeeping) Moment() view.Moment {
 	if t.monotonic == nil {
-		return moment{t.Now(), t.steady}
+		return view.Moment{Now: t.Now(), Steady: t.steady}
 	}
-	return moment{t.Now(), t.monotonic()}
+	return view.Moment{Now: t.Now(), Steady: t.monotonic()}
 }
 
-// dateOf returns a moment's date by the wall clock as it is now, whatever that read then.
-func (t *timekeeping) dateOf(m moment) roster.Time { return t.steadyAt.Add(m.at.Sub(t.moment().at)) }
+// DateOf returns a moment's date by the wall clock as it is now, whatever that read then.
+func (t *timekeeping) DateOf(m view.Moment) roster.Time {
+	return t.steadyAt.Add(m.Steady.Sub(t.Moment().Steady))
+}
 
 func (t *timekeeping) publish() {
 	var at roster.Time
@@ -90,9 +85,9 @@ func (t *timekeeping) wallAt(at steady.Time) roster.Time {
 	return t.steadyAt.Add(min(max(at, t.steady).Sub(t.steady), heartbeat))
 }
 
-// mayOutdate reports whether the process may put an end to a record with a given date. If that is still to come,
+// MayOutdate reports whether the process may put an end to a record with a given date. If that is still to come,
 // either its writer's clock was fast, or this one has stopped and all that the process knows is old.
-func (t *timekeeping) mayOutdate(dated roster.Time) bool {
+func (t *timekeeping) MayOutdate(dated roster.Time) bool {
 	if dated.Sub(t.Date()) <= clock.Tolerance {
 		return true
 	}
@@ -236,24 +231,5 @@ func (n *Node) ClockTrouble(v clock.Verdict, by time.Duration) string {
 	case clock.Unchecked:
 		return fmt.Sprintf("the clock of control %d has not been checked against the storage nodes' and the sensors' since it started or jumped", n.Index)
 	}
-	return fmt.Sprintf("the clock of control %d is wrong: %s", n.Index, offBy(v, by))
-}
-
-func offBy(v clock.Verdict, by time.Duration) string {
-	return fmt.Sprintf("it is about %v %v", by.Abs().Round(time.Second), v)
-}
-
-// watchClock must be called once a heartbeat.
-func (w *watcher) watchClock() {
-	if !w.startup.ready.Load() {
-		return
-	}
-	sub, process := w.layout.keeper(), message.Addr{Role: message.Control, Index: w.index}.String()
-	switch verdict := w.clock.Verdict(); {
-	case verdict == clock.InStep:
-		w.office.end(sub, api.Clock, process)
-	case verdict.Wrong():
-		w.office.raise(sub, alarm.Finding{Kind: api.Clock, Cause: process, Process: process, Reason: fmt.Sprintf(
-			"Control %d answers no queries until its clock is put right: %s.", w.index, offBy(verdict, w.clock.Offset()))})
-	}
+	return fmt.Sprintf("the clock of control %d is wrong: %s", n.Index, v.Describe(by))
 }

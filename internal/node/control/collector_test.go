@@ -108,7 +108,7 @@ func TestAProofLeavesOutASegmentThatHasExpiredSinceItsAnswer(t *testing.T) {
 	id, signed := r.ledger.Draft(segment.IntervalAt(r.Plan, 2, 50)).Sign(r.Authority.Signer())
 	store := segment.Store{Disk: r.Disk}
 	store.Put(id, signed)
-	r.history.adopt(catalog.Entry{ID: id})
+	r.history.Catalog().Arrived(catalog.Entry{ID: id})
 	q := r.pressure(50, 50)
 	pending := r.Begin(r.now(), q, func() {})
 	r.replied(0, 1, 2)

@@ -5,8 +5,12 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/audit"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/history"
+	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -19,7 +23,11 @@ type assessor struct {
 	book     *revision.Book
 	clock    *timekeeping
 	follower *follower
-	history  *history
+	ledger   *ledger.Ledger
+	office   *office.Office
+	revoker  *office.Revoker
+	auditor  *audit.Auditor
+	history  *history.History
 	wipes    *wipes
 }
 
@@ -35,13 +43,6 @@ func (a *assessor) sampled(sub *subregion) availability.Reason {
 	return a.conditionIf(sub, func(h *holder) bool { return a.follower.holdsMore(h) && !h.justClaimed(a.clock.Steady()) })
 }
 
-// sampledFacts is facts for the same work.
-func (a *assessor) sampledFacts(sub *subregion) availability.Facts {
-	facts := a.facts(sub)
-	facts.Storage = a.sampled(sub)
-	return facts
-}
-
 func (a *assessor) conditionIf(sub *subregion, holdsMore func(backup *holder) bool) availability.Reason {
 	primary := sub.holders[0]
 	node := primary.node
@@ -50,7 +51,7 @@ func (a *assessor) conditionIf(sub *subregion, holdsMore func(backup *holder) bo
 		return availability.NodeDown
 	case primary.lagging || slices.ContainsFunc(sub.holders[1:], holdsMore):
 		return availability.LogUnread
-	case primary.lacksEarlierStarts():
+	case primary.LacksEarlierStarts():
 		return availability.Restarted
 	case node.lasting() == message.RadioQuiet:
 		return availability.RadioCut
@@ -67,18 +68,18 @@ func (a *assessor) conditionIf(sub *subregion, holdsMore func(backup *holder) bo
 // facts returns all that bears on a subregion's availability.
 func (a *assessor) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
-	unreadFrom, unreadUntil := a.history.unreadHistory(sub)
+	unreadFrom, unreadUntil := a.history.Unread(sub.view)
 	expired := max(horizon.Time, a.clock.Date().Add(-a.keptFor()))
-	if floor := a.history.ledger.Floor(); floor > 0 { // the retention may have been shorter
+	if floor := a.ledger.Floor(); floor > 0 { // the retention may have been shorter
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
-	return availability.Facts{Lost: a.history.restoration.lost(a.plan, sub.index), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: sub.audit.audited(),
-		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub), Keyless: sub.keylessUntil, Withholding: sub.withholding()}
+	return availability.Facts{Lost: a.office.LostTimes(sub.index), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: a.auditor.Audited(sub.view),
+		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub), Keyless: a.revoker.KeylessUntil(sub.view), Withholding: sub.withholding()}
 }
 
 // awaitsWitness reports whether the sensors have yet to show that the clock tells the present. While no slot is due, no part is vouched for anyway.
 func (a *assessor) awaitsWitness() bool {
-	return !a.clock.Witnessed() && watermarkAt(a.plan, a.clock.WallAt(a.clock.Now())) >= a.plan.Start
+	return !a.clock.Witnessed() && view.WatermarkAt(a.plan, a.clock.WallAt(a.clock.Now())) >= a.plan.Start
 }
 
 // undecided returns when sensors that can come to a subregion would begin, if it is not known whether they have been added.
@@ -118,7 +119,7 @@ func (a *assessor) settle(sub *subregion) {
 	if sub.waiting[0].query.round > served {
 		return
 	}
-	standing := ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.doubts(sub)}
+	standing := ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.Doubts(sub.view)}
 	released, lull := 0, standing.Facts.Storage == availability.RadioCut && a.condition(sub) == availability.Available
 	for _, w := range sub.waiting {
 		if w.query.round > served {
@@ -130,7 +131,7 @@ func (a *assessor) settle(sub *subregion) {
 		w.query.parts[w.part] = standing
 		w.query.parts[w.part].Facts.Audited = a.auditedFor(&w.query.query, standing.Facts.Audited)
 		// After a start the date is late until the clock has been checked, but the query's watermark is not.
-		w.query.parts[w.part].Overdue = watermarkAt(a.plan, max(a.clock.Date(), w.query.arrived))
+		w.query.parts[w.part].Overdue = view.WatermarkAt(a.plan, max(a.clock.Date(), w.query.arrived))
 		w.query.done()
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)

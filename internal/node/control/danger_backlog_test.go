@@ -29,7 +29,7 @@ func (c *crowd) judges(reports ...*report.Report) {
 	for some := range slices.Chunk(reports, 100) {
 		c.log(some...)
 	}
-	c.watcher.watchDanger(c.sub, 0)
+	c.watcher.WatchDanger(c.sub.view, 0)
 }
 
 // editRules is setRules from now on, and not for all time.
@@ -117,7 +117,7 @@ func TestGrowthUnderAnUnmetRuleAsksOnceAfterAnEdit(t *testing.T) {
 				before, stood := r.dangerAsks(), r.sub.alarms.Latest(api.Danger).Newest()
 				for _, rep := range grown {
 					r.log(rep)
-					if r.watcher.watchDanger(r.sub, 0); when == "on time" && rep.Sensor == 21 && r.dangerAsks() != before+asks {
+					if r.watcher.WatchDanger(r.sub.view, 0); when == "on time" && rep.Sensor == 21 && r.dangerAsks() != before+asks {
 						t.Errorf("%s: at %v kPa it asks %d times at once", name, level, r.dangerAsks()-before)
 					}
 					if when != "on time" {
@@ -198,7 +198,7 @@ func TestOnlyAnAlarmOfItsKindTakesOverABoilsFarSide(t *testing.T) {
 				return func() {
 					r.log(own...)
 					r.logIn(3, r.entries(other)...)
-					r.watcher.watchDanger(r.sub, 0)
+					r.watcher.WatchDanger(r.sub.view, 0)
 				}
 			}
 			steady := func() {
@@ -207,7 +207,7 @@ func TestOnlyAnAlarmOfItsKindTakesOverABoilsFarSide(t *testing.T) {
 				}
 			}
 			nextDoor := func(step alarm.Step, m *alarm.Measure) {
-				r.dangerMonitor.record(3, &alarm.Event{At: r.now(), Step: step, During: alarm.Span{From: r.now(), To: r.now()}, Measure: m,
+				r.office.RecordEvent(r.layout.subregion(3).view, &alarm.Event{At: r.now(), Step: step, During: alarm.Span{From: r.now(), To: r.now()}, Measure: m,
 					Finding: alarm.Finding{Kind: api.Danger, Cause: "theirs", Extent: alarm.DangerExtent(api.LevelWarning, k.peak)}})
 			}
 			steady()
@@ -238,7 +238,10 @@ func TestGrowthUnderAnUnmetRuleAsksOnceWhileTheClockIsWrong(t *testing.T) {
 		before := r.dangerAsks()
 		for period := range 30 {
 			r.log(r.nextReports(kPa{21: map[bool]float64{true: level, false: 100}[period == 5], 23: 100})...)
-			r.dangerMonitor.watch(evaluation{subregion: 2, now: r.now(), date: r.now(), awake: true}, 0) // neither clear nor in step
+			now := r.now()
+			r.setClock(now, -time.Minute)
+			r.watcher.WatchDanger(r.sub.view, 0)
+			r.at(now)
 		}
 		if r.flows(20, steady); r.dangerAsks() != before+asks {
 			t.Errorf("at %v kPa it asks %d times", level, r.dangerAsks()-before)
@@ -262,7 +265,7 @@ func TestLateGrowthAcrossABorderAsksOnceUnderAnUnmetRule(t *testing.T) {
 			return func() {
 				r.log(own...)
 				r.logIn(3, r.entries(other)...)
-				r.watcher.watchDanger(r.sub, 0)
+				r.watcher.WatchDanger(r.sub.view, 0)
 			}
 		}
 		run := func(ours kPa, periods int) {

@@ -60,9 +60,9 @@ func (h *holder) compare() {
 	}
 }
 
-// isCopy reports whether the holder has every batch, of every branch, that it owes.
+// IsCopy reports whether the holder has every batch, of every branch, that it owes.
 // One that claims what it has not shown does not count, and nor does one whose claim may be only in its memory.
-func (h *holder) isCopy() bool {
+func (h *holder) IsCopy() bool {
 	return !h.debt.stale && !h.node.down && h.node.replied != 0 && !h.lagging && h.node.trouble != message.DiskStalled &&
 		!h.data.Lacks(h.debt.judged[0]) && !h.office.Lacks(h.debt.judged[1])
 }

@@ -39,7 +39,7 @@ func (d Deliveries) Address(given string) string {
 	defer n.mu.Unlock()
 	if given != "" {
 		n.Disk.Write(disk.Change{Key: deliverToKey, Value: []byte(given)})
-		n.office.sync()
+		n.office.Sync()
 	}
 	return string(n.Disk.Get(deliverToKey))
 }
@@ -52,7 +52,7 @@ func (d Deliveries) Since() (since roster.Time) {
 	if codec.DecodeOwn(n.Disk.Get(deliverSinceKey), &since) != nil {
 		since = n.clock.Now().Add(-firstLookBack)
 		n.Disk.Write(disk.Change{Key: deliverSinceKey, Value: codec.Encode(since)})
-		n.office.sync()
+		n.office.Sync()
 	}
 	return since
 }
@@ -81,7 +81,7 @@ func (d Deliveries) Began(running time.Duration) roster.Time {
 		now.At = n.clock.Now().Add(-running)
 	}
 	n.Disk.Write(disk.Change{Key: beganKey, Value: codec.Encode(now)})
-	n.office.sync()
+	n.office.Sync()
 	return now.At
 }
 
@@ -115,7 +115,7 @@ func (d Deliveries) set(key, value []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.Disk.Write(disk.Change{Key: key, Value: value})
-	n.office.sync()
+	n.office.Sync()
 }
 
 // AlarmEventCount returns how many AlarmEvents there are. Until the process restarts, it only rises.
@@ -133,7 +133,7 @@ func (n *Node) Recorded() (subregions []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, sub := range n.layout.ownedSubregions() {
-		if n.office.written(sub).Seq > 0 {
+		if n.office.Written(sub.view).Seq > 0 {
 			subregions = append(subregions, sub.index)
 		}
 	}

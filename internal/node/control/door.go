@@ -1,8 +1,11 @@
 package control
 
 import (
+	"time"
+
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -61,3 +64,14 @@ func (n *Node) admit(now roster.Time, node *storageNode, m *message.Message) *me
 
 // brought gives a node back what the door took for a batch that has turned out to be new.
 func (d *door) brought() { d.vain.Refund(1) }
+
+// A node may have so many carried digests checked, which is more than an honest one sends.
+const carriedPerSecond, carriedSaved = 128, 10 * time.Second
+
+func (n *Node) takeCarried(node *storageNode, load []report.Carried) {
+	allowed := 0
+	for allowed < len(load) && node.carried.Take(n.clock.Steady(), 1) {
+		allowed++
+	}
+	n.carried.Take(load[:allowed])
+}

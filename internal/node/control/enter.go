@@ -3,23 +3,29 @@ package control
 import (
 	"slices"
 
+	"example.com/levee/internal/node/control/audit"
+	"example.com/levee/internal/node/control/history"
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
 // intake adds what the holders send to the process's copies of the logs, and passes on what is new.
 type intake struct {
+	plan       *roster.Plan
+	public     *keys.Public
 	clock      *timekeeping
 	gossip     *catchup.Gossip
 	startup    *startup
 	peers      *peers
 	replicator *replicator
 	reader     *reader
-	auditor    *auditor
+	auditor    *audit.Auditor
 	follower   *follower
 	assessor   *assessor
-	expirer    *expirer
+	history    *history.History
 	pinner     *pinner
 	wipes      *wipes
 }
@@ -28,7 +34,7 @@ type intake struct {
 func (in *intake) catchUp(h *holder) {
 	in.wipes.notice(h.sub)
 	if in.follower.catchUp(h) {
-		in.auditor.accuseOfFork(h.sub)
+		in.auditor.AccuseOfFork(h.sub.view)
 	}
 }
 
@@ -36,7 +42,7 @@ func (in *intake) grown(sub *subregion) {
 	for _, h := range sub.holders {
 		in.catchUp(h)
 	}
-	in.auditor.accuseOfFork(sub)
+	in.auditor.AccuseOfFork(sub.view)
 	in.assessor.settle(sub)
 	in.reader.checkpointIfFull()
 }
@@ -112,7 +118,7 @@ func (in *intake) passOn(leader *peer, h *holder, b *signedlog.Batch) {
 func (in *intake) enter(h *holder, b *signedlog.Batch, outcome signedlog.Outcome, justSent bool) {
 	if outcome == signedlog.Forked {
 		source, _ := h.node.source(b.Log)
-		in.auditor.noteFork(h.sub, source.Archive.Rivals(b), justSent)
+		in.auditor.NoteFork(h.sub.view, source.Archive.Rivals(b), justSent)
 	}
 	if reports := in.reader.enter(h.sub, b); justSent && !h.lagging {
 		in.reader.tellTimes(reports, in.clock.hearPushed(h))
@@ -125,11 +131,11 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	if source == nil {
 		return
 	}
-	if leader == nil && in.expirer.doubts(node, reply.Horizon) {
+	if leader == nil && in.doubts(node, reply.Horizon) {
 		reply = catchup.Decline(reply.Fetch, message.NotYet)
 	}
 	if reply = in.legible(sender(leader, node), reply); reply.Horizon != nil {
-		in.expirer.takeHorizon(reply.Horizon)
+		in.history.TakeHorizon(reply.Horizon)
 	}
 	var added []*signedlog.Batch
 	kept := func(b *signedlog.Batch, outcome signedlog.Outcome) {
@@ -142,7 +148,7 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	switch {
 	case source.Asked(reply):
 		if leader == nil && source.disowns(reply) {
-			in.auditor.accuseOfDisowning(h.sub)
+			in.auditor.AccuseOfDisowning(h.sub.view)
 		}
 		progress = source.Take(now, bearer(leader), reply, kept)
 		// A leader may have only a rival of what is claimed. That says nothing of what the node holds.

@@ -6,26 +6,28 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
 // faltersEvery returns a heartbeat's watch, in which the primary has a mishap every so many seconds, and recovers at once.
-func (r *rig) faltersEvery(seconds int, mishap func(*rig)) func(*subregion) {
+func (r *rig) faltersEvery(seconds int, mishap func(*rig)) func(*view.Subregion) {
 	second := 0
-	return func(sub *subregion) {
+	return func(*view.Subregion) {
+		sub := r.sub
 		if second++; second%seconds == 0 {
 			mishap(r)
 		}
 		lagged := sub.holders[0].lagging
 		r.status(2, message.Status{})
-		sub.audit.signedTo.Store(int64(r.now()))
+		r.auditedTo(sub, r.now())
 		sub.holders[0].lagging = lagged
-		r.watcher.watchNode(sub)
+		r.watcher.WatchNode(sub.view)
 		sub.holders[0].lagging = false
-		r.watcher.watchStuck(sub)
-		r.watcher.watchLosses()
+		r.watcher.WatchStuck(sub.view)
+		r.watchLosses()
 	}
 }
 
@@ -75,13 +77,13 @@ func TestAFewRestartsHaveAnAlarmIfItIsAlarmingReadingsThatTheyTake(t *testing.T)
 					rep.Attempt = 1
 					drops++
 				}
-				r.watcher.detector.Report(r.now(), 2, rep, nil, nil)
+				r.reader.detector.Report(r.now(), 2, rep, nil, nil)
 			}
 			if dropping && feign {
 				r.primary.incarnation++
 				restarts++
 			}
-			watch(r.sub)
+			watch(r.sub.view)
 		}
 		return r, drops, restarts
 	}
@@ -104,7 +106,7 @@ func TestALastingFaultAsksAgainUnderAnAlarmForFaltering(t *testing.T) {
 	for range 30 {
 		r.after(heartbeat)
 		r.status(2, message.Status{Trouble: message.DiskStalled})
-		r.watcher.watchNode(r.sub)
+		r.watcher.WatchNode(r.sub.view)
 	}
 	if all := r.sub.alarms.Episodes(); len(all) != 1 || len(all[0].Asks) != 2 {
 		t.Errorf("the episodes are %+v", all)
@@ -117,8 +119,8 @@ func TestTheTenthRestartInTenMinutesOpensAnAlarm(t *testing.T) {
 		"plainly": restart,
 		"after it was given up": func(r *rig) {
 			r.links.markDown(r.primary)
-			r.watcher.watchNode(r.sub)
-			r.watcher.watchLosses()
+			r.watcher.WatchNode(r.sub.view)
+			r.watchLosses()
 			restart(r)
 		},
 		"with most of the other nodes": func(r *rig) { restart(r); r.startup.cutOffAt = r.now() },

@@ -8,7 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -49,7 +49,7 @@ func (r *rig) water(high ...roster.SensorID) {
 // look judges subregion 2, and returns the event that it adds, if any.
 func (r *rig) look() *alarm.Event {
 	before := len(r.records())
-	r.watcher.watchDanger(r.sub, 0)
+	r.watcher.WatchDanger(r.sub.view, 0)
 	if all := r.records(); len(all) > before {
 		return all[len(all)-1].Event
 	}
@@ -58,9 +58,11 @@ func (r *rig) look() *alarm.Event {
 
 // standing returns the last Raise of a rule that stands in subregion 2, or nil.
 func (r *rig) standing(name string) *alarm.Event {
-	for _, st := range r.dangerMonitor.standing(2) {
-		if st.rule.Name == name {
-			return st.last
+	if open := r.sub.alarms.Latest(api.Danger); open != nil && open.Open() {
+		for _, f := range open.Standing {
+			if f.Name == name {
+				return open.LastRaise(f.Cause)
+			}
 		}
 	}
 	return nil
@@ -76,7 +78,7 @@ func TestADangerEndsOnlyAfterThirtyUnbrokenSecondsOfCalm(t *testing.T) {
 		"the other replica raises it again": {func(r *rig) {
 			again := *r.standing("high")
 			again.At = r.now()
-			r.office.record(r.sub, record{Event: &again}, nil)
+			r.office.Record(r.sub.view, office.Record{Event: &again}, nil)
 		}, 4},
 	} {
 		r := newFloodRig(t)
@@ -121,20 +123,6 @@ func TestADangerFollowsTheWaterEvenWhileTheViewIsUnclear(t *testing.T) {
 	}
 }
 
-func TestADangerIsNotEndedWhereFewSensorsAreLeft(t *testing.T) {
-	r := newFloodRig(t)
-	for range 6 {
-		r.after(r.Plan.Period)
-	}
-	r.log(readingOf(21, 70))
-	o := &r.dangerMonitor
-	o.rules.follow()
-	l := evaluation{subregion: 2, now: r.now(), present: r.Plan.PeriodStart(71).Add(r.Plan.Lag)}
-	if o.ceased(l, o.rules.current().In(2)[0], api.KMRange{From: 1, To: 1.5}, 0) {
-		t.Error("one calm reading of the usual ten ends it")
-	}
-}
-
 func TestAStandingDangerFollowsTheOperatorsRules(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(21)
@@ -153,7 +141,7 @@ func TestAStandingDangerFollowsTheOperatorsRules(t *testing.T) {
 	}
 	// The other replica has read a later revision, whose rule is met.
 	newer := api.Threshold{Kind: "pressure", Level: api.LevelWarning, Above: new(80.0), Count: 1, Over: api.Duration(time.Minute)}
-	r.office.record(r.sub, record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Measure: &alarm.Measure{Rule: &newer},
+	r.office.Record(r.sub.view, office.Record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Measure: &alarm.Measure{Rule: &newer},
 		Finding: alarm.Finding{Kind: api.Danger, Cause: "newer", Extent: alarm.DangerExtent(api.LevelWarning, nil)}}}, nil)
 	r.setRules(floodRule("other", api.LevelWarning))
 	for range 8 {
@@ -178,7 +166,7 @@ func TestANewDangerSaysHowFarTheFloodReaches(t *testing.T) {
 		r := newFloodRig(t)
 		r.water(tc.high...)
 		if tc.alarmed {
-			r.watcher.watchDanger(r.layout.subregion(4), 0)
+			r.watcher.WatchDanger(r.layout.subregion(4).view, 0)
 		}
 		if e := r.look(); e == nil || e.Measure.Stirring != tc.want {
 			t.Errorf("%s: %+v", name, e)
@@ -223,7 +211,7 @@ func TestARecordThatIsDatedAheadHoldsNothingBack(t *testing.T) {
 		r := newFloodRig(t)
 		r.setRules(floodRule("high", api.LevelWarning), floodRule("grave", api.LevelAction))
 		rule := api.Threshold{Kind: "pressure", Level: api.LevelWarning, Above: new(limit), Count: 1, Over: api.Duration(20 * time.Second)}
-		r.office.record(r.sub, record{Event: &alarm.Event{At: r.now().Add(time.Hour), Step: alarm.Raise, Measure: &alarm.Measure{Rule: &rule},
+		r.office.Record(r.sub.view, office.Record{Event: &alarm.Event{At: r.now().Add(time.Hour), Step: alarm.Raise, Measure: &alarm.Measure{Rule: &rule},
 			Finding: alarm.Finding{Kind: api.Danger, Cause: cause, KM: api.KMRange{From: 1, To: 1.1}, Extent: alarm.DangerExtent(api.LevelWarning, nil)}}}, nil)
 		r.water(21)
 		if r.look(); r.standing("grave") == nil || r.sub.alarms.Latest(api.Danger).Peak() == nil {
@@ -268,7 +256,7 @@ func TestADangerRecordsHowFastTheWaterRoseAndWhatIsUnknown(t *testing.T) {
 		r.water()
 	}
 	again.At = r.now().Add(-2 * time.Minute)
-	r.office.record(r.sub, record{Event: &again}, nil)
+	r.office.Record(r.sub.view, office.Record{Event: &again}, nil)
 	r.Plan.Range = 1
 	if e := r.look(); e == nil || e.Measure.Rate != nil && e.Measure.Rate.Direction == api.Rising || strings.Contains(e.Reason, "Nothing is known") {
 		t.Errorf("in a calm: %+v", e)
@@ -280,7 +268,7 @@ func TestASecondFloodSaysAfreshHowFarItReaches(t *testing.T) {
 	watch := func(high ...roster.SensorID) *alarm.Event {
 		r.water(high...)
 		e := r.look()
-		r.watcher.watchDanger(r.layout.subregion(3), 0)
+		r.watcher.WatchDanger(r.layout.subregion(3).view, 0)
 		return e
 	}
 	watch(21, 31)
@@ -300,38 +288,9 @@ func TestAFloodDoesNotReachAcrossTwoCalmSubregions(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(1, 31)
 	west := r.layout.subregion(0)
-	r.watcher.watchDanger(west, 0)
+	r.watcher.WatchDanger(west.view, 0)
 	if got := west.alarms.Latest(api.Danger).Events[0].Measure.Stirring; got != (roster.Span{}) {
 		t.Errorf("it reaches %v", got)
-	}
-}
-
-func TestAPlaceIsWatchedOnlyByAReadingThatSaysWhereItWasTaken(t *testing.T) {
-	for _, witnessed := range []bool{false, true} {
-		r := newRevisedRig(t)
-		brief := floodRule("brief", api.LevelWarning)
-		brief.Over = api.Duration(r.Plan.Period / 5)
-		r.setRules(brief)
-		for id := roster.SensorID(20); id < 30; id++ {
-			rep := readingOf(id, 58)
-			if id != 21 {
-				rep.X = 255
-			} else if witnessed {
-				rep = r.telling(rep, 59)
-			}
-			r.log(rep)
-			if id != 21 {
-				for _, rep.Period = range []roster.Period{57, 59} {
-					r.log(rep)
-				}
-			}
-		}
-		o := &r.dangerMonitor
-		o.rules.follow()
-		l := evaluation{subregion: 2, now: r.now(), present: r.Plan.TimeOf(readingOf(21, 58).Slot).Add(r.Plan.Period/2 + r.Plan.Lag)}
-		if r.Rules().Applied == nil || o.ceased(l, o.rules.current().In(2)[0], api.KMRange{From: 1, To: 1.01}, 0) == witnessed {
-			t.Errorf("witnessed %v, under the rules %+v", witnessed, r.Rules())
-		}
 	}
 }
 
@@ -360,17 +319,5 @@ func TestAProcessJustBackFromAPauseNeitherEndsNorRestatesADanger(t *testing.T) {
 		if e := r.look(); e != nil {
 			t.Fatalf("it adds %+v", e)
 		}
-	}
-}
-
-func TestTheRulesShownAreTheNewestThatFit(t *testing.T) {
-	r := newRevisedRig(t)
-	r.setRules(floodRule("high", api.LevelWarning))
-	if rules := r.Rules(); len(rules.Rules) != 1 || rules.Rules[0].Name != "high" {
-		t.Errorf("they are %+v", rules)
-	}
-	r.dangerMonitor.rules.revisions = newRevisedRig(t).Revisions
-	if rules := r.Rules(); rules.Applied != nil || len(rules.Rules) != len(danger.Defaults(r.Plan)) {
-		t.Errorf("with no revision of them, they are %+v", rules)
 	}
 }

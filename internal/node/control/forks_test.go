@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -62,7 +63,7 @@ func TestAClearedPrimaryIsAccusedOfAnOldForkOnlyIfItSendsItAgain(t *testing.T) {
 		r := newRig(t)
 		r.fork(1, 1, 10)
 		r.after(time.Second)
-		r.office.record(r.sub, record{Event: r.sub.alarms.Latest(api.Misbehaviour).Answer(r.now(), alarm.Clear, api.Action{})}, nil)
+		r.office.Record(r.sub.view, office.Record{Event: r.sub.alarms.Latest(api.Misbehaviour).Answer(r.now(), alarm.Clear, api.Action{})}, nil)
 		r.after(time.Second)
 		if r.fork(from, 2, 20); len(r.accusations()) != want {
 			t.Errorf("after storage %d has sent one, it has filed %v", from, r.accusations())

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -24,9 +25,9 @@ func TestReplicasThatAreBeingRemovedConfirmNothingBetweenThem(t *testing.T) {
 			node.down = true
 		}
 		confirmed := false
-		r.office.record(r.sub, record{Action: &api.Action{What: api.VerbNote}}, func() { confirmed = true })
-		r.Synced(r.now(), r.office.syncs)
-		r.Receive(r.now(), message.ControlAddr(tc.peer), &message.Message{Stored: &message.Stored{Log: r.sub.office.Log, Head: r.office.written(r.sub)}})
+		r.office.Record(r.sub.view, office.Record{Action: &api.Action{What: api.VerbNote}}, func() { confirmed = true })
+		r.Synced(r.now(), r.office.Sync())
+		r.Receive(r.now(), message.ControlAddr(tc.peer), &message.Message{Stored: &message.Stored{Log: r.sub.office.Log, Head: r.office.Written(r.sub.view)}})
 		if confirmed != tc.confirms {
 			t.Errorf("%+v: confirmed is %v", tc, confirmed)
 		}

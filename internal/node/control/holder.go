@@ -81,9 +81,9 @@ func (h *holder) holds(p position) bool {
 	return !p.partial && !lacks(h.sub.data, p.data) && !lacks(h.sub.office, p.office)
 }
 
-// lacksEarlierStarts reports whether a primary has yet to copy back something
+// LacksEarlierStarts reports whether a primary has yet to copy back something
 // that it wrote, under its present key, before it last started or began a chain.
-func (h *holder) lacksEarlierStarts() bool {
+func (h *holder) LacksEarlierStarts() bool {
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
 		return tip.Incarnation != h.node.chain && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation)
 	})

@@ -23,42 +23,23 @@ type reminders struct {
 	turn int
 }
 
-// authorise signs a horizon, and has it obeyed.
-func (x *expirer) authorise(sub *subregion, h signedlog.Horizon) {
-	h.Era = x.public.Era().Number
-	x.grant(sub, h.Sign(x.signer))
-}
-
-// grant obeys a horizon, and passes it on if it is news.
-func (x *expirer) grant(sub *subregion, signed codec.Signed) {
-	for i, log := range [...]*signedlog.Archive{sub.data, sub.office} {
-		if !log.Expire(signed) {
-			continue
+// passOnHorizon sends one that the process has just obeyed to the peers, and to the holders that it leads.
+func (sh *sharer) passOnHorizon(log signedlog.Log, signed codec.Signed) {
+	sh.peers.tell(log.Subregion, &message.Message{Horizon: signed})
+	for _, h := range sh.layout.subregion(log.Subregion).holders {
+		if s, _ := h.node.source(log); h.node.led() && s.reminders.claimed.Behind(catchup.Expired(s.Archive)) {
+			sh.out.Send(h.node.addr, &message.Message{Horizon: signed})
 		}
-		x.peers.tell(sub.index, &message.Message{Horizon: signed})
-		for _, h := range sub.holders {
-			if h.node.led() && h.sources()[i].reminders.claimed.Behind(catchup.Expired(log)) {
-				x.out.Send(h.node.addr, &message.Message{Horizon: signed})
-			}
-		}
-	}
-}
-
-// takeHorizon learns what another process has allowed to expire.
-func (x *expirer) takeHorizon(signed codec.Signed) {
-	theirs, err := signedlog.OpenHorizon(signed, x.public)
-	if err == nil && x.layout.followed.Contains(theirs.Log.Subregion) {
-		x.grant(x.layout.subregion(theirs.Log.Subregion), signed)
 	}
 }
 
 // doubts reports whether a horizon that a node shows may be the lost network's, in one that 0.3.0 restored. Neither's name
 // an era, and an empty replica needs the network's own. So it goes by the primary and a backup, of which one is honest.
-func (x *expirer) doubts(node *storageNode, signed codec.Signed) bool {
-	if signed == nil || x.public.Era().Number == 0 {
+func (in *intake) doubts(node *storageNode, signed codec.Signed) bool {
+	if signed == nil || in.public.Era().Number == 0 {
 		return false
 	}
-	theirs, err := signedlog.OpenHorizon(signed, x.public)
+	theirs, err := signedlog.OpenHorizon(signed, in.public)
 	shown, h := node.source(theirs.Log)
 	if err != nil || theirs.Era != 0 || shown == nil {
 		return err == nil && theirs.Era == 0
@@ -70,7 +51,7 @@ func (x *expirer) doubts(node *storageNode, signed codec.Signed) bool {
 		case other.node.replied != 0 && s.bearsOut(own.Merge(theirs)):
 			agreeing++
 		case other.node.down:
-		case rank == 0 || theirs.Time > x.clock.Date().Add(-x.plan.Retention):
+		case rank == 0 || theirs.Time > in.clock.Date().Add(-in.plan.Retention):
 			return true
 		}
 	}
@@ -85,18 +66,18 @@ func (s *source) bearsOut(h signedlog.Horizon) bool {
 }
 
 // compareHorizons must be called once a heartbeat for each holder that is up.
-func (x *expirer) compareHorizons(h *holder) {
+func (f *follower) compareHorizons(h *holder) {
 	for _, s := range h.sources() {
-		r, now, own := &s.reminders, x.clock.Steady(), catchup.Expired(s.Archive)
+		r, now, own := &s.reminders, f.clock.Steady(), catchup.Expired(s.Archive)
 		if now.Sub(r.comparedAt) < steady.Lapse {
 			continue
 		}
 		behind, ahead := r.claimed.Behind(r.owed) && h.node.led(), own.Behind(r.claimed)
 		if behind {
-			x.out.Send(h.node.addr, &message.Message{Horizon: s.Archive.Reminder(r.turn)})
+			f.out.Send(h.node.addr, &message.Message{Horizon: s.Archive.Reminder(r.turn)})
 		}
 		if ahead {
-			h.node.send(x.out, &message.Message{Remind: &message.Remind{Log: s.Archive.Log, Turn: r.turn}})
+			h.node.send(f.out, &message.Message{Remind: &message.Remind{Log: s.Archive.Log, Turn: r.turn}})
 		}
 		if r.turn++; !behind && !ahead {
 			r.turn = 0
@@ -106,8 +87,8 @@ func (x *expirer) compareHorizons(h *holder) {
 }
 
 // remind answers a peer for a node that this process leads, from its own copy.
-func (x *expirer) remind(p *peer, node *storageNode, m *message.Remind) {
+func (f *follower) remind(p *peer, node *storageNode, m *message.Remind) {
 	if source, _ := node.source(m.Log); source != nil {
-		x.out.Send(p.addr, &message.Message{Horizon: source.Archive.Reminder(m.Turn)})
+		f.out.Send(p.addr, &message.Message{Horizon: source.Archive.Reminder(m.Turn)})
 	}
 }

@@ -3,10 +3,9 @@ package control
 import (
 	"slices"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/fresh"
-	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
@@ -25,6 +24,8 @@ type layout struct {
 	// subregions covers followed, and nodes covers reached.
 	subregions []*subregion
 	nodes      []*storageNode
+	// view is what the packages under this one see.
+	view view.Layout
 }
 
 // subregion is a followed subregion's logs and their audit.
@@ -33,30 +34,13 @@ type subregion struct {
 	data, office *signedlog.Archive
 	// holders are the storage nodes that keep the logs, the primary first.
 	holders []*holder
-	// keylessUntil is 0 unless the subregion was added, and its sensors got their keys late.
-	keylessUntil roster.Time
 	// waiting are the queries that need fresh replies, oldest first.
-	waiting    []waiter
-	fork       fork
-	catchingUp catchingUp
-	faltering  faltering
-	earshot    earshot
-	silence    silence
-	// proofs rations the records of a primary that stands accused, and repeats the batches that are passed on again.
-	proofs, repeats *catchup.Ration
-	// denials rations the challenges by their replies, whose rows the primary chooses.
-	denials *catchup.Ration
-
-	expiry  expiry
-	sealing sealState
+	waiting []waiter
+	// repeats rations the batches that are passed on again.
+	repeats *catchup.Ration
 	pinning pinning
-	audit   auditState
-	health  health
-	outage  outage
 	alarms  *alarm.Log
-	actions []api.Action
-	// ordered has the order of each action that gave one, and has a request id.
-	ordered map[api.Action]ledger.Order
+	view    *view.Subregion
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.
@@ -64,6 +48,7 @@ const servedPerSecond = 4 << 20
 
 func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layout {
 	l := layout{owned: plan.Owned(control), followed: plan.Followed(control)}
+	l.view = view.Layout{Owned: l.owned, Followed: l.followed}
 	l.reached = plan.Widen(l.followed, 1)
 	// Where subregions were added, both backups can be on one side.
 	l.reached.First = min(l.reached.First, slices.Min(plan.Backups(l.followed.First)))
@@ -90,18 +75,19 @@ func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s i
 	if err != nil {
 		return err
 	}
+	sub.view = &view.Subregion{Index: s, Data: sub.data, Office: sub.office, Alarms: sub.alarms}
 	for _, index := range plan.Holders(s) {
 		h := &holder{node: l.node(index), sub: sub}
 		h.data.Archive, h.office.Archive = sub.data, sub.office
 		sub.holders, h.node.holders = append(sub.holders, h), append(h.node.holders, h)
+		sub.view.Holders = append(sub.view.Holders, h)
 	}
-	sub.proofs, sub.repeats = catchup.WriteRation(plan, s), catchup.WriteRation(plan, s)
-	sub.denials = catchup.WriteRation(plan, s)
-	sub.repeats.Saved, sub.denials.Saved = steady.Seldom, denialsSaved
+	sub.repeats = catchup.WriteRation(plan, s)
+	sub.repeats.Saved = steady.Seldom
 	// The backups hold only what has passed this ration.
 	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
 	sub.holders[0].data.Ration.Saved = outageSaved
-	l.subregions = append(l.subregions, sub)
+	l.subregions, l.view.Subregions = append(l.subregions, sub), append(l.view.Subregions, sub.view)
 	return nil
 }
 
@@ -135,12 +121,4 @@ func (l *layout) episodes() (all []alarm.Episode) {
 		all = append(all, sub.alarms.Episodes()...)
 	}
 	return all
-}
-
-// batches returns those, of a followed log, that hold a report from a period that overlaps the window.
-func (l *layout) batches(subregion int, from, to roster.Time) []*signedlog.Batch {
-	if !l.followed.Contains(subregion) {
-		return nil
-	}
-	return slices.Collect(l.subregion(subregion).data.Touching(from, to))
 }

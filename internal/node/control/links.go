@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/control/audit"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/catchup"
@@ -19,7 +20,7 @@ type links struct {
 	layout    *layout
 	catalog   *catalog.Catalog
 	probes    *prober
-	inquiries *inquirer
+	auditor   *audit.Auditor
 	intake    *intake
 	follower  *follower
 	assessor  *assessor
@@ -135,7 +136,7 @@ func (l *links) takeClaims(node *storageNode, s *message.Status, relayed bool) {
 	}
 	if restarted && l.layout.owned.Contains(node.addr.Index) {
 		// Its disk may be another one, so what it signed for before proves nothing.
-		l.layout.subregion(node.addr.Index).audit.reaudit(l.plan.Start)
+		l.auditor.Reaudit(l.layout.subregion(node.addr.Index).view, l.plan.Start)
 	}
 	// Probes can overtake each other, so the reply to a later one may be the older. A leader has
 	// allowed for that, and its version falls when a recount has shown a higher one to be a lie.
@@ -158,7 +159,7 @@ func (l *links) takeClaims(node *storageNode, s *message.Status, relayed bool) {
 func (l *links) forgetRequests(node *storageNode) {
 	node.forgetFetches()
 	l.catalog.Reconnected(node.addr.Index)
-	l.inquiries.fail(func(q *inquiry) bool { return q.holder.node == node })
+	l.auditor.FailAt(node)
 }
 
 func (node *storageNode) forgetFetches() {

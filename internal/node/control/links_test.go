@@ -69,7 +69,7 @@ func TestANodeThatHasRestartedMustShowEverythingAgain(t *testing.T) {
 		s.run(3)
 		s.audit()
 		s.status(2, message.Status{Incarnation: incarnation})
-		_, safe := s.history.catalog.Safe(segment.IntervalAt(s.Plan, 2, 5), s.history.catalog.Arrivals(), s.steady())
+		_, safe := s.history.Catalog().Safe(segment.IntervalAt(s.Plan, 2, 5), s.history.Catalog().Arrivals(), s.steady())
 		if from := s.audit()[0].From; safe != (incarnation == live) || (from < s.Plan.Start) == safe {
 			t.Errorf("as start %d, its segment is safe: %v, and it is audited from %v", incarnation, safe, from)
 		}
@@ -94,13 +94,20 @@ func TestRequestsAreSentAgainOnlyIfTheyMayBeLost(t *testing.T) {
 		}, false},
 	} {
 		r := newRig(t)
-		s, failed := message.Status{Holdings: holding(r.child(root), r.record(root))}, 0
+		s := message.Status{Holdings: holding(r.child(root), r.record(root))}
 		r.status(2, s)
 		for _, sub := range r.layout.subregions[1:3] {
-			r.auditor.auditWindow(sub, r.now()-1, r.now(), func([]signedlog.Scope) { failed++ })
+			r.auditor.Audit(sub.view)
 		}
 		tc.mishap(r, &s)
-		if fetches := r.sends(isFetch, func() { r.status(2, s) }); tc.lost && (fetches != 2 || failed != 1) || !tc.lost && fetches+failed > 0 {
+		fetches := r.sends(isFetch, func() { r.status(2, s) })
+		failed := 0
+		for _, sub := range r.layout.subregions[1:3] {
+			if r.beginsAudit(sub) {
+				failed++
+			}
+		}
+		if tc.lost && (fetches != 2 || failed != 1) || !tc.lost && fetches+failed > 0 {
 			t.Errorf("%s: %d fetches go again, and %d inquiries fail", name, fetches, failed)
 		}
 	}
@@ -314,7 +321,7 @@ func TestAStartObeysRevocationsBeforeItReadsAndBeginsAtWhatItHasRead(t *testing.
 	if heard := n.ledger.Sensors(2, 0)[1].LastHeard; *heard != r.Plan.TimeOf(readingOf(21, 50).Slot).Stamp() {
 		t.Errorf("the sensor was last heard at %v", heard)
 	}
-	if began := n.clock.Now(); began != r.ledger.Reported() || n.startup.age() != 0 || n.schedule.checkpointAt <= n.clock.Steady() {
+	if began := n.clock.Now(); began != r.ledger.Reported() || n.startup.Age() != 0 || n.schedule.checkpointAt <= n.clock.Steady() {
 		t.Errorf("it begins at %v", began)
 	}
 }

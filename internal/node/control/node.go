@@ -2,6 +2,9 @@
 // of its subregions' logs into the ledger, audits and challenges the storage
 // nodes, raises alarms, and tells a query when it may be answered. It is a
 // state machine that reads no clock and does no I/O but through its Disk.
+//
+// The links, the probes, the intake of batches and the queries are here. Alarms are in package watch, records and orders
+// in office, sealing and expiry in history, and audits in audit. Those see the process only through package view and their own Host.
 package control
 
 import (
@@ -11,7 +14,12 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/internal/node/control/audit"
+	"example.com/levee/internal/node/control/carried"
 	"example.com/levee/internal/node/control/detect"
+	"example.com/levee/internal/node/control/history"
+	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/watch"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
@@ -82,7 +90,7 @@ type Node struct {
 	follower follower
 	intake   intake
 	reader   reader
-	terminus terminus
+	carried  *carried.Receiver
 	savings  savings
 
 	// Passing them on.
@@ -92,27 +100,19 @@ type Node struct {
 	wipes      wipes
 
 	// Judging what they say.
-	assessor      assessor
-	inquiries     inquirer
-	auditor       auditor
-	watcher       watcher
-	dangerMonitor dangerMonitor
-	office        office
+	assessor assessor
+	auditor  *audit.Auditor
+	watcher  *watch.Watcher
+	office   *office.Office
 
 	// Old readings.
-	expirer  expirer
-	history  history
-	sealer   sealer
-	bequests bequests
+	history *history.History
 
 	// Changes to the network.
-	gossip      *catchup.Gossip
-	pinner      pinner
-	revoker     revoker
-	withdrawer  withdrawer
-	restoration restoration
-	endings     endingDater
-	reopening   reopening
+	gossip    *catchup.Gossip
+	pinner    pinner
+	revoker   *office.Revoker
+	reopening reopening
 }
 
 // Open starts a new incarnation on whatever the disk holds.
@@ -154,28 +154,26 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		}
 	}
 	n.assemble(detector, rules)
-	if err := n.office.pending.load(o.Disk); err != nil {
+	if err := n.office.Load(); err != nil {
 		return nil, err
 	}
-	if err := n.bequests.recall(); err != nil {
+	if err := n.history.Load(); err != nil {
 		return nil, err
 	}
 	if err := n.assembleComparison(); err != nil {
 		return nil, err
 	}
 	n.clock.monotonic = o.Monotonic
-	n.revoker.recall()
-	n.revoker.follow()
-	n.revoker.resumeTurns()
+	n.revoker.Start()
 	n.clock.start(now, plan, n.ledger, &n.layout)
-	err = n.enterEra(func() error {
+	err = n.office.EnterEra(o.Disk.Get(cursorsKey) != nil, func() error {
 		defer func() { n.clock.start(now, plan, n.ledger, &n.layout) }() // the replay may show that it is later
 		return n.reader.replay()
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := n.terminus.replay(); err != nil {
+	if err := n.carried.Replay(); err != nil {
 		return nil, err
 	}
 	n.savings = savings{plan: plan, disk: o.Disk, clock: &n.clock, layout: &n.layout}
@@ -198,3 +196,10 @@ func (n *Node) Isolated() bool { return n.probes.isolated.Load() }
 
 // Rejoining reports whether the process was isolated, and has yet to catch up.
 func (n *Node) Rejoining() bool { return n.startup.rejoining.Load() }
+
+// Synced tells the process that its writes up to a Sync are durable.
+func (n *Node) Synced(now roster.Time, ticket uint64) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.office.TakeSync(ticket)
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -22,5 +23,5 @@ func (n *Node) Note(now roster.Time, a api.Action, confirmed func()) {
 		return count
 	}
 	keeper := slices.MaxFunc(n.layout.ownedSubregions(), func(a, b *subregion) int { return cmp.Compare(up(a), up(b)) })
-	n.office.record(keeper, record{Action: &a}, confirmed)
+	n.office.Record(keeper.view, office.Record{Action: &a}, confirmed)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -34,7 +35,7 @@ func (c *comparer) lostCount(sub *subregion) int {
 		began = max(began, p.began)
 	}
 	age := c.clock.Date().Sub(c.startup.plan.Start) - c.clock.Steady().Sub(began)
-	if age < settleAfter {
+	if age < view.SettleAfter {
 		return 0 // it started with the network
 	}
 	return int(age / time.Second)

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee(t *testin
 		"another shard's":         {edit: func(e *alarm.Episode, _ *api.Action) { e.Subregion = 9 }, refusal: "another control shard"},
 	} {
 		r := newRig(t)
-		r.office.raise(r.sub, alarm.Finding{Kind: api.NodeDown})
+		r.office.Raise(r.sub.view, alarm.Finding{Kind: api.NodeDown})
 		r.after(10 * time.Second)
 		e, a := r.Episodes()[0], api.Action{What: api.VerbAck, At: r.now().Add(-tc.waited).Stamp()}
 		if tc.edit != nil {
@@ -51,7 +52,7 @@ func TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee(t *testin
 		if err == nil {
 			err = r.ActOnAlarm(r.now(), e, a, nil, nil)
 		}
-		r.Synced(r.now(), r.office.syncs)
+		r.Synced(r.now(), r.office.Sync())
 		switch {
 		case tc.refusal == "" && (err != nil || len(r.Actions()) != 1 || len(r.AlarmEvents()) != 2):
 			t.Errorf("%s: %v, with the actions %v", name, err, r.Actions())
@@ -68,15 +69,10 @@ func TestANoteGoesWhereMostNodesAreUpAndIsListedWithRevisions(t *testing.T) {
 	}
 	r.layout.node(0).down = true
 	r.Note(r.now(), api.Action{What: "note", At: r.now().Stamp()}, func() {})
-	if len(r.office.unsynced) != 1 {
-		t.Fatalf("%d records wait for the disk", len(r.office.unsynced))
+	if to := r.pushedTo(); len(r.Actions()) != 1 || len(to) != 3 || slices.Contains(to, 0) {
+		t.Errorf("it goes to %v, and before it is on the disk the actions are %+v", to, r.Actions())
 	}
-	for _, h := range r.office.unconfirmed[0].sub.holders {
-		if h.node.down {
-			t.Errorf("it went to %v", h.node.addr)
-		}
-	}
-	if r.Synced(r.now(), r.office.syncs); len(r.Actions()) != 2 {
+	if r.Synced(r.now(), r.office.Sync()); len(r.Actions()) != 2 {
 		t.Errorf("the actions are %+v", r.Actions())
 	}
 }
@@ -85,7 +81,7 @@ func TestDeliveriesSurviveAPowerCut(t *testing.T) {
 	r := newRig(t)
 	cut := func() {
 		o, memory := r.Options, r.Disk.(*disk.Memory)
-		memory.Flush(r.office.syncs)
+		memory.Flush(r.office.Sync())
 		o.Disk, o.Revisions = memory.Copy(memory.Unflushed()), nil
 		r.open(o)
 		r.after(time.Minute)
@@ -104,10 +100,11 @@ func TestDeliveriesSurviveAPowerCut(t *testing.T) {
 }
 
 func TestANodesStatusSaysWhyItIsDownAndWhatItHolds(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, func(c *roster.Config) { c.SealAfter = 5 * time.Minute })
 	rep := readingOf(21, 58)
 	r.log(rep)
-	r.primary.down, r.sub.sealing.originalsFrom = true, r.Plan.PeriodStart(3)
+	r.primary.down = true
+	r.history.Tend(r.sub.view)
 	nodes := r.Nodes(r.now())
 	if n := nodes[2]; n.Reason == "" || n.Newest == nil || *n.Newest != r.Plan.TimeOf(rep.Slot).Stamp() || n.OriginalsFrom == nil {
 		t.Errorf("storage 2: %+v", n)
@@ -158,7 +155,7 @@ func TestABackupWaitsForAnotherShardsSegmentThatItLacks(t *testing.T) {
 	if q.CatchingUp() {
 		t.Error("it waits with no segments")
 	}
-	r.office.fileEntry(catalog.Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 2}}, Made: r.now()})
+	r.office.FileEntry(catalog.Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 2}}, Made: r.now()})
 	if !q.CatchingUp() {
 		t.Error("it does not wait")
 	}
@@ -176,7 +173,7 @@ func TestWhatIsKnownListsAWitnessedReadingAsPendingHoweverOld(t *testing.T) {
 func TestAHolderThatLacksASegmentIsNoCopy(t *testing.T) {
 	r := newRig(t)
 	before := r.Nodes(r.now())[2].Copies
-	r.office.fileEntry(catalog.Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 2}}})
+	r.office.FileEntry(catalog.Entry{ID: segment.ID{Interval: segment.Interval{Subregion: 2}}})
 	if after := r.Nodes(r.now())[2].Copies; before != 3 || after != 0 {
 		t.Errorf("%d copies, and then %d", before, after)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
@@ -88,7 +88,7 @@ func TestAReplicaThatCannotTellTheTimeTakesNoOrder(t *testing.T) {
 	b.start(center(0), disk.NewMemory())
 	b.run(5 * time.Second)
 	err := b.control(0).ActOnSensor(b.now, 0, api.Action{At: b.now.Stamp(), What: "retire"}, nil, func() {})
-	if !errors.Is(err, control.ErrNoTime) {
+	if !errors.Is(err, office.ErrNoTime) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (n *Node) overhear(node *storageNode, m *message.Message) {
 	switch {
 	case m.Carried != nil:
-		n.terminus.takeFromNode(node, m.Carried)
+		n.takeCarried(node, m.Carried)
 	case m.Push != nil:
 		n.overhearBatch(node, m.Push)
 	case m.Status != nil:
@@ -37,5 +37,5 @@ func (n *Node) overhearBatch(node *storageNode, b *signedlog.Batch) {
 			load = append(load, n.ledger.DigestOf(r.Claim(n.Plan)).Carried(n.Plan))
 		}
 	}
-	n.terminus.take(nil, load)
+	n.carried.Take(load)
 }

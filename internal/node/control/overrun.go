@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -29,14 +30,14 @@ func (n *Node) watchOverrun() {
 	if o.since == 0 {
 		o.since = n.clock.Steady()
 	}
-	turn := overrunFor + time.Duration(n.Plan.Rank(n.Index))*(n.Plan.Period+turnPatience)
-	if waited := n.clock.Steady().Sub(o.since); waited < turn || waited < turn+2*turnPatience && !n.relieved() {
+	turn := overrunFor + time.Duration(n.Plan.Rank(n.Index))*(n.Plan.Period+view.TurnPatience)
+	if waited := n.clock.Steady().Sub(o.since); waited < turn || waited < turn+2*view.TurnPatience && !n.relieved() {
 		return
 	}
 	o.leaving = true
 	n.Log.Warn("starting again, since the clock was fast together with the other servers'", "by", n.clock.Now().Sub(n.clock.WallAt(n.clock.Now())))
 	n.reader.checkpoint() // carried digests are in no log
-	n.office.afterSync(n.Reopen)
+	n.office.AfterSync(n.Reopen)
 }
 
 // relieved reports whether the process has no other replica, or one that answers.

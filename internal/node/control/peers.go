@@ -43,8 +43,6 @@ type peer struct {
 	edition int
 	// said is its latest word, or the zero Leading if it is silent.
 	said message.Leading
-	// unrecalled is set until it has been asked, on its present link, for the digests that were carried.
-	unrecalled bool
 	// sources are its claims to hold logs.
 	sources map[signedlog.Log]*catchup.Source
 }

@@ -133,8 +133,8 @@ func TestANodeCannotSpeakAsAPeerOrForAnotherNode(t *testing.T) {
 		{Replies: []message.Reply{{Node: 2, Status: *reply.Status}}}} {
 		r.tell(1, *m)
 	}
-	if ready || r.sub.audit.audited() != 0 || r.primary.leader != nil {
-		t.Errorf("the query is released: %v; audited to %v; led by %v", ready, r.sub.audit.audited(), r.primary.leader)
+	if ready || r.auditor.Audited(r.sub.view) != 0 || r.primary.leader != nil {
+		t.Errorf("the query is released: %v; audited to %v; led by %v", ready, r.auditor.Audited(r.sub.view), r.primary.leader)
 	}
 }
 
@@ -194,8 +194,8 @@ func TestAPeersAuditCountsOnlyWithItsRecordsAndByACheckedClock(t *testing.T) {
 		if spoil(r, m); name != "" {
 			want = 0
 		}
-		if r.fromPeer(&message.Message{Audited: m}); r.sub.audit.audited() != want {
-			t.Errorf("%q: it is audited up to %v", name, r.sub.audit.audited())
+		if r.fromPeer(&message.Message{Audited: m}); r.auditor.Audited(r.sub.view) != want {
+			t.Errorf("%q: it is audited up to %v", name, r.auditor.Audited(r.sub.view))
 		}
 		// If it takes over, it goes back for the late reading that the peer had yet to ask about.
 		if name == "" && r.audit()[0].From != m.Late-1 {
@@ -384,12 +384,12 @@ func TestAnAuditIsSharedWithItsRecordsAndWhatItLeftButNotByAWrongClock(t *testin
 	}
 	late := readingOf(21, 7)
 	r.log(readingOf(21, 59))
-	r.auditor.audit(r.sub)
+	r.auditor.Audit(r.sub.view)
 	r.log(late)
 	r.answerAll(hideAll)
 	want := message.Audited{Subregion: 2, To: r.now(), Late: r.Plan.TimeOf(late.Slot), Records: r.sub.office.Vector()[0]}
 	r.setClock(r.now().Add(r.Plan.Lag), time.Hour)
-	r.auditor.audit(r.sub)
+	r.auditor.Audit(r.sub.view)
 	if asked := r.answerAll(); len(asked) == 0 || len(shared()) != 1 || *shared()[0] != want {
 		t.Errorf("it tells of %d audits, the first as %+v", len(shared()), shared()[0])
 	}
@@ -399,7 +399,7 @@ func TestAPeersRecordIsConfirmedOnlyOnceItIsOnThisDisk(t *testing.T) {
 	r := newRig(t)
 	r.fromPeer(&message.Message{Push: r.record(root)})
 	early := len(r.told)
-	if r.Synced(r.now(), r.office.syncs); early > 0 || len(r.told) != 1 || !slices.Equal(r.pushedTo(), []int{1, 2, 3}) {
+	if r.Synced(r.now(), r.office.Sync()); early > 0 || len(r.told) != 1 || !slices.Equal(r.pushedTo(), []int{1, 2, 3}) {
 		t.Errorf("it says %d things before the sync and %d after, or leaves a holder out", early, len(r.told))
 	}
 }

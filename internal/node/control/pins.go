@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
@@ -24,9 +25,6 @@ import (
 //
 // A captured backup can avoid that, and pass on the thief's batches for ever. So no answer waits
 // for a batch under an old key as it would for another. A reading in one is a gap until it is read.
-
-// maxPinned is the heads in one revision, of a pin or a revocation.
-const maxPinned = 4096
 
 // pinner decides which batches under old keys count, and pins them.
 type pinner struct {
@@ -112,8 +110,8 @@ func (p *pinner) tend(now roster.Time, sub *subregion) {
 		return
 	}
 	pin.Heads, s.grown = p.unpinned(state, sub), false
-	if len(pin.Heads) > maxPinned {
-		pin.Heads, pin.Backups, s.grown = pin.Heads[:maxPinned], nil, true
+	if len(pin.Heads) > office.MaxHeads {
+		pin.Heads, pin.Backups, s.grown = pin.Heads[:office.MaxHeads], nil, true
 	}
 	if pin.Heads == nil && pin.Backups == nil {
 		return
@@ -156,8 +154,8 @@ func (p *pinner) unpinned(state *revision.State, sub *subregion) (heads signedlo
 	return heads
 }
 
-// lackedFormerTips returns those of a primary's chains under old keys that it has yet to copy. It is not asked to sign for them.
-func (h *holder) lackedFormerTips() (lacked signedlog.Vector) {
+// LackedFormerTips returns those of a primary's chains under old keys that it has yet to copy. It is not asked to sign for them.
+func (h *holder) LackedFormerTips() (lacked signedlog.Vector) {
 	for _, tip := range h.sub.data.Vector() {
 		if tip.Incarnation != h.node.chain && h.sub.data.Former(tip.Incarnation) && !h.sub.data.Includes(h.data.Claimed(), tip) {
 			lacked = append(lacked, tip)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -121,7 +122,7 @@ func TestARevocationWaitsForHoldersThatLagAndIsObeyedBeforeItIsAnswered(t *testi
 	}
 	for _, lagging := range []bool{true, false} {
 		r.sub.holders[0].lagging, r.sub.holders[1].lagging = lagging, lagging
-		if _, err := r.revoker.revoke(21, []int{2}, revoke); (err != nil) != lagging || r.ledger.Revoked(21) == lagging {
+		if err := r.revoke(21, revoke); (err != nil) != lagging || r.ledger.Revoked(21) == lagging {
 			t.Errorf("with holders lagging: %v, it says %v", lagging, err)
 		}
 	}
@@ -228,16 +229,16 @@ func TestWhatComesUnderAnOldKeyIsPinnedEverMoreRarely(t *testing.T) {
 
 func TestABackupIsAccountedForOnlyWithTheLastOfManyPins(t *testing.T) {
 	r := newRevisedRig(t)
-	for chain := range signedlog.Incarnation(maxPinned + 1) {
+	for chain := range signedlog.Incarnation(office.MaxHeads + 1) {
 		r.sub.data.Append(r.signers[2].Signer, chain, nil)
 	}
 	r.rekey()
 	r.agree(1)
 	r.pins(0)
 	r.sub.holders[1].readAsOf(r.probes.nextRound())
-	for _, want := range []int{maxPinned, maxPinned + 1} {
+	for _, want := range []int{office.MaxHeads, office.MaxHeads + 1} {
 		r.pins(0)
-		if state := r.Revisions.State(); len(state.Pinned(2)) != want || state.Accounted(2, 1, 1) != (want > maxPinned) {
+		if state := r.Revisions.State(); len(state.Pinned(2)) != want || state.Accounted(2, 1, 1) != (want > office.MaxHeads) {
 			t.Errorf("%d are pinned; accounted: %v", len(state.Pinned(2)), state.Accounted(2, 1, 1))
 		}
 	}
@@ -262,7 +263,7 @@ func TestARefusedBatchIsFetchedAgainOnceAnotherReplicaHasPinnedIt(t *testing.T) 
 
 func TestAMarkThatHoldsNoRevocationRevokesNobody(t *testing.T) {
 	r := newRig(t)
-	r.Disk.Write(disk.Change{Key: []byte{tableRevoked, 0, 0, 0, 21}, Value: []byte{1}})
+	r.Disk.Write(disk.Change{Key: []byte{'K', 0, 0, 0, 21}, Value: []byte{1}})
 	if r.restart(); r.ledger.Revoked(0) {
 		t.Error("sensor 0 is revoked")
 	}

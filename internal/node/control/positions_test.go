@@ -1,17 +1,21 @@
 package control
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/catchup"
-	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
+
+// The limits of a revocation.
+const fewBranches, mostUnbacked = 64, 256
 
 // rows returns the periods of the pressure readings that the ledger has of subregion 2.
 func (r *rig) rows() (periods []roster.Period) {
@@ -34,8 +38,22 @@ func (r *rig) read(batches ...*signedlog.Batch) {
 // backUp has a backup say that it holds all of the log.
 func (r *rig) backUp() { r.sub.holders[1].data.Claim(catchup.Holding(r.sub.data)) }
 
+// revoke has every holder reply with nothing new to the revocation's probes.
+func (r *rig) revoke(id roster.SensorID, a api.Action) error {
+	err := errors.New("it is not answered")
+	r.revoker.Revoke(r.now(), id, a, func(_ api.Action, outcome error) { err = outcome })
+	r.office.TakeSync(r.office.Sync())
+	for _, sub := range r.layout.subregions {
+		for _, h := range sub.holders {
+			h.readAsOf(r.probes.nextRound())
+		}
+		r.assessor.settle(sub)
+	}
+	return err
+}
+
 func (r *rig) revoke21() {
-	if _, err := r.revoker.revoke(21, []int{2}, api.Action{What: "revoke"}); err != nil {
+	if err := r.revoke(21, api.Action{What: "revoke"}); err != nil {
 		r.t.Fatal(err)
 	}
 }
@@ -136,7 +154,7 @@ func TestBatchesThatNoBackupHasSwellARevocationOnlySoFar(t *testing.T) {
 
 func TestARevocationOfAnySizeIsSignedInPieces(t *testing.T) {
 	r := newRig(t)
-	const chains = maxPinned + 2
+	const chains = office.MaxHeads + 2
 	for chain := range signedlog.Incarnation(chains) {
 		r.sub.data.Append(r.signers[2].Signer, chain, r.entries(readingOf(21, roster.Period(chain))))
 	}
@@ -145,11 +163,7 @@ func TestARevocationOfAnySizeIsSignedInPieces(t *testing.T) {
 	for _, revocation := range r.Revisions.State().Revocations() {
 		sizes = append(sizes, len(revocation.Logged[2]))
 	}
-	if !slices.Equal(sizes, []int{maxPinned, 2}) {
+	if !slices.Equal(sizes, []int{office.MaxHeads, 2}) {
 		t.Errorf("the revisions name %v chains", sizes)
-	}
-	whole := revision.Revocation{Logged: map[int]signedlog.Vector{1: make(signedlog.Vector, chains), 2: make(signedlog.Vector, chains)}}
-	if pieces := inPieces(whole); len(pieces) != 3 || len(pieces[1].Logged[1]) != 2 || len(pieces[2].Logged[2]) != 4 {
-		t.Errorf("two such logs take %d pieces", len(pieces))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
@@ -16,22 +17,13 @@ import (
 )
 
 const (
-	// witnessPeriods is how many periods later a neighbour may carry a digest.
-	witnessPeriods = 2
 	// referencePeriods is how far past a reference its reports are sought a period at a time.
 	referencePeriods = 128
 )
 
 // Sources returns the logs that hold the reports behind an answer about the subregions.
 func Sources(plan *roster.Plan, subregions []int) (logs []int) {
-	for _, s := range subregions {
-		for log := range plan.LogsOf(roster.Span{First: s, Last: s}).All {
-			if len(logs) == 0 || log > logs[len(logs)-1] {
-				logs = append(logs, log)
-			}
-		}
-	}
-	return logs
+	return view.Sources(plan, subregions)
 }
 
 // AllSources adds to Sources the logs that can tell of a sensor which might have come to the subregions, and was elsewhere.
@@ -96,11 +88,11 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Sightings = n.ledger.ExpiredSightings(asked, section.Span())
 	section.Kept = n.ledger.KeptFor(asked.Kind, section.Span())
 	section.BeyondFrom = new(n.ledger.BeyondFrom())
-	section.Revocations = n.revoker.cutToHeld(n.ledger.RevocationsNear(section.Span()))
-	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, witnessPeriods)
+	section.Revocations = n.revoker.CutToHeld(n.ledger.RevocationsNear(section.Span()))
+	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, view.WitnessPeriods)
 	// A segment that is unread or lost may arrive before takeKept holds the batches against the ledger.
 	if slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) ||
-		slices.ContainsFunc(near, func(s int) bool { return len(n.history.catalog.Lost(s)) > 0 }) {
+		slices.ContainsFunc(near, func(s int) bool { return len(n.history.Catalog().Lost(s)) > 0 }) {
 		kept = nil
 	}
 	var drafts []*segment.Segment
@@ -109,7 +101,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 		primary := n.layout.subregion(s).holders[0]
 		return primary.lagging || primary.reading.Round() == 0
 	}
-	if slices.ContainsFunc(c.logs, unread) || n.history.deletedAhead(c.logs) || n.ledger.Inherits(section.Span()) {
+	if slices.ContainsFunc(c.logs, unread) || n.history.DeletedAhead(c.logs) || n.ledger.Inherits(section.Span()) {
 		drafts = n.ledger.DraftsFor(asked, section.Span(), refs)
 	}
 	latest := n.Plan.PeriodAt(n.clock.Date())
@@ -121,9 +113,9 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 			section.Segments = append(section.Segments, signed)
 		}
 	}
-	window := tellings{verify: n.verify, first: n.Plan.PeriodAt(q.From), last: n.Plan.PeriodAt(q.To), seen: map[telling]bool{}}
+	window := provenClaims{verify: n.verify, first: n.Plan.PeriodAt(q.From), last: n.Plan.PeriodAt(q.To), seen: map[provenClaim]bool{}}
 	for _, log := range nearestFirst(near, section.Span()) {
-		c.take(log, window.first, window.last+witnessPeriods, window.adds)
+		c.take(log, window.first, window.last+view.WitnessPeriods, window.adds)
 	}
 	homes := n.Plan.Widen(section.Span(), n.Plan.Reach)
 	window.only = func(slot roster.Slot) bool {
@@ -131,8 +123,8 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 		return homes.Contains(home)
 	}
 	for _, log := range slices.DeleteFunc(slices.Clone(logs), func(s int) bool { return slices.Contains(near, s) }) {
-		c.take(log, window.first, window.last+witnessPeriods, func(b *signedlog.Batch) bool {
-			return slices.ContainsFunc(slotsIn(n.Plan, b), window.only) && window.adds(b)
+		c.take(log, window.first, window.last+view.WitnessPeriods, func(b *signedlog.Batch) bool {
+			return slices.ContainsFunc(view.SlotsIn(n.Plan, b), window.only) && window.adds(b)
 		})
 	}
 	c.takeKept(kept, window.first, window.last, n.knows)
@@ -190,7 +182,7 @@ func (c *collector) takeKept(evidence []segment.ID, first, last roster.Period, k
 			continue // it has expired since
 		}
 		for _, signed := range seg.Batches {
-			if b, err := signedlog.ParseBatch(signed); err == nil && slices.ContainsFunc(slotsIn(c.plan, b), within) && known(b) {
+			if b, err := signedlog.ParseBatch(signed); err == nil && slices.ContainsFunc(view.SlotsIn(c.plan, b), within) && known(b) {
 				c.add(b)
 			}
 		}
@@ -226,7 +218,7 @@ func (c *collector) seek(refs []ledger.Reference, first, last roster.Period, tol
 		bySlot[ref.Slot], near = append(bySlot[ref.Slot], ref), append(near, ref.Subregion)
 	}
 	tells := func(b *signedlog.Batch) (wanted bool) {
-		if !slices.ContainsFunc(slotsIn(c.plan, b), func(slot roster.Slot) bool { return bySlot[slot] != nil }) {
+		if !slices.ContainsFunc(view.SlotsIn(c.plan, b), func(slot roster.Slot) bool { return bySlot[slot] != nil }) {
 			return false
 		}
 		for _, claim := range c.genuine(b) {
@@ -282,28 +274,11 @@ func (n *Node) rivalsAmong(batches []*signedlog.Batch, revocations []revision.Re
 	for id, own := range bySensor {
 		for _, b := range batches {
 			numbered := func(r revision.Revocation) bool { return ledger.NumberedWithin(b, r) }
-			counts := func(r revision.Revocation) bool { return numbered(r) && n.revoker.leadsTo(b, r) }
+			counts := func(r revision.Revocation) bool { return numbered(r) && n.revoker.LeadsTo(b, r) }
 			if slices.ContainsFunc(own, numbered) && !slices.ContainsFunc(own, counts) {
 				rivals[id] = append(rivals[id], b.Head.Hash)
 			}
 		}
 	}
 	return rivals
-}
-
-// slotsIn returns the slots that a batch's reports tell of, unchecked.
-func slotsIn(plan *roster.Plan, b *signedlog.Batch) (slots []roster.Slot) {
-	for _, entry := range b.Entries {
-		r, err := report.Parse(plan, entry)
-		if err != nil {
-			continue
-		}
-		if r.HasReading {
-			slots = append(slots, r.Slot)
-		}
-		for _, claim := range slices.Concat(r.Earlier, r.Block.Claims()) {
-			slots = append(slots, claim.Slot)
-		}
-	}
-	return slots
 }

@@ -8,8 +8,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/audit"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/detect"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -23,13 +25,13 @@ import (
 func TestAStartReadsOnlyWhatCameAfterTheCheckpoint(t *testing.T) {
 	r := newRig(t)
 	r.allReport(50)
-	before := r.office.syncs
+	before := r.office.Sync()
 	r.reader.checkpoint()
-	synced, reported := r.office.syncs > before, r.ledger.Reported()
+	synced, reported := r.office.Sync() > before+1, r.ledger.Reported()
 	r.log(readingOf(21, 55))
 	r.restart()
-	if !synced || r.ledger.Reported() != reported || r.sub.audit.late != r.Plan.TimeOf(readingOf(21, 55).Slot) {
-		t.Errorf("it synced: %v, and has read again from %v", synced, r.sub.audit.late)
+	if !synced || r.ledger.Reported() != reported || r.auditor.Late(r.sub.view) != r.Plan.TimeOf(readingOf(21, 55).Slot) {
+		t.Errorf("it synced: %v, and has read again from %v", synced, r.auditor.Late(r.sub.view))
 	}
 }
 
@@ -56,7 +58,7 @@ func TestALongLogIsReadInBoundedMemory(t *testing.T) {
 			}
 			r.restart()
 		}
-		if from := r.Plan.PeriodAt(r.sub.audit.late); from != (batches-1)*signedlog.MaxEntries {
+		if from := r.Plan.PeriodAt(r.auditor.Late(r.sub.view)); from != (batches-1)*signedlog.MaxEntries {
 			t.Errorf("a start reads from period %d", from)
 		}
 	}
@@ -76,11 +78,11 @@ func TestOrdersOfFormat1KeepTheirMeaning(t *testing.T) {
 	// An enrolment that no operator gave stood for a sign of life, which voids the retirement before it.
 	for byOperator, want := range map[bool]int{true: 1, false: 0} {
 		r := newRig(t)
-		enrol := record{OrderV1: &ledger.OrderV1{Sensor: 21, At: r.Plan.PeriodStart(55)}}
+		enrol := office.Record{OrderV1: &ledger.OrderV1{Sensor: 21, At: r.Plan.PeriodStart(55)}}
 		if byOperator {
 			enrol.Action = new(api.Action)
 		}
-		for _, filed := range []record{{OrderV1: &ledger.OrderV1{Sensor: 21, At: r.Plan.PeriodStart(40), Retire: true}, Action: new(api.Action)}, enrol} {
+		for _, filed := range []office.Record{{OrderV1: &ledger.OrderV1{Sensor: 21, At: r.Plan.PeriodStart(40), Retire: true}, Action: new(api.Action)}, enrol} {
 			r.reader.enter(r.sub, r.sub.office.Append(r.Authority.Signer(), 1, [][]byte{codec.Encode(filed)}))
 		}
 		pending := r.Begin(r.now(), r.pressure(50, 50), func() {})
@@ -93,8 +95,8 @@ func TestOrdersOfFormat1KeepTheirMeaning(t *testing.T) {
 func TestOnlyAReadingOfItsOwnSubregionSendsAnAuditBack(t *testing.T) {
 	r := newRig(t)
 	r.log(readingOf(11, 5), r.telling(readingOf(21, 5), 6))
-	if r.sub.audit.late != 0 {
-		t.Errorf("it goes back to %v", r.sub.audit.late)
+	if r.auditor.Late(r.sub.view) != 0 {
+		t.Errorf("it goes back to %v", r.auditor.Late(r.sub.view))
 	}
 }
 
@@ -126,21 +128,21 @@ func TestARecordThatCannotBeReadStopsTheProcess(t *testing.T) {
 			t.Error("it is passed over")
 		}
 	}()
-	recordsOf(&signedlog.Batch{Contents: signedlog.Contents{Entries: [][]byte{[]byte("junk")}}})
+	office.RecordsOf(&signedlog.Batch{Contents: signedlog.Contents{Entries: [][]byte{[]byte("junk")}}})
 }
 
 func TestALedgerThatIsRebuiltGetsItsDenialsBackForGood(t *testing.T) {
 	r := newRig(t)
 	lost := readingOf(21, 50)
 	r.log(r.telling(lost, 55))
-	r.auditor.challenge(r.sub, r.now())
+	r.auditor.Challenge(r.sub.view, r.now())
 	r.answerAll()
 	for id, damaged := range [][]byte{[]byte("junk"), codec.Encode([]codec.Signed{}), codec.Encode([]codec.Signed{{1}})} {
-		r.Disk.Write(disk.Change{Key: denialKey(2, ledger.Denial{ID: uint64(id)}), Value: damaged})
+		r.Disk.Write(disk.Change{Key: []byte{'N', 0, 2, 14: byte(id)}, Value: damaged}) // replies about subregion 2
 	}
-	r.Disk.Write(disk.Change{Key: undeniedKey, Value: []byte{}})
+	r.Disk.Write(audit.DenialsLost())
 	r.restart()
-	if r.restart(); r.ledger.EvidenceFor(lost.Slot)[0].Denial == nil || r.Disk.Get(undeniedKey) != nil {
+	if r.restart(); r.ledger.EvidenceFor(lost.Slot)[0].Denial == nil || r.Disk.Get(audit.DenialsLost().Key) != nil {
 		t.Error("it does not")
 	}
 }
@@ -148,7 +150,7 @@ func TestALedgerThatIsRebuiltGetsItsDenialsBackForGood(t *testing.T) {
 func TestTheDetectorIsToldOfReportsThatCountAndOfAClearedAccusation(t *testing.T) {
 	event := func(s int, kind api.AlarmKind, step alarm.Step) func(*rig) {
 		return func(r *rig) {
-			r.office.record(r.layout.subregion(s), record{Event: &alarm.Event{At: r.now(), Step: step, Finding: alarm.Finding{Kind: kind}}}, nil)
+			r.office.Record(r.layout.subregion(s).view, office.Record{Event: &alarm.Event{At: r.now(), Step: step, Finding: alarm.Finding{Kind: kind}}}, nil)
 		}
 	}
 	for name, tc := range map[string]struct {
@@ -174,7 +176,7 @@ func TestASegmentThatHasExpiredIsNotAdopted(t *testing.T) {
 	r := newRig(t)
 	r.ledger.Expire(r.Plan.PeriodStart(1000))
 	id := segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 0)}
-	if r.history.adopt(catalog.Entry{ID: id}); r.ledger.Adopted(id) {
+	if r.history.Catalog().Arrived(catalog.Entry{ID: id}); r.ledger.Adopted(id) {
 		t.Error("it is")
 	}
 }
@@ -216,7 +218,7 @@ func TestAProcessDoesNotStartOnADamagedDetector(t *testing.T) {
 func TestABacklogOfDaysSendsNoAuditBack(t *testing.T) {
 	r := newRig(t)
 	r.after(48 * time.Hour)
-	if r.log(readingOf(21, 5)); r.sub.audit.late != 0 {
-		t.Errorf("it goes back to %v", r.sub.audit.late)
+	if r.log(readingOf(21, 5)); r.auditor.Late(r.sub.view) != 0 {
+		t.Errorf("it goes back to %v", r.auditor.Late(r.sub.view))
 	}
 }

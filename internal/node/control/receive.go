@@ -12,10 +12,10 @@ import (
 
 // Receive handles a message from another control process, or from a storage node, which may be captured.
 func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
-	if distant := n.terminus.findDistant(from); distant != nil {
+	if from.Role == message.Control && n.peers.find(from) == nil { // such a link carries only digests
 		n.lock(now)
 		defer n.mu.Unlock()
-		n.terminus.receive(distant, m)
+		n.carried.Receive(from, m)
 		return
 	}
 	p, about := n.peers.find(from), from
@@ -75,21 +75,21 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	case m.Batches != nil:
 		n.sharer.takeBatches(p, m.Batches)
 	case m.Stored != nil && !n.LeavesWith(p.addr.Index):
-		n.office.kept(p, m.Stored)
+		n.office.Kept(p.addr, m.Stored)
 	case m.Horizon != nil:
-		n.expirer.takeHorizon(m.Horizon)
+		n.history.TakeHorizon(m.Horizon)
 	case m.SegmentRequest != nil:
-		n.history.catalog.Serve(p.addr, m.SegmentRequest)
+		n.history.Catalog().Serve(p.addr, m.SegmentRequest)
 	case m.SegmentReply != nil:
-		n.history.catalog.Take(n.clock.Steady(), p.addr, m.SegmentReply)
+		n.history.Catalog().Take(n.clock.Steady(), p.addr, m.SegmentReply)
 	case m.Copies != nil:
-		n.history.catalog.TakeCopies(n.clock.Steady(), p.addr, m.Copies)
+		n.history.Catalog().TakeCopies(n.clock.Steady(), p.addr, m.Copies)
 	case m.Audited != nil:
-		n.auditor.takeAudited(m.Audited)
+		n.auditor.TakeAudited(m.Audited)
 	case m.Denied != nil:
-		n.auditor.takePeersDenied(m.Denied)
+		n.auditor.TakePeersDenied(m.Denied)
 	default:
-		n.terminus.receive(p, m)
+		n.carried.Receive(p.addr, m)
 	}
 }
 
@@ -111,26 +111,26 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.intake.takeBatches(leader, node, m.Batches)
 	case m.Stored != nil && m.Stored.Log.Office:
 		shared(m.Stored.Log.Subregion)
-		n.office.stored(node, m.Stored)
+		n.office.Stored(node, m.Stored)
 	case m.Stored != nil:
 		n.replicator.passShares(node, m.Stored, relayed)
 	case m.Receipts != nil:
 		n.replicator.passReceipts(node, m.Receipts, relayed)
 	case m.Answer != nil:
-		n.inquiries.takeAnswer(node, m.Answer)
+		n.auditor.TakeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
-		n.history.catalog.Take(n.clock.Steady(), node.addr, m.SegmentReply)
-	case m.Horizon != nil && !n.expirer.doubts(node, m.Horizon):
-		n.expirer.takeHorizon(m.Horizon)
+		n.history.Catalog().Take(n.clock.Steady(), node.addr, m.SegmentReply)
+	case m.Horizon != nil && !n.intake.doubts(node, m.Horizon):
+		n.history.TakeHorizon(m.Horizon)
 	case m.Carried != nil:
-		n.terminus.takeFromNode(node, m.Carried)
+		n.takeCarried(node, m.Carried)
 	case m.Remind != nil && relayed:
-		n.expirer.remind(leader, node, m.Remind)
+		n.follower.remind(leader, node, m.Remind)
 	case m.Errand != nil && !relayed:
 		n.takeErrand(node, m.Errand)
 	case m.Vitals != nil:
 		shared(node.addr.Index)
-		n.watcher.takeVitals(node.addr, *m.Vitals)
+		n.watcher.TakeVitals(node.addr, *m.Vitals)
 	}
 }
 
@@ -168,6 +168,7 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 func (n *Node) Connected(now roster.Time, who message.Addr) {
 	n.lock(now)
 	defer n.mu.Unlock()
+	n.carried.Connected(who)
 	n.gossip.Connected(n.clock.Steady(), who)
 	if node := n.layout.find(who); node != nil {
 		n.links.connected(node)
@@ -177,11 +178,8 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 		}
 		n.sharer.connected(p)
 		n.comparer.connected(p)
-		n.history.catalog.PeerReconnected(who)
-		p.unrecalled = true
-		n.watcher.shareVitals(n.Out, p)
-	} else if distant := n.terminus.findDistant(who); distant != nil {
-		distant.unrecalled = true
+		n.history.Catalog().PeerReconnected(who)
+		n.shareVitals(p)
 	}
 }
 

@@ -1,15 +1,20 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
+
+// abandonAfter is how long a confirmation is waited for.
+const abandonAfter = 30 * time.Second
 
 // filing is an operator's order on its way to the disks.
 type filing struct {
@@ -21,11 +26,11 @@ type filing struct {
 
 func (r *rig) order(id roster.SensorID, verb string) *filing {
 	f := &filing{rig: r}
-	if err := r.ActOnSensor(r.now(), id, api.Action{What: verb}, nil, func() { f.confirmed++ }); err != nil {
+	if err := r.ActOnSensor(r.now(), id, api.Action{What: verb, Subject: fmt.Sprint(id)}, nil, func() { f.confirmed++ }); err != nil {
 		r.t.Fatal(err)
 	}
 	b := r.sent[len(r.sent)-1].Push
-	f.stored, f.ticket = message.Stored{Log: b.Log, Head: b.Head}, r.office.syncs
+	f.stored, f.ticket = message.Stored{Log: b.Log, Head: b.Head}, r.office.Sync()
 	return f
 }
 
@@ -48,7 +53,7 @@ func (r *rig) pushedTo() (nodes []int) {
 }
 
 func TestAnOrderIsConfirmedOnceItIsOnThisDiskAndEachHolderThatIsUp(t *testing.T) {
-	wait := func(f *filing, d time.Duration) { f.after(d); f.office.confirm() }
+	wait := func(f *filing, d time.Duration) { f.after(d); f.office.Confirm() }
 	for name, tc := range map[string]struct {
 		events func(*filing)
 		want   int
@@ -84,8 +89,8 @@ func TestARetirementCountsOnlyOnceItIsOnThisDisk(t *testing.T) {
 	second.storedBy(1, 2, 3)
 	for done, ticket := range []uint64{0, first.ticket, second.ticket} {
 		r.Synced(r.now(), ticket)
-		if retired := r.Plan.Enrolled() - r.ledger.Roster(); retired != done || len(r.sub.actions) != done || first.confirmed+second.confirmed != done {
-			t.Errorf("after %d syncs, %d are retired and %d actions shown", done, retired, len(r.sub.actions))
+		if retired := r.Plan.Enrolled() - r.ledger.Roster(); retired != done || len(r.Actions()) != done || first.confirmed+second.confirmed != done {
+			t.Errorf("after %d syncs, %d are retired and %d actions shown", done, retired, len(r.Actions()))
 		}
 	}
 }
@@ -97,8 +102,8 @@ func TestOnlyTheProcesssOwnEventsAreMovedAfterThoseOfAFasterClock(t *testing.T) 
 	own := &alarm.Event{At: r.now(), Step: alarm.Raise, Finding: alarm.Finding{Kind: api.Misbehaviour}, Suspects: []message.Name{"sensor 21"}}
 	operators := &alarm.Event{At: r.now(), Step: alarm.Acknowledge, Finding: alarm.Finding{Kind: api.Misbehaviour}}
 	r.log(readingOf(21, 59))
-	r.office.record(r.sub, record{Event: own}, nil)
-	r.office.record(r.sub, record{Event: operators, Action: &api.Action{}}, nil)
+	r.office.Record(r.sub.view, office.Record{Event: own}, nil)
+	r.office.Record(r.sub.view, office.Record{Event: operators, Action: &api.Action{}}, nil)
 	if own.At <= ahead || !slices.Equal(own.Stretches, []string{"town"}) || own.KM == (api.KMRange{}) || operators.At != r.now() {
 		t.Errorf("it files %+v and %+v", own, operators)
 	}

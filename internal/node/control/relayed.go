@@ -27,7 +27,7 @@ func (r Relayed) Keep(number int, note []byte) {
 	r.node.mu.Lock()
 	defer r.node.mu.Unlock()
 	r.node.Disk.Write(changes...)
-	r.node.office.sync()
+	r.node.office.Sync()
 }
 
 // Each visits the notes in order. A note is valid only during the call.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/revision"
@@ -24,8 +25,6 @@ import (
 // readings from a process with a later plan, and what it may have passed over is read again: see readAgain.
 
 const (
-	// turnPatience is how long a process waits for each replica that goes before it, unless that would leave none running.
-	turnPatience = 20 * time.Second
 	// reopenAhead is how long before added subregions begin it stops waiting, since a query that names none covers them.
 	reopenAhead = 10 * time.Second
 )
@@ -79,7 +78,7 @@ func (n *Node) MustReopen(now roster.Time) bool {
 		// Carried digests are in no log, and every replica is about to go.
 		r.leaving = true
 		n.reader.checkpoint()
-		n.office.afterSync(func() { r.saved = true })
+		n.office.AfterSync(func() { r.saved = true })
 	}
 	return n.reopening.saved
 }
@@ -97,7 +96,7 @@ func (r *reopening) due() bool {
 		next.SubregionsAt(r.clock.Now().Add(reopenAhead)) > r.plan.Subregions() {
 		return true
 	}
-	impatient, covered, missing := r.clock.Steady().Sub(r.since) >= time.Duration(rank+1)*turnPatience, false, false
+	impatient, covered, missing := r.clock.Steady().Sub(r.since) >= time.Duration(rank+1)*view.TurnPatience, false, false
 	for other, c := range r.plan.ReplicasOf(r.plan.Serves(r.index)) {
 		i := slices.IndexFunc(r.peers.all, func(p *peer) bool { return p.addr.Index == c })
 		if i < 0 || !next.HasControl(c) {
@@ -111,7 +110,7 @@ func (r *reopening) due() bool {
 		// Whatever keeps away one that has had its turn would keep this one away too.
 		away := r.clock.Steady().Sub(p.heardAt) > heartbeat
 		starting := !p.said.Ready && p.edition >= next.Edition()
-		covered, missing = covered || p.said.Ready && !away, missing || (away || starting) && p.heardAt != 0 && r.since.Sub(p.heardAt) < turnPatience
+		covered, missing = covered || p.said.Ready && !away, missing || (away || starting) && p.heardAt != 0 && r.since.Sub(p.heardAt) < view.TurnPatience
 	}
 	return covered || impatient && !missing
 }

@@ -6,15 +6,18 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/roster"
 )
 
 func TestOnlyTheRepeatOfAnOrderThatWaitsAmongManyIsRefused(t *testing.T) {
 	const sensor = 21
 	crowd := func(r *rig) {
-		for id := roster.SensorID(0); len(r.office.unconfirmed) < manyWaiting; id++ {
+		const manyWaiting = 64
+		for id, records := roster.SensorID(0), 0; records < manyWaiting; id++ {
 			if id != sensor {
 				r.order(id, api.VerbEnroll)
+				records += r.Plan.Around(int(id / 10)).Len()
 			}
 		}
 	}
@@ -24,7 +27,7 @@ func TestOnlyTheRepeatOfAnOrderThatWaitsAmongManyIsRefused(t *testing.T) {
 	}{
 		"it waits alone":      {func(r *rig) { r.order(sensor, api.VerbEnroll) }, nil},
 		"only others wait":    {crowd, nil},
-		"it waits among many": {func(r *rig) { r.order(sensor, api.VerbEnroll); crowd(r) }, ErrOrderWaits},
+		"it waits among many": {func(r *rig) { r.order(sensor, api.VerbEnroll); crowd(r) }, office.ErrOrderWaits},
 		"it has been countermanded": {func(r *rig) {
 			r.order(sensor, api.VerbEnroll)
 			r.after(time.Second)
@@ -35,7 +38,7 @@ func TestOnlyTheRepeatOfAnOrderThatWaitsAmongManyIsRefused(t *testing.T) {
 			r.order(sensor, api.VerbEnroll)
 			crowd(r)
 			r.after(abandonAfter + 1)
-			r.office.confirm()
+			r.office.Confirm()
 			crowd(r)
 		}, nil},
 	} {

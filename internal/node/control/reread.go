@@ -24,7 +24,7 @@ func readUnder(steps int) disk.Change {
 // planMayBeBehind reports whether the process hears too few nodes to be sure of its plan.
 // Under one that lacks added sensors, honest witness blocks fail their tags.
 func (rd *reader) planMayBeBehind() bool {
-	su := rd.auditor.startup
+	su := rd.startup
 	return !su.ready.Load() || su.rejoining.Load() || su.probes.isolated.Load()
 }
 

@@ -89,7 +89,7 @@ func TestAListThatAnEarlierReleasePassedOverIsInForceAndItsTimeIsRetried(t *test
 	if err := r.Revise(applied, revision.Change{Rules: &revision.Rules{List: []api.Rule{floodRule("high", api.LevelAction), {Name: long.Description(), Threshold: long}}}}); err != nil {
 		t.Fatal(err)
 	}
-	r.Disk.Write(disk.Change{Key: judgedUnderKey})
+	r.Disk.Write(disk.Change{Key: []byte("Judged under")})
 	r.stopAndStart()
 	if alarms := r.lookFor(time.Minute); len(alarms) != 1 || len(r.Rules().Rules) != 2 {
 		t.Errorf("%+v, under %+v", alarms, r.Rules())

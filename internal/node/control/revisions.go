@@ -35,22 +35,21 @@ func (n *Node) StorageKeys(node int) []ed25519.PublicKey {
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
 		n.gossip.Take(n.clock.Steady(), from, m.Revisions)
-		n.revoker.follow()
-		n.excuseRevoked()
+		n.revoker.Follow()
+		n.revoker.Excuse()
 		return false
 	}
 	n.gossip.Met(n.clock.Steady(), from)
-	n.revoker.follow()
+	n.revoker.Follow()
 	return n.reopening.mayRead()
 }
 
 // tickRevisions passes on new revisions, and has the ledger obey them. The parts that keep their own pace take their turn too.
 func (n *Node) tickRevisions() {
-	n.revoker.follow()
-	n.excuseRevoked()
-	n.revoker.enterWidenings()
-	n.endings.tick()
-	n.withdrawer.review()
+	n.revoker.Follow()
+	n.revoker.Excuse()
+	n.revoker.EnterWidenings()
+	n.office.Tick()
 	n.comparer.tick()
 	n.savings.tick()
 	if n.reopening.keptDisk {
@@ -65,7 +64,7 @@ func (n *Node) Revise(a *api.Action, change revision.Change) error {
 	if err == nil && a != nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.office.pending.add(pendingAction{Action: *a})
+		n.office.NoteRevision(*a)
 	}
 	return err
 }
@@ -136,4 +135,11 @@ func (n *Node) PollStorage(now roster.Time) (answered func(now roster.Time) bool
 		defer n.mu.Unlock()
 		return n.gossip.LevelWithStorage(n.clock.Steady(), since)
 	}
+}
+
+// ConfirmRevisions tells the process that the revisions of a state are on a second disk.
+func (n *Node) ConfirmRevisions(s *revision.State) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.office.ConfirmRevisions(s)
 }

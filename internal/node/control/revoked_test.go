@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -39,7 +39,7 @@ func TestRevokingDropsNoReadingThatIsLoggedOutOfReach(t *testing.T) {
 			if !b.acknowledged(id, r) {
 				t.Fatal("the reading was not acknowledged")
 			}
-			if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+			if err := b.revoke(21); !errors.Is(err, office.ErrUnread) {
 				t.Errorf("during the cut: %v", err)
 			}
 			b.heal()
@@ -93,7 +93,7 @@ func TestRevokingDropsNoReadingThatOnlyASlowBackupHas(t *testing.T) {
 		return m
 	}
 	b.push(hidden, store(3))
-	if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+	if err := b.revoke(21); !errors.Is(err, office.ErrUnread) {
 		t.Errorf("while the backup is unread: %v", err)
 	}
 	b.heal()
@@ -116,7 +116,7 @@ func TestRevokingWaitsForTheBackupsOfAPrimaryThatLags(t *testing.T) {
 	b.hear(2, b.skip(22))
 	b.run(8 * time.Second)
 	b.push(b.signedBy2(signedlog.Head{Incarnation: 1}, b.seal(b.skip(21))), store(3))
-	if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+	if err := b.revoke(21); !errors.Is(err, office.ErrUnread) {
 		t.Errorf("while the primary and a backup are unread: %v", err)
 	}
 }
@@ -190,7 +190,7 @@ func TestAProcessThatHasNeverReadAHolderRevokesNothingThere(t *testing.T) {
 		b.start(who, disk.NewMemory())
 	}
 	b.run(20 * time.Second)
-	if err := b.revoke(21); !errors.Is(err, control.ErrUnread) {
+	if err := b.revoke(21); !errors.Is(err, office.ErrUnread) {
 		t.Fatalf("got %v", err)
 	}
 	b.start(store(2), kept)

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
@@ -194,7 +196,7 @@ func (r *rig) statement(m sentMessage, lies ...func(*signedlog.Statement)) codec
 }
 
 func (r *rig) reply(m sentMessage, statement codec.Signed) {
-	r.inquiries.takeAnswer(r.layout.node(m.to), &message.Answer{ID: m.Inquiry.ID, Statement: statement})
+	r.auditor.TakeAnswer(r.layout.node(m.to), &message.Answer{ID: m.Inquiry.ID, Statement: statement})
 }
 
 // answerAll answers inquiries, and those that follow from them, and returns them all.
@@ -209,9 +211,9 @@ func (r *rig) answerAll(lies ...func(*signedlog.Statement)) (all []*signedlog.In
 }
 
 // records returns what has been filed about subregion 2.
-func (r *rig) records() (all []record) {
+func (r *rig) records() (all []office.Record) {
 	for b := range r.sub.office.Since(nil) {
-		all = append(all, recordsOf(b)...)
+		all = append(all, office.RecordsOf(b)...)
 	}
 	return all
 }
@@ -219,7 +221,7 @@ func (r *rig) records() (all []record) {
 // expireTo has the other replica move subregion 2's horizon.
 func (r *rig) expireTo(h signedlog.Horizon) {
 	h.Log = r.sub.data.Log
-	r.expirer.takeHorizon(h.Sign(r.Authority.Signer()))
+	r.history.TakeHorizon(h.Sign(r.Authority.Signer()))
 }
 
 // child returns a batch of subregion 2's log that the process has not seen.
@@ -302,4 +304,19 @@ func (r *rig) sends(is func(*message.Message) bool, do func()) (count int) {
 		}
 	}
 	return count
+}
+
+// auditedTo has a peer say that a subregion's primary has signed for its rows up to a time, or now if that is sooner.
+func (r *rig) auditedTo(sub *subregion, to roster.Time) {
+	r.auditor.TakeAudited(&message.Audited{Subregion: sub.index, To: to})
+}
+
+// readEntry lists a segment.
+func (r *rig) readEntry(e catalog.Entry) {
+	r.history.Apply(r.layout.subregion(e.ID.Subregion).view, signedlog.Head{}, office.Record{Segment: &e})
+}
+
+// beginsAudit reports whether a subregion's audit can begin, which it cannot while one is waiting for its answer.
+func (r *rig) beginsAudit(sub *subregion) bool {
+	return r.sends(func(m *message.Message) bool { return m.Inquiry != nil }, func() { r.auditor.Audit(sub.view) }) > 0
 }

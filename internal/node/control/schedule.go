@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -52,7 +54,7 @@ func (n *Node) Tick(now roster.Time) {
 	n.peers.tick()
 	n.probes.tick()
 	n.links.passDeadlines()
-	if n.clock.Now().Sub(n.schedule.lastBeat) > downAfter/2 {
+	if n.clock.Now().Sub(n.schedule.lastBeat) > view.DownAfter/2 {
 		// This process was held up, so what it missed is no one else's fault.
 		n.startup.blindAt = n.clock.Now()
 		n.links.heldUp()
@@ -67,13 +69,13 @@ func (n *Node) Tick(now roster.Time) {
 	n.schedule.beat++
 	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
 	n.step()
-	n.inquiries.fail(func(q *inquiry) bool { return n.clock.Steady() >= q.deadline })
-	n.office.confirm()
+	n.auditor.FailOverdue()
+	n.office.Confirm()
 	n.follower.renewTurns()
 	n.startup.watchIsolation()
 	n.stranding.review()
 	if n.Ready() {
-		n.sealer.work(n.layout.ownedSubregions(), n.expirer.agreed())
+		n.history.Seal(n.history.Agreed())
 	} else {
 		n.startup.checkReady()
 	}
@@ -104,22 +106,22 @@ func (n *Node) everyHeartbeat() {
 	}
 	n.clock.Review(n.Plan, n.ledger)
 	n.clock.publish()
-	n.watcher.watchClock()
+	n.watcher.WatchClock()
 	n.watchOverrun()
-	n.expirer.watchAgreement()
-	n.watcher.watchDisks()
+	n.history.WatchAgreement()
+	n.watcher.WatchDisks()
 	n.sharer.offerOrphaned()
-	n.reviewPending()
+	n.office.ReviewPending()
 	for shard := range n.Plan.Shards() {
 		for _, removed := range n.Plan.EverIn(shard)[n.Plan.Replicas:] {
-			n.watcher.watchControl(removed, false) // which ends its alarm
+			n.watcher.WatchControl(removed, false) // which ends its alarm
 		}
 	}
-	n.dateRestore()
+	n.office.DateRestore()
 	if n.Ready() {
-		n.watcher.watchLosses()
-		n.terminus.recall()
-		n.terminus.voidRetirements()
+		n.watchLosses()
+		n.carried.Recall()
+		n.carried.VoidRetirements()
 		n.reader.recordVoids(n.ledger.UnfiledVoids())
 	}
 	if n.clock.Steady() >= n.schedule.checkpointAt {
@@ -127,12 +129,12 @@ func (n *Node) everyHeartbeat() {
 		if n.Ready() {
 			n.reader.recordHeardSpares()
 		}
-		if agreed := n.expirer.agreed(); agreed != 0 {
+		if agreed := n.history.Agreed(); agreed != 0 {
 			n.ledger.ForgetFarAhead(agreed)
-			n.terminus.transit.expire(agreed)
+			n.carried.Expire(agreed)
 		}
 		n.reader.checkpoint()
-		n.terminus.forgetSaved()
+		n.carried.ForgetSaved()
 	}
 }
 
@@ -141,22 +143,22 @@ func (n *Node) tendNode(node *storageNode) {
 		for _, h := range node.holders {
 			n.intake.catchUp(h)
 			n.follower.offer(h)
-			n.expirer.compareHorizons(h)
+			n.follower.compareHorizons(h)
 		}
 	}
 	n.probes.beat(node)
-	n.history.tendCopies(node)
+	n.tendCopies(node)
 }
 
 func (n *Node) tendSubregion(sub *subregion) {
 	// An added subregion gets as long to settle as a new network.
-	begun := n.clock.Now().Add(-settleAfter) >= sub.holders[0].node.added
+	begun := n.clock.Now().Add(-view.SettleAfter) >= sub.holders[0].node.added
 	if begun {
-		n.watcher.watchNode(sub)
+		n.watcher.WatchNode(sub.view)
 	}
-	n.watcher.watchEarshot(sub)
-	n.expirer.expire(sub)
-	n.history.tend(sub)
+	n.watcher.WatchAudible(sub.view)
+	n.history.Expire(sub.view, n.history.Agreed())
+	n.history.Tend(sub.view)
 	n.pinner.tend(n.clock.Now(), sub)
 	for _, backup := range sub.holders[1:] {
 		n.follower.countStall(backup)
@@ -164,22 +166,39 @@ func (n *Node) tendSubregion(sub *subregion) {
 	if !n.layout.owned.Contains(sub.index) {
 		return
 	}
-	n.watcher.watchDates(sub)
+	n.watcher.WatchDates(sub.view)
 	if begun {
-		n.watcher.watchStuck(sub)
-		n.watcher.watchIsolation(sub)
+		n.watcher.WatchStuck(sub.view)
+		n.watcher.WatchIsolation(sub.view)
 	}
 	if sub == n.layout.keeper() && n.Plan.Replicas == 1 {
-		n.watcher.watchControl(n.Index, true) // a replica that has been removed may have left an alarm about this one
+		n.watcher.WatchControl(n.Index, true) // a replica that has been removed may have left an alarm about this one
 	}
-	n.watcher.watchDanger(sub, n.schedule.beat/beats)
+	n.watcher.WatchDanger(sub.view, n.schedule.beat/beats)
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.assessor.sampled(sub).State()
 	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {
-		n.auditor.audit(sub)
-		n.auditor.challenge(sub, n.Watermark(n.clock.Date()))
+		n.auditor.Audit(sub.view)
+		n.auditor.Challenge(sub.view, n.Watermark(n.clock.Date()))
 	}
-	if n.startup.awake() && !n.watcher.aheadOfSensors() {
-		n.watcher.watchSilence(sub)
+	if n.startup.Awake() && !n.watcher.AheadOfSensors() {
+		n.watcher.WatchSilence(sub.view)
+	}
+}
+
+// tendCopies tells the catalog of segments how a node can be reached. Segments wait until recent windows can be answered.
+func (n *Node) tendCopies(node *storageNode) {
+	route := catalog.Route{Working: n.Ready() && !n.clock.Checking(), Up: !node.down && node.replied > node.connectedIn,
+		Guest: n.peers.guestOf(node), Allowed: node.probing.allowed()}
+	if node.leader != nil {
+		route.Leader = &node.leader.addr
+	}
+	n.history.TendCopies(node.addr.Index, route)
+}
+
+func (n *Node) watchLosses() {
+	n.watcher.WatchLosses()
+	for _, node := range n.layout.nodes {
+		node.faltered = false
 	}
 }

@@ -1,33 +1,42 @@
 package control
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
-	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
-	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
-	"example.com/levee/internal/proto/steady"
+)
+
+// The limits that package history keeps to.
+const (
+	ripeAfter     = 10 * time.Second
+	reportFor     = time.Minute
+	evidenceBytes = 256 << 10
+	stalledAges   = 6
+	sealingCause  = "sealing"
 )
 
 // sealing is a rig whose storage nodes hold every log, and keep the segments that they are sent.
 type sealing struct {
 	*rig
 	holders map[int]*segment.Holder
+	// ripe is the logs as they last ripened.
+	ripe []signedlog.Vector
 }
 
 func newSealing(t *testing.T, adjust ...func(*roster.Config)) *sealing {
-	s := &sealing{newRig(t, append(adjust, func(c *roster.Config) { c.SealAfter = time.Minute })...), map[int]*segment.Holder{}}
+	s := &sealing{rig: newRig(t, append(adjust, func(c *roster.Config) { c.SealAfter = time.Minute })...), holders: map[int]*segment.Holder{}}
 	for _, node := range s.layout.nodes {
 		s.holders[node.addr.Index] = segment.NewHolder(segment.Store{Disk: disk.NewMemory()})
 		for _, h := range node.holders {
@@ -37,18 +46,37 @@ func newSealing(t *testing.T, adjust ...func(*roster.Config)) *sealing {
 	return s
 }
 
+// holdAll has every holder claim all the readings, and returns those logs' positions.
+func (s *sealing) holdAll() (held []signedlog.Vector) {
+	for _, sub := range s.layout.subregions {
+		held = append(held, sub.data.Vector())
+		for _, h := range sub.holders {
+			h.data.Claim(catchup.Holding(sub.data))
+		}
+	}
+	return held
+}
+
+// ripen lets as much time pass as new batches must be held for.
+func (s *sealing) ripen() {
+	held := s.holdAll()
+	for i := 0; i < 2 && !reflect.DeepEqual(held, s.ripe); i++ {
+		s.after(ripeAfter)
+		for _, sub := range s.layout.subregions {
+			s.history.Expire(sub.view, 0)
+		}
+	}
+	s.ripe = held
+}
+
 // run lets seconds pass, in which all that is logged is ripe.
 func (s *sealing) run(seconds int) {
+	s.ripen()
 	for range seconds {
 		s.after(time.Second)
-		for _, sub := range s.layout.subregions {
-			sub.expiry.ripe = sub.data.Vector()
-			for _, h := range sub.holders {
-				h.data.Claim(catchup.Holding(sub.data))
-			}
-		}
+		s.holdAll()
 		for range beats {
-			s.sealer.work(s.layout.ownedSubregions(), s.Plan.PeriodStart(60))
+			s.history.Seal(s.Plan.PeriodStart(60))
 		}
 		s.tendCopies()
 	}
@@ -56,7 +84,7 @@ func (s *sealing) run(seconds int) {
 
 func (s *sealing) tendCopies() {
 	for _, node := range s.layout.nodes {
-		s.history.tendCopies(node)
+		s.Node.tendCopies(node)
 	}
 	for ; len(s.sent) > 0; s.sent = s.sent[1:] {
 		if m := s.sent[0]; m.SegmentRequest != nil {
@@ -97,12 +125,12 @@ func TestAReplicaThatLacksTheSegmentBehindADeletionCannotAnswerForItsTime(t *tes
 		other.Receive(other.now(), message.ControlAddr(1), &message.Message{Push: entry})
 	}
 	// The sensor can have walked from 2 to 3.
-	next := other.layout.subregion(3)
-	if _, until := other.history.unreadHistory(next); until != 0 {
+	next := other.layout.subregion(3).view
+	if _, until := other.history.Unread(next); until != 0 {
 		t.Error("it cannot answer, though it has the originals")
 	}
-	other.expirer.takeHorizon(signed)
-	if from, until := other.history.unreadHistory(next); !s.sub.data.Expired(b.Head) || from != s.Plan.PeriodStart(5) || until != s.Plan.PeriodStart(6) {
+	other.history.TakeHorizon(signed)
+	if from, until := other.history.Unread(next); !s.sub.data.Expired(b.Head) || from != s.Plan.PeriodStart(5) || until != s.Plan.PeriodStart(6) {
 		t.Errorf("it cannot answer from %v until %v", from, until)
 	}
 }
@@ -110,7 +138,7 @@ func TestAReplicaThatLacksTheSegmentBehindADeletionCannotAnswerForItsTime(t *tes
 func TestALargeLogIsSealedAndDeletedInBoundedSteps(t *testing.T) {
 	s := newSealing(t)
 	// An alarm rests on them all, so they are evidence.
-	s.sub.alarms.Add(alarm.Event{At: s.now(), Step: alarm.Raise, Since: 1, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: detectorCause}})
+	s.sub.alarms.Add(alarm.Event{At: s.now(), Step: alarm.Raise, Since: 1, Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: view.DetectorCause}})
 	const batches, size = 12, evidenceBytes / 4
 	for p := range roster.Period(batches) {
 		s.logIn(2, append(s.entries(readingOf(21+roster.SensorID(p%8), 52+p/8)), make([]byte, size))...)
@@ -128,47 +156,6 @@ func TestALargeLogIsSealedAndDeletedInBoundedSteps(t *testing.T) {
 	}
 }
 
-func TestADeletionWaitsForTheSegmentsOfItsEvidenceToo(t *testing.T) {
-	s := newSealing(t)
-	b, interval := s.log(), segment.IntervalAt(s.Plan, 2, 5)
-	d := &deletion{checked: signedlog.Vector{b.Head}, evidence: map[segment.Interval][]codec.Signed{interval: {b.Signed}},
-		check: ledger.DeletionCheck{Relied: map[segment.Interval]bool{}}}
-	s.sealer.keepEvidence(d)
-	s.sub.sealing.due = roster.MaxPeriods // so that it begins no round of its own
-	s.sub.sealing.deleteAt = steady.Never
-	s.run(2)
-	s.history.catalog.Restarted(1, live+1)
-	if s.after(time.Minute); s.sealer.delete(s.sub, d) {
-		t.Error("it deletes what one holder may lack")
-	}
-}
-
-func TestOnlyTheDetectorsAlarmsKeepTheReportsOfTheirTime(t *testing.T) {
-	r := newRig(t)
-	for s, cause := range map[int]string{3: detectorCause, 2: "storage 2"} {
-		r.layout.subregion(s).alarms.Add(alarm.Event{At: r.now(), Step: alarm.Raise, Since: roster.Time(100 * s), Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: cause}})
-	}
-	if alarmed := r.history.alarmed(2); !alarmed(300) || alarmed(299) {
-		t.Error("they do not")
-	}
-}
-
-func TestASegmentMayBeGoneOnceItsRetentionIsOverOrTheClockIsInDoubt(t *testing.T) {
-	r := newRig(t)
-	id := segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 0)}
-	_, until := id.Times(r.Plan)
-	over := until.Add(r.Plan.Retention - clock.Tolerance)
-	for i, step := range []struct {
-		set  func(roster.Time)
-		now  roster.Time
-		want bool
-	}{{r.at, over - 1, false}, {r.at, over, true}, {r.doubtClock, over - 1, true}} {
-		if step.set(step.now); r.history.expiring(id) != step.want {
-			t.Errorf("step %d: expiring is not %v", i, step.want)
-		}
-	}
-}
-
 func TestSegmentsAndTheirEntriesExpireWithTheHorizon(t *testing.T) {
 	for name, tc := range map[string]struct {
 		shardSize      int
@@ -176,14 +163,14 @@ func TestSegmentsAndTheirEntriesExpireWithTheHorizon(t *testing.T) {
 	}{"its own": {5, true, true}, "while it catches up": {5, false, false}, "another shard's": {2, true, false}} {
 		s := newSealing(t, func(c *roster.Config) { c.ShardSize = tc.shardSize })
 		if pushes := s.sends(func(m *message.Message) bool { return m.Push != nil }, func() {
-			s.office.fileEntry(catalog.Entry{ID: segment.ID{Interval: segment.IntervalAt(s.Plan, 2, 5)}})
+			s.office.FileEntry(catalog.Entry{ID: segment.ID{Interval: segment.IntervalAt(s.Plan, 2, 5)}})
 		}); pushes != 3 {
 			t.Errorf("the entry goes to %d holders", pushes)
 		}
 		s.startup.ready.Store(tc.ready)
 		s.expireTo(signedlog.Horizon{Time: s.Plan.PeriodStart(6)})
-		s.history.tend(s.sub)
-		if !s.history.catalog.AllRead(roster.Span{First: 2, Last: 2}) || s.sub.office.Expired(s.sub.office.Vector()[0]) != tc.entries {
+		s.history.Tend(s.sub.view)
+		if !s.history.Catalog().AllRead(roster.Span{First: 2, Last: 2}) || s.sub.office.Expired(s.sub.office.Vector()[0]) != tc.entries {
 			t.Errorf("%s: the segment is still wanted, or its entry's expiry is not %v", name, tc.entries)
 		}
 	}
@@ -214,7 +201,7 @@ func TestSealingThatHasStalledRaisesAnAlarmUntilItHasCaughtUp(t *testing.T) {
 	} {
 		s.after(step.after)
 		step.do()
-		if s.history.tend(s.sub); (s.sub.alarms.Standing(api.Disk, sealingCause) != nil) != step.alarmed {
+		if s.history.Tend(s.sub.view); (s.sub.alarms.Standing(api.Disk, sealingCause) != nil) != step.alarmed {
 			t.Errorf("step %d: alarmed is not %v", i, step.alarmed)
 		}
 	}
@@ -225,15 +212,15 @@ func TestAnOutageAndItsBacklogRaiseNoAlarmAboutSealing(t *testing.T) {
 	s := newSealing(t)
 	alarmedAfter := func(d time.Duration) bool {
 		s.after(d)
-		s.history.tend(s.sub)
+		s.history.Tend(s.sub.view)
 		return s.sub.alarms.Standing(api.Disk, sealingCause) != nil
 	}
-	oldest, backup := s.log(readingOf(21, 20)).Head, s.layout.subregion(3)
-	s.office.raise(backup, alarm.Finding{Kind: api.NodeDown})
+	oldest, backup := s.log(readingOf(21, 20)).Head, s.layout.subregion(3).view
+	s.office.Raise(backup, alarm.Finding{Kind: api.NodeDown})
 	if alarmedAfter(0) || alarmedAfter(2*patience) {
 		t.Fatal("an alarm in the outage")
 	}
-	s.office.end(backup, api.NodeDown, "")
+	s.office.End(backup, api.NodeDown, "")
 	// The newest of the backlog comes first, and its oldest period can keep coming.
 	for _, p := range []roster.Period{19, 18, 17, 16, 16, 16, 16} {
 		next := s.log(readingOf(21, p)).Head
@@ -250,14 +237,14 @@ func TestAnOutageAndItsBacklogRaiseNoAlarmAboutSealing(t *testing.T) {
 func TestAnOutageOfMostNodesRaisesNoAlarmAboutSealingAsItEnds(t *testing.T) {
 	s := newSealing(t)
 	s.log(readingOf(21, 20))
-	s.history.tend(s.sub)
-	s.office.raise(s.sub, alarm.Finding{Kind: alarm.Isolation})
+	s.history.Tend(s.sub.view)
+	s.office.Raise(s.sub.view, alarm.Finding{Kind: alarm.Isolation})
 	s.after(2 * stalledAges * time.Minute)
 	s.startup.cutOffAt = s.now()
-	s.history.tend(s.sub)
-	s.office.endAfter(s.sub, alarm.Isolation, "", 0)
-	s.after(settleAfter)
-	if s.history.tend(s.sub); s.sub.alarms.Standing(api.Disk, sealingCause) != nil {
+	s.history.Tend(s.sub.view)
+	s.office.EndAfter(s.sub.view, alarm.Isolation, "", 0)
+	s.after(view.SettleAfter)
+	if s.history.Tend(s.sub.view); s.sub.alarms.Standing(api.Disk, sealingCause) != nil {
 		t.Error("it does")
 	}
 }
@@ -271,9 +258,9 @@ func TestSegmentsMoveOnlyOnceRecentWindowsCanBeAnswered(t *testing.T) {
 		"the clock is checked":  func(r *rig) { r.doubtClock(r.now()) },
 	} {
 		r := newRig(t)
-		r.history.readEntry(catalog.Entry{ID: segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 5)}})
+		r.readEntry(catalog.Entry{ID: segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 5)}})
 		hinder(r)
-		if r.history.tendCopies(r.primary); (len(r.sent) > 0) != (name == "") {
+		if r.tendCopies(r.primary); (len(r.sent) > 0) != (name == "") {
 			t.Errorf("%q: it sends %d requests", name, len(r.sent))
 		}
 	}
@@ -288,10 +275,10 @@ func TestTheAlarmAboutALostCopyEndsAWhileAfterItsRepair(t *testing.T) {
 	for i := 0; i < 60 && !standing(); i++ {
 		s.run(1)
 	}
-	s.after(s.history.catalog.FaultAt(2).Add(reportFor).Sub(s.steady()))
+	s.after(s.history.Catalog().FaultAt(2).Add(reportFor).Sub(s.steady()))
 	for i, blindAt := range []roster.Time{0, s.now(), 0} {
 		s.startup.blindAt = blindAt
-		if s.history.tendCopies(s.primary); standing() != (i < 2) {
+		if s.Node.tendCopies(s.primary); standing() != (i < 2) {
 			t.Errorf("step %d: it stands: %v", i, standing())
 		}
 		s.after(1)
@@ -303,13 +290,13 @@ func TestASegmentBeyondTheLedgerIsKeptUntilItExpiresAndOneWithinUntilItIsAdopted
 	for s, read := range map[int]bool{2: false, 3: true} {
 		sub := r.layout.subregion(s)
 		id, signed := (&segment.Segment{Interval: segment.IntervalAt(r.Plan, s, 0)}).Sign(r.Authority.Signer())
-		r.history.catalog.Store.Put(id, signed)
-		if r.history.readEntry(catalog.Entry{ID: id}); r.history.catalog.IntervalRead(id.Interval) != read {
+		r.history.Catalog().Store.Put(id, signed)
+		if r.readEntry(catalog.Entry{ID: id}); r.history.Catalog().IntervalRead(id.Interval) != read {
 			t.Errorf("subregion %d: read is not %v", s, read)
 		}
-		r.expirer.takeHorizon(signedlog.Horizon{Log: sub.data.Log, Time: r.Plan.PeriodStart(id.Last + 1)}.Sign(r.Authority.Signer()))
+		r.history.TakeHorizon(signedlog.Horizon{Log: sub.data.Log, Time: r.Plan.PeriodStart(id.Last + 1)}.Sign(r.Authority.Signer()))
 		// The ledger deletes those that it covers itself, under its lock.
-		if r.history.tend(sub); r.history.catalog.Store.Has(id) == read {
+		if r.history.Tend(sub.view); r.history.Catalog().Store.Has(id) == read {
 			t.Errorf("subregion %d: deleted is not %v", s, read)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
@@ -33,7 +34,7 @@ func (s *sealing) judge() (alarms int) {
 	for range 45 {
 		s.after(time.Second)
 		for _, sub := range s.layout.ownedSubregions() {
-			s.watcher.watchDanger(sub, 0)
+			s.watcher.WatchDanger(sub.view, 0)
 		}
 	}
 	for _, e := range s.layout.episodes() {
@@ -55,7 +56,7 @@ func (s *sealing) storeRecords() {
 
 // another returns a control process with a new disk, and the same storage nodes.
 func (s *sealing) another(index int) *sealing {
-	other := &sealing{&rig{t: s.t, signers: s.signers}, s.holders}
+	other := &sealing{rig: &rig{t: s.t, signers: s.signers}, holders: s.holders}
 	other.open(Options{Plan: s.Plan, Index: index, Incarnation: s.Incarnation, Authority: s.Authority, Disk: disk.NewMemory(), Out: other.rig})
 	for _, sub := range other.layout.subregions {
 		for _, h := range sub.holders {
@@ -69,7 +70,7 @@ func (s *sealing) another(index int) *sealing {
 func (s *sealing) readEntries(of *sealing) {
 	for _, sub := range of.layout.ownedSubregions() {
 		for b := range sub.office.Since(nil) {
-			if recordsOf(b)[0].Segment != nil && s.layout.followed.Contains(sub.index) && s.layout.subregion(sub.index).office.Add(b).New() {
+			if office.RecordsOf(b)[0].Segment != nil && s.layout.followed.Contains(sub.index) && s.layout.subregion(sub.index).office.Add(b).New() {
 				s.reader.enter(s.layout.subregion(sub.index), b)
 			}
 		}
@@ -82,7 +83,7 @@ func (s *sealing) fetchSegments() {
 		s.after(time.Second)
 		s.tendCopies()
 	}
-	if !s.history.catalog.AllRead(s.layout.followed) || len(s.segmentsOf(5)) == 0 {
+	if !s.history.Catalog().AllRead(s.layout.followed) || len(s.segmentsOf(5)) == 0 {
 		s.t.Fatal("it lacks the segments")
 	}
 }
@@ -207,12 +208,12 @@ func TestASegmentThatBringsNoNewReadingIsNotJudged(t *testing.T) {
 	for _, s := range []*sealing{first, twin} {
 		s.log(s.telling(readingOf(21, 5), 6))
 	}
-	first.auditor.challenge(first.sub, first.now())
+	first.auditor.Challenge(first.sub.view, first.now())
 	first.answerAll()
 	first.run(3)
 	twin.judge()
 	twin.readEntries(first)
-	if from := twin.history.readFrom(2); from != 0 {
+	if from := twin.history.ReadFrom(2); from != 0 {
 		t.Errorf("it waits for segments before period %d, though it has their originals", from)
 	}
 	twin.fetchSegments()

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
@@ -20,7 +21,7 @@ type sharer struct {
 	intake     *intake
 	reader     *reader
 	pinner     *pinner
-	office     *office
+	office     *office.Office
 	replicator *replicator
 }
 
@@ -53,7 +54,7 @@ func (sh *sharer) connected(p *peer) {
 	if offer != nil {
 		sh.out.Send(p.addr, &message.Message{Offer: offer})
 	}
-	for _, b := range sh.office.askAgain(p) {
+	for _, b := range sh.office.AskAgain(p.addr) {
 		sh.out.Send(p.addr, &message.Message{Push: b})
 	}
 }
@@ -168,5 +169,5 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 }
 
 func (sh *sharer) confirm(p *peer, b *signedlog.Batch) {
-	sh.office.afterSync(func() { sh.out.Send(p.addr, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}}) })
+	sh.office.AfterSync(func() { sh.out.Send(p.addr, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}}) })
 }

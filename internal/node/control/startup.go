@@ -8,15 +8,13 @@ import (
 
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
 
 const (
-	// settleAfter is how long after a start, of the process or the network,
-	// trouble is not yet an incident.
-	settleAfter = 15 * time.Second
 	// stragglerWait is how long a starting process waits for the slower half of
 	// its subregions, since a captured node could feed it for ever. Those
 	// subregions are unavailable meanwhile in any case.
@@ -55,23 +53,18 @@ type startup struct {
 	recordsAt steady.Time
 }
 
-// settled reports whether the process has had a clear view of a running network for a while.
-func (su *startup) settled() bool {
-	return su.awake() && su.clock.Now().Sub(su.cutOffAt) >= settleAfter
+// Settled reports whether the process has had a clear view of a running network for a while.
+func (su *startup) Settled() bool {
+	return su.Awake() && su.clock.Now().Sub(su.cutOffAt) >= view.SettleAfter
 }
 
-// sees is settled for one subregion. One whose storage has been well for as long is in view, whatever is out elsewhere.
-func (su *startup) sees(sub *subregion) bool {
-	return su.settled() || su.awake() && sub.health.wellFor(su.clock.Now(), settleAfter)
+// Awake reports whether the process has been watching a running network for a while, however little of that it can reach.
+func (su *startup) Awake() bool {
+	return su.ready.Load() && min(su.Age(), su.clock.Now().Sub(su.blindAt)) >= view.SettleAfter
 }
 
-// awake reports whether the process has been watching a running network for a while, however little of that it can reach.
-func (su *startup) awake() bool {
-	return su.ready.Load() && min(su.age(), su.clock.Now().Sub(su.blindAt)) >= settleAfter
-}
-
-// age returns how long both the process and the network have been running.
-func (su *startup) age() time.Duration {
+// Age returns how long both the process and the network have been running.
+func (su *startup) Age() time.Duration {
 	return min(su.clock.Steady().Sub(su.began), su.clock.Now().Sub(su.plan.Start))
 }
 
@@ -94,7 +87,7 @@ func (su *startup) watchIsolation() {
 	}
 	since := now.Sub(max(su.blindAt, su.cutOffAt))
 	su.rejoining.Store(since < witnessWait && su.assessor.awaitsWitness() || since < stragglerWait && slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool {
-		state := availability.Of(su.plan, sub.index, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: watermarkAt(su.plan, now)}).State()
+		state := availability.Of(su.plan, sub.index, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: view.WatermarkAt(su.plan, now)}).State()
 		return state == availability.CatchingUp || state == availability.Down && since < redialWait
 	}))
 }
@@ -109,7 +102,7 @@ func (su *startup) checkReady() {
 	}
 	behind := 0
 	for _, sub := range su.layout.subregions {
-		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && sub.audit.audited() == 0 || su.reading(sub) {
+		if su.layout.owned.Contains(sub.index) && su.assessor.condition(sub) == availability.Available && su.assessor.auditor.Audited(sub.view) == 0 || su.reading(sub) {
 			behind++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
@@ -24,7 +25,7 @@ func starting(t *testing.T, more int) *rig {
 			h.readAsOf(1)
 		}
 		if r.layout.owned.Contains(sub.index) {
-			sub.audit.signedTo.Store(1)
+			r.auditedTo(sub, 1)
 		}
 	}
 	return r
@@ -50,10 +51,10 @@ func TestAProcessIsReadyOnceItHasReadAndAuditedAllThatItCan(t *testing.T) {
 		state func(*rig)
 		after time.Duration
 	}{
-		"all is read and audited": {func(r *rig) { read(r, 0, 1, 2); r.sub.audit.signedTo.Store(1) }, 0},
+		"all is read and audited": {func(r *rig) { read(r, 0, 1, 2); r.auditedTo(r.sub, 1) }, 0},
 		"one is not audited":      {func(r *rig) { read(r, 0, 1, 2) }, straggles},
 		"one cannot be audited":   {func(r *rig) { read(r, 0, 1, 2); r.primary.trouble = message.DiskStalled }, 0},
-		"a holder is unread":      {func(r *rig) { read(r, 0, 1); r.sub.audit.signedTo.Store(1) }, straggles},
+		"a holder is unread":      {func(r *rig) { read(r, 0, 1); r.auditedTo(r.sub, 1) }, straggles},
 		"its node is down":        {func(r *rig) { read(r, 1, 2); r.primary.down = true }, redialWait + time.Second},
 		"it has stopped delivering": {func(r *rig) {
 			read(r, 1, 2)
@@ -65,7 +66,7 @@ func TestAProcessIsReadyOnceItHasReadAndAuditedAllThatItCan(t *testing.T) {
 		}, straggles},
 		"records are claimed, and never come": {func(r *rig) {
 			read(r, 0, 1, 2)
-			r.sub.audit.signedTo.Store(1)
+			r.auditedTo(r.sub, 1)
 			r.claims(1, r.record(root))
 		}, stallPatience},
 	} {
@@ -83,13 +84,13 @@ func TestAProcessIsReadyOnceItHasReadAndAuditedAllThatItCan(t *testing.T) {
 
 func TestAProcessHasAClearViewOnlyAWhileAfterItWasLastHeldUp(t *testing.T) {
 	r := newRig(t)
-	r.schedule.lastBeat = r.now().Add(-downAfter)
+	r.schedule.lastBeat = r.now().Add(-view.DownAfter)
 	r.Tick(r.now())
-	r.after(settleAfter - 1)
-	early := r.startup.settled()
+	r.after(view.SettleAfter - 1)
+	early := r.startup.Settled()
 	r.after(1)
-	late := r.startup.settled()
-	if r.startup.ready.Store(false); early || !late || r.startup.settled() {
+	late := r.startup.Settled()
+	if r.startup.ready.Store(false); early || !late || r.startup.Settled() {
 		t.Errorf("it is settled early: %v, and in time: %v", early, late)
 	}
 }
@@ -170,7 +171,7 @@ func TestTheDetectorIsAskedOnlyOnceTheProcessHasCaughtUp(t *testing.T) {
 }
 
 func TestAfterACutAProcessIsRejoiningUntilItHasCaughtUpOrWaitedLongEnough(t *testing.T) {
-	audited := func(r *rig) { r.sub.audit.signedTo.Store(int64(roster.Never)) }
+	audited := func(r *rig) { r.auditedTo(r.sub, roster.Never) }
 	for name, tc := range map[string]struct {
 		state func(*rig)
 		lasts time.Duration
@@ -184,7 +185,7 @@ func TestAfterACutAProcessIsRejoiningUntilItHasCaughtUpOrWaitedLongEnough(t *tes
 		r := newRig(t)
 		for _, sub := range r.layout.subregions {
 			if sub != r.sub {
-				sub.audit.signedTo.Store(int64(roster.Never))
+				r.auditedTo(sub, roster.Never)
 			}
 		}
 		tc.state(r)
@@ -196,7 +197,7 @@ func TestAfterACutAProcessIsRejoiningUntilItHasCaughtUpOrWaitedLongEnough(t *tes
 			r.after(time.Second)
 			r.startup.watchIsolation()
 		}
-		r.sub.audit.signedTo.Store(0)
+		r.auditedTo(r.sub, 0)
 		if r.startup.watchIsolation(); r.now().Sub(healed) != tc.lasts || r.Rejoining() {
 			t.Errorf("%s: it lasts %v, or begins again", name, r.now().Sub(healed))
 		}

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -9,6 +11,9 @@ import (
 
 	"example.com/levee/internal/node/control/fresh"
 )
+
+// A node that restarts so many times within loopWithin answers probes, but may log next to nothing.
+const loopRestarts, loopWithin = 4, 10 * time.Second
 
 // storageNode is what the process knows of one storage node.
 type storageNode struct {
@@ -64,8 +69,6 @@ type storageNode struct {
 	// passed rations its shares and receipts for each neighbour, by distance. They answer
 	// what that neighbour has logged, so a captured one could otherwise spend the others' part.
 	passed [2*roster.StorageReach + 1]catchup.Ration
-
-	asked, challenged int
 }
 
 // send has a message go through the node's leader.

@@ -8,13 +8,12 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/signedlog"
 )
 
 func TestOnlyAClockThatIsInStepMayAnswerAndAWrongOneAlarms(t *testing.T) {
 	r := newRig(t)
 	alarmed := func() bool {
-		r.watcher.watchClock()
+		r.watcher.WatchClock()
 		return r.layout.keeper().alarms.Standing(api.Clock, "control 0") != nil
 	}
 	for i, step := range []struct {
@@ -75,11 +74,11 @@ func TestAfterAJumpEveryNodeIsAskedTheTime(t *testing.T) {
 
 func TestAStartBeginsAfterTheLastAlarmClosed(t *testing.T) {
 	r := newRig(t)
-	r.office.raise(r.sub, alarm.Finding{Kind: api.Disk})
-	r.office.raise(r.sub, alarm.Finding{Kind: api.Silence})
+	r.office.Raise(r.sub.view, alarm.Finding{Kind: api.Disk})
+	r.office.Raise(r.sub.view, alarm.Finding{Kind: api.Silence})
 	r.after(time.Hour)
 	closed := r.now()
-	r.office.end(r.sub, api.Disk, "")
+	r.office.End(r.sub.view, api.Disk, "")
 	if r.clock.start(closed.Add(time.Hour), r.Plan, r.ledger, &r.layout); r.now() != closed+1 {
 		t.Errorf("it begins %v after", r.now().Sub(closed))
 	}
@@ -88,24 +87,20 @@ func TestAStartBeginsAfterTheLastAlarmClosed(t *testing.T) {
 func TestALeapOfTheClockShortensNoWait(t *testing.T) {
 	for _, leap := range []time.Duration{time.Hour, -time.Hour} {
 		r, over := newRig(t), 0
-		r.auditor.auditWindow(r.sub, r.now()-1, r.now(), func([]signedlog.Scope) { over++ })
+		r.auditor.Audit(r.sub.view)
+		inquiry := r.onlyAsked()
 		r.Begin(r.now(), r.pressure(50, 50), func() { over++ })
 		wall, before := r.now().Add(leap), r.steady()
 		r.Tick(wall)
 		for _, node := range []int{0, 4} {
 			r.links.compareClock(r.layout.node(node), 0, wall)
 		}
-		if r.Tick(wall.Add(r.Plan.Deadline / 2)); over > 0 || r.steady().Sub(before).Round(ms) != r.Plan.Deadline/2 {
-			t.Errorf("after a leap of %v, %d waits are over, and %v has passed", leap, over, r.steady().Sub(before))
+		r.Tick(wall.Add(r.Plan.Deadline / 2))
+		if r.reply(inquiry, r.statement(inquiry)); r.auditor.Audited(r.sub.view) == 0 {
+			over++ // it has given the inquiry up
 		}
-	}
-}
-
-func TestAnActionCountsFromNowUnlessItHasWaited(t *testing.T) {
-	r := newRig(t)
-	for waited, want := range map[time.Duration]time.Duration{PromptWithin: 0, 2 * PromptWithin: 2 * PromptWithin} {
-		if got := r.now().Sub(r.clock.given(api.Action{At: r.now().Add(-waited).Stamp()})); got != want {
-			t.Errorf("after %v, it counts from %v ago", waited, got)
+		if over > 0 || r.steady().Sub(before).Round(ms) != r.Plan.Deadline/2 {
+			t.Errorf("after a leap of %v, %d waits are over, and %v has passed", leap, over, r.steady().Sub(before))
 		}
 	}
 }

@@ -1,118 +1,39 @@
 package control
 
 import (
-	"fmt"
-	"regexp"
-	"time"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
-// plainVersion keeps a captured node's text out of terminals and metric labels.
-var plainVersion = regexp.MustCompile(`^[\w.+()-]{1,64}$`)
-
 // TakeVitals notes what this process says of itself. No answer depends on it.
 func (n *Node) TakeVitals(now roster.Time, from message.Addr, v api.Vitals) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.watcher.takeVitals(from, v)
-}
-
-// takeVitals notes those of this process, or of a storage node that it answers for.
-func (w *watcher) takeVitals(from message.Addr, v api.Vitals) {
-	if !plainVersion.MatchString(v.Version) {
-		v.Version = "unknown"
-	}
-	if from == message.ControlAddr(w.index) || from.Role == message.Storage && w.layout.owned.Contains(from.Index) {
-		w.vitals[from] = v
-	}
-}
-
-// shareVitals tells a peer that has just connected what the nodes tell only now and then.
-func (w *watcher) shareVitals(out message.Sender, p *peer) {
-	for _, node := range w.layout.nodes {
-		if v, known := w.vitals[node.addr]; known && node.led() {
-			out.Send(p.addr, node.relay(&message.Message{Vitals: &v}))
-		}
-	}
-}
-
-// watchDisks must be called once a heartbeat.
-func (w *watcher) watchDisks() {
-	w.watchDisk(w.layout.keeper(), message.ControlAddr(w.index))
-	for _, sub := range w.layout.ownedSubregions() {
-		if node := sub.holders[0].node; !node.down {
-			w.watchDisk(sub, node.addr)
-		}
-	}
+	n.watcher.TakeVitals(from, v)
 }
 
 // Vitals returns the last that was noted of a process.
 func (n *Node) Vitals(who message.Addr) api.Vitals {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.watcher.vitals[who]
+	v, _ := n.watcher.Vitals(who)
+	return v
 }
 
-// watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
-func (w *watcher) watchDisk(keeper *subregion, who message.Addr) {
-	v, known := w.vitals[who]
-	if !known || !w.startup.ready.Load() {
-		return
-	}
-	watch := func(cause string, raised, over bool, reason string) {
-		f := alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(who, " ", cause), Reason: fmt.Sprintf(reason, who)}
-		if who.Role == message.Control {
-			f.Process = who.String()
-		}
-		switch {
-		case raised:
-			w.office.raise(keeper, f)
-		case over && w.steadied(keeper.alarms, f):
-			w.office.end(keeper, f.Kind, f.Cause)
+// shareVitals tells a peer that has just connected what the nodes tell only now and then.
+func (n *Node) shareVitals(p *peer) {
+	for _, node := range n.layout.nodes {
+		if v, known := n.watcher.Vitals(node.addr); known && node.led() {
+			n.Out.Send(p.addr, node.relay(&message.Message{Vitals: &v}))
 		}
 	}
-	// Compactions make free space swing, so the alarm ends only well above where it began.
-	watch("space", v.DiskLow(), v.DiskFree > v.DiskReserve()*5/4,
-		"The disk of %s is nearly full, and the process stops when it is: free some space.")
-	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
-		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
-	watch("salvage", v.SalvageFile, !v.SalvageFile,
-		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")
 }
 
 // SawCertificate takes the level and reason of the alarm about a certificate that this process has one use for. Level 0 ends it.
 func (n *Node) SawCertificate(now roster.Time, use string, f alarm.Finding) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	f.Kind, f.Process = api.Certificate, message.ControlAddr(n.Index).String()
-	switch f.Cause = f.Process + " " + use; {
-	case !n.startup.ready.Load():
-	case f.Level > 0:
-		n.office.raise(n.layout.keeper(), f)
-	default:
-		n.office.end(n.layout.keeper(), f.Kind, f.Cause)
-	}
-}
-
-// A trouble that has ended once within relapseMemory next stands for at least relapseHold, and
-// twice as long for each further time. So a node whose vitals flap gets about two records an hour.
-const relapseMemory, relapseHold, longestRelapseHold = 24 * time.Hour, 15 * time.Second, time.Hour
-
-// steadied reports whether a trouble has stood long enough to end. It goes by the log, so restarts and other replicas change nothing.
-func (w *watcher) steadied(log *alarm.Log, f alarm.Finding) bool {
-	open := log.Standing(f.Kind, f.Cause)
-	if open == nil {
-		return true
-	}
-	now, hold := w.clock.Date(), time.Duration(0)
-	for _, e := range log.Events() {
-		if e.Step == alarm.End && e.Kind == f.Kind && e.Cause == f.Cause && now.Sub(e.At).Abs() < relapseMemory {
-			hold = min(max(2*hold, relapseHold), longestRelapseHold)
-		}
-	}
-	return now.Sub(open.LastRaise(f.Cause).At).Abs() >= hold
+	n.watcher.WatchCertificate(use, f)
 }

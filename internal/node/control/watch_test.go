@@ -8,6 +8,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -20,9 +22,9 @@ func (r *rig) stands(kind api.AlarmKind) bool {
 }
 
 // until watches subregion 2 once a second, and returns how long its alarm takes to open or close, or -1.
-func (r *rig) until(kind api.AlarmKind, open bool, watch func(*subregion)) int {
+func (r *rig) until(kind api.AlarmKind, open bool, watch func(*view.Subregion)) int {
 	for seconds := range 700 {
-		watch(r.sub)
+		watch(r.sub.view)
 		if r.stands(kind) == open {
 			return seconds
 		}
@@ -36,9 +38,9 @@ func TestANodesAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing.T) {
 		fail  func(*rig)
 		level int
 	}{
-		"down":                {func(r *rig) { r.primary.down = true }, levelDown},
-		"it has no backup":    {func(r *rig) { r.primary.trouble = message.NoBackup }, levelImpaired},
-		"it hears no sensors": {func(r *rig) { r.primary.trouble = message.RadioQuiet }, levelImpaired},
+		"down":                {func(r *rig) { r.primary.down = true }, alarm.LevelDown},
+		"it has no backup":    {func(r *rig) { r.primary.trouble = message.NoBackup }, alarm.LevelImpaired},
+		"it hears no sensors": {func(r *rig) { r.primary.trouble = message.RadioQuiet }, alarm.LevelImpaired},
 	} {
 		r := newRig(t)
 		tc.fail(r)
@@ -46,18 +48,18 @@ func TestANodesAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing.T) {
 		if r.primary.trouble == message.RadioQuiet {
 			want += alarm.RadioPatience(r.Plan, 2)
 		}
-		r.watcher.watchNode(r.sub)
+		r.watcher.WatchNode(r.sub.view)
 		r.after(want - 1)
-		if r.watcher.watchNode(r.sub); r.stands(api.NodeDown) {
+		if r.watcher.WatchNode(r.sub.view); r.stands(api.NodeDown) {
 			t.Errorf("%s: it opens within %v", name, want)
 		}
 		r.after(1)
-		if r.watcher.watchNode(r.sub); !r.stands(api.NodeDown) || r.sub.alarms.Latest(api.NodeDown).Standing[0].Level != tc.level {
+		if r.watcher.WatchNode(r.sub.view); !r.stands(api.NodeDown) || r.sub.alarms.Latest(api.NodeDown).Standing[0].Level != tc.level {
 			t.Fatalf("%s: after %v, %+v", name, want, r.Episodes())
 		}
 		r.after(time.Minute)
 		r.primary.down, r.primary.trouble = false, message.Well
-		if got := r.until(api.NodeDown, false, r.watcher.watchNode); got != 5 {
+		if got := r.until(api.NodeDown, false, r.watcher.WatchNode); got != 5 {
 			t.Errorf("%s: it closes after %d s", name, got)
 		}
 	}
@@ -67,18 +69,18 @@ func TestOnlyAnUnbrokenMinuteOfCatchingUpIsAnIncident(t *testing.T) {
 	r := newRig(t)
 	lags := &r.sub.holders[0].lagging
 	*lags = true
-	if got := r.until(api.NodeDown, true, r.watcher.watchNode); got != -1 {
+	if got := r.until(api.NodeDown, true, r.watcher.WatchNode); got != -1 {
 		t.Errorf("it is called down after %d s", got)
 	}
-	r.watcher.watchStuck(r.sub)
+	r.watcher.WatchStuck(r.sub.view)
 	r.after(50 * time.Second)
-	if got := r.until(api.NodeDown, true, r.watcher.watchStuck); got != 60 {
+	if got := r.until(api.NodeDown, true, r.watcher.WatchStuck); got != 60 {
 		t.Errorf("it opens after %d s", got)
 	}
 	r.after(4 * time.Second)
-	r.watcher.watchStuck(r.sub)
+	r.watcher.WatchStuck(r.sub.view)
 	*lags, r.primary.down = false, true
-	if got := r.until(api.NodeDown, false, r.watcher.watchStuck); got != 5 {
+	if got := r.until(api.NodeDown, false, r.watcher.WatchStuck); got != 5 {
 		t.Errorf("it closes after %d s", got)
 	}
 }
@@ -101,19 +103,19 @@ func TestSilenceIsJudgedOnlyFromALogThatHasBeenRead(t *testing.T) {
 	r := newFloodRig(t)
 	r.after(time.Minute)
 	r.sub.holders[0].lagging = true
-	if r.watcher.watchSilence(r.sub); r.stands(api.Silence) {
+	if r.watcher.WatchSilence(r.sub.view); r.stands(api.Silence) {
 		t.Error("an unread log is taken for silence")
 	}
 	r.sub.holders[0].lagging = false
-	if r.watcher.watchSilence(r.sub); !r.stands(api.Silence) || r.Maintenance(r.now(), 2) != nil {
+	if r.watcher.WatchSilence(r.sub.view); !r.stands(api.Silence) || r.Maintenance(r.now(), 2) != nil {
 		t.Fatalf("a minute of silence gives %+v", r.Episodes())
 	}
 	r.after(time.Minute)
-	r.watcher.watchSilence(r.sub)
+	r.watcher.WatchSilence(r.sub.view)
 	for _, back := range []roster.Period{4, 3, 2, 1} {
 		r.allReport(r.Plan.LastDue(29, r.now()) + 1 - back)
 	}
-	if got := r.until(api.Silence, false, r.watcher.watchSilence); got != 5 {
+	if got := r.until(api.Silence, false, r.watcher.WatchSilence); got != 5 {
 		t.Errorf("it closes %d s after they are heard", got)
 	}
 }
@@ -125,11 +127,11 @@ func TestTheDetectorsFindingOpensAndClosesAnAlarm(t *testing.T) {
 		alarms bool
 	}{
 		"its node is well":  {func(*rig) {}, true},
-		"its node is not":   {func(r *rig) { r.sub.health.well = false }, false},
+		"its node is not":   {func(r *rig) { r.sub.holders[0].lagging = true; r.watcher.WatchNode(r.sub.view) }, false},
 		"its node faltered": {func(r *rig) { r.primary.faltered = true }, false},
 	} {
 		r := newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{200}, 5) })
-		r.sub.health.well = true
+		r.watcher.WatchNode(r.sub.view)
 		for p := roster.Period(60); p < 66; p++ {
 			r.at(r.Plan.PeriodStart(p+1) - 1)
 			for _, id := range r.Plan.Members(2)[:200] {
@@ -137,16 +139,16 @@ func TestTheDetectorsFindingOpensAndClosesAnAlarm(t *testing.T) {
 				if id%4 == 1 && p >= 63 && roster.Period(id/4%3) == p%3 {
 					rep.Value, rep.Attempt = 900, 1
 				}
-				r.watcher.detector.Report(r.now(), 2, rep, nil, nil)
+				r.reader.detector.Report(r.now(), 2, rep, nil, nil)
 			}
 			tc.hinder(r)
-			r.watcher.watchLosses()
+			r.watchLosses()
 		}
 		if r.stands(api.Misbehaviour) != tc.alarms || tc.alarms && len(r.sub.alarms.Doubts()) != 1 {
 			t.Errorf("%s: %+v", name, r.Episodes())
 		}
 		r.after(11 * time.Minute)
-		if r.watcher.watchLosses(); r.stands(api.Misbehaviour) {
+		if r.watchLosses(); r.stands(api.Misbehaviour) {
 			t.Errorf("%s: it stays open", name)
 		}
 	}
@@ -155,7 +157,7 @@ func TestTheDetectorsFindingOpensAndClosesAnAlarm(t *testing.T) {
 func TestAnAlarmIsPlacedWhereItsSuspectsWereHeard(t *testing.T) {
 	r := newFloodRig(t)
 	e := &alarm.Event{Suspects: []message.Name{message.SensorName(22)}, Proven: []message.Name{message.SensorName(34)}}
-	r.office.placeSuspects(2, e)
+	r.office.RecordEvent(r.sub.view, e)
 	if e.KM.From < 1.09 || e.KM.From > 1.1 || e.KM.To < 1.69 || e.KM.To > 1.7 {
 		t.Errorf("it is at km %v", e.KM)
 	}
@@ -168,7 +170,7 @@ func TestVitalsAreTakenOnlyOfThisProcessAndItsStorageNodes(t *testing.T) {
 	for _, who := range []message.Addr{other, {Role: message.Storage, Index: 9}, self, r.primary.addr} {
 		r.TakeVitals(r.now(), who, full)
 	}
-	r.watcher.watchDisks()
+	r.watcher.WatchDisks()
 	var processes []string
 	for _, e := range r.Episodes() {
 		for _, f := range e.Standing {
@@ -186,15 +188,15 @@ func TestIsolationIsRaisedOnlyWhereANodeIsOutAndHasNoAlarm(t *testing.T) {
 		raised bool
 	}{
 		"its node is out":     {func(*rig) {}, true},
-		"its node is well":    {func(r *rig) { r.sub.health.well = true }, false},
-		"it has just started": {func(r *rig) { r.startup.began = r.steady().Add(1 - settleAfter) }, false},
-		"it has settled":      {func(r *rig) { r.startup.began = r.steady().Add(-settleAfter) }, true},
-		"its node's alarm":    {func(r *rig) { r.office.raise(r.sub, alarm.Finding{Kind: api.NodeDown}) }, false},
+		"its node is well":    {func(r *rig) { r.watcher.WatchNode(r.sub.view) }, false},
+		"it has just started": {func(r *rig) { r.startup.began = r.steady().Add(1 - view.SettleAfter) }, false},
+		"it has settled":      {func(r *rig) { r.startup.began = r.steady().Add(-view.SettleAfter) }, true},
+		"its node's alarm":    {func(r *rig) { r.office.Raise(r.sub.view, alarm.Finding{Kind: api.NodeDown}) }, false},
 	} {
 		r := newRig(t)
 		r.probes.isolated.Store(true)
 		tc.edit(r)
-		if r.watcher.watchIsolation(r.sub); (r.sub.alarms.Standing(alarm.Isolation, "") != nil) != tc.raised {
+		if r.watcher.WatchIsolation(r.sub.view); (r.sub.alarms.Standing(alarm.Isolation, "") != nil) != tc.raised {
 			t.Errorf("%s: %+v", name, r.Episodes())
 		}
 	}
@@ -203,14 +205,14 @@ func TestIsolationIsRaisedOnlyWhereANodeIsOutAndHasNoAlarm(t *testing.T) {
 func TestAProcessRaisesNothingBeforeItHasCaughtUpOrAboutAnotherShard(t *testing.T) {
 	r := newRig(t, func(c *roster.Config) { c.ShardSize = 2 })
 	r.primary.down = true
-	if got := r.until(api.NodeDown, true, r.watcher.watchNode); r.layout.owned.Contains(2) || got != -1 {
+	if got := r.until(api.NodeDown, true, r.watcher.WatchNode); r.layout.owned.Contains(2) || got != -1 {
 		t.Errorf("another shard's node is called down after %d s", got)
 	}
 	r = newRig(t)
 	r.startup.ready.Store(false)
 	r.sub.holders[0].lagging = true
 	r.TakeVitals(r.now(), r.primary.addr, api.Vitals{DamagedStores: 1})
-	if r.until(api.NodeDown, true, r.watcher.watchStuck); len(r.Episodes()) > 0 {
+	if r.until(api.NodeDown, true, r.watcher.WatchStuck); len(r.Episodes()) > 0 {
 		t.Errorf("before catching up: %+v", r.Episodes())
 	}
 }
@@ -235,7 +237,7 @@ func TestABorderDoesNotHideAClusterOfSilentSensors(t *testing.T) {
 			}
 			r.at(r.Plan.PeriodStart(66))
 			r.log(others...)
-			if _, clustered := r.watcher.silentIn(r.now(), 2); clustered {
+			if _, clustered := r.watcher.SilentIn(r.now(), 2); clustered {
 				return lost
 			}
 		}
@@ -247,7 +249,7 @@ func TestABorderDoesNotHideAClusterOfSilentSensors(t *testing.T) {
 }
 
 func TestASensorThatWasNeverHeardGivesNoPlace(t *testing.T) {
-	if km := lastHeardAt([]api.Sensor{{X: 100}, {X: 700, LastHeard: new(roster.Time(1).Stamp())}}); km.From != 0.7 || km.To != 0.7 {
+	if km := view.LastHeardAt([]api.Sensor{{X: 100}, {X: 700, LastHeard: new(roster.Time(1).Stamp())}}); km.From != 0.7 || km.To != 0.7 {
 		t.Errorf("they are at km %v", km)
 	}
 }
@@ -255,10 +257,10 @@ func TestASensorThatWasNeverHeardGivesNoPlace(t *testing.T) {
 func TestIsolationThatTheOtherReplicaRaisedIsNotRaisedAgain(t *testing.T) {
 	r := newRig(t)
 	r.probes.isolated.Store(true)
-	r.office.record(r.sub, record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Finding: alarm.Finding{Kind: alarm.Isolation}}}, nil)
+	r.office.Record(r.sub.view, office.Record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Finding: alarm.Finding{Kind: alarm.Isolation}}}, nil)
 	for range 10 {
 		r.after(time.Minute)
-		r.watcher.watchIsolation(r.sub)
+		r.watcher.WatchIsolation(r.sub.view)
 	}
 	if len(r.records()) != 1 {
 		t.Errorf("there are %d records", len(r.records()))
@@ -268,10 +270,10 @@ func TestIsolationThatTheOtherReplicaRaisedIsNotRaisedAgain(t *testing.T) {
 func TestTheWatchesStopAtAShardsEdge(t *testing.T) {
 	r := newRig(t, func(c *roster.Config) { c.Sensors, c.ShardSize = slices.Repeat([]int{10}, 9), 3 })
 	r.log(readingOf(21, 50))
-	r.watcher.watchLosses()
+	r.watchLosses()
 	e := &alarm.Event{Suspects: []message.Name{message.SensorName(41)}}
-	r.office.placeSuspects(r.layout.followed.Last, e)
-	if silent, clustered := r.watcher.silentIn(r.now(), 2); len(silent) != 10 || !clustered || e.KM != (api.KMRange{}) {
+	r.office.RecordEvent(r.layout.subregion(r.layout.followed.Last).view, e)
+	if silent, clustered := r.watcher.SilentIn(r.now(), 2); len(silent) != 10 || !clustered || e.KM != (api.KMRange{}) {
 		t.Errorf("%d are silent, and a stranger is at km %v", len(silent), e.KM)
 	}
 }
@@ -292,7 +294,7 @@ func TestAnotherControlsAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing
 func TestAReplicaThatHasMissedAnUpgradeHasAnAlarm(t *testing.T) {
 	r := newRig(t)
 	refusal := "control 1 runs another release"
-	r.watcher.otherRelease = func(message.Addr) string { return refusal }
+	r.OtherRelease = func(message.Addr) string { return refusal }
 	for _, open := range []bool{true, false} {
 		for range 10 {
 			r.SawControl(r.now(), 1, true)

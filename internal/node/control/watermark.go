@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -12,15 +13,8 @@ import (
 // It is fixed before the query's probes go out. Evidence only grows, so what
 // the replies bring can only confirm it, and all shards can be given the same one.
 
-// watermarkAt returns the time up to which answers account for every slot. It
-// follows from the control center's clock alone.
-func watermarkAt(plan *roster.Plan, now roster.Time) roster.Time {
-	t := now.Add(-plan.Lag)
-	return t - t%roster.Time(time.Millisecond)
-}
-
 // Watermark returns the earliest that an answer's can be.
-func (n *Node) Watermark(now roster.Time) roster.Time { return watermarkAt(n.Plan, now) }
+func (n *Node) Watermark(now roster.Time) roster.Time { return view.WatermarkAt(n.Plan, now) }
 
 // WatermarkFor returns the latest watermark that the query's subregions allow,
 // and at least the one that it has. It takes no turn at the process's lock.
@@ -30,7 +24,7 @@ func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 	}
 	limit := now
 	for _, s := range q.Subregions {
-		limit = min(limit, n.layout.subregion(s).audit.audited())
+		limit = min(limit, n.auditor.Audited(n.layout.subregion(s).view))
 	}
 	for _, s := range q.Subregions {
 		limit = n.ledger.AccountedFor(*q, s, limit)
@@ -42,7 +36,7 @@ func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 // another replica set the query's watermark, that replica's audit covers it, and this one's
 // need only be less than lag behind.
 func (a *assessor) auditedFor(q *query.Query, audited roster.Time) roster.Time {
-	if audited < watermarkAt(a.plan, a.clock.Date()) {
+	if audited < view.WatermarkAt(a.plan, a.clock.Date()) {
 		return audited
 	}
 	return max(audited, q.Watermark)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -96,7 +96,7 @@ func TestNoSensorIsRevokedByAWrongClock(t *testing.T) {
 	b.run(5 * time.Second)
 	var err error
 	s.RevokeSensor(b.now.Add(s.by), 21, api.Action{}, func(_ api.Action, failure error) { err = failure })
-	if b.run(time.Second); !errors.Is(err, control.ErrNoTime) {
+	if b.run(time.Second); !errors.Is(err, office.ErrNoTime) {
 		t.Errorf("got %v", err)
 	}
 }

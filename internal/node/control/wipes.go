@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
@@ -27,7 +28,7 @@ type wipes struct {
 	layout   *layout
 	probes   *prober
 	peers    *peers
-	office   *office
+	office   *office.Office
 	comparer *comparer
 
 	of map[int]*wipeState
@@ -124,7 +125,7 @@ func (w *wipes) mark(state *wipeState, memory *holderMemory) {
 	memory.Had, memory.Wiped, state.foundIn, state.foundAt = signedlog.Head{}, true, w.probes.nextRound(), w.clock.Steady()
 	if !was {
 		w.save()
-		w.office.sync()
+		w.office.Sync()
 	}
 }
 

@@ -1,10 +1,8 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
@@ -60,16 +58,4 @@ func (sub *subregion) withholding() bool {
 	return primary.lagging && slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
 		return e.Open() && slices.Contains(e.Suspects, primary.node.addr.Name())
 	})
-}
-
-// accuseOfDisowning puts the subregion in doubt until an operator clears it.
-func (a *auditor) accuseOfDisowning(sub *subregion) {
-	who, now := sub.holders[0].node.addr.Name(), a.clock.Date()
-	cause := fmt.Sprintf("%s keeps batches back", who) // not the cause of a proof, which it must not take the place of
-	if !a.layout.owned.Contains(sub.index) || sub.alarms.Standing(api.Misbehaviour, cause) != nil {
-		return
-	}
-	a.office.record(sub, record{Event: &alarm.Event{At: now, Step: alarm.Raise, Since: now.Add(-a.plan.Lag), Suspects: []message.Name{who},
-		Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: cause, Reason: fmt.Sprintf(
-			"Storage %d is keeping readings back. It said that it had logged a batch, and then that it has none. No fault of its link or disk explains that.", sub.index)}}}, nil)
 }

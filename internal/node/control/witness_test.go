@@ -29,7 +29,7 @@ func TestClientsAreCalledOnlyAfterAWaitForAFreshReport(t *testing.T) {
 	} {
 		r := starting(t, -1)
 		for _, sub := range r.layout.ownedSubregions() {
-			sub.audit.signedTo.Store(int64(roster.Never))
+			r.auditedTo(sub, roster.Never)
 		}
 		began := r.now()
 		r.startup.cutOffAt = began

@@ -10,7 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -153,7 +153,7 @@ func unconfirmed(what string) error {
 // record starts an action and waits until it is confirmed.
 func (s *Server) record(c *call, what string, act func(now roster.Time, confirmed func()) error) (struct{}, error) {
 	done := make(chan struct{})
-	if err := act(s.Now(), func() { close(done) }); errors.Is(err, control.ErrNoTime) || errors.Is(err, control.ErrOrderWaits) {
+	if err := act(s.Now(), func() { close(done) }); errors.Is(err, office.ErrNoTime) || errors.Is(err, office.ErrOrderWaits) {
 		return struct{}{}, problem(http.StatusServiceUnavailable, "%v", err)
 	} else if err != nil {
 		return struct{}{}, problem(http.StatusConflict, "%v", err)

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/revision"
 )
@@ -55,7 +55,7 @@ func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
 	if err != nil {
 		return err
 	}
-	if now.Sub(query.Instant(a.At)) > control.PromptWithin && s.overtaken(c, *a) {
+	if now.Sub(query.Instant(a.At)) > office.PromptWithin && s.overtaken(c, *a) {
 		return problem(http.StatusConflict, "another change of %s came while this one waited, so this one is dropped", a.Subject)
 	}
 	a.At, change.By = now.Stamp(), c.by

@@ -8,8 +8,8 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -168,7 +168,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 			})
 			if err == nil {
 				s.checker.Taken(given)
-			} else if !errors.Is(err, control.ErrNoTime) && !errors.Is(err, control.ErrOrderWaits) {
+			} else if !errors.Is(err, office.ErrNoTime) && !errors.Is(err, office.ErrOrderWaits) {
 				settled = true
 			}
 		})

@@ -4,8 +4,8 @@ import (
 	"context"
 	"runtime"
 
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -41,7 +41,7 @@ func (w *Writer) seal(ctx context.Context, first roster.Period, progress func(pe
 		err := inParallel(ctx, n, func(s int) {
 			for row := range rows {
 				for _, e := range entries[row*n+s] {
-					appendTo(w.offices[s], w.signer, ^author, control.EntryRecord(e)) // a chain of their own, so that they can expire
+					appendTo(w.offices[s], w.signer, ^author, office.EntryRecord(e)) // a chain of their own, so that they can expire
 				}
 			}
 		})

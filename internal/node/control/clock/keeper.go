@@ -5,6 +5,7 @@
 package clock
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -32,6 +33,11 @@ const (
 func (v Verdict) Wrong() bool { return v == Slow || v == Fast }
 
 func (v Verdict) String() string { return [...]string{"unchecked", "in-step", "slow", "fast"}[v] }
+
+// Describe says how wrong a clock is that is so far ahead.
+func (v Verdict) Describe(by time.Duration) string {
+	return fmt.Sprintf("it is about %v %v", by.Abs().Round(time.Second), v)
+}
 
 // Keeper turns readings of the wall clock into a time that can be acted on.
 type Keeper struct {

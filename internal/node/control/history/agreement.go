@@ -1,0 +1,117 @@
+package history
+
+import (
+	"fmt"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// Deleting cannot be undone, so no one clock, process or sensor may bring it about. All that a
+// process deletes or seals of its own accord goes by the time that agreed returns. All else that
+// is deleted anywhere follows from a horizon, which only authorise signs.
+
+// agreement is the time on which deleting rests.
+type agreement struct {
+	// time has been reached both by a clock that is in step and by the recent reports of most
+	// of the roster, and the plan was still the latest then. It is 0 while they do not agree.
+	time roster.Time
+	// reported is the ledger's Reported, as of soughtAt.
+	reported roster.Time
+	soughtAt steady.Time
+	// The peers knew of no other revision once confirmed had come. They have been asked
+	// the same for proposed since proposedAt, unless that is 0.
+	confirmed, proposed roster.Time
+	proposedAt          steady.Time
+	// outageAt is when an outage was last wide enough to take the agreement away, or 0.
+	outageAt steady.Time
+}
+
+// recentPeriods is how old the reports of most of the roster may be, beyond the lag.
+const recentPeriods = 3
+
+// confirmPatience is how long the peers may take to confirm the plan before an alarm says so.
+const confirmPatience = 10 * steady.Seldom
+
+// expiryCause is the cause of the alarm that nothing can expire.
+const expiryCause = "expiry"
+
+// agreed returns the time by which readings may be deleted under the process's plan, or 0.
+func (x *expirer) agreed() roster.Time {
+	if !x.host.PlanIsLatest() {
+		return 0
+	}
+	return x.agreement.time
+}
+
+// watchAgreement must be called once a heartbeat.
+func (x *expirer) watchAgreement() {
+	a := &x.agreement
+	if a.time = 0; x.wideOutage() {
+		a.outageAt = x.clock.Steady()
+	}
+	if x.clock.Now().Add(-min(x.plan.Retention, x.plan.SealAfter)) <= x.plan.Start || !x.process.Ready() {
+		return // nothing is due to be deleted
+	}
+	if x.clock.Steady().Sub(a.soughtAt) >= x.plan.Period/3 {
+		a.reported, a.soughtAt = x.ledger.Reported(), x.clock.Steady()
+	}
+	sub, inStep := x.layout.Keeper(), x.clock.Verdict() == clock.InStep
+	switch recent := x.clock.Date().Sub(a.reported) <= recentPeriods*x.plan.Period+x.plan.Lag; {
+	case inStep && recent:
+		a.time = x.confirm(min(x.clock.Date(), a.reported))
+		if a.proposed == 0 {
+			x.office.End(sub, api.Clock, expiryCause)
+		} else if x.clock.Steady().Sub(a.proposedAt) > confirmPatience {
+			x.warnOfKeeping("storage nodes have not confirmed that the settings are the latest")
+		}
+	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
+	case inStep && x.process.Settled() && x.process.Age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.Retention:
+		// A wrong clock has its own alarm, and after a start the sensors get time to report.
+		x.warnOfKeeping("sensors have not lately confirmed the time")
+	}
+}
+
+// wideOutage reports whether a third of the owned subregions have an outage's alarm. With some
+// sensors lost besides, that can leave no majority. A lone dead node of many excuses nothing,
+// and nor do nodes that only hear no sensor.
+func (x *expirer) wideOutage() bool {
+	owned, out := x.layout.OwnedSubregions(), 0
+	for _, sub := range owned {
+		if sub.OpenOutage() != nil && !x.watcher.RadioCut(sub) {
+			out++
+		}
+	}
+	return 3*out >= len(owned)
+}
+
+// warnOfKeeping leaves a wide outage to its own alarm, and gives nodes and sensors time to be heard after it.
+func (x *expirer) warnOfKeeping(why string) {
+	if at := x.agreement.outageAt; at != 0 && x.clock.Steady().Sub(at) <= steady.Seldom+recentPeriods*x.plan.Period {
+		return
+	}
+	x.office.Raise(x.layout.Keeper(), alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
+		"Old readings of subregions %d-%d are being kept, since most of their %s. Disks will fill.", x.layout.Owned.First, x.layout.Owned.Last, why)})
+}
+
+// confirm holds a time back until the peers, asked after it came, know of no other revision: the
+// retention may have been lengthened while the process was paused or cut off. It asks once for each period that expires.
+func (x *expirer) confirm(t roster.Time) roster.Time {
+	a := &x.agreement
+	asGood := func() bool {
+		return a.confirmed != 0 && x.plan.PeriodAt(t.Add(-x.plan.Retention)) <= x.plan.PeriodAt(a.confirmed.Add(-x.plan.Retention))
+	}
+	if a.proposed == 0 && !asGood() {
+		a.proposed, a.proposedAt = t, x.clock.Steady()
+	}
+	if a.proposed != 0 && x.host.Canvassed(a.proposedAt) {
+		a.confirmed, a.proposed = a.proposed, 0
+	}
+	if asGood() {
+		return t
+	}
+	return a.confirmed
+}

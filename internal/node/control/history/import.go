@@ -1,0 +1,37 @@
+package history
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/node/salvage"
+	"example.com/levee/internal/proto/segment"
+)
+
+// Import seals what the ledger lacks of some sifted readings of an owned subregion, and adds the outcome to a reply.
+// The subregion is pending until a later call finds them in the ledger, and their entries on every holder.
+func (hist *History) Import(seg *segment.Segment, reply *api.Imported) {
+	sub := hist.layout.Subregion(seg.Subregion)
+	if !hist.catalog.IntervalRead(seg.Interval) {
+		reply.Pending = append(reply.Pending, sub.Index)
+		return
+	}
+	horizon, _ := sub.Data.Horizon()
+	fresh, contradicted, expired := hist.ledger.Lacks(seg, hist.plan.PeriodAt(max(horizon.Time, hist.clock.Date().Add(-hist.plan.Retention))))
+	for _, r := range contradicted {
+		reply.Left = append(reply.Left, salvage.Left(hist.plan, sub.Index, r, "the network has another version of it"))
+	}
+	for _, r := range expired {
+		reply.Left = append(reply.Left, salvage.Left(hist.plan, sub.Index, r, "it is older than the retention"))
+	}
+	reply.New, reply.Known = reply.New+len(fresh), reply.Known+len(seg.Readings)-len(fresh)-len(contradicted)-len(expired)
+	if len(fresh) > 0 {
+		entry, signed := hist.sealer.sign(&segment.Segment{Interval: seg.Interval, Readings: fresh})
+		entry.Unjudged, entry.Imported = true, true
+		hist.catalog.Offer(hist.clock.Steady(), entry, signed)
+	}
+	if len(fresh) > 0 || slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return h.LacksRecords(hist.sealer.states.Of(sub).importRecords) }) {
+		reply.Pending = append(reply.Pending, sub.Index)
+	}
+}

@@ -1,0 +1,60 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/parttest"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+func TestADeletionWaitsForTheSegmentsOfItsEvidenceToo(t *testing.T) {
+	r := newRig(t)
+	b, interval := r.Report(), segment.IntervalAt(r.Plan, 2, 5)
+	d := &deletion{checked: signedlog.Vector{b.Head}, evidence: map[segment.Interval][]codec.Signed{interval: {b.Signed}},
+		check: ledger.DeletionCheck{Relied: map[segment.Interval]bool{}}}
+	r.sealer.keepEvidence(d)
+	r.deliverSegments()
+	r.history.Catalog().Restarted(1, parttest.Chain+1)
+	if r.After(time.Minute); r.sealer.delete(r.Sub, d) {
+		t.Error("it deletes what one holder may lack")
+	}
+	r.deliverSegments()
+	if r.After(time.Minute); !r.sealer.delete(r.Sub, d) {
+		t.Error("it waits for a segment that every holder has")
+	}
+}
+
+func TestOnlyTheDetectorsAlarmsKeepTheReportsOfTheirTime(t *testing.T) {
+	r := newRig(t)
+	for s, cause := range map[int]string{3: view.DetectorCause, 2: "storage 2"} {
+		r.Layout.Subregion(s).Alarms.Add(alarm.Event{At: r.Now(), Step: alarm.Raise, Since: roster.Time(100 * s), Finding: alarm.Finding{Kind: api.Misbehaviour, Cause: cause}})
+	}
+	if alarmed := r.sealer.alarmed(2); !alarmed(300) || alarmed(299) {
+		t.Error("they do not")
+	}
+}
+
+func TestASegmentMayBeGoneOnceItsRetentionIsOverOrTheClockIsInDoubt(t *testing.T) {
+	r := newRig(t)
+	id := segment.ID{Interval: segment.IntervalAt(r.Plan, 2, 0)}
+	_, until := id.Times(r.Plan)
+	over := until.Add(r.Plan.Retention - clock.Tolerance)
+	for i, step := range []struct {
+		set  func(roster.Time)
+		now  roster.Time
+		want bool
+	}{{r.At, over - 1, false}, {r.At, over, true}, {r.DoubtClock, over - 1, true}} {
+		if step.set(step.now); r.history.expiring(id) != step.want {
+			t.Errorf("step %d: expiring is not %v", i, step.want)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package office
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// saved is a record of how much of its office log the backup had, from which an era began. It is a stored format.
+type saved struct {
+	Era     revision.Era
+	Records signedlog.Vector
+}
+
+// eraKey holds the last era in which the store has been opened.
+var eraKey = []byte("Era")
+
+// EnterEra has the logs read. A store that has a ledger or anything else from before the era is the backup's.
+// It says in the logs how far that went, since a captured node may have kept later records of the lost network.
+func (o *Office) EnterEra(hasLedger bool, read func() error) error {
+	era, opened := o.book.State().MarkedEra, revision.Era(0)
+	if blob := o.disk.Get(eraKey); blob != nil {
+		if err := codec.DecodeOwn(blob, &opened); err != nil {
+			return fmt.Errorf("the store's era is damaged; empty this directory to rebuild it from storage: %w", err)
+		}
+	}
+	if opened >= era {
+		return read()
+	}
+	used := func(sub *view.Subregion) bool { return len(sub.Data.Vector())+len(sub.Office.Vector()) > 0 }
+	restored := hasLedger || slices.ContainsFunc(o.layout.Subregions, used)
+	if restored {
+		for _, sub := range o.layout.OwnedSubregions() {
+			r := Record{Saved: &saved{era, sub.Office.Vector()}}
+			sub.Office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
+		}
+	}
+	if err := read(); err != nil {
+		return err
+	}
+	if restored {
+		o.dateBackup(era)
+	}
+	o.disk.Write(disk.Change{Key: eraKey, Value: codec.Encode(era)})
+	return nil
+}

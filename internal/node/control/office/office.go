@@ -1,0 +1,216 @@
+// Package office keeps a control process's records: alarms, operators' actions, orders and revocations.
+// It writes them to the subregions' office logs, says when each is on enough disks to be confirmed,
+// and withdraws those that turn out to have come from an ended token or a lost network.
+package office
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// Host is what an Office needs of its process.
+type Host interface {
+	// SendRecords sends a new batch to the peers, and so to each holder by its leader.
+	SendRecords(*view.Subregion, *signedlog.Batch)
+	// ReadRecords has every part apply a batch. The office's share of that is Apply.
+	ReadRecords(*view.Subregion, *signedlog.Batch)
+	// Replicas returns the other control processes that answer for a subregion.
+	Replicas(*view.Subregion) []message.Addr
+	// LevelWithReplica reports whether one of them has just the records that this process has.
+	LevelWithReplica(*view.Subregion) bool
+	// Numbering returns the last two arguments of alarm.Log.Number.
+	Numbering(*view.Subregion) (current bool, lostCount int)
+	// Patience returns how long the slowest storage node gets to reply.
+	Patience() time.Duration
+}
+
+// Office writes the records, and keeps those that are not yet on enough disks.
+type Office struct {
+	plan        *roster.Plan
+	disk        disk.Disk
+	log         *slog.Logger
+	signer      ed25519.PrivateKey
+	clock       view.Clock
+	process     view.Process
+	layout      *view.Layout
+	ledger      *ledger.Ledger
+	book        *revision.Book
+	gossip      *catchup.Gossip
+	peers       []message.Addr
+	host        Host
+	incarnation signedlog.Incarnation
+
+	logs        view.Table[operatorLog]
+	withdrawer  withdrawer
+	endings     endingDater
+	restoration restoration
+
+	unconfirmed []*pendingRecord
+	pending     pendingActions
+	// unsynced is what waits for this disk, in the order of its tickets.
+	unsynced      []unsynced
+	syncs, synced uint64
+}
+
+// New returns an office that has read nothing. Load must come before any record is filed.
+func New(e view.Env, gossip *catchup.Gossip, host Host) *Office {
+	o := &Office{plan: e.Plan, disk: e.Disk, log: e.Log, signer: e.Signer, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, book: e.Revisions,
+		gossip: gossip, peers: message.Controls(e.Plan.PeersOf(e.Index)), host: host, incarnation: e.Incarnation, logs: view.NewTable[operatorLog](e.Layout)}
+	o.withdrawer = withdrawer{book: e.Revisions, office: o, clock: e.Clock, process: e.Process, saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
+	o.endings = endingDater{book: e.Revisions, signer: e.Signer, clock: e.Clock, disk: e.Disk, office: o, log: e.Log, seen: map[revision.ID]bool{}}
+	o.restoration = restoration{book: e.Revisions, resumed: map[revision.Era]roster.Time{}, recorded: map[int]revision.Era{}, backedUp: map[revision.Era]roster.Time{}}
+	return o
+}
+
+// Load reads which actions an earlier start has left pending.
+func (o *Office) Load() error { return o.pending.load(o.disk) }
+
+// Tick dates the ends of tokens, and withdraws the actions that came after them.
+func (o *Office) Tick() {
+	o.endings.tick()
+	o.withdrawer.review()
+}
+
+// Apply takes the order, the action and the dates in a record of a given batch, whichever replica wrote it.
+func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
+	if r.OrderV1 != nil {
+		r.Order = new(r.OrderV1.Upgrade(o.plan, r.Action != nil))
+	}
+	if r.Order != nil {
+		o.ledger.Obey(*r.Order)
+	}
+	if r.Action != nil {
+		o.logs.Of(sub).noteAction(*r.Action, r.Order)
+	}
+	if o.layout.Owned.Contains(sub.Index) {
+		o.withdrawer.note(sub, in, r)
+	}
+	if r.BackedUp != nil {
+		o.restoration.noteBackup(*r.BackedUp)
+	}
+	if r.Resumed != nil {
+		o.restoration.note(sub, *r.Resumed)
+	}
+}
+
+type unsynced struct {
+	ticket uint64
+	then   func()
+}
+
+// Sync has all that has been written put on this disk, and returns the ticket that TakeSync will be given.
+func (o *Office) Sync() uint64 {
+	o.syncs++
+	o.disk.Sync(o.syncs)
+	return o.syncs
+}
+
+// AfterSync calls then once all that has been written is on this disk.
+func (o *Office) AfterSync(then func()) { o.unsynced = append(o.unsynced, unsynced{o.Sync(), then}) }
+
+// TakeSync takes the news that the writes up to a Sync are durable.
+func (o *Office) TakeSync(ticket uint64) {
+	o.synced = max(o.synced, ticket)
+	for len(o.unsynced) > 0 && o.unsynced[0].ticket <= ticket {
+		first := o.unsynced[0]
+		o.unsynced = o.unsynced[1:]
+		first.then()
+	}
+	o.Confirm()
+}
+
+// Record files a record, and calls confirmed, if not nil, once it is on this disk and enough others.
+func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
+	enrols := r.Order != nil && r.Order.Verb == ledger.Enroll
+	// An operator's action keeps the time at which it was given.
+	if r.Event != nil && r.Action == nil {
+		sub.Alarms.Order(r.Event)
+		current, lostCount := o.host.Numbering(sub)
+		sub.Alarms.Number(r.Event, current, lostCount)
+		r.Event.Stretches = o.plan.Stretches.Holding(sub.Index)
+		o.placeSuspects(sub.Index, r.Event)
+	}
+	b := sub.Office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
+	if r.Action != nil && confirmed != nil {
+		taken, tell := pendingAction{*r.Action, sub.Index, b.Head}, confirmed
+		o.pending.add(taken)
+		confirmed = func() {
+			o.pending.settle(func(a pendingAction) bool { return a == taken })
+			tell()
+		}
+	}
+	if r.Action == nil {
+		o.Sync()
+		o.host.ReadRecords(sub, b)
+	} else {
+		// An operator's action has no effect until it is on this disk, so that nobody is shown one that a power cut takes back.
+		o.AfterSync(func() { o.host.ReadRecords(sub, b) })
+	}
+	if confirmed != nil {
+		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed, order: r.Order,
+			retires: r.Order != nil && r.Order.Verb == ledger.Retire, replicas: o.host.Replicas(sub), starts: map[view.Node]signedlog.Incarnation{}})
+	}
+	if enrols {
+		o.ledger.Obey(*r.Order) // it only ends an excuse, so it need not wait for the disk
+	}
+	o.host.SendRecords(sub, b)
+	if r.Event != nil && r.Event.Step == alarm.Raise {
+		o.log.Warn("alarm", "kind", r.Event.Kind, "subregion", sub.Index, "reason", r.Event.Reason)
+	}
+}
+
+// RecordEvent files an event of an alarm.
+func (o *Office) RecordEvent(sub *view.Subregion, e *alarm.Event) {
+	o.Record(sub, Record{Event: e}, nil)
+}
+
+// Written returns the last record that this start of the process has written about a subregion.
+func (o *Office) Written(sub *view.Subregion) signedlog.Head {
+	return sub.Office.Vector().Of(o.incarnation)
+}
+
+// Raise says that some trouble stands, and End that it does not. Both record
+// only changes, so a watcher calls one or the other on every heartbeat.
+func (o *Office) Raise(sub *view.Subregion, f alarm.Finding) {
+	if e := sub.Alarms.Raise(o.clock.Date(), f); e != nil {
+		o.Record(sub, Record{Event: e}, nil)
+	}
+}
+
+// End says that some trouble does not stand.
+func (o *Office) End(sub *view.Subregion, kind api.AlarmKind, cause string) {
+	o.EndAfter(sub, kind, cause, view.UpAfter)
+}
+
+// EndAfter is End, once the trouble has been gone for a given time.
+func (o *Office) EndAfter(sub *view.Subregion, kind api.AlarmKind, cause string, hold time.Duration) {
+	if open := sub.Alarms.Standing(kind, cause); open != nil && !o.clock.MayOutdate(open.Opened) {
+		return
+	}
+	if e := sub.Alarms.End(o.clock.Date(), kind, cause, hold); e != nil {
+		o.Record(sub, Record{Event: e}, nil)
+	}
+}
+
+// FileEntry writes to a chain of its own, so that entries can expire while other records are kept for good.
+func (o *Office) FileEntry(e catalog.Entry) {
+	sub := o.layout.Subregion(e.ID.Subregion)
+	b := sub.Office.Append(o.signer, ^o.incarnation, [][]byte{EntryRecord(e)})
+	o.Sync()
+	o.host.SendRecords(sub, b)
+	o.host.ReadRecords(sub, b)
+}

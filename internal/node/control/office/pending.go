@@ -1,0 +1,113 @@
+package office
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+// An operator's action is in force once it is on the disk of the process that took it, and goes with
+// that disk until another has it too. The operator log marks it as pending for that long, across restarts.
+
+// The keys of those actions lie between these two.
+const firstPendingKey, endPendingKey = "Pending/", "Pending0"
+
+// pendingAction is a stored format. It is a record of an office log, or a revision if Action has that number.
+type pendingAction struct {
+	Action    api.Action     `cbor:"1,keyasint"`
+	Subregion int            `cbor:"2,keyasint,omitempty"`
+	Head      signedlog.Head `cbor:"3,keyasint,omitzero"`
+}
+
+func (p pendingAction) key() []byte {
+	return fmt.Appendf([]byte(firstPendingKey), "%d %d %d %d", p.Action.Revision, p.Subregion, p.Head.Incarnation, p.Head.Seq)
+}
+
+// pendingActions has those that this process has taken, and that no other disk is known to have.
+type pendingActions struct {
+	disk disk.Disk
+	all  map[pendingAction]bool
+}
+
+func (p *pendingActions) load(d disk.Disk) (err error) {
+	p.disk, p.all = d, map[pendingAction]bool{}
+	d.Scan([]byte(firstPendingKey), []byte(endPendingKey), func(_, blob []byte) bool {
+		var a pendingAction
+		if err = codec.DecodeOwn(blob, &a); err != nil {
+			err = fmt.Errorf("the list of pending actions is damaged: %w", err)
+		}
+		p.all[a] = true
+		return err == nil
+	})
+	return err
+}
+
+func (p *pendingActions) add(a pendingAction) {
+	p.all[a] = true
+	p.disk.Write(disk.Change{Key: a.key(), Value: codec.Encode(a)})
+}
+
+// settle needs no sync: a mark that comes back is taken away again.
+func (p *pendingActions) settle(copied func(pendingAction) bool) {
+	var gone []disk.Change
+	maps.DeleteFunc(p.all, func(a pendingAction, _ bool) bool {
+		if !copied(a) {
+			return false
+		}
+		gone = append(gone, disk.Change{Key: a.key(), End: append(a.key(), 0)})
+		return true
+	})
+	if len(gone) > 0 {
+		slices.SortFunc(gone, func(a, b disk.Change) int { return slices.Compare(a.Key, b.Key) })
+		p.disk.Write(gone...)
+	}
+}
+
+// mark sets Pending in a list of actions.
+func (p *pendingActions) mark(log []api.Action) {
+	pending := map[api.Action]bool{}
+	for a := range p.all {
+		pending[a.Action] = true
+	}
+	for i := range log {
+		log[i].Pending = pending[log[i]]
+	}
+}
+
+// ReviewPending settles the actions that have reached another disk with nobody waiting for that any more.
+func (o *Office) ReviewPending() {
+	o.pending.settle(func(a pendingAction) bool {
+		if a.Action.Revision != 0 {
+			state := o.book.State()
+			return o.gossip.Spread(state) || o.peerKeeps(state)
+		}
+		if !o.layout.Followed.Contains(a.Subregion) {
+			return true // its growth was void
+		}
+		sub := o.layout.Subregion(a.Subregion)
+		awaited := slices.ContainsFunc(o.unconfirmed, func(f *pendingRecord) bool { return f.batch.Head == a.Head && f.sub == sub })
+		held := slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return !h.LacksRecords(signedlog.Vector{a.Head}) })
+		return !awaited && (held || o.host.LevelWithReplica(sub))
+	})
+}
+
+// ConfirmRevisions takes the news that the revisions of a state are on a second disk.
+func (o *Office) ConfirmRevisions(s *revision.State) {
+	o.pending.settle(func(a pendingAction) bool { return slices.Contains(s.Actions, a.Action) })
+}
+
+// NoteRevision marks an action as pending that this process has just made a revision for.
+func (o *Office) NoteRevision(a api.Action) { o.pending.add(pendingAction{Action: a}) }
+
+// peerKeeps reports whether another control process has the revisions of a state on its disk.
+func (o *Office) peerKeeps(s *revision.State) bool {
+	return slices.ContainsFunc(o.peers, func(p message.Addr) bool { return o.gossip.Keeps(p, s) })
+}

@@ -1,0 +1,100 @@
+package office
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// A process that has not heard of a revocation goes on showing the sensor's readings, and may die before it tells
+// anybody. So the order locks the sensor out and excuses nothing. A second revocation excuses the slots from when nobody
+// can read on unawares: every control process has the order, or every primary has. A slot between the two is a row or a gap.
+//
+// In the second case the process that took the order also reads the logs once more, and keeps what another may have
+// shown. It does so only before the order is confirmed, since nothing that the sensor claims after that may count.
+
+// takersTurn is how long the process that took an order has for that, once the order has left it. The others wait as long.
+const takersTurn = 5 * time.Second
+
+// lockout is a revocation that excuses no slot yet.
+type lockout struct {
+	// state has the order. since is when it was first known to be on another disk.
+	state *revision.State
+	since steady.Time
+	// taken is set if this process took the order, reading while it reads the logs again, and read once it has.
+	taken, reading, read bool
+	// resumed is set if an earlier start took it, after so many revisions as before.
+	resumed bool
+	before  int
+}
+
+func (l *lockout) turnOver(now steady.Time) bool {
+	return l.since != 0 && now.Sub(l.since) >= takersTurn
+}
+
+// Excuse takes each lockout as far as it can go.
+func (r *Revoker) Excuse() {
+	if len(r.lockouts) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.lockouts)) {
+		if l := r.lockouts[id]; l != nil {
+			r.excuse(r.first[id], l)
+		}
+	}
+}
+
+func (r *Revoker) excuse(order revision.Revocation, l *lockout) {
+	now := r.clock.Steady()
+	logs := r.logsOf(order.Sensor)
+	unaware := func(who message.Addr) bool { return r.gossip.OutOfStep(who) && !r.gossip.Keeps(who, l.state) }
+	spread := r.gossip.Spread(l.state) && (!l.resumed || r.process.Ready()) // or the wait for its links would use up its turn
+	if l.since == 0 && (!l.taken || spread || r.office.peerKeeps(l.state)) {
+		if l.since = now; l.taken {
+			r.disk.Write(disk.Delete(takingKey(order.Sensor)))
+			r.office.Sync()
+		}
+	}
+	inTurn := !l.turnOver(now)
+	if inTurn && (!l.taken || l.reading) || r.clock.Verdict() != clock.InStep || !r.process.Ready() {
+		return
+	}
+	readerUnaware := func(s int) bool { return slices.ContainsFunc(message.Controls(r.plan.ControlsOf(s)), unaware) }
+	primaryUnaware := func(s int) bool {
+		node := r.layout.Subregion(s).Primary()
+		return unaware(node.Addr()) || inTurn && node.Down()
+	}
+	if slices.ContainsFunc(logs, readerUnaware) {
+		if slices.ContainsFunc(logs, primaryUnaware) {
+			return
+		}
+		if inTurn && !l.read && !r.mayHaveLeft(l, logs) {
+			l.reading = true
+			r.logs.ReadAfresh(r.clock.Now(), logs, func() {
+				if l.reading, l.read = false, true; !l.turnOver(r.clock.Steady()) && r.lockouts[order.Sensor] == l {
+					r.keepRead(order)
+				}
+			})
+			return
+		}
+	}
+	order.ExcuseFrom(r.ledger.NewOrder(r.clock.Date(), r.clock.Date(), order.Sensor, ledger.Revoke).First)
+	if err := r.book.Revise(r.signer, nil, revision.Change{RevokeSensor: &order}); err != nil {
+		r.log.Error("cannot excuse a revoked sensor's slots", "sensor", order.Sensor, "error", err)
+	}
+	r.Follow()
+}
+
+// Revoking reports whether a sensor's revocation must not be confirmed yet, since the process that took it may still add to it.
+func (r *Revoker) Revoking(id roster.SensorID) bool {
+	l := r.lockouts[id]
+	return l != nil && !l.turnOver(r.clock.Steady())
+}

@@ -1,0 +1,60 @@
+package watch
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/danger"
+)
+
+// A length across a border has its alarm on one side, and may have its highest readings on the other.
+
+// beyondBorder is the readings that a neighbour adds to a subregion's danger.
+type beyondBorder struct {
+	subregion int
+	readings  []danger.Reading
+}
+
+// beyondBorders returns those of some time, for a look at the windows with some ends. Those that a neighbour's own alarm follows are left to it.
+func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, during, ends alarm.Span) (all []beyondBorder) {
+	s, own := l.subregion, l.seen.heard(0, r.Measures, during, ends)
+	for _, side := range []int{-1, +1} {
+		var widest *danger.Rule
+		for _, other := range e.In(s) {
+			if *likeOf(other) == *likeOf(r) && (widest == nil || other.Within > widest.Within) && other.Reaches(own, side) {
+				widest = other
+			}
+		}
+		if widest != nil && o.ledger.Covers(s+side) {
+			readings := widest.Adjoining(slices.Clone(l.seen.heard(side, r.Measures, during, ends)), side)
+			all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings, during)})
+		}
+	}
+	return all
+}
+
+// unfollowed drops a subregion's readings of the times for which it is known to have shown a danger like a rule's.
+func (o *dangerMonitor) unfollowed(s int, r *danger.Rule, readings []danger.Reading, during alarm.Span) []danger.Reading {
+	if len(readings) == 0 || !o.owned.Contains(s) {
+		return readings
+	}
+	shown := o.logOf(s).Stood(during.Widen(r.Window()), func(ev *alarm.Event) bool { return ev.Shows(0, likeOf(r)) })
+	return slices.DeleteFunc(readings, func(h danger.Reading) bool {
+		return slices.ContainsFunc(shown, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })
+	})
+}
+
+// peakOf returns that of a subregion's own readings of some time, and of those beyond its borders.
+func (o *dangerMonitor) peakOf(l evaluation, e *edition, r *danger.Rule, during alarm.Span) *api.Peak {
+	peak := r.Peak(o.plan, l.subregion, l.seen.heard(0, r.Measures, during, during))
+	for _, b := range o.beyondBorders(l, e, r, during, during) {
+		if p := r.Peak(o.plan, b.subregion, b.readings); p.Beats(peak) {
+			peak = p
+		}
+	}
+	return peak
+}
+
+// likeOf returns a peak of the measure and direction that a rule is about.
+func likeOf(r *danger.Rule) *api.Peak { return &api.Peak{Kind: r.Kind, Low: r.Below != nil} }

@@ -1,0 +1,42 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/alarm"
+)
+
+// holdOf says whether silence keeps a standing rule from ending, and whether that
+// is news: the alarm must then say so, long before its words are next due.
+func (o *dangerMonitor) holdOf(l evaluation, st stand, silent int) (hold alarm.Hold, news bool) {
+	r, open := st.rule, st.open
+	switch heard := slices.Clone(o.read(l.subregion, r, r.Window(), l.present)); {
+	case !l.clear || silent == 0:
+	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || o.mayCross(l, r, st.last.KM, silent)):
+		hold = alarm.HeldThoughCalm
+	case silent > len(heard) && !r.Ceased(nil, silent):
+		hold = alarm.HeldUnseen
+	}
+	said := open.LastRaise(open.Newest().Cause)
+	changed := hold > said.Measure.Hold || hold < said.Measure.Hold && said.Cause == st.last.Cause
+	return hold, changed && levelOf(r) == said.Level && l.present.Sub(said.Judged()).Abs() >= renewSoonest
+}
+
+// silenceText says what the silent slots mean for a standing rule.
+func silenceText(silent int, met bool, hold alarm.Hold) string {
+	unknown := fmt.Sprintf(" Nothing is known of %d more, which may hide the danger.", silent)
+	switch {
+	case hold != alarm.NotHeld:
+		return unknown + " While it lasts, that silence holds the alarm open."
+	case !met && silent > 0:
+		return unknown
+	}
+	return ""
+}
+
+// asOf dates a finding's counts. They may stand for minutes, and while storage is out for as long as that lasts.
+func (l *evaluation) asOf() string {
+	return "As of " + l.present.Stamp().UTC().Format(time.DateTime) + " UTC: "
+}

@@ -1,0 +1,233 @@
+package watch
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// silence is what a process has made of a subregion's silent sensors.
+type silence struct {
+	// lost are those for which no outage accounted. A later one does not excuse them.
+	lost []api.Sensor
+	// stopped are those of them that stayed silent while they had a clear path.
+	stopped []api.Sensor
+	// clustered is when the silent ones, audible or not, last made a cluster.
+	clustered roster.Time
+	// clearFrom is when a path that was out or not clear will count as clear, if it stays so.
+	clearFrom roster.Time
+	// looked is set from the first look since the start.
+	looked bool
+}
+
+// AheadOfSensors reports whether a clock that is out of step, or has just raced, has taken the date past what most sensors have reported. All would then seem silent.
+func (w *Watcher) AheadOfSensors() bool {
+	return (w.clock.Verdict() != clock.InStep || w.clock.Raced(3*w.plan.Period)) && w.clock.Date().Sub(w.ledger.Reported()) > w.plan.Period
+}
+
+// WatchSilence raises one alarm for a cluster of lost sensors. Only hearing
+// them again, or retiring them, ends it.
+func (w *Watcher) WatchSilence(sub *view.Subregion) {
+	now, date, state := w.clock.Now(), w.clock.Date(), &w.states.Of(sub).silence
+	if !state.looked {
+		state.looked = true
+		sub.Alarms.Recall(date, api.Silence, "")
+	}
+	silent, clustered := w.SilentIn(date, sub.Index)
+	if !clustered {
+		state.lost, state.stopped = among(silent, state.lost), among(silent, state.stopped)
+		// While sensors come back one by one, a cluster can break up and form again.
+		if w.mayHaveForgotten(sub) {
+			state.clustered = now
+		} else if now.Sub(state.clustered) >= view.UpAfter {
+			w.office.EndAfter(sub, api.Silence, "", max(view.UpAfter, alarm.SilenceHold(w.plan, sub.Alarms.Standing(api.Silence, ""))))
+		}
+		return
+	}
+	if w.host.Condition(sub) == availability.LogUnread {
+		state.clustered = now
+		return // what the log holds is judged once it has been read
+	}
+	path := w.passages(date, sub.Index)
+	audible := w.audible(sub) || w.detoured(sub, path)
+	// The living need two slots to be heard again. Where most are silent, too few are left to show that relays have recovered.
+	if state.clustered = now; !audible || w.crowdedOut(sub) || !path.clear() {
+		state.clearFrom = now.Add(2 * w.plan.Period)
+		if 2*len(silent) > w.plan.Sensors[sub.Index] && !path.clear() {
+			state.clearFrom = now.Add(relayRecovery)
+		}
+	}
+	state.lost = w.lostAmong(sub, silent, path)
+	hearing := w.hearing(sub.Index)
+	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
+	makeCluster := func(of func(*silence) []api.Sensor) bool {
+		return alarm.Clustered(w.plan, date, sub.Index, of(state), w.beside(sub.Index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
+	}
+	if !audible || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
+		return
+	}
+	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
+	count := len(w.lostAmong(sub, w.ledger.SilentIn(sub.Index, view.WatermarkAt(w.plan, date)), path))
+	stopped := 0
+	if makeCluster(func(s *silence) []api.Sensor { return s.stopped }) {
+		stopped = len(state.stopped)
+		if stopped == len(state.lost) && path.clear() {
+			stopped = count
+		}
+	}
+	f := alarm.SilenceFinding(w.plan, sub.Index, count, stopped, w.stayedClear(sub))
+	if stopped == 0 && (w.crowdedOut(sub) || sub.Primary().Down() && !path.ownClear) {
+		f = alarm.CrowdedOutFinding(sub.Index, count)
+	}
+	f.KM = view.LastHeardAt(state.lost)
+	if newly := w.newlyLost(sub, path); newly != nil {
+		f.Reason += fmt.Sprintf(" At least %d have fallen silent since operators were last asked, at km %v.", len(newly), new(view.LastHeardAt(newly)))
+		w.recordSilence(sub, sub.Alarms.RaiseAgain(date, f))
+		return
+	}
+	if w.knowsLess(sub, hearing, silent, f) {
+		last := sub.Alarms.Standing(api.Silence, "").LastRaise("")
+		if f.Level <= last.Level {
+			return
+		}
+		// What is graver is told at once, and keeps the standing count and place.
+		km := f.KM.Join(last.KM)
+		f = alarm.SilenceFinding(w.plan, sub.Index, last.Size, stopped, w.stayedClear(sub))
+		f.KM = km
+	}
+	w.recordSilence(sub, sub.Alarms.Raise(date, f))
+}
+
+// knowsLess reports whether a finding would take back some of the standing one, only because an
+// outage now keeps this process from judging those sensors for itself. That is so after a start.
+func (w *Watcher) knowsLess(sub *view.Subregion, h *hearing, silent []api.Sensor, f alarm.Finding) bool {
+	open := sub.Alarms.Standing(api.Silence, "")
+	if open == nil {
+		return false
+	}
+	last := open.LastRaise("")
+	less := f.Size < last.Size && len(silent) >= last.Size || f.Level < last.Level && 4*f.Size < 5*last.Size
+	return less && slices.ContainsFunc(silent, func(s api.Sensor) bool {
+		c := h.judge(s)
+		return (c == unheard || c == missing) && h.lastHeard(s) < last.At && !listed(s, w.states.Of(sub).silence.stopped)
+	})
+}
+
+// recordSilence takes nil for nothing to record.
+func (w *Watcher) recordSilence(sub *view.Subregion, ev *alarm.Event) {
+	if ev == nil {
+		return
+	}
+	if sub.Alarms.Standing(api.Silence, "") == nil && w.host.Facts(sub).UnreadUntil == 0 {
+		ev.Bystanders = w.bystanders(sub, ev.At)
+	}
+	w.office.RecordEvent(sub, ev)
+}
+
+// stayedClear reports whether the path has been clear for long enough that the living have been heard again.
+func (w *Watcher) stayedClear(sub *view.Subregion) bool {
+	now := w.clock.Now()
+	return now >= w.states.Of(sub).silence.clearFrom && (!w.audible(sub) || now.Sub(w.states.Of(sub).audibility.regained) >= 2*w.plan.Period)
+}
+
+// silenceBeside returns a neighbour's. One in another shard is not watched here, so it is judged as of now.
+func (w *Watcher) silenceBeside(sub *view.Subregion, s int, path *passages) *silence {
+	if w.layout.Owned.Contains(s) {
+		other := w.layout.Subregion(s)
+		// Those that were lost behind a crowded detour may all be alive, so they make no cluster here until they have had time to be heard.
+		if detourLoad(w.plan, s) > patientLoad && w.clock.Date().Sub(w.states.Of(other).audibility.regained) < 2*w.plan.Period+w.plan.Lag {
+			return &silence{lost: w.states.Of(other).silence.stopped, stopped: w.states.Of(other).silence.stopped}
+		}
+		return &w.states.Of(other).silence
+	}
+	hearing, beside := w.hearing(sub.Index), new(silence)
+	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !unexcused(hearing.judge(sensor), w.hasPath(sub, path, sensor)) })
+	beside.stopped = slices.DeleteFunc(slices.Clone(beside.lost), func(sensor api.Sensor) bool { return !w.hasStopped(sub, path, hearing, sensor) })
+	return beside
+}
+
+// hasPath reports whether a sensor in or beside a subregion would be heard if it lived.
+func (w *Watcher) hasPath(sub *view.Subregion, path *passages, sensor api.Sensor) bool {
+	return w.stayedClear(sub) && path.reaches(sensor)
+}
+
+// hasStopped reports whether a silent sensor's neighbours show that its silence is its own.
+func (w *Watcher) hasStopped(sub *view.Subregion, path *passages, h *hearing, sensor api.Sensor) bool {
+	return w.stayedClear(sub) && path.surrounds(w.plan, sensor) && h.judge(sensor) != missing
+}
+
+// unexcused reports whether neither an outage nor worn relays account for a silence.
+func unexcused(c certainty, hasPath bool) bool { return c >= missing || c == doubtful && hasPath }
+
+// among returns the sensors that are also in an earlier list, and have not been heard since.
+func among(sensors, earlier []api.Sensor) []api.Sensor {
+	return slices.DeleteFunc(slices.Clone(sensors), func(s api.Sensor) bool { return !listed(s, earlier) })
+}
+
+func listed(sensor api.Sensor, earlier []api.Sensor) bool {
+	return slices.ContainsFunc(earlier, func(o api.Sensor) bool {
+		return o.Sensor == sensor.Sensor && reflect.DeepEqual(o.LastHeard, sensor.LastHeard)
+	})
+}
+
+// lostAmong returns those of a subregion's silent sensors for which no outage accounts. Worn relays account for
+// none once the path is clear. Until then they account for a third at most, or two thirds if they have little budget to spare.
+func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *passages) []api.Sensor {
+	silent = slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return path.alive[roster.SensorID(s.Sensor)] })
+	hearing := w.hearing(sub.Index)
+	if w.detoured(sub, path) && w.detourFallsShort(sub, hearing, silent, path) {
+		return silent
+	}
+	var lost, doubted []api.Sensor
+	for _, sensor := range silent {
+		switch c := hearing.judge(sensor); {
+		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, w.states.Of(sub).silence.lost):
+			lost = append(lost, sensor)
+		case c == doubtful:
+			doubted = append(doubted, sensor)
+		}
+	}
+	thirds := 1
+	if detourLoad(w.plan, sub.Index) > promptLoad {
+		thirds = 2
+	}
+	if 3*(len(lost)+len(doubted)) >= thirds*w.plan.Sensors[sub.Index] {
+		return append(lost, doubted...)
+	}
+	return lost
+}
+
+// twoSlotsAgo returns since when a sensor must have owed a slot to have missed two in a row: one may still be on its way.
+// With very short periods both may be, in the open batch of a node that has just been cut off.
+func (w *Watcher) twoSlotsAgo(now roster.Time) roster.Time {
+	return min(view.WatermarkAt(w.plan, now).Add(-w.plan.Period), now.Add(-w.replyLasts()-roster.BatchWait-2*steady.Moment))
+}
+
+// SilentIn returns those that were last heard in an owned subregion.
+func (w *Watcher) SilentIn(now roster.Time, s int) (silent []api.Sensor, clustered bool) {
+	since := w.twoSlotsAgo(now)
+	silent = w.ledger.SilentIn(s, since)
+	if len(silent) == 0 {
+		return nil, false
+	}
+	beside := w.beside(s, func(other int) []api.Sensor { return w.ledger.SilentIn(other, since) })
+	return silent, alarm.Clustered(w.plan, now, s, silent, beside)
+}
+
+// beside joins some sensors of each neighbour of subregion s.
+func (w *Watcher) beside(s int, in func(subregion int) []api.Sensor) (beside []api.Sensor) {
+	for other := range w.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
+		if other != s {
+			beside = append(beside, in(other)...)
+		}
+	}
+	return beside
+}

@@ -1,0 +1,99 @@
+package watch
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/proto/message"
+)
+
+// plainVersion keeps a captured node's text out of terminals and metric labels.
+var plainVersion = regexp.MustCompile(`^[\w.+()-]{1,64}$`)
+
+// TakeVitals notes those of this process, or of a storage node that it answers for.
+func (w *Watcher) TakeVitals(from message.Addr, v api.Vitals) {
+	if !plainVersion.MatchString(v.Version) {
+		v.Version = "unknown"
+	}
+	if from == message.ControlAddr(w.index) || from.Role == message.Storage && w.layout.Owned.Contains(from.Index) {
+		w.vitals[from] = v
+	}
+}
+
+// WatchDisks must be called once a heartbeat.
+func (w *Watcher) WatchDisks() {
+	w.watchDisk(w.layout.Keeper(), message.ControlAddr(w.index))
+	for _, sub := range w.layout.OwnedSubregions() {
+		if node := sub.Primary(); !node.Down() {
+			w.watchDisk(sub, node.Addr())
+		}
+	}
+}
+
+// watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
+func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
+	v, known := w.vitals[who]
+	if !known || !w.process.Ready() {
+		return
+	}
+	watch := func(cause string, raised, over bool, reason string) {
+		f := alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(who, " ", cause), Reason: fmt.Sprintf(reason, who)}
+		if who.Role == message.Control {
+			f.Process = who.String()
+		}
+		switch {
+		case raised:
+			w.office.Raise(keeper, f)
+		case over && w.steadied(keeper.Alarms, f):
+			w.office.End(keeper, f.Kind, f.Cause)
+		}
+	}
+	// Compactions make free space swing, so the alarm ends only well above where it began.
+	watch("space", v.DiskLow(), v.DiskFree > v.DiskReserve()*5/4,
+		"The disk of %s is nearly full, and the process stops when it is: free some space.")
+	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
+		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
+	watch("salvage", v.SalvageFile, !v.SalvageFile,
+		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")
+}
+
+// A trouble that has ended once within relapseMemory next stands for at least relapseHold, and
+// twice as long for each further time. So a node whose vitals flap gets about two records an hour.
+const relapseMemory, relapseHold, longestRelapseHold = 24 * time.Hour, 15 * time.Second, time.Hour
+
+// steadied reports whether a trouble has stood long enough to end. It goes by the log, so restarts and other replicas change nothing.
+func (w *Watcher) steadied(log *alarm.Log, f alarm.Finding) bool {
+	open := log.Standing(f.Kind, f.Cause)
+	if open == nil {
+		return true
+	}
+	now, hold := w.clock.Date(), time.Duration(0)
+	for _, e := range log.Events() {
+		if e.Step == alarm.End && e.Kind == f.Kind && e.Cause == f.Cause && now.Sub(e.At).Abs() < relapseMemory {
+			hold = min(max(2*hold, relapseHold), longestRelapseHold)
+		}
+	}
+	return now.Sub(open.LastRaise(f.Cause).At).Abs() >= hold
+}
+
+// Vitals returns the last that was noted of a process.
+func (w *Watcher) Vitals(who message.Addr) (v api.Vitals, known bool) {
+	v, known = w.vitals[who]
+	return v, known
+}
+
+// WatchCertificate takes the level and reason of the alarm about a certificate that this process has one use for. Level 0 ends it.
+func (w *Watcher) WatchCertificate(use string, f alarm.Finding) {
+	f.Kind, f.Process = api.Certificate, message.ControlAddr(w.index).String()
+	switch f.Cause = f.Process + " " + use; {
+	case !w.process.Ready():
+	case f.Level > 0:
+		w.office.Raise(w.layout.Keeper(), f)
+	default:
+		w.office.End(w.layout.Keeper(), f.Kind, f.Cause)
+	}
+}

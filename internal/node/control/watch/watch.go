@@ -1,0 +1,100 @@
+// Package watch raises and ends a control process's alarms: about floods, about sensors that
+// have fallen silent, and about the health of storage nodes, other control processes, disks and clocks.
+//
+// What stands is in the subregions' office logs, so replicas and restarts carry on each other's alarms.
+// The process calls each Watch method once a heartbeat, for each subregion if it takes one.
+package watch
+
+import (
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/detect"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// Host is what a Watcher needs of its process.
+type Host interface {
+	// Condition returns what the latest replies say of a subregion's storage, leaving out claims of a moment.
+	Condition(*view.Subregion) availability.Reason
+	// Facts returns all that bears on its availability.
+	Facts(*view.Subregion) availability.Facts
+	// Judges reports whether its readings are held against the danger rules yet, and whether only the present is.
+	Judges(*view.Subregion) (judges, presentOnly bool)
+	// ReadFrom returns the period from which on no segment that bears on the danger in a subregion is still to come.
+	ReadFrom(s int) roster.Period
+	HasLostSegments(*view.Subregion) bool
+	// Checkpoint saves the ledger.
+	Checkpoint()
+	// PeerHeardAt returns when another control process was last heard on a link, or 0.
+	PeerHeardAt(index int) steady.Time
+	// OtherRelease says why a process is refused, if that is for its release.
+	OtherRelease(message.Addr) string
+}
+
+// Office files its alarms.
+type Office interface {
+	Raise(*view.Subregion, alarm.Finding)
+	End(sub *view.Subregion, kind api.AlarmKind, cause string)
+	EndAfter(sub *view.Subregion, kind api.AlarmKind, cause string, hold time.Duration)
+	RecordEvent(*view.Subregion, *alarm.Event)
+	RestoredBefore(roster.Time) roster.Time
+}
+
+// Watcher raises and ends the alarms about processes, sensors and floods.
+type Watcher struct {
+	plan      *roster.Plan
+	index     int
+	clock     view.Clock
+	process   view.Process
+	layout    *view.Layout
+	ledger    *ledger.Ledger
+	revisions *revision.Book
+	detector  *detect.Detector
+	office    Office
+	host      Host
+
+	danger dangerMonitor
+	states view.Table[subregionState]
+	// vitals are this process's and those of the storage nodes that it answers for.
+	vitals map[message.Addr]api.Vitals
+	// controls are the other control processes that this one is told of, by index.
+	controls map[int]*controlHealth
+}
+
+// subregionState is the watcher's record of one subregion.
+type subregionState struct {
+	health     health
+	outage     outage
+	catchingUp catchingUp
+	faltering  faltering
+	audibility audibility
+	silence    silence
+}
+
+// New returns a watcher. It is given the danger rules with which the network began.
+func New(e view.Env, detector *detect.Detector, rules *danger.Book, o Office, host Host) *Watcher {
+	w := &Watcher{plan: e.Plan, index: e.Index, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, revisions: e.Revisions, detector: detector,
+		office: o, host: host, states: view.NewTable[subregionState](e.Layout), vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}}
+	w.danger = dangerMonitor{plan: e.Plan, ledger: e.Ledger, owned: e.Layout.Owned, calmSince: map[standingRule]calm{}, reviews: make([]review, e.Layout.Owned.Len()),
+		rules:    rulebook{plan: e.Plan, revisions: e.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: e.Disk, checkpoint: host.Checkpoint}},
+		readFrom: host.ReadFrom, undisturbed: w.undisturbed, restored: o.RestoredBefore,
+		logOf:  func(s int) *alarm.Log { return e.Layout.Subregion(s).Alarms },
+		record: func(s int, ev *alarm.Event) { o.RecordEvent(e.Layout.Subregion(s), ev) }}
+	return w
+}
+
+// sampledFacts is the host's Facts, with its Condition.
+func (w *Watcher) sampledFacts(sub *view.Subregion) availability.Facts {
+	facts := w.host.Facts(sub)
+	facts.Storage = w.host.Condition(sub)
+	return facts
+}
