@@ -50,3 +50,25 @@ func (n *Node) Rules() *api.Rules {
 	defer n.mu.Unlock()
 	return n.watcher.Rules()
 }
+
+// AlarmEventCount returns how many AlarmEvents there are. Until the process restarts, it only rises.
+func (n *Node) AlarmEventCount() (count int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		count += len(sub.alarms.Events())
+	}
+	return count
+}
+
+// Recorded returns the owned subregions of which this start of the process has recorded something.
+func (n *Node) Recorded() (subregions []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		if n.office.Written(sub.view).Seq > 0 {
+			subregions = append(subregions, sub.index)
+		}
+	}
+	return subregions
+}

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/node/control/carried"
 	"example.com/levee/internal/node/control/detect"
 	"example.com/levee/internal/node/control/history"
+	"example.com/levee/internal/node/control/local"
 	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/control/watch"
@@ -30,6 +31,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	env := view.Env{Plan: plan, Index: n.Index, Clock: &n.clock, Process: &n.startup, Layout: &n.layout.view, Ledger: n.ledger, Revisions: n.Revisions,
 		Public: n.public, Signer: signer, Incarnation: n.Incarnation, Disk: n.Disk, Out: n.Out, Log: n.Log}
 	n.office = office.New(env, n.gossip, host{n})
+	n.Notes = local.New(env, n.Origin, host{n}, n.office.Sync)
 	n.revoker = office.NewRevoker(n.office, host{n})
 	n.auditor = audit.New(env, random, n.office, host{n})
 	n.watcher = watch.New(env, detector, rules, n.office, host{n})

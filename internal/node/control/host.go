@@ -110,3 +110,9 @@ func (h host) ReadProofsAgain(sub *view.Subregion) { h.n.reader.readProofsAgain(
 func (h host) MayHideReceipts(sub *view.Subregion) bool {
 	return h.n.follower.mayHideReceipts(h.own(sub))
 }
+
+// For package local.
+
+func (h host) Lock()                   { h.n.mu.Lock() }
+func (h host) LockAt(wall roster.Time) { h.n.lock(wall) }
+func (h host) Unlock()                 { h.n.mu.Unlock() }

@@ -11,13 +11,14 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"example.com/levee/internal/node/control/audit"
+	"example.com/levee/internal/node/control/budget"
 	"example.com/levee/internal/node/control/carried"
 	"example.com/levee/internal/node/control/detect"
 	"example.com/levee/internal/node/control/history"
+	"example.com/levee/internal/node/control/local"
 	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/control/watch"
 	"example.com/levee/internal/node/danger"
@@ -71,11 +72,12 @@ type Options struct {
 // each has only what assemble gives it.
 type Node struct {
 	Options
+	*local.Notes
 	public *keys.Public
 	ledger *ledger.Ledger
 	layout layout
 
-	mu        sync.Mutex
+	mu        budget.Lock
 	clock     timekeeping
 	schedule  schedule
 	startup   startup
@@ -123,6 +125,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		o.OtherRelease = func(message.Addr) string { return "" }
 	}
 	n := &Node{Options: o, layout: newLayout(plan, o.Index, o.Incarnation)}
+	n.mu.Clock = o.Monotonic
 	owned, followed, named := n.layout.owned, n.layout.followed, plan.FirstOwned(o.Index)
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", named.First, named.Last, plan.Start),
 		migrations(plan, followed)...)
@@ -203,3 +206,6 @@ func (n *Node) Synced(now roster.Time, ticket uint64) {
 	defer n.mu.Unlock()
 	n.office.TakeSync(ticket)
 }
+
+// LockTimes returns how long the process's lock has been held and waited for. It does not need the lock.
+func (n *Node) LockTimes() *budget.Times { return &n.mu.Times }

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"example.com/levee/internal/node/control/budget"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"
@@ -33,6 +34,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	}
 	n.lock(now)
 	defer n.mu.Unlock()
+	n.mu.For(causeOf(m))
 	if p != nil {
 		p.heard(n.clock.Steady())
 	}
@@ -51,6 +53,16 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	case p == nil && n.gossip.HearsOneNode(n.clock.Steady()):
 		n.overhear(node, m)
 	}
+}
+
+func causeOf(m *message.Message) budget.Cause {
+	switch {
+	case m.Push != nil || m.Batches != nil:
+		return budget.Batches
+	case m.SegmentReply != nil:
+		return budget.Segments
+	}
+	return budget.Messages
 }
 
 // receiveFromPeer takes another control process's message. Only readings need the revisions to be current.

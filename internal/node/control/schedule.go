@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/budget"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/view"
@@ -50,6 +51,7 @@ func (n *Node) Due() roster.Time {
 func (n *Node) Tick(now roster.Time) {
 	n.lock(now)
 	defer n.mu.Unlock()
+	n.mu.For(budget.Timers)
 	n.tickRevisions()
 	n.peers.tick()
 	n.probes.tick()

@@ -1,4 +1,4 @@
-package control
+package local
 
 import (
 	"encoding/binary"
@@ -19,19 +19,16 @@ const attendedPrefix = "Attended/"
 
 // Attendance is the record of the spells in which the process could show the levee. It is for one goroutine.
 type Attendance struct {
-	node            *Node
+	notes           *Notes
 	from, to, saved roster.Time
 }
 
-// Attendance returns that record.
-func (n *Node) Attendance() *Attendance { return &Attendance{node: n} }
-
 // Note must be called about once a heartbeat. A crash takes up to downAfter off the last spell.
 func (a *Attendance) Note(wall roster.Time) {
-	n := a.node
-	n.lock(wall)
+	n := a.notes
+	n.mu.LockAt(wall)
 	defer n.mu.Unlock()
-	if !n.Ready() || n.clock.Verdict() != clock.InStep {
+	if !n.process.Ready() || n.clock.Verdict() != clock.InStep {
 		return
 	}
 	date := n.clock.Date()
@@ -39,17 +36,17 @@ func (a *Attendance) Note(wall roster.Time) {
 		a.from, a.saved = date, 0
 	}
 	a.to = date
-	n.Disk.Write(disk.Change{Key: binary.BigEndian.AppendUint64([]byte(attendedPrefix), uint64(a.from)), Value: binary.BigEndian.AppendUint64(nil, uint64(a.to))})
+	n.disk.Write(disk.Change{Key: binary.BigEndian.AppendUint64([]byte(attendedPrefix), uint64(a.from)), Value: binary.BigEndian.AppendUint64(nil, uint64(a.to))})
 	if date.Sub(a.saved) >= view.DownAfter-time.Second {
 		a.saved = date
-		n.office.Sync()
+		n.sync()
 	}
 }
 
 // Attended returns the spells on record, the oldest first.
-func (n *Node) Attended() (spells []api.Interval) {
+func (n *Notes) Attended() (spells []api.Interval) {
 	stamp := func(b []byte) api.Time { return roster.Time(binary.BigEndian.Uint64(b)).Stamp() }
-	n.Disk.Scan([]byte(attendedPrefix), []byte(attendedPrefix+"\xff"), func(key, value []byte) bool {
+	n.disk.Scan([]byte(attendedPrefix), []byte(attendedPrefix+"\xff"), func(key, value []byte) bool {
 		spells = append(spells, api.Interval{From: stamp(key[len(attendedPrefix):]), To: stamp(value)})
 		return true
 	})

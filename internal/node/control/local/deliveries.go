@@ -1,4 +1,4 @@
-package control
+package local
 
 import (
 	"time"
@@ -27,32 +27,29 @@ var (
 
 // Deliveries is this process's record of what it has told the webhook. It is
 // on the process's own disk alone. See Began for when that is lost.
-type Deliveries struct{ node *Node }
-
-// Deliveries returns that record.
-func (n *Node) Deliveries() Deliveries { return Deliveries{n} }
+type Deliveries struct{ notes *Notes }
 
 // Address records the webhook that this process was given, unless that is empty, and returns what is on record.
 func (d Deliveries) Address(given string) string {
-	n := d.node
+	n := d.notes
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if given != "" {
-		n.Disk.Write(disk.Change{Key: deliverToKey, Value: []byte(given)})
-		n.office.Sync()
+		n.disk.Write(disk.Change{Key: deliverToKey, Value: []byte(given)})
+		n.sync()
 	}
-	return string(n.Disk.Get(deliverToKey))
+	return string(n.disk.Get(deliverToKey))
 }
 
 // Since returns the time before which closed alarms are not told. The first call fixes it.
 func (d Deliveries) Since() (since roster.Time) {
-	n := d.node
+	n := d.notes
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if codec.DecodeOwn(n.Disk.Get(deliverSinceKey), &since) != nil {
+	if codec.DecodeOwn(n.disk.Get(deliverSinceKey), &since) != nil {
 		since = n.clock.Now().Add(-firstLookBack)
-		n.Disk.Write(disk.Change{Key: deliverSinceKey, Value: codec.Encode(since)})
-		n.office.Sync()
+		n.disk.Write(disk.Change{Key: deliverSinceKey, Value: codec.Encode(since)})
+		n.sync()
 	}
 	return since
 }
@@ -68,33 +65,33 @@ type began struct {
 // what the record lacks. The first call on a disk fixes that, given the time since the start, and must come before Since.
 // It is 0 for a disk that an earlier release used, and for a backup's, since a restore tells the receiver again anyway.
 func (d Deliveries) Began(running time.Duration) roster.Time {
-	n := d.node
+	n := d.notes
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var was began
-	kept := codec.DecodeOwn(n.Disk.Get(beganKey), &was) == nil
-	now := began{Origin: n.Origin, Era: n.Revisions.State().Era}
+	kept := codec.DecodeOwn(n.disk.Get(beganKey), &was) == nil
+	now := began{Origin: n.origin, Era: n.revisions.State().Era}
 	if kept && was.Origin == now.Origin && was.Era == now.Era {
 		return was.At
 	}
-	if kept && was.Era == now.Era || !kept && n.Disk.Get(deliverSinceKey) == nil {
+	if kept && was.Era == now.Era || !kept && n.disk.Get(deliverSinceKey) == nil {
 		now.At = n.clock.Now().Add(-running)
 	}
-	n.Disk.Write(disk.Change{Key: beganKey, Value: codec.Encode(now)})
-	n.office.Sync()
+	n.disk.Write(disk.Change{Key: beganKey, Value: codec.Encode(now)})
+	n.sync()
 	return now.At
 }
 
 // Delivered reports whether SetDelivered has been called with the id.
 func (d Deliveries) Delivered(id string) bool {
-	return d.node.Disk.Get([]byte(deliveredPrefix+id)) != nil
+	return d.notes.disk.Get([]byte(deliveredPrefix+id)) != nil
 }
 
 // SetDelivered records that the receiver has taken a notice.
 func (d Deliveries) SetDelivered(id string) { d.set([]byte(deliveredPrefix+id), []byte{1}) }
 
 // Obeyed returns the last that SetObeyed was given, or "".
-func (d Deliveries) Obeyed() string { return string(d.node.Disk.Get(obeyedKey)) }
+func (d Deliveries) Obeyed() string { return string(d.notes.disk.Get(obeyedKey)) }
 
 // SetObeyed records that the network's webhook has been as an order wanted.
 func (d Deliveries) SetObeyed(order string) { d.set(obeyedKey, []byte(order)) }
@@ -104,38 +101,16 @@ func (d Deliveries) SetWord(alarm string, note []byte) { d.set([]byte(wordPrefix
 
 // EachWord visits the notes. A note is valid only during the call.
 func (d Deliveries) EachWord(visit func(note []byte)) {
-	d.node.Disk.Scan([]byte(wordPrefix), []byte(wordPrefix+"\xff"), func(_, note []byte) bool {
+	d.notes.disk.Scan([]byte(wordPrefix), []byte(wordPrefix+"\xff"), func(_, note []byte) bool {
 		visit(note)
 		return true
 	})
 }
 
 func (d Deliveries) set(key, value []byte) {
-	n := d.node
+	n := d.notes
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.Disk.Write(disk.Change{Key: key, Value: value})
-	n.office.Sync()
-}
-
-// AlarmEventCount returns how many AlarmEvents there are. Until the process restarts, it only rises.
-func (n *Node) AlarmEventCount() (count int) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, sub := range n.layout.ownedSubregions() {
-		count += len(sub.alarms.Events())
-	}
-	return count
-}
-
-// Recorded returns the owned subregions of which this start of the process has recorded something.
-func (n *Node) Recorded() (subregions []int) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, sub := range n.layout.ownedSubregions() {
-		if n.office.Written(sub.view).Seq > 0 {
-			subregions = append(subregions, sub.index)
-		}
-	}
-	return subregions
+	n.disk.Write(disk.Change{Key: key, Value: value})
+	n.sync()
 }

@@ -1,4 +1,4 @@
-package control
+package local
 
 import (
 	"fmt"
@@ -9,12 +9,9 @@ import (
 // Relayed is what this process has been told of another shard's alarms, as notes that it does
 // not read. It is on the process's own disk alone, and matters only while that shard is down.
 type Relayed struct {
-	node   *Node
+	notes  *Notes
 	prefix string
 }
-
-// Relayed returns those notes of one shard.
-func (n *Node) Relayed(shard int) Relayed { return Relayed{n, fmt.Sprintf("Relayed/%d/", shard)} }
 
 func (r Relayed) bounds() (from, to []byte) { return []byte(r.prefix), []byte(r.prefix + "\xff") }
 
@@ -24,16 +21,16 @@ func (r Relayed) Keep(number int, note []byte) {
 	if from, to := r.bounds(); number == 0 {
 		changes = []disk.Change{{Key: from, End: to}, changes[0]}
 	}
-	r.node.mu.Lock()
-	defer r.node.mu.Unlock()
-	r.node.Disk.Write(changes...)
-	r.node.office.Sync()
+	r.notes.mu.Lock()
+	defer r.notes.mu.Unlock()
+	r.notes.disk.Write(changes...)
+	r.notes.sync()
 }
 
 // Each visits the notes in order. A note is valid only during the call.
 func (r Relayed) Each(visit func(note []byte)) {
 	from, to := r.bounds()
-	r.node.Disk.Scan(from, to, func(_, note []byte) bool {
+	r.notes.disk.Scan(from, to, func(_, note []byte) bool {
 		visit(note)
 		return true
 	})
