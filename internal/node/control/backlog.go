@@ -21,6 +21,16 @@ type backlog struct {
 	taken []*holder
 }
 
+// ofReadings counts the turns that are for data logs. They are last in the queue.
+func (b *backlog) ofReadings() (n int) {
+	for _, t := range b.queued {
+		if t.source == &t.holder.data {
+			n++
+		}
+	}
+	return n
+}
+
 type turn struct {
 	holder *holder
 	source *source
@@ -67,7 +77,11 @@ func (f *follower) nextTurn() int {
 
 func (f *follower) awaitTurn(h *holder, s *source) {
 	if s.queuedAt == 0 && s.Idle(f.clock.Steady()) && !f.overdrawn(h, s) {
-		s.queuedAt, f.backlog.queued = f.clock.Steady(), append(f.backlog.queued, turn{h, s})
+		place := len(f.backlog.queued)
+		if s == &h.office { // alarms and operators' actions come before old readings
+			place = len(f.backlog.queued) - f.backlog.ofReadings()
+		}
+		s.queuedAt, f.backlog.queued = f.clock.Steady(), slices.Insert(f.backlog.queued, place, turn{h, s})
 		f.takeTurns()
 	}
 }

@@ -70,3 +70,20 @@ func TestNoTwoHoldersSendOneChainAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Over a narrow link one fetch of readings takes as long as a starting process waits for its next records.
+func TestOfficeLogsAreFetchedBeforeOldReadings(t *testing.T) {
+	r := newRig(t)
+	var all []*holder
+	for s := range 5 {
+		all = append(all, r.farAhead(s, 0, live))
+	}
+	r.awaitTurns(all...)
+	h := all[4]
+	h.office.Claim(message.Holding{Log: h.sub.office.Log, Vector: signedlog.Vector{{Incarnation: live, Seq: 100}}})
+	r.follower.awaitTurn(h, &h.office)
+	ofOffice := func(m *message.Message) bool { return m.Fetch != nil && m.Fetch.Log == h.sub.office.Log }
+	if sent := r.sends(ofOffice, r.follower.renewTurns); sent != 1 {
+		t.Errorf("%d fetches of the office log, while old readings wait too", sent)
+	}
+}
