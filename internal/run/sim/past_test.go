@@ -54,7 +54,10 @@ func TestANetworkWithAPastAnswersForItAndGoesOnWithoutAGapOrAnAlarm(t *testing.T
 		"a missing row":  func(a *api.Answer) { a.Readings = a.Readings[1:] },
 		"a wrong value":  func(a *api.Answer) { a.Readings[0].Value += 0.1 },
 		"a repeated row": func(a *api.Answer) { a.Readings = slices.Insert(a.Readings, 0, a.Readings[0]) },
-		"a wrong gap":    func(a *api.Answer) { a.Gaps[0].Sensor = a.Readings[0].Sensor },
+		"a wrong gap": func(a *api.Answer) {
+			r := a.Readings[0]
+			a.Gaps[0].Sensor, a.Gaps[0].From, a.Gaps[0].To = r.Sensor, r.Time, r.Time
+		},
 	} {
 		x, a, before := *long, *long.Answer, s.Result().BrokenPromises
 		a.Readings, a.Gaps, x.Answer = slices.Clone(a.Readings), slices.Clone(a.Gaps), &a
