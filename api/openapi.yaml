@@ -258,7 +258,29 @@ paths:
       summary: A copy of this control process's store, which holds every log of its shard. It needs an operator's token.
       responses:
         "200":
-          description: The store's files, and the process's revisions in `revisions.json` if it knows any. `levee backup` fetches one for each shard.
+          description: The store's files, and the process's revisions in `revisions.json` if it knows any.
+          headers:
+            Levee-Shard: {description: The shard whose store it is., schema: {type: integer}}
+            Levee-Unsure: {description: The subregions of which the copy may lack something that was confirmed., schema: {type: string}}
+          content: {application/x-tar: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/pieces:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    post:
+      operationId: backupPieces
+      summary: The same store in pieces, without those that the caller has. It changes nothing, and needs an operator's token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                known: {type: string, format: byte, description: "The SHA-256 of each piece that need not be sent, one after another."}
+      responses:
+        "200":
+          description: A file for each piece, in order and named by its SHA-256, and then `revisions.json` if the process knows any. That of a known piece is empty. `levee backup` fetches one for each shard.
           headers:
             Levee-Shard: {description: The shard whose store it is., schema: {type: integer}}
             Levee-Unsure: {description: The subregions of which the copy may lack something that was confirmed., schema: {type: string}}

@@ -53,3 +53,9 @@ func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d)", p.Detail, 
 func (p *Problem) Temporary() bool {
 	return p.Status == http.StatusTooManyRequests || p.Status >= http.StatusInternalServerError
 }
+
+// BackupPieces is the body of a request for a store in pieces.
+type BackupPieces struct {
+	// Known is the SHA-256 of each piece that need not be sent, one after another.
+	Known []byte `json:"known,omitempty"`
+}

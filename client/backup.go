@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,21 @@ import (
 // store as a tar archive, which read must consume. It returns the subregions
 // whose copy may lack readings. It needs an operator's token.
 func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) error) (unsure api.Subregions, err error) {
+	return c.backup(ctx, control, request{method: http.MethodGet, path: "/v1/backup"}, read)
+}
+
+// BackupPieces is Backup for a store that is cut into pieces, of which most are the same from day to day.
+// The archive has a file for each, in order and named by its SHA-256. That of a known piece is empty.
+func (c *Client) BackupPieces(ctx context.Context, control int, have api.BackupPieces, read func(io.Reader) error) (unsure api.Subregions, err error) {
+	body, err := json.Marshal(have)
+	if err != nil {
+		return nil, err
+	}
+	return c.backup(ctx, control, request{method: http.MethodPost, path: "/v1/backup/pieces", body: body}, read)
+}
+
+func (c *Client) backup(ctx context.Context, control int, r request, read func(io.Reader) error) (unsure api.Subregions, err error) {
+	const perByte = 10 * time.Microsecond // of the request, on a slow link
 	fleet := c.fleet.Load()
 	servers := fleet.servers
 	if control < 0 || control >= len(servers) {
@@ -23,9 +39,9 @@ func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) e
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stall := time.AfterFunc(giveUpAfter, func() { cancel(fmt.Errorf("it sent nothing for %v", giveUpAfter)) })
+	stall := time.AfterFunc(giveUpAfter+time.Duration(len(r.body))*perByte, func() { cancel(fmt.Errorf("it sent nothing for %v", giveUpAfter)) })
 	defer stall.Stop()
-	resp, err := c.send(ctx, servers[control].base, request{method: http.MethodGet, path: "/v1/backup"})
+	resp, err := c.send(ctx, servers[control].base, r)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

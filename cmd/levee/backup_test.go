@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,7 @@ func TestARestoredNetworkHasItsPastAndListsWhatItLacks(t *testing.T) {
 	ended := api.TimeOf(time.Now())
 	levee(t, 1, "backup", saved, "--dir", r.dir)
 	r.fault("kill storage 2")
-	said := levee(t, 3, "backup", saved+"2", "--dir", r.dir)
+	said := levee(t, 3, "backup", saved+"2", "--full", "--dir", r.dir)
 	named, _, _ := strings.Cut(said[strings.LastIndex(said, "\nSubregions ")+1:], " were unavailable")
 	// It names more subregions once control 0 is missed.
 	if unsure, err := api.ParseSubregions(strings.TrimPrefix(named, "Subregions ")); err != nil || !slices.Contains(unsure, 2) {
@@ -46,8 +47,8 @@ func TestARestoredNetworkHasItsPastAndListsWhatItLacks(t *testing.T) {
 	})
 	first.end(syscall.SIGTERM)
 
-	stores, _ := filepath.Glob(filepath.Join(saved+"2", "shard-0", "MANIFEST-*"))
-	if err := os.Truncate(stores[0], 1); err != nil {
+	stores, _ := filepath.Glob(filepath.Join(saved+"2", "shard-0", "*.piece"))
+	if err := errors.Join(os.RemoveAll(saved+"1"), os.Truncate(stores[0], 1)); err != nil {
 		t.Fatal(err)
 	}
 	if said := levee(t, 1, "restore", saved+"2", "--dir", restored); !strings.Contains(said, "missing or damaged") {

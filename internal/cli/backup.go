@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,11 +24,21 @@ func backupCommand() *cobra.Command {
 		Long: `Save a running network in the new folder TO. On many machines, --dir is the
 directory that 'levee init' made. The folder holds every secret of the network.
 
-Exit status: 0 whole, 3 saved but perhaps not whole, 1 error, 2 usage.`,
+It fetches only what the newest backup beside TO lacks, and shares the other
+files with that by hard links. Either can be deleted without harm to the other.
+A shard that does not answer keeps its store from that backup.
+
+Exit status: 0 whole, 3 saved but perhaps not whole or up to date,
+4 saved with no store at all for some shard, 1 error, 2 usage.`,
 		Example: "  levee backup /mnt/backups/monday --dir authority",
 		Args:    cobra.ExactArgs(1),
 	}
 	dirFlag(cmd, &dir)
+	var options backup.Options
+	cmd.Flags().StringVar(&options.After, "after", "", "the earlier backup to add to, if that `folder` is not beside TO")
+	// With this, one bad sector cannot spoil two backups. It is off because it fetches and stores
+	// all of history again. Turn it on now and then, if backups share a disk. See journal/backups-by-pieces.md.
+	cmd.Flags().BoolVar(&options.Full, "full", false, "share no file with an earlier backup")
 	cmd.RunE = withClient(func() (client.Config, error) { return presentControls(cmd.Context(), dir) }, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		d, err := deploy.Open(dir)
 		if err != nil {
@@ -37,12 +49,14 @@ Exit status: 0 whole, 3 saved but perhaps not whole, 1 error, 2 usage.`,
 		}
 		// Revisions made through the API, such as new tokens, are not in the directory until it learns them.
 		learn := func(root *deploy.Root) error { return learnRevisions(cmd.Context(), root) }
-		contents, err := backup.Make(cmd.Context(), d, c, learn, args[0])
+		contents, err := backup.Make(cmd.Context(), d, c, learn, args[0], options)
 		if err != nil {
 			return err
 		}
 		printBackup(cmd.OutOrStdout(), "Saved", contents, args[0])
-		if len(contents.Unsure) > 0 {
+		if slices.ContainsFunc(contents.Missed, func(m backup.Missed) bool { return m.Kept == 0 }) {
+			return exitError{status: 4}
+		} else if len(contents.Unsure)+len(contents.Missed) > 0 {
 			return exitError{status: 3}
 		}
 		return nil
@@ -80,7 +94,18 @@ func presentControls(ctx context.Context, dir string) (config client.Config, err
 }
 
 func printBackup(out io.Writer, verb string, c *backup.Contents, where string) {
-	fmt.Fprintf(out, "%s network %s as of %v in %s (%.1f MB).\n", verb, plain(c.Network), c.Began, where, float64(c.Bytes)/1e6)
+	size := fmt.Sprintf("%.1f MB", float64(c.Bytes)/1e6)
+	if c.Reused > 0 && verb == "Saved" {
+		size += fmt.Sprintf(", of which %.1f are new", float64(c.Bytes-c.Reused)/1e6)
+	}
+	fmt.Fprintf(out, "%s network %s as of %v in %s (%s).\n", verb, plain(c.Network), c.Began, where, size)
+	for _, m := range c.Missed {
+		has := "No earlier backup had its store whole, so subregions %v are NOT saved."
+		if m.Kept != 0 {
+			has = "Subregions %v are only as of " + m.Kept.String() + ", from an earlier backup."
+		}
+		fmt.Fprintf(out, "Shard %d sent no store. "+has+"\n  %s\n", m.Shard, m.Subregions, plain(strings.ReplaceAll(m.Why, "\n", "; ")))
+	}
 	if len(c.Unsure) > 0 {
 		fmt.Fprintf(out, "Subregions %v were unavailable then, or two control processes were out, not ready or on new disks, so some of their readings may be gaps, and the latest actions and revisions may be missing.\n", c.Unsure)
 	}

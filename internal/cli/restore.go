@@ -31,7 +31,8 @@ If the command breaks off, give it again.
 
 If the storage machines still run, give --authority-only, and lose nothing.
 
-Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 error, 2 usage.`,
+Exit status: 0 restored, 3 restored but for shards that the backup lacks or has
+only from an earlier day, 1 error, 2 usage.`,
 		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -72,6 +73,8 @@ Exit status: 0 restored, 3 restored but for shards that the backup lacks, 1 erro
 		printRestored(out, b, d, posts)
 		if len(b.Lacking) > 0 {
 			fmt.Fprintf(out, "The backup has no store for subregions %v, so their readings, alarms and actions are NOT restored. Use another backup if you have one.\n", b.Lacking)
+		}
+		if len(b.Lacking)+len(b.Missed) > 0 {
 			return exitError{status: 3}
 		}
 		return nil

@@ -2,10 +2,11 @@ package httpapi
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/platform/disk/transfer"
 )
 
 const (
@@ -22,9 +23,30 @@ const (
 	backupPause    = 250 * time.Millisecond
 )
 
-// backup sends a copy of this process's store, and its revisions. The store holds every
-// log of its shard, so nothing is needed from the storage nodes but a fresh reply.
+// maxKnownPieces is the size of a request that names those of 3 TB.
+const maxKnownPieces = 512 << 20
+
+// backup sends the files of this process's store.
 func (s *Server) backup(c *call) error {
+	return s.sendStore(c, func(archive *tar.Writer, dir string) error { return archive.AddFS(os.DirFS(dir)) })
+}
+
+// backupPieces sends those pieces of the store that the caller lacks.
+func (s *Server) backupPieces(c *call) error {
+	var have api.BackupPieces
+	if err := c.readJSONWithin(time.Hour, maxKnownPieces, &have); err != nil {
+		return err
+	}
+	known, err := transfer.ParseKnown(have.Known)
+	if err != nil {
+		return badRequest(err)
+	}
+	return s.sendStore(c, func(archive *tar.Writer, dir string) error { return transfer.Send(archive, dir, known) })
+}
+
+// sendStore sends a copy of this process's store, and its revisions. The store holds every
+// log of its shard, so nothing is needed from the storage nodes but a fresh reply.
+func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) error) error {
 	if _, err := c.only(); err != nil {
 		return err
 	}
@@ -54,17 +76,20 @@ func (s *Server) backup(c *call) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	if known := s.Node.Revisions.State().Signed(); len(known) > 0 { // after the store, which may have batches under a new key
-		if err := files.WriteJSON(filepath.Join(dir, api.BackupRevisions), api.Revisions{Revisions: known}); err != nil {
-			return err
-		}
-	}
+	known := s.Node.Revisions.State().Signed() // after the store, which may have batches under a new key
 	c.header().Set(api.ShardHeader, strconv.Itoa(s.shard))
 	c.header().Set(api.UnsureHeader, api.Subregions(unsure).String())
 	c.begin(http.StatusOK, "application/x-tar")
 	archive := tar.NewWriter(bodyWriter{c})
-	if err := archive.AddFS(os.DirFS(dir)); err != nil {
+	if err := pack(archive, dir); err != nil {
+		s.Log.Warn("a backup broke off", "error", err)
 		return err
+	}
+	if len(known) > 0 {
+		text, err := json.Marshal(api.Revisions{Revisions: known})
+		if err := cmp.Or(err, transfer.AddFile(archive, api.BackupRevisions, text)); err != nil {
+			return err
+		}
 	}
 	return archive.Close()
 }

@@ -191,6 +191,7 @@ func TestAProcessThatIsStartingGivesAnOperatorNoSecrets(t *testing.T) {
 		status              int
 	}{
 		{"GET", "/v1/backup", operatorToken, 503},
+		{"POST", "/v1/backup/pieces", operatorToken, 503},
 		{"GET", "/v1/webhook/secret", operatorToken, 503},
 		{"GET", "/v1/revisions", operatorToken, 503},
 		{"GET", "/v1/settings", viewerToken, 503},

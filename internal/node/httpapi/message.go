@@ -55,9 +55,11 @@ func (s *Server) onlySubregions(c *call) ([]int, error) {
 }
 
 // readJSON decodes a body of at most limit bytes. An empty one leaves v as it is.
-func (c *call) readJSON(limit int64, v any) error {
+func (c *call) readJSON(limit int64, v any) error { return c.readJSONWithin(writePatience, limit, v) }
+
+func (c *call) readJSONWithin(patience time.Duration, limit int64, v any) error {
 	deadlines := http.NewResponseController(c.ResponseWriter)
-	_ = deadlines.SetReadDeadline(time.Now().Add(writePatience))
+	_ = deadlines.SetReadDeadline(time.Now().Add(patience))
 	body, err := io.ReadAll(http.MaxBytesReader(c.ResponseWriter, c.Body, limit))
 	if tooBig := new(http.MaxBytesError); errors.As(err, &tooBig) {
 		return problem(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)

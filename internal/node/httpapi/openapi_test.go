@@ -57,6 +57,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 POST /v1/sensors/1/retire", "200 POST /v1/sensors/1/enroll", "404 POST /v1/sensors/9999/enroll", "200 POST /v1/sensors/3/revoke",
 		"200 GET /v1/sensors?subregions=0&state=any", "200 GET /v1/actions", "200 GET /v1/alarms",
 		"200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/settings", "200 GET /v1/webhook/secret", "501 GET /v1/backup",
+		"501 POST /v1/backup/pieces {}", `400 POST /v1/backup/pieces {"known":"AA=="}`,
 		"200 GET /v1/series?kind=pressure&subregions=0,pump+house&last=1h&step=1m&above=85", "400 GET /v1/series?kind=pressure&last=1h&step=soon",
 		"200 GET /v1/rules", `200 POST /v1/rules/apply {"rules":[{"above":85,"subregions":"1"}]}`, "200 GET /v1/rules",
 		`200 POST /v1/notes {"comment":"boil"}`, "200 GET /v1/actions?last=1h", "200 GET /v1/alarms?last=1h", "200 GET /v1/report?last=1h",

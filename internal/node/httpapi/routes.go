@@ -69,6 +69,7 @@ var routes = []route{
 	{"GET", "/v1/settings", viewer, false, (*Server).settings},
 	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
 	{"GET", "/v1/backup", operator, false, (*Server).backup},
+	{"POST", "/v1/backup/pieces", operator, false, (*Server).backupPieces},
 	{"POST", "/v1/import", operator, true, (*Server).importSalvage},
 	{"GET", "/v1/maintenance", viewer, true, (*Server).maintenance},
 	{"GET", "/v1/sensors", viewer, true, (*Server).sensors},

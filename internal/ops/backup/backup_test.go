@@ -33,13 +33,13 @@ func TestARestoredNetworkKnowsOfARekeyDuringItsBackup(t *testing.T) {
 	must(t, disk.Close())
 
 	node := message.Addr{Role: message.Storage, Index: 1}
-	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		root, err := d.OpenRoot()
 		if err == nil {
 			defer root.Close()
 			_, err = root.Rekey(nil, node)
 		}
-		if err != nil || pebbledisk.Pack(w, store) != nil {
+		if err != nil || sendStore(w, r, store, nil) != nil {
 			t.Errorf("the control process failed: %v", err)
 		}
 	}))
@@ -49,7 +49,7 @@ func TestARestoredNetworkKnowsOfARekeyDuringItsBackup(t *testing.T) {
 	defer c.Close()
 
 	saved := filepath.Join(t.TempDir(), "backup")
-	_, err = Make(t.Context(), d, c, func(*deploy.Root) error { return nil }, saved)
+	_, err = Make(t.Context(), d, c, func(*deploy.Root) error { return nil }, saved, Options{})
 	must(t, err)
 	_, restored, err := restore(t, saved, t.TempDir())
 	must(t, err)

@@ -1,7 +1,8 @@
 // Package backup saves a running network in a folder, and makes a network from one.
 //
 // A control process keeps every log of its shard, so one replica's store for
-// each shard, with the plan and the keys, is the whole network.
+// each shard, with the plan and the keys, is the whole network. A store is saved
+// in pieces. Those that the last backup has too are not fetched, but linked to.
 package backup
 
 import (
@@ -19,10 +20,13 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/files"
 )
 
 const (
-	format       = 1
+	// In format 1, a store is always Pebble's own files. Since then it is pieces, unless it was kept from such a backup.
+	format       = 2
+	pieceSuffix  = ".piece"
 	contentsFile = deploy.BackupContentsFile
 	planDir      = deploy.BackupPlanDir
 )
@@ -34,45 +38,64 @@ type Contents struct {
 	Format  int    `json:"format"`
 	Network string `json:"network"`
 	// Began is when the backup began. It has all that was confirmed by then,
-	// except perhaps in the Unsure subregions.
+	// except in the Missed shards, and perhaps in the Unsure subregions.
 	Began  api.Time       `json:"began"`
 	Unsure api.Subregions `json:"unsure"`
+	Missed []Missed       `json:"missed,omitempty"`
 	Bytes  int64          `json:"bytes"`
+	// Reused is how many of the Bytes came from an earlier backup.
+	Reused int64 `json:"reused,omitempty"`
 	// Files has each file's SHA-256, by its path in the folder.
 	Files map[string]string `json:"files"`
 	// Lacking has the subregions of the shards that a restore found no store for.
 	Lacking api.Subregions `json:"-"`
 }
 
-// list reads every file in the folder into Files, and makes it durable if asked.
-func (c *Contents) list(dir string, sync bool) error {
-	c.Files, c.Bytes = map[string]string{}, 0
-	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || name == contentsFile {
-			return err
-		}
-		file, err := os.Open(filepath.Join(dir, name))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		if !entry.IsDir() {
-			sum := sha256.New()
-			size, err := io.Copy(sum, file)
-			if err != nil {
-				return err
-			}
-			c.Files[name], c.Bytes = hex.EncodeToString(sum.Sum(nil)), c.Bytes+size
-		}
-		if sync {
-			return file.Sync()
-		}
-		return nil
-	})
+// Missed is a shard of which no process sent its store.
+type Missed struct {
+	Shard      int            `json:"shard"`
+	Subregions api.Subregions `json:"subregions"`
+	Why        string         `json:"why"`
+	// Kept is the date of the earlier store that stands in, or 0 if there is none.
+	Kept api.Time `json:"kept,omitzero"`
 }
 
+func (c *Contents) dateOf(shard int) api.Time {
+	if i := slices.IndexFunc(c.Missed, func(m Missed) bool { return m.Shard == shard }); i >= 0 {
+		return c.Missed[i].Kept
+	}
+	return c.Began
+}
+
+// readBack returns a file's SHA-256 and size, and makes it durable if asked.
+func readBack(path string, sync bool) (hash string, size int64, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", 0, err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	if size, err = io.Copy(sum, file); err == nil && sync {
+		err = file.Sync()
+	}
+	return hex.EncodeToString(sum.Sum(nil)), size, err
+}
+
+// write adds the files in the folder that are not yet listed, and makes it all durable.
 func (c *Contents) write(dir string) error {
-	if err := c.list(dir, true); err != nil {
+	if c.Files == nil {
+		c.Files = map[string]string{}
+	}
+	if err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || c.Files[name] != "" {
+			return err
+		} else if entry.IsDir() {
+			return files.Sync(filepath.Join(dir, name))
+		}
+		hash, size, err := readBack(filepath.Join(dir, name), true)
+		c.Files[name], c.Bytes = hash, c.Bytes+size
+		return err
+	}); err != nil {
 		return err
 	}
 	text, err := json.MarshalIndent(c, "", "  ")
@@ -84,12 +107,19 @@ func (c *Contents) write(dir string) error {
 		return err
 	}
 	_, err = file.Write(append(text, '\n'))
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), files.Sync(dir))
 }
 
 // storeFiles returns the names of the files in a shard's store.
-func (c *Contents) storeFiles(shard int) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Files)), func(name string) bool { return filepath.Dir(name) != shardDir(shard) })
+func (c *Contents) storeFiles(shard int) (names []string) {
+	folder := shardDir(shard)
+	for name := range c.Files {
+		if filepath.Dir(name) == folder {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // isEmpty reports whether a file was written with nothing in it. Some copying tools and object stores leave those out.
@@ -98,28 +128,37 @@ func (c *Contents) isEmpty(name string) bool {
 	return c.Files[name] == hex.EncodeToString(nothing[:])
 }
 
-// check returns a folder's contents, if each file that holds anything is as it was written.
-func check(dir string) (*Contents, error) {
+func readContents(dir string) (*Contents, error) {
 	text, err := os.ReadFile(filepath.Join(dir, contentsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s, so it is not a finished backup", dir, contentsFile)
 	} else if err != nil {
 		return nil, err
 	}
-	var written, found Contents
+	var written Contents
 	if err := json.Unmarshal(text, &written); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(dir, contentsFile), err)
 	}
-	if written.Format != format {
-		return nil, fmt.Errorf("the backup is in format %d; this version of levee reads format %d", written.Format, format)
+	if written.Format < 1 || written.Format > format {
+		return nil, fmt.Errorf("the backup is in format %d; this version of levee reads formats 1 to %d", written.Format, format)
 	}
-	if err := found.list(dir, false); err != nil {
+	return &written, nil
+}
+
+// check returns a folder's contents, if each file that holds anything is as it was written.
+func check(dir string) (*Contents, error) {
+	written, err := readContents(dir)
+	if err != nil {
 		return nil, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(written.Files)) {
-		if found.Files[name] != written.Files[name] && (found.Files[name] != "" || !written.isEmpty(name)) {
+		hash, _, err := readBack(filepath.Join(dir, name), false)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if hash != written.Files[name] && (err == nil || !written.isEmpty(name)) {
 			return nil, fmt.Errorf("%s is missing or damaged: use another backup", filepath.Join(dir, name))
 		}
 	}
-	return &written, nil
+	return written, nil
 }

@@ -25,7 +25,7 @@ func TestARestoreOnOneMachineGivesEveryProcessItsPresentKeys(t *testing.T) {
 	must(t, root.Revise(nil, revision.Change{Amend: &roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 1, Sensors: 20, From: 10}}}))
 
 	saved := filepath.Join(t.TempDir(), "backup")
-	_, err = Make(t.Context(), d, sending(t, 2, root.State().Signed()), learnNothing, saved)
+	_, err = Make(t.Context(), d, sending(t, 2, root.State().Signed()), learnNothing, saved, Options{})
 	must(t, err)
 	_, restored, err := restore(t, saved, t.TempDir())
 	must(t, err)

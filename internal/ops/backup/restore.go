@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -8,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 )
@@ -32,8 +32,8 @@ func Open(path string) (*Backup, error) {
 		return nil, err
 	}
 	for shard := range plan.Plan.Shards() {
-		if owned := plan.Plan.Owned(plan.Plan.ReplicasOf(shard)[0]); len(contents.storeFiles(shard)) == 0 {
-			contents.Lacking = append(contents.Lacking, api.Span(owned.First, owned.Last)...)
+		if len(contents.storeFiles(shard)) == 0 {
+			contents.Lacking = append(contents.Lacking, ownedBy(plan.Plan, shard)...)
 		}
 	}
 	return &Backup{contents, plan, path}, nil
@@ -46,14 +46,28 @@ const keptFor = 10 * 365 * 24 * time.Hour
 // Restore makes the backup's network in an empty directory.
 func (b *Backup) Restore(ctx context.Context, path string, field deploy.FieldReader, practice bool) (*deploy.Directory, error) {
 	how := deploy.Restoring{Field: field, Lacking: b.Lacking, Practice: practice}
-	if age := time.Since(b.Began.UTC()); b.Began != 0 && age > b.Directory.Plan.Retention/2 {
+	oldest := b.Began
+	for _, m := range b.Missed {
+		oldest = min(oldest, cmp.Or(m.Kept, oldest))
+	}
+	if age := time.Since(oldest.UTC()); oldest != 0 && age > b.Directory.Plan.Retention/2 {
 		how.Retention = keptFor + (age + b.Directory.Plan.Retention).Round(keptFor)
 	}
 	how.Fill = func(shard int, dir string) error {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
-		for _, name := range b.storeFiles(shard) {
+		names := b.storeFiles(shard)
+		if len(names) > 0 && filepath.Ext(names[0]) == pieceSuffix {
+			return pebbledisk.Assemble(dir, func(yield func([]byte, error) bool) {
+				for _, name := range names {
+					if piece, err := os.ReadFile(filepath.Join(b.path, name)); !yield(piece, errors.Join(err, ctx.Err())) {
+						return
+					}
+				}
+			})
+		}
+		for _, name := range names {
 			if err := errors.Join(ctx.Err(), b.copyFile(b.path, name, filepath.Join(dir, filepath.Base(name)))); err != nil {
 				return err
 			}
@@ -68,10 +82,5 @@ func (c *Contents) copyFile(backup, name, to string) error {
 	if c.isEmpty(name) {
 		return pebbledisk.CreateFile(to, strings.NewReader(""))
 	}
-	file, err := os.Open(filepath.Join(backup, name))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return pebbledisk.CreateFile(to, file)
+	return copyFile(filepath.Join(backup, name), to)
 }

@@ -8,13 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
-	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/scenario"
@@ -36,9 +36,11 @@ func sending(t *testing.T, controls int, revisions []api.SignedRevision) *client
 	disk, err := pebbledisk.Open(store, pebbledisk.Options{})
 	must(t, err)
 	must(t, disk.Close())
-	must(t, files.WriteJSON(filepath.Join(store, api.BackupRevisions), api.Revisions{Revisions: revisions}))
-	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if err := pebbledisk.Pack(w, store); err != nil {
+	var reading sync.Mutex
+	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		reading.Lock()
+		defer reading.Unlock()
+		if err := sendStore(w, r, store, revisions); err != nil {
 			t.Error(err)
 		}
 	}))
@@ -64,7 +66,7 @@ func TestABackupHasTheRevisionsOfTheReplicaThatSentItsStore(t *testing.T) {
 	must(t, err)
 
 	saved := filepath.Join(t.TempDir(), "backup")
-	contents, err := Make(t.Context(), d, sending(t, 2, root.State().Signed()), learnNothing, saved)
+	contents, err := Make(t.Context(), d, sending(t, 2, root.State().Signed()), learnNothing, saved, Options{})
 	must(t, err)
 	if slices.ContainsFunc(contents.storeFiles(0), func(name string) bool { return strings.HasSuffix(name, api.BackupRevisions) }) {
 		t.Error("the revisions were left in the store")
@@ -82,7 +84,7 @@ func TestABackupHasTheRevisionsOfTheReplicaThatSentItsStore(t *testing.T) {
 // Release 0.3.0 could write such a backup, from a directory that had missed a growth.
 func TestARestoreSaysWhichShardsItsBackupLacks(t *testing.T) {
 	saved := filepath.Join(t.TempDir(), "backup")
-	written, err := Make(t.Context(), networkOf(t, 3), sending(t, 4, nil), learnNothing, saved)
+	written, err := Make(t.Context(), networkOf(t, 3), sending(t, 4, nil), learnNothing, saved, Options{})
 	must(t, err)
 	contents, _, err := restore(t, saved, t.TempDir())
 	if must(t, err); len(contents.Lacking) > 0 {
@@ -91,6 +93,7 @@ func TestARestoreSaysWhichShardsItsBackupLacks(t *testing.T) {
 
 	must(t, os.RemoveAll(filepath.Join(saved, shardDir(1))))
 	must(t, os.Remove(filepath.Join(saved, contentsFile)))
+	written.Files = nil
 	must(t, written.write(saved))
 	contents, restored, err := restore(t, saved, t.TempDir())
 	if must(t, err); !slices.Equal(contents.Lacking, api.Span(3, 5)) {

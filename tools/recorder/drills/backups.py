@@ -1,6 +1,9 @@
 """Drills in which a network is backed up and restored."""
 
+import json
 import os
+import pathlib
+import shutil
 
 from common import millis, now, stamp
 from drills.kit import TINY, drill, in_force, refuse_store, restore, rows_in, salvage, scenario, strike, wipe_controls
@@ -19,6 +22,49 @@ def backup(r: Run) -> None:
         r.post("/v1/notes", 1, subregions=str(subregion))
     r.fault("heal control 0")
     restore(r)
+    r.finish(45)
+
+
+@drill((TINY % "").replace("subregions: 5", "subregions: 10") + "deployment: {shard_size: 5}\n")
+def daily_backups(r: Run) -> None:
+    """The first of three backups is damaged, and the last is made while a shard is dead. It is restored after the others are deleted."""
+    first, second, last = (pathlib.Path(r.folder, "backups", name) for name in ("sunday", "monday", "tuesday"))
+    contents = lambda folder: json.loads((folder / "backup.json").read_text())
+    r.at(50)
+    r.levee(f"backup {first}")
+    for piece in sorted(first.glob("shard-*/*.piece"))[::2]:
+        piece.write_bytes(b"rot")
+    r.say("backup")
+    r.levee(f"backup {second}")
+    r.expect("P160", "a backup shares what is whole in the last", any(piece.stat().st_nlink > 1 for piece in second.glob("shard-*/*")), r.said)
+    date = contents(second)["began"]
+    r.sleep(45)
+    window = {"from": stamp(now() - 40000), "to": stamp(now() - 20000)}
+    confirmed = rows_in(r, 0, "0-4", window)
+    r.levee("note 'after the second backup' --subregions 0")
+    r.fault("kill control 2", "kill control 3")
+    status = r.levee(f"backup {last}", may_refuse=True)
+    r.say("saved", subregions=list(range(5)))
+    r.expect("P160", "a dead shard keeps its store and its date, and the command says so", status == 3 and f"5-9 are only as of {date}" in r.said, r.said)
+    r.fault("restart control 2", "restart control 3")
+    shutil.rmtree(first)
+    shutil.rmtree(second)
+    r.sleep(15)
+    r.operating = False
+    r.down()
+    r.dir = os.path.join(r.folder, "restored")
+    status = r.levee(f"restore {last}", may_refuse=True)
+    if status != 3 or date not in r.said:
+        raise RuntimeError(f"the restore ended with {status}: {r.said}")
+    r.say("restored")
+    r.up()
+    r.operating = True
+    r.whole()
+    for c in r.ports:
+        noted = any(x["comment"] == "after the second backup" for x in r.read(c, "/v1/actions").get("actions", []))
+        r.expect("P160", "the other shards are saved", confirmed and noted and rows_in(r, c, "0-4", window) == confirmed, f"control {c}")
+        labels = [x["label"] for x in r.read(c, "/v1/overview", kind="pressure", **window).get("subregions", [])]
+        r.expect("P160", "each shard is answered for up to its own date", [x == "unavailable" for x in labels] == [False] * 5 + [True] * 5, labels)
     r.finish(45)
 
 

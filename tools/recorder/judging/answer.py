@@ -53,8 +53,8 @@ def head(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> d
         if rec.proven.get(n, INF) + 15000 < sent and ms(a["to"]) > rec.proven[n] and sent < rec.first_clear:
             rec.must("P25", "a proven cheat's subregion is suspect", RANK[p["label"]] >= 2, lambda: here("part %d is %s" % (n, p["label"])))
         for window, label in [(step, step["label"]) for step in p["steps"]] if q.route == "/v1/series" else [(a, p["label"])]:
-            if sent > rec.restored > ms(window["from"]) and min(ms(window["to"]), mark) > rec.backup_ended:
-                text = lambda: here("part %d, up to %d ms after the backup" % (n, min(ms(window["to"]), mark) - rec.backup_ended))
+            if sent > rec.restored > ms(window["from"]) and min(ms(window["to"]), mark) > rec.saved_until(n):
+                text = lambda: here("part %d, up to %d ms after the backup" % (n, min(ms(window["to"]), mark) - rec.saved_until(n)))
                 rec.must("P140", "nothing is complete between a backup and its restore", label != "complete", text)
         if LOST_TIME in p.get("reason", ""):
             rec.must("P78", "only the time between a backup and its restore is called so", sent > rec.restored and rec.in_lost_time(a), lambda: here(p))

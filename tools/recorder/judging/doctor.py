@@ -305,7 +305,8 @@ def a_series_hides_its_retired_sensors(c: Record) -> Spoiled:
 def a_lost_time_is_complete(c: Record) -> Spoiled:
     for e, a in replies(c, "/v1/overview") if c.backup_ended < INF else ():
         if e["s"] > c.settled - 15000 and millis(a["watermark"]) > c.restored and a["subregions"]:
-            window = {"from": stamp(int(c.backup_ended)), "to": stamp(int(c.backup_ended) + 1), "label": "complete"}
+            saved = int(c.saved_until(a["subregions"][0]["subregion"]))
+            window = {"from": stamp(saved), "to": stamp(saved + 1), "label": "complete"}
             return [edited(dict(e, path="/v1/overview?kind=pressure&sensors=1"), dict(a, **window, subregions=[dict(a["subregions"][0], label="complete")]))]
     return None
 

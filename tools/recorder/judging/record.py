@@ -142,6 +142,10 @@ class Record:
         """Whether something was made after the backup began, and is asked about after the restore."""
         return self.backup <= made <= self.restored <= asked
 
+    def saved_until(self, subregion: int) -> float:
+        """When the backup ended that the subregion was restored from. One that missed a shard has saved the others since."""
+        return float(max([self.backup_ended, *(e["s"] for e in self.said["saved"] if subregion in e["subregions"])]))
+
     def in_lost_time(self, window: Json) -> bool:
         """Whether a window may reach into the time from a backup to the restored network's first reply."""
         return self.backup < ms(window["to"]) and ms(window["from"]) < self.resumed

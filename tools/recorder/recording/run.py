@@ -145,6 +145,7 @@ class Run(Api):
             ("POST", "/v1/rules/apply"),
             ("GET", "/v1/tokens"),
             ("GET", "/v1/backup"),
+            ("POST", "/v1/backup/pieces"),
             ("GET", "/v1/revisions"),
             ("GET", "/v1/webhook/secret"),
         ]:
