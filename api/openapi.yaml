@@ -173,9 +173,17 @@ paths:
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
+        - {name: id, in: query, description: Only the alarm that has or includes this id., schema: {type: string}}
+        - name: limit
+          in: query
+          description: >-
+            The most closed alarms; by default all. Every page has all the open ones. Pages begin with the dangers that nobody
+            has acknowledged. Then come the other unacknowledged alarms, and then the rest, each from the last to close.
+          schema: {type: integer, minimum: 0}
+        - {$ref: "#/components/parameters/before"}
       responses:
         "200":
-          description: One alarm for each incident.
+          description: One alarm for each incident, oldest first.
           content: {application/json: {schema: {$ref: "#/components/schemas/Alarms"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms/{id}/ack:
@@ -352,6 +360,9 @@ paths:
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
+        - {name: only, in: query, description: "Only notes, all but notes, or the actions that have a `revision`.", schema: {type: string, enum: [notes, actions, revisions]}}
+        - {name: limit, in: query, description: So many of the newest; by default all., schema: {type: integer, minimum: 0}}
+        - {$ref: "#/components/parameters/before"}
       responses:
         "200":
           description: The actions, oldest first.
@@ -531,6 +542,7 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: The viewer token may GET. POST needs the operator token.}
   parameters:
+    before: {name: before, in: query, description: The `more.before` of the last page. It needs a `limit`., schema: {type: string}}
     kind: {name: kind, in: query, required: true, schema: {$ref: "#/components/schemas/Kind"}}
     above: {name: above, in: query, description: Strict lower bound., schema: {type: number}}
     below: {name: below, in: query, description: Strict upper bound., schema: {type: number}}
@@ -1013,11 +1025,20 @@ components:
       allOf: [{$ref: "#/components/schemas/Token"}, {$ref: "#/components/schemas/Reach"}]
       properties:
         token: {type: string, description: "The secret, unless `sha256` was given. It is never shown again."}
+    More:
+      type: object
+      description: It is there only if the reply is a page, and not the last.
+      required: [before]
+      properties:
+        before: {type: string, description: "Give it as `before`, with the same other parameters, for the next page."}
+        alarms: {type: integer, description: How many closed alarms are on later pages.}
+        unacknowledged: {type: integer, description: "How many of those nobody has acknowledged, if any."}
     Alarms:
       type: object
       required: [alarms]
       properties:
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+        more: {$ref: "#/components/schemas/More"}
         unreachable: {$ref: "#/components/schemas/Unreachable"}
     Alarm:
       type: object
@@ -1284,4 +1305,5 @@ components:
       required: [actions]
       properties:
         actions: {type: array, items: {$ref: "#/components/schemas/Action"}}
+        more: {$ref: "#/components/schemas/More"}
         unreachable: {$ref: "#/components/schemas/Unreachable"}

@@ -85,6 +85,8 @@ type Summary struct {
 // Alarms is the reply of /v1/alarms.
 type Alarms struct {
 	Alarms []Alarm `json:"alarms"`
+	// More is set if this is a page, and not the last.
+	More *More `json:"more,omitempty"`
 	Coverage
 }
 
@@ -97,6 +99,8 @@ type Sensors struct {
 // Actions is the reply of /v1/actions: the operator log, oldest first.
 type Actions struct {
 	Actions []Action `json:"actions"`
+	// More is set if this is a page, and not the last.
+	More *More `json:"more,omitempty"`
 	Coverage
 }
 

@@ -9,12 +9,30 @@ import (
 
 // AlarmsIn is Alarms for those that were open at some time in a window.
 func (c *Client) AlarmsIn(ctx context.Context, w api.Window, subregions ...int) (*api.Alarms, error) {
-	return get[api.Alarms](ctx, c, "/v1/alarms", subregions, w.AddTo(about(subregions)))
+	return c.FindAlarms(ctx, api.AlarmQuery{Subregions: subregions, Window: w})
+}
+
+// FindAlarms returns the alarms that a query selects. The result has More if that is a page, and not the last.
+func (c *Client) FindAlarms(ctx context.Context, q api.AlarmQuery) (*api.Alarms, error) {
+	params := q.Page.AddTo(q.Window.AddTo(about(q.Subregions)))
+	if q.ID != "" {
+		params.Set("id", q.ID)
+	}
+	return get[api.Alarms](ctx, c, "/v1/alarms", q.Subregions, params)
 }
 
 // ActionsIn is Actions for those of a window.
 func (c *Client) ActionsIn(ctx context.Context, w api.Window, subregions ...int) (*api.Actions, error) {
-	return get[api.Actions](ctx, c, "/v1/actions", subregions, w.AddTo(about(subregions)))
+	return c.FindActions(ctx, api.ActionQuery{Subregions: subregions, Window: w})
+}
+
+// FindActions is FindAlarms for the operator log.
+func (c *Client) FindActions(ctx context.Context, q api.ActionQuery) (*api.Actions, error) {
+	params := q.Page.AddTo(q.Window.AddTo(about(q.Subregions)))
+	if q.Only != "" {
+		params.Set("only", q.Only)
+	}
+	return get[api.Actions](ctx, c, "/v1/actions", q.Subregions, params)
 }
 
 // Note adds to the operator log, and returns once that is on two disks.

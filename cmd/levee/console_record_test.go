@@ -58,8 +58,8 @@ func noteOutlastsEscapeALostReplyAndRoutine(p page, r running) {
 		p.Errorf("the note is logged as %+v", found)
 	}
 
-	defer p.alter("v1/actions", `log => ({actions: [...log.actions,
-		...Array.from({length: 9}, (_, i) => ({...log.actions.at(-1), what: 'ack', subject: 'routine-' + i, comment: ''}))]})`)()
+	defer p.alter("v1/actions?only=actions", `log => ({actions: [...log.actions,
+		...Array.from({length: 9}, (_, i) => ({at: new Date().toISOString(), by: 'ana', what: 'ack', subject: 'routine-' + i, comment: ''}))]})`)()
 	p.eval("void import('./api.js').then(api => api.refresh())")
 	p.see("#log", "routine-8", note)
 }

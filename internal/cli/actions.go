@@ -20,16 +20,22 @@ func actionsCommand() *cobra.Command {
 	asJSON := addJSONFlag(cmd)
 	var flags windowFlags
 	flags.add(cmd, "all")
+	page := pageFlags(cmd, "of the newest")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		window, err := flags.window()
 		if err != nil {
 			return err
 		}
-		log, err := c.ActionsIn(cmd.Context(), window)
+		log, err := c.FindActions(cmd.Context(), api.ActionQuery{Window: window, Page: page(window, *asJSON)})
 		if err != nil {
 			return err
 		}
-		return errors.Join(printActions(cmd, *asJSON, log.Actions), partial(log.Coverage))
+		if *asJSON {
+			return errors.Join(printJSON(cmd, log), partial(log.Coverage))
+		}
+		err = printActions(cmd, false, log.Actions)
+		printMore(cmd.OutOrStdout(), log.More)
+		return errors.Join(err, partial(log.Coverage))
 	})
 	return cmd
 }

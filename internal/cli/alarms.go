@@ -24,20 +24,30 @@ func alarmsCommand() *cobra.Command {
 	open := cmd.Flags().Bool("open", false, "leave out closed alarms")
 	history := cmd.Flags().Bool("history", false, "show how each danger alarm has gone")
 	scope := addScopeFlags(cmd, "all", "only alarms that have covered one of these")
+	page := pageFlags(cmd, "closed alarms, the unacknowledged first")
+	cmd.MarkFlagsMutuallyExclusive("open", "limit")
+	cmd.MarkFlagsMutuallyExclusive("open", "before")
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		window, subregions, err := scope.resolve(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
-		list, err := c.AlarmsIn(cmd.Context(), window, subregions...)
+		q := api.AlarmQuery{Subregions: subregions, Window: window, Page: page(window, *asJSON)}
+		if *open {
+			q.Page = new(api.Page)
+		}
+		list, err := c.FindAlarms(cmd.Context(), q)
 		if err != nil {
 			return err
 		}
-		list.Alarms = slices.DeleteFunc(list.Alarms, func(a api.Alarm) bool { return *open && a.Closed != nil })
+		if *open {
+			list.More = nil
+		}
 		if *asJSON {
 			return errors.Join(printJSON(cmd, list), partial(list.Coverage))
 		}
 		printAlarms(cmd.OutOrStdout(), list.Alarms, *history)
+		printMore(cmd.OutOrStdout(), list.More)
 		return partial(list.Coverage)
 	})
 	cmd.AddCommand(
@@ -58,12 +68,9 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 		act := func() (*api.Action, error) { return c.ActOnAlarm(cmd.Context(), args[0], what, *note) }
 		// An acknowledgement covers what was shown, so show it. If it cannot be
 		// listed, the request says why.
-		if list, err := c.Alarms(cmd.Context()); err == nil && what == api.VerbAck && !*asJSON {
-			named := func(a api.Alarm) bool { return a.ID == args[0] || slices.Contains(a.Includes, args[0]) }
-			if i := slices.IndexFunc(list.Alarms, named); i >= 0 {
-				printAlarm(cmd.OutOrStdout(), &list.Alarms[i])
-				act = func() (*api.Action, error) { return c.Acknowledge(cmd.Context(), list.Alarms[i], *note) }
-			}
+		if list, err := c.FindAlarms(cmd.Context(), api.AlarmQuery{ID: args[0]}); err == nil && what == api.VerbAck && !*asJSON && args[0] != "" && len(list.Alarms) == 1 {
+			printAlarm(cmd.OutOrStdout(), &list.Alarms[0])
+			act = func() (*api.Action, error) { return c.Acknowledge(cmd.Context(), list.Alarms[0], *note) }
 		}
 		done, err := act()
 		if err != nil {

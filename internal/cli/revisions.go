@@ -136,11 +136,11 @@ func revisionsCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
-		log, err := c.Actions(cmd.Context())
+		log, err := c.FindActions(cmd.Context(), api.ActionQuery{Only: api.OnlyRevisions})
 		if err != nil {
 			return err
 		}
-		changes := slices.DeleteFunc(log.Actions, func(a api.Action) bool { return a.Revision == 0 })
+		changes := log.Actions
 		slices.SortStableFunc(changes, func(a, b api.Action) int { return cmp.Compare(a.Revision, b.Revision) })
 		if *asJSON {
 			return errors.Join(printJSON(cmd, api.Actions{Actions: changes, Coverage: log.Coverage}), partial(log.Coverage))

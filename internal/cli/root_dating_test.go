@@ -41,7 +41,13 @@ func rotatedAtRoot(t *testing.T, clock api.ClockStatus, answers bool) (_ *revisi
 		case !answers && !strings.HasPrefix(r.URL.Path, "/v1/revisions"):
 			http.NotFound(w, r)
 		case r.URL.Path == "/v1/actions":
-			replying(http.StatusOK, api.Actions{Actions: []api.Action{{At: now, What: api.VerbAck}, {At: byFastClock, What: api.VerbAck}}})(w, r)
+			newest := api.Action{At: byFastClock, What: api.VerbAck}
+			if window, _ := api.ParseWindow(r.URL.Query()); !window.Contains(now) {
+				newest.At = 1
+			} else if !window.Contains(byFastClock) {
+				newest.At = now
+			}
+			replying(http.StatusOK, api.Actions{Actions: []api.Action{newest}})(w, r)
 		default:
 			replying(http.StatusOK, api.Status{Now: now + api.Time(clock.OffsetSeconds*1000), Clock: clock})(w, r)
 		}

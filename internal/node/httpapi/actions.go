@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/oplog"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -28,36 +29,46 @@ const confirmPatience = 5 * time.Second
 var shardActions = newRecordCall("actions", func(s *Server) []api.Action { return s.Node.Actions() })
 
 func (s *Server) actions(c *call) error {
-	subregions, window, err := s.subregionsAndWindow(c)
+	scope, only, err := s.listScope(c, "only")
 	if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, s.actionsIn(c, subregions, window))
+	found, show, end, err := s.findActions(c, scope, only)
+	if err != nil {
+		return badRequest(err)
+	}
+	return writeList(c, "actions", found, show, end)
 }
 
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
-	log, doubted := new(api.Actions), s.inSilentShards(c, subregions)
-	log.Actions, log.Unreachable = s.relayedActions.collect(s, c, shardActions, subregions)
-	// A note is kept by one shard, whichever others it is about.
-	notes, unreachable := s.relayedActions.collect(s, c, shardActions, s.ofOtherShards(subregions))
-	log.Actions = append(log.Actions, slices.DeleteFunc(notes, func(a api.Action) bool { return a.What != api.VerbNote })...)
-	log.Unreachable = slices.Sorted(slices.Values(append(log.Unreachable, unreachable...)))
-	log.Unreachable = s.mayLack(c, slices.Compact(slices.Sorted(slices.Values(append(doubted, log.Unreachable...)))))
-	slices.SortFunc(log.Actions, func(a, b api.Action) int {
-		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By))
-	})
-	// An action on an alarm is recorded in each of the alarm's subregions, and is pending while it is in any.
-	pending := map[api.Action]bool{}
-	for i, a := range log.Actions {
-		log.Actions[i].Pending = false
-		pending[log.Actions[i]] = pending[log.Actions[i]] || a.Pending
+	found, show, end, _ := s.findActions(c, listScope{subregions: subregions, window: window}, "") // no such query is bad
+	log := &api.Actions{Coverage: end.Coverage}
+	for _, a := range found {
+		log.Actions = append(log.Actions, show(a))
 	}
-	log.Actions = api.WithoutRepeats(slices.Compact(log.Actions))
-	for i, a := range log.Actions {
-		log.Actions[i].Pending = pending[a]
-	}
-	log.Actions = slices.DeleteFunc(log.Actions, func(a api.Action) bool { return !window.Contains(a.At) })
 	return log
+}
+
+// findActions fails only for a bad query. show marks an action as pending, as it is while any shard has it so.
+func (s *Server) findActions(c *call, scope listScope, only string) (found []*api.Action, show func(*api.Action) api.Action, end listEnd, err error) {
+	subregions, doubted := scope.subregions, s.inSilentShards(c, scope.subregions)
+	log, pending := oplog.New(), map[api.Action]bool{}
+	for group, some := range [][]int{subregions, s.ofOtherShards(subregions)} {
+		actions, unreachable := s.relayedActions.collect(s, c, shardActions, some)
+		doubted = append(doubted, unreachable...)
+		for _, marked := range actions {
+			a, waits := unmarked(marked)
+			log.Add(group, &a)
+			pending[a] = pending[a] || waits
+		}
+	}
+	end.Unreachable = s.mayLack(c, slices.Compact(slices.Sorted(slices.Values(doubted))))
+	found, end.More, err = log.Select(oplog.Query{Shards: func(group int) bool { return group == 0 }, Window: scope.window, Only: only, Page: scope.page})
+	return found, func(a *api.Action) api.Action {
+		shown := *a
+		shown.Pending = pending[shown]
+		return shown
+	}, end, err
 }
 
 // ofOtherShards returns the subregions of the shards that own none of these.

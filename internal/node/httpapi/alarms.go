@@ -1,8 +1,8 @@
 package httpapi
 
 import (
-	"net/http"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -19,31 +19,33 @@ func (s *Server) allEpisodes(c *call) (episodes []alarm.Episode, unreachable []i
 }
 
 func (s *Server) alarms(c *call) error {
-	subregions, window, err := s.subregionsAndWindow(c)
+	scope, id, err := s.listScope(c, "id")
 	if err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, s.alarmsIn(c, subregions, window))
+	episodes, unreachable := s.allEpisodes(c)
+	q := alarm.Query{Window: scope.window, ID: id, Page: scope.page}
+	if len(scope.subregions) < s.Plan.Subregions() {
+		q.Subregions = scope.subregions
+	}
+	found, more, err := alarm.IndexOf(episodes).Select(q)
+	if err != nil {
+		return badRequest(err)
+	}
+	return writeList(c, "alarms", found, (*alarm.Listed).Alarm, listEnd{more, api.Coverage{Unreachable: s.mayLack(c, among(unreachable, scope.subregions))}})
 }
 
-func (s *Server) alarmsIn(c *call, subregions []int, window api.Window) *api.Alarms {
+// alarmsAround returns the alarms that a report needs: those that are open, and those that may bear on its window.
+func (s *Server) alarmsAround(c *call, subregions []int, window api.Window) *api.Alarms {
+	const peakLead = 2 * time.Hour // more than a peak can come before its alarm
 	episodes, unreachable := s.allEpisodes(c)
-	asked := func(n int) bool {
-		_, found := slices.BinarySearch(subregions, n)
-		return found
-	}
-	list := &api.Alarms{Alarms: []api.Alarm{}}
-	for _, incident := range alarm.Incidents(episodes) {
-		if a := incident.Alarm(); window.Sees(&a) && touches(&a, asked) {
-			a.History = incident.History()
-			list.Alarms = append(list.Alarms, a)
+	found, _, _ := alarm.IndexOf(episodes).Select(alarm.Query{Subregions: subregions, Window: api.Window{From: window.From}}) // it has no cursor
+	list := &api.Alarms{Coverage: api.Coverage{Unreachable: s.mayLack(c, among(unreachable, subregions))}}
+	window.To += api.Time(peakLead.Milliseconds())
+	for _, l := range found {
+		if l.Open() || l.SeenIn(window) {
+			list.Alarms = append(list.Alarms, *l.Alarm())
 		}
 	}
-	list.Unreachable = s.mayLack(c, among(unreachable, subregions))
 	return list
-}
-
-// touches reports whether an alarm has covered a wanted subregion, or is about a control process.
-func touches(a *api.Alarm, wanted func(subregion int) bool) bool {
-	return len(a.Processes) > 0 || len(a.Affected) == 0 || slices.ContainsFunc(a.Affected, wanted)
 }

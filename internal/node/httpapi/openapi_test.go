@@ -64,6 +64,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		`200 POST /v1/tokens/add {"name":"dana","role":"viewer"}`, "200 GET /v1/tokens", "200 POST /v1/tokens/dana/revoke",
 		"200 GET /v1/revisions", `403 POST /v1/revisions/add {"revisions":[]}`, "200 GET /v1/actions",
 		`200 POST /v1/import {"batches":["AA=="]}`, `409 POST /v1/import {"practice":true}`,
+		"200 GET /v1/alarms?limit=0&id=" + cheatAlarm, "400 GET /v1/alarms?limit=1&before=x", "200 GET /v1/actions?limit=1&only=actions", "400 GET /v1/actions?limit=1&before=x",
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
 		words := strings.Fields(request)
@@ -106,7 +107,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 	for _, value := range []any{
 		api.Answer{}, api.Change{}, api.Labeling{}, api.Question{}, api.Totals{},
 		api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
-		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
+		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.More{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
 		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},

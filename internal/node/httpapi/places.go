@@ -41,9 +41,9 @@ func (s *Server) subregions(params url.Values) ([]int, error) {
 	return s.parseSubregions(params.Get("subregions"))
 }
 
-// subregionsAndWindow reads the parameters of a path that takes just those.
-func (s *Server) subregionsAndWindow(c *call) ([]int, api.Window, error) {
-	params, err := c.only("subregions", "last", "from", "to")
+// subregionsAndWindow reads the parameters of a path that takes just those, and any others that are named.
+func (s *Server) subregionsAndWindow(c *call, others ...string) ([]int, api.Window, error) {
+	params, err := c.only(append([]string{"subregions", "last", "from", "to"}, others...)...)
 	if err != nil {
 		return nil, api.Window{}, err
 	}

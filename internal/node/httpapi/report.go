@@ -29,7 +29,7 @@ func (s *Server) report(c *call) error {
 		return problem(http.StatusBadRequest, "from (%v) must be before now (%v)", window.From, now)
 	}
 	shift := handover.Shift{Plan: s.Plan, Window: window, Written: now, Subregions: subregions,
-		Alarms: s.alarmsIn(c, subregions, api.Window{From: window.From}), Actions: s.actionsIn(c, subregions, window), Rules: s.Node.Rules(),
+		Alarms: s.alarmsAround(c, subregions, window), Actions: s.actionsIn(c, subregions, window), Rules: s.Node.Rules(),
 		Watches: s.watchesOver(c, subregions)}
 	q := api.Query{Kind: roster.Pressure.String(), Subregions: subregions, From: window.From, To: window.To}
 	shift.Series, err = s.seriesOf(c, api.SeriesQuery{Query: q})

@@ -177,15 +177,12 @@ func newestAction(ctx context.Context, dir string) (newest api.Time) {
 		return 0
 	}
 	defer control.Close()
-	log, err := control.Actions(ctx)
-	if err != nil {
-		return 0
+	q := api.ActionQuery{Page: &api.Page{Limit: 1}}
+	if status, err := control.Status(ctx, 0); err == nil {
+		q.Window.To = api.TimeOf(status.Now.UTC().Add(clock.Tolerance - time.Duration(status.Clock.OffsetSeconds*float64(time.Second))))
 	}
-	status, err := control.Status(ctx, 0)
-	for _, a := range log.Actions {
-		if err != nil || a.At.UTC().Sub(status.Now.UTC()).Seconds()+status.Clock.OffsetSeconds <= clock.Tolerance.Seconds() {
-			newest = max(newest, a.At)
-		}
+	if log, err := control.FindActions(ctx, q); err == nil && len(log.Actions) > 0 {
+		newest = log.Actions[0].At
 	}
 	return newest
 }

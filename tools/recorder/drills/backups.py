@@ -64,7 +64,7 @@ def daily_backups(r: Run) -> None:
         noted = any(x["comment"] == "after the second backup" for x in r.read(c, "/v1/actions").get("actions", []))
         r.expect("P160", "the other shards are saved", confirmed and noted and rows_in(r, c, "0-4", window) == confirmed, f"control {c}")
         labels = [x["label"] for x in r.read(c, "/v1/overview", kind="pressure", **window).get("subregions", [])]
-        r.expect("P160", "each shard is answered for up to its own date", [x == "unavailable" for x in labels] == [False] * 5 + [True] * 5, labels)
+        r.expect("P160", "each shard is answered for up to its own date", [x == "complete" for x in labels] == [True] * 5 + [False] * 5, labels)
     r.finish(45)
 
 

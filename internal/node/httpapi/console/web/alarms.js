@@ -8,7 +8,7 @@ import { askAbout, openMap } from './navigate.js';
 import { actionButton, showFailure } from './operator.js';
 import { descending, endOf, gravity, situation, worstOf } from './situation.js';
 
-/** @import {Action, Alarm, Coverage, Peak} from './types.js' */
+/** @import {Action, Alarm, Coverage, Paged, Peak} from './types.js' */
 
 /** @type {Record<string, [string, string]>} */
 const kinds = {
@@ -111,12 +111,12 @@ export function watchAlarms() {
     focusOn(first.querySelector('[data-key=Acknowledge]') ?? first);
   });
   poll(1000, async () => {
-    /** @type {{alarms: Alarm[]} & Coverage} */
-    const list = await get('v1/alarms');
+    /** @type {{alarms: Alarm[]} & Coverage & Paged} */
+    const list = await get('v1/alarms', { limit: String(closedShown) });
     const alarms = list.alarms.toSorted(descending((a) => [Number(!a.acknowledged), ...gravity(a), Date.parse(a.raised)]));
     const [open, closed] = [alarms.filter((a) => !a.closed), alarms.filter((a) => a.closed)];
     setDangers(open, doubtOf(list));
-    const unseen = closed.filter((a) => !a.acknowledged).length;
+    const unseen = closed.filter((a) => !a.acknowledged).length + (list.more?.unacknowledged ?? 0);
     const waiting = open.filter((a) => !a.acknowledged).length;
     byId('unseen').hidden = waiting === 0;
     byId('unseen').textContent = `${count(waiting, 'alarm')} to acknowledge`;
@@ -124,9 +124,9 @@ export function watchAlarms() {
       coverage(list),
       open.length ? open.map(card) : none(list, 'No alarm is open.'),
       closed.length > 0 && html('details', { id: 'closed-alarms' },
-        html('summary', {}, count(closed.length, 'closed alarm'), unseen > 0 && `, ${unseen} never acknowledged`),
-        closed.slice(0, closedShown).map(card),
-        closed.length > closedShown && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee alarms'))),
+        html('summary', {}, count(closed.length + (list.more?.alarms ?? 0), 'closed alarm'), unseen > 0 && `, ${unseen} never acknowledged`),
+        closed.map(card),
+        list.more && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee alarms'))),
     ]);
   }, (error) => {
     setDangers(null);

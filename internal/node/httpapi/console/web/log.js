@@ -3,17 +3,19 @@
 import { get, poll } from './api.js';
 import { byId, fill, html, update } from './dom.js';
 import { download, stamp } from './download.js';
-import { count, coverage, dated, none, number } from './format.js';
+import { count, coverage, dated, doubtOf, none, number } from './format.js';
 import { status } from './link.js';
 import { actionButton, showFailure } from './operator.js';
 
-/** @import {Action, Coverage} from './types.js' */
+/** @import {Action, Coverage, Paged} from './types.js' */
 
 /** @type {Record<string, string>} */
 const verbs = { ack: 'acknowledged alarm', clear: 'cleared alarm', retire: 'retired', enroll: 'enrolled', revoke: 'revoked', withdraw: 'withdrew an action on', note: 'noted on', rules: 'applied' };
 
 /** So many entries of a list are in sight, and so many more can be unfolded. */
 const [shown, folded] = [8, 200];
+/** So many actions are asked for, since one entry may stand for many. */
+const actionsAsked = 1000;
 
 /** Gathers the runs of one order given for many sensors. @param {Action[]} actions */
 function runsOf(actions) {
@@ -33,13 +35,16 @@ const entry = ([a, ...more]) => html('p', { class: 'entry', 'data-key': `${a.at}
   html('q', {}, html('bdi', { class: 'words' }, a.comment)),
   [a, ...more].some((b) => b.pending) && html('small', { title: 'It is on one disk only, so far.' }, ' (pending)'));
 
-/** The newest first. @param {string} id @param {string} title @param {Action[][]} runs */
-function listOf(id, title, runs) {
+/** The newest first. @param {string} id @param {string} title @param {Action[][]} runs @param {Paged} page */
+function listOf(id, title, runs, { more }) {
   const newest = runs.slice(-shown - folded).reverse();
+  const rest = (more || runs.length > newest.length) && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee actions'));
   return runs.length > 0 && html('section', { id }, html('h3', {}, title), newest.slice(0, shown).map(entry),
-    runs.length > shown && html('details', {}, html('summary', {}, `${number(runs.length - shown)} earlier`), newest.slice(shown).map(entry),
-      runs.length > newest.length && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee actions'))));
+    runs.length > shown ? html('details', {}, html('summary', {}, `${number(runs.length - shown)}${more ? ' or more' : ''} earlier`), newest.slice(shown).map(entry), rest) : rest);
 }
+
+/** @param {string} only @param {number} limit @returns {Promise<{actions: Action[]} & Coverage & Paged>} */
+const newestOf = (only, limit) => get('v1/actions', { only, limit: String(limit) });
 
 export function watchLog() {
   const hours = html('select', { 'aria-label': 'Length of the report' }, [12, 1, 24, 72].map((h) => html('option', { value: `${h}h` }, `last ${h} h`)));
@@ -48,14 +53,14 @@ export function watchLog() {
     actionButton('Note', 'something for the handover', 'It goes into the operator log and the report.', ['v1/notes']),
     hours, html('button', { id: 'report', onclick: report }, 'Report'));
   poll(10000, async () => {
-    /** @type {{actions: Action[]} & Coverage} */
-    const log = await get('v1/actions');
-    update(byId('log'), log, () => [
-      coverage(log),
-      log.actions.length === 0 && none(log, 'No operator has acted.'),
+    const [notes, others] = await Promise.all([newestOf('notes', shown + folded), newestOf('actions', actionsAsked)]);
+    const leastSure = doubtOf(notes) ? notes : others;
+    update(byId('log'), [notes, others], () => [
+      coverage(leastSure),
+      notes.actions.length + others.actions.length === 0 && none(leastSure, 'No operator has acted.'),
       // Notes are for the next person, so no routine action may push them out of sight.
-      listOf('notes', 'Notes', runsOf(log.actions.filter((a) => a.what === 'note'))),
-      listOf('actions', 'Actions', runsOf(log.actions.filter((a) => a.what !== 'note'))),
+      listOf('notes', 'Notes', runsOf(notes.actions), notes),
+      listOf('actions', 'Actions', runsOf(others.actions), others),
     ]);
   }, showFailure('log'));
 }

@@ -4,6 +4,7 @@
 /** @typedef {'complete' | 'gaps-explained' | 'suspect' | 'unavailable'} Label */
 /** @typedef {[number | null, number | null]} Band */
 /** @typedef {{unreachable?: number[], degraded?: boolean}} Coverage */
+/** @typedef {{more?: {before: string, alarms?: number, unacknowledged?: number}}} Paged */
 /** @typedef {{low: number | null, high: number | null}} Limits */
 /** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number, dropped?: number, troubles?: string[]}} StorageNode */
 /**

@@ -1,0 +1,137 @@
+package alarm
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+const randomSubregions = 7
+
+// randomEvents returns what two replicas record that often lack each other's records, and whose clocks are at times wrong.
+func randomEvents(r *rand.Rand) (all []PlacedEvent) {
+	kinds := []api.AlarmKind{api.NodeDown, api.NodeDown, api.ControlDown, Isolation, api.Disk, api.Silence, api.Misbehaviour, api.Danger, LateDanger}
+	r.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	kinds = kinds[:1+r.IntN(4)]
+	var known [2][randomSubregions][]Event
+	second, pace := 1000, 2+r.IntN(12)
+	for turn := range 40 + r.IntN(160) {
+		second += r.IntN(pace)
+		s, replica, now := r.IntN(randomSubregions), r.IntN(2), at(second)
+		if r.IntN(30) == 0 {
+			now = at(second + r.IntN(1000) - 300)
+		}
+		l := NewLog(s)
+		for _, ev := range known[replica][s] {
+			l.Add(ev)
+		}
+		if ev := randomEvent(r, l, now, kinds[r.IntN(len(kinds))], turn); ev != nil {
+			all = append(all, PlacedEvent{s, *ev})
+			for other := range known {
+				if other == replica || r.IntN(5) > 0 {
+					known[other][s] = append(known[other][s], *ev)
+				}
+			}
+		}
+	}
+	return all
+}
+
+func randomEvent(r *rand.Rand, l *Log, now roster.Time, kind api.AlarmKind, turn int) (ev *Event) {
+	f := Finding{Kind: kind, Cause: fmt.Sprint(r.IntN(8) / 7), Extent: Extent{Level: 1 + r.IntN(2), Size: r.IntN(200)}, First: r.IntN(2) == 0}
+	if choice := r.IntN(20); choice >= 13 && len(l.Episodes()) > 0 {
+		e := l.Episodes()[r.IntN(len(l.Episodes()))]
+		switch last := e.Events[len(e.Events)-1]; {
+		case choice == 13:
+			return l.Redating(now)
+		case last.Action != nil:
+			return &Event{At: now, Step: Withdraw, Finding: Finding{Kind: e.Kind}, Action: last.Action}
+		case choice == 14 && e.Peak() != nil:
+			return e.Amendment(now, &Measure{Peak: &api.Peak{Kind: "pressure", Value: float64(r.IntN(300))}})
+		}
+		return e.Answer(now, []Step{Acknowledge, Clear}[r.IntN(2)], api.Action{At: now.Stamp(), Comment: fmt.Sprint(turn)})
+	} else if ev = (&Event{At: now, Step: Raise, Finding: f}); choice < 8 && kind != LateDanger {
+		ev.Step = End
+	}
+	switch {
+	case ev.Step == End:
+	case kind == api.ControlDown:
+		ev.Process = fmt.Sprint("control ", r.IntN(3))
+	case kind == api.Misbehaviour && r.IntN(2) == 0:
+		ev.Deed, ev.Proven = at(1000+r.IntN(500)), []message.Name{"sensor 7"}
+	case shownAs(kind) == api.Danger:
+		ev.Measure = &Measure{Peak: &api.Peak{Kind: "pressure", Value: float64(f.Size)}, Stirring: roster.Span{First: l.subregion - r.IntN(2), Last: l.subregion + r.IntN(3)}}
+		if from := 800 + r.IntN(1500); kind == LateDanger {
+			ev.During = Span{From: at(from), To: at(from + r.IntN(100))}
+		}
+	}
+	l.Order(ev)
+	if r.IntN(10) > 0 { // or it is of an earlier release
+		l.Number(ev, r.IntN(4) > 0, 0)
+	}
+	return ev
+}
+
+// wholeList is what a query selects, by a full replay and with no pages.
+func wholeList(events []PlacedEvent, q Query) (all []api.Alarm) {
+	for _, in := range Incidents(Replay(events)) {
+		a := in.Alarm()
+		a.History = in.History()
+		here := q.Subregions == nil || len(a.Processes) > 0 || len(a.Affected) == 0 || len(without(a.Affected, q.Subregions)) < len(a.Affected)
+		if q.Window.Sees(&a) && here && (q.ID == "" || a.ID == q.ID || slices.Contains(a.Includes, q.ID)) {
+			all = append(all, a)
+		}
+	}
+	return all
+}
+
+func selected(t *rapid.T, x *Index, q Query) (all []api.Alarm, _ *api.More) {
+	found, more, err := x.Select(q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range found {
+		all = append(all, *l.Alarm())
+	}
+	return all, more
+}
+
+func TestPagesHaveEveryOpenAlarmAndAddUpToTheWholeList(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		events := randomEvents(r)
+		x, all := IndexOf(Replay(events)), wholeList(events, Query{})
+		from := at(1000 + r.IntN(500)).Stamp()
+		for _, q := range []Query{{}, {Subregions: []int{1, 5}}, {Window: api.Window{From: from, To: from + 100_000}}, {ID: "node-down-3-1"}, {ID: "none"}} {
+			want := wholeList(events, q)
+			if got, more := selected(t, x, q); more != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("%+v gives %d of %d alarms, want %d", q, len(got), len(all), len(want))
+			}
+			open := slices.DeleteFunc(slices.Clone(want), func(a api.Alarm) bool { return a.Closed != nil })
+			left := slices.DeleteFunc(want, func(a api.Alarm) bool { return a.Closed == nil })
+			for q.Page = new(api.Page); ; q.Page.Limit = 1 + r.IntN(4) {
+				page, more := selected(t, x, q)
+				wanted := len(open) + min(len(left), q.Page.Limit)
+				left = slices.DeleteFunc(left, func(a api.Alarm) bool {
+					return slices.ContainsFunc(page, func(b api.Alarm) bool { return a.ID == b.ID })
+				})
+				unseen := len(slices.DeleteFunc(slices.Clone(left), func(a api.Alarm) bool { return a.Acknowledged != nil }))
+				passed := unseen > 0 && slices.ContainsFunc(page, func(a api.Alarm) bool { return a.Closed != nil && a.Acknowledged != nil })
+				if len(page) != wanted || passed || (more == nil) != (len(left) == 0) || more != nil && (more.Alarms != len(left) || more.Unacknowledged != unseen) {
+					t.Fatalf("%+v has %d alarms and %+v; want %d, with %d left and %d of them unseen", q.Page, len(page), more, wanted, len(left), unseen)
+				} else if more == nil {
+					break
+				}
+				q.Page.Before = more.Before
+			}
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package alarm
+
+import (
+	"sync/atomic"
+
+	"example.com/levee/api"
+)
+
+// Listed is an incident in an Index. It never changes: after news, another takes its place.
+type Listed struct {
+	place
+	rank          int
+	began, closed api.Time
+	affected      []int
+	ofProcess     bool
+	Incident      Incident
+	// shown is kept only for an incident that takes long to describe.
+	shown atomic.Pointer[api.Alarm]
+}
+
+func listed(in Incident) *Listed {
+	a := in.Alarm()
+	l := &Listed{Incident: in, place: place{in.Closed(), a.ID}, began: a.Opened, closed: in.Closed().Stamp(), affected: a.Affected, ofProcess: len(a.Processes) > 0 || len(a.Affected) == 0}
+	if a.During != nil {
+		l.began = min(l.began, a.During.From)
+	}
+	for i := range in {
+		l.end = max(l.end, in[i].Lasted().To)
+	}
+	switch {
+	case a.Closed == nil:
+		l.rank = rankOpen
+	case a.Acknowledged != nil:
+		l.rank = rankSeen
+	case a.Kind == api.Danger:
+		l.rank = rankUnseenDanger
+	default:
+		l.rank = rankUnseen
+	}
+	return l
+}
+
+// Open reports whether the incident still stands.
+func (l *Listed) Open() bool { return l.rank == rankOpen }
+
+// Alarm returns the incident as operators see it, with its history. The caller must not change that.
+func (l *Listed) Alarm() *api.Alarm {
+	const long = 16 // events
+	if a := l.shown.Load(); a != nil {
+		return a
+	}
+	a, events := l.Incident.Alarm(), 0
+	a.History = l.Incident.History()
+	for i := range l.Incident {
+		events += len(l.Incident[i].Events)
+	}
+	if events > long {
+		l.shown.Store(&a)
+	}
+	return &a
+}

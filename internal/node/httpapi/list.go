@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+
+	"example.com/levee/api"
+)
+
+// listScope is what a request for alarms or actions selects.
+type listScope struct {
+	subregions []int
+	window     api.Window
+	page       *api.Page
+}
+
+// listScope also returns the one parameter that is the path's own.
+func (s *Server) listScope(c *call, own string) (scope listScope, value string, err error) {
+	if scope.subregions, scope.window, err = s.subregionsAndWindow(c, "limit", "before", own); err != nil {
+		return scope, "", err
+	}
+	params, _ := url.ParseQuery(c.URL.RawQuery) // it has just been read
+	if scope.page, err = api.ParsePage(params); err != nil {
+		return scope, "", badRequest(err)
+	}
+	if value = params.Get(own); value == "" && params.Has(own) {
+		return scope, "", problem(http.StatusBadRequest, "%s is empty: give it a value, or leave it out", own)
+	}
+	return scope, value, nil
+}
+
+// listEnd is the fields that follow a list.
+type listEnd struct {
+	More *api.More `json:"more,omitempty"`
+	api.Coverage
+}
+
+// writeList sends a JSON object that has a list under a name. A long one is sent as it is made, so that years of alarms need little memory.
+func writeList[T, Shown any](c *call, name string, list []T, show func(T) Shown, end listEnd) error {
+	const atOnce = 1000
+	body := []byte(`{"` + name + `":[`)
+	for some := range slices.Chunk(list, atOnce) {
+		if len(list) > atOnce { // a page need not queue behind queries
+			if err := c.permit.Work(c.Context()); err != nil {
+				return err
+			}
+		}
+		shown := make([]Shown, len(some))
+		for i := range some {
+			shown[i] = show(some[i])
+		}
+		text, err := jsonLine(shown)
+		if err != nil {
+			return err
+		}
+		if body = append(body, text[len("["):len(text)-len("]\n")]...); &some[len(some)-1] == &list[len(list)-1] {
+			break
+		}
+		if c.status == 0 {
+			c.begin(http.StatusOK, "application/json")
+		}
+		if err := c.send(body); err != nil {
+			return err
+		}
+		body = append(body[:0], ',')
+	}
+	text, err := jsonLine(end)
+	if err != nil {
+		return err
+	}
+	if body = append(body, ']'); len(text) > len("{}\n") {
+		body = append(body, ',')
+	}
+	if body = append(body, text[len("{"):]...); c.status != 0 {
+		return c.send(body)
+	}
+	return c.writeWhole(http.StatusOK, "application/json", body)
+}

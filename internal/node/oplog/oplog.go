@@ -1,0 +1,159 @@
+// Package oplog is the operator log: every shard's actions, once each and in order.
+package oplog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/google/btree"
+
+	"example.com/levee/api"
+)
+
+// Log is safe for concurrent use.
+type Log struct {
+	mu      sync.RWMutex
+	entries *btree.BTreeG[*entry]
+	// tries has the dates of the entries of each request id.
+	tries map[string][]api.Time
+}
+
+type entry struct {
+	*api.Action
+	// shards has one for each record. An action on an alarm is recorded in each of the alarm's subregions.
+	shards []int
+}
+
+func earlier(a, b *entry) bool {
+	if a.At != b.At {
+		return a.At < b.At
+	}
+	return cmp.Or(cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.What, b.What), cmp.Compare(a.By, b.By),
+		cmp.Compare(a.Comment, b.Comment), cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.RequestID, b.RequestID)) < 0
+}
+
+// New returns an empty log.
+func New() *Log { return &Log{entries: btree.NewG(32, earlier), tries: map[string][]api.Time{}} }
+
+// Add takes one shard's record of an action, which is not Pending and must not change afterwards.
+func (l *Log) Add(shard int, a *api.Action) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := &entry{Action: a}
+	if old, had := l.entries.ReplaceOrInsert(e); had {
+		e.shards = old.shards
+	} else if a.RequestID != "" {
+		l.tries[a.RequestID] = append(l.tries[a.RequestID], a.At)
+	}
+	e.shards = append(e.shards, shard)
+}
+
+// Remove undoes an Add.
+func (l *Log) Remove(shard int, a *api.Action) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e, _ := l.entries.Get(&entry{Action: a})
+	i := slices.Index(e.shards, shard)
+	if e.shards = slices.Delete(e.shards, i, i+1); len(e.shards) == 0 {
+		l.entries.Delete(e)
+	}
+}
+
+// Query selects the actions of some shards, and every note: that is kept by one shard, whichever others it is about.
+type Query struct {
+	Shards func(shard int) bool
+	Window api.Window
+	// Only and Page are as in api.ActionQuery.
+	Only string
+	Page *api.Page
+}
+
+var parts = map[string]func(*api.Action) bool{
+	"":                func(*api.Action) bool { return true },
+	api.OnlyNotes:     func(a *api.Action) bool { return a.What == api.VerbNote },
+	api.OnlyActions:   func(a *api.Action) bool { return a.What != api.VerbNote },
+	api.OnlyRevisions: func(a *api.Action) bool { return a.Revision != 0 },
+}
+
+func (q *Query) covers(e *entry) bool {
+	return e.What == api.VerbNote || slices.ContainsFunc(e.shards, q.Shards)
+}
+
+// cursor is where a page ended: after so many of the actions of one millisecond.
+type cursor struct {
+	at    api.Time
+	given int
+}
+
+const cursorForm = "%d.%d"
+
+func (c cursor) String() string { return fmt.Sprintf(cursorForm, int64(c.at), c.given) }
+
+func (q *Query) start() (from cursor, limit int, err error) {
+	if from.at = cmp.Or(q.Window.To, math.MaxInt64-1); q.Page == nil {
+		return from, math.MaxInt, nil
+	}
+	if text := q.Page.Before; text != "" {
+		var given cursor
+		if _, _ = fmt.Sscanf(text, cursorForm, &given.at, &given.given); given.String() != text {
+			err = errors.New("before must be the more.before of a page of the operator log")
+		} else if given.at <= from.at {
+			from = given
+		}
+	}
+	return from, q.Page.Limit, err
+}
+
+// Select returns the actions oldest first. It fails only for a bad query.
+func (l *Log) Select(q Query) (found []*api.Action, more *api.More, err error) {
+	wanted := parts[q.Only]
+	if wanted == nil {
+		return nil, nil, fmt.Errorf("only=%s: give %s, %s or %s", q.Only, api.OnlyNotes, api.OnlyActions, api.OnlyRevisions)
+	}
+	from, limit, err := q.start()
+	if err != nil {
+		return nil, nil, err
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	reached := cursor{at: from.at}
+	l.entries.DescendLessOrEqual(&entry{Action: &api.Action{At: from.at + 1}}, func(e *entry) bool {
+		if e.At <= q.Window.From || e.At > from.at || !wanted(e.Action) || !q.covers(e) || l.repeats(&q, e) {
+			return e.At > q.Window.From
+		}
+		if e.At != reached.at {
+			reached = cursor{at: e.At}
+		}
+		switch {
+		case e.At == from.at && reached.given < from.given:
+		case len(found) < limit:
+			found = append(found, e.Action)
+		default:
+			more = &api.More{Before: reached.String()}
+		}
+		reached.given++
+		return more == nil
+	})
+	slices.Reverse(found)
+	return found, more, nil
+}
+
+// repeats reports whether api.WithoutRepeats would drop an entry. That depends only on the entries since its request's first.
+func (l *Log) repeats(q *Query, e *entry) bool {
+	tries := l.tries[e.RequestID]
+	if len(tries) < 2 {
+		return false
+	}
+	var since []api.Action
+	l.entries.AscendRange(&entry{Action: &api.Action{At: slices.Min(tries)}}, e, func(o *entry) bool {
+		if o.Subject == e.Subject && q.covers(o) {
+			since = append(since, *o.Action)
+		}
+		return true
+	})
+	return !slices.Contains(api.WithoutRepeats(append(since, *e.Action)), *e.Action)
+}
