@@ -25,6 +25,7 @@ func TestRealProcesses(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"AQueryJustAfterAFaultIsUnavailable":         aQueryJustAfterAFaultIsUnavailable,
 		"StoredReadingsOutliveADisk":                 storedReadingsOutliveADisk,
+		"AnEmptyReplicaCopiesItsTwin":                anEmptyReplicaCopiesItsTwin,
 		"ARenewedCertificateIsServed":                aRenewedCertificateIsServed,
 		"ABusyDefaultPortGivesWay":                   aBusyDefaultPortGivesWay,
 		"NoProcessOutlivesUpAndTheNextResumes":       noProcessOutlivesUpAndTheNextResumes,

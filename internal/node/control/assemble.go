@@ -50,8 +50,8 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		n.peers.all = append(n.peers.all, newPeer(plan, index))
 	}
 	n.reopening = reopening{plan: plan, index: n.Index, clock: &n.clock, peers: &n.peers, startup: &n.startup, gossip: n.gossip,
-		keptDisk: slices.ContainsFunc(n.layout.subregions, func(sub *subregion) bool { return len(sub.data.Vector()) > 0 }),
-		newcomer: !plan.Origin().HasControl(n.Index) && len(n.layout.subregions[0].data.Vector()) == 0}
+		keptDisk: slices.ContainsFunc(n.layout.subregions, n.hadRead),
+		newcomer: !plan.Origin().HasControl(n.Index) && !n.hadRead(n.layout.subregions[0])}
 	n.replicator = replicator{out: n.Out, clock: &n.clock, layout: &n.layout}
 	n.sharer = sharer{pinner: &n.pinner, peers: &n.peers, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: n.office, replicator: &n.replicator}
 	n.intake = intake{plan: plan, public: n.public, clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: n.auditor, follower: &n.follower,

@@ -63,7 +63,7 @@ type levelWord struct {
 func (n *Node) assembleComparison() error {
 	n.comparer = comparer{out: n.Out, clock: &n.clock, layout: &n.layout, peers: &n.peers, wipes: &n.wipes, gossip: n.gossip, startup: &n.startup, disk: n.Disk}
 	for _, sub := range n.layout.subregions {
-		n.comparer.of = append(n.comparer.of, comparison{stocked: len(sub.data.Vector()) > 0, level: map[*peer]levelWord{}})
+		n.comparer.of = append(n.comparer.of, comparison{stocked: n.hadRead(sub), level: map[*peer]levelWord{}})
 	}
 	n.wipes = wipes{plan: n.Plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, probes: &n.probes, peers: &n.peers, office: n.office, comparer: &n.comparer}
 	n.peers.comparer, n.intake.wipes, n.assessor.wipes = &n.comparer, &n.wipes, &n.wipes

@@ -17,6 +17,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // ControlOptions is what a control daemon needs.
@@ -25,6 +26,8 @@ type ControlOptions struct {
 	Authority keys.Authority
 	// Now reads the wall clock. The node finds out whether it is right.
 	Now func() roster.Time
+	// Copying, if set, is called when OpenControl begins to copy a replica's store, which can take minutes.
+	Copying func(from message.Addr, size int64)
 }
 
 // Control feeds a control node, which does its own locking.
@@ -32,11 +35,11 @@ type Control struct {
 	process   Process
 	authority keys.Authority
 	now       func() roster.Time
-	// opened is closed once node is set.
-	opened chan struct{}
-	node   *control.Node
-	links  *transport.Links
-	board  *switchboard
+	// opened is closed once node is set, and started by Start.
+	opened, started chan struct{}
+	node            *control.Node
+	links           *transport.Links
+	board           *switchboard
 	// inboxes has one for each peer that is a storage node, and does not change.
 	inboxes map[message.Addr]*inbox
 	disk    *pebbledisk.Disk
@@ -51,7 +54,7 @@ const enoughReleased = 32
 
 // OpenControl opens the store and reads it. The caller then calls API and Start.
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
-	d := &Control{process: o.Process, authority: o.Authority, now: clock.KeepGoing(o.Now, steadyNow), opened: make(chan struct{})}
+	d := &Control{process: o.Process, authority: o.Authority, now: clock.KeepGoing(o.Now, steadyNow), opened: make(chan struct{}), started: make(chan struct{})}
 	d.timer = NewTimer(d.now, d.tick)
 	d.board = newSwitchboard(d.peers())
 	d.inboxes = map[message.Addr]*inbox{}
@@ -60,11 +63,12 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 			d.inboxes[peer] = newInbox(func(frame []byte) { d.handle(peer, frame) }, d.followUp)
 		}
 	}
-	d.links, err = o.Links(transport.Handler{Accept: d.accept, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down})
+	d.links, err = o.Links(transport.Handler{Accept: d.acceptOnceStarted, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down,
+		AcceptBulk: d.offersStore, Bulk: d.sendStore})
 	if err != nil {
 		return nil, err
 	}
-	d.disk, err = o.OpenDisk(d.synced)
+	copied, err := d.openStore(ctx, o.Copying)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +86,9 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 		Wall: d.now, Monotonic: steadyNow, Grace: d.lag.grace, Swamped: d.swamped, Reopen: func() { go d.reopen() },
 		OtherRelease: d.links.OtherRelease,
 	})
-	if err != nil {
+	if err != nil && copied {
+		d.disk.Damaged(err)
+	} else if err != nil {
 		return nil, err
 	}
 	close(d.opened)
@@ -101,6 +107,7 @@ func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 
 // Start takes calls, calls the later control processes, and sets the node going.
 func (d *Control) Start(ctx context.Context) {
+	close(d.started)
 	d.links.Start(slices.DeleteFunc(d.peers(), d.accept)...)
 	self := message.Addr{Role: message.Control, Index: d.process.Index}
 	go d.process.watchVitals(ctx, d.disk, func(v api.Vitals) {
@@ -149,6 +156,16 @@ func (d *Control) peers() []message.Addr {
 // accept takes every peer but the later control processes, which this one dials.
 func (d *Control) accept(from message.Addr) bool {
 	return d.board.has(from) && (from.Role == message.Storage || from.Index < d.process.Index)
+}
+
+// acceptOnceStarted keeps a caller waiting for a moment, since one that is refused waits longer to call again.
+func (d *Control) acceptOnceStarted(from message.Addr) bool {
+	select {
+	case <-d.started:
+		return d.accept(from)
+	case <-time.After(steady.Stall):
+		return false
+	}
 }
 
 // AwaitReady returns once the node can answer. It also gives the storage nodes

@@ -29,6 +29,7 @@ type Conn struct {
 
 	links      *Links
 	generation int
+	bulk       bool
 	wire       *wire
 	secured    *tls.Conn
 	// session is nil between control processes.

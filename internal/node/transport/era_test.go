@@ -23,7 +23,7 @@ func TestOnlyACallerOfTheSameEraIsLetIn(t *testing.T) {
 		// A copy's later certificate must not lock the real process out.
 		caller := start(t, ca, tc.who, inEra(tc.era), func(o *Options) { o.Identity = must(ca.Reissue(tc.who, 7)) })
 		caller.target.Store(new(callee.address()))
-		c, err := caller.call(control0)
+		c, err := caller.call(t.Context(), control0)
 		if err == nil {
 			c.Close()
 		}

@@ -60,6 +60,10 @@ func (l *Links) listen(serve func(*Conn)) {
 				_ = socket.Close()
 				return
 			}
+			if c.bulk {
+				l.serveBulk(c)
+				return
+			}
 			serve(c)
 		})
 	}
@@ -75,19 +79,24 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 	if _, err := io.ReadFull(w, first[:]); err != nil || first[0] != preface {
 		return nil, errors.Join(errors.New("the caller is no levee process of this version"), err)
 	}
-	config, theirRelease := l.tls.Clone(), ""
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, CheckEra(hello, l.era(l.role)) }
+	config, theirRelease, bulk := l.tls.Clone(), "", false
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		bulk = wantsBulk(hello)
+		return nil, CheckEra(hello, l.era(l.role))
+	}
 	c, err := l.handshake(w, tls.Server(w, notingRelease(config, &theirRelease)))
 	if err == nil {
 		if err = l.checkRelease(c.Peer, theirRelease); err != nil {
 			c.turnAway(theirRelease)
 		}
 	}
+	if err == nil {
+		c.bulk = bulk
+		err = l.accept(c)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case !l.options.Accept(c.Peer):
-		return nil, fmt.Errorf("%s may not call", c.Peer)
 	case l.conditions.Load().on(c.isSession()).cut():
 		return nil, errCut
 	}
@@ -97,7 +106,7 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 func (l *Links) keepDialing(ctx context.Context, to message.Addr) {
 	warnAt := time.Now().Add(warnAfter)
 	for wait := firstRedial; ctx.Err() == nil; wait = min(2*wait, LongestRedial) {
-		if c, err := l.call(to); err == nil {
+		if c, err := l.call(l.ctx, to); err == nil {
 			began, stop := time.Now(), context.AfterFunc(ctx, c.Close)
 			l.serve(c, true)
 			stop()
@@ -119,15 +128,15 @@ func (l *Links) keepDialing(ctx context.Context, to message.Addr) {
 }
 
 // call returns once the peer has accepted this process, which TLS alone does not show.
-func (l *Links) call(to message.Addr) (*Conn, error) {
+func (l *Links) call(ctx context.Context, to message.Addr, protocols ...string) (*Conn, error) {
 	if l.conditions.Load().on(l.isNode).cut() {
 		return nil, errCut
 	}
-	c, err := l.dial(l.ctx, to)
+	c, err := l.dial(ctx, to, protocols...)
 	if err != nil {
 		return nil, err
 	}
-	defer c.wire.allow(l.ctx, handshakeTimeout)()
+	defer c.wire.allow(ctx, handshakeTimeout)()
 	theirRelease, err := c.awaitWelcome()
 	if err == nil {
 		err = l.checkRelease(to, theirRelease)
@@ -152,7 +161,7 @@ func (c *Conn) awaitWelcome() (release string, err error) {
 	return string(name), err
 }
 
-func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
+func (l *Links) dial(ctx context.Context, to message.Addr, protocols ...string) (*Conn, error) {
 	address, err := l.options.Resolve(to)
 	if err != nil {
 		return nil, err
@@ -178,7 +187,7 @@ func (l *Links) dial(ctx context.Context, to message.Addr) (*Conn, error) {
 	defer w.allow(ctx, handshakeTimeout)()
 	w.lead = []byte{preface}
 	config := l.tls.Clone()
-	config.ServerName, config.NextProtos = ServerName(to), []string{releaseProtocol + l.release()}
+	config.ServerName, config.NextProtos = ServerName(to), append(protocols, releaseProtocol+l.release())
 	NameEra(config, l.era(to.Role))
 	c, err := l.handshake(w, tls.Client(w, config))
 	if err != nil {

@@ -1,11 +1,12 @@
 // Package transport connects processes over mutual TLS. A peer is whoever its
-// certificate names. There are three kinds of connection:
+// certificate names. There are four kinds of connection:
 //
 //   - A storage node dials each of its control processes for a session, which
 //     carries packets. Those may be lost or overtaken, but none comes twice.
 //   - Two control processes exchange frames, in order and with none skipped:
 //     whatever loses a frame also ends the connection.
 //   - A Stream is for a protocol with its own framing.
+//   - A Bulk carries one large transfer between two control processes.
 package transport
 
 import (
@@ -34,6 +35,10 @@ type Handler struct {
 	// packet belongs here.
 	Drained  func()
 	Up, Down func(c *Conn)
+	// AcceptBulk, if set, says who may open a Bulk now. Bulk is then given it, and it is closed on return.
+	// Neither is in any order with the other calls.
+	AcceptBulk func(from message.Addr) bool
+	Bulk       func(b *Bulk)
 }
 
 // A Detour may delay or lose packets. The simulator imitates a slow link with one.
@@ -76,6 +81,7 @@ type Links struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	running     sync.WaitGroup
+	listening   sync.Once
 	generations generations
 	conditions  atomic.Pointer[Conditions]
 	meter       meter
@@ -89,7 +95,7 @@ type Links struct {
 	dialing map[message.Addr]context.CancelFunc
 }
 
-// New prepares a process's links. Nothing reaches the Handler before Start.
+// New prepares a process's links. Nothing reaches the Handler before Listen or Start.
 func New(o Options) (*Links, error) {
 	config, err := o.Identity.config()
 	if err != nil {
@@ -111,12 +117,17 @@ func New(o Options) (*Links, error) {
 	return l, nil
 }
 
+// Listen takes calls before Start.
+func (l *Links) Listen() {
+	if l.options.Listener != nil {
+		l.listening.Do(func() { l.running.Go(func() { l.listen(func(c *Conn) { l.serve(c, false) }) }) })
+	}
+}
+
 // Start takes calls, and keeps a connection to each of the given peers until
 // Close. Of two processes, only one may dial the other.
 func (l *Links) Start(dial ...message.Addr) {
-	if l.options.Listener != nil {
-		l.running.Go(func() { l.listen(func(c *Conn) { l.serve(c, false) }) })
-	}
+	l.Listen()
 	if l.port != nil {
 		l.port.start(&l.running, l.drained)
 	}

@@ -179,7 +179,7 @@ func TestNoCallCrossesACutOrPassesForAcceptedWhenRefused(t *testing.T) {
 		caller.target.Store(new(callee.address()))
 		caller.Impair(c.caller)
 		callee.Impair(c.callee)
-		if _, err := caller.call(control0); err == nil {
+		if _, err := caller.call(t.Context(), control0); err == nil {
 			t.Errorf("%s, and the call went through", name)
 		}
 	}

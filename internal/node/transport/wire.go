@@ -27,6 +27,8 @@ type wire struct {
 	*net.TCPConn
 	in     *reader
 	closed atomic.Bool
+	// blocks makes it an ordinary socket, once nothing waits.
+	blocks atomic.Bool
 	// closing, if set, is called once, while the socket is still open.
 	closing func()
 
@@ -103,6 +105,9 @@ func (w *wire) Write(b []byte) (_ int, err error) {
 	defer w.mu.Unlock()
 	if w.closed.Load() {
 		return 0, net.ErrClosed
+	}
+	if w.blocks.Load() && !w.draining {
+		return w.TCPConn.Write(b)
 	}
 	rest := b
 	if w.lead != nil {

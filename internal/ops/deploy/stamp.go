@@ -20,15 +20,13 @@ type Stamp struct {
 	Practice bool         `json:"practice,omitempty"`
 }
 
-var stampKey = []byte("!stamp")
-
 func (d *Directory) stamp() Stamp { return Stamp{d.KnownEra(), d.Practice()} }
 
 // StampStore must be called before a node is given a store. One with no stamp must have passed CheckStore.
 func (d *Directory) StampStore(store disk.Disk) error {
 	own, _ := json.Marshal(d.stamp()) // numbers always encode
-	if found := store.Get(stampKey); found == nil {
-		store.Write(disk.Change{Key: stampKey, Value: own})
+	if found := store.Get(disk.StampKey); found == nil {
+		store.Write(disk.Change{Key: disk.StampKey, Value: own})
 	} else if !bytes.Equal(found, own) {
 		return ErrOtherStore
 	}
@@ -37,7 +35,7 @@ func (d *Directory) StampStore(store disk.Disk) error {
 
 // ReadStamp returns a store's stamp. It returns nil if there is none, as in those of 0.4.0 and before.
 func ReadStamp(scan pebbledisk.Scanner) (stamp *Stamp, err error) {
-	err = scan(stampKey, disk.End(stampKey), func(_, value []byte) bool { return json.Unmarshal(value, &stamp) != nil })
+	err = scan(disk.StampKey, disk.End(disk.StampKey), func(_, value []byte) bool { return json.Unmarshal(value, &stamp) != nil })
 	return stamp, err
 }
 
@@ -78,7 +76,7 @@ func (d *Directory) restamp(dir string) error {
 	if err != nil {
 		return err
 	}
-	store.Write(disk.Delete(stampKey))
+	store.Write(disk.Delete(disk.StampKey))
 	err = d.StampStore(store)
 	store.Sync(1)
 	return errors.Join(err, damage, store.Close())

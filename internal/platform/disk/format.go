@@ -18,6 +18,9 @@ var formats = []string{Format1, Format}
 // OwnerKey holds the format and the owner, in a store that a node has used.
 var OwnerKey = []byte("!owner")
 
+// StampKey holds what tells a store from those of other networks with the same keys, such as a restored one.
+var StampKey = []byte("!stamp")
+
 // A Migration brings one part of a store from format From to the next. Its
 // writes may survive a power cut only in part, and it is then run again, so it
 // must be able to start from any prefix of them.

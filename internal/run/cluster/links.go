@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
@@ -21,6 +22,47 @@ func (p *Process) APIListener() (net.Listener, error) {
 	file := os.NewFile(apiDescriptor, "API listener")
 	listener, err := net.FileListener(file)
 	return listener, errors.Join(err, file.Close())
+}
+
+// RefuseClients hangs up on a control process's clients until it takes calls at its APIListener, so that they go elsewhere at once.
+func (p *Process) RefuseClients() {
+	listener, err := p.APIListener()
+	if err != nil {
+		p.Abort(err)
+	}
+	r := &refuser{Listener: listener, first: make(chan net.Conn, 1)}
+	p.api = r
+	go r.refuse()
+}
+
+// refuser closes each connection that comes before the first call of Accept.
+type refuser struct {
+	net.Listener
+	wanted atomic.Bool
+	first  chan net.Conn
+}
+
+func (r *refuser) refuse() {
+	defer close(r.first)
+	for {
+		c, err := r.Listener.Accept()
+		if err != nil {
+			return
+		}
+		if r.wanted.Load() {
+			r.first <- c
+			return
+		}
+		_ = c.Close()
+	}
+}
+
+func (r *refuser) Accept() (net.Conn, error) {
+	r.wanted.Store(true)
+	if c := <-r.first; c != nil {
+		return c, nil
+	}
+	return r.Listener.Accept()
 }
 
 // Links prepares the process's links, and listens if the handler takes calls.

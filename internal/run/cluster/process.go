@@ -114,6 +114,12 @@ type Process struct {
 	api   net.Listener
 	truth *truth.Writer
 
+	announced sync.Once
+	// serving is closed once hooks is set.
+	serving chan struct{}
+	hooks   Hooks
+	ended   chan error
+
 	mu    sync.Mutex
 	signs *json.Encoder
 }
@@ -125,7 +131,7 @@ func Be(dir string, self message.Addr, orders io.Reader, signs io.Writer, level 
 	log := logs.NewQueue(logs.File(filepath.Join(dir, deploy.ProcessDir(self), deploy.LogFile)))
 	defer log.Flush()
 	p := &Process{Self: self, Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level})), log: log,
-		orders: json.NewDecoder(orders), signs: json.NewEncoder(signs)}
+		orders: json.NewDecoder(orders), signs: json.NewEncoder(signs), serving: make(chan struct{}), ended: make(chan error, 2)}
 	if err := p.orders.Decode(&p.Launch); err != nil {
 		return fmt.Errorf("no orders from a supervisor: %w", err)
 	}
@@ -235,15 +241,10 @@ func (p *Process) Serve(ctx context.Context, hooks Hooks, work func(context.Cont
 	if hooks.Troubled != nil {
 		hooks.Troubled()
 	}
-	ended := make(chan error, 2)
-	p.say(sign{Started: true})
-	go func() { ended <- work(ctx) }()
-	go func() {
-		for o := new(order); p.orders.Decode(o) == nil; o = new(order) {
-			p.say(p.follow(o, hooks))
-		}
-		ended <- nil
-	}()
+	p.hooks = hooks
+	close(p.serving)
+	p.Announce()
+	go func() { p.ended <- work(ctx) }()
 	go func() {
 		if hooks.AwaitReady != nil {
 			hooks.AwaitReady(ctx)
@@ -253,7 +254,7 @@ func (p *Process) Serve(ctx context.Context, hooks Hooks, work func(context.Cont
 	var err error
 	select {
 	case <-ctx.Done():
-	case err = <-ended:
+	case err = <-p.ended:
 	}
 	if p.truth != nil {
 		err = errors.Join(err, p.truth.Close())
@@ -261,7 +262,30 @@ func (p *Process) Serve(ctx context.Context, hooks Hooks, work func(context.Cont
 	return err
 }
 
-func (p *Process) follow(o *order, hooks Hooks) sign {
+// Announce tells the supervisor that the process runs, and begins to follow its orders. A process calls it
+// if it has long to go until Serve, since the supervisor can do nothing else with it meanwhile.
+func (p *Process) Announce() {
+	p.announced.Do(func() {
+		p.say(sign{Started: true})
+		go func() {
+			for o := new(order); p.orders.Decode(o) == nil; o = new(order) {
+				p.say(p.follow(o))
+			}
+			if !reached(p.serving) {
+				p.log.Flush()
+				os.Exit(0)
+			}
+			p.ended <- nil
+		}()
+	})
+}
+
+func (p *Process) follow(o *order) sign {
+	var hooks Hooks
+	if reached(p.serving) || o.Field != nil || o.Grown || o.Certificate != nil || o.Snapshot != "" {
+		<-p.serving
+		hooks = p.hooks
+	}
 	p.troubles.Store(&o.Troubles)
 	p.impair()
 	if hooks.Troubled != nil {

@@ -89,13 +89,15 @@ func (s *site) hold(peer message.Addr, sent bool, frame []byte, next func([]byte
 	}
 }
 
-// pipe returns what passes on one way's frames in order. Calls for one end do not overlap.
+// pipe returns what passes on one way's frames in order.
 func (s *site) pipe(end pipeEnd) chan heldFrame {
 	if known, ok := s.pipes.Load(end); ok {
 		return known.(chan heldFrame)
 	}
 	frames := make(chan heldFrame, mostHeld)
-	s.pipes.Store(end, frames)
+	if known, ok := s.pipes.LoadOrStore(end, frames); ok {
+		return known.(chan heldFrame)
+	}
 	go func() {
 		for f := range frames {
 			time.Sleep(time.Until(f.until))

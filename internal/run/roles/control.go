@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/daemon"
 	"example.com/levee/internal/node/httpapi"
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/radiohost"
@@ -21,6 +22,11 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 		Now: func() roster.Time {
 			now := daemon.Now()
 			return now.Add(p.Troubles().ClockOffset(now))
+		},
+		Copying: func(from message.Addr, size int64) {
+			p.RefuseClients()
+			p.Announce()
+			p.Notify("has an empty store, and is copying %d MB from %s", size/1e6+1, from)
 		},
 	})
 	if err != nil {

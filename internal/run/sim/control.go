@@ -32,7 +32,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	h.going = clock.KeepGoing(h.wall, monotonic)
 	h.control, err = control.Open(h.time(), control.Options{
 		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
-		Incarnation: h.incarnation(), Disk: h.mount(), Origin: h.rollbacks, Out: h.process, Log: log, Monotonic: monotonic,
+		Incarnation: h.incarnation(), Disk: h.mountCopy(), Origin: h.rollbacks, Out: h.process, Log: log, Monotonic: monotonic,
 		Reopen: func() { h.later(0, h.life, h.reopen) },
 	})
 	if err != nil {

@@ -28,3 +28,8 @@ func (s *Simulation) RosterOf(control int) (sensors []api.Sensor, nodes []api.No
 func (s *Simulation) AlarmsOf(control int) []api.Alarm {
 	return alarm.Group(s.controls[control].control.Episodes())
 }
+
+// Copies returns how many disks a control process has had from a replica, and whether one is on its way.
+func (s *Simulation) Copies(control int) (int, bool) {
+	return s.controls[control].copies, s.controls[control].copying != nil
+}

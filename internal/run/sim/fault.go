@@ -87,7 +87,7 @@ func (s *Simulation) applyInField(f scenario.Fault) {
 // machine is a process as a fault.Machine.
 type machine struct{ process *process }
 
-func (m machine) Running() bool { return m.process.running }
+func (m machine) Running() bool { return m.process.running || m.process.copying != nil }
 
 func (m machine) Start(context.Context) error {
 	m.process.start()

@@ -28,7 +28,11 @@ type story struct {
 
 func tell(t *testing.T, settings string) story { return tellWith(t, small(t, settings), sim.Options{}) }
 
+// tellWith has an empty control process read the logs, which is the harder way, unless the options give a CopyRate.
 func tellWith(t *testing.T, sc *scenario.Scenario, o sim.Options) story {
+	if o.CopyRate == 0 {
+		o.CopyRate = -1
+	}
 	s, err := sim.New(sc, o)
 	if err != nil {
 		t.Fatal(err)

@@ -31,6 +31,8 @@ type process struct {
 	node   message.Node
 
 	running bool
+	// copying is set while a process that has been started copies a replica's disk. It is not running until that has ended.
+	copying *diskCopy
 	// life counts starts and stops, so that events of an earlier life are dropped.
 	life int
 	// unplugged is set from a power loss until the next start. Peers get no refusal meanwhile.
@@ -47,7 +49,9 @@ type process struct {
 	credentials    credentials
 	disk, snapshot *disk.Memory
 	rollbacks      uint64
-	lastSync       roster.Time
+	// copies counts the disks that it has had from a replica.
+	copies   int
+	lastSync roster.Time
 	// engine is set if the node runs on the real storage engine. disk then mirrors that.
 	engine *engine
 
@@ -76,9 +80,12 @@ const (
 )
 
 func (p *process) start() {
-	if p.running || p.absent {
-		return
+	if !p.running && !p.absent && p.copying == nil && !p.beginCopy() {
+		p.boot()
 	}
+}
+
+func (p *process) boot() {
 	if p.addr.Role == message.Storage || p.addr.Role == message.Control {
 		p.openBook()
 	}
@@ -99,6 +106,7 @@ func (p *process) start() {
 
 // stop ends the process. Its newest lost writes never reach the disk.
 func (p *process) stop(lost int) {
+	p.copying = nil
 	if p.running {
 		p.running, p.thawing, p.node, p.backlog = false, false, nil, nil
 		p.life++

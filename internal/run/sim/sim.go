@@ -59,6 +59,10 @@ type Options struct {
 	// because its delays of up to 200 ms would enter the figures. Turn it on to search for faults, as the
 	// campaign does in one seed of three. See journal/checking-rules.md.
 	Stragglers bool
+	// CopyRate is the bytes a second at which an empty control process gets a replica's disk. The default is
+	// all that the replica will send, so a copy takes a moment. The campaign lowers it in two seeds of three: faults then
+	// come during a copy, or that is given up and the logs are read. Below 0 none is offered. See journal/empty-replica.md.
+	CopyRate float64
 	// RememberAll lets the checker judge longer windows than the scenario's queries have. It is off
 	// because the checker's memory then grows with the run, by how much was not measured. Turn it on
 	// to ask about the whole run, as the campaign does. See journal/checking-rules.md.

@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// bulkProtocol is what a caller names in the handshake to get a Bulk.
+const bulkProtocol = "bulk"
+
+// Bulk is a second connection between two control processes, for a transfer that would hold up their frames.
+// It is made on the same terms as the first, and leaves that alone. Writes block. A cut ends it. It is for one goroutine.
+type Bulk struct {
+	net.Conn
+	// Peer is whom the other end's certificate names.
+	Peer message.Addr
+	conn *Conn
+	// held counts the bytes given to Conditions.Hold, and crossed those that it has passed on.
+	held    int64
+	crossed atomic.Int64
+}
+
+func (c *Conn) asBulk() *Bulk {
+	c.wire.blocks.Store(true)
+	return &Bulk{Conn: c.secured, Peer: c.Peer, conn: c}
+}
+
+// Close ends the connection at once.
+func (b *Bulk) Close() error { return b.conn.wire.Close() }
+
+func (b *Bulk) Read(p []byte) (int, error) {
+	n, err := b.Conn.Read(p)
+	if !b.cross(false, p[:n]) {
+		return 0, errCut
+	}
+	return n, err
+}
+
+func (b *Bulk) Write(p []byte) (int, error) {
+	if !b.cross(true, p) {
+		return 0, errCut
+	}
+	return b.Conn.Write(p)
+}
+
+// cross subjects some bytes to the Conditions. Those that a slow link holds may grow as TCP's window does.
+func (b *Bulk) cross(sent bool, p []byte) (crosses bool) {
+	const widestWindow = 6 << 20
+	conditions := b.conn.links.conditions.Load()
+	if crosses = !conditions.on(false).cut() && b.conn.admitted(); !crosses || conditions.Hold == nil {
+		return crosses
+	}
+	b.held += int64(len(p))
+	crosses = conditions.Hold(b.Peer, sent, p, func(p []byte) { b.crossed.Add(int64(len(p))) })
+	for crosses && b.held-b.crossed.Load() > min(b.crossed.Load(), widestWindow) {
+		time.Sleep(time.Millisecond)
+	}
+	return crosses
+}
+
+// DialBulk opens a Bulk to another control process, which gets it in Handler.Bulk. The context bounds only the call.
+func (l *Links) DialBulk(ctx context.Context, to message.Addr) (*Bulk, error) {
+	c, err := l.call(ctx, to, bulkProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return c.asBulk(), nil
+}
+
+func wantsBulk(hello *tls.ClientHelloInfo) bool {
+	return slices.Contains(hello.SupportedProtos, bulkProtocol)
+}
+
+// accept says why a caller that has proved who it is may not go on, or returns nil.
+func (l *Links) accept(c *Conn) error {
+	switch {
+	case c.bulk && (c.Peer.Role != message.Control || l.options.AcceptBulk == nil || !l.options.AcceptBulk(c.Peer)):
+		return errors.New("there is nothing to send it")
+	case !c.bulk && !l.options.Accept(c.Peer):
+		return fmt.Errorf("%s may not call", c.Peer)
+	}
+	return nil
+}
+
+func (l *Links) serveBulk(c *Conn) {
+	defer c.Close()
+	defer context.AfterFunc(l.ctx, c.Close)()
+	c.welcome()
+	l.options.Bulk(c.asBulk())
+}

@@ -1,0 +1,112 @@
+package pebbledisk
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/files"
+)
+
+// A store can be replaced by a copy of another machine's. The copy gets the store's name only once it is whole,
+// checked and durable, so a crash leaves the old store, none, or all of the new one.
+
+const (
+	// transitSuffix follows a store's name in that of the folder for copies on their way in or out.
+	transitSuffix = ".transit"
+	// copiedFile is in a store that began as a copy. It is as old as that.
+	copiedFile = "COPIED"
+)
+
+// DiscardCopies deletes the copies that were on their way when the process last stopped.
+func (d *Disk) DiscardCopies() error { return os.RemoveAll(d.dir + transitSuffix) }
+
+// inTransit gives use a path for a store, and then deletes whatever is there.
+func (d *Disk) inTransit(use func(dir string) error) error {
+	if err := os.MkdirAll(d.dir+transitSuffix, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.MkdirTemp(d.dir+transitSuffix, "")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(d.dir + transitSuffix) }() // unless another copy is in it
+	return errors.Join(use(filepath.Join(parent, "store")), os.RemoveAll(parent))
+}
+
+// Export gives send the store as of now, packed, and the size of its files.
+func (d *Disk) Export(send func(archive io.Reader, size int64) error) error {
+	return d.inTransit(func(dir string) error {
+		if err := d.Snapshot(dir); err != nil {
+			return err
+		}
+		archive := Packed(dir)
+		return errors.Join(send(archive, sizeOf(dir)), archive.Close())
+	})
+}
+
+// Replace puts an exported store in this one's place, once prepare has accepted and changed it.
+// It reports whether it has closed the Disk, which it does unless the copy is of no use.
+func (d *Disk) Replace(archive io.Reader, size int64, prepare func(disk.Disk) error) (closed bool, err error) {
+	err = d.inTransit(func(dir string) error {
+		if err := Unpack(archive, dir); err != nil {
+			return err
+		}
+		if sizeOf(dir) != size { // an archive that ends between two files passes for whole
+			return io.ErrUnexpectedEOF
+		}
+		if err := Verify(dir); err != nil {
+			return err
+		}
+		copied, err := Open(dir, Options{Synced: func(uint64) {}, Fail: d.fail, Log: d.log})
+		if err != nil {
+			return err
+		}
+		err = prepare(copied)
+		copied.Sync(1)
+		if err := errors.Join(err, copied.Close(), os.WriteFile(filepath.Join(dir, copiedFile), nil, 0o600), syncFiles(dir)); err != nil {
+			return err
+		}
+		closed = true
+		if err := errors.Join(d.Close(), os.Rename(d.dir, dir+".old")); err != nil {
+			return err
+		}
+		return errors.Join(os.Rename(dir, d.dir), files.Sync(filepath.Dir(d.dir)))
+	})
+	return closed, err
+}
+
+// sizeOf adds up the files that can be read.
+func sizeOf(dir string) (size int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
+}
+
+func syncFiles(dir string) error {
+	entries, err := os.ReadDir(dir)
+	var syncs errgroup.Group
+	syncs.SetLimit(8) // they share the file system's commits
+	for _, entry := range entries {
+		syncs.Go(func() error { return files.Sync(filepath.Join(dir, entry.Name())) })
+	}
+	return errors.Join(err, syncs.Wait(), files.Sync(dir))
+}
+
+// CopyProvedDamaged reports whether a store has been set aside that Replace put there within some time.
+func (d *Disk) CopyProvedDamaged(within time.Duration) bool {
+	return slices.ContainsFunc(d.SetAside(), func(name string) bool {
+		info, err := os.Stat(filepath.Join(filepath.Dir(d.dir), name, copiedFile))
+		return err == nil && time.Since(info.ModTime()).Abs() < within
+	})
+}
