@@ -3,6 +3,7 @@
 package api
 
 import (
+	"slices"
 	"strings"
 	"time"
 )
@@ -90,6 +91,23 @@ type Answer struct {
 	Readings   []Reading `json:"readings"`
 	// Counted serves only to work out the Totals. A client's answer has none.
 	Counted []Counted `json:"-"`
+	// Tallies are likewise only for control processes, in order of subregion.
+	Tallies []Tally `json:"-"`
+}
+
+// Tally sums up the rows that a part has counted instead of listing them.
+type Tally struct {
+	Subregion, Readings int
+	Lowest, Highest     float64
+	Newest              Time
+}
+
+// TallyOf returns a subregion's, or the zero Tally.
+func (a *Answer) TallyOf(subregion int) Tally {
+	if i, found := slices.BinarySearchFunc(a.Tallies, subregion, func(t Tally, s int) int { return t.Subregion - s }); found {
+		return a.Tallies[i]
+	}
+	return Tally{}
 }
 
 // Counted is a run of one sensor's slots, From to To inclusive, that a part has counted and that may be counted again:

@@ -14,6 +14,12 @@ const (
 	WatermarkHeader = "Levee-Watermark"
 )
 
+// ReadingsHeader has the number of readings in an answer that is sent as it is made.
+const ReadingsHeader = "Levee-Readings"
+
+// ProgressHeader, with any value, asks for the status 102 about ten times a second while a long query is being worked on.
+const ProgressHeader = "Levee-Progress"
+
 // UnsureHeader lists the subregions of which a backup may lack something that was confirmed when it began.
 const UnsureHeader = "Levee-Unsure"
 

@@ -19,9 +19,7 @@ var ErrNotComplete = errors.New("the answer is not complete")
 // Query returns the answer to a range query. Its label says how far it can be
 // trusted; with q.RequireComplete, any label but the best also gives ErrNotComplete.
 func (c *Client) Query(ctx context.Context, q api.Query) (*api.Answer, error) {
-	// Arrow is read many times as fast as JSON.
-	reply, err := c.first(ctx, c.order(q.Subregions), c.patience,
-		request{method: http.MethodGet, path: "/v1/readings?" + q.Values().Encode(), accept: export.ContentTypes["arrow"] + ", application/json"})
+	reply, err := c.first(ctx, c.order(q.Subregions), c.patience, queryRequest(q))
 	if err != nil {
 		return nil, err
 	}
@@ -29,10 +27,19 @@ func (c *Client) Query(ctx context.Context, q api.Query) (*api.Answer, error) {
 	if err := reply.Answer(a); err != nil {
 		return nil, err
 	}
-	if reply.Status == http.StatusConflict {
-		return a, fmt.Errorf("%w: it is %s", ErrNotComplete, a.Label)
+	return a, reply.unmet(a)
+}
+
+// queryRequest asks for Arrow, which is read many times as fast as JSON.
+func queryRequest(q api.Query) request {
+	return request{method: http.MethodGet, path: "/v1/readings?" + q.Values().Encode(), accept: export.ContentTypes["arrow"] + ", application/json"}
+}
+
+func (r *Reply) unmet(a *api.Answer) error {
+	if r.Status == http.StatusConflict {
+		return fmt.Errorf("%w: it is %s", ErrNotComplete, a.Label)
 	}
-	return a, nil
+	return nil
 }
 
 // Export returns an answer as the server wrote it, in "json", "csv" or "arrow".

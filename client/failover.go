@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"strconv"
 	"strings"
@@ -93,6 +95,8 @@ type Reply struct {
 	Status int
 	Header http.Header
 	Body   []byte
+	// unread stands in for the Body of a long answer, if the request allows.
+	unread io.Reader
 }
 
 // replaces reports whether a degraded reply is to be kept instead of an earlier one.
@@ -138,6 +142,8 @@ type request struct {
 	method, path, accept string
 	body                 []byte
 	stream, action       bool
+	// unread, if set, has the body of a long answer left to be read until this ends.
+	unread context.Context
 }
 
 // first returns the first whole reply of any of the servers.
@@ -285,6 +291,7 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	shown := c.credentials.get()
 	req.Header.Set("Authorization", "Bearer "+shown.token)
 	req.Header.Set("User-Agent", c.agent)
+	req.Header.Set(api.ProgressHeader, "1")
 	if c.era != 0 {
 		req.Header.Set(api.EraHeader, strconv.Itoa(c.era))
 	}
@@ -318,10 +325,18 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 }
 
 func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress) (*Reply, error) {
+	if race := ctx; r.unread != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(r.unread)
+		defer context.AfterFunc(race, cancel)()
+	}
 	sent := time.Now()
-	resp, err := c.send(ctx, s.base, r)
+	resp, err := c.send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: p.interim}), s.base, r)
 	if err != nil {
 		return nil, err
+	}
+	if r.unread != nil && readingsIn(resp.Header) > mostWhole {
+		return &Reply{Status: resp.StatusCode, Header: resp.Header, unread: resp.Body}, nil
 	}
 	defer resp.Body.Close()
 	if resp.Header.Get(api.LabelHeader) != "" {
@@ -360,6 +375,14 @@ type progress struct {
 func newProgress() *progress { return &progress{began: time.Now()} }
 
 func (p *progress) mark() { p.last.Store(int64(time.Since(p.began))) }
+
+// interim takes the word of a server that a long query is getting on.
+func (p *progress) interim(status int, _ textproto.MIMEHeader) error {
+	if status == http.StatusProcessing {
+		p.mark()
+	}
+	return nil
+}
 
 func (p *progress) quiet() time.Duration { return time.Since(p.began) - time.Duration(p.last.Load()) }
 

@@ -25,6 +25,14 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 		return write.To(out, a)
 	}
 	w := bufio.NewWriter(out) // it keeps the first error for Flush
+	t := printHead(w, kind, a, len(a.Readings))
+	rowAdder(t, kind)(a.Readings)
+	_ = t.flush()
+	return w.Flush()
+}
+
+// printHead prints all that comes before an answer's readings, and returns their table.
+func printHead(w *bufio.Writer, kind string, a *api.Answer, readings int) *table {
 	fmt.Fprintf(w, "label      %s: %s\n", plain(string(a.Label)), meanings[a.Label])
 	fmt.Fprintf(w, "watermark  %v\n", a.Watermark)
 	fmt.Fprintf(w, "window     %v < time <= %v\n", a.From, a.To)
@@ -52,29 +60,28 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 	for _, p := range a.Pending {
 		t.row(p.Time, p.Subregion, p.Sensor, bandText(&p.Band, kind), kmText(p.KM))
 	}
-	t = nextSection(w, t, count(len(a.Readings), "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE", "KM")
-	addReadings(t, kind, a.Readings)
-	_ = t.flush()
-	return w.Flush()
+	return nextSection(w, t, count(readings, "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE", "KM")
 }
 
-// addReadings writes each value's and position's text once, since there are few different ones.
-func addReadings(t *table, kind string, readings []api.Reading) {
+// rowAdder's result writes each value's and position's text once, since there are few different ones.
+func rowAdder(t *table, kind string) func([]api.Reading) {
 	value, km := remembered(func(x float64) string { return valueText(x, kind) }), remembered(func(x float64) string { return kmText(&x) })
-	const usualRow = 56
-	t.text = slices.Grow(t.text, usualRow*len(readings))
-	for _, r := range readings {
-		t.begin()
-		t.text = r.Time.Append(t.text)
-		t.nextCell()
-		t.text = strconv.AppendInt(t.text, int64(r.Subregion), 10)
-		t.nextCell()
-		t.text = strconv.AppendInt(t.text, int64(r.Sensor), 10)
-		t.nextCell()
-		t.text = append(t.text, value(r.Value)...)
-		t.nextCell()
-		t.text = append(t.text, km(r.KM)...)
-		t.endRow()
+	return func(readings []api.Reading) {
+		const usualRow = 56
+		t.text = slices.Grow(t.text, usualRow*len(readings))
+		for _, r := range readings {
+			t.begin()
+			t.text = r.Time.Append(t.text)
+			t.nextCell()
+			t.text = strconv.AppendInt(t.text, int64(r.Subregion), 10)
+			t.nextCell()
+			t.text = strconv.AppendInt(t.text, int64(r.Sensor), 10)
+			t.nextCell()
+			t.text = append(t.text, value(r.Value)...)
+			t.nextCell()
+			t.text = append(t.text, km(r.KM)...)
+			t.endRow()
+		}
 	}
 }
 

@@ -68,7 +68,10 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 		if f.watch {
 			return f.follow(cmd, c)
 		}
-		a, err := f.ask(cmd.Context(), c)
+		if f.proof == "" {
+			return f.print(cmd, c)
+		}
+		a, err := f.prove(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
@@ -109,10 +112,7 @@ func (f *queryFlags) parse(args []string) error {
 	return err
 }
 
-func (f *queryFlags) ask(ctx context.Context, c *client.Client) (*api.Answer, error) {
-	if f.proof == "" {
-		return c.Query(ctx, f.query)
-	}
+func (f *queryFlags) prove(ctx context.Context, c *client.Client) (*api.Answer, error) {
 	reply, err := c.Proof(ctx, f.query)
 	if err != nil {
 		return nil, err

@@ -66,6 +66,12 @@ func (t *table) endRow() {
 }
 
 func (t *table) flush() error {
+	defer func() { t.widths = nil }()
+	return t.flushSoFar()
+}
+
+// flushSoFar keeps the columns' widths for the rows that follow.
+func (t *table) flushSoFar() error {
 	const gap = 2
 	w, spaces := bufio.NewWriterSize(t.out, 64<<10), bytes.Repeat([]byte{' '}, slices.Max(append(t.widths, 0))+gap)
 	for line := range bytes.Lines(t.text) {
@@ -79,7 +85,7 @@ func (t *table) flush() error {
 		}
 		_, _ = w.Write(append(padded, line...)) // w keeps the first error for Flush
 	}
-	t.text, t.widths, t.start = nil, nil, 0
+	t.text, t.start = t.text[:0], 0
 	return w.Flush()
 }
 

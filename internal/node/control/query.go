@@ -90,7 +90,20 @@ func (t *PendingQuery) done() {
 // ready. Different parts may be appended at the same time, to different answers.
 // shared and between are as for the ledger's AppendLongPart.
 func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, between func() error) error {
-	return t.node.ledger.AppendLongPart(a, shared, t.query, t.query.Subregions[i], t.parts[i], between)
+	s := t.query.Subregions[i]
+	if t.query.CountUpTo == 0 {
+		return t.node.ledger.AppendLongPart(a, shared, t.query, s, t.parts[i], between)
+	}
+	m, err := t.node.ledger.CountPart(a, t.query, s, t.parts[i], between)
+	if m.Count > 0 {
+		a.Tallies = append(a.Tallies, api.Tally{Subregion: s, Readings: m.Count, Lowest: m.Lowest.Float(), Highest: m.Highest.Float(), Newest: m.Newest})
+	}
+	return err
+}
+
+// AppendRows is the ledger's, for a query of one subregion. It vouches for nothing.
+func (n *Node) AppendRows(rows []api.Reading, q query.Query, most int) (_ []api.Reading, reached roster.Time) {
+	return n.ledger.AppendRows(rows, q, q.Subregions[0], most)
 }
 
 // Answer returns the whole answer, once the pending query is ready.

@@ -9,11 +9,16 @@ import (
 // is ready. It calls between now and then, and gives up if that fails.
 func (t *PendingQuery) Trends(stepping query.Stepping, between func() error) (trends []api.Trend, err error) {
 	trends = make([]api.Trend, len(t.parts))
-	for i, standing := range t.parts {
-		trends[i], err = t.node.ledger.Trend(t.query, stepping, t.query.Subregions[i], standing, between)
+	for i := range trends {
+		trends[i], err = t.Trend(i, stepping, between)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return trends, nil
+}
+
+// Trend is Trends for the query's i-th subregion. Different ones may be asked for at the same time.
+func (t *PendingQuery) Trend(i int, stepping query.Stepping, between func() error) (api.Trend, error) {
+	return t.node.ledger.Trend(t.query, stepping, t.query.Subregions[i], t.parts[i], between)
 }

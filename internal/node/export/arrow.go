@@ -72,6 +72,8 @@ var fields = []arrow.Field{
 type arrowHead struct {
 	head
 	Counted []api.Counted `json:"counted,omitempty"`
+	Tallies []api.Tally   `json:"tallies,omitempty"`
+	cutOff
 }
 
 // Arrow is the Format of an Arrow IPC stream. Data frames drop a schema's
@@ -83,14 +85,29 @@ func Arrow(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
 }
 
 func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
-	metadata := arrow.NewMetadata([]string{"label", "watermark"}, []string{string(a.Label), a.Watermark.String()})
-	t := tables.Get().(*table)
+	t, labels := tables.Get().(*table).begin(out, a), partLabels(a)
 	defer tables.Put(t)
-	t.schema, t.err = arrow.NewSchema(fields, &metadata), nil
-	t.stream = ipc.NewWriter(out, ipc.WithSchema(t.schema))
+	t.addHead(a, labels)
+	t.addReadings(a.Readings, labels)
+	for _, s := range out.shared.Selections() {
+		t.addSelection(s, labelCode(labels[s.Subregion]))
+	}
+	t.end(a)
+	t.stream, t.out = nil, nil
+	return out.buf, t.err
+}
 
-	partLabels := partLabels(a)
-	t.add(entry{kind: answerRow, label: a.Label, detail: arrowHead{head{Answer: a}, a.Counted}})
+// begin starts an answer's stream.
+func (t *table) begin(out *pieces, a *api.Answer) *table {
+	metadata := arrow.NewMetadata([]string{"label", "watermark"}, []string{string(a.Label), a.Watermark.String()})
+	t.schema, t.out, t.err = arrow.NewSchema(fields, &metadata), out, nil
+	t.stream = ipc.NewWriter(out, ipc.WithSchema(t.schema))
+	return t
+}
+
+// addHead adds all that comes before the readings.
+func (t *table) addHead(a *api.Answer, partLabels map[int]api.Label) {
+	t.add(entry{kind: answerRow, label: a.Label, detail: arrowHead{head: head{Answer: a}, Counted: a.Counted, Tallies: a.Tallies}})
 	t.add(entry{kind: watermarkRow, label: a.Label, time: &a.Watermark})
 	for i := range a.Subregions {
 		p := &a.Subregions[i]
@@ -104,15 +121,12 @@ func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
 		p := &a.Pending[i]
 		t.add(entry{pendingRow, partLabels[p.Subregion], &p.Subregion, &p.Sensor, &p.Time, p.KM, p})
 	}
-	t.addReadings(a.Readings, partLabels)
-	for _, s := range out.shared.Selections() {
-		t.addSelection(s, labelCode(partLabels[s.Subregion]))
-	}
+}
+
+func (t *table) end(a *api.Answer) {
 	t.add(entry{kind: endRow, label: a.Label})
 	t.writeBatch()
-	err := errors.Join(t.err, t.stream.Close())
-	t.stream = nil
-	return out.buf, err
+	t.err = errors.Join(t.err, t.stream.Close())
 }
 
 // batchRows make rather more than a Piece.
@@ -122,6 +136,7 @@ const batchRows = 4096
 type table struct {
 	schema *arrow.Schema
 	stream *ipc.Writer
+	out    *pieces
 	err    error
 
 	rows              int

@@ -2,8 +2,11 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -15,23 +18,57 @@ import (
 
 // ReadArrow is the inverse of Arrow. It reuses the room that a has for readings.
 func ReadArrow(stream []byte, a *api.Answer) error {
-	r, err := ipc.NewReader(bytes.NewReader(stream))
-	if err != nil {
-		return err
-	}
-	defer r.Release()
-	if !slices.EqualFunc(r.Schema().Fields(), fields, arrow.Field.Equal) {
-		return errors.New("its columns are not those of an answer")
-	}
 	const readingBytes = 38
-	*a = api.Answer{Subregions: []api.Part{}, Gaps: []api.Gap{}, Pending: []api.Pending{},
-		Readings: slices.Grow(a.Readings[:0], len(stream)/readingBytes+1)}
-	for r.Next() {
-		if ended, err := readBatch(r.RecordBatch().Columns(), a); ended || err != nil {
-			return err
-		}
+	a.Readings = slices.Grow(a.Readings[:0], len(stream)/readingBytes+1)
+	r, err := NewArrowReader(bytes.NewReader(stream), a)
+	for err == nil && !r.ended {
+		err = r.readBatch(a)
 	}
-	return errors.Join(errors.New("it is cut off"), r.Err())
+	return err
+}
+
+// ArrowReader reads an answer's rows a batch at a time.
+type ArrowReader struct {
+	stream *ipc.Reader
+	ended  bool
+}
+
+// NewArrowReader reads into a all that comes before the rows, and the first of those.
+func NewArrowReader(from io.Reader, a *api.Answer) (*ArrowReader, error) {
+	stream, err := ipc.NewReader(from)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(stream.Schema().Fields(), fields, arrow.Field.Equal) {
+		return nil, errors.New("its columns are not those of an answer")
+	}
+	*a = api.Answer{Subregions: []api.Part{}, Gaps: []api.Gap{}, Pending: []api.Pending{}, Readings: a.Readings[:0]}
+	r := &ArrowReader{stream: stream}
+	for err == nil && !r.ended && len(a.Readings) == 0 {
+		err = r.readBatch(a)
+	}
+	return r, err
+}
+
+// Next returns the next rows, in the memory of some that are done with. After the last it returns io.EOF.
+func (r *ArrowReader) Next(done []api.Reading) (_ []api.Reading, err error) {
+	a := api.Answer{Readings: done[:0]}
+	for err == nil && len(a.Readings) == 0 {
+		if r.ended {
+			return nil, io.EOF
+		}
+		err = r.readBatch(&a)
+	}
+	return a.Readings, err
+}
+
+func (r *ArrowReader) readBatch(a *api.Answer) (err error) {
+	if !r.stream.Next() {
+		// Not wrapped, since the cause may be io.EOF, which would pass for the end.
+		return fmt.Errorf("it is cut off: %v", cmp.Or(r.stream.Err(), io.ErrUnexpectedEOF)) //nolint:errorlint
+	}
+	r.ended, err = readBatch(r.stream.RecordBatch().Columns(), a)
+	return err
 }
 
 func readBatch(columns []arrow.Array, a *api.Answer) (ended bool, err error) {
@@ -51,7 +88,9 @@ func readBatch(columns []arrow.Array, a *api.Answer) (ended bool, err error) {
 		case answerRow:
 			h := arrowHead{head: head{Answer: a}}
 			err = json.Unmarshal([]byte(detail.Value(i)), &h)
-			a.Counted = h.Counted
+			if a.Counted, a.Tallies = h.Counted, h.Tallies; h.Why != "" {
+				err = errors.New("it is cut off: " + h.Why)
+			}
 		case subregionRow:
 			err = appendDecoded(&a.Subregions, detail.Value(i))
 		case gapRow:

@@ -3,6 +3,7 @@ package export
 import (
 	"encoding/csv"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -57,7 +58,18 @@ var header = record{"record", "label", "subregion", "sensor", "time", "value", "
 // Every line carries its subregion's label, which therefore survives sorting
 // and filtering. The last line is "end": a file without it was cut off.
 func CSV(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
-	out := &pieces{buf: buf, flush: flush}
+	out, labels := &pieces{buf: buf, flush: flush}, partLabels(a)
+	writeCSVHead(out, a)
+	for rows := range slices.Chunk(a.Readings, 64) {
+		if out.pass() {
+			out.buf = appendLines(out.buf, rows, labels)
+		}
+	}
+	writeCSVEnd(out, a, len(a.Readings))
+	return out.buf, out.err
+}
+
+func writeCSVHead(out *pieces, a *api.Answer) {
 	w := csv.NewWriter(out)
 	w.UseCRLF = true
 	write := func(r record) {
@@ -82,13 +94,24 @@ func CSV(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
 		write(r)
 	}
 	w.Flush()
-	for i := 0; i < len(a.Readings) && out.pass(); i++ {
-		out.buf = appendLine(out.buf, &a.Readings[i], labels[a.Readings[i].Subregion])
+}
+
+func writeCSVEnd(out *pieces, a *api.Answer, readings int) {
+	w := csv.NewWriter(out)
+	w.UseCRLF = true
+	end := record{colRecord: "end", colLabel: string(a.Label), colReason: fmt.Sprintf("%d gaps, %d pending, %d readings", len(a.Gaps), len(a.Pending), readings)}
+	_ = w.WriteAll([][]string{end[:]}) // out keeps the error
+}
+
+func appendLines(buf []byte, rows []api.Reading, labels map[int]api.Label) []byte {
+	var label api.Label
+	for i := range rows {
+		if i == 0 || rows[i].Subregion != rows[i-1].Subregion {
+			label = labels[rows[i].Subregion]
+		}
+		buf = appendLine(buf, &rows[i], label)
 	}
-	write(record{colRecord: "end", colLabel: string(a.Label),
-		colReason: fmt.Sprintf("%d gaps, %d pending, %d readings", len(a.Gaps), len(a.Pending), len(a.Readings))})
-	w.Flush()
-	return out.buf, out.err
+	return buf
 }
 
 var commas = strings.Repeat(",", columns)

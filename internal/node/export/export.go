@@ -49,12 +49,17 @@ func (f SharingFormat) Size(a *api.Answer, shared *excerpt.List) int {
 	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + f.rowBytes*(len(a.Readings)+shared.Most())
 }
 
-// To writes the whole answer.
-func (f Format) To(w io.Writer, a *api.Answer) error {
-	flush := func(piece []byte) error {
+// FlushTo returns the Flush that writes each piece.
+func FlushTo(w io.Writer) Flush {
+	return func(piece []byte) error {
 		_, err := w.Write(piece)
 		return err
 	}
+}
+
+// To writes the whole answer.
+func (f Format) To(w io.Writer, a *api.Answer) error {
+	flush := FlushTo(w)
 	last, err := f(nil, a, flush)
 	if err != nil {
 		return err

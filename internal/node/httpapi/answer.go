@@ -58,29 +58,29 @@ const slowestSplit = 100
 
 // answer answers a query about any subregions. It returns holding a core.
 func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
-	return s.answerSharing(c, q, nil)
+	return s.answerSharing(c, q, nil, maxEntries)
 }
 
 // answerSharing is answer for a caller that can take the last rows in shared. It must be
 // done with those before it gives up its core, since they are not counted as its memory.
-func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List) (*api.Answer, error) {
+func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, limit int) (*api.Answer, error) {
 	cost, err := s.expect(c, &q)
 	if err != nil {
 		return nil, err
 	}
 	s.date(c, &q)
 	if s.ownsAll(q.Subregions) {
-		return s.gather(c, q, shared, maxEntries)
+		return s.gather(c, q, shared, limit)
 	}
-	return query.Settle(s.Plan, q, func(q query.Query) (*api.Answer, error) { return s.answerAcross(c, q, cost) })
+	return query.Settle(s.Plan, q, func(q query.Query) (*api.Answer, error) { return s.answerAcross(c, q, cost, limit) })
 }
 
 // answerAcross merges the answers of the query's shards.
-func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration) (*api.Answer, error) {
+func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration, limit int) (*api.Answer, error) {
 	shares := shardAnswer.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) shardQuery {
 		// A reply is read before it can be charged to the client, so each has a size limit of
 		// its own.
-		return shardQuery{s.partOf(q, subregions), min(maxEntries, 4*maxEntries*len(subregions)/len(q.Subregions))}
+		return shardQuery{s.partOf(q, subregions), min(limit, 4*maxEntries*len(subregions)/len(q.Subregions))}
 	})
 	if err := c.permit.Work(c.Context()); err != nil {
 		return nil, err
@@ -90,7 +90,7 @@ func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration) (*api.
 		if err := s.merge(a, sh); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(checkEntries(a, maxEntries), hold(c, footprint(a))); err != nil {
+		if err := cmp.Or(checkEntries(a, limit), hold(c, footprint(a))); err != nil {
 			return nil, err
 		}
 	}
@@ -161,6 +161,9 @@ func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int)
 	pending, err := s.await(c, q)
 	if err != nil {
 		return nil, err
+	}
+	if s.costOf(&q) >= longCost {
+		return s.gatherLong(c, pending, q, limit)
 	}
 	// Take the answer's memory only now. Otherwise every waiting query would hold some.
 	a := emptyAnswer(&q)

@@ -81,7 +81,7 @@ func TestAShardRefusesAQueryThatItCannotStandBy(t *testing.T) {
 	cancel()
 	_, whole := s.answer(callWith(gone, plenty), sound)
 	_, share := shardAnswer.run(s, callWith(gone, plenty), shardQuery{Query: sound})
-	if statusOf(whole) != http.StatusBadRequest || statusOf(share) != http.StatusBadRequest {
+	if !errors.Is(whole, context.Canceled) || !errors.Is(share, context.Canceled) { // so neither was refused
 		t.Errorf("ten years give %v and %v", whole, share)
 	}
 }
@@ -204,7 +204,7 @@ func TestAnAnswerIsWholeOrAnError(t *testing.T) {
 	for most, moved := range map[int]bool{mostShared: false, mostShared + 1: true} {
 		rows := most - len(whole.Readings)
 		shared := sharing(rows, rows)
-		if a := must(s.answerSharing(callWith(t.Context(), plenty), q, shared)); (len(a.Readings) > 0) != moved || len(a.Readings)+shared.Most() != most || a.Watermark <= q.Watermark.Stamp() {
+		if a := must(s.answerSharing(callWith(t.Context(), plenty), q, shared, maxEntries)); (len(a.Readings) > 0) != moved || len(a.Readings)+shared.Most() != most || a.Watermark <= q.Watermark.Stamp() {
 			t.Errorf("of %d rows, %d are shared; the watermark is %v", most, shared.Most(), a.Watermark)
 		}
 	}

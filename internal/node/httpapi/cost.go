@@ -11,12 +11,11 @@ import (
 	"example.com/levee/internal/node/query"
 )
 
-// The limits on one query.
 const (
-	// maxSubregionHours lets one query cover a whole shard for 40 days.
-	maxSubregionHours = 200_000
-	// maxEntries bounds readings and gaps together. It fits a spreadsheet.
+	// maxEntries bounds the gaps and readings that an answer keeps in memory.
 	maxEntries = 1_000_000
+	// From longCost on, a query is long work, which gets several cores and gives way to live queries. That is three weeks of a subregion.
+	longCost = 100 * time.Millisecond
 )
 
 // These estimate the CPU time of a query. They are used only to order the waiting queries. A client is
@@ -36,29 +35,39 @@ func (s *Server) window(q *query.Query) (all, old time.Duration) {
 	return max(0, to.Sub(from)), max(0, min(to, now.Add(-ledger.Recent)).Sub(from))
 }
 
-// costOf estimates a query's work, or refuses one that is past the limit.
-func (s *Server) costOf(q *query.Query) (time.Duration, error) {
+// costOf estimates a query's work.
+func (s *Server) costOf(q *query.Query) time.Duration {
 	all, old := s.window(q)
-	if hours := all.Hours() * float64(len(q.Subregions)); hours > maxSubregionHours {
-		return 0, problem(http.StatusBadRequest, "the query covers %.0f hours of %d subregions, and the limit is %d for all together: ask for a shorter window or fewer subregions",
-			all.Hours(), len(q.Subregions), maxSubregionHours)
-	}
 	each := partCost + time.Duration((all-old).Hours()*float64(recentHourCost)+old.Hours()*float64(oldHourCost))
-	return queryCost + each*time.Duration(len(q.Subregions)), nil
+	return queryCost + each*time.Duration(len(q.Subregions))
 }
 
-// expect refuses a query that is too large, or for which the server has no time, before any work is done.
+// expect refuses a query for which the server has no time, before any work is done.
 func (s *Server) expect(c *call, q *query.Query) (time.Duration, error) {
-	cost, err := s.costOf(q)
-	if err != nil {
-		return 0, err
+	cost := s.costOf(q)
+	return cost, c.expect(cost)
+}
+
+// expect charges long work only its first turns. Its helpers are charged the rest as they go.
+func (c *call) expect(cost time.Duration) error {
+	if cost >= longCost {
+		c.keepWaiting()
 	}
-	return cost, c.permit.Expect(cost)
+	return c.permit.Expect(min(cost, longCost))
+}
+
+// tooManyProblem is the Type of tooMany's problems, by which the process that took a query knows another shard's.
+const tooManyProblem = "urn:levee:too-many"
+
+func tooMany(limit int) error {
+	p := problem(http.StatusBadRequest, "the answer would have to keep more than %d gaps and readings in memory: ask for a narrower range of values, a shorter window or fewer subregions", limit)
+	p.Type = tooManyProblem
+	return p
 }
 
 func checkEntries(a *api.Answer, limit int) error {
 	if len(a.Readings)+len(a.Gaps) > limit {
-		return problem(http.StatusBadRequest, "the answer would have more than %d readings and gaps: ask for a narrower range of values, a shorter window or fewer subregions", limit)
+		return tooMany(limit)
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cost, err := fs.server.costOf(&resolved); err != nil || cost > mostRoundCost {
+	if fs.server.costOf(&resolved) > mostRoundCost {
 		return nil, problem(http.StatusBadRequest, "a stream's query is asked twice a second, and this one is too large for that: ask for a shorter window or fewer subregions")
 	}
 	q.Subregions = resolved.Subregions

@@ -124,8 +124,14 @@ func (s *Server) readings(c *call) error {
 			excerptLists.Put(shared)
 		}()
 	}
-	a, err := s.answerSharing(c, q.resolved, shared)
+	a, err := s.answerSharing(c, q.resolved, shared, s.longFrom)
 	if err != nil {
+		if p := asProblem(err); p != nil && p.Type == tooManyProblem {
+			if shared != nil {
+				shared.Reset()
+			}
+			return s.longAnswer(c, q, format, checkWindow)
+		}
 		return err
 	}
 	defer recycle(a)
@@ -184,6 +190,7 @@ func (s *Server) overview(c *call) error {
 	if err != nil {
 		return err
 	}
+	q.resolved.CountUpTo = q.resolved.To
 	a, err := s.answer(c, q.resolved)
 	if err != nil {
 		return err
@@ -200,7 +207,7 @@ func (s *Server) overview(c *call) error {
 func summarise(a *api.Answer) *api.Overview {
 	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Heading: a.Heading,
 		Subregions: make([]api.Summary, len(a.Subregions))}
-	gaps, pending, readings := a.Gaps, a.Pending, a.Readings
+	gaps, pending := a.Gaps, a.Pending
 	for i, part := range a.Subregions {
 		sum := &o.Subregions[i]
 		sum.Part = part
@@ -216,13 +223,8 @@ func summarise(a *api.Answer) *api.Overview {
 		for ; len(pending) > 0 && pending[0].Subregion == part.Subregion; pending = pending[1:] {
 			sum.Pending++
 		}
-		for ; len(readings) > 0 && readings[0].Subregion == part.Subregion; readings = readings[1:] {
-			r := &readings[0]
-			sum.Readings++
-			if sum.Readings == 1 {
-				sum.Highest, sum.Lowest, sum.Newest = new(r.Value), new(r.Value), new(r.Time)
-			}
-			*sum.Highest, *sum.Lowest, *sum.Newest = max(*sum.Highest, r.Value), min(*sum.Lowest, r.Value), max(*sum.Newest, r.Time)
+		if t := a.TallyOf(part.Subregion); t.Readings > 0 {
+			sum.Readings, sum.Highest, sum.Lowest, sum.Newest = t.Readings, &t.Highest, &t.Lowest, &t.Newest
 		}
 	}
 	return o

@@ -206,14 +206,6 @@ func TestQueriesPastALimitAreRefused(t *testing.T) {
 	s := w.servers[0]
 	w.clock.Store(int64(start.Add(30 * 24 * time.Hour)))
 	month := must(query.Resolve(w.plan, api.Query{Kind: "pressure", Last: 1000 * time.Hour}, w.now(), w.now()))
-	if _, err := s.costOf(&month); err != nil {
-		t.Errorf("a month: %v", err)
-	}
-	wide := month
-	wide.Subregions = api.Span(0, 299)
-	if _, err := s.costOf(&wide); err == nil || !strings.Contains(err.Error(), "720 hours of 300 subregions") {
-		t.Errorf("a month of 300 subregions: %v", err)
-	}
 	if err := s.reserveProof(nil, &month); err == nil || !strings.Contains(err.Error(), "limit is 300000") {
 		t.Errorf("a month's proof: %v", err)
 	}

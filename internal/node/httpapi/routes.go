@@ -36,6 +36,8 @@ type call struct {
 	// revisedBefore is what the process knew when the request was read, and metStall is set if it had just been stalled then.
 	revisedBefore *revision.State
 	metStall      bool
+	// pulse is set while a client that has asked for that is told of long work.
+	pulse *pulse
 	// status is zero until the response has begun.
 	status int
 	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.
@@ -92,7 +94,7 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardAnswer.route(), shardWatermark.route(), shardNodes.route(), shardAlarmEvents.route(), shardSensors.route(), shardActions.route(),
+	shardAnswer.route(), shardRows.route(), shardWatermark.route(), shardNodes.route(), shardAlarmEvents.route(), shardSensors.route(), shardActions.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
 	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},

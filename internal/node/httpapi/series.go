@@ -31,31 +31,41 @@ func (s *Server) series(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	series, err := s.seriesOf(c, q)
+	divided, err := s.divide(c, q)
+	if err != nil {
+		return err
+	}
+	if divided.Steps(s.Plan) > s.longFrom/4 {
+		return s.longSeries(c, divided, checkWindow)
+	}
+	trends, err := s.trendsOf(c, divided)
 	if err != nil {
 		return err
 	}
 	if err := checkWindow(); err != nil {
 		return err
 	}
+	series := divided.Answer(s.Plan, trends)
+	return c.writeJSON(s.announceSeries(c, series), series)
+}
+
+// announceSeries sets the headers that go with a series, and returns its status.
+func (s *Server) announceSeries(c *call, series *api.Series) (status int) {
 	c.header().Set(api.LabelHeader, string(series.Label))
 	c.header().Set(api.WatermarkHeader, series.Watermark.String())
 	labels := labelsOf(series.Subregions)
 	s.markDegraded(c, labels)
-	return c.writeJSON(s.statusOf(c, labels), series)
+	return s.statusOf(c, labels)
 }
 
-// expectSeries refuses a series that is too large, or for which the server has no time or memory.
+// expectSeries refuses a series for which the server has no time or memory.
 func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
-	cost, err := s.costOf(&q.Query)
-	if err != nil {
-		return 0, err
-	}
+	cost := s.costOf(&q.Query)
 	all, old := s.window(&q.Query)
 	cost += time.Duration((all - old).Hours() * float64(len(q.Subregions)) * float64(fitHourCost))
-	steps := len(q.Subregions) * q.Stepping.Count(s.Plan, q.From, q.To)
+	steps := q.Steps(s.Plan)
 	cost += time.Duration(steps) * stepCost
-	if err := c.permit.Expect(cost); err != nil {
+	if err := c.expect(cost); err != nil {
 		return 0, err
 	}
 	return cost, c.permit.Hold(int64(steps) * stepBytes)
@@ -65,7 +75,7 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
 		return nil, err
 	}
-	if q.Stepping.Periods < 1 || len(q.Subregions)*q.Stepping.Count(s.Plan, q.From, q.To) > query.MaxSteps {
+	if q.Stepping.Periods < 1 || q.Steps(s.Plan) > query.MaxSteps {
 		return nil, problem(http.StatusBadRequest, "a series has 1 to %d steps", query.MaxSteps)
 	}
 	if _, err := s.expectSeries(c, &q); err != nil {
@@ -76,7 +86,13 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 	if err != nil {
 		return nil, err
 	}
-	trends, err := pending.Trends(q.Stepping, func() error { return c.permit.Yield(c.Context()) })
+	var trends []api.Trend
+	err = eachPart(s, c, len(q.Subregions), s.costOf(&q.Query), func(i int, pause func() error) (api.Trend, error) {
+		return pending.Trend(i, q.Stepping, pause)
+	}, func(t api.Trend) error {
+		trends = append(trends, t)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -106,15 +122,28 @@ func labelsOf(trends []api.Trend) *api.Answer {
 
 // seriesOf answers for any subregions. It returns holding a core.
 func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
-	resolved, err := s.resolve(asked.Query)
+	q, err := s.divide(c, asked)
 	if err != nil {
 		return nil, err
 	}
-	q := query.SeriesOf(s.Plan, resolved)
-	s.date(c, &q.Query)
-	if err := q.Divide(s.Plan, asked.Step); err != nil {
-		return nil, badRequest(err)
+	trends, err := s.trendsOf(c, q)
+	return q.Answer(s.Plan, trends), err
+}
+
+// divide fixes a series' window, watermark and steps.
+func (s *Server) divide(c *call, asked api.SeriesQuery) (q query.Series, err error) {
+	resolved, err := s.resolve(asked.Query)
+	if err != nil {
+		return q, err
 	}
+	q = query.SeriesOf(s.Plan, resolved)
+	s.date(c, &q.Query)
+	q.Divide(s.Plan, asked.Step)
+	return q, nil
+}
+
+// trendsOf asks all of a series' shards. It returns holding a core.
+func (s *Server) trendsOf(c *call, q query.Series) ([]api.Trend, error) {
 	cost, err := s.expectSeries(c, &q)
 	if err != nil {
 		return nil, err
@@ -134,5 +163,5 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
 		}
 		trends = append(trends, sh.out...)
 	}
-	return q.Answer(s.Plan, trends), c.permit.Work(c.Context())
+	return trends, c.permit.Work(c.Context())
 }

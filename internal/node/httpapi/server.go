@@ -109,6 +109,8 @@ type Server struct {
 	stalls           *stallDetector // nil until Serve
 	absences         absences
 	refill           refill
+	// Tests lower these constants.
+	longFrom, pieceRows int
 	// life is a random id of this start of the process.
 	life           uint64
 	relayedAlarms  relayedRecords[alarm.PlacedEvent]
@@ -129,7 +131,7 @@ func New(o Options) (*Server, error) {
 	}
 	o.setDefaults()
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
-	s.life = rand.Uint64()
+	s.life, s.longFrom, s.pieceRows = rand.Uint64(), longFrom, pieceRows
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {

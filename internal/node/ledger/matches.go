@@ -26,13 +26,17 @@ func (m *Matches) Add(o Matches) {
 	}
 }
 
-// CountPart is AppendLongPart, but that it counts the rows and lists none. In sealed history it need not read them.
+// CountPart is AppendLongPart, but that it counts the rows, and lists only those after q.CountUpTo if that is set. In sealed history it need not read them.
 func (l *Ledger) CountPart(a *api.Answer, q query.Query, s int, standing Standing, between func() error) (m Matches, err error) {
 	listed := len(a.Readings)
 	err = l.appendPart(a, nil, &m, q, s, standing, func() error {
 		for _, r := range a.Readings[listed:] {
-			v := roster.Value(math.Round(10 * r.Value))
-			m.Add(Matches{1, v, v, r.Time})
+			if v := roster.Value(math.Round(10 * r.Value)); q.CountUpTo == 0 || r.Time <= q.CountUpTo.Stamp() {
+				m.Add(Matches{1, v, v, r.Time})
+			} else {
+				a.Readings[listed] = r
+				listed++
+			}
 		}
 		a.Readings = a.Readings[:listed]
 		return between()

@@ -32,3 +32,14 @@ func StartedAfter(plan *roster.Plan, subregion int, from roster.Time) api.Time {
 	}
 	return 0
 }
+
+// Append adds the parts of some later subregions to an answer.
+func Append(whole, more *api.Answer) {
+	whole.Label = whole.Label.Worse(more.Label)
+	whole.Subregions = append(whole.Subregions, more.Subregions...)
+	whole.Gaps = append(whole.Gaps, more.Gaps...)
+	whole.Pending = append(whole.Pending, more.Pending...)
+	whole.Readings = append(whole.Readings, more.Readings...)
+	whole.Counted = append(whole.Counted, more.Counted...)
+	whole.Tallies = append(whole.Tallies, more.Tallies...)
+}

@@ -24,6 +24,8 @@ type Query struct {
 	From, To, Watermark roster.Time
 	// AllGaps also lists missing readings whose band proves them out of range.
 	AllGaps bool
+	// CountUpTo, unless it is zero, has the rows up to that time counted in the answer's Tallies, and not listed.
+	CountUpTo roster.Time `json:",omitempty"`
 	// Started is when the network began. A window may begin sooner, and the answer says so.
 	Started roster.Time
 	// Bordering are the subregions whose parts must name the slots that they count, since another shard's may count them too.

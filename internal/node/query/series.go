@@ -1,21 +1,22 @@
 package query
 
 import (
-	"fmt"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
 )
 
-// MaxSteps bounds a series, all subregions together. It lets a shard have hourly steps for 40 days.
+// MaxSteps bounds the steps that are made at once, of all subregions together.
 const MaxSteps = 200_000
 
 // usualSteps is the most that a subregion gets if no step is asked for.
 const usualSteps = 360
 
 var roundSteps = []time.Duration{time.Minute, 2 * time.Minute, 5 * time.Minute, 10 * time.Minute, 30 * time.Minute,
-	time.Hour, 3 * time.Hour, 6 * time.Hour, 12 * time.Hour, 24 * time.Hour}
+	time.Hour, 3 * time.Hour, 6 * time.Hour, 12 * time.Hour, day, 2 * day, 7 * day, 14 * day, 30 * day, 91 * day, 365 * day}
+
+const day = 24 * time.Hour
 
 // Series is a query for all values, in steps.
 type Series struct {
@@ -39,10 +40,10 @@ func SeriesOf(plan *roster.Plan, q Query) Series {
 // Divide sets the step, once the watermark is known. It first narrows the window
 // to the times that are accounted for, so that each label speaks for its whole
 // step. A window that has none stays one step, which will be unavailable.
-func (s *Series) Divide(plan *roster.Plan, step time.Duration) error {
+func (s *Series) Divide(plan *roster.Plan, step time.Duration) {
 	from, to := max(s.From, plan.Start.Add(-time.Millisecond)), min(s.To, s.Watermark)
 	if from >= to {
-		return nil
+		return
 	}
 	s.From, s.To = from, to
 	if step == 0 {
@@ -53,11 +54,28 @@ func (s *Series) Divide(plan *roster.Plan, step time.Duration) error {
 		}
 	}
 	s.Stepping.Periods = min(roster.Period((step-1)/plan.Period+1), plan.End())
-	if steps := s.Stepping.Count(plan, from, to); steps*len(s.Subregions) > MaxSteps {
-		return fmt.Errorf("the series would have %d steps in each of %d subregions, and the limit is %d for all together: ask for a longer step, a shorter window or fewer subregions",
-			steps, len(s.Subregions), MaxSteps)
+}
+
+// Steps returns how many it has, in all its subregions together.
+func (s *Series) Steps(plan *roster.Plan) int {
+	return len(s.Subregions) * s.Stepping.Count(plan, s.From, s.To)
+}
+
+// Piece returns a series with so many of one subregion's steps, from the end of a step on. It
+// begins with some earlier ones, since a step's rate rests on those before it.
+func (s *Series) Piece(plan *roster.Plan, subregion int, from roster.Time, steps int) (piece Series, earlier int) {
+	const lookBack = 40
+	oldest, _ := s.Stepping.Span(plan, s.From, s.To)
+	first, last := s.Stepping.Span(plan, from, s.To)
+	before := func(step int) roster.Time {
+		return plan.PeriodStart(roster.Period(step) * s.Stepping.Periods).Add(-time.Millisecond)
 	}
-	return nil
+	piece, earlier = *s, min(lookBack, first-oldest)
+	piece.Subregions, piece.From = []int{subregion}, max(s.From, before(first-earlier))
+	if first+steps <= last {
+		piece.To = before(first + steps)
+	}
+	return piece, earlier
 }
 
 // Unanswered returns the trends of a shard that gave none.

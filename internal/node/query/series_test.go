@@ -37,24 +37,23 @@ func TestASeriesHasStepsOnlyWhereTimeIsAccountedFor(t *testing.T) {
 		// The window is a day from before the start, up to a day after the watermark.
 		accounted, asked time.Duration
 		subregions       int
-		// want is the step, or 0 for a refusal.
-		want time.Duration
+		want             time.Duration
 	}{
-		"the usual most":     {6 * time.Hour, 0, 1, time.Minute},
-		"more than that":     {6*time.Hour + time.Minute, 0, 1, 2 * time.Minute},
-		"just enough room":   {198 * time.Minute, 0, 1000, time.Minute},
-		"too little":         {199 * time.Minute, 0, 1000, 2 * time.Minute},
-		"whole periods":      {time.Hour, 61 * time.Second, 1, 90 * time.Second},
-		"as many as allowed": {200*time.Minute - time.Millisecond, time.Minute, 1000, time.Minute},
-		"one more":           {200 * time.Minute, time.Minute, 1000, 0},
-		"no time":            {-time.Millisecond, time.Minute, 1, 2*day - time.Millisecond},
+		"the usual most":             {6 * time.Hour, 0, 1, time.Minute},
+		"more than that":             {6*time.Hour + time.Minute, 0, 1, 2 * time.Minute},
+		"just enough room":           {198 * time.Minute, 0, 1000, time.Minute},
+		"too little":                 {199 * time.Minute, 0, 1000, 2 * time.Minute},
+		"whole periods":              {time.Hour, 61 * time.Second, 1, 90 * time.Second},
+		"more than are made at once": {200 * time.Minute, time.Minute, 1000, time.Minute},
+		"ten years":                  {3650 * day, 0, 200, 14 * day},
+		"no time":                    {-time.Millisecond, time.Minute, 1, 2*day - time.Millisecond},
 	} {
 		watermark := plan.Start.Add(tc.accounted)
 		s := SeriesOf(plan, Query{Subregions: make([]int, tc.subregions), From: plan.Start.Add(-day), To: watermark.Add(day), Watermark: watermark})
-		err := s.Divide(plan, tc.asked)
+		s.Divide(plan, tc.asked)
 		a := s.Answer(plan, nil)
-		if (err != nil) != (tc.want == 0) || err == nil && a.StepSeconds != tc.want.Seconds() {
-			t.Errorf("%s: a step of %v s, %v", name, a.StepSeconds, err)
+		if a.StepSeconds != tc.want.Seconds() {
+			t.Errorf("%s: a step of %v s", name, a.StepSeconds)
 		}
 		if tc.accounted > 0 && (a.From != a.Started-1 || a.To != a.Watermark) {
 			t.Errorf("%s: it is from %v to %v", name, a.From, a.To)

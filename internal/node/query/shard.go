@@ -29,12 +29,7 @@ func Split(plan *roster.Plan, subregions []int) (shares []ShardSplit) {
 // no others. detail then says more about why, if anything is known.
 func (s ShardSplit) Merge(whole, reply *api.Answer, detail string) {
 	if reply != nil && slices.EqualFunc(reply.Subregions, s.Subregions, func(p api.Part, n int) bool { return p.Subregion == n }) {
-		whole.Label = whole.Label.Worse(reply.Label)
-		whole.Subregions = append(whole.Subregions, reply.Subregions...)
-		whole.Gaps = append(whole.Gaps, reply.Gaps...)
-		whole.Pending = append(whole.Pending, reply.Pending...)
-		whole.Readings = append(whole.Readings, reply.Readings...)
-		whole.Counted = append(whole.Counted, reply.Counted...)
+		Append(whole, reply)
 		return
 	}
 	whole.Label = api.Unavailable

@@ -1,0 +1,38 @@
+package httpapi
+
+import (
+	"sync/atomic"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/query"
+)
+
+// gatherLong is gather for a query that is long work. It returns holding a core.
+func (s *Server) gatherLong(c *call, pending *control.PendingQuery, q query.Query, limit int) (*api.Answer, error) {
+	a := emptyAnswer(&q)
+	var entries atomic.Int64
+	part := func(i int, pause func() error) (*api.Answer, error) {
+		part, counted := emptyAnswer(&q), 0
+		check := func() error {
+			more := len(part.Readings) + len(part.Gaps) - counted
+			if counted += more; entries.Add(int64(more)) > int64(limit) {
+				return tooMany(limit)
+			}
+			return pause()
+		}
+		if err := pending.AppendPart(i, part, nil, check); err != nil {
+			return nil, err
+		}
+		return part, check()
+	}
+	err := eachPart(s, c, len(q.Subregions), s.costOf(&q), part, func(part *api.Answer) error {
+		query.Append(a, part)
+		recycle(part)
+		return hold(c, footprint(a))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a, c.permit.Work(c.Context())
+}

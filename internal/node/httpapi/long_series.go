@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
+)
+
+// longSeries sends a series of more steps than are made at once. As with a long answer, its labels come
+// first, from a series of one step. The steps follow as they are made, unless one has a worse label.
+func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) error {
+	whole := q
+	whole.Stepping.Periods = s.Plan.End()
+	heads, err := s.trendsOf(c, whole)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(checkWindow(), s.beginPieces(c, 0)); err != nil {
+		return err
+	}
+	series := q.Answer(s.Plan, heads)
+	status := s.announceSeries(c, series)
+	for i := range heads {
+		heads[i].Steps = []api.Step{}
+	}
+	outline, err := jsonLine(series)
+	if err != nil {
+		return err
+	}
+	// Each trend's steps go after one of these. No string can have the quotes bare.
+	between := bytes.SplitAfter(outline, []byte(`"steps":[`))
+	if c.begin(status, "application/json"); c.Method == http.MethodHead {
+		return nil
+	}
+	trend, from := 0, q.From
+	err = inOrder(s, c, func(helper *call) (job[[]byte], error) {
+		if trend == len(heads) {
+			return nil, nil
+		}
+		head, before := &heads[trend], []byte(",")
+		if from == q.From {
+			before = between[trend]
+		}
+		some, earlier := q.Piece(s.Plan, head.Subregion, from, s.pieceRows/2)
+		if from = some.To; from == q.To {
+			trend, from = trend+1, q.From
+		}
+		return func() ([]byte, error) {
+			steps, err := s.stepsOf(helper, some, head)
+			if err != nil {
+				return nil, err
+			}
+			text, err := json.Marshal(steps[earlier:])
+			return slices.Concat(before, bytes.Trim(text, "[]")), err
+		}, nil
+	}, func(text []byte) error {
+		if err := s.checkAgain(c); err != nil {
+			return err
+		}
+		return c.send(text)
+	})
+	if err != nil {
+		return err
+	}
+	return c.send(between[len(heads)])
+}
+
+// stepsOf returns those of one piece of a trend.
+func (s *Server) stepsOf(c *call, q query.Series, head *api.Trend) ([]api.Step, error) {
+	q.Unchecked = s.Node.Unchecked(s.Now())
+	found, err := s.trendsOf(c, q)
+	if err != nil {
+		return nil, err
+	}
+	for _, step := range found[0].Steps {
+		if step.To >= head.Started && step.Label.Worse(head.Label) != head.Label {
+			return nil, fmt.Errorf("subregion %d has become %s: %s", head.Subregion, step.Label, step.Reason)
+		}
+	}
+	return found[0].Steps, nil
+}
