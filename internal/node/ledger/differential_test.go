@@ -90,6 +90,26 @@ func (p *past) walk(id roster.SensorID) (steps [2][]func(*account)) {
 	return steps
 }
 
+// happen tells the history, and seals two thirds of it. It calls look between the stages.
+func (p *past) happen(look func()) {
+	var steps [2][]func(*account)
+	for id := range roster.SensorID(p.plan.Enrolled()) {
+		for when, some := range p.walk(id) {
+			steps[when] = append(steps[when], some...)
+		}
+	}
+	for _, some := range steps {
+		for _, step := range some {
+			step(p.plain)
+			step(p.sealing)
+		}
+		p.sealing.restart()
+		look()
+		p.seal(p.periods * 2 / 3)
+		look()
+	}
+}
+
 func (p *past) seal(before roster.Period) {
 	for s := range p.plan.Subregions() {
 		for _, interval := range p.sealing.Unsealed(s, before) {
@@ -191,22 +211,7 @@ func TestSealedHistoryAnswersAsItsPagesWould(t *testing.T) {
 		seed := rand.Uint64()
 		t.Log("seed", seed)
 		p := newPast(t, seed)
-		var steps [2][]func(*account)
-		for id := range roster.SensorID(p.plan.Enrolled()) {
-			for when, some := range p.walk(id) {
-				steps[when] = append(steps[when], some...)
-			}
-		}
-		for _, some := range steps {
-			for _, step := range some {
-				step(p.plain)
-				step(p.sealing)
-			}
-			p.sealing.restart()
-			p.compare(p.sealing)
-			p.seal(p.periods * 2 / 3)
-			p.compare(p.sealing)
-		}
+		p.happen(func() { p.compare(p.sealing) })
 		p.seal(roster.MaxPeriods)
 		for _, i := range p.random.Perm(len(p.sealed)) {
 			p.copied.adopt(p.sealed[i])

@@ -1,0 +1,59 @@
+package ledger_test
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"os"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/roster"
+)
+
+// releasedPast is the disk of a ledger that sealed a past in Zstandard columns, and kept summaries and totals of them.
+type releasedPast struct {
+	Seed uint64
+	Disk []disk.Change
+	// Trends are what that ledger answered, rates included.
+	Trends []api.Trend
+}
+
+func (p *past) trends() (all []api.Trend) {
+	for _, periods := range []roster.Period{7, p.plan.IntervalPeriods(), 1000} {
+		q := query.Query{Values: roster.AllValues, From: p.plan.Start + 45e9, To: p.plan.PeriodStart(p.periods / 2), Watermark: p.plain.now}
+		trend, _ := p.sealing.Trend(q, query.Stepping{Periods: periods, Normal: p.plan.Scales[q.Kind].Normal}, 2, ledger.Standing{Facts: availability.Sound()}, carryOn)
+		all = append(all, trend)
+	}
+	return all
+}
+
+func TestHistoryThatWasSealedInColumnsGivesTheSameAnswers(t *testing.T) {
+	file, err := os.Open("testdata/columns.json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	var released releasedPast
+	if text, err := gzip.NewReader(file); err != nil || json.NewDecoder(text).Decode(&released) != nil {
+		t.Fatal("the file cannot be read", err)
+	}
+	p := newPast(t, released.Seed)
+	p.happen(func() {})
+	p.sealing.Ledger, p.sealing.disk = nil, disk.NewMemory()
+	p.sealing.disk.Write(released.Disk...)
+	for range 3 {
+		p.sealing.restart()
+		p.same("the trends", query.Query{}, p.trends(), released.Trends)
+		p.compare(p.sealing)
+	}
+	// A late reading joins a segment of each form.
+	for _, a := range []*account{p.plain, p.sealing} {
+		a.enter(reading(p.plan.Members(2)[0], 3, 2, 1234))
+	}
+	p.seal(roster.MaxPeriods)
+	p.compare(p.sealing)
+}
