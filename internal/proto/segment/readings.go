@@ -4,9 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/klauspost/compress/zstd"
-
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -18,57 +15,111 @@ type Reading struct {
 	X uint8
 }
 
-// Readings are stored by column: sensors, periods, values and positions. Each
-// column is the differences between neighbours, as varints, in a Zstandard frame.
+// Readings are stored as Packed.
 type Readings []Reading
 
-const columns = 4
+// Packed is readings in a form that a query can search in place. It is the byte packedForm, the earliest period,
+// and blocks. Each block is its sensor, its length in bytes and its body. All those numbers are varints.
+type Packed []byte
 
-// With these options neither call can fail.
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<17))
-	decompressor, _ = zstd.NewReader(nil)
-)
+// packedForm differs from the first byte of the earlier form: see unmarshalColumns.
+const packedForm = 1
 
-var errColumns = errors.New("the columns of readings do not match")
+var errBlock = errors.New("a block of readings is malformed")
 
-// MarshalBinary packs the readings.
-func (rs Readings) MarshalBinary() ([]byte, error) {
-	var plain, packed [columns][]byte
-	var last [columns]int64
-	for _, r := range rs {
-		for c, v := range [columns]int64{int64(r.Sensor), int64(r.Period), int64(r.Value), int64(r.X)} {
-			plain[c], last[c] = binary.AppendVarint(plain[c], v-last[c]), v
+// Pack keeps the readings' order. It begins a block wherever the sensor changes.
+func (rs Readings) Pack() Packed {
+	base := roster.Period(roster.MaxPeriods)
+	for i := range rs {
+		base = min(base, rs[i].Period)
+	}
+	packed, body := binary.AppendUvarint(append(make([]byte, 0, 3*len(rs)), packedForm), uint64(base)), []byte(nil)
+	for len(rs) > 0 {
+		n := 1
+		for n < min(len(rs), BlockReadings) && rs[n].Sensor == rs[0].Sensor {
+			n++
 		}
+		body = appendBlock(body[:0], rs[:n], base)
+		packed = append(binary.AppendUvarint(binary.AppendUvarint(packed, uint64(rs[0].Sensor)), uint64(len(body))), body...)
+		rs = rs[n:]
 	}
-	for c := range plain {
-		packed[c] = compressor.EncodeAll(plain[c], nil)
-	}
-	return codec.Encode(packed), nil
+	return packed
 }
 
-// UnmarshalBinary unpacks the readings.
-func (rs *Readings) UnmarshalBinary(b []byte) error {
-	var column [columns][]byte
-	err := codec.DecodeOwn(b, &column)
-	for c := 0; c < columns && err == nil; c++ {
-		column[c], err = decompressor.DecodeAll(column[c], nil)
+// Each visits the blocks of the wanted sensors, and passes over the others unread. It uses b for all of them.
+func (p Packed) Each(b *Block, wanted func(roster.SensorID) bool, visit func()) error {
+	if len(p) == 0 || p[0] != packedForm {
+		return errBlock
 	}
-	if err != nil {
-		return err
-	}
-	all := make(Readings, 0, len(column[0]))
-	for last := [columns]int64{}; len(column[0]) > 0; {
-		for c := range column {
-			step, size := binary.Varint(column[c])
-			if size <= 0 {
-				return errColumns
+	r := cursor{rest: p[1:]}
+	base := roster.Period(r.uvarint())
+	for len(r.rest) > 0 {
+		b.Sensor = roster.SensorID(r.uvarint())
+		if body := r.bytes(r.uvarint()); !r.short && wanted(b.Sensor) {
+			if !b.open(body, base) {
+				return errBlock
 			}
-			column[c], last[c] = column[c][size:], last[c]+step
+			visit()
 		}
-		slot := roster.Slot{Sensor: roster.SensorID(last[0]), Period: roster.Period(last[1])}
-		all = append(all, Reading{slot, roster.Value(last[2]), uint8(last[3])})
 	}
-	*rs = all
+	if r.short {
+		return errBlock
+	}
 	return nil
+}
+
+// MarshalBinary packs the readings.
+func (rs Readings) MarshalBinary() ([]byte, error) { return rs.Pack(), nil }
+
+// UnmarshalBinary unpacks the readings, in either form.
+func (rs *Readings) UnmarshalBinary(packed []byte) error {
+	if len(packed) == 0 || packed[0] != packedForm {
+		return rs.unmarshalColumns(packed)
+	}
+	var b Block
+	all := make(Readings, 0, len(packed)/2)
+	err := Packed(packed).Each(&b, func(roster.SensorID) bool { return true }, func() {
+		values, xs := b.Values(), b.Xs()
+		for i, period := range b.Periods() {
+			all = append(all, Reading{roster.Slot{Sensor: b.Sensor, Period: period}, values[i], xs[i]})
+		}
+	})
+	*rs = all
+	return err
+}
+
+// UnmarshalBinary keeps the very bytes, unless they are in the earlier form.
+func (p *Packed) UnmarshalBinary(packed []byte) error {
+	if *p = packed; len(packed) > 0 && packed[0] == packedForm {
+		return nil
+	}
+	var rs Readings
+	err := rs.unmarshalColumns(packed)
+	*p = rs.Pack()
+	return err
+}
+
+// cursor reads fields one after another. Past the end it gives zeros, and is short.
+type cursor struct {
+	rest  []byte
+	short bool
+}
+
+func (c *cursor) uvarint() uint64 {
+	n, size := binary.Uvarint(c.rest)
+	if size <= 0 {
+		c.rest, c.short = nil, true
+		return 0
+	}
+	c.rest = c.rest[size:]
+	return n
+}
+
+func (c *cursor) bytes(n uint64) (b []byte) {
+	if n > uint64(len(c.rest)) {
+		c.rest, c.short = nil, true
+		return nil
+	}
+	b, c.rest = c.rest[:n], c.rest[n:]
+	return b
 }

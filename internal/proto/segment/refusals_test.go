@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
@@ -24,6 +26,7 @@ func TestNothingElseThatTheAuthoritySignsPassesForASegment(t *testing.T) {
 }
 
 func TestUnevenOrBrokenColumnsAreRefused(t *testing.T) {
+	compressor, _ := zstd.NewWriter(nil)
 	one, two := compressor.EncodeAll([]byte{2}, nil), compressor.EncodeAll([]byte{2, 2}, nil)
 	for name, packed := range map[string][]byte{
 		"a short column":  codec.Encode([columns][]byte{two, two, one, two}),
@@ -73,5 +76,24 @@ func TestAHolderTakesTwoSegmentsSideBySide(t *testing.T) {
 	}
 	if kept := h.In(Interval{}); len(kept) != 2 {
 		t.Errorf("it keeps %v", kept)
+	}
+}
+
+func FuzzPackedReadings(f *testing.F) {
+	f.Add([]byte(Readings{{Value: 900, X: 3}, {Slot: roster.Slot{Period: 5}, Value: -7}, {Slot: roster.Slot{Sensor: 300}}}.Pack()))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		var first, again Readings
+		if first.UnmarshalBinary(packed) == nil && (again.UnmarshalBinary(first.Pack()) != nil || !slices.Equal(first, again)) {
+			t.Errorf("%v came back as %v", first, again)
+		}
+	})
+}
+
+func TestABlockThatIsCutShortIsRefused(t *testing.T) {
+	packed := Readings{{Value: 900, X: 3}, {Slot: roster.Slot{Period: 5}, Value: -7}}.Pack()
+	for end := 3; end < len(packed); end++ {
+		if new(Readings).UnmarshalBinary(packed[:end]) == nil {
+			t.Errorf("%d of %d bytes were read", end, len(packed))
+		}
 	}
 }

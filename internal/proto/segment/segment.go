@@ -111,12 +111,26 @@ func Open(signed codec.Signed, public *keys.Public) (*Segment, error) {
 
 // Decode is Open for bytes that a trusted ID names.
 func Decode(signed codec.Signed) (*Segment, error) {
-	if len(signed) <= ed25519.SignatureSize || signed[0] != kind {
-		return nil, codec.ErrSignature
-	}
 	s := new(Segment)
-	if err := codec.DecodeOwn(signed[1:len(signed)-ed25519.SignatureSize], s); err != nil {
-		return nil, fmt.Errorf("a segment cannot be read: %w", err)
+	if err := decode(signed, s); err != nil {
+		return nil, err
 	}
 	return s, nil
+}
+
+// ReadingsOf is Decode for the readings alone. They share memory with signed, unless an earlier release made it.
+func ReadingsOf(signed codec.Signed) (Packed, error) {
+	var s struct{ Readings Packed }
+	err := decode(signed, &s)
+	return s.Readings, err
+}
+
+func decode(signed codec.Signed, into any) error {
+	if len(signed) <= ed25519.SignatureSize || signed[0] != kind {
+		return codec.ErrSignature
+	}
+	if err := codec.DecodeOwn(signed[1:len(signed)-ed25519.SignatureSize], into); err != nil {
+		return fmt.Errorf("a segment cannot be read: %w", err)
+	}
+	return nil
 }
