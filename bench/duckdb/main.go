@@ -82,13 +82,14 @@ func run(ctx context.Context, o options) error {
 	return compare(ctx, l, d, drawn, o.rounds)
 }
 
-// compare prints a table of the median and the worst time of each system.
+// compare prints a table of the median and the worst time of each system. A failed request counts as infinitely slow.
 func compare(ctx context.Context, l *levee, d *duck, questions []question, rounds int) error {
 	if len(questions) == 0 {
 		return nil
 	}
 	fmt.Print("\n| Query | Rows | Gaps | Levee, ms | worst | DuckDB, ms | worst | Speed over DuckDB's |\n|---|--:|--:|--:|--:|--:|--:|--:|\n")
 	logs, worst := 0.0, math.Inf(1)
+questions:
 	for _, q := range questions {
 		want, err := d.rows(q.sql())
 		if err != nil {
@@ -98,7 +99,9 @@ func compare(ctx context.Context, l *levee, d *duck, questions []question, round
 		var got result
 		for round := range rounds + 1 {
 			if got, err = l.ask(ctx, q); err != nil {
-				return fmt.Errorf("%v: %w", q, err)
+				fmt.Printf("| %v | %d | | %v | | | | 0 |\n", q, len(want), err)
+				logs, worst = math.Inf(-1), 0
+				continue questions
 			}
 			if err := same(got.rows, want); err != nil {
 				return fmt.Errorf("%v: %w", q, err)
@@ -117,7 +120,7 @@ func compare(ctx context.Context, l *levee, d *duck, questions []question, round
 		logs, worst = logs+math.Log(ratio), min(worst, ratio)
 		fmt.Printf("| %v | %d | %d | %.1f | %.1f | %.1f | %.1f | %.2f |\n", q, len(want), got.gaps, ours[rounds/2], ours[rounds-1], theirs[rounds/2], theirs[rounds-1], ratio)
 	}
-	fmt.Printf("\nEvery answer agrees. Geometric mean %.2f, worst %.2f.\n", math.Exp(logs/float64(len(questions))), worst)
+	fmt.Printf("\nNo answer is wrong. Geometric mean %.2f, worst %.2f.\n", math.Exp(logs/float64(len(questions))), worst)
 	return nil
 }
 
