@@ -75,7 +75,7 @@ func (l *Ledger) Lacks(seg *segment.Segment, floor roster.Period) (fresh, contra
 func (l *Ledger) Blank(interval segment.Interval) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return len(l.history.segmentsIn(interval)) == 0 && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
+	return !l.history.has(interval) && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
 }
 
 // HasRows reports whether the ledger has a reading that was taken in a subregion in a period.

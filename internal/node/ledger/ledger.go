@@ -127,6 +127,8 @@ type saved struct {
 	Open []roster.Period
 	// Paged is the periods that have a page.
 	Paged track
+	// Sealed is the periods whose intervals have a segment of readings.
+	Sealed track `cbor:",omitempty"`
 	// Carried is the periods that have carried digests.
 	Carried track `cbor:",omitempty"`
 	// Dockets are the periods that have yet to be judged for danger.
@@ -165,6 +167,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		if err := l.loadChunks(s); err != nil {
 			return nil, err
 		}
+		sub.dirty = l.history.loadSealed(s, &sub.Sealed) || sub.dirty
 		sub.noteInherited()
 		sub.unweighed = roster.MaxPeriods
 		l.loadCarried(s, l.firstRecent(now))
@@ -233,6 +236,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	for i := range l.subregions {
 		maps.DeleteFunc(l.subregions[i].pages, func(p roster.Period, _ *page) bool { return p < oldest || p > newest })
 		l.subregions[i].carried.saved(oldest)
+		l.history.adopted[i].unsaved = nil
 	}
 	l.dropUnusedExcerpts()
 }

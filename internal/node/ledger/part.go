@@ -147,7 +147,7 @@ func (t *partBuilder) gapsUpTo() roster.Time {
 // readPeriods stops at the end of a sealed interval, since the next may have a summary that will do.
 func (t *partBuilder) readPeriods(periods run) (next roster.Period) {
 	last := min(periods.Last, periods.First+chunkPeriods-1)
-	if interval := t.ledger.history.intervalAt(t.part.Subregion, periods.First); len(t.ledger.history.segmentsIn(interval)) > 0 {
+	if interval := t.ledger.history.intervalAt(t.part.Subregion, periods.First); t.ledger.history.has(interval) {
 		last = min(last, interval.Last)
 	}
 	for period := max(periods.First, t.ledger.floor); period <= last; period++ {

@@ -119,7 +119,7 @@ func (l *Ledger) AdoptAs(id segment.ID, how Adoption) (_ *segment.Segment, confl
 	if len(seg.Batches) > 0 {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.staged = append(l.staged, l.history.addEvidence(id))
+		l.staged = append(l.staged, l.history.list(id, true))
 		return seg, nil
 	}
 	brought := l.history.unpack(seg)
@@ -136,7 +136,10 @@ func (l *Ledger) AdoptAs(id segment.ID, how Adoption) (_ *segment.Segment, confl
 		}
 		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
 	}
-	l.staged = append(l.staged, l.history.addReadings(id, all))
+	l.staged, l.subregion(s).dirty = append(l.staged, l.history.list(id, false)), true
+	if l.history.cache.put(all); l.history.isSpread(id.Interval) {
+		l.history.spread(all)
+	}
 	l.disk.Write(summaries...)
 
 	w := writer{ledger: l, sealed: true}
@@ -203,5 +206,5 @@ func (l *Ledger) Adopted(id segment.ID) bool { return l.history.holds(id) }
 // whollySealed reports whether an interval's segments say all of it, so that its summaries
 // and totals can stand in for its pages. The caller holds a lock.
 func (l *Ledger) whollySealed(interval segment.Interval) bool {
-	return len(l.history.segmentsIn(interval)) > 0 && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
+	return l.history.has(interval) && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
 }

@@ -3,11 +3,10 @@ package ledger
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
@@ -21,10 +20,6 @@ import (
 // Invariant: a page holds everything that the segments hold of its period. It is dropped once
 // it holds nothing more.
 
-// tableAdopted lists the segments that the saved tracks include: see segment.ID.Key.
-// The value is empty, or one byte for a segment of evidence, which queries need not read.
-const tableAdopted = 'H'
-
 // cachedIntervals is how many decoded intervals stay in memory: enough for all that the batches of one
 // log can mention at a time.
 const cachedIntervals = 16
@@ -37,47 +32,21 @@ type history struct {
 	plan *roster.Plan
 	disk disk.Disk
 	span roster.Span
-	// segments and evidence list, for each subregion of span, the adopted segments that hold
-	// readings, and those that hold original batches.
-	segments, evidence []intervalSegments
-	// newest is the last period of any segment of readings.
-	newest  roster.Period
+	// adopted has an entry for each subregion of span.
+	adopted []adoptions
+	// floor is a period of the first interval that has not expired.
+	floor roster.Period
+	// newest is the last period of any segment of readings. It may be read without a lock.
+	newest  atomic.Int64
 	cache   intervalCache
 	spreads spreads
 }
 
-// openHistory reads which segments the last checkpoint includes.
 func openHistory(plan *roster.Plan, d disk.Disk, span roster.Span, floor roster.Period) *history {
-	h := &history{plan: plan, disk: d, span: span, newest: -1}
+	h := &history{plan: plan, disk: d, span: span, floor: floor, adopted: make([]adoptions, span.Len())}
+	h.newest.Store(-1)
 	h.openSpreads()
-	for s := range span.All {
-		segments, evidence := intervalSegments{}, intervalSegments{}
-		d.Scan(segment.IntervalKey(tableAdopted, s, floor), disk.End(key(tableAdopted, s)), func(k, value []byte) bool {
-			id := segment.ID{Interval: h.intervalAt(s, roster.Period(binary.BigEndian.Uint32(k[3:]))), Hash: signedlog.Hash(k[7:])}
-			if len(value) == 0 {
-				segments.add(id)
-				h.newest = max(h.newest, id.Last)
-			} else {
-				evidence.add(id)
-			}
-			return true
-		})
-		h.segments, h.evidence = append(h.segments, segments), append(h.evidence, evidence)
-	}
 	return h
-}
-
-// intervalSegments has a subregion's segments by their interval's last period.
-type intervalSegments map[roster.Period][]segment.ID
-
-// add keeps an interval's segments in order of hash, so that a restart joins them alike.
-func (m intervalSegments) add(id segment.ID) {
-	at, _ := slices.BinarySearchFunc(m[id.Last], id, segment.Compare)
-	m[id.Last] = slices.Insert(m[id.Last], at, id)
-}
-
-func (m intervalSegments) expire(floor roster.Period) {
-	maps.DeleteFunc(m, func(last roster.Period, _ []segment.ID) bool { return last < floor })
 }
 
 // sealedInterval is the union of an interval's segments. It is immutable.
@@ -116,49 +85,16 @@ func (h *history) intervalAt(s int, period roster.Period) segment.Interval {
 	return segment.IntervalAt(h.plan, s, period)
 }
 
-// segmentsIn returns the segments of readings that the ledger has adopted for an interval.
-func (h *history) segmentsIn(interval segment.Interval) []segment.ID {
-	return h.segments[interval.Subregion-h.span.First][interval.Last]
-}
-
-// evidenceIn returns the segments of original batches that the ledger has adopted for an interval.
-func (h *history) evidenceIn(interval segment.Interval) []segment.ID {
-	return h.evidence[interval.Subregion-h.span.First][interval.Last]
-}
-
-func (h *history) holds(id segment.ID) bool {
-	return slices.Contains(h.segmentsIn(id.Interval), id) || slices.Contains(h.evidenceIn(id.Interval), id)
-}
-
-// addReadings lists a segment of readings, given all that its interval says with it.
-// It returns the write that must go with the next checkpoint.
-func (h *history) addReadings(id segment.ID, all *sealedInterval) disk.Change {
-	h.segments[id.Subregion-h.span.First].add(id)
-	h.newest = max(h.newest, id.Last)
-	h.cache.put(all)
-	if h.isSpread(id.Interval) {
-		h.spread(all)
-	}
-	return disk.Change{Key: id.Key(tableAdopted), Value: []byte{}}
-}
-
-// addEvidence is addReadings for a segment of original batches.
-func (h *history) addEvidence(id segment.ID) disk.Change {
-	h.evidence[id.Subregion-h.span.First].add(id)
-	return disk.Change{Key: id.Key(tableAdopted), Value: []byte{1}}
-}
-
 // sealed returns what an interval's segments say, or nil if it has none. The caller holds a lock.
 func (h *history) sealed(interval segment.Interval) *sealedInterval {
-	ids := h.segmentsIn(interval)
-	if len(ids) == 0 {
+	if !h.has(interval) {
 		return nil
 	}
 	all := h.cache.get(interval)
 	if all != nil {
 		return all
 	}
-	for _, id := range ids {
+	for _, id := range h.segmentsIn(interval) {
 		all = h.joined(all, h.unpack(h.load(id)))
 	}
 	h.cache.put(all)
@@ -252,10 +188,10 @@ func (h *history) keptIn(interval segment.Interval) map[signedlog.Hash]bool {
 
 // expire forgets the intervals that ended before the floor.
 func (h *history) expire(floor roster.Period) {
+	h.floor = floor
 	h.expireSpreads(floor)
 	for s := range h.span.All {
-		h.segments[s-h.span.First].expire(floor)
-		h.evidence[s-h.span.First].expire(floor)
+		h.adoptions(s).sealed.expire(floor)
 		for _, table := range [...]byte{tableAdopted, tableSummary + byte(roster.Pressure), tableSummary + byte(roster.Moisture),
 			tableTotals + byte(roster.Pressure), tableTotals + byte(roster.Moisture)} {
 			disk.Clear(h.disk, segment.IntervalKey(table, s, 0), segment.IntervalKey(table, s, floor))

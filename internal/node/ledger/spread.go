@@ -49,7 +49,7 @@ func (h *history) isSpread(interval segment.Interval) bool {
 
 // unspread reports whether an interval has segments, and only they have its pages.
 func (h *history) unspread(interval segment.Interval) bool {
-	return len(h.segmentsIn(interval)) > 0 && !h.isSpread(interval)
+	return h.has(interval) && !h.isSpread(interval)
 }
 
 // costly reports whether reading one of an interval's pages would decode its segments.
@@ -72,7 +72,7 @@ func (h *history) spread(all *sealedInterval) {
 func (h *history) onePage(s int, period roster.Period) *page {
 	interval := h.intervalAt(s, period)
 	switch {
-	case len(h.segmentsIn(interval)) == 0:
+	case !h.has(interval):
 		return nil
 	case h.cache.get(interval) != nil || !h.isSpread(interval):
 		return h.sealed(interval).page(period)
@@ -125,7 +125,7 @@ func (l *Ledger) Prepare(b *signedlog.Batch, most int) (done int, ready bool) {
 func (l *Ledger) unspreadIn(all []Verified) (intervals []segment.Interval) {
 	var seen map[segment.Interval]bool
 	note := func(c report.Claim) {
-		if c.Period > l.history.newest || !c.Possible(l.plan) || !l.concerns(c.Slot) {
+		if int64(c.Period) > l.history.newest.Load() || !c.Possible(l.plan) || !l.concerns(c.Slot) {
 			return
 		}
 		if interval := l.history.intervalAt(c.Subregion, c.Period); !seen[interval] && l.history.unspread(interval) {

@@ -111,6 +111,14 @@ func (t *track) hearBy(f fix, firstStands bool) (before bool) {
 	return false
 }
 
+// hearRun adds the periods from one fix to another, of which none has been heard. hear must add one fix to t.
+func (t *track) hearRun(first, last fix, hear func(fix)) {
+	if hear(first); last.Period > first.Period {
+		(*t)[t.from(first.Period)].Last = fix{Period: last.Period - 1}
+		hear(last)
+	}
+}
+
 // forget takes a period out of a track whose fixes have no positions.
 func (t *track) forget(p roster.Period) {
 	i := t.from(p)
