@@ -23,6 +23,8 @@ type adoptions struct {
 	sealed *track
 	// unsaved are those that tableAdopted lacks until the next checkpoint, by their interval's last period.
 	unsaved map[roster.Period][]listing
+	// revisions counts the segments of readings that have come to intervals which had one already.
+	revisions int
 }
 
 type listing struct {
@@ -41,6 +43,9 @@ func (h *history) loadSealed(s int, sealed *track) (filled bool) {
 			}
 			return true
 		})
+	}
+	if filled {
+		h.dropOldIndex(s)
 	}
 	if last := sealed.last(); last != nil {
 		h.noteSealed(h.intervalAt(s, last.Period))
@@ -113,6 +118,7 @@ func (h *history) list(id segment.ID, evidence bool) disk.Change {
 	if evidence {
 		return disk.Change{Key: id.Key(tableAdopted), Value: []byte{1}}
 	}
+	a.revisions += int(flag(h.has(id.Interval)))
 	h.noteSealed(id.Interval)
 	return disk.Change{Key: id.Key(tableAdopted), Value: []byte{}}
 }

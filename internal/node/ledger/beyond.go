@@ -61,9 +61,9 @@ func (l *Ledger) beyond(id roster.SensorID, q silentRun, window run) (fixes []fi
 // appendPast steps away from an end, and appends the nearest digest in each other subregion, and then the nearest reading.
 // Nothing further off can rule out more than that reading does.
 func (l *Ledger) appendPast(fixes []fix, id roster.SensorID, end *fix, step roster.Period) []fix {
-	seen := []uint16{end.Subregion}
+	seen, slots := []uint16{end.Subregion}, new(slotReader)
 	for i := range roster.Period(beyondPeriods) {
-		for _, f := range l.fixesIn(id, end.Period+(i+1)*step) {
+		for _, f := range l.fixesIn(slots, id, end.Period+(i+1)*step) {
 			if f.Exact {
 				return append(fixes, f)
 			}
@@ -76,7 +76,7 @@ func (l *Ledger) appendPast(fixes []fix, id roster.SensorID, end *fix, step rost
 }
 
 // fixesIn returns the place of a sensor's reading of one period, or else those of its digests.
-func (l *Ledger) fixesIn(id roster.SensorID, period roster.Period) (fixes []fix) {
+func (l *Ledger) fixesIn(slots *slotReader, id roster.SensorID, period roster.Period) (fixes []fix) {
 	if period < l.beyondFrom() {
 		return slices.DeleteFunc(slices.Clone(l.kept[id]), func(f fix) bool { return f.Period != period })
 	}
@@ -86,7 +86,10 @@ func (l *Ledger) fixesIn(id roster.SensorID, period roster.Period) (fixes []fix)
 	}
 	at := slotKeyOf(l.plan, id)
 	for s := range l.plan.Around(home).All {
-		p := l.read(s, period)
+		p := slots.sealedPage(l, s, roster.Slot{Sensor: id, Period: period})
+		if p == nil {
+			p = l.read(s, period)
+		}
 		if rs := p.Rows[l.plan.Kind(id)].at(at); len(rs) > 0 {
 			return []fix{{Period: period, Subregion: uint16(s), X: rs[0].x(), Exact: true}}
 		}

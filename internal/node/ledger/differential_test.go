@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -231,6 +232,81 @@ func TestSealedHistoryAnswersAsItsPagesWould(t *testing.T) {
 		for _, a := range []*account{p.sealing, p.copied} {
 			a.Expire(p.plan.PeriodStart(floor))
 			p.compare(a)
+		}
+	}
+}
+
+func (a *account) table(letter byte) (all []disk.Change) {
+	a.disk.Scan([]byte{letter}, []byte{letter + 1}, func(key, value []byte) bool {
+		all = append(all, disk.Change{Key: slices.Clone(key), Value: slices.Clone(value)})
+		return true
+	})
+	return all
+}
+
+func TestADamagedIndexChangesNoAnswer(t *testing.T) {
+	for range 8 {
+		seed := rand.Uint64()
+		t.Log("seed", seed)
+		p := newPast(t, seed)
+		p.happen(func() {})
+		index := p.sealing.table('I')
+		for _, oneIn := range []int{20, 3, 1} {
+			for _, c := range index {
+				flipped := slices.Clone(c.Value)
+				flipped[p.random.IntN(len(flipped))] ^= 1
+				harms := []disk.Change{disk.Delete(c.Key), {Key: c.Key, Value: flipped}, {Key: c.Key, Value: c.Value[:p.random.IntN(len(c.Value))]},
+					{Key: c.Key, Value: index[p.random.IntN(len(index))].Value}}
+				if p.random.IntN(oneIn) == 0 {
+					p.sealing.disk.Write(harms[p.random.IntN(len(harms))])
+				}
+			}
+			p.compare(p.sealing)
+		}
+	}
+}
+
+func TestAQueryStopsAtASegmentThatIsLostOrSwapped(t *testing.T) {
+	for _, swapped := range []bool{false, true} {
+		a := accountOf(t, sealingPlan(t))
+		a.enter(reading(a.id, 0, 2, 900), reading(a.id, 2, 2, 100))
+		a.adopt(a.drafts()...)
+		a.restart()
+		segments := a.table('S')
+		if a.disk.Write(disk.Delete(segments[0].Key)); swapped {
+			a.disk.Write(disk.Change{Key: segments[0].Key, Value: segments[1].Value})
+		}
+		if !stops(func() { a.about(a.id, 2) }) {
+			t.Errorf("it answers, with swapped = %v", swapped)
+		}
+	}
+}
+
+// A query reads ahead without the lock. What it has read must not be used once the interval has changed.
+func TestWhatChangesDuringALongQueryIsNeitherLostNorCountedTwice(t *testing.T) {
+	const periods, late = 1400, 1300
+	plan := sealingPlan(t)
+	for name, change := range map[string]func(*account){
+		"a late report":  func(a *account) { a.enter(reading(a.id, late, 2, 900)) },
+		"a late segment": func(a *account) { a.enter(reading(a.id, late, 2, 900)); a.adopt(a.drafts()...) },
+		"expiry":         func(a *account) { a.Expire(plan.PeriodStart(late + 10)) },
+	} {
+		a := accountOf(t, plan)
+		for period := range roster.Period(periods) {
+			if period != late {
+				a.enter(reading(a.id, period, 2, 100))
+			}
+		}
+		a.adopt(a.drafts()...)
+		var answer api.Answer
+		end, once := plan.PeriodStart(periods), sync.OnceFunc(func() { change(a) })
+		q := query.Query{Kind: plan.Kind(a.id), Values: roster.AllValues, From: plan.Start - 1e6, To: end - 1e6, Watermark: end, Filter: query.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
+		_ = a.AppendLongPart(&answer, nil, q, 2, ledger.Standing{Facts: availability.Sound()}, func() error {
+			once()
+			return nil
+		})
+		if whole := answer.Label == api.Complete && len(answer.Readings) == periods; name != "expiry" && !whole || name == "expiry" && answer.Label != api.Unavailable {
+			t.Errorf("after %s it has %d rows: %+v", name, len(answer.Readings), answer.Subregions)
 		}
 	}
 }

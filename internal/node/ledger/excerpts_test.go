@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
@@ -15,7 +14,6 @@ import (
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -246,28 +244,6 @@ func TestARangeWithNoValueMatchesNoRow(t *testing.T) {
 	for r := range matching(rows{rowOf(0, 0, 0), rowOf(0, 0, 5), rowOf(0, 0, 20)}, roster.Range{Min: 9, Max: 1}) {
 		t.Errorf("it matches %v", r.value())
 	}
-}
-
-func TestDamagedSummariesStopTheProcessAndDamagedTotalsAreNotUsed(t *testing.T) {
-	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 120, 0)
-	interval := l.history.intervalAt(0, 0)
-	id, signed := l.Draft(interval).Sign(keys.Authority{}.Signer())
-	l.history.store().Put(id, signed)
-	l.Adopt(id)
-	for _, periods := range []any{periodTotals{{}}, []byte{2, 2}, append(bytes.Repeat([]byte{2}, 5*120-1), 0x80)} {
-		l.disk.Write(disk.Change{Key: totalsKey(roster.Moisture, interval), Value: codec.Encode([]any{periods, nil})})
-		if l.history.readTotals(new(intervalTotals), roster.Moisture, interval) {
-			t.Errorf("the totals %v are used", periods)
-		}
-	}
-	l.disk.Write(disk.Change{Key: summaryKey(roster.Moisture, interval), Value: []byte("junk")})
-	defer func() {
-		if recover() == nil {
-			t.Error("it answers")
-		}
-	}()
-	end := l.plan.PeriodStart(1000)
-	l.AppendPart(new(api.Answer), query.Query{Kind: roster.Moisture, Values: roster.Range{Min: 1, Max: 900}, From: -1, To: end, Watermark: end}, 0, Standing{})
 }
 
 func TestAnExcerptSaysNothingOfNotesInThePeriodsAfterIt(t *testing.T) {

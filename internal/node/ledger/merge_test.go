@@ -203,15 +203,6 @@ func TestASummaryAnswersOnlyWhatItKnows(t *testing.T) {
 	}
 	same()
 
-	whole := sealed.disk.Copy(0)
-	first, second := segment.IntervalKey('U'+byte(high.Kind), 0, 119), segment.IntervalKey('U'+byte(high.Kind), 0, 239)
-	for _, harm := range []disk.Change{disk.Delete(first), {Key: first, Value: []byte{0xff}}, disk.Delete(second)} {
-		if sealed.disk.Write(harm); !stops(func() { sealed.ask(high) }) {
-			t.Errorf("it answers after %q", harm)
-		}
-		sealed.disk.Write(disk.Change{Key: harm.Key, Value: whole.Get(harm.Key)})
-	}
-
 	for _, h := range []*hours{pages, sealed} {
 		h.Enter([]ledger.Verified{reading(3, 7, 0, 1300)})
 	}
@@ -319,12 +310,22 @@ func TestAWindowMayBeginOrAChunkEndAnywhereInASealedSpan(t *testing.T) {
 	for _, seg := range mixed.drafts()[1:3] {
 		adopt(mixed.Ledger, mixed.disk, mixed.now, seg)
 	}
-	mixed.disk.Write(disk.Change{Key: segment.IntervalKey('W', 0, 359), Value: []byte{0xff}}, disk.Change{Key: segment.IntervalKey('X', 0, 359), Value: []byte{0xff}})
+	mixed.disk.Write(disk.Change{Key: []byte{'I'}, End: []byte{'J'}})
 	for _, from := range []roster.Time{pages.plan.Start, pages.plan.PeriodStart(120)} {
 		q := query.Query{Kind: pages.plan.Kind(0), Values: roster.Range{Min: 1001, Max: roster.MaxValue}, From: from, To: pages.now - 1e6, Watermark: pages.now}
 		if want, got := pages.ask(q).Subregions, mixed.ask(q).Subregions; !slices.Equal(want, got) {
 			t.Errorf("from %v the pages give %+v, and the segments %+v", from, want, got)
 		}
 		checkSeries(t, mixed.Ledger, mixed.plan, q, query.Stepping{Periods: 120, Normal: mixed.plan.Scales[q.Kind].Normal}, 0, ledger.Standing{Facts: availability.Sound()})
+	}
+}
+
+func TestAReadingIsSealedThoughItsPageWasJustDropped(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	a.Deny(2, []roster.Slot{{Sensor: a.id}}, ledger.Denial{ID: 1}) // it has no such note, so the page stays empty
+	a.Checkpoint(a.now)
+	a.drafts()
+	if a.enter(reading(a.id, 0, 2, 900)); len(a.drafts()) != 1 {
+		t.Error("the page is not listed")
 	}
 }

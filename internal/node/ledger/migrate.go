@@ -14,6 +14,13 @@ func Discard() (changes []disk.Change) {
 	return changes
 }
 
+// dropOldIndex deletes the summaries and totals that releases up to 0.4.0 kept. Queries make the present index as they need it.
+func (h *history) dropOldIndex(s int) {
+	for _, table := range []byte("UVWX") {
+		disk.Clear(h.disk, key(table, s), disk.End(key(table, s)))
+	}
+}
+
 // OrderV1 is an order as office logs of format 1 and proofs of version 1 hold it.
 type OrderV1 struct {
 	Sensor roster.SensorID

@@ -107,6 +107,10 @@ type Denial = segment.Denial
 
 func (n *note) missing() bool { return n.Proof == nil }
 
+func noteOf(plan *roster.Plan, n segment.Note) note {
+	return note{slotKeyOf(plan, n.Slot.Sensor), n.Band, n.Witnesses, n.Denial, n.Proof, n.Value}
+}
+
 // notesAt returns the bounds of one slot's notes.
 func (p *page) notesAt(at slotKey) (first, end int) {
 	first, _ = slices.BinarySearchFunc(p.Notes, at, func(n note, at slotKey) int { return int(n.Key) - int(at) })
@@ -164,6 +168,47 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 	return &emptyPage
 }
 
+// readPages visits the pages of a chunk of periods from the first on, as read gives them, and returns the period after it.
+// It stops at either end of a sealed interval, since the next may need no pages.
+func (l *Ledger) readPages(s int, periods run, visit func(roster.Period, *page)) (next roster.Period) {
+	if periods.First < l.floor {
+		return min(l.floor, periods.Last+1)
+	}
+	sub := l.subregion(s)
+	periods.Last = min(periods.Last, periods.First+chunkPeriods-1)
+	if sub.Sealed.heardIn(periods) {
+		periods.Last = min(periods.Last, l.history.intervalAt(s, periods.First).Last)
+	}
+	var stored []*page
+	for period := periods.First; period <= periods.Last; period++ {
+		p := sub.pages[period]
+		if p == nil && !sub.hasPage(period) {
+			p = l.history.onePage(s, period)
+		}
+		if p == nil {
+			if stored == nil {
+				stored = l.storedPages(s, periods)
+			}
+			if p = stored[period-periods.First]; p == nil {
+				l.requireNoPage(s, period)
+				p = &emptyPage
+			}
+		}
+		visit(period, p)
+	}
+	return periods.Last + 1
+}
+
+// storedPages returns the disk's page for each of some periods, or nil. One scan costs much less than a search for each.
+func (l *Ledger) storedPages(s int, periods run) []*page {
+	pages := make([]*page, periods.Last-periods.First+1)
+	l.disk.Scan(pageKey(s, periods.First), pageKey(s, periods.Last+1), func(k, blob []byte) bool {
+		pages[roster.Period(binary.BigEndian.Uint32(k[3:]))-periods.First] = decodePage(blob)
+		return true
+	})
+	return pages
+}
+
 // edit returns a page to change. The caller holds the write lock.
 func (l *Ledger) edit(s int, period roster.Period) *page {
 	l.dropExcerpts(s, period)
@@ -171,8 +216,8 @@ func (l *Ledger) edit(s int, period roster.Period) *page {
 	if !p.dirty {
 		if p.shared {
 			p = p.clone()
-			l.subregion(s).notePage(period)
 		}
+		l.subregion(s).notePage(period) // even one from the disk, which may have been dropped since the checkpoint
 		p.dirty = true
 		l.dirtyPages++
 		l.subregion(s).pages[period] = p

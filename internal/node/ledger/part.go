@@ -30,6 +30,7 @@ type partBuilder struct {
 	part   api.Part
 	// matches is set if the rows are only counted.
 	matches *Matches
+	ahead   prefetcher
 
 	// gaps and withheld count the missing and the withheld readings that may be in range, up
 	// to the watermark. Silent slots are counted in part.
@@ -64,7 +65,7 @@ func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matche
 	t := partBuilders.Get().(*partBuilder)
 	t.matches = matches
 	defer func() {
-		*t = partBuilder{found: t.found, naming: naming{witnessed: t.witnessed[:0]}}
+		*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found, naming: naming{witnessed: t.witnessed[:0]}}
 		partBuilders.Put(t)
 	}()
 	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
@@ -111,16 +112,17 @@ func (l *Ledger) lastPeriod(q *query.Query) roster.Period {
 
 // readChunk reads some of the periods from the first on, and returns the one after them.
 func (t *partBuilder) readChunk(periods run) (next roster.Period) {
+	t.readAhead(periods)
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	t.places = locator{Ledger: t.ledger}
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
 	next = t.readExcerpts(periods)
 	if next == periods.First {
-		next = t.readSummaries(periods.First)
+		next = t.readSealed(periods.First)
 	}
 	if next == periods.First {
-		next = t.readPeriods(periods)
+		next = t.ledger.readPages(t.part.Subregion, periods, func(period roster.Period, p *page) { t.readPage(p, t.ledger.plan.PeriodStart(period)) })
 	}
 	periods.Last = next - 1
 	t.readCarried(periods)
@@ -142,18 +144,6 @@ func (t *partBuilder) gapsUpTo() roster.Time {
 		return min(t.Watermark, t.Overdue)
 	}
 	return t.Watermark
-}
-
-// readPeriods stops at the end of a sealed interval, since the next may have a summary that will do.
-func (t *partBuilder) readPeriods(periods run) (next roster.Period) {
-	last := min(periods.Last, periods.First+chunkPeriods-1)
-	if interval := t.ledger.history.intervalAt(t.part.Subregion, periods.First); t.ledger.history.has(interval) {
-		last = min(last, interval.Last)
-	}
-	for period := max(periods.First, t.ledger.floor); period <= last; period++ {
-		t.readPage(t.ledger.read(t.part.Subregion, period), t.ledger.plan.PeriodStart(period))
-	}
-	return last + 1
 }
 
 // upTo returns how many of a page's rows were taken at or before limit.
@@ -226,9 +216,13 @@ func (t *partBuilder) appendRows(rs rows, startMillis int64) {
 	readings, s := t.answer.Readings, t.part.Subregion
 	km := t.ledger.subregion(s).km
 	for r := range matching(rs, t.Values) {
-		readings = append(readings, api.Reading{Sensor: int(r.key().sensor()), Subregion: s, Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: km[r.x()]})
+		readings = append(readings, r.reading(s, startMillis, km))
 	}
 	t.answer.Readings = readings
+}
+
+func (r row) reading(s int, startMillis int64, km *[256]float64) api.Reading {
+	return api.Reading{Sensor: int(r.key().sensor()), Subregion: s, Time: api.Time(startMillis + r.key().millis()), Value: r.value().Float(), KM: km[r.x()]}
 }
 
 // matching yields the rows whose values are in range.

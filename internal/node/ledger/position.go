@@ -17,6 +17,14 @@ type locator struct {
 	pages map[[2]int]*page
 	// searches has each sensor's latest, since in an outage one is needed for each of its slots in turn.
 	searches map[roster.SensorID]search
+	slots    slotReader
+	hint     hint
+}
+
+// hint is the sealed note that is being read, and its subregion. It mostly saves a search.
+type hint struct {
+	sealedNote
+	subregion int
 }
 
 // search is a sensor's newest reading in some periods, if km is not nil.
@@ -28,6 +36,12 @@ type search struct {
 
 // newestRow returns the km of a sensor's newest reading in some periods, or nil.
 func (l *locator) newestRow(id roster.SensorID, periods run) *float64 {
+	if h := &l.hint; h.Key.sensor() == id && h.period == periods.Last && h.seen < h.period {
+		if h.seen < periods.First {
+			return nil
+		}
+		return new(l.subregion(h.subregion).km[h.x])
+	}
 	now, unseen := search{run: periods}, periods.First
 	if last, made := l.searches[id]; made && last.First <= periods.First && periods.First <= last.Last && last.Last <= periods.Last {
 		if unseen = last.Last + 1; last.found >= periods.First {
@@ -39,7 +53,7 @@ func (l *locator) newestRow(id roster.SensorID, periods run) *float64 {
 scan:
 	for period := periods.Last; period >= unseen; period-- {
 		for s := range l.plan.Around(home).All {
-			if found := l.page(s, period).Rows[kind].at(at); len(found) > 0 {
+			if found := l.pageWith(s, roster.Slot{Sensor: id, Period: period}).Rows[kind].at(at); len(found) > 0 {
 				now.found, now.km = period, new(l.plan.KM(s, found[0].x()))
 				break scan
 			}
@@ -50,6 +64,14 @@ scan:
 	}
 	l.searches[id] = now
 	return now.km
+}
+
+// pageWith returns a page that has all there is of a slot, and perhaps no more.
+func (l *locator) pageWith(s int, slot roster.Slot) *page {
+	if p := l.slots.sealedPage(l.Ledger, s, slot); p != nil {
+		return p
+	}
+	return l.page(s, slot.Period)
 }
 
 func (l *locator) page(s int, period roster.Period) *page {

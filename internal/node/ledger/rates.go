@@ -15,29 +15,35 @@ func (tt *trendBuilder) fitPage(period roster.Period, all, wanted rows) {
 	t := &tt.tally
 	start := t.ledger.plan.PeriodStart(period)
 	from, to := max(t.From, start-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(period+1)-1)
-	if !tt.fair(totalsOf(all[t.upTo(all, start, from):t.upTo(all, start, to)], t.ledger.plan.Scales[t.Kind].Normal), to.Sub(from)) {
+	heard := totalsOf(all[t.upTo(all, start, from):t.upTo(all, start, to)], t.ledger.plan.Scales[t.Kind].Normal)
+	if !tt.ahead.fair(t.ledger.plan, heard, to.Sub(from)) {
 		return
 	}
-	var fit rate.Fit
-	for _, r := range wanted {
-		fit.Add(rate.Of(r.key().taken(start), r.value().Float()))
+	// A sealed period gives the same rate whether or not its page had to be read.
+	if len(wanted) == len(all) && t.ledger.whollySealed(t.ledger.history.intervalAt(t.part.Subregion, period)) && !t.filters() && !tt.wholePeriods().within(run{period, period}).empty() {
+		tt.addFit(period, tt.ahead.fitTotals(t.ledger.plan, period, heard))
+		return
 	}
-	tt.addFit(period, fit)
+	var sums rate.Sums
+	for _, r := range wanted {
+		sums.Add(r.key().millis(), r.value())
+	}
+	tt.addFit(period, sums.Fit(start))
 }
 
-// fitTotals adds a sealed period to the rates.
-func (tt *trendBuilder) fitTotals(period roster.Period, sum totals) {
-	if plan := tt.tally.ledger.plan; sum.count > 0 && tt.fair(sum, plan.Period) {
-		tt.addFit(period, rate.OfTotals(plan.PeriodStart(period), plan.PeriodStart(period+1).Add(-time.Millisecond),
-			sum.count, sum.lowest.Float(), float64(sum.sum)/float64(10*sum.count), sum.highest.Float()))
+// fitTotals returns what a sealed period adds to the rates.
+func (s source) fitTotals(plan *roster.Plan, period roster.Period, sum totals) rate.Fit {
+	if sum.count == 0 || !s.fair(plan, sum, plan.Period) {
+		return rate.Fit{}
 	}
+	return rate.OfTotals(plan.PeriodStart(period), plan.PeriodStart(period+1).Add(-time.Millisecond),
+		sum.count, sum.lowest.Float(), float64(sum.sum)/float64(10*sum.count), sum.highest.Float())
 }
 
 // fair reports whether a subregion's readings of some time can stand for all. After an outage
 // the alarming ones arrive first, and beside whole periods those alone would fake a rise.
-func (tt *trendBuilder) fair(heard totals, over time.Duration) bool {
-	t := &tt.tally
-	return 2*heard.over <= heard.count || 2*float64(heard.count) >= danger.Usual(t.ledger.plan, t.part.Subregion, t.Kind, over)
+func (s source) fair(plan *roster.Plan, heard totals, over time.Duration) bool {
+	return 2*heard.over <= heard.count || 2*float64(heard.count) >= danger.Usual(plan, s.subregion, s.kind, over)
 }
 
 func (tt *trendBuilder) addFit(period roster.Period, fit rate.Fit) {

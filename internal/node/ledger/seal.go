@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -85,116 +84,13 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 		book := l.subregion(home).orders[slot.Sensor]
 		return book == nil || slot.Period < book.enrolled
 	}
-	return slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return unenrolled(r.Slot) }) ||
-		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return unenrolled(n.Slot) })
+	return tellsOf(seg, unenrolled)
 }
 
-// Adopt enters a segment that is in the disk's segment.Store, as Enter would the
-// reports behind it. It returns the segment, or nil if it has no use for it.
-func (l *Ledger) Adopt(id segment.ID) (_ *segment.Segment, conflicts []report.Claim) {
-	return l.AdoptAs(id, Adoption{})
-}
-
-// Adoption says how to take a segment in.
-type Adoption struct {
-	// RestoredBefore is the period just before which the network was restored. Earlier slots that
-	// its plan lacks are those of sensors that only the lost network had, and are passed over.
-	RestoredBefore roster.Period
-	// Unjudged puts what is new on the Arrived docket.
-	Unjudged bool
-}
-
-// AdoptAs is Adopt, with a choice.
-func (l *Ledger) AdoptAs(id segment.ID, how Adoption) (_ *segment.Segment, conflicts []report.Claim) {
-	s := id.Subregion
-	if !l.paged.Contains(s) || id.Last < l.floor || l.Adopted(id) {
-		return nil, nil
-	}
-	seg := l.history.load(id)
-	later := func(slot roster.Slot) bool { return slot.Period >= how.RestoredBefore && !l.plan.Exists(slot.Sensor) }
-	if slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return later(r.Slot) }) ||
-		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return later(n.Slot) }) {
-		return nil, nil // it is of a later plan, and stays unread until the process has reopened
-	}
-	if len(seg.Batches) > 0 {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.staged = append(l.staged, l.history.list(id, true))
-		return seg, nil
-	}
-	brought := l.history.unpack(seg)
-	all := l.history.joined(l.history.sealed(id.Interval), brought)
-	summaries := l.history.summarise(all)
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	first := max(l.floor, id.First)
-	var news []*page
-	for period := first; period <= id.Last; period++ {
-		if how.Unjudged && l.gainsFrom(brought.page(period), s, period) {
-			l.arrived(s, period)
-		}
-		news = append(news, l.adoptPage(s, period, brought.page(period), all.page(period)))
-	}
-	l.staged, l.subregion(s).dirty = append(l.staged, l.history.list(id, false)), true
-	if l.history.cache.put(all); l.history.isSpread(id.Interval) {
-		l.history.spread(all)
-	}
-	l.disk.Write(summaries...)
-
-	w := writer{ledger: l, sealed: true}
-	for i, p := range news {
-		w.addedPage(s, first+roster.Period(i), p)
-	}
-	return seg, w.finish()
-}
-
-// gainsFrom reports whether a page has a reading or a band that is new, of a sensor that the ledger follows. More witnesses or replies do not count.
-func (l *Ledger) gainsFrom(brought *page, s int, period roster.Period) bool {
-	known := l.read(s, period)
-	news := brought.without(l.plan, known)
-	followed := func(at slotKey) bool { return l.concerns(roster.Slot{Sensor: at.sensor(), Period: period}) }
-	return slices.ContainsFunc(slices.Concat(news.Rows[:]...), func(r row) bool { return followed(r.key()) }) ||
-		slices.ContainsFunc(news.Notes, func(n note) bool { return followed(n.Key) && known.noteLike(&n) == nil })
-}
-
-// adoptPage keeps a period's own page, if it has one, ahead of its segments or
-// drops it. It returns what the ledger has not known until now.
-func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (news *page) {
-	known := l.read(s, period)
-	news = brought.without(l.plan, known)
-	l.dropExcerpts(s, period)
-	switch {
-	case known.shared:
-	case known.without(l.plan, all).empty():
-		l.dropPage(s, period)
-	case !news.empty():
-		l.edit(s, period).add(l.plan, news)
-	}
-	return news
-}
-
-// addedPage follows up each version in a page that has just been added.
-func (w *writer) addedPage(s int, period roster.Period, p *page) {
-	heard := func(at slotKey, band roster.Band, f fix, delivered *report.Header) {
-		if c := (report.Claim{Slot: roster.Slot{Sensor: at.sensor(), Period: period}, Band: band, Subregion: s}); w.ledger.concerns(c.Slot) {
-			w.noteNews(c, delivered)
-			w.markHeard(c, f)
-		}
-	}
-	for kind, rs := range p.Rows {
-		for _, r := range rs {
-			// Segments do not say where across the levee a reading was taken.
-			heard(r.key(), w.ledger.plan.Scales[kind].Band(r.value()), fix{Period: period, Subregion: uint16(s), X: r.x(), Y: 128, Exact: true},
-				&report.Header{X: r.x(), Value: r.value()})
-		}
-	}
-	for _, n := range p.Notes {
-		heard(n.Key, n.Band, fix{Period: period, Subregion: uint16(s)}, nil)
-		if n.missing() && n.Denial == nil {
-			w.ledger.reopen(s, period)
-		}
-	}
+// tellsOf reports whether a segment has a reading or a note of such a slot.
+func tellsOf(seg *segment.Segment, such func(roster.Slot) bool) bool {
+	return slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return such(r.Slot) }) ||
+		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return such(n.Slot) })
 }
 
 // Covers reports whether the ledger has a use for a subregion's segments.
@@ -203,8 +99,8 @@ func (l *Ledger) Covers(s int) bool { return l.paged.Contains(s) }
 // Adopted reports whether the ledger has taken a segment in.
 func (l *Ledger) Adopted(id segment.ID) bool { return l.history.holds(id) }
 
-// whollySealed reports whether an interval's segments say all of it, so that its summaries
-// and totals can stand in for its pages. The caller holds a lock.
+// whollySealed reports whether an interval's segments say all of it, so that its index
+// can stand in for its pages. The caller holds a lock.
 func (l *Ledger) whollySealed(interval segment.Interval) bool {
 	return l.history.has(interval) && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
 }

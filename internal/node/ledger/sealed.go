@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -25,7 +26,7 @@ import (
 const cachedIntervals = 16
 
 // history is the sealed part of the ledger: which segments it has adopted, what they say,
-// and their summaries and totals. It knows nothing of pages that can still change, or of tracks.
+// and their index. It knows nothing of pages that can still change, or of tracks.
 //
 // It has no locks but those of its cache and spreads. The ledger's lock guards it, as it does the pages.
 type history struct {
@@ -95,7 +96,8 @@ func (h *history) sealed(interval segment.Interval) *sealedInterval {
 		return all
 	}
 	for _, id := range h.segmentsIn(interval) {
-		all = h.joined(all, h.unpack(h.load(id)))
+		seg, _ := h.load(id)
+		all = h.joined(all, h.unpack(seg))
 	}
 	h.cache.put(all)
 	return all
@@ -107,23 +109,32 @@ func (h *history) sealedPage(s int, period roster.Period) *page {
 }
 
 // load stops the process as damaged unless the disk has the very segment.
-func (h *history) load(id segment.ID) *segment.Segment {
-	signed := h.store().Get(id)
-	seg, err := segment.Decode(signed)
-	if err != nil || !id.Names(signed) {
+func (h *history) load(id segment.ID) (*segment.Segment, codec.Signed) {
+	seg, signed := h.find(id)
+	if seg == nil {
 		h.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks its segment of period %d", id.Subregion, id.First))
 	}
-	return seg
+	return seg, signed
 }
 
-// dropStrangers takes out of a segment the slots that the plan lacks: see Adoption.
-func (h *history) dropStrangers(seg *segment.Segment) {
-	stranger := func(slot roster.Slot) bool {
-		return !h.plan.Exists(slot.Sensor) || slot.Period < h.plan.FirstPeriod(slot.Sensor)
+// find is load, but returns nil instead.
+func (h *history) find(id segment.ID) (*segment.Segment, codec.Signed) {
+	signed := h.store().Get(id)
+	if seg, err := segment.Decode(signed); err == nil && id.Names(signed) {
+		return seg, signed
 	}
-	seg.Readings = slices.DeleteFunc(seg.Readings, func(r segment.Reading) bool { return stranger(r.Slot) })
-	seg.Notes = slices.DeleteFunc(seg.Notes, func(n segment.Note) bool { return stranger(n.Slot) })
-	seg.Conflicts = slices.DeleteFunc(seg.Conflicts, stranger)
+	return nil, nil
+}
+
+// stranger reports whether the plan lacks a slot: see Adoption.
+func (h *history) stranger(slot roster.Slot) bool {
+	return !h.plan.Exists(slot.Sensor) || slot.Period < h.plan.FirstPeriod(slot.Sensor)
+}
+
+func (h *history) dropStrangers(seg *segment.Segment) {
+	seg.Readings = slices.DeleteFunc(seg.Readings, func(r segment.Reading) bool { return h.stranger(r.Slot) })
+	seg.Notes = slices.DeleteFunc(seg.Notes, func(n segment.Note) bool { return h.stranger(n.Slot) })
+	seg.Conflicts = slices.DeleteFunc(seg.Conflicts, h.stranger)
 }
 
 func (h *history) unpack(seg *segment.Segment) *sealedInterval {
@@ -151,7 +162,7 @@ func (h *history) unpack(seg *segment.Segment) *sealedInterval {
 	for _, n := range seg.Notes {
 		p, at := s.page(n.Slot.Period), slotKeyOf(h.plan, n.Slot.Sensor)
 		_, end := p.notesAt(at)
-		p.Notes = slices.Insert(p.Notes, end, note{at, n.Band, n.Witnesses, n.Denial, n.Proof, n.Value})
+		p.Notes = slices.Insert(p.Notes, end, noteOf(h.plan, n))
 	}
 	for _, slot := range seg.Conflicts {
 		s.page(slot.Period).Conflicts = append(s.page(slot.Period).Conflicts, slot.Sensor)
@@ -179,7 +190,8 @@ func (h *history) joined(all, more *sealedInterval) *sealedInterval {
 func (h *history) keptIn(interval segment.Interval) map[signedlog.Hash]bool {
 	kept := map[signedlog.Hash]bool{}
 	for _, id := range h.evidenceIn(interval) {
-		for _, signed := range h.load(id).Batches {
+		seg, _ := h.load(id)
+		for _, signed := range seg.Batches {
 			kept[sha256.Sum256(signed)] = true
 		}
 	}
@@ -192,10 +204,8 @@ func (h *history) expire(floor roster.Period) {
 	h.expireSpreads(floor)
 	for s := range h.span.All {
 		h.adoptions(s).sealed.expire(floor)
-		for _, table := range [...]byte{tableAdopted, tableSummary + byte(roster.Pressure), tableSummary + byte(roster.Moisture),
-			tableTotals + byte(roster.Pressure), tableTotals + byte(roster.Moisture)} {
-			disk.Clear(h.disk, segment.IntervalKey(table, s, 0), segment.IntervalKey(table, s, floor))
-		}
+		disk.Clear(h.disk, segment.IntervalKey(tableAdopted, s, 0), segment.IntervalKey(tableAdopted, s, floor))
+		h.expireIndex(s, floor)
 		h.store().Expire(s, floor)
 	}
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -28,7 +27,7 @@ type trendBuilder struct {
 	// steps[0] has the number first.
 	steps  []stepCounts
 	first  int
-	sealed intervalTotals
+	ahead  prefetcher
 	latest rate.Latest
 }
 
@@ -36,6 +35,7 @@ type trendBuilder struct {
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
 func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
 	tt := trendBuilder{tally: partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
+	tt.ahead = prefetcher{ledger: l, reader: &tt, source: source{s, q.Kind}}
 	tt.latest = rate.Until(min(q.To, q.Watermark), l.plan.Period)
 	tt.first, _ = st.Span(l.plan, q.From, q.To)
 	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
@@ -53,17 +53,25 @@ func (tt *trendBuilder) step(period roster.Period) *stepCounts {
 	return &tt.steps[int(period/tt.stepping.Periods)-tt.first]
 }
 
+// wholePeriods returns those that the window does not cut. The others take their pages.
+func (tt *trendBuilder) wholePeriods() run {
+	t := &tt.tally
+	return run{t.ledger.plan.PeriodAt(t.From) + 1, t.ledger.plan.PeriodAt(min(t.To, t.Watermark).Add(time.Millisecond)) - 1}
+}
+
 // readChunk reads some of the periods from the first on, and returns the one after them.
 func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	t := &tt.tally
+	whole := tt.wholePeriods()
+	if periods.First < whole.First {
+		periods.Last = periods.First
+	}
+	tt.ahead.readAhead(periods.within(whole))
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
-	next = max(periods.First, t.ledger.floor)
-	for intervals, pages := 0, 0; next <= periods.Last && intervals < chunkIntervals && pages < chunkPeriods/2; intervals++ {
-		span := run{next, min(periods.Last, t.ledger.history.intervalAt(t.part.Subregion, next).Last)}
-		pages += tt.readInterval(span)
-		next = span.Last + 1
+	if next = tt.readSealed(periods.First); next == periods.First {
+		next = t.ledger.readPages(t.part.Subregion, periods, tt.addPage)
 	}
 	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
 	if from < to {
@@ -84,39 +92,6 @@ func (tt *trendBuilder) addSilence(s silence) {
 		tt.step(s.First).silent += int(next - s.First)
 		s.First = next
 	}
-}
-
-// readInterval reads periods of one interval, and returns how many of them took their page.
-func (tt *trendBuilder) readInterval(periods run) (pages int) {
-	t := &tt.tally
-	interval := t.ledger.history.intervalAt(t.part.Subregion, periods.First)
-	sealed := t.Filter.IsZero() && t.ledger.whollySealed(interval) && t.ledger.history.readTotals(&tt.sealed, t.Kind, interval)
-	for period := periods.First; period <= periods.Last; period++ {
-		if !sealed || !tt.addSealed(period, tt.sealed.Periods[period-interval.First]) {
-			tt.addPage(period, t.ledger.read(interval.Subregion, period))
-			pages++
-		}
-	}
-	return pages
-}
-
-// addSealed reports whether a period's totals were enough.
-func (tt *trendBuilder) addSealed(period roster.Period, sum totals) (enough bool) {
-	t := &tt.tally
-	enough = t.From < t.ledger.plan.PeriodStart(period) && t.ledger.plan.PeriodStart(period+1).Add(-time.Millisecond) <= min(t.To, t.Watermark)
-	stored := sum
-	if enough && tt.stepping.Normal != t.ledger.plan.Scales[t.Kind].Normal {
-		sum, enough = sum.recounted(tt.stepping.Normal)
-	}
-	if !enough {
-		return false
-	}
-	tt.step(period).add(sum)
-	tt.fitTotals(period, stored)
-	if i := slices.IndexFunc(tt.sealed.Noted, func(n notedPage) bool { return n.Period == period }); i >= 0 {
-		tt.addPage(period, &tt.sealed.Noted[i].Page)
-	}
-	return true
 }
 
 func (tt *trendBuilder) addPage(period roster.Period, p *page) {

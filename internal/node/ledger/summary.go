@@ -1,159 +1,115 @@
 package ledger
 
 import (
-	"bytes"
-	"fmt"
-	"slices"
+	"encoding/binary"
+	"iter"
 
-	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
 )
 
-// A query for the highest readings of a month reads one summary for each interval,
-// and decodes only the intervals that have more of those than a summary lists.
-
-// tableSummary, plus a kind, holds summaries: see segment.IntervalKey.
-const tableSummary = 'U'
-
-const (
-	summaryRows = 48
-	// chunkIntervals are read under one hold of the lock.
-	chunkIntervals = 64
-)
-
-// summary answers for one kind of a sealed interval when a query's range misses RestRange.
+// summary is what every query needs of one kind of a sealed interval.
 type summary struct {
-	_ struct{} `cbor:",toarray"`
-	// Top is the highest rows, in order of time. Offsets has each one's period, counted from the interval's first.
-	Top     rows
-	Offsets []byte
-	// Rest counts the other rows, whose values are all in RestRange.
-	Rest      int
-	RestRange roster.Range
-	// Noted is the pages that have notes or conflicts, without their rows.
-	Noted []notedPage
+	// totals are counted by the kind's alarm limits.
+	totals
+	fit rate.Stored
+	// middle is the values whose rows are in neither highest nor lowest.
+	middle roster.Range
+	// segment has the readings, unless it is zero. checksum is of their packed form.
+	segment  signedlog.Hash
+	checksum uint32
+	// disputed says that a reading was withheld or has two versions. Only the pages can then answer.
+	disputed bool
+	// notes are packed in order of time.
+	notes []byte
 }
 
-type notedPage struct {
-	_      struct{} `cbor:",toarray"`
-	Period roster.Period
-	Page   page
+func (s *summary) inUnion() bool { return s.segment == signedlog.Hash{} }
+
+func (s *summary) pack() []byte {
+	b := append([]byte(nil), s.segment[:]...)
+	for _, word := range s.fit {
+		b = binary.LittleEndian.AppendUint64(b, word)
+	}
+	b = appendVarints(s.appendTo(b), int64(s.middle.Min), int64(s.middle.Max), int64(s.checksum), int64(flag(s.disputed)))
+	return append(b, s.notes...)
 }
 
-func summaryKey(kind roster.Kind, interval segment.Interval) []byte {
-	return segment.IntervalKey(tableSummary+byte(kind), interval.Subregion, interval.Last)
+// unpack leaves the notes in the record's memory.
+func (s *summary) unpack(record []byte) {
+	r := varints(record[copy(s.segment[:], record):])
+	for i := range s.fit {
+		s.fit[i], r = binary.LittleEndian.Uint64(r), r[8:]
+	}
+	s.totals = r.totals()
+	s.middle = roster.Range{Min: roster.Value(r.next()), Max: roster.Value(r.next())}
+	s.checksum, s.disputed = uint32(r.next()), r.next() != 0
+	s.notes = r
 }
 
-// summarise returns the writes that store an interval's summaries and totals.
-func (h *history) summarise(all *sealedInterval) (changes []disk.Change) {
-	for kind := range roster.Kind(roster.Kinds) {
-		s, cut := summary{RestRange: roster.Range{Min: roster.MaxValue, Max: roster.MinValue}}, all.cut(kind)
-		for i := range all.pages {
-			p := &all.pages[i]
-			for _, r := range p.Rows[kind] {
-				if v := r.value(); v > cut {
-					s.Top, s.Offsets = append(s.Top, r), append(s.Offsets, byte(i))
-				} else {
-					s.Rest, s.RestRange = s.Rest+1, roster.Range{Min: min(s.RestRange.Min, v), Max: max(s.RestRange.Max, v)}
-				}
+func flag(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func appendVarints(b []byte, all ...int64) []byte {
+	for _, n := range all {
+		b = binary.AppendVarint(b, n)
+	}
+	return b
+}
+
+// varints is the unread part of a record whose checksum holds.
+type varints []byte
+
+func (v *varints) next() int64 {
+	n, size := binary.Varint(*v)
+	*v = (*v)[size:]
+	return n
+}
+
+// sealedNote is as much of a missing reading's note as an answer shows.
+type sealedNote struct {
+	note
+	period roster.Period
+	// seen is the period of the sensor's last reading before it, at x. It is period itself if that would take another interval to tell.
+	seen roster.Period
+	x    uint8
+}
+
+// A packed slot is a sensor, and a period counted from the interval's first.
+func appendSlot(b []byte, id roster.SensorID, offset roster.Period) []byte {
+	return binary.LittleEndian.AppendUint32(b, uint32(id)<<8|uint32(offset))
+}
+
+func unpackSlot(b []byte) (_ roster.SensorID, offset roster.Period) {
+	return roster.SensorID(binary.LittleEndian.Uint32(b) >> 8), roster.Period(b[0])
+}
+
+const packedNoteSize = 9
+
+func (n *sealedNote) appendTo(b []byte, first roster.Period) []byte {
+	return append(appendSlot(b, n.Key.sensor(), n.period-first), byte(n.Band), byte(len(n.Witnesses)), flag(n.Denial != nil), byte(n.seen-first), n.x)
+}
+
+// These stand in for the witnesses and denials of sealed notes, which an answer only counts.
+var (
+	someWitnesses [256]roster.SensorID
+	someDenial    = [2]*Denial{1: {}}
+)
+
+// eachNote yields the notes of the interval that begins with a period.
+func (s *summary) eachNote(plan *roster.Plan, first roster.Period) iter.Seq[sealedNote] {
+	return func(yield func(sealedNote) bool) {
+		for b := s.notes; len(b) > 0; b = b[packedNoteSize:] {
+			id, offset := unpackSlot(b)
+			n := note{Key: slotKeyOf(plan, id), Band: roster.Band(b[4]), Witnesses: someWitnesses[:b[5]], Denial: someDenial[b[6]]}
+			if !yield(sealedNote{n, first + offset, first + roster.Period(b[7]), b[8]}) {
+				return
 			}
-			notes := slices.DeleteFunc(slices.Clone(p.Notes), func(n note) bool { return h.plan.Kind(n.Key.sensor()) != kind })
-			if slices.ContainsFunc(notes, func(n note) bool { return !n.missing() }) {
-				s.RestRange = roster.AllValues // a withheld reading is listed with its row
-			}
-			if len(notes)+len(p.Conflicts) > 0 {
-				s.Noted = append(s.Noted, notedPage{Period: all.First + roster.Period(i), Page: page{Notes: notes, Conflicts: p.Conflicts}})
-			}
 		}
-		changes = append(changes, disk.Change{Key: summaryKey(kind, all.Interval), Value: codec.Encode(&s)}, h.total(all, kind, s.Noted))
-	}
-	return changes
-}
-
-// cut returns the lowest value that at most summaryRows rows of a kind exceed.
-func (s *sealedInterval) cut(kind roster.Kind) roster.Value {
-	highest := slices.Repeat([]roster.Value{roster.MinValue}, summaryRows+1)
-	for i := range s.pages {
-		s.pages[i].Rows[kind].rank(highest)
-	}
-	return highest[0]
-}
-
-// rank keeps the highest values so far, ascending, in highest.
-func (rs rows) rank(highest []roster.Value) {
-	for _, r := range rs {
-		if v := r.value(); v > highest[0] {
-			i := 0
-			for ; i+1 < len(highest) && highest[i+1] < v; i++ {
-				highest[i] = highest[i+1]
-			}
-			highest[i] = v
-		}
-	}
-}
-
-// summaries returns those of consecutive sealed intervals, up to the first that does not list every row in range.
-func (h *history) summaries(kind roster.Kind, intervals []segment.Interval, values roster.Range) (summaries []summary) {
-	sound, lacking := true, false
-	h.disk.Scan(summaryKey(kind, intervals[0]), append(summaryKey(kind, intervals[len(intervals)-1]), 0), func(key, blob []byte) bool {
-		var s summary
-		sound = bytes.Equal(key, summaryKey(kind, intervals[len(summaries)])) && codec.DecodeOwn(blob, &s) == nil
-		lacking = values.Overlaps(s.RestRange)
-		if !lacking {
-			summaries = append(summaries, s)
-		}
-		return sound && !lacking
-	})
-	if !sound || !lacking && len(summaries) < len(intervals) {
-		h.disk.Damaged(fmt.Errorf("the ledger of subregion %d lacks a summary after period %d", intervals[0].Subregion, intervals[0].First))
-	}
-	return summaries
-}
-
-// readSummaries reads the intervals from a period on, for as long as their
-// summaries have every row in range. It returns the period after them.
-func (t *partBuilder) readSummaries(first roster.Period) (next roster.Period) {
-	intervals := t.summarised(first)
-	if len(intervals) == 0 {
-		return first
-	}
-	summaries := t.ledger.history.summaries(t.Kind, intervals, t.Values)
-	for i := range summaries {
-		t.readSummary(&summaries[i], intervals[i])
-	}
-	return first + roster.Period(len(summaries))*t.ledger.plan.IntervalPeriods()
-}
-
-// summarised returns the intervals, one after another from a period on, that lie
-// within the window and that their segments say all of.
-func (t *partBuilder) summarised(first roster.Period) (intervals []segment.Interval) {
-	if !t.Filter.IsZero() {
-		return nil
-	}
-	s := t.part.Subregion
-	for interval := t.ledger.history.intervalAt(s, first); interval.First == first && first >= t.ledger.floor && len(intervals) < chunkIntervals; interval = t.ledger.history.intervalAt(s, first) {
-		from, until := interval.Times(t.ledger.plan)
-		if from <= t.From || until-1 > min(t.To, t.Watermark) || !t.ledger.whollySealed(interval) {
-			break
-		}
-		if t.bordering && !t.Sparing.Spares(interval.First, interval.Last) { // its rows must be named
-			break
-		}
-		intervals, first = append(intervals, interval), interval.Last+1
-	}
-	return intervals
-}
-
-func (t *partBuilder) readSummary(s *summary, interval segment.Interval) {
-	t.part.Delivered += s.Rest + len(s.Top)
-	for i, offset := range s.Offsets {
-		if t.Values.Contains(s.Top[i].value()) {
-			t.appendRows(s.Top[i:i+1], t.ledger.plan.PeriodStart(interval.First+roster.Period(offset)).Millis())
-		}
-	}
-	for i := range s.Noted {
-		t.readPage(&s.Noted[i].Page, t.ledger.plan.PeriodStart(s.Noted[i].Period))
 	}
 }

@@ -38,6 +38,15 @@ func (s Store) Has(id ID) bool { return s.Disk.Get(id.Key(tableListed)) != nil }
 // Get returns what is kept under the id, unchecked, or nil.
 func (s Store) Get(id ID) codec.Signed { return s.Disk.Get(id.Key(tableSigned)) }
 
+// Lend is Get without a copy. If there is anything it calls use, which must not use the disk.
+func (s Store) Lend(id ID, use func(signed []byte)) {
+	key := id.Key(tableSigned)
+	s.Disk.Scan(key, disk.End(key), func(_, signed []byte) bool {
+		use(signed)
+		return false
+	})
+}
+
 // In returns the ids of an interval's segments.
 func (s Store) In(interval Interval) (ids []ID) {
 	first := IntervalKey(tableListed, interval.Subregion, interval.Last)

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// scratch is the memory that one core needs to read sealed intervals.
+type scratch struct {
+	block   segment.Block
+	chosen  [segment.BlockReadings]uint8
+	found   []datedRow
+	records []byte
+	periods []periodSums
+}
+
+var scratches = sync.Pool{New: func() any { return &scratch{records: []byte{}} }}
+
+// cells is the values of X from first up to end.
+type cells struct{ first, end int }
+
+var allCells = cells{0, 256}
+
+// cellsWanted returns those of the subregion that pass the query's km.
+func (t *partBuilder) cellsWanted() cells {
+	wanted, km := t.Filter.KM, t.ledger.subregion(t.part.Subregion).km
+	if wanted == nil {
+		return allCells
+	}
+	return cells{sort.SearchFloat64s(km[:], wanted.From), sort.Search(len(km), func(x int) bool { return km[x] > wanted.To })}
+}
+
+// filters reports whether the query's filter can leave out any row of the subregion.
+func (t *partBuilder) filters() bool { return len(t.Filter.Sensors) > 0 || t.cellsWanted() != allCells }
+
+var everyReading = func() (all [segment.BlockReadings]uint8) {
+	for i := range all {
+		all[i] = uint8(i)
+	}
+	return all
+}()
+
+// scan visits the blocks of the query's kind and sensors. chosen numbers the readings that are within its km and its window, and may be changed.
+func (t *partBuilder) scan(f *fetched, packed segment.Packed, s *scratch, visit func(b *segment.Block, chosen []uint8)) error {
+	plan, b, wanted, whole := t.ledger.plan, &s.block, t.cellsWanted(), t.coversAll(f)
+	return packed.Each(b, func(id roster.SensorID) bool { return plan.Kind(id) == t.Kind && t.Filter.Wants(id) }, func() {
+		s.chosen = everyReading
+		chosen := s.chosen[:b.Count]
+		if wanted != allCells {
+			chosen = keepWithin(chosen, b.Xs(), int64(wanted.first), int64(wanted.end-1))
+		}
+		if !whole {
+			due := f.periods.within(run{plan.LastDue(b.Sensor, t.From) + 1, plan.LastDue(b.Sensor, t.To)})
+			chosen = keepWithin(chosen, b.Periods(), int64(due.First), int64(due.Last))
+		}
+		if len(chosen) > 0 {
+			visit(b, chosen)
+		}
+	})
+}
+
+// keepWithin narrows a choice to those whose entry in a column is from low to high. Like matchBuffer.filter, it has no branch.
+//
+//go:noinline
+func keepWithin[T uint8 | roster.Value | roster.Period](chosen []uint8, column []T, low, high int64) []uint8 {
+	n, width := 0, uint64(max(0, high-low+1))
+	for _, i := range chosen {
+		chosen[n] = i
+		n += int(flag(uint64(int64(column[i])-low) < width))
+	}
+	return chosen[:n]
+}
+
+// byTime returns a sorted copy of rows. A sealer writes the blocks in order of key, so dealing the rows out by period is enough.
+func byTime(found []datedRow) []datedRow {
+	if slices.IsSortedFunc(found, compareDated) {
+		return slices.Clone(found)
+	}
+	var next [256]int32
+	for _, r := range found {
+		next[uint8(r.offset+1)]++
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	sorted, inOrder := make([]datedRow, len(found)), true
+	for i, r := range found {
+		sorted[next[uint8(r.offset)]] = r
+		next[uint8(r.offset)]++
+		inOrder = inOrder && (i == 0 || found[i-1].key() <= r.key())
+	}
+	if !inOrder {
+		slices.SortFunc(sorted, compareDated)
+	}
+	return sorted
+}

@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// One hold of the lock takes so many sealed intervals, or stops once it has so many rows and notes.
+const chunkIntervals, chunkEntries = 256, 16_000
+
+// readAhead must come before readSealed, without the lock.
+func (t *partBuilder) readAhead(periods run) {
+	p := &t.ahead
+	p.ledger, p.reader, p.source = t.ledger, t, source{t.part.Subregion, t.Kind}
+	if p.readAhead(periods); len(p.queue) == 0 {
+		return
+	}
+	rows := 0
+	for i := range p.queue {
+		rows += len(p.queue[i].found)
+	}
+	if all := t.answer.Readings; cap(all)-len(all) < min(rows, 2*chunkEntries) { // now, since moving a long answer would hold up the writer
+		t.answer.Readings = slices.Grow(all, max(len(all), min(rows, 2*chunkEntries)))
+	}
+	// A histogram has no times, so the last interval that has a match is read after all.
+	for i := range slices.Backward(p.queue) {
+		if f := &p.queue[i]; f.done && f.matches.Count > 0 {
+			if f.matches.Newest == 0 {
+				f.column, f.scan, f.delivered, f.matches = summaries, true, 0, Matches{}
+				p.readRecords(p.queue[i : i+1])
+			}
+			if f.done {
+				break
+			}
+		}
+	}
+}
+
+// coversAll reports whether the query's window has every slot of an interval.
+func (t *partBuilder) coversAll(f *fetched) bool {
+	from, until := f.Times(t.ledger.plan)
+	return f.periods == run{f.First, f.Last} && t.From < from && until.Add(-time.Millisecond) <= t.To
+}
+
+func (t *partBuilder) choose(f *fetched) bool {
+	if _, until := f.Times(t.ledger.plan); t.Watermark < min(t.To, until) {
+		return false
+	}
+	if t.bordering && !t.Sparing.Spares(f.First, f.Last) { // its rows must be named
+		return false
+	}
+	switch {
+	case t.filters() || !t.coversAll(f):
+		f.scan = true
+	case f.count == 0 || !t.Values.Overlaps(roster.Range{Min: f.lowest, Max: f.highest}):
+	case t.Values.Min > f.middle.Max:
+		f.column = highest
+	case t.Values.Max < f.middle.Min:
+		f.column = lowest
+	case t.matches != nil:
+		f.column = histograms
+	default:
+		f.scan = true
+	}
+	return true
+}
+
+func (t *partBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err error) {
+	plan, found := t.ledger.plan, s.found[:0]
+	switch {
+	case f.scan:
+		err = t.scan(f, packed, s, func(b *segment.Block, chosen []uint8) {
+			f.delivered += len(chosen)
+			values := b.Values()
+			if chosen = keepWithin(chosen, values, int64(t.Values.Min), int64(t.Values.Max)); len(chosen) > 0 {
+				at, xs, periods := slotKeyOf(plan, b.Sensor), b.Xs(), b.Periods()
+				for _, i := range chosen {
+					found = append(found, datedRow{rowOf(at, xs[i], values[i]), periods[i] - f.First})
+				}
+			}
+		})
+	case f.column == histograms:
+		f.delivered, f.matches = f.count, f.matchesIn(f.record, t.Values)
+	default:
+		f.delivered, found = f.count, appendTail(found, plan, f.record, t.Values)
+	}
+	if s.found = found; t.matches == nil {
+		f.found = byTime(found)
+		return err
+	}
+	began, period := plan.PeriodStart(f.First).Millis(), plan.Period.Milliseconds()
+	for _, r := range found {
+		f.matches.Add(Matches{1, r.value(), r.value(), api.Time(began + int64(r.offset)*period + r.key().millis())})
+	}
+	return err
+}
+
+// readSealed does what readPage would for the periods from the first on, for as long as they have been read ahead. It returns the period after those.
+func (t *partBuilder) readSealed(first roster.Period) (next roster.Period) {
+	plan, s := t.ledger.plan, t.part.Subregion
+	km, period := t.ledger.subregion(s).km, plan.Period.Milliseconds()
+	next = first
+	for intervals, entries := 0, 0; intervals < chunkIntervals && entries < chunkEntries; intervals++ {
+		f := t.ahead.take(next)
+		if f == nil {
+			break
+		}
+		if t.part.Delivered += f.delivered; t.matches != nil {
+			t.matches.Add(f.matches)
+		}
+		t.shared.MoveTo(t.answer)
+		readings, began := t.answer.Readings, plan.PeriodStart(f.First).Millis()
+		for _, r := range f.found {
+			readings = append(readings, r.reading(s, began+int64(r.offset)*period, km))
+		}
+		t.answer.Readings = readings
+		for n := range f.eachNote(plan, f.First) {
+			if n.period >= next {
+				t.places.hint = hint{n, s}
+				t.readNotes(&page{Notes: []note{n.note}}, nil, plan.PeriodStart(n.period))
+			}
+		}
+		next, entries, f.found = f.periods.Last+1, entries+len(f.found)+len(f.notes), nil
+	}
+	return next
+}

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"example.com/levee/internal/node/rate"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+// stretch sums up sealed periods of one step, from the first on.
+type stretch struct {
+	first roster.Period
+	totals
+	fit rate.Fit
+}
+
+// periodSums is what a scan finds of one period.
+type periodSums struct {
+	totals
+	sums rate.Sums
+}
+
+// together reports whether the periods from first to last can be summed up as one. The latest rate needs its own apart.
+func (tt *trendBuilder) together(first, last roster.Period) bool {
+	return first/tt.stepping.Periods == last/tt.stepping.Periods && tt.tally.ledger.plan.PeriodStart(last+1) <= tt.latest.From()
+}
+
+func (tt *trendBuilder) choose(f *fetched) bool {
+	_, settled := tt.recount(f.totals)
+	switch filters := tt.tally.filters(); {
+	case filters || !tt.tally.coversAll(f) || !tt.together(f.First, f.Last):
+		f.column, f.scan = periodTotals, filters || !settled
+	case !settled:
+		f.column = histograms
+	}
+	return true
+}
+
+// recount returns stored totals by the series' own limits, unless that takes more than they say.
+func (tt *trendBuilder) recount(stored totals) (_ totals, settled bool) {
+	if tt.stepping.Normal == tt.tally.ledger.plan.Scales[tt.tally.Kind].Normal {
+		return stored, true
+	}
+	return stored.recounted(tt.stepping.Normal)
+}
+
+func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err error) {
+	if f.column != periodTotals {
+		sum, settled := tt.recount(f.totals)
+		if !settled {
+			sum.over = sum.count - f.matchesIn(f.record, tt.stepping.Normal).Count
+		}
+		f.stretches = []stretch{{f.First, sum, f.fit.Fit()}}
+		return nil
+	}
+	plan, filters, record := tt.tally.ledger.plan, tt.tally.filters(), varints(f.record)
+	if f.scan {
+		err = tt.scan(f, packed, s, filters)
+	}
+	for period := f.First; period <= f.periods.Last; period++ {
+		stored, one := record.totals(), stretch{first: period}
+		if period < f.periods.First {
+			continue
+		}
+		if one.totals, _ = tt.recount(stored); f.scan {
+			one.totals = s.periods[period-f.First].totals
+		}
+		if !filters {
+			one.fit = tt.ahead.fitTotals(plan, period, stored)
+		} else if tt.ahead.fair(plan, stored, plan.Period) {
+			one.fit = s.periods[period-f.First].sums.Fit(plan.PeriodStart(period))
+		}
+		if n := len(f.stretches) - 1; n >= 0 && tt.together(f.stretches[n].first, period) {
+			f.stretches[n].add(one.totals)
+			f.stretches[n].fit.Add(one.fit)
+		} else {
+			f.stretches = append(f.stretches, one)
+		}
+	}
+	return err
+}
+
+// scan sums up each period's rows in s.periods.
+func (tt *trendBuilder) scan(f *fetched, packed segment.Packed, s *scratch, fit bool) error {
+	n, normal := int(f.Last-f.First)+1, tt.stepping.Normal
+	s.periods = slices.Grow(s.periods[:0], n)[:n]
+	clear(s.periods)
+	return tt.tally.scan(f, packed, s, func(b *segment.Block, chosen []uint8) {
+		values, periods, millis := b.Values(), b.Periods(), int64(tt.tally.ledger.plan.Phase(b.Sensor)/time.Millisecond)
+		for _, i := range chosen {
+			of := &s.periods[periods[i]-f.First]
+			if of.addValue(values[i], normal); fit {
+				of.sums.Add(millis, values[i])
+			}
+		}
+	})
+}
+
+// readSealed is as a part's.
+func (tt *trendBuilder) readSealed(first roster.Period) (next roster.Period) {
+	next = first
+	for intervals, entries := 0, 0; intervals < chunkIntervals && entries < chunkEntries; intervals++ {
+		f := tt.ahead.take(next)
+		if f == nil {
+			break
+		}
+		for i := range f.stretches {
+			s := &f.stretches[i]
+			tt.step(s.first).add(s.totals)
+			tt.addFit(s.first, s.fit)
+		}
+		for n := range f.eachNote(tt.tally.ledger.plan, f.First) {
+			if next <= n.period && n.period <= f.periods.Last {
+				tt.addPage(n.period, &page{Notes: []note{n.note}})
+			}
+		}
+		next, entries = f.periods.Last+1, entries+len(f.stretches)+len(f.notes)
+	}
+	return next
+}
