@@ -73,22 +73,10 @@ type Catalog struct {
 	firstChecks catchup.Ration
 }
 
-// list is one subregion's segments.
-type list struct {
-	// items are in the order of segment.Compare.
-	items []*item
-	// floor is the first period that has not expired.
-	floor roster.Period
-	// count has the number of items at each stage. Only itemFor and move change an item's
-	// stage, and they keep it true.
-	count [stages]int
-	// peers is what Peers said at the latest Tend.
-	peers []message.Addr
-}
-
 // item is what the process knows of one segment.
 type item struct {
 	Entry
+	marks marks
 	stage stage
 	// learnt is when the process learnt of the entry. No other fetch of it begins before fetchAt.
 	learnt, fetchAt steady.Time
@@ -114,7 +102,7 @@ const (
 // copyOf is what the process knows of one holder's copy.
 type copyOf struct {
 	state copyState
-	// missedAt is when the holder first failed to supply it, or 0. It is not sought that way again before retryAt.
+	// missedAt is when the holder first failed to supply it, or 0. It is not sought that way again while retryAt is set.
 	missedAt, retryAt steady.Time
 }
 
@@ -133,6 +121,7 @@ func New(o Options) *Catalog {
 	c := &Catalog{Options: o, lists: make([]list, o.Subregions.Len()), links: map[int]*link{}, awaited: map[uint64]*link{},
 		firstChecks: catchup.Ration{PerSecond: checksPerSecond, Saved: time.Second}}
 	for s := range o.Subregions.All {
+		*c.list(s) = list{blockPeriods: blockIntervals * o.Plan.IntervalPeriods(), holders: len(o.Plan.Holders(s)), firstMade: roster.Never}
 		for rank, node := range o.Plan.Holders(s) {
 			if c.links[node] == nil {
 				c.links[node] = &link{node: message.StorageAddr(node)}
@@ -145,46 +134,18 @@ func New(o Options) *Catalog {
 
 func (c *Catalog) list(s int) *list { return &c.lists[s-c.Subregions.First] }
 
-func (l *list) search(id segment.ID) (int, bool) {
-	return slices.BinarySearchFunc(l.items, id, func(it *item, id segment.ID) int { return segment.Compare(it.ID, id) })
-}
+func (c *Catalog) mark(it *item) { c.list(it.ID.Subregion).mark(it) }
 
-// in returns an interval's items.
-func (l *list) in(interval segment.Interval) []*item {
-	first, _ := l.search(segment.ID{Interval: interval})
-	end := first
-	for end < len(l.items) && l.items[end].ID.Interval == interval {
-		end++
-	}
-	return l.items[first:end]
-}
-
-// itemFor returns an entry's item, and adds it at the given stage if it is new.
-func (c *Catalog) itemFor(e Entry, at stage) *item {
-	l := c.list(e.ID.Subregion)
-	i, found := l.search(e.ID)
-	if !found {
-		l.items = slices.Insert(l.items, i, &item{Entry: e, stage: at})
-		l.count[at]++
-		for _, node := range c.Plan.Holders(e.ID.Subregion) {
-			c.links[node].settled = false
-		}
-	}
-	return l.items[i]
-}
-
-func (c *Catalog) move(it *item, to stage) {
-	l := c.list(it.ID.Subregion)
-	l.count[it.stage]--
-	l.count[to]++
-	if it.stage = to; to == read && it.arrival == 0 {
+func (c *Catalog) noteRead(it *item) {
+	if it.stage = read; it.arrival == 0 {
 		c.arrivals++
 		it.arrival = c.arrivals
 	}
+	c.mark(it)
 }
 
 func (c *Catalog) arrive(it *item) {
-	c.move(it, read)
+	c.noteRead(it)
 	c.Arrived(it.Entry)
 }
 
@@ -193,23 +154,24 @@ func (c *Catalog) Add(now steady.Time, e Entry, adopted bool) {
 	if e.ID.Last < c.list(e.ID.Subregion).floor {
 		return
 	}
-	it := c.itemFor(e, unread)
+	it := c.list(e.ID.Subregion).itemFor(e, unread)
 	it.learnt = now
 	switch {
 	case it.stage == drafted:
 		it.Entry = e
 		c.arrive(it)
 	case adopted:
-		c.move(it, read)
+		c.noteRead(it)
 	}
 	// Both replicas may file it, and a horizon may rest on either entry.
 	it.Made, it.Spare = min(it.Made, e.Made), it.Spare || e.Spare
+	c.mark(it)
 }
 
 // Offer stores a new segment, and begins to bring it to its holders.
 func (c *Catalog) Offer(now steady.Time, e Entry, signed codec.Signed) {
 	c.Store.Put(e.ID, signed)
-	it := c.itemFor(e, drafted)
+	it := c.list(e.ID.Subregion).itemFor(e, drafted)
 	if it.stage == unread {
 		c.arrive(it)
 	}
@@ -219,7 +181,7 @@ func (c *Catalog) Offer(now steady.Time, e Entry, signed codec.Signed) {
 }
 
 // Drafting reports whether a segment that was offered for a subregion is still on its way.
-func (c *Catalog) Drafting(s int) bool { return c.list(s).count[drafted] > 0 }
+func (c *Catalog) Drafting(s int) bool { return first(c.list(s).newest(isDrafted, nil), nil) != nil }
 
 // Expire forgets a subregion's segments that ended before a period, and reports whether there were any.
 func (c *Catalog) Expire(s int, floor roster.Period) (some bool) {
@@ -228,17 +190,13 @@ func (c *Catalog) Expire(s int, floor roster.Period) (some bool) {
 	}
 	l := c.list(s)
 	l.floor = max(l.floor, floor)
-	for len(l.items) > 0 && l.items[0].ID.Last < l.floor {
-		c.move(l.items[0], expired)
-		l.items, some = l.items[1:], true
-	}
-	return some
+	return l.expire()
 }
 
 // AllRead reports whether every segment of some subregions has arrived or is lost.
 func (c *Catalog) AllRead(subregions roster.Span) bool {
 	for s := range subregions.All {
-		if l := c.list(s); l.count[unread] > 0 && slices.ContainsFunc(l.items, (*item).awaited) {
+		if first(c.list(s).oldest(isAwaited), nil) != nil {
 			return false
 		}
 	}
@@ -255,17 +213,22 @@ func (c *Catalog) IntervalRead(interval segment.Interval) bool {
 // originals of later ones have not been deleted.
 func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, until roster.Time) {
 	from = roster.Never
+	counts := func(it *item) bool { return it.Made <= madeBy || it.Imported }
 	for s := range subregions.All {
-		for _, it := range c.list(s).items {
-			if !it.awaited() || it.Made > madeBy && !it.Imported {
-				continue
-			}
-			begins, ends := it.ID.Times(c.Plan)
-			if it.Spare {
-				ends = roster.Never
-			}
-			from, until = min(from, begins), max(until, ends)
+		l, wanted := c.list(s), isAwaited
+		if madeBy < l.firstMade {
+			wanted = isAwaitedImport
 		}
+		oldest := first(l.oldest(wanted), counts)
+		if oldest == nil {
+			continue
+		}
+		begins, _ := oldest.ID.Times(c.Plan)
+		_, ends := first(l.newest(wanted, nil), counts).ID.Times(c.Plan)
+		if first(l.oldest(isAwaitedSpare), counts) != nil {
+			ends = roster.Never
+		}
+		from, until = min(from, begins), max(until, ends)
 	}
 	return min(from, until), until
 }
@@ -297,7 +260,5 @@ func (it *item) provenBy(holders int) bool {
 // Holds reports whether a subregion's holder, by its index in Plan.Holders, is known to have
 // every segment of it that was made by a given time, and is not lost.
 func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
-	return c.links[c.Plan.Holders(s)[rank]].settled || !slices.ContainsFunc(c.list(s).items, func(it *item) bool {
-		return it.stage != drafted && !it.lost() && (it.Made <= madeBy || it.Imported) && it.copies[rank].state < listed
-	})
+	return first(c.list(s).oldest(unheld.of(rank)), func(it *item) bool { return it.Made <= madeBy || it.Imported }) == nil
 }

@@ -21,7 +21,7 @@ const (
 
 // network is three storage nodes, which all hold subregion 1, and some control processes.
 type network struct {
-	*testing.T
+	testing.TB
 	now     steady.Time
 	sites   []*site
 	holders [nodes]*segment.Holder
@@ -61,8 +61,8 @@ type watched struct {
 func (w watched) Damaged(cause error) { *w.damage = cause }
 
 // newSite returns the first process of a network.
-func newSite(t *testing.T) *site {
-	n := &network{T: t, now: steady.Start}
+func newSite(t testing.TB) *site {
+	n := &network{TB: t, now: steady.Start}
 	for node := range nodes {
 		n.wipe(node)
 	}

@@ -59,15 +59,17 @@ type link struct {
 	// requests await their replies. They run side by side, or each would cost a round trip.
 	requests  []*request
 	restUntil steady.Time
-	// settled is set while the node has proven all its copies, and the process has read them.
-	settled bool
+	// retries has the copies whose retryAt was set, in the order of that.
+	retries []held
 
 	// reviewed is the last segment of the round, or nil. Only the node's leader moves it on. ownReviewed is the
 	// same for the process's own copies, which it goes round whoever leads. Both go on at reviewAt.
 	reviewed, ownReviewed *item
 	reviewAt              steady.Time
-	// polled is how many of the copies the leader has been asked about in this pass.
-	polled int
+	// askAgainAt keeps the questions about segments that the node has lacked to a page a second.
+	askAgainAt steady.Time
+	// polled is the last copy that the leader has been asked about in this pass, or nil.
+	polled *item
 	// faultAt is when a copy was last found lost or altered, or could not be stored.
 	faultAt steady.Time
 }
@@ -87,15 +89,20 @@ type held struct {
 	link *link
 }
 
-// copies yields all that the node should hold.
-func (l *link) copies(yield func(held) bool) {
+func (l *link) held(h holding, it *item) held { return held{it, &it.copies[h.rank], l} }
+
+// newest returns at most so many of the node's copies that have the marks for their rank, as list.newest does.
+func (l *link) newest(most int, wanted func(rank int) marks, below *item) (copies []held) {
 	for _, h := range l.holds {
-		for _, it := range h.list.items {
-			if !yield(held{it, &it.copies[h.rank], l}) {
-				return
+		end := len(copies) + most
+		for it := range h.list.newest(wanted(h.rank), below) {
+			if copies = append(copies, l.held(h, it)); len(copies) == end {
+				break
 			}
 		}
 	}
+	slices.SortFunc(copies, func(a, b held) int { return segment.Compare(b.ID, a.ID) })
+	return copies[:min(len(copies), most)]
 }
 
 // request is one that has been sent.
@@ -151,7 +158,7 @@ func (c *Catalog) Tend(now steady.Time, node int, route Route) {
 	for _, r := range c.withdraw(l, func(r *request) bool {
 		return now.Sub(r.sentAt) > steady.Timeout || r.to != l.node && !slices.Contains(c.peersFor(r.item), r.to)
 	}) {
-		if l.missed(r); r.to != l.node {
+		if c.missed(r); r.to != l.node {
 			r.then(now, new(segment.Reply)) // a silent peer is as good as one that lacks the segment
 		}
 	}
@@ -164,7 +171,7 @@ func (c *Catalog) Reconnected(node int) {
 	if l := c.links[node]; l != nil {
 		l.Up = false
 		for _, r := range c.withdraw(l, func(r *request) bool { return r.to == l.node }) {
-			l.missed(r)
+			c.missed(r)
 		}
 	}
 }
@@ -182,9 +189,12 @@ func (c *Catalog) PeerReconnected(peer message.Addr) {
 func (c *Catalog) Restarted(node int, incarnation signedlog.Incarnation) {
 	c.Reconnected(node)
 	if l := c.links[node]; l != nil {
-		l.incarnation, l.settled = incarnation, false
-		for h := range l.copies {
-			h.state = unasked
+		l.incarnation = incarnation
+		for _, h := range l.holds {
+			for it := range h.list.oldest(anyItem) {
+				it.copies[h.rank].state = unasked
+				h.list.mark(it)
+			}
 		}
 	}
 }
@@ -243,38 +253,51 @@ const (
 	nothing
 )
 
-func (c *Catalog) needOf(now steady.Time, h held) need {
-	l := h.link
+// transferFor returns what a copy calls for, apart from a delivery or a listing.
+func (it *item) transferFor(c copyOf) need {
 	switch {
-	case h.stage == drafted && h.state != proven && l.mayDeliver():
-		return delivery
-	case h.state == unasked && l.led():
-		return listing
-	case h.stage == unread:
-		return c.needToFetch(now, h)
-	case !l.led():
-	case h.state == lacking && h.Evidence:
+	case it.stage == unread:
+		return it.fetchFor(c)
+	case c.state == lacking && it.Evidence:
 		return refillingEvidence
-	case h.state == lacking:
+	case c.state == lacking:
 		return refilling
-	case h.state == listed && c.firstChecks.Left(now):
+	case c.state == listed:
 		return firstCheck
 	}
 	return nothing
 }
 
-func (c *Catalog) needToFetch(now steady.Time, h held) need {
+func (it *item) fetchFor(c copyOf) need {
 	switch {
-	case now < h.fetchAt || now < h.retryAt, !h.obtainable() && len(c.peersFor(h.item)) == 0:
+	case c.retryAt != 0:
 		return nothing
-	case h.state < listed && h.lost():
+	case c.state < listed && it.lost():
 		return seekingLost
-	case h.state < listed:
+	case c.state < listed:
 		return seeking
-	case h.Evidence:
+	case it.Evidence:
 		return fetchingEvidence
 	}
 	return fetching
+}
+
+// allows reports whether a need of some of a node's copies can be met now.
+func (c *Catalog) allows(now steady.Time, l *link, h holding, n need) bool {
+	switch n {
+	case delivery:
+		return l.mayDeliver()
+	case listing:
+		return l.led() && !l.busyWith(nil)
+	case fetching, fetchingEvidence:
+		return l.led() || len(h.list.peers) > 0
+	case seeking, seekingLost:
+		return len(h.list.peers) > 0
+	case firstCheck:
+		return l.led() && c.firstChecks.Left(now)
+	default:
+		return l.led()
+	}
 }
 
 // obtainable reports whether it falls to this process to fetch the copy across the link.
@@ -286,7 +309,8 @@ func (c *Catalog) step(now steady.Time, l *link) {
 		return
 	}
 	c.review(now, l)
-	for !l.settled && len(l.requests) < segment.MaxAtOnce {
+	c.resumeRetries(now, l)
+	for len(l.requests) < segment.MaxAtOnce {
 		h, most := c.mostPressing(now, l)
 		switch {
 		case most == nothing, most != delivery && len(l.requests) >= segment.MaxAtOnce/2:
@@ -309,19 +333,30 @@ func (c *Catalog) step(now steady.Time, l *link) {
 	}
 }
 
-// mostPressing returns the newest copy with the greatest need that no request is about. It notes if the link has settled.
-func (c *Catalog) mostPressing(now steady.Time, l *link) (first held, most need) {
-	most, l.settled = nothing, true
-	asking := l.busyWith(nil)
-	for h := range l.copies {
-		l.settled = l.settled && h.stage != unread && h.state == proven
-		need := c.needOf(now, h)
-		if need == nothing || need > most || need == listing && asking {
-			continue
+func (c *Catalog) resumeRetries(now steady.Time, l *link) {
+	for ; len(l.retries) > 0 && l.retries[0].retryAt <= now; l.retries = l.retries[1:] {
+		l.retries[0].retryAt = 0
+		c.mark(l.retries[0].item)
+	}
+}
+
+// mostPressing returns the newest copy with the greatest need that no request is about.
+func (c *Catalog) mostPressing(now steady.Time, l *link) (newest held, most need) {
+	free := func(it *item) bool {
+		return (most == listing || it.stage != unread || now >= it.fetchAt) && !l.busyWith(it)
+	}
+	for ; most < nothing; most++ {
+		for _, h := range l.holds {
+			if h.list.marks&most.of(h.rank) == 0 || !c.allows(now, l, h, most) {
+				continue
+			}
+			if it := first(h.list.newest(most.of(h.rank), nil), free); it != nil && (newest.item == nil || it.ID.Last > newest.ID.Last) {
+				newest = l.held(h, it)
+			}
 		}
-		if (need < most || h.ID.Last > first.ID.Last) && !l.busyWith(h.item) {
-			first, most = h, need
+		if newest.item != nil {
+			break
 		}
 	}
-	return first, most
+	return newest, most
 }

@@ -18,14 +18,12 @@ func (it *item) awaited() bool { return it.stage == unread && !it.givenUp }
 
 // GiveUp must be called about once a second. It returns the subregion's segments that it has just found to be lost.
 func (c *Catalog) GiveUp(now steady.Time, s int) (lost []Entry) {
-	if c.list(s).count[unread] == 0 {
-		return nil
-	}
 	// The wait leaves another process time to bring its own copy back to a holder.
 	hope := func(c copyOf) bool { return c.missedAt == 0 || now.Sub(c.missedAt) < steady.Seldom }
-	for _, it := range c.list(s).items {
-		if it.awaited() && !slices.ContainsFunc(it.copies[:len(c.Plan.Holders(s))], hope) {
+	for it := range c.list(s).oldest(isMissed) {
+		if !slices.ContainsFunc(it.copies[:len(c.Plan.Holders(s))], hope) {
 			it.givenUp, lost = true, append(lost, it.Entry)
+			c.mark(it)
 		}
 	}
 	return lost
@@ -33,13 +31,8 @@ func (c *Catalog) GiveUp(now steady.Time, s int) (lost []Entry) {
 
 // Lost returns a subregion's lost segments, oldest first.
 func (c *Catalog) Lost(s int) (lost []Entry) {
-	if c.list(s).count[unread] == 0 {
-		return nil
-	}
-	for _, it := range c.list(s).items {
-		if it.lost() {
-			lost = append(lost, it.Entry)
-		}
+	for it := range c.list(s).oldest(isLost) {
+		lost = append(lost, it.Entry)
 	}
 	return lost
 }

@@ -41,23 +41,15 @@ func (c *Catalog) shareReview(h held) {
 
 // poll asks the node's leader about the next page of copies that are not known to be proven.
 func (c *Catalog) poll(l *link) {
-	if l.Leader == nil || !l.Working || l.settled {
+	if l.Leader == nil || !l.Working {
 		return
 	}
-	m, skip := &message.Copies{Node: l.node.Index, Incarnation: l.incarnation}, l.polled
-	l.polled = 0
-	passed := 0
-	for h := range l.copies {
-		if passed++; passed > skip && h.state != proven {
-			m.IDs = append(m.IDs, h.ID)
-		}
-		if len(m.IDs) == segment.MaxListed {
-			l.polled = passed
-			break
-		}
+	page := l.newest(segment.MaxListed, unproven.of, l.polled)
+	if l.polled = nil; len(page) == segment.MaxListed {
+		l.polled = page[len(page)-1].item
 	}
-	if m.IDs != nil {
-		c.Out.Send(*l.Leader, &message.Message{Copies: m})
+	if len(page) > 0 {
+		c.Out.Send(*l.Leader, &message.Message{Copies: &message.Copies{Node: l.node.Index, Incarnation: l.incarnation, IDs: idsOf(page)}})
 	}
 }
 
@@ -92,8 +84,8 @@ func (c *Catalog) TakeCopies(now steady.Time, from message.Addr, m *message.Copi
 
 func (l *link) find(id segment.ID) (_ held, found bool) {
 	for _, h := range l.holds {
-		if i, found := h.list.search(id); found {
-			return held{h.list.items[i], &h.list.items[i].copies[h.rank], l}, true
+		if it := h.list.find(id); it != nil {
+			return l.held(h, it), true
 		}
 	}
 	return held{}, false

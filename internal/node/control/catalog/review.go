@@ -20,16 +20,14 @@ func (c *Catalog) review(now steady.Time, l *link) {
 			last = l.reviewed
 		}
 		var next held
-		count := time.Duration(1)
-		for h := range l.copies {
-			count++
-			switch {
-			case h.stage == unread && h.state == lacking && l.led():
-				h.state = unasked // a copy may have turned up
-			case h.stage == read && (last == nil || segment.Compare(h.ID, last.ID) < 0) && (next.item == nil || segment.Compare(h.ID, next.ID) > 0):
-				next = h
-			}
+		if found := l.newest(1, func(int) marks { return isRead }, last); len(found) > 0 {
+			next = found[0]
 		}
+		count := time.Duration(1)
+		for _, h := range l.holds {
+			count += time.Duration(h.list.length)
+		}
+		l.askAgain(now)
 		// Tend is called only once a second, so up to a second of missed reviews is made up.
 		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.SealAfter/count, steady.Stall)))
 		if l.ownReviewed = next.item; l.led() {
@@ -46,9 +44,24 @@ func (c *Catalog) review(now steady.Time, l *link) {
 	}
 }
 
+// askAgain has the node asked once more about the unread segments that it lacked, since a copy may have turned up.
+func (l *link) askAgain(now steady.Time) {
+	if !l.led() || now < l.askAgainAt {
+		return
+	}
+	l.askAgainAt = now
+	for _, h := range l.holds {
+		for it := range h.list.oldest(unsupplied.of(h.rank)) {
+			it.copies[h.rank].state, l.askAgainAt = unasked, l.askAgainAt.Add(time.Second/segment.MaxListed)
+			h.list.mark(it)
+		}
+	}
+}
+
 // missed takes a request that will have no reply. A copy whose turn it was is checked as soon as a listed one.
-func (l *link) missed(r *request) {
+func (c *Catalog) missed(r *request) {
 	if r.review != nil && r.review.state == proven {
-		r.review.state, l.settled = listed, false
+		r.review.state = listed
+		c.mark(r.item)
 	}
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"slices"
 
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
@@ -12,9 +11,7 @@ import (
 
 // listCopies asks a node about the newest of the copies that it has not been asked about.
 func (c *Catalog) listCopies(now steady.Time, l *link) {
-	page := slices.DeleteFunc(slices.Collect(l.copies), func(h held) bool { return h.state != unasked })
-	slices.SortFunc(page, func(a, b held) int { return segment.Compare(b.ID, a.ID) })
-	page = page[:min(len(page), segment.MaxListed)]
+	page := l.newest(segment.MaxListed, listing.of, nil)
 	c.ask(now, l, l.node, nil, &segment.Request{List: idsOf(page)}, func(now steady.Time, reply *segment.Reply) bool {
 		for i, h := range page {
 			switch {
@@ -77,6 +74,8 @@ func (c *Catalog) fetch(now steady.Time, h held, peers []message.Addr, bytes []b
 // failFetch leaves the segment to the other holders for a while.
 func (c *Catalog) failFetch(now steady.Time, h held) {
 	h.fetchAt, h.retryAt = 0, now.Add(steady.Patience)
+	h.link.retries = append(h.link.retries, h)
+	c.mark(h.item)
 	c.turns.end(h.link)
 }
 
@@ -149,7 +148,7 @@ func (c *Catalog) fault(now steady.Time, h held) {
 // note takes what a node has shown of a copy, to this process or to a peer, and reports whether that is news.
 func (c *Catalog) note(now steady.Time, h held, state copyState) (news bool) {
 	news, h.state = h.state != state, state
-	h.link.settled = h.link.settled && state == proven
+	defer c.mark(h.item)
 	switch {
 	case h.stage == drafted && news && h.provenBy(len(c.Plan.Holders(h.ID.Subregion))):
 		c.Stored(h.Entry)

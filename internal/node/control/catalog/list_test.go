@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+)
+
+func TestASearchFindsWhatAWalkWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l, all := &list{blockPeriods: 4, holders: 3}, []*item{}
+		id := rapid.Custom(func(t *rapid.T) (id segment.ID) {
+			id.Last, id.Hash[0] = roster.Period(rapid.IntRange(0, 30).Draw(t, "period")), rapid.ByteMax(2).Draw(t, "hash")
+			return id
+		})
+		t.Repeat(map[string]func(*rapid.T){
+			"change": func(t *rapid.T) {
+				it := l.itemFor(Entry{ID: id.Draw(t, "id")}, unread)
+				if !slices.Contains(all, it) {
+					all = append(all, it)
+				}
+				it.stage = stage(rapid.ByteMax(byte(read)).Draw(t, "stage"))
+				it.copies[2].state = copyState(rapid.ByteMax(byte(proven)).Draw(t, "state"))
+				l.mark(it)
+			},
+			"expire": func(*rapid.T) {
+				l.floor++
+				l.expire()
+				all = slices.DeleteFunc(all, func(it *item) bool { return it.ID.Last < l.floor })
+			},
+			"search": func(t *rapid.T) {
+				wanted := rapid.SampledFrom([]marks{isRead, isAwaited, anyItem, listing.of(2), unproven.of(2)}).Draw(t, "marks")
+				want := slices.DeleteFunc(slices.Clone(all), func(it *item) bool { return it.marksNow(3)&wanted == 0 })
+				slices.SortFunc(want, func(a, b *item) int { return segment.Compare(a.ID, b.ID) })
+				if !slices.Equal(slices.Collect(l.oldest(wanted)), want) || l.length != len(all) {
+					t.Fatal("oldest first, or the length")
+				}
+				below := &item{Entry: Entry{ID: id.Draw(t, "below")}}
+				want = slices.DeleteFunc(want, func(it *item) bool { return segment.Compare(it.ID, below.ID) >= 0 })
+				if slices.Reverse(want); !slices.Equal(slices.Collect(l.newest(wanted, below)), want) {
+					t.Fatal("newest first")
+				}
+			},
+		})
+	})
+}
+
+// The time for a segment should not grow with the days.
+func BenchmarkRefill(b *testing.B) {
+	for _, days := range []int{30, 365, 3650} {
+		b.Run(fmt.Sprint(days, "d"), func(b *testing.B) {
+			for b.Loop() {
+				s := newSite(b)
+				for hour := range 24 * days {
+					signed := fmt.Append(nil, hour)
+					id := segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed)
+					for _, h := range s.holders {
+						h.Put(id, signed)
+					}
+					s.Add(s.now, Entry{ID: id, Size: len(signed)}, false)
+				}
+				for len(s.arrived) < 24*days {
+					s.run(time.Second)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*24*days), "µs/segment")
+		})
+	}
+}
