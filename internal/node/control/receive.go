@@ -27,14 +27,17 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	if p == nil && node != nil {
 		m = n.admit(now, node, m)
 	}
-	// Signatures are the costliest step, and need no lock. Each batch remembers its verdict.
+	// Signatures and tags are the costliest steps, and need no lock. Each batch remembers its verdict.
 	forged := func(b *signedlog.Batch) bool { return b == nil || !b.Genuine(n.public) }
 	if p == nil && node == nil || m == nil || slices.ContainsFunc(m.SignedBatches(), forged) {
 		return
 	}
+	checked := n.ledger.CheckTags(m.SignedBatches())
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.mu.For(causeOf(m))
+	n.ledger.Expect(checked)
+	defer n.ledger.Expect(nil)
 	if p != nil {
 		p.heard(n.clock.Steady())
 	}

@@ -33,15 +33,6 @@ type Verified struct {
 	Revoked bool
 }
 
-// Authentic returns the report in a log entry, or nil if no sensor made it.
-func (l *Ledger) Authentic(entry []byte) *report.Report {
-	r, err := report.Parse(l.plan, entry)
-	if err != nil || !report.Authentic(entry, l.ring.For(r.Sensor)) {
-		return nil
-	}
-	return r
-}
-
 // Verify returns what the ledger may take from a batch: its genuine reports, less what they say of
 // subregions beyond the log's hearing. Only an attacker can have carried that there, and no proof
 // or other shard looks so far. Such a slot stays a gap until a nearer log tells of it.
@@ -76,21 +67,6 @@ func (l *Ledger) unchecked(b *signedlog.Batch) (all []Verified) {
 	for _, entry := range b.Entries {
 		if r, err := report.Parse(l.plan, entry); err == nil {
 			all = append(all, Verified{Report: r, Witnessed: r.Block.Claims()})
-		}
-	}
-	return all
-}
-
-// genuine checks the tags in a batch. A report with a bad tag is dropped, and
-// proves nothing against the node that logged it.
-func (l *Ledger) genuine(b *signedlog.Batch) []Verified {
-	all := make([]Verified, 0, len(b.Entries))
-	for _, entry := range b.Entries {
-		if r := l.Authentic(entry); r != nil {
-			t := Verified{Report: r}
-			t.Witnessed, t.Spoiled = r.Block.Verify(l.plan, l.ring)
-			l.dropRevoked(b, &t)
-			all = append(all, t)
 		}
 	}
 	return all

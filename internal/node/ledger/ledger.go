@@ -51,6 +51,9 @@ type Ledger struct {
 	plan *roster.Plan
 	disk disk.Disk
 	ring *keys.Ring
+	// tagRings are for CheckTags, and checked is what Expect was last given.
+	tagRings [tagRings]tagRing
+	checked  Checked
 	// revoked has every revocation of each revoked sensor.
 	revoked map[roster.SensorID][]revision.Revocation
 	// leadsTo may be nil: see TellBranches.
@@ -144,6 +147,9 @@ type saved struct {
 func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Authority, owned roster.Span) (*Ledger, error) {
 	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(),
 		owned: owned, homes: plan.Widen(owned, plan.Reach), paged: plan.Widen(owned, 2*plan.Reach)}
+	for i := range l.tagRings {
+		l.tagRings[i].Ring = authority.Ring()
+	}
 	l.subregions = make([]subregionState, l.paged.Len())
 	if blob := d.Get(floorKey); blob != nil {
 		l.floor = roster.Period(binary.BigEndian.Uint32(blob))

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 
 	"example.com/levee/internal/platform/disk"
@@ -110,7 +109,11 @@ func (l *Ledger) lookUp(s int, period roster.Period) *page {
 // how many it did, and whether that was all. What it has done stays done. It must not overlap a call that changes the ledger.
 func (l *Ledger) Prepare(b *signedlog.Batch, most int) (done int, ready bool) {
 	// Checking tags can only take claims away, so most batches need none checked.
-	if len(l.unspreadIn(l.unchecked(b))) == 0 {
+	claimed, expected := l.checked[b]
+	if !expected {
+		claimed = l.unchecked(b)
+	}
+	if len(l.unspreadIn(claimed)) == 0 {
 		return 0, true
 	}
 	intervals := l.unspreadIn(l.Verify(b))
@@ -139,7 +142,10 @@ func (l *Ledger) unspreadIn(all []Verified) (intervals []segment.Interval) {
 		if t.HasReading {
 			note(t.Claim(l.plan))
 		}
-		for _, c := range slices.Concat(t.Earlier, t.Witnessed) {
+		for _, c := range t.Earlier {
+			note(c)
+		}
+		for _, c := range t.Witnessed {
 			note(c)
 		}
 	}
