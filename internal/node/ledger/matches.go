@@ -46,11 +46,20 @@ func (l *Ledger) CountPart(a *api.Answer, q query.Query, s int, standing Standin
 
 // AppendRows appends only the rows of subregion s, in q.From < time <= reached. It stops short of q.To once it has about so many.
 func (l *Ledger) AppendRows(rows []api.Reading, q query.Query, s, most int) (_ []api.Reading, reached roster.Time) {
-	t := partBuilder{ledger: l, Query: q, answer: &api.Answer{Readings: rows}, part: api.Part{Subregion: s}}
+	t := partBuilder{ledger: l, Query: q, rowsOnly: true, answer: &api.Answer{Readings: rows}, part: api.Part{Subregion: s}}
 	for first, last := max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.lastPeriod(&q); first <= last; {
-		if first = t.readChunk(run{first, last}); len(t.answer.Readings)-len(rows) >= most {
+		t.ahead.wanted = max(1, most+len(rows)-len(t.answer.Readings))
+		if first = t.readRowsOnly(run{first, last}); 4*(len(t.answer.Readings)-len(rows)) >= 3*most && len(t.ahead.queue) == 0 {
 			return t.answer.Readings, min(q.To, l.plan.PeriodStart(first).Add(-time.Millisecond))
 		}
 	}
 	return t.answer.Readings, q.To
+}
+
+// readRowsOnly is readChunk without the gaps and counts.
+func (t *partBuilder) readRowsOnly(periods run) (next roster.Period) {
+	t.readAhead(periods)
+	t.ledger.mu.RLock()
+	defer t.ledger.mu.RUnlock()
+	return t.readRows(periods)
 }

@@ -30,7 +30,9 @@ type partBuilder struct {
 	part   api.Part
 	// matches is set if the rows are only counted.
 	matches *Matches
-	ahead   prefetcher
+	// rowsOnly leaves the notes unread.
+	rowsOnly bool
+	ahead    prefetcher
 
 	// gaps and withheld count the missing and the withheld readings that may be in range, up
 	// to the watermark. Silent slots are counted in part.
@@ -117,13 +119,7 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	defer t.ledger.mu.RUnlock()
 	t.places = locator{Ledger: t.ledger}
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
-	next = t.readExcerpts(periods)
-	if next == periods.First {
-		next = t.readSealed(periods.First)
-	}
-	if next == periods.First {
-		next = t.ledger.readPages(t.part.Subregion, periods, func(period roster.Period, p *page) { t.readPage(p, t.ledger.plan.PeriodStart(period)) })
-	}
+	next = t.readRows(periods)
 	periods.Last = next - 1
 	t.readCarried(periods)
 	t.nameCounted(periods)
@@ -134,6 +130,18 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	}
 	if due := min(to, t.gapsUpTo()); from < due {
 		t.silent = t.ledger.silences(t.silent, t.part.Subregion, t.Kind, from, due)
+	}
+	return next
+}
+
+// readRows reads the rows and notes of a chunk, in the cheapest way that there is.
+func (t *partBuilder) readRows(periods run) (next roster.Period) {
+	next = t.readExcerpts(periods)
+	if next == periods.First {
+		next = t.readSealed(periods.First)
+	}
+	if next == periods.First {
+		next = t.ledger.readPages(t.part.Subregion, periods, func(period roster.Period, p *page) { t.readPage(p, t.ledger.plan.PeriodStart(period)) })
 	}
 	return next
 }
@@ -169,6 +177,9 @@ func (t *partBuilder) readPage(p *page, start roster.Time) {
 
 // readNotes reads all of a page but its rows. Those that pass the filter are rs.
 func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time) {
+	if t.rowsOnly {
+		return
+	}
 	for i := range p.Notes {
 		n := &p.Notes[i]
 		taken, ok := t.covers(start, n.Key)

@@ -33,6 +33,8 @@ type fetched struct {
 	column column
 	scan   bool
 	record []byte
+	// mostRows is how many it can give.
+	mostRows int
 
 	// done says that the results below stand in for the pages.
 	done      bool
@@ -62,6 +64,8 @@ type prefetcher struct {
 	// queue is what is left of batch. revisions is the subregion's count of them before the batch was read.
 	queue, batch []fetched
 	revisions    int
+	// wanted, unless it is 0, ends a batch once it is likely to have so many rows. That is judged by the share that earlier batches found of their mostRows.
+	wanted, found, mostRows int
 }
 
 // readAhead makes sure that the queue begins with the first of some periods, if that is sealed. The caller holds no lock.
@@ -107,7 +111,7 @@ func (p *prefetcher) sealedStart(periods run) run {
 
 // readSummaries fills the queue with a batch of intervals. It stops at any without a summary, and returns some of those.
 func (p *prefetcher) readSummaries(periods run) (unindexed []segment.Interval) {
-	h, work := p.ledger.history, 0
+	h, work, mostRows := p.ledger.history, 0, 0
 	next, end := h.intervalAt(p.subregion, periods.First), h.intervalAt(p.subregion, periods.Last).Last+1
 	p.batch = p.batch[:0]
 	h.scanIndex(p.source, summaries, run{next.Last, end - 1}, func(last roster.Period, record []byte) bool {
@@ -120,7 +124,8 @@ func (p *prefetcher) readSummaries(periods run) (unindexed []segment.Interval) {
 		f.unpack(record)
 		f.notes, f.done = slices.Clone(f.notes), !f.disputed && p.reader.choose(f)
 		next, work = h.intervalAt(p.subregion, last+1), work+f.work()
-		return work < batchWork
+		mostRows += f.mostRows
+		return work < batchWork && (p.wanted == 0 || mostRows*(p.found+1) < p.wanted*(p.mostRows+1))
 	})
 	for p.queue = p.batch; len(p.queue) == 0 && next.Last < end && len(unindexed) < reindexAtOnce; next = h.intervalAt(p.subregion, next.Last+1) {
 		unindexed = append(unindexed, next)
@@ -181,7 +186,7 @@ func (p *prefetcher) take(first roster.Period) *fetched {
 	if !f.done || f.periods.First != first || first < l.floor || !l.whollySealed(f.Interval) {
 		return nil
 	}
-	p.queue = p.queue[1:]
+	p.queue, p.found, p.mostRows = p.queue[1:], p.found+len(f.found), p.mostRows+f.mostRows
 	return f
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (t *partBuilder) coversAll(f *fetched) bool {
 }
 
 func (t *partBuilder) choose(f *fetched) bool {
-	if _, until := f.Times(t.ledger.plan); t.Watermark < min(t.To, until) {
+	if _, until := f.Times(t.ledger.plan); min(t.Watermark, cmp.Or(t.CountUpTo, t.To)) < min(t.To, until) {
 		return false
 	}
 	if t.bordering && !t.Sparing.Spares(f.First, f.Last) { // its rows must be named
@@ -65,6 +66,9 @@ func (t *partBuilder) choose(f *fetched) bool {
 		f.column = histograms
 	default:
 		f.scan = true
+	}
+	if f.mostRows = f.count; !f.scan {
+		f.mostRows /= tailShare
 	}
 	return true
 }
