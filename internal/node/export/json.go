@@ -110,5 +110,3 @@ func appendRow(buf []byte, r api.Reading) []byte {
 	}
 	return append(buf, "},"...)
 }
-
-func appendNumber(buf []byte, x float64) []byte { return strconv.AppendFloat(buf, x, 'f', -1, 64) }
