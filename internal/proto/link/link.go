@@ -9,8 +9,8 @@
 //   - Any other message joins a stream, which is chosen by its class and log. A
 //     stream delivers in order and without loss for as long as the session lasts,
 //     unless it is too long to take the message at all.
-//   - Streams share the link by weight, so none can starve another. Together they
-//     keep to a window that leaves the link's own queue short.
+//   - Streams share the link by weight, so none can starve another. Each session
+//     keeps to a window that leaves the link's own queue short. It has its own, since a control site's link may be the narrower.
 package link
 
 import (
@@ -37,7 +37,6 @@ type Options struct {
 type End struct {
 	Options
 	sessions []*session
-	window   window
 	// turn is the place in the fair queue of the stream that was served last.
 	turn int64
 	// heard is when the latest packet came, from anyone.
@@ -46,12 +45,12 @@ type End struct {
 }
 
 // NewEnd returns an End with no sessions.
-func NewEnd(o Options) *End { return &End{Options: o, window: newWindow()} }
+func NewEnd(o Options) *End { return &End{Options: o} }
 
 // Up begins a session, in place of any earlier one with that peer.
 func (e *End) Up(now steady.Time, peer message.Addr) {
 	e.Down(peer)
-	e.sessions, e.heard = append(e.sessions, &session{peer: peer, heard: now}), now
+	e.sessions, e.heard = append(e.sessions, &session{peer: peer, heard: now, window: newWindow()}), now
 }
 
 // Down ends a session. What it had not delivered is lost.
@@ -106,7 +105,7 @@ func (e *End) Frames(now steady.Time, from message.Addr, encoded []byte) (frames
 	}
 	s.heard, e.heard = now, now
 	if p.acks {
-		s.sent.takeAck(now, p.ack, &e.window)
+		s.sent.takeAck(now, p.ack, &s.window)
 	}
 	if p.numbered && s.received.add(now, &p) {
 		frames, ok = s.in.add(p.chunks)
@@ -122,13 +121,13 @@ func (e *End) Frames(now steady.Time, from message.Addr, encoded []byte) (frames
 func (e *End) Flush(now steady.Time) {
 	for i := len(e.sessions) - 1; i >= 0; i-- {
 		s := e.sessions[i]
-		s.sent.findLosses(now, &e.window)
+		s.sent.findLosses(now, &s.window)
 		if s.broken || s.sent.unanswered(now) {
 			e.Down(s.peer)
 			e.Drop(s.peer)
 		}
 	}
-	for s := e.next(); s != nil && now >= e.window.freeAt; s = e.next() {
+	for s := e.next(now); s != nil; s = e.next(now) {
 		p := s.sent.firstLost()
 		if p == nil {
 			p = s.sent.number(s.out.fill(&e.turn))
@@ -148,40 +147,24 @@ func (e *End) Flush(now steady.Time) {
 // Due returns when Flush must next be called, if nothing is sent or received before.
 func (e *End) Due() steady.Time {
 	due := steady.Never
-	if e.next() != nil {
-		due = e.window.freeAt
-	}
 	for _, s := range e.sessions {
+		if _, ready := s.turn(); ready && s.hasRoom() {
+			due = min(due, s.window.freeAt)
+		}
 		due = min(due, s.sent.lossAt(), s.received.ackAt(), e.pingAt(s))
 	}
 	return due
 }
 
-// next returns the session whose turn it is, if the window allows it a packet. It does if that
-// session has none on its way, so that a peer that has just died holds up no other.
-func (e *End) next() *session {
-	if s := e.first(); s != nil && (s.sent.flying == 0 || e.flying() < e.window.bytes) {
-		return s
-	}
-	return nil
-}
-
-// first returns the session with the earliest turn, or nil if none has anything to send.
-func (e *End) first() (best *session) {
+// next returns the session with the earliest turn, of those that have a packet and may send it, or nil.
+func (e *End) next(now steady.Time) (best *session) {
 	var first int64
 	for _, s := range e.sessions {
-		if turn, ok := s.turn(); ok && (best == nil || turn < first) {
+		if turn, ready := s.turn(); ready && s.hasRoom() && now >= s.window.freeAt && (best == nil || turn < first) {
 			best, first = s, turn
 		}
 	}
 	return best
-}
-
-func (e *End) flying() (bytes int) {
-	for _, s := range e.sessions {
-		bytes += s.sent.flying
-	}
-	return bytes
 }
 
 // pingAt returns when to send an empty packet, whose acknowledgement shows that the session still works.
@@ -198,8 +181,8 @@ func (e *End) pingAt(s *session) steady.Time {
 }
 
 func (e *End) launch(now steady.Time, s *session, p *sentPacket) {
-	s.sent.launch(now, p, 2*(e.flying()+p.size()) >= e.window.bytes)
-	e.window.pace(now, p.size(), s.sent.trip.mean)
+	s.sent.launch(now, p, 2*(s.sent.flying+p.size()) >= s.window.bytes)
+	s.window.pace(now, p.size(), s.sent.trip.mean)
 	e.transmit(now, s, p)
 }
 
@@ -208,7 +191,8 @@ func (e *End) transmit(now steady.Time, s *session, numbered *sentPacket) {
 	var p packet
 	if numbered != nil {
 		p.numbered, p.number, p.chunks, p.repeat = true, numbered.number, numbered.chunks, numbered.repeated
-		p.hurry = e.first() != nil && 2*e.flying() >= e.window.bytes
+		_, more := s.turn()
+		p.hurry = more && 2*s.sent.flying >= s.window.bytes
 	}
 	p.ack, p.acks = s.received.ack(now)
 	if len(s.signs) > 0 && len(p.chunks)+len(s.signs[0]) <= maxSign {
@@ -231,7 +215,10 @@ type session struct {
 	sent     sent
 	received received
 	in       assembly
+	window   window
 }
+
+func (s *session) hasRoom() bool { return s.sent.flying < s.window.bytes }
 
 // turn returns the session's place in the fair queue, if it has a packet to send. A lost one goes first.
 func (s *session) turn() (_ int64, ready bool) {
