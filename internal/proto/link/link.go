@@ -9,8 +9,9 @@
 //   - Any other message joins a stream, which is chosen by its class and log. A
 //     stream delivers in order and without loss for as long as the session lasts,
 //     unless it is too long to take the message at all.
-//   - Streams share the link by weight, so none can starve another. Each session
-//     keeps to a window that leaves the link's own queue short. It has its own, since a control site's link may be the narrower.
+//   - Streams share the link by weight, so none can starve another. Together they
+//     keep to a window that leaves the link's own queue short.
+//   - A session that is held up beyond the link has a window of its own, and so holds up no other.
 package link
 
 import (
@@ -37,6 +38,7 @@ type Options struct {
 type End struct {
 	Options
 	sessions []*session
+	window   window
 	// turn is the place in the fair queue of the stream that was served last.
 	turn int64
 	// heard is when the latest packet came, from anyone.
@@ -45,12 +47,12 @@ type End struct {
 }
 
 // NewEnd returns an End with no sessions.
-func NewEnd(o Options) *End { return &End{Options: o} }
+func NewEnd(o Options) *End { return &End{Options: o, window: newWindow()} }
 
 // Up begins a session, in place of any earlier one with that peer.
 func (e *End) Up(now steady.Time, peer message.Addr) {
 	e.Down(peer)
-	e.sessions, e.heard = append(e.sessions, &session{peer: peer, heard: now, window: newWindow()}), now
+	e.sessions, e.heard = append(e.sessions, &session{peer: peer, heard: now, window: &e.window}), now
 }
 
 // Down ends a session. What it had not delivered is lost.
@@ -105,7 +107,7 @@ func (e *End) Frames(now steady.Time, from message.Addr, encoded []byte) (frames
 	}
 	s.heard, e.heard = now, now
 	if p.acks {
-		s.sent.takeAck(now, p.ack, &s.window)
+		s.sent.takeAck(now, p.ack, s.window)
 	}
 	if p.numbered && s.received.add(now, &p) {
 		frames, ok = s.in.add(p.chunks)
@@ -121,13 +123,14 @@ func (e *End) Frames(now steady.Time, from message.Addr, encoded []byte) (frames
 func (e *End) Flush(now steady.Time) {
 	for i := len(e.sessions) - 1; i >= 0; i-- {
 		s := e.sessions[i]
-		s.sent.findLosses(now, &s.window)
+		e.chooseWindow(now, s)
+		s.sent.findLosses(now, s.window)
 		if s.broken || s.sent.unanswered(now) {
 			e.Down(s.peer)
 			e.Drop(s.peer)
 		}
 	}
-	for s := e.next(now); s != nil; s = e.next(now) {
+	for s, at := e.next(); now >= at; s, at = e.next() {
 		p := s.sent.firstLost()
 		if p == nil {
 			p = s.sent.number(s.out.fill(&e.turn))
@@ -146,25 +149,58 @@ func (e *End) Flush(now steady.Time) {
 
 // Due returns when Flush must next be called, if nothing is sent or received before.
 func (e *End) Due() steady.Time {
-	due := steady.Never
+	_, due := e.next()
 	for _, s := range e.sessions {
-		if _, ready := s.turn(); ready && s.hasRoom() {
-			due = min(due, s.window.freeAt)
-		}
 		due = min(due, s.sent.lossAt(), s.received.ackAt(), e.pingAt(s))
 	}
 	return due
 }
 
-// next returns the session with the earliest turn, of those that have a packet and may send it, or nil.
-func (e *End) next(now steady.Time) (best *session) {
+// farther is how much longer than another's a session's round trip must be, for the cause to lie beyond the link that they share.
+const farther = 2 * steady.Moment
+
+func (e *End) chooseWindow(now steady.Time, s *session) {
+	outruns := func(other *session) bool {
+		return now.Sub(other.heard) < steady.Lapse && other.sent.trip.mean != 0 && other.sent.trip.mean+farther < s.sent.trip.mean
+	}
+	switch {
+	case !slices.ContainsFunc(e.sessions, outruns):
+		s.window = &e.window
+	case s.window == &e.window:
+		s.window, e.window.freeAt = new(newWindow()), min(e.window.freeAt, now)
+	}
+}
+
+// next returns a session whose turn it is and whose window allows it a packet, and when that may go, or Never.
+// A window does if the session has none on its way, so that a peer that has just died holds up no other.
+func (e *End) next() (next *session, at steady.Time) {
+	at = steady.Never
+	for _, s := range e.sessions {
+		if w := s.window; w.freeAt < at && s == e.first(w) && (s.sent.flying == 0 || e.flying(w) < w.bytes) {
+			next, at = s, w.freeAt
+		}
+	}
+	return next, at
+}
+
+// first returns the window's session with the earliest turn, or nil if none has anything to send.
+func (e *End) first(w *window) (best *session) {
 	var first int64
 	for _, s := range e.sessions {
-		if turn, ready := s.turn(); ready && s.hasRoom() && now >= s.window.freeAt && (best == nil || turn < first) {
+		if turn, ok := s.turn(); ok && s.window == w && (best == nil || turn < first) {
 			best, first = s, turn
 		}
 	}
 	return best
+}
+
+func (e *End) flying(w *window) (bytes int) {
+	for _, s := range e.sessions {
+		if s.window == w {
+			bytes += s.sent.flying
+		}
+	}
+	return bytes
 }
 
 // pingAt returns when to send an empty packet, whose acknowledgement shows that the session still works.
@@ -181,7 +217,7 @@ func (e *End) pingAt(s *session) steady.Time {
 }
 
 func (e *End) launch(now steady.Time, s *session, p *sentPacket) {
-	s.sent.launch(now, p, 2*(s.sent.flying+p.size()) >= s.window.bytes)
+	s.sent.launch(now, p, 2*(e.flying(s.window)+p.size()) >= s.window.bytes)
 	s.window.pace(now, p.size(), s.sent.trip.mean)
 	e.transmit(now, s, p)
 }
@@ -191,8 +227,7 @@ func (e *End) transmit(now steady.Time, s *session, numbered *sentPacket) {
 	var p packet
 	if numbered != nil {
 		p.numbered, p.number, p.chunks, p.repeat = true, numbered.number, numbered.chunks, numbered.repeated
-		_, more := s.turn()
-		p.hurry = more && 2*s.sent.flying >= s.window.bytes
+		p.hurry = e.first(s.window) != nil && 2*e.flying(s.window) >= s.window.bytes
 	}
 	p.ack, p.acks = s.received.ack(now)
 	if len(s.signs) > 0 && len(p.chunks)+len(s.signs[0]) <= maxSign {
@@ -215,10 +250,9 @@ type session struct {
 	sent     sent
 	received received
 	in       assembly
-	window   window
+	// window is the End's, unless the peer is much farther than another.
+	window *window
 }
-
-func (s *session) hasRoom() bool { return s.sent.flying < s.window.bytes }
 
 // turn returns the session's place in the fair queue, if it has a packet to send. A lost one goes first.
 func (s *session) turn() (_ int64, ready bool) {
