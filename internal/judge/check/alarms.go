@@ -55,6 +55,7 @@ func (j *judge) alarm(looks interval, alarm *api.Alarm) {
 		return
 	}
 	j.accusation(looks.to, alarm)
+	j.blame(looks.to, alarm)
 	for _, who := range alarm.Proven {
 		if !before(h.captured[message.Name(who)], looks.to+h.skew+1) && !j.framed[who] {
 			j.framed[who] = true

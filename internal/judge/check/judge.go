@@ -27,15 +27,16 @@ type judge struct {
 	alarmed map[int]interval
 	// framed holds the honest nodes that have been called proven cheats.
 	framed map[string]bool
-	// accused holds the ids of the misbehaviour alarms that had no attacker.
-	accused  map[string]bool
-	dangers  dangers
-	silences silences
+	// accused holds the ids of the alarms that blamed the innocent.
+	accused    map[string]bool
+	dangers    dangers
+	silences   silences
+	poorSpells map[*fault]siteTally
 }
 
 func newJudge(h *history) *judge {
 	return &judge{
-		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{},
+		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{}, poorSpells: map[*fault]siteTally{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
 		dangers:  dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, calm: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
 		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},

@@ -38,6 +38,8 @@ type Network struct {
 	Reach int
 	// Sharded says that answers and observations merge those of several control processes.
 	Sharded bool
+	// SiteOf returns where a control process stands. It is nil unless there are several sites, and no change restarts them.
+	SiteOf func(control int) int
 
 	// Past is set if the network was started with one.
 	Past *Past
@@ -90,6 +92,9 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	}
 	if sc.Past.For > 0 {
 		n.Past = &Past{sc, plan}
+	}
+	if plan.Replicas > 1 && len(sc.Changes) == 0 {
+		n.SiteOf = plan.Rank
 	}
 	first := plan.Origin()
 	n.Owes = func(id int) bool { return id >= first.IDs() && id < plan.IDs() && !plan.Spare(roster.SensorID(id)) }

@@ -45,6 +45,7 @@ func (j *judge) part(p *part) {
 		j.verdict.Rows += len(p.rows)
 		j.label(p)
 		j.availability(p)
+		j.besidePoorSite(p)
 		j.suspicion(p)
 		j.counted(p)
 	}

@@ -44,6 +44,8 @@ const (
 	recordsAreKept    Rule = "alarms, proofs and operator actions are kept"
 	eventsAddUp       Rule = "a stream's events add up to an answer"
 	labelsAreFresh    Rule = "a stream's label is for a query asked just before"
+	poorSiteIsHidden  Rule = "while one control site is poor, the others answer for healthy parts"
+	poorSiteIsNamed   Rule = "a poor control site raises no alarm about sound storage nodes"
 	truthIsSound      Rule = "the truth log fits the network"
 )
 
@@ -65,13 +67,14 @@ type Verdict struct {
 
 	// These count what was checked. Unchecked counts rows and gaps that were
 	// older than the truth that was kept.
-	Answers        int `json:"answers"`
-	StreamLabels   int `json:"stream_labels"`
-	Rows           int `json:"rows"`
-	Withheld       int `json:"withheld_gaps"`
-	PartsWhileDown int `json:"parts_while_down"`
-	DangerChecks   int `json:"danger_checks"`
-	Unchecked      int `json:"unchecked"`
+	Answers             int `json:"answers"`
+	StreamLabels        int `json:"stream_labels"`
+	Rows                int `json:"rows"`
+	Withheld            int `json:"withheld_gaps"`
+	PartsWhileDown      int `json:"parts_while_down"`
+	PartsBesidePoorSite int `json:"parts_beside_poor_site"`
+	DangerChecks        int `json:"danger_checks"`
+	Unchecked           int `json:"unchecked"`
 }
 
 func newVerdict() Verdict { return Verdict{Broken: map[Rule]int{}, Violations: []Violation{}} }
@@ -85,6 +88,7 @@ func (v *Verdict) merge(o *Verdict) {
 	v.Rows += o.Rows
 	v.Withheld += o.Withheld
 	v.PartsWhileDown += o.PartsWhileDown
+	v.PartsBesidePoorSite += o.PartsBesidePoorSite
 	v.DangerChecks += o.DangerChecks
 	v.Unchecked += o.Unchecked
 }

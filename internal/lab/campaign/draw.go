@@ -93,6 +93,7 @@ func DrawAfter(seed uint64, outage time.Duration) (*scenario.Scenario, error) {
 	d.stoppedClock()
 	d.slowBoot()
 	d.localWater()
+	d.poorSites()
 	switch small := d.Layout.Subregions*d.Layout.Sensors < 200; {
 	case outage > 0:
 		d.longOutage(outage)

@@ -85,7 +85,7 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	}
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
-		Truth: t, RememberAll: true, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0, CopyRate: [...]float64{0, 100e3, -1}[sc.Seed/3%3],
+		Truth: t, RememberAll: true, AskPoor: true, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0, CopyRate: [...]float64{0, 100e3, -1}[sc.Seed/3%3],
 		Confirmed: t.confirm,
 	})
 	if err == nil {

@@ -33,7 +33,7 @@ const ControlDownAfter = view.DownAfter
 func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	answers = answers && n.OtherRelease(message.ControlAddr(index)) == "" // or it answers, but reads nothing
+	answers = answers && n.OtherRelease(message.ControlAddr(index)) == "" && !n.peers.limps(index) // or it answers, but reads nothing in time
 	n.watcher.WatchControl(index, answers || !n.reopening.latest().HasControl(index))
 }
 

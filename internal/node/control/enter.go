@@ -110,7 +110,7 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) 
 
 func (in *intake) passOn(leader *peer, h *holder, b *signedlog.Batch) {
 	if leader == nil {
-		in.peers.tell(h.sub.index, h.node.relay(&message.Message{Push: b}))
+		in.peers.tellBatches(h.sub.index, h.node.relay(&message.Message{Push: b}))
 	}
 	in.replicator.push(h.sub, b)
 }
@@ -180,7 +180,7 @@ func (in *intake) passOnFetched(leader *peer, h *holder, reply *message.Batches,
 		held := slices.DeleteFunc(slices.Clone(reply.Batches), func(b *signedlog.Batch) bool {
 			return !source.Archive.Has(b.Head) || b.Log != reply.Fetch.Log || source.Archive.Expired(b.Head)
 		})
-		in.peers.tell(h.sub.index, h.node.relay(&message.Message{Batches: &message.Batches{Fetch: reply.Fetch, Horizon: reply.Horizon, Batches: held}}))
+		in.peers.tellBatches(h.sub.index, h.node.relay(&message.Message{Batches: &message.Batches{Fetch: reply.Fetch, Horizon: reply.Horizon, Batches: held}}))
 	}
 	switch {
 	case reply.Fetch.Log.Office:

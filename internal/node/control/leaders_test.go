@@ -37,9 +37,9 @@ func (b *bench) count(is func(*message.Message) bool) traffic {
 	return counts
 }
 
-// probers returns the control processes that probe any node in the next two seconds.
+// probers returns the control processes that probe any node as its leader in the next two seconds.
 func (b *bench) probers() []int {
-	probes := b.count(func(m *message.Message) bool { return m.Probe != nil })
+	probes := b.count(func(m *message.Message) bool { return m.Probe != nil && !m.Probe.Standby })
 	b.run(2 * time.Second)
 	return slices.Sorted(maps.Keys(probes))
 }

@@ -93,6 +93,9 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 	if relayed {
 		trip = max(s.Trip, 1)
 	}
+	if relayed && node.leader != nil && node.leader.way.Late {
+		trip += node.leader.way.Trip
+	}
 	l.compareClock(node, now.Sub(sent), s.Now)
 	if l.probes.answered(node, now.Sub(sent), trip) && slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 }) {
 		l.probes.want(node)

@@ -61,6 +61,8 @@ type Options struct {
 	Reopen func()
 	// OtherRelease says why a peer is refused, if that is for its release. It is a callback, and may be nil.
 	OtherRelease func(message.Addr) string
+	// MachineOf names the machine that a process runs on, if there are several. It is a callback, and may be nil.
+	MachineOf func(message.Addr) string
 	// Log may be nil.
 	Log *slog.Logger
 }

@@ -2,8 +2,10 @@ package control
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/node/control/paths"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -14,7 +16,7 @@ import (
 // Each thing should cross a node's backhaul once. So one process of its shard
 // leads the node: it alone probes it, and passes on to its peers what the node
 // sends. Every process tells its peers which nodes are answering it. For each
-// node it follows the first peer that says so, and if none does it leads.
+// node it follows the first peer that says so and is not late, and if none does it leads.
 //
 // This needs no agreement. A reply is fresh whoever carried it, and logs merge
 // by union, so two leaders at once, or a change of leader, cost only bytes.
@@ -41,8 +43,9 @@ type peer struct {
 	began steady.Time
 	// edition is that of its plan.
 	edition int
-	// said is its latest word, or the zero Leading if it is silent.
-	said message.Leading
+	// said is its latest word, or the zero Leading if it is silent. last outlasts a silence.
+	said, last message.Leading
+	way        paths.Way
 	// sources are its claims to hold logs.
 	sources map[signedlog.Log]*catchup.Source
 }
@@ -63,6 +66,10 @@ type peers struct {
 	tellAt steady.Time
 	// No peer counts as silent before listenUntil.
 	listenUntil steady.Time
+
+	gauge paths.Gauge
+	// limping is read without the lock.
+	limping atomic.Bool
 }
 
 func newPeer(plan *roster.Plan, index int) *peer {
@@ -81,6 +88,15 @@ func (ps *peers) find(addr message.Addr) *peer {
 func (ps *peers) tell(s int, m *message.Message) {
 	for _, p := range ps.all {
 		if p.followed.Contains(s) {
+			ps.out.Send(p.addr, m)
+		}
+	}
+}
+
+// tellBatches is tell for what a peer can fetch later, and so leaves out one whose way is clogged.
+func (ps *peers) tellBatches(s int, m *message.Message) {
+	for _, p := range ps.all {
+		if p.followed.Contains(s) && !ps.spares(p) {
 			ps.out.Send(p.addr, m)
 		}
 	}
@@ -109,12 +125,17 @@ func (p *peer) leads(node *storageNode) bool {
 // guestOf reports whether others may be using a node's link, and do not follow this process.
 func (ps *peers) guestOf(node *storageNode) bool { return len(ps.all) > 0 && !ps.me.leads(node) }
 
-// precedes puts a process that has caught up before one that would fetch across the link what its peers have.
-func (p *peer) precedes(other *peer) bool {
+// fitter puts a process that has caught up before one that would fetch across the link what its peers have,
+// and then one with sound links before one with poor ones.
+func (p *peer) fitter(other *peer) bool {
 	if p.said.Ready != other.said.Ready {
 		return p.said.Ready
 	}
-	return p.addr.Index < other.addr.Index
+	return !p.said.Links.Poor && other.said.Links.Poor
+}
+
+func (p *peer) precedes(other *peer) bool {
+	return p.fitter(other) || !other.fitter(p) && p.addr.Index < other.addr.Index
 }
 
 // hear takes a peer's word, or this process's own, and chooses leaders anew if it has changed.
@@ -123,19 +144,34 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 		ps.compareClock(from, said.Clock)
 		ps.comparer.hear(from, said.Records, said.Clock.Echo)
 	}
-	if from.said.Ready == said.Ready && slices.Equal(from.said.Nodes, said.Nodes) {
-		return
+	wasLate := from.way.Late
+	if said.Nodes != nil {
+		from.last = said
 	}
-	from.said = said
+	// An echo from before this process started is of another clock.
+	if now, echo := ps.clock.Steady(), said.Clock.Echo; echo >= ps.startup.began && echo <= now {
+		from.way.Time(now, now.Sub(echo))
+	}
+	if from.said.Ready != said.Ready || from.said.Links.Poor != said.Links.Poor || !slices.Equal(from.said.Nodes, said.Nodes) || from.way.Late != wasLate {
+		from.said = said
+		ps.choose()
+	}
+}
+
+// choose gives each node its leader.
+func (ps *peers) choose() {
 	for _, node := range ps.layout.nodes {
 		var leader *peer
 		for _, p := range ps.all {
-			if p.leads(node) && (leader == nil || p.precedes(leader)) {
+			if p.leads(node) && !ps.shuns(p) && (leader == nil || p.precedes(leader)) {
 				leader = p
 			}
 		}
-		// A process that has caught up does not begin to follow one that has not.
-		if leader != nil && ps.me.precedes(leader) && (ps.me.leads(node) || !leader.said.Ready && ps.me.said.Ready && !node.down && !node.disconnected) {
+		if leader != nil && ps.me.leads(node) && leader.said.Ready && ps.me.said.Ready {
+			ps.gauge.Doubt(ps.clock.Steady()) // one has had to stand in for the other
+		}
+		// A process does not begin to follow one that is less fit.
+		if leader != nil && ps.me.precedes(leader) && (ps.me.leads(node) || ps.me.fitter(leader) && !node.down && !node.disconnected) {
 			leader = nil
 		}
 		if leader != node.leader && len(node.holders) > 0 {
@@ -147,7 +183,7 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 // ahead counts the live processes of a node's shard that come before this one.
 func (ps *peers) ahead(node *storageNode) (count int) {
 	for _, p := range ps.all {
-		live := ps.clock.Steady().Sub(p.heardAt) < silentAfter
+		live := ps.clock.Steady().Sub(p.heardAt) < ps.silenceLimit() && !ps.shuns(p)
 		if s := node.addr.Index; live && p.owned.Contains(s) && (!ps.me.owned.Contains(s) || p.precedes(&ps.me)) {
 			count++
 		}
@@ -162,7 +198,7 @@ func (ps *peers) due() steady.Time {
 	due := ps.tellAt
 	for _, p := range ps.all {
 		if len(p.said.Nodes) > 0 {
-			due = min(due, max(p.heardAt.Add(silentAfter), ps.listenUntil))
+			due = min(due, max(p.heardAt.Add(ps.silenceLimit()), ps.listenUntil))
 		}
 	}
 	return due
@@ -177,7 +213,7 @@ func (ps *peers) tick() {
 		ps.listenUntil = now.Add(tellEvery / 2) // it was held up, so their words may be waiting to be read
 	}
 	for _, p := range ps.all {
-		if now.Sub(p.heardAt) >= silentAfter && now >= ps.listenUntil {
+		if now.Sub(p.heardAt) >= ps.silenceLimit() && now >= ps.listenUntil {
 			ps.hear(p, message.Leading{})
 		}
 	}
@@ -189,14 +225,15 @@ func (ps *peers) tick() {
 
 // announce tells the peers which nodes are answering this process.
 func (ps *peers) announce() {
-	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8)}
+	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8), Links: ps.gauge.OwnLinks}
+	yields := ps.mayBePoor() // or it would keep its narrow link too full to reach its replica again
 	for _, node := range ps.layout.nodes {
 		timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)
 		if bit := node.addr.Index - ps.me.owned.First; timely && ps.me.owned.Contains(node.addr.Index) {
 			said.Nodes[bit/8] |= 1 << (bit % 8)
 		}
 		stoodBy := node.standby
-		if node.standby = !timely && ps.ahead(node) >= contenders; stoodBy && !node.standby && node.leader == nil {
+		if node.standby = !timely && (ps.ahead(node) >= contenders || yields && node.down); stoodBy && !node.standby && node.leader == nil {
 			ps.probes.probe(node) // so that it sends its batches here
 		}
 	}

@@ -119,7 +119,9 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 	}
 	switch {
 	case m.Status != nil && !relayed:
-		n.links.takeStatus(node, m.Status)
+		if !n.peers.gauge.Answered(n.clock.Steady(), node.addr.Index, m.Status.Serial) {
+			n.links.takeStatus(node, m.Status)
+		}
 	case m.Push != nil:
 		n.intake.takePush(leader, node, m.Push)
 	case m.Batches != nil:
@@ -159,6 +161,7 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 		return
 	case source == nil:
 		reply.Declined = message.AskHolder
+	case p != nil && !f.Log.Office && n.peers.spares(p):
 	case current && p != nil && f.Tips:
 		n.Out.Send(p.addr, node.relay(&message.Message{Batches: source.ServeClaim(f)}))
 		return

@@ -101,6 +101,7 @@ func (n *Node) step() {
 
 func (n *Node) everyHeartbeat() {
 	n.probes.survey()
+	n.peers.reviewPaths()
 	for i, node := range n.layout.nodes {
 		if node.down {
 			n.clock.Forget(i)

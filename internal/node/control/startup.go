@@ -45,7 +45,7 @@ type startup struct {
 	// calledAt is when the first of its own nodes replied, or should have. After a power cut
 	// they keep to their dead sessions for a while, and the process cannot call them.
 	calledAt steady.Time
-	// blindAt is when the process was last held up, and cutOffAt when it last lacked most of its storage nodes.
+	// blindAt is when the process was last held up, and cutOffAt when it last lacked most of its storage nodes, or heard them only late.
 	blindAt, cutOffAt roster.Time
 	// halfReady is when half the subregions had caught up.
 	halfReady steady.Time
@@ -81,6 +81,9 @@ func (su *startup) watchIsolation() {
 		su.cutOffAt = now
 		su.rejoining.Store(su.ready.Load() && now > su.plan.Start)
 		return
+	}
+	if su.sharer.peers.knownToBePoor() {
+		su.cutOffAt = now
 	}
 	if !su.rejoining.Load() {
 		return

@@ -39,18 +39,16 @@ func (st *stranding) gaveUp() {
 	}
 	// This is a guess, so it is made only where there is a replica to turn to.
 	st.deaf = st.deaf || st.clock.Steady().Sub(st.heardAt) >= silentAfter &&
-		slices.ContainsFunc(st.layout.nodes, unanswered) && slices.ContainsFunc(st.peers.all, st.isReplica)
+		slices.ContainsFunc(st.layout.nodes, unanswered) && slices.ContainsFunc(st.peers.all, st.peers.isReplica)
 	st.review()
 }
-
-func (st *stranding) isReplica(p *peer) bool { return p.owned == st.layout.owned }
 
 // mute reports whether the process hears a replica that does not hear it. That
 // one says that it leads a node, and yet neither it nor any other has been answered for.
 func (st *stranding) mute() bool {
 	now := st.clock.Steady()
 	return slices.ContainsFunc(st.layout.nodes, func(node *storageNode) bool {
-		return node.down && node.leader != nil && st.isReplica(node.leader) &&
+		return node.down && node.leader != nil && st.peers.isReplica(node.leader) &&
 			now.Sub(max(st.repliedAt, node.routedAt)) >= node.probing.allowed()+st.peers.probes.deadline.length
 	})
 }
@@ -58,7 +56,7 @@ func (st *stranding) mute() bool {
 // review must also be called once a beat.
 func (st *stranding) review() {
 	now := st.clock.Steady()
-	speaks := func(p *peer) bool { return st.isReplica(p) && now.Sub(p.heardAt) < silentAfter }
+	speaks := func(p *peer) bool { return st.peers.isReplica(p) && now.Sub(p.heardAt) < silentAfter }
 	answers := func(node *storageNode) bool { return len(node.holders) > 0 && !node.down }
 	if (st.deaf || !slices.ContainsFunc(st.layout.nodes, answers)) && !slices.ContainsFunc(st.peers.all, speaks) || st.mute() {
 		st.foundAt = now

@@ -84,7 +84,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
 		Wall: d.now, Monotonic: steadyNow, Grace: d.lag.grace, Swamped: d.swamped, Reopen: func() { go d.reopen() },
-		OtherRelease: d.links.OtherRelease,
+		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf,
 	})
 	if err != nil && copied {
 		d.disk.Damaged(err)

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -26,6 +27,8 @@ type Process struct {
 	Log       *slog.Logger
 	// Troubles says what fails around the program. It may be nil.
 	Troubles func() api.Troubles
+	// MachineOf is for control.Options.
+	MachineOf func(message.Addr) string
 	// Links prepares the links to other processes. The daemon starts them.
 	Links func(transport.Handler) (*transport.Links, error)
 	// OpenDisk opens the store, which calls synced as pebbledisk.Options.Synced.

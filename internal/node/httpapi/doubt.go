@@ -26,10 +26,13 @@ func (c *call) markDoubtful(why api.Doubts) {
 	}
 }
 
-// markIfBehind marks any reply without a label that comes from a process which is cut off, may have just woken, or may have lost revisions.
+// markIfBehind marks any reply without a label that comes from a process which is cut off or limping, may have just woken, or may have lost revisions.
 func (s *Server) markIfBehind(c *call, r route) {
 	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
 	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path)
+	if (public || betweenShards && !slices.Contains(shardOrders, name)) && s.Node.Limping() {
+		c.markDoubtful(0)
+	}
 	if !public && (!betweenShards || !slices.Contains(shardLists, name)) {
 		return
 	}

@@ -20,6 +20,8 @@ func (s *Server) unready() error {
 	switch {
 	case !s.Node.Ready():
 		return s.notReady()
+	case s.Node.Limping():
+		return problem(http.StatusServiceUnavailable, "control %d is behind a poor link or short of CPU, and a replica is not", s.Index)
 	case s.Node.Isolated():
 		return problem(http.StatusServiceUnavailable, "control %d cannot reach most of its storage nodes", s.Index)
 	case s.Node.Rejoining():
@@ -73,7 +75,7 @@ func (s *Server) statusOf(c *call, a *api.Answer) int {
 }
 
 func (s *Server) degraded(a *api.Answer) bool {
-	return a.Label == api.Unavailable && (s.lacksShard(a) || s.lacksOwn(a))
+	return s.Node.Limping() || a.Label == api.Unavailable && (s.lacksShard(a) || s.lacksOwn(a))
 }
 
 // lacksOwn reports whether another replica may have more of this shard's parts of an unavailable answer.

@@ -45,6 +45,7 @@ func newMetrics(s *Server) *metrics {
 	gauge := func(name, help string, value func() int) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
+	gauge("levee_nodes_led", "Storage nodes that this process deals with by its own links, and not through a peer.", s.Node.Led)
 	gauge("levee_streams", "Streams that are open.", s.feeds.streams)
 	gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.queries)
 	answers := counters("levee_answers_total", "Answers, by label.", "label")

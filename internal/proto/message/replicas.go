@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -37,6 +39,19 @@ type Leading struct {
 	Clock PeerClock
 	// Records has an entry for each subregion that it follows, once a heartbeat.
 	Records []OfficeState
+	Links   OwnLinks
+}
+
+// OwnLinks is what a control process has measured of its own links to storage.
+type OwnLinks struct {
+	_ struct{} `cbor:",toarray"`
+	// Doubts asks its replicas to measure theirs.
+	Doubts bool
+	// Wait is the mean time that so many probes took.
+	Wait    time.Duration
+	Samples int
+	// Poor is set while a replica's are clearly better.
+	Poor bool
 }
 
 // PeerClock lets two control processes compare their clocks, as a probe and its reply do.

@@ -34,7 +34,8 @@ func Run(ctx context.Context, p *cluster.Process) error {
 func forDaemon(p *cluster.Process) daemon.Process {
 	return daemon.Process{
 		Plan: p.Plan, Index: p.Self.Index, Public: p.Keys.Public, Revisions: p.Revisions, Log: p.Log, Links: p.Links, Reopen: p.Reopen, Troubles: p.OutsideTroubles,
-		OpenDisk: func(synced func(ticket uint64)) (*pebbledisk.Disk, error) { return openDisk(p, synced) },
+		MachineOf: p.HostOf,
+		OpenDisk:  func(synced func(ticket uint64)) (*pebbledisk.Disk, error) { return openDisk(p, synced) },
 	}
 }
 

@@ -43,24 +43,31 @@ func (s *Simulation) startLoad() {
 
 // replica returns a process that serves the shard, or nil.
 func (s *Simulation) replica(shard int) *controlHost {
+	return s.replicaFrom(shard, s.turn, s.options.AskPoor)
+}
+
+// replicaFrom tries them in order from a given one. As a client does, it passes over one that is poor, unless any will do.
+func (s *Simulation) replicaFrom(shard, first int, anyWillDo bool) (lastResort *controlHost) {
 	if shard >= s.signed.Shards() {
 		return nil
 	}
 	replicas := s.signed.ReplicasOf(shard)
 	for i := range replicas {
-		if h := s.controls[replicas[(s.turn+i)%len(replicas)]]; h.serving() {
+		if h := s.controls[replicas[(first+i)%len(replicas)]]; h.serving() && (anyWillDo || !h.poor()) {
 			return h
+		} else if h.serving() {
+			lastResort = h
 		}
 	}
-	return nil
+	return lastResort
 }
 
-// replicaFor is replica for a query that the entry has taken, which answers for its own shard.
+// replicaFor is replica for a query that the entry has taken, which answers for its own shard and prefers its own site.
 func (s *Simulation) replicaFor(entry *controlHost, shard int) *controlHost {
 	if entry.shard() == shard && entry.serving() {
 		return entry
 	}
-	return s.replica(shard)
+	return s.replicaFrom(shard, entry.site, false)
 }
 
 // Send adds one query to the load.

@@ -67,6 +67,10 @@ type Options struct {
 	// because the checker's memory then grows with the run, by how much was not measured. Turn it on
 	// to ask about the whole run, as the campaign does. See journal/checking-rules.md.
 	RememberAll bool
+	// AskPoor has queries go to a poor site too, so that its answers are checked. It is off because clients
+	// leave such a site, and its waits would enter the figures. Turn it on to search for faults, as the campaign
+	// does. See journal/poor-replica.md.
+	AskPoor bool
 
 	// Progress is called every ten virtual seconds, with the time covered since its last call.
 	Progress func(step time.Duration)

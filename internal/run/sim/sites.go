@@ -56,3 +56,8 @@ func (h *controlHost) retune() {
 		h.backhaul = h.sim.line(link)
 	}
 }
+
+// poor reports whether a running process sends clients away on account of its site.
+func (h *controlHost) poor() bool {
+	return h.control.Limping() || h.backhaul != nil && (h.control.Isolated() || h.control.Rejoining())
+}

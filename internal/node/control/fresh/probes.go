@@ -79,6 +79,9 @@ func (p *Probes) Send(now steady.Time, latest Round) (serial uint32) {
 	return p.base + uint32(p.next-1)
 }
 
+// Stale returns a serial for a probe that is to serve no query. Different tags give different ones.
+func (p *Probes) Stale(tag uint16) uint32 { return p.base + uint32(p.next) - 1<<20 + uint32(tag) }
+
 // Answer takes a reply, unless its probe is not awaited. It returns the last round that the reply
 // serves and when its probe went, and appends the last Ask of each process that it serves.
 func (p *Probes) Answer(serial uint32, served []Ask) (_ Round, sent steady.Time, _ []Ask, ok bool) {

@@ -84,7 +84,7 @@ func (w *Watcher) WatchIsolation(sub *view.Subregion) {
 		if w.states.Of(sub).health.well || w.process.Settled() { // until then, the node's link may only be slow to come back
 			w.office.EndAfter(sub, alarm.Isolation, "", 0)
 		}
-	case w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) && w.process.Age() >= view.SettleAfter &&
+	case w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) && w.process.Age() >= view.SettleAfter && !w.host.MayBePoor() &&
 		sub.Alarms.Standing(api.NodeDown, "") == nil && sub.Alarms.Standing(alarm.Isolation, "") == nil:
 		w.office.Raise(sub, alarm.Finding{Kind: alarm.Isolation, Extent: alarm.Extent{Level: levelImpaired},
 			First: sub.Index == w.layout.Owned.First, Last: sub.Index == w.layout.Owned.Last,
@@ -119,11 +119,14 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 	case !w.watchesControls():
 	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), view.UpAfter):
 		w.office.End(keeper, api.ControlDown, who)
-	case other.outFor(w.clock.Now(), view.DownAfter):
+	case other.outFor(w.clock.Now(), view.DownAfter) && !w.host.KnownToBePoor():
 		owned := w.plan.Owned(index)
 		reason := fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))
 		if refusal := w.host.OtherRelease(message.ControlAddr(index)); refusal != "" {
 			reason = fmt.Sprintf("A replica for subregions %v is out: %s.", api.Span(owned.First, owned.Last), refusal)
+		} else if site := w.host.LimpsAt(index); site != "" {
+			reason = fmt.Sprintf("Control %d at %s, a replica for subregions %v, is slow: its link is poor, or it is short of CPU. Control %d answers in its place.",
+				index, site, api.Span(owned.First, owned.Last), w.index)
 		} else if w.process.Isolated() {
 			reason += fmt.Sprintf(" Or else control %d is, which says so: it cannot reach most of its storage nodes either.", w.index)
 		}

@@ -36,6 +36,11 @@ type Host interface {
 	Checkpoint()
 	// PeerHeardAt returns when another control process was last heard on a link, or 0.
 	PeerHeardAt(index int) steady.Time
+	// KnownToBePoor reports whether the process has lately found its own links worse than a replica's. MayBePoor is also true while that is in doubt.
+	KnownToBePoor() bool
+	MayBePoor() bool
+	// LimpsAt returns where a replica stands, if it is known to be limping, and otherwise nothing.
+	LimpsAt(index int) string
 	// OtherRelease says why a process is refused, if that is for its release.
 	OtherRelease(message.Addr) string
 }

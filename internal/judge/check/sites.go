@@ -1,0 +1,84 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/world/truth"
+)
+
+// A site that is slow, narrow, lossy or starved must be no worse than a dead one.
+const (
+	// poorSiteShows is how long the other sites have to turn to their own links.
+	poorSiteShows = 5 * second
+	// A lossy backhaul makes a part unavailable now and then by itself. So that is
+	// allowed in luckless of the seconds in which any was asked for, and in one of lucklessAmong more.
+	luckless, lucklessAmong = 2, 50
+)
+
+// siteTally counts the seconds of a poor spell in which healthy parts were asked for, and in which one was unavailable.
+type siteTally struct{ asked, unavailable map[api.Time]bool }
+
+// poorSite returns a fault that has made one site poor throughout an interval, if nothing else has lately
+// struck the control center, or the holders of subregion s or of its neighbours.
+func (h *history) poorSite(s int, during interval) (poor *fault) {
+	site := h.options.SiteOf
+	for _, f := range h.controls {
+		switch {
+		case !f.unrecovered().overlaps(during):
+		case site == nil || f.what != truth.Degrade && f.what != slowFault, poor != nil && site(poor.control) != site(f.control), f.from > during.from || f.to < during.to:
+			return nil
+		case poor == nil:
+			poor = f
+		}
+	}
+	struck := func(p subregionHistory) bool {
+		return slices.ContainsFunc(p.faults, func(f *fault) bool { return f.unrecovered().overlaps(during) })
+	}
+	if poor == nil || h.sparse(s) || h.attackerNear(s) || slices.ContainsFunc(h.near(s, attackReach), struck) {
+		return nil
+	}
+	return poor
+}
+
+// besidePoorSite demands that another site answers for a healthy part.
+func (j *judge) besidePoorSite(p *part) {
+	h := j.history
+	if !p.healthy || p.query.Class != loadgen.Example && p.query.Class != loadgen.Watch || p.answer.Watermark < h.first+h.period || p.query.Last >= h.options.Retention {
+		return
+	}
+	poor := h.poorSite(p.Subregion, interval{p.flight.from - poorSiteShows, p.flight.to})
+	if poor == nil || p.server != nil && h.options.SiteOf(*p.server) == h.options.SiteOf(poor.control) {
+		return
+	}
+	tally, known := j.poorSpells[poor]
+	if !known {
+		tally = siteTally{map[api.Time]bool{}, map[api.Time]bool{}}
+		j.poorSpells[poor] = tally
+	}
+	j.verdict.PartsBesidePoorSite++
+	if tally.asked[p.received/second] = true; p.Label != api.Unavailable {
+		return
+	}
+	if tally.unavailable[p.received/second] = true; len(tally.unavailable) > luckless+len(tally.asked)/lucklessAmong {
+		j.broke(poorSiteIsHidden, p, "%s, though only control %d's site has been poor, since %v", p.Reason, poor.control, poor.from)
+	}
+}
+
+// blame checks that a node-down alarm is not for a poor site's trouble. A site that is so poor as to be cut off may say that of itself.
+func (j *judge) blame(at api.Time, alarm *api.Alarm) {
+	h, raised := j.history, interval{alarm.Raised, alarm.Raised}
+	if alarm.Kind != api.NodeDown || j.accused[alarm.ID] || slices.ContainsFunc(h.controls, (*fault).skews) ||
+		slices.ContainsFunc(covered(alarm), func(s int) bool { return h.poorSite(s, raised) == nil }) {
+		return
+	}
+	var raiser int
+	if _, err := fmt.Sscanf(alarm.Reason, "Control process %d cannot reach", &raiser); err == nil &&
+		slices.ContainsFunc(h.controls, func(f *fault) bool { return f.control == raiser && f.overlaps(raised) }) {
+		return
+	}
+	j.accused[alarm.ID] = true
+	j.breach(poorSiteIsNamed, at, "alarm %s, of %v: %s", alarm.ID, alarm.Raised, alarm.Reason)
+}

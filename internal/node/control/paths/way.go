@@ -1,0 +1,49 @@
+// Package paths judges a control process's ways to storage: through each of its peers, and by its own links.
+//
+// Two questions are kept apart. Whether a peer delivers late, each process sees for itself, and it then
+// turns to its own links at once. Whose fault that is takes a comparison of those links, and the
+// replica that loses it stands back. Neither decides a label: a reply is fresh whoever carried it.
+package paths
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/steady"
+)
+
+const (
+	// lateAfter is well over the round trip between two sound sites, with the wait for the peer's next word.
+	lateAfter = 300 * time.Millisecond
+	// A way is late once it has been so for lateFor. One stall counts for longestStall at most, so a pause or a restart is not enough.
+	lateFor, longestStall = time.Second, 400 * time.Millisecond
+	// It takes so many times as long to make up for that, of mostOwed at most. So a way that stalls every few seconds stays late.
+	amends, mostOwed = 10, 1500 * time.Millisecond
+	// cloggedAfter is more than a satellite link's round trip explains.
+	cloggedAfter = 1500 * time.Millisecond
+)
+
+// Way is the connection to one peer. The peer's words queue behind its replies and batches, so their round trip is that of all it delivers.
+type Way struct {
+	// Trip is the latest round trip.
+	Trip time.Duration
+	// Late is set while the peer should not be waited for.
+	Late bool
+
+	timedAt steady.Time
+	owed    time.Duration
+}
+
+// Time takes the round trip of a word that has just come.
+func (w *Way) Time(now steady.Time, trip time.Duration) {
+	passed := min(now.Sub(w.timedAt), longestStall)
+	if trip <= lateAfter {
+		passed /= -amends
+	}
+	w.Trip, w.timedAt, w.owed = trip, now, min(max(w.owed+passed, 0), mostOwed)
+	w.Late = w.owed >= lateFor || w.Late && w.owed > 0
+}
+
+// Clogged reports whether more bulk would only hold up what is on its way, and break the connection in the end.
+func (w *Way) Clogged(now steady.Time) bool {
+	return w.Late && now.Sub(w.timedAt)+w.Trip > cloggedAfter
+}
