@@ -17,6 +17,7 @@ RULES = [
     queries.answers,
     queries.availability,
     isolation.failures,
+    isolation.poor_sites,
     isolation.doubts,
     isolation.blame,
     recovery.readings,

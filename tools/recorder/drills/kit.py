@@ -65,7 +65,7 @@ def strike(r: Run, who: str, what: str, seconds: float) -> None:
     r.sleep(seconds)
     if word == "pause":
         r.fault("resume " + who)
-    elif word in ("cut", "slow", "skew-clock", "fill-disk"):
+    elif word in ("cut", "slow", "degrade", "skew-clock", "fill-disk"):
         r.fault("heal " + who)
     if word in ("kill", "wipe", "rollback", "corrupt", "power-loss", "fill-disk"):
         r.fault("restart " + who)

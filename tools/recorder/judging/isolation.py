@@ -53,6 +53,34 @@ def failures(rec: Record) -> None:
             rec.must("P19", "a list names the subregions of a shard with no replica", dead <= set(named), "%s names %s" % (rec.at(e), named))
 
 
+def poor_site(rec: Record, after: int, until: int) -> list[int]:
+    """The control processes of a site that was degraded or starved throughout, if no other has had a fault of late."""
+    struck = [c for c in range(16) if rec.touched("control %d" % c, after - 30000, until)]
+    poor = lambda c: all(
+        f.what in ("degrade", "slow") and f.began <= after and until < f.ending
+        for f in rec.faults["control %d" % c]
+        if f.given <= until and f.ended >= after - 30000
+    )
+    return struck if len({c % rec.shard_replicas for c in struck}) == 1 and all(map(poor, struck)) else []
+
+
+def poor_sites(rec: Record) -> None:
+    """A poor site costs the other nothing, and the alarm names it and no sound storage node."""
+    near = lambda n, after, until: any(rec.touched("storage %d" % m, after - 30000, until) for m in range(n - 2, n + 3))
+    for e, p in parts(rec):
+        if (poor := poor_site(rec, e["s"] - 5000, e["r"])) and e["c"] not in poor and not near(p["subregion"], e["s"], e["r"]):
+            rec.must("P190", "a sound site answers beside a poor one", p["label"] != "unavailable", lambda: "%s: %s" % (rec.at(e), p))
+    for e, body in rec.lists("/v1/alarms"):
+        for a in body["alarms"]:
+            if a["kind"] == "node-down" and poor_site(rec, raised := ms(a["raised"]), raised):
+                rec.must("P191", "a poor site blames no sound node", any(near(n, raised, raised) for n in a["affected"]), lambda: "%s: %s" % (rec.at(e), a))
+        poor = poor_site(rec, e["s"] - 20000, e["r"])
+        for c in poor if e["c"] not in poor else ():
+            if rec.touched("control %d" % c, e["s"], e["r"], ("degrade",)):
+                named = any(a["kind"] == "control-down" and not a["closed"] and "control %d" % c in a["processes"] for a in body["alarms"])
+                rec.must("P191", "an alarm names a site that is behind a poor link", named, lambda: "%s: control %d" % (rec.at(e), c))
+
+
 def dead_shards(rec: Record, sent: int, got: int) -> set[int]:
     """The subregions whose replicas were all stopped throughout a request."""
     stopped = lambda c: rec.stopped("control %d" % c, sent, got)

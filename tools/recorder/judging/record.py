@@ -195,10 +195,12 @@ class Record:
                 what, role = words[1:3]
                 flags = dict(zip(words[4::2], words[5::2]))
                 whom = everyone if role == "cluster" else ["%s %d" % (role, n) for n in span(words[3])]
+                if role == "site":
+                    whom = sorted({"control %d" % self.replicas(n)[int(words[3])] for n in range(self.first_subregions)})
                 self.counts["faults"] += (what not in ("heal", "resume", "restart")) * (1 if role == "cluster" else len(whom))
                 for who in whom:
                     if what == "heal":
-                        end(who, ("cut", "slow", "fill-disk", "skew-clock", "strand"), e)
+                        end(who, ("cut", "slow", "degrade", "fill-disk", "skew-clock", "strand"), e)
                     elif what == "resume":
                         end(who, ("pause",), e)
                     elif what == "restart":
