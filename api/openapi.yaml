@@ -607,6 +607,7 @@ components:
     Answer:
       description: The answer. The status is 409 if it is not complete and `require=complete` was given.
       headers:
+        Levee-Readings: {description: "The number of readings, if they are so many that they are sent as they are made.", schema: {type: integer}}
         Levee-Label: {$ref: "#/components/headers/Label"}
         Levee-Watermark: {$ref: "#/components/headers/Watermark"}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}

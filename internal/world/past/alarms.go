@@ -9,17 +9,12 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
-
-// record is an entry of an office log.
-type record struct {
-	Event  *alarm.Event `cbor:"1,keyasint,omitempty"`
-	Action *api.Action  `cbor:"3,keyasint,omitempty"`
-}
 
 // writeAlarms puts the alarms of the past in the office logs. An operator has acknowledged each, and all have closed.
 func (w *Writer) writeAlarms(ctx context.Context) error {
@@ -31,7 +26,7 @@ func (w *Writer) writeAlarms(ctx context.Context) error {
 		subregion int
 		kind      api.AlarmKind
 	}
-	counts, records := map[series]int{}, make([][]record, len(w.offices))
+	counts, records := map[series]int{}, make([][]office.Record, len(w.offices))
 	for _, in := range incidents {
 		var asked, closed roster.Time
 		for i := range in {
@@ -44,10 +39,10 @@ func (w *Writer) writeAlarms(ctx context.Context) error {
 		action := &api.Action{At: at.Stamp(), What: api.VerbAck, Subject: in[0].ID(), By: "scenario", Comment: "looking into it"}
 		for _, e := range in {
 			for i := range e.Events {
-				records[e.Subregion] = append(records[e.Subregion], record{Event: &e.Events[i]})
+				records[e.Subregion] = append(records[e.Subregion], office.Record{Event: &e.Events[i]})
 			}
 			answer := &alarm.Event{At: at, Step: alarm.Acknowledge, Finding: alarm.Finding{Kind: e.Kind}, Of: e.Opened, Action: action}
-			records[e.Subregion] = append(records[e.Subregion], record{Event: answer, Action: action})
+			records[e.Subregion] = append(records[e.Subregion], office.Record{Event: answer, Action: action})
 		}
 	}
 	return inParallel(ctx, len(records), func(s int) {

@@ -4,6 +4,7 @@ Unless a drill says so, no log ever loses two of its copies at once, so no ackno
 """
 
 from drills import (
+    aged,
     attacks,
     backups,
     captured,
@@ -37,6 +38,7 @@ from drills.kit import DRILLS
 
 __all__ = [
     "DRILLS",
+    "aged",
     "attacks",
     "backups",
     "captured",
