@@ -46,6 +46,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	awaitPast(ctx, c)
 	r := &Report{
 		Scenario: o.Scenario.Name, Subregions: c.Plan().Subregions(), Seed: o.Scenario.Seed,
 		Rate: o.Scenario.Queries.Rate, Cores: runtime.NumCPU(), Ready: check.Took(time.Since(launched)),
@@ -72,6 +73,22 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		r.UntilComplete = check.Took(r.FirstComplete.UTC().Sub(launched))
 	}
 	return r, nil
+}
+
+// awaitPast waits until the control center has read the network's past, but not until the scenario's first fault or attack.
+func awaitPast(ctx context.Context, c *cluster.Cluster) {
+	sc, first := c.Scenario(), roster.Lifetime
+	for _, f := range sc.Timeline(c.Plan()) {
+		first = min(first, f.At)
+	}
+	for _, a := range sc.Attackers {
+		first = min(first, a.At)
+	}
+	select {
+	case <-c.PastRead():
+	case <-time.After(time.Until(c.Present().Add(first / 2).UTC())):
+	case <-ctx.Done():
+	}
 }
 
 func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since time.Time, streams *check.Streams) error {

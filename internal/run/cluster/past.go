@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/levee/api"
+	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
@@ -103,3 +105,36 @@ func (c *Cluster) awaitPresent(ctx context.Context, who message.Addr) {
 
 // Present returns the moment from which the scenario's times count.
 func (c *Cluster) Present() roster.Time { return c.scenario.Present(c.Plan()) }
+
+// watchPast tells when the control processes of a new network have read its past.
+func (c *Cluster) watchPast() {
+	defer close(c.pastRead)
+	if c.scenario.Past.For == 0 || c.resumed {
+		return
+	}
+	c.notify("the control center is reading the past; until it has, answers about that are unavailable")
+	info := c.Info()
+	q := api.Query{Kind: roster.Pressure.String(), Min: new(roster.MaxValue.Float()), Last: min(c.scenario.Past.Length()+time.Hour, c.Plan().Retention*99/100)}
+	for _, url := range info.Control {
+		control, err := client.New(client.Config{Servers: []string{url}, Token: info.Token, CA: info.CA, NoProxy: true})
+		if err != nil {
+			return
+		}
+		defer control.Close()
+		for {
+			began := time.Now()
+			if o, err := control.Overview(c.ctx, q); err == nil && o.Label != api.Unavailable {
+				break
+			}
+			select {
+			case <-time.After(time.Second + 10*time.Since(began)):
+			case <-c.ctx.Done():
+				return
+			}
+		}
+	}
+	c.notify("the control center has read the past")
+}
+
+// PastRead is closed once the control processes of a new network answer for all its past.
+func (c *Cluster) PastRead() <-chan struct{} { return c.pastRead }

@@ -98,6 +98,7 @@ type Cluster struct {
 	background sync.WaitGroup
 	stop       func() error
 	deaths     chan error
+	pastRead   chan struct{}
 
 	mu        sync.Mutex
 	info      deploy.Info
@@ -123,7 +124,7 @@ type member struct {
 // Start runs the processes and returns once they can answer. ctx bounds the
 // start alone; call Stop afterwards.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	c := &Cluster{options: o, deaths: make(chan error, 1)}
+	c := &Cluster{options: o, deaths: make(chan error, 1), pastRead: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.stop = sync.OnceValue(c.shutDown)
 	c.running.Store(new([]*member))
@@ -192,6 +193,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	c.mu.Unlock()
 	c.background.Go(c.keepPublished)
 	c.background.Go(c.watchOutput)
+	c.background.Go(c.watchPast)
 	return c.publish()
 }
 

@@ -6,6 +6,7 @@ import http.client
 import io
 import json
 import os
+import shutil
 import subprocess
 import urllib.parse
 from collections.abc import Callable
@@ -131,4 +132,5 @@ def long_answers(r: Run) -> None:
     finally:
         old.down()
         old.out.close()
+        shutil.rmtree(old.dir, ignore_errors=True)  # The judge would take its truth log for the recorded network's.
     r.finish()
