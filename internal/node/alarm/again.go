@@ -52,7 +52,7 @@ func (e *Episode) AskedAt() roster.Time { return e.lastAsk().At }
 func (e *Episode) ShownAt() (shown roster.Time) {
 	var raised roster.Time
 	for i := range e.Events {
-		switch ev := &e.Events[i]; ev.Step {
+		switch ev := e.Events[i]; ev.Step {
 		case Raise:
 			raised = ev.At
 		case Acknowledge, Clear:

@@ -62,7 +62,7 @@ func (e *Episode) graverDanger(ev *Event) bool {
 // lastAskLike returns the latest ask about the measure and direction of a peak, or else the latest of all.
 func (e *Episode) lastAskLike(like *api.Peak) Ask {
 	for i := len(e.Events) - 1; i >= 0; i-- {
-		if ev := &e.Events[i]; ev.Shows(0, like) && slices.ContainsFunc(e.Asks, func(a Ask) bool { return a.At == ev.At && a.Cause == ev.Cause }) {
+		if ev := e.Events[i]; ev.Shows(0, like) && slices.ContainsFunc(e.Asks, func(a Ask) bool { return a.At == ev.At && a.Cause == ev.Cause }) {
 			return ev.ask()
 		}
 	}
@@ -117,7 +117,7 @@ func (e *Episode) Amendment(now roster.Time, m *Measure) *Event {
 // LastRaise returns the latest Raise of a cause, or nil.
 func (e *Episode) LastRaise(cause string) *Event {
 	for i := len(e.Events) - 1; i >= 0; i-- {
-		if ev := &e.Events[i]; ev.Step == Raise && ev.Cause == cause {
+		if ev := e.Events[i]; ev.Step == Raise && ev.Cause == cause {
 			return ev
 		}
 	}
@@ -168,7 +168,7 @@ func (in Incident) why() string {
 	switch last := e.lastAsk(); {
 	case last.Shows != nil && (len(e.Asks) > 1 || !last.Shows[0].Reminder):
 		return last.Shows[max(0, slices.IndexFunc(last.Shows, func(a danger.Ask) bool { return !a.Reminder }))].Why
-	case !slices.ContainsFunc(e.Events, func(ev Event) bool { return ev.At == last.At && ev.Name != "" }):
+	case !slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.At == last.At && ev.Name != "" }):
 		return ""
 	case len(e.Asks) > 1:
 		return "It is graver than it was."
@@ -190,7 +190,7 @@ func (in Incident) History() (stages []api.Stage) {
 	for i := range in {
 		events := in[i].asItHappened()
 		for j := range events {
-			steps = append(steps, step{&events[j], i})
+			steps = append(steps, step{events[j], i})
 		}
 		replayed[i].Kind, replayed[i].Subregion = api.Danger, in[i].Subregion
 	}
@@ -263,11 +263,8 @@ func (e *Episode) Newest() (found Finding) {
 
 // Latest returns the log's newest episode of a kind, open or not, or nil.
 func (l *Log) Latest(kind api.AlarmKind) *Episode {
-	all := l.Episodes()
-	for i := len(all) - 1; i >= 0; i-- {
-		if all[i].Kind == kind {
-			return &all[i]
-		}
+	if all := l.OfKind(kind); len(all) > 0 {
+		return &all[len(all)-1]
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func TestWhichReadingsAnAlarmPutsInDoubt(t *testing.T) {
 		for _, d := range l.Doubts() {
 			got = append(got, [2]roster.Time{d.Since, d.Until})
 		}
-		if !slices.Equal(got, tc.want) || !reflect.DeepEqual(Replay(l.AppendEvents(nil)), l.Episodes()) {
+		if !slices.Equal(got, tc.want) || !reflect.DeepEqual(Episodes(l.subregion, recorded(l)), l.Episodes()) {
 			t.Errorf("%s: got %v, want %v", name, got, tc.want)
 		}
 	}

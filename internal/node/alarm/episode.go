@@ -1,14 +1,10 @@
 package alarm
 
 import (
-	"bytes"
 	"cmp"
-	"iter"
-	"maps"
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -28,8 +24,8 @@ type Episode struct {
 	// Number tells it from the subregion's other episodes of this kind. Aliases are those that processes gave it which took it for a new one.
 	Number  int
 	Aliases []int `cbor:",omitempty"`
-	// Events is what happened, in order. All else follows from it.
-	Events []Event
+	// Events is what happened, in order. All else follows from it. The events are shared, and must not be changed.
+	Events []*Event
 	// Closed is roster.Never while the episode is open.
 	Opened, Closed roster.Time
 	// During is when a late danger was.
@@ -53,90 +49,7 @@ func (e *Episode) Open() bool { return e.Closed == roster.Never }
 
 // Cleared reports whether an operator has closed it.
 func (e *Episode) Cleared() bool {
-	return slices.ContainsFunc(e.Events, func(ev Event) bool { return ev.Step == Clear && ev.At == e.Closed })
-}
-
-// Episodes replays one subregion's events.
-func Episodes(subregion int, events []Event) []Episode {
-	events = slices.SortedStableFunc(standing(events), func(a, b Event) int {
-		if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.At, b.At), cmp.Compare(a.Step, b.Step)); order != 0 {
-			return order
-		}
-		// Two replicas can record different things at one instant.
-		return cmp.Or(cmp.Compare(a.Cause, b.Cause), bytes.Compare(codec.Encode(a), codec.Encode(b)))
-	})
-	var all []Episode
-	first := 0 // where this kind's episodes begin
-	for _, ev := range events {
-		if len(all) > first && all[first].Kind != ev.Kind {
-			first = len(all)
-		}
-		// A replica that was away can meet old evidence before it has read the clear.
-		if ev.Deed != 0 && len(ev.Proven) == 1 && cleared(all[first:], ev.Proven[0], ev.Deed) {
-			continue
-		}
-		i := len(all) - 1
-		for i >= first && !all[i].concerns(&ev) {
-			i--
-		}
-		if i < first && ev.Step == Raise {
-			if ev.Sequel {
-				continue // another replica had just ended it
-			}
-			i, all = len(all), append(all, Episode{Kind: ev.Kind, Subregion: subregion, Opened: ev.At, Closed: roster.Never})
-		}
-		if i >= first {
-			all[i].apply(&ev)
-		}
-		// Two replicas can open late episodes at one instant, and an action then names both.
-		for j := first; j < i && ev.Kind == LateDanger && ev.Action != nil; j++ {
-			if all[j].Opened == ev.Of && all[j].concerns(&ev) {
-				all[j].apply(&ev)
-			}
-		}
-	}
-	number(all)
-	return all
-}
-
-// standing yields the events that have not been withdrawn, with their dates put right.
-func standing(events []Event) iter.Seq[Event] {
-	withdrawn, moved := map[api.Action]bool{}, movesOf(events)
-	for i := range events {
-		if events[i].Step == Withdraw {
-			withdrawn[*events[i].Action] = true
-		}
-	}
-	return func(yield func(Event) bool) {
-		for _, ev := range events {
-			if ev.Step != Redate && (ev.Action == nil || !withdrawn[*ev.Action]) && !yield(moved.apply(ev)) {
-				return
-			}
-		}
-	}
-}
-
-// cleared reports whether an operator has cleared a cheat since the given act of cheating.
-func cleared(episodes []Episode, who message.Name, deed roster.Time) bool {
-	return slices.ContainsFunc(episodes, func(e Episode) bool { return !e.Open() && e.Closed >= deed && slices.Contains(e.Proven, who) })
-}
-
-// PlacedEvent is an event with the subregion whose log has it.
-type PlacedEvent struct {
-	Subregion int
-	Event     Event
-}
-
-// Replay is Episodes for the events of many subregions.
-func Replay(events []PlacedEvent) (all []Episode) {
-	bySubregion := map[int][]Event{}
-	for _, e := range events {
-		bySubregion[e.Subregion] = append(bySubregion[e.Subregion], e.Event)
-	}
-	for _, s := range slices.Sorted(maps.Keys(bySubregion)) {
-		all = append(all, Episodes(s, bySubregion[s])...)
-	}
-	return all
+	return slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.Step == Clear && ev.At == e.Closed })
 }
 
 // AsOf returns the episodes as they stood at a time, without those that opened later.
@@ -158,14 +71,14 @@ func (e *Episode) unopened() Episode {
 }
 
 // advance applies those of all its events that it lacks, up to a time.
-func (e *Episode) advance(all []Event, t roster.Time) {
+func (e *Episode) advance(all []*Event, t roster.Time) {
 	for len(e.Events) < len(all) && all[len(e.Events)].At <= t {
-		e.apply(&all[len(e.Events)])
+		e.apply(all[len(e.Events)])
 	}
 }
 
 func (e *Episode) apply(ev *Event) {
-	e.Events = append(e.Events, *ev)
+	e.Events = append(e.Events, ev)
 	if e.Kind == LateDanger {
 		e.applyLate(ev)
 		return
@@ -314,7 +227,7 @@ func (e *Episode) shown() []Ask {
 func (e *Episode) acknowledgements() (actions []*api.Action, unanswered []Ask) {
 	unanswered = slices.Clone(e.Asks)
 	for i := range e.Events {
-		if ev := &e.Events[i]; ev.Step == Acknowledge || ev.Step == Clear && len(unanswered) > 0 {
+		if ev := e.Events[i]; ev.Step == Acknowledge || ev.Step == Clear && len(unanswered) > 0 {
 			actions = append(actions, ev.Action)
 			unanswered = slices.DeleteFunc(unanswered, ev.covers)
 		}

@@ -3,6 +3,7 @@ package alarm
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,10 +25,7 @@ func related(a, b *Episode) bool {
 	if !a.Lasted().Overlaps(b.Lasted()) {
 		return false
 	}
-	if a.machineTrouble() != "" && a.machineTrouble() == b.machineTrouble() && a.Opened.Sub(b.Opened).Abs() <= together {
-		return true
-	}
-	if a.sharesProcess(b) || a.continuedBy(b) || b.continuedBy(a) {
+	if a.beganWith(b) || a.sharesProcess(b) || a.continuedBy(b) || b.continuedBy(a) {
 		return true
 	}
 	// Sensors that fall silent together may have roamed to either side of one
@@ -38,6 +36,11 @@ func related(a, b *Episode) bool {
 	}
 	touching := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= 1
 	return shownAs(a.Kind) == shownAs(b.Kind) && (touching || max(a.Subregion-b.Subregion, b.Subregion-a.Subregion) <= reach)
+}
+
+// beganWith reports whether two episodes may be of one machine's trouble.
+func (e *Episode) beganWith(o *Episode) bool {
+	return e.Opened.Sub(o.Opened).Abs() <= together && e.machineTrouble() != "" && e.machineTrouble() == o.machineTrouble()
 }
 
 // sharesProcess reports whether two episodes are of one control process being down. Two shards can each record that.
@@ -74,59 +77,96 @@ func (e *Episode) machineTrouble() api.AlarmKind {
 // Incident is related episodes, the oldest first.
 type Incident []Episode
 
-// Incidents partitions the episodes. The oldest incident comes first.
-func Incidents(episodes []Episode) []Incident {
-	episodes = slices.SortedFunc(slices.Values(episodes), func(a, b Episode) int {
-		return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind))
-	})
-	bySubregion := map[int][]int{}
-	// inTurn links each episode to those of the same machine trouble that opened just before and after it.
-	inTurn, latest := map[int][]int{}, map[api.AlarmKind]int{}
-	var controlsDown []int
-	for i := range episodes {
-		e := &episodes[i]
-		if e.Kind == api.ControlDown {
-			controlsDown = append(controlsDown, i)
+// IDs yields every id of the incident's episodes.
+func (in Incident) IDs(yield func(string) bool) {
+	for i := range in {
+		for _, id := range in[i].IDs() {
+			if !yield(id) {
+				return
+			}
 		}
-		for s := range e.touched().All {
-			bySubregion[s] = append(bySubregion[s], i)
-		}
-		if before, found := latest[e.machineTrouble()]; found && e.machineTrouble() != "" {
-			inTurn[i], inTurn[before] = append(inTurn[i], before), append(inTurn[before], i)
-		}
-		latest[e.machineTrouble()] = i
 	}
-	taken := make([]bool, len(episodes))
-	var all []Incident
-	for first := range episodes {
-		if taken[first] {
-			continue
+}
+
+func byOpening(a, b *Episode) int {
+	if a.Opened != b.Opened {
+		return cmp.Compare(a.Opened, b.Opened)
+	}
+	return cmp.Or(cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Number, b.Number))
+}
+
+// Incidents partitions the episodes. The oldest incident comes first.
+func Incidents(episodes []Episode) (all []Incident) {
+	members := make([]*member, len(episodes))
+	for i := range episodes {
+		members[i] = &member{Episode: &episodes[i], lasted: episodes[i].Lasted()}
+	}
+	joinOverlapping(members)
+	slices.SortFunc(members, func(a, b *member) int { return byOpening(a.Episode, b.Episode) })
+	// A machine's trouble joins the one that opened just before it, at any distance.
+	latest := map[api.AlarmKind]*member{}
+	for _, m := range members {
+		if before := latest[m.machineTrouble()]; before != nil && m.machineTrouble() != "" {
+			m.joinIfRelated(before)
 		}
-		taken[first] = true
-		members := []int{first}
-		for next := 0; next < len(members); next++ {
-			e := &episodes[members[next]]
-			candidates := slices.Clone(inTurn[members[next]])
-			if e.Kind == api.ControlDown {
-				candidates = append(candidates, controlsDown...)
-			}
-			for s := e.touched().First - Reach; s <= e.touched().Last+Reach; s++ {
-				candidates = append(candidates, bySubregion[s]...)
-			}
-			for _, i := range candidates {
-				if !taken[i] && related(e, &episodes[i]) {
-					taken[i], members = true, append(members, i)
-				}
-			}
+		latest[m.machineTrouble()] = m
+	}
+	places := map[*member]int{}
+	for _, m := range members {
+		i, begun := places[m.root()]
+		if !begun {
+			i, places[m.root()], all = len(all), len(all), append(all, nil)
 		}
-		slices.Sort(members)
-		incident := make(Incident, len(members))
-		for j, i := range members {
-			incident[j] = episodes[i]
-		}
-		all = append(all, incident)
+		all[i] = append(all[i], *m.Episode)
 	}
 	return all
+}
+
+// member is an episode in a disjoint-set forest.
+type member struct {
+	*Episode
+	lasted Span
+	parent *member
+}
+
+func (m *member) root() *member {
+	if m.parent == nil {
+		return m
+	}
+	m.parent = m.parent.root()
+	return m.parent
+}
+
+func (m *member) joinIfRelated(o *member) {
+	if m.root() != o.root() && related(m.Episode, o.Episode) {
+		m.root().parent = o.root()
+	}
+}
+
+// joinOverlapping sweeps through time. It holds each episode only against those nearby that lasted until it began.
+func joinOverlapping(members []*member) {
+	const controlCenter = math.MinInt // stands for a subregion that every control process is near
+	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.lasted.From, b.lasted.From) })
+	lasting := map[int][]*member{}
+	for _, m := range members {
+		meet := func(s int, stays bool) {
+			others := slices.DeleteFunc(lasting[s], func(o *member) bool { return o.lasted.To < m.lasted.From })
+			for _, o := range others {
+				m.joinIfRelated(o)
+			}
+			if stays {
+				others = append(others, m)
+			}
+			lasting[s] = others
+		}
+		touched := m.touched()
+		for s := touched.First - Reach; s <= touched.Last+Reach; s++ {
+			meet(s, touched.Contains(s))
+		}
+		if m.Kind == api.ControlDown {
+			meet(controlCenter, true)
+		}
+	}
 }
 
 // Members returns the episodes of the alarm with this id. An id stays good

@@ -1,36 +1,162 @@
 package alarm
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 	"sync"
+
+	"github.com/google/btree"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 )
 
-// Index has incidents in the order of pages.
+// Index has the incidents of many subregions, in the order of pages. After news it groups again only those
+// that the news can bear on. It is safe for concurrent use.
 type Index struct {
-	mu     sync.RWMutex
-	ranked [ranks][]*Listed
-	named  map[string]*Listed
+	mu sync.Mutex
+	// episodes has what each subregion's Log gave last.
+	episodes map[int][]Episode
+	ranked   [ranks][]*Listed
+	named    map[string]*Listed
+	// inTurn has the incidents in the order in which they were listed, and turns counts the changes.
+	inTurn *btree.BTreeG[*Listed]
+	turns  int
 }
 
-// IndexOf groups some episodes.
-func IndexOf(episodes []Episode) *Index {
-	x := &Index{named: map[string]*Listed{}}
-	for _, in := range Incidents(episodes) {
-		l := listed(in)
-		x.ranked[l.rank] = append(x.ranked[l.rank], l)
-		for i := range in {
-			for _, id := range in[i].IDs() {
-				x.named[id] = l
+// NewIndex returns an empty one.
+func NewIndex() *Index {
+	return &Index{episodes: map[int][]Episode{}, named: map[string]*Listed{}, inTurn: btree.NewG(32, func(a, b *Listed) bool { return a.turn < b.turn })}
+}
+
+// Update takes the Episodes of some subregions' Logs. It reads them under its lock, so that older ones never follow newer.
+func (x *Index) Update(logs ...iter.Seq2[int, []Episode]) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	var gone, come []Episode
+	for _, some := range logs {
+		for s, now := range some {
+			if was := x.episodes[s]; len(was) != len(now) || len(now) > 0 && &was[0] != &now[0] {
+				gone, come = compareEpisodes(was, now, gone, come)
+				x.episodes[s] = now
 			}
 		}
 	}
-	for _, list := range x.ranked {
-		slices.SortFunc(list, func(a, b *Listed) int { return a.compare(b.place) })
+	if len(gone)+len(come) == 0 {
+		return
 	}
-	return x
+	old, dropped := x.near(gone, come), map[**Event]bool{}
+	for i := range gone {
+		dropped[&gone[i].Events[0]] = true
+	}
+	for _, l := range old {
+		for _, e := range l.Incident {
+			if !dropped[&e.Events[0]] {
+				come = append(come, e)
+			}
+		}
+	}
+	x.replace(old, Incidents(come))
 }
 
-func byOpening(a, b *Episode) int {
-	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Number, b.Number))
+// compareEpisodes appends those that only the one list has, and those that only the other has. One that has not changed shares its Events.
+func compareEpisodes(was, now, gone, come []Episode) (_, _ []Episode) {
+	for len(was) > 0 && len(now) > 0 {
+		switch a, b := &was[0], &now[0]; {
+		case &a.Events[0] == &b.Events[0] && a.Number == b.Number && slices.Equal(a.Aliases, b.Aliases):
+			was, now = was[1:], now[1:]
+		case a.Kind < b.Kind || a.Kind == b.Kind && a.Opened <= b.Opened:
+			was, gone = was[1:], append(gone, *a)
+		default:
+			now, come = now[1:], append(come, *b)
+		}
+	}
+	return append(gone, was...), append(come, now...)
+}
+
+// near returns every incident that may gain or lose an episode by some changes.
+func (x *Index) near(gone, come []Episode) (found []*Listed) {
+	const worthSifting = 1000 // with more changes than this, it is quicker to group everything again
+	from := roster.Never
+	for _, changed := range [][]Episode{gone, come} {
+		for i := range changed {
+			from = min(from, changed[i].Lasted().From.Add(-together))
+		}
+	}
+	for _, list := range x.ranked {
+		for _, l := range list[len(before(list, place{end: from})):] {
+			if len(gone)+len(come) > worthSifting || l.Incident.near(gone) || l.Incident.near(come) {
+				found = append(found, l)
+			}
+		}
+	}
+	return found
+}
+
+// near takes in a machine's trouble that only began at the same time, since one such episode can part or join two others.
+func (in Incident) near(changed []Episode) bool {
+	for i := range in {
+		for j := range changed {
+			if related(&in[i], &changed[j]) || in[i].beganWith(&changed[j]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (x *Index) replace(old []*Listed, incidents []Incident) {
+	from := place{end: roster.Never}
+	x.turns++
+	for _, l := range old {
+		for id := range l.Incident.IDs {
+			delete(x.named, id)
+		}
+		x.inTurn.Delete(l)
+		l.replaced.Store(int64(x.turns))
+		from.end = min(from.end, l.end)
+	}
+	var added [ranks][]*Listed
+	for _, in := range incidents {
+		x.turns++
+		l := listed(in, x.turns)
+		for id := range in.IDs {
+			x.named[id] = l
+		}
+		x.inTurn.ReplaceOrInsert(l)
+		from.end, added[l.rank] = min(from.end, l.end), append(added[l.rank], l)
+	}
+	for rank, list := range x.ranked {
+		kept := len(before(list, from))
+		list = append(list[:kept+len(slices.DeleteFunc(list[kept:], func(l *Listed) bool { return l.ReplacedBy(x.turns) }))], added[rank]...)
+		slices.SortFunc(list[kept:], func(a, b *Listed) int { return a.compare(b.place) })
+		x.ranked[rank] = list
+	}
+}
+
+// Named returns the incident that has an id, or nil. An id stays good after its alarm has merged into an older one.
+func (x *Index) Named(id string) Incident {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if l := x.named[id]; l != nil {
+		return l.Incident
+	}
+	return nil
+}
+
+// Open returns the incidents that stand, oldest first.
+func (x *Index) Open() []*Listed {
+	open, _, _ := x.Select(Query{Page: new(api.Page)}) // it has no cursor
+	return open
+}
+
+// Since returns the incidents that are new or have changed since an earlier call gave a turn, or all for 0.
+func (x *Index) Since(turn int) (news []*Listed, now int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.inTurn.AscendGreaterOrEqual(&Listed{turn: turn + 1}, func(l *Listed) bool {
+		news = append(news, l)
+		return true
+	})
+	return news, x.turns
 }

@@ -108,7 +108,9 @@ func TestPagesHaveEveryOpenAlarmAndAddUpToTheWholeList(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		events := randomEvents(r)
-		x, all := IndexOf(Replay(events)), wholeList(events, Query{})
+		x, logs, all := NewIndex(), newLogs(), wholeList(events, Query{})
+		logs.add(events...)
+		x.Update(logs.episodes)
 		from := at(1000 + r.IntN(500)).Stamp()
 		for _, q := range []Query{{}, {Subregions: []int{1, 5}}, {Window: api.Window{From: from, To: from + 100_000}}, {ID: "node-down-3-1"}, {ID: "none"}} {
 			want := wholeList(events, q)
@@ -134,4 +136,120 @@ func TestPagesHaveEveryOpenAlarmAndAddUpToTheWholeList(t *testing.T) {
 			}
 		}
 	})
+}
+
+type logSet []*Log
+
+func newLogs() (logs logSet) {
+	for s := range randomSubregions {
+		logs = append(logs, NewLog(s))
+	}
+	return logs
+}
+
+func (logs logSet) add(events ...PlacedEvent) {
+	for _, e := range events {
+		logs[e.Subregion].Add(e.Event)
+	}
+}
+
+func (logs logSet) episodes(yield func(int, []Episode) bool) {
+	for s := 0; s < len(logs) && yield(s, logs[s].Episodes()); {
+		s++
+	}
+}
+
+func TestAlarmsThatAreKeptUpAreThoseOfAFullReplay(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		events := randomEvents(r)
+		for i, disorder := 0, 1<<r.IntN(9); i < len(events); i++ {
+			j := min(i+r.IntN(disorder), len(events)-1)
+			events[i], events[j] = events[j], events[i]
+		}
+		x, logs, turn := NewIndex(), newLogs(), 0
+		told := map[*Listed]api.Alarm{}
+		for n := range events {
+			if logs.add(events[n]); r.IntN(3) == 0 && n+1 < len(events) {
+				continue
+			}
+			var episodes []Episode
+			for _, some := range logs.episodes {
+				episodes = append(episodes, some...)
+			}
+			if !reflect.DeepEqual(episodes, Replay(events[:n+1])) {
+				t.Fatalf("the episodes differ after event %d, %+v", n, events[n])
+			}
+			x.Update(logs.episodes)
+			if got, _ := selected(t, x, Query{}); !reflect.DeepEqual(got, wholeList(events[:n+1], Query{})) {
+				t.Fatalf("the alarms differ after event %d, %+v", n, events[n])
+			}
+			var news []*Listed
+			for news, turn = x.Since(turn); len(news) > 0; news = news[1:] {
+				told[news[0]] = news[0].Incident.Alarm()
+			}
+		}
+		for l, was := range told {
+			if !reflect.DeepEqual(l.Incident.Alarm(), was) {
+				t.Fatalf("%s has changed under its reader", was.ID)
+			} else if l.ReplacedBy(turn) {
+				delete(told, l)
+			}
+		}
+		if all := wholeList(events, Query{}); len(told) != len(all) {
+			t.Fatalf("%d of %d alarms came as news", len(told), len(all))
+		}
+	})
+}
+
+func TestTheSweepGroupsAsHoldingEachPairTogetherDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		all := Replay(randomEvents(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))))
+		slices.SortFunc(all, func(a, b Episode) int { return byOpening(&a, &b) })
+		first := make([]int, len(all))
+		for i := range all {
+			a, inTurn := &all[i], all[i].machineTrouble() != ""
+			first[i] = i
+			for j := i - 1; j >= 0; j-- {
+				b := &all[j]
+				near := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= Reach || a.Kind == api.ControlDown && b.Kind == a.Kind
+				if a.machineTrouble() == b.machineTrouble() {
+					near, inTurn = near || inTurn, false
+				}
+				for k, from, to := 0, max(first[i], first[j]), min(first[i], first[j]); k <= i && near && related(a, b); k++ {
+					if first[k] == from {
+						first[k] = to
+					}
+				}
+			}
+		}
+		for _, in := range Incidents(all) {
+			for _, e := range in {
+				if want := all[first[slices.IndexFunc(all, func(o Episode) bool { return o.ID() == e.ID() })]].ID(); in[0].ID() != want {
+					t.Fatalf("%s is in %s, want %s", e.ID(), in[0].ID(), want)
+				}
+			}
+		}
+	})
+}
+
+// BenchmarkNews times an alarm's event, from its record to a page, after 500 alarms in each of 200 subregions.
+func BenchmarkNews(b *testing.B) {
+	x, logs, count := NewIndex(), make(logSet, 200), 0
+	for s := range logs {
+		logs[s] = NewLog(s)
+	}
+	next := func() {
+		logs[count/2*37%len(logs)].Add(Event{At: at(60 * count), Step: Raise + Step(count%2), Finding: Finding{Kind: api.NodeDown}})
+		count++
+	}
+	for range 200_000 {
+		next()
+	}
+	x.Update(logs.episodes)
+	for b.Loop() {
+		next()
+		x.Update(logs.episodes)
+		_, _, _ = x.Select(Query{Page: &api.Page{Limit: 20}})
+	}
 }

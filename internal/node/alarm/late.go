@@ -110,7 +110,7 @@ func (in Incident) describeLate(a *api.Alarm) {
 // met returns the ends of the first and the last window in which an episode that was raised on time has recorded a rule as met.
 func (e *Episode) met() (during Span) {
 	for i := range e.Events {
-		if ev := &e.Events[i]; ev.Step == Raise && (ev.Measure == nil || !ev.Measure.Unmet && ev.Measure.Hold == NotHeld || i == 0) {
+		if ev := e.Events[i]; ev.Step == Raise && (ev.Measure == nil || !ev.Measure.Unmet && ev.Measure.Hold == NotHeld || i == 0) {
 			during = during.Join(Span{From: ev.Judged(), To: ev.Judged()})
 		}
 	}
@@ -119,20 +119,20 @@ func (e *Episode) met() (during Span) {
 
 // asItHappened returns the episode's events. Those of a late one are made
 // up as they would have been recorded, had the readings come in time.
-func (e *Episode) asItHappened() (events []Event) {
+func (e *Episode) asItHappened() (events []*Event) {
 	if e.Kind != LateDanger {
 		return e.Events
 	}
-	for i, ev := range e.Events {
-		switch ev.Step {
+	for i := range e.Events {
+		switch ev := *e.Events[i]; ev.Step {
 		case Raise:
 			ev.At, ev.Kind, ev.Cause = ev.During.From, api.Danger, fmt.Sprint(i)
 			// It ends late enough to meet the next finding, which need not be of the next window.
 			end := max(ev.During.To, min(ev.During.To.Add(sameFlood), e.levelUntil(ev.Level)))
-			events = append(events, ev, Event{At: end.Add(Gather) + 1, Step: End, Finding: Finding{Cause: ev.Cause}})
+			events = append(events, &ev, &Event{At: end.Add(Gather) + 1, Step: End, Finding: Finding{Cause: ev.Cause}})
 		case Amend:
 			ev.At = ev.During.From
-			events = append(events, ev)
+			events = append(events, &ev)
 		}
 	}
 	return events
@@ -141,7 +141,7 @@ func (e *Episode) asItHappened() (events []Event) {
 // levelUntil returns the end of the last window in which a late episode had at least a level.
 func (e *Episode) levelUntil(level int) (until roster.Time) {
 	for i := range e.Events {
-		if ev := &e.Events[i]; ev.Step == Raise && ev.Level >= level {
+		if ev := e.Events[i]; ev.Step == Raise && ev.Level >= level {
 			until = max(until, ev.During.To)
 		}
 	}

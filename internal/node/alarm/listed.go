@@ -9,18 +9,20 @@ import (
 // Listed is an incident in an Index. It never changes: after news, another takes its place.
 type Listed struct {
 	place
-	rank          int
+	replaced      atomic.Int64
+	rank, turn    int
 	began, closed api.Time
 	affected      []int
 	ofProcess     bool
 	Incident      Incident
+	edition       atomic.Pointer[Edition]
 	// shown is kept only for an incident that takes long to describe.
 	shown atomic.Pointer[api.Alarm]
 }
 
-func listed(in Incident) *Listed {
+func listed(in Incident, turn int) *Listed {
 	a := in.Alarm()
-	l := &Listed{Incident: in, place: place{in.Closed(), a.ID}, began: a.Opened, closed: in.Closed().Stamp(), affected: a.Affected, ofProcess: len(a.Processes) > 0 || len(a.Affected) == 0}
+	l := &Listed{Incident: in, turn: turn, place: place{in.Closed(), a.ID}, began: a.Opened, closed: in.Closed().Stamp(), affected: a.Affected, ofProcess: len(a.Processes) > 0 || len(a.Affected) == 0}
 	if a.During != nil {
 		l.began = min(l.began, a.During.From)
 	}
@@ -38,6 +40,20 @@ func listed(in Incident) *Listed {
 		l.rank = rankUnseen
 	}
 	return l
+}
+
+// ReplacedBy reports whether the index had dropped it by a turn that Since has given.
+func (l *Listed) ReplacedBy(turn int) bool {
+	at := int(l.replaced.Load())
+	return at != 0 && at <= turn
+}
+
+// Edition is the Incident's.
+func (l *Listed) Edition() Edition {
+	if l.edition.Load() == nil {
+		l.edition.Store(new(l.Incident.Edition()))
+	}
+	return *l.edition.Load()
 }
 
 // Open reports whether the incident still stands.

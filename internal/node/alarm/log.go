@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,12 +22,19 @@ const (
 // it has come back through Add, as another replica's does.
 type Log struct {
 	subregion int
-	events    []Event
-	// episodes, doubts and the latest of their dates follow from events, unless stale. Neither is ever changed in place.
-	episodes []Episode
-	doubts   []Doubt
-	latest   roster.Time
-	stale    bool
+	events    []*Event
+	// moved, withdrawn, the events that have Asks, and the highest Round of a danger are kept up as events come.
+	moved     moves
+	withdrawn map[api.Action]bool
+	asking    []*Event
+	round     int
+	// episodes, those of them that are open, doubts and the latest of their dates follow
+	// from the events before staleFrom. None of them is ever changed in place.
+	episodes  []Episode
+	open      []*Episode
+	doubts    []Doubt
+	latest    roster.Time
+	staleFrom roster.Time
 	// said is the trouble that this process sees. Each is raised once, when first seen. A
 	// replica that sees otherwise may end it, and the two must not then raise and end it in
 	// turn.
@@ -48,32 +56,54 @@ type reportedFinding struct {
 
 // NewLog returns an empty log.
 func NewLog(subregion int) *Log {
-	return &Log{subregion: subregion, said: map[trouble]*reportedFinding{}}
+	return &Log{subregion: subregion, moved: moves{}, withdrawn: map[api.Action]bool{}, staleFrom: roster.Never, said: map[trouble]*reportedFinding{}}
 }
 
-// Add takes a recorded event, in any order.
-func (l *Log) Add(e Event) { l.events, l.stale = append(l.events, e), true }
+// Add takes a recorded event, in any order. It returns the log's copy, which must not be changed.
+func (l *Log) Add(e Event) *Event {
+	const beginning = roster.Time(math.MinInt64 + 1)
+	l.events, l.staleFrom = append(l.events, &e), min(l.staleFrom, l.moved.of(e.At))
+	switch e.Step {
+	case Withdraw:
+		l.withdrawn[*e.Action], l.staleFrom = true, beginning
+	case Redate:
+		l.moved.add(&e)
+		l.staleFrom = beginning
+	}
+	if len(e.Asks) > 0 {
+		l.asking = append(l.asking, &e)
+	}
+	if shownAs(e.Kind) == api.Danger {
+		l.round = max(l.round, e.Round)
+	}
+	return &e
+}
 
 // Events returns them in the order in which they were added. The caller must not change them.
-func (l *Log) Events() []Event { return l.events }
-
-// AppendEvents appends every event, even one that acts on an episode which this log has yet to get.
-func (l *Log) AppendEvents(to []PlacedEvent) []PlacedEvent {
-	for _, e := range l.events {
-		to = append(to, PlacedEvent{l.subregion, e})
-	}
-	return to
-}
+func (l *Log) Events() []*Event { return l.events }
 
 // Episodes returns the subregion's history. The caller must not change it.
 func (l *Log) Episodes() []Episode {
-	if l.stale {
-		l.episodes, l.doubts, l.latest, l.stale = Episodes(l.subregion, l.events), nil, 0, false
-		for _, e := range l.episodes {
-			l.doubts, l.latest = append(l.doubts, e.Doubts...), max(l.latest, e.Events[len(e.Events)-1].At)
+	if l.staleFrom == roster.Never {
+		return l.episodes
+	}
+	l.episodes, l.open, l.doubts, l.latest, l.staleFrom = l.replay(l.staleFrom), nil, nil, 0, roster.Never
+	for i := range l.episodes {
+		e := &l.episodes[i]
+		if l.doubts, l.latest = append(l.doubts, e.Doubts...), max(l.latest, e.Events[len(e.Events)-1].At); e.Open() {
+			l.open = append(l.open, e)
 		}
 	}
 	return l.episodes
+}
+
+// OfKind returns some of the Episodes, the oldest first.
+func (l *Log) OfKind(kind api.AlarmKind) []Episode { return ofKind(l.Episodes(), kind) }
+
+// Open returns those of the Episodes that stand.
+func (l *Log) Open() []*Episode {
+	l.Episodes()
+	return l.open
 }
 
 // Doubts returns the times of the readings that alarms cover. The caller must not change them.
@@ -95,10 +125,9 @@ func (l *Log) DealtWith(who message.Name, deed roster.Time) bool {
 
 // Standing returns the episode that a cause holds open, or nil.
 func (l *Log) Standing(kind api.AlarmKind, cause string) *Episode {
-	all := l.Episodes()
-	for i := range all {
-		if all[i].Kind == kind && all[i].standing(cause) >= 0 {
-			return &all[i]
+	for _, e := range l.Open() {
+		if e.Kind == kind && e.standing(cause) >= 0 {
+			return e
 		}
 	}
 	return nil
@@ -170,13 +199,12 @@ func (l *Log) End(now roster.Time, kind api.AlarmKind, cause string, hold time.D
 // Order moves a new event after all of its kind that the log has. Events replay
 // by time, and a faster clock may have written some.
 func (l *Log) Order(e *Event) {
-	moved := movesOf(l.events)
 	for i := range l.events {
 		if l.events[i].Kind == e.Kind && e.Step != Redate {
-			e.At = max(e.At, moved.of(l.events[i].At)+1)
+			e.At = max(e.At, l.moved.of(l.events[i].At)+1)
 		}
 	}
-	for moved.of(e.At) != e.At {
+	for l.moved.of(e.At) != e.At {
 		e.At++
 	}
 }

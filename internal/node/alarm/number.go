@@ -3,8 +3,6 @@ package alarm
 import (
 	"fmt"
 	"slices"
-
-	"example.com/levee/api"
 )
 
 // An episode's number is in its id, so it must not depend on which other records have been read. The Raise
@@ -30,10 +28,7 @@ func (l *Log) Number(ev *Event, current bool, lost int) {
 		return
 	}
 	taken, last := map[int]bool{}, lost
-	for _, e := range l.Episodes() {
-		if e.Kind != ev.Kind {
-			continue
-		}
+	for _, e := range l.OfKind(ev.Kind) {
 		if e.concerns(ev) {
 			ev.Continues = true
 			return
@@ -49,33 +44,31 @@ func (l *Log) Number(ev *Event, current bool, lost int) {
 	}
 }
 
-// number sets the Number and the Aliases of one subregion's episodes. Of two that were given one number, the
+// number sets the Number and the Aliases of one subregion's episodes of one kind. Of two that were given one number, the
 // earlier keeps it. Those that were given none count on from the one before, unless they were meant to continue it.
 func number(episodes []Episode) {
-	taken, last := map[api.AlarmKind]map[int]bool{}, map[api.AlarmKind]int{}
+	taken, last := make(map[int]bool, len(episodes)), 0
 	for i := range episodes {
 		e := &episodes[i]
-		if taken[e.Kind] == nil {
-			taken[e.Kind] = map[int]bool{0: true}
-		}
-		for j := range e.Events {
-			if given := e.Events[j].Number; !taken[e.Kind][given] {
-				e.Aliases, taken[e.Kind][given] = append(e.Aliases, given), true
+		e.Aliases = nil
+		for _, ev := range e.Events {
+			if given := ev.Number; given != 0 && !taken[given] {
+				e.Aliases, taken[given] = append(e.Aliases, given), true
 			}
 		}
 	}
 	for i := range episodes {
 		e := &episodes[i]
-		switch first := &e.Events[0]; {
-		case first.Number == 0 && !first.Continues && !taken[e.Kind][last[e.Kind]+1]:
-			e.Number = last[e.Kind] + 1
+		switch first := e.Events[0]; {
+		case first.Number == 0 && !first.Continues && !taken[last+1]:
+			e.Number = last + 1
 		case len(e.Aliases) > 0:
 			e.Number, e.Aliases = e.Aliases[0], e.Aliases[1:]
 		default:
-			e.Number = datedNumber(first, taken[e.Kind])
+			e.Number = datedNumber(first, taken)
 		}
-		if taken[e.Kind][e.Number] = true; e.Number < firstDated {
-			last[e.Kind] = max(last[e.Kind], e.Number)
+		if taken[e.Number] = true; e.Number < firstDated {
+			last = max(last, e.Number)
 		}
 	}
 }

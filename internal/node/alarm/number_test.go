@@ -43,11 +43,11 @@ func TestAnIDStaysWithItsAlarmWhenOlderRecordsComeIn(t *testing.T) {
 	old.outage(0)
 	wiped.outage(10)
 	const dated = "node-down-2-1800000600"
-	if alone, both := shownIDs(wiped.Events()), shownIDs(old.Events(), wiped.Events()); alone != "[["+dated+"]]" || both != "[[node-down-2-1] ["+dated+"]]" {
+	if alone, both := shownIDs(recorded(wiped)), shownIDs(recorded(old), recorded(wiped)); alone != "[["+dated+"]]" || both != "[[node-down-2-1] ["+dated+"]]" {
 		t.Errorf("alone %s, and together %s", alone, both)
 	}
 	old.outage(20)
-	if got := shownIDs(old.Events(), wiped.Events()); got != "[[node-down-2-1] ["+dated+"] [node-down-2-2]]" {
+	if got := shownIDs(recorded(old), recorded(wiped)); got != "[[node-down-2-1] ["+dated+"] [node-down-2-2]]" {
 		t.Errorf("with a later one of the other replica's: %s", got)
 	}
 }
@@ -56,7 +56,7 @@ func TestAnAlarmThatReplicasNamedApartAnswersToBothIDs(t *testing.T) {
 	one, other := scribe{NewLog(2), true}, scribe{NewLog(2), false}
 	one.write(0, Raise)
 	other.write(1, Raise)
-	all := slices.Concat(one.Events(), other.Events())
+	all := slices.Concat(recorded(one), recorded(other))
 	if got := shownIDs(all); got != "[[node-down-2-1 node-down-2-1800000060]]" || len(Members(Episodes(2, all), "node-down-2-1800000060")) != 1 {
 		t.Error(got)
 	}
@@ -72,7 +72,7 @@ func TestAWithdrawnClearPassesNoIDOn(t *testing.T) {
 	cleared.Step = Withdraw
 	s.Add(cleared)
 	s.outage(20)
-	if got := shownIDs(s.Events()); got != "[[node-down-2-1 node-down-2-2] [node-down-2-3] [node-down-2-4]]" {
+	if got := shownIDs(recorded(s)); got != "[[node-down-2-1 node-down-2-2] [node-down-2-3] [node-down-2-4]]" {
 		t.Error(got)
 	}
 }
@@ -85,7 +85,7 @@ func TestEpisodesThatWereStoredWithoutNumbersKeepTheirIDs(t *testing.T) {
 	s.write(5, Raise)
 	s.write(6, End)
 	s.outage(10)
-	if got := shownIDs(s.Events()); got != "[[node-down-2-1] [node-down-2-2] [node-down-2-3] [node-down-2-4]]" {
+	if got := shownIDs(recorded(s)); got != "[[node-down-2-1] [node-down-2-2] [node-down-2-3] [node-down-2-4]]" {
 		t.Error(got)
 	}
 }
@@ -95,14 +95,21 @@ func TestAnAlarmThatBeginsWithAnothersRenewalHasOneIDWhateverHasBeenRead(t *test
 	one, other := scribe{NewLog(2), true}, scribe{NewLog(2), true}
 	one.outage(0)
 	one.write(10, Raise)
-	for _, ev := range one.Events() {
+	for _, ev := range recorded(one) {
 		other.Add(ev)
 	}
 	one.write(11, End)
 	other.write(20, Raise)
-	renewal := other.Events()[len(other.Events())-1:]
+	renewal := recorded(other)[len(recorded(other))-1:]
 	const id = "[node-down-2-1800001200]"
-	if alone, all := shownIDs(renewal), shownIDs(one.Events(), renewal); alone != "["+id+"]" || all != "[[node-down-2-1] [node-down-2-2] "+id+"]" {
+	if alone, all := shownIDs(renewal), shownIDs(recorded(one), renewal); alone != "["+id+"]" || all != "[[node-down-2-1] [node-down-2-2] "+id+"]" {
 		t.Errorf("alone %s, and with all records %s", alone, all)
 	}
+}
+
+func recorded(l interface{ Events() []*Event }) (events []Event) {
+	for _, ev := range l.Events() {
+		events = append(events, *ev)
+	}
+	return events
 }

@@ -67,7 +67,7 @@ func (x *Index) Select(q Query) (found []*Listed, _ *api.More, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	x.mu.RLock()
+	x.mu.Lock()
 	last, more := from, api.More{}
 	found = slices.Clone(x.matching(&q, x.ranked[rankOpen]))
 	for rank := max(from.rank, rankOpen+1); rank < ranks; rank++ {
@@ -84,7 +84,7 @@ func (x *Index) Select(q Query) (found []*Listed, _ *api.More, err error) {
 			more.Unacknowledged += left
 		}
 	}
-	x.mu.RUnlock()
+	x.mu.Unlock()
 	slices.SortFunc(found, func(a, b *Listed) int { return byOpening(&a.Incident[0], &b.Incident[0]) })
 	if more.Before = last.String(); more.Alarms == 0 {
 		return found, nil, nil

@@ -18,9 +18,9 @@ func (l *Log) Redating(now roster.Time) *Event {
 	if l.Episodes(); l.latest.Sub(now) < farAhead {
 		return nil
 	}
-	ev, moved := &Event{At: now, Step: Redate}, movesOf(l.events)
+	ev := &Event{At: now, Step: Redate}
 	for i := range l.events {
-		if at := l.events[i].At; l.events[i].Step != Redate && moved.of(at) > now {
+		if at := l.events[i].At; l.events[i].Step != Redate && l.moved.of(at) > now {
 			ev.Ahead = append(ev.Ahead, at)
 		}
 	}
@@ -38,26 +38,24 @@ func (m moves) of(t roster.Time) roster.Time {
 	return t
 }
 
-func movesOf(events []Event) moves {
-	m := moves{}
-	for i := range events {
-		for turn, at := range events[i].Ahead {
-			m[at] = min(m.of(at), events[i].At+roster.Time(1+turn))
-		}
+func (m moves) add(redate *Event) {
+	for turn, at := range redate.Ahead {
+		m[at] = min(m.of(at), redate.At+roster.Time(1+turn))
 	}
-	return m
 }
 
 // apply returns an event with its own date moved, and those by which it refers to others.
-func (m moves) apply(ev Event) Event {
+func (m moves) apply(recorded *Event) *Event {
+	if m.of(recorded.At) == recorded.At && m.of(recorded.Of) == recorded.Of && !slices.ContainsFunc(recorded.Shown, func(a Ask) bool { return m.of(a.At) != a.At }) {
+		return recorded
+	}
+	ev := *recorded
 	if at := m.of(ev.At); at != ev.At {
 		ev.At, ev.Since, ev.Deed = at, min(ev.Since, at), min(ev.Deed, at)
 	}
-	if ev.Of = m.of(ev.Of); len(m) > 0 {
-		ev.Shown = slices.Clone(ev.Shown)
-		for i := range ev.Shown {
-			ev.Shown[i].At = m.of(ev.Shown[i].At)
-		}
+	ev.Of, ev.Shown = m.of(ev.Of), slices.Clone(ev.Shown)
+	for i := range ev.Shown {
+		ev.Shown[i].At = m.of(ev.Shown[i].At)
 	}
-	return ev
+	return &ev
 }

@@ -20,8 +20,8 @@ const (
 
 // DangerAsks returns those that were made about some time, on time or late.
 func (l *Log) DangerAsks(during Span) (asks []danger.Ask) {
-	for i := range l.events {
-		for _, a := range l.events[i].Asks {
+	for _, ev := range l.asking {
+		for _, a := range ev.Asks {
 			if during.Has(a.At) {
 				asks = append(asks, a)
 			}
@@ -31,14 +31,7 @@ func (l *Log) DangerAsks(during Span) (asks []danger.Ask) {
 }
 
 // NextRound returns the Round for a danger's Raise that has Asks.
-func (l *Log) NextRound() (round int) {
-	for i := range l.events {
-		if shownAs(l.events[i].Kind) == api.Danger {
-			round = max(round, l.events[i].Round)
-		}
-	}
-	return round + 1
-}
+func (l *Log) NextRound() int { return l.round + 1 }
 
 // Stood returns the times, around a given one, for which some of a danger's Raises have stood.
 func (l *Log) Stood(during Span, which func(*Event) bool) []Span {
@@ -47,12 +40,15 @@ func (l *Log) Stood(during Span, which func(*Event) bool) []Span {
 }
 
 func (l *Log) stood(during Span, which func(*Event) bool, lead, slack time.Duration) (spans []Span, in Incident) {
-	for _, e := range l.Episodes() {
-		if shownAs(e.Kind) != api.Danger || e.Lasted().To < during.From {
-			continue
-		}
-		if own := slices.DeleteFunc(e.stood(which, lead, slack), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
-			spans, in = append(spans, own...), append(in, e)
+	for _, episodes := range [][]Episode{l.OfKind(api.Danger), l.OfKind(LateDanger)} {
+		for i := range episodes {
+			e := &episodes[i]
+			if e.Lasted().To < during.From {
+				continue
+			}
+			if own := slices.DeleteFunc(e.stood(which, lead, slack), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
+				spans, in = append(spans, own...), append(in, *e)
+			}
 		}
 	}
 	return spans, in
@@ -78,7 +74,7 @@ func (e *Episode) stood(which func(*Event) bool, lead, slack time.Duration) (spa
 	// standing has each such cause's place in spans, and renewed when it was last raised.
 	standing, renewed := map[string]int{}, roster.Time(0)
 	for i := range e.Events {
-		ev := &e.Events[i]
+		ev := e.Events[i]
 		at, stands := standing[ev.Cause]
 		switch such := ev.Step == Raise && which(ev); {
 		case such && e.Kind == LateDanger:

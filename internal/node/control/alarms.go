@@ -3,26 +3,25 @@ package control
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
-// AlarmEventsAfter is AlarmEvents without those of each owned subregion that are known
-// already. It also returns how many each has. Until it restarts, a process only adds to them.
-func (n *Node) AlarmEventsAfter(known []int) (events []alarm.PlacedEvent, counts []int) {
+// Entries returns the alarms' events and the actions that the process answers for, and those
+// of the actions that are pending. Until it restarts, a process only appends to them.
+func (n *Node) Entries() (all []office.Entry, pending []api.Action) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	counts = make([]int, n.layout.owned.Len())
-	copy(counts, known)
-	for i, sub := range n.layout.ownedSubregions() {
-		all := sub.alarms.Events()
-		for _, e := range all[max(0, min(counts[i], len(all))):] {
-			events = append(events, alarm.PlacedEvent{Subregion: sub.index, Event: e})
-		}
-		counts[i] = len(all)
-	}
-	return events, counts
+	return n.office.Entries()
+}
+
+// EpisodesOf returns the alarm history of an owned subregion. The caller must not change it.
+func (n *Node) EpisodesOf(subregion int) []alarm.Episode {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.layout.subregion(subregion).alarms.Episodes()
 }
 
 // ControlDownAfter is for how long a control process must have been silent to have an alarm.
@@ -49,16 +48,6 @@ func (n *Node) Rules() *api.Rules {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.watcher.Rules()
-}
-
-// AlarmEventCount returns how many AlarmEvents there are. Until the process restarts, it only rises.
-func (n *Node) AlarmEventCount() (count int) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, sub := range n.layout.ownedSubregions() {
-		count += len(sub.alarms.Events())
-	}
-	return count
 }
 
 // Recorded returns the owned subregions of which this start of the process has recorded something.

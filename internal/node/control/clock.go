@@ -163,12 +163,12 @@ func (n *Node) CheckClock(wall roster.Time) (mayDate func(wall roster.Time) bool
 
 // CheckClockRoughly is CheckClock for an acknowledgement or a note. Its date is lead ahead of the wall clock.
 func (n *Node) CheckClockRoughly(wall roster.Time) func(wall roster.Time) (lead time.Duration, mayDate bool) {
-	var logged roster.Time
-	if log := n.Actions(); len(log) > 0 {
-		logged = roster.TimeOf(log[len(log)-1].At.UTC())
-	}
 	n.lock(wall)
 	defer n.mu.Unlock()
+	var logged roster.Time
+	if at := n.office.LatestAction(); at != 0 {
+		logged = roster.TimeOf(at.UTC())
+	}
 	since := n.clock.Now()
 	n.askTime()
 	return func(wall roster.Time) (time.Duration, bool) {

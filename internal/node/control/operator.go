@@ -90,16 +90,6 @@ func (n *Node) Episodes() []alarm.Episode {
 	return n.layout.episodes()
 }
 
-// AlarmEvents returns the events from which Episodes follow.
-func (n *Node) AlarmEvents() (all []alarm.PlacedEvent) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, sub := range n.layout.ownedSubregions() {
-		all = sub.alarms.AppendEvents(all)
-	}
-	return all
-}
-
 // Evidence returns what the process holds about each missing or withheld
 // version of a slot. An honest sensor gives one.
 func (n *Node) Evidence(slot roster.Slot) (versions []api.Evidence) {

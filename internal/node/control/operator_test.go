@@ -31,9 +31,12 @@ func TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee(t *testin
 		"one that waited":        {waited: 5 * time.Second},
 		"given as it was raised": {waited: 10 * time.Second},
 		"given before":           {waited: 11 * time.Second, refusal: "has had news"},
-		"news by a faster clock": {edit: func(e *alarm.Episode, _ *api.Action) { e.Events[0].At = e.Events[0].At.Add(time.Minute) }},
+		"news by a faster clock": {edit: func(e *alarm.Episode, _ *api.Action) {
+			e.Events = []*alarm.Event{new(*e.Events[0])}
+			e.Events[0].At = e.Events[0].At.Add(time.Minute)
+		}},
 		"another's ack meanwhile": {waited: 5 * time.Second, edit: func(e *alarm.Episode, _ *api.Action) {
-			e.Events = append(e.Events, alarm.Event{At: e.Opened.Add(8 * time.Second), Step: alarm.Acknowledge})
+			e.Events = append(e.Events, &alarm.Event{At: e.Opened.Add(8 * time.Second), Step: alarm.Acknowledge})
 		}},
 		"dated by a slower clock": {edit: func(_ *alarm.Episode, a *api.Action) { a.At -= 60_000 }},
 		"a clear that waited":     {edit: func(_ *alarm.Episode, a *api.Action) { a.What, a.At = api.VerbClear, a.At-11_000 }, refusal: "has had news"},
@@ -54,7 +57,7 @@ func TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee(t *testin
 		}
 		r.Synced(r.now(), r.office.Sync())
 		switch {
-		case tc.refusal == "" && (err != nil || len(r.Actions()) != 1 || len(r.AlarmEvents()) != 2):
+		case tc.refusal == "" && (err != nil || len(r.Actions()) != 1 || len(r.Episodes()[0].Events) != 2):
 			t.Errorf("%s: %v, with the actions %v", name, err, r.Actions())
 		case tc.refusal != "" && (err == nil || !strings.Contains(err.Error(), tc.refusal) || len(r.Actions()) != 0):
 			t.Errorf("%s: the error is %v", name, err)

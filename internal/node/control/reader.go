@@ -94,11 +94,8 @@ func (rd *reader) recordHeardSpares() {
 // readRecords applies an office batch, whichever replica wrote it.
 func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 	for _, r := range office.RecordsOf(b) {
-		if r.Event != nil {
-			sub.alarms.Add(*r.Event)
-			if r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && rd.layout.owned.Contains(sub.index) {
-				rd.detector.Dismiss(sub.index, r.Event.At)
-			}
+		if r.Event != nil && r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && rd.layout.owned.Contains(sub.index) {
+			rd.detector.Dismiss(sub.index, r.Event.At)
 		}
 		rd.office.Apply(sub.view, b.Head, r)
 		rd.history.Apply(sub.view, b.Head, r)

@@ -22,8 +22,8 @@ func TestVitalsThatFlapGetFewRecordsAndTheirAlarmStillEnds(t *testing.T) {
 	for second := range 300 {
 		say(second % 2)
 	}
-	if records := len(b.control(0).AlarmEvents()); records > 24 || !open() {
-		t.Errorf("in 5 minutes there are %d records, and whether an alarm is open is %t", records, open())
+	if records, _ := b.control(0).Entries(); len(records) > 24 || !open() {
+		t.Errorf("in 5 minutes there are %d records, and whether an alarm is open is %t", len(records), open())
 	}
 	say(0)
 	if b.run(10 * time.Minute); open() {

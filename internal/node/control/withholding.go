@@ -55,7 +55,7 @@ func (s *source) disowns(reply *message.Batches) bool {
 // withholding reports whether the primary is behind with its log while an alarm names it.
 func (sub *subregion) withholding() bool {
 	primary := sub.holders[0]
-	return primary.lagging && slices.ContainsFunc(sub.alarms.Episodes(), func(e alarm.Episode) bool {
-		return e.Open() && slices.Contains(e.Suspects, primary.node.addr.Name())
+	return primary.lagging && slices.ContainsFunc(sub.alarms.Open(), func(e *alarm.Episode) bool {
+		return slices.Contains(e.Suspects, primary.node.addr.Name())
 	})
 }

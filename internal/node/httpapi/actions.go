@@ -26,8 +26,6 @@ const (
 // confirmPatience is how long an action may take to reach two disks.
 const confirmPatience = 5 * time.Second
 
-var shardActions = newRecordCall("actions", func(s *Server) []api.Action { return s.Node.Actions() })
-
 func (s *Server) actions(c *call) error {
 	scope, only, err := s.listScope(c, "only")
 	if err != nil {
@@ -51,33 +49,23 @@ func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Ac
 
 // findActions fails only for a bad query. show marks an action as pending, as it is while any shard has it so.
 func (s *Server) findActions(c *call, scope listScope, only string) (found []*api.Action, show func(*api.Action) api.Action, end listEnd, err error) {
-	subregions, doubted := scope.subregions, s.inSilentShards(c, scope.subregions)
-	log, pending := oplog.New(), map[api.Action]bool{}
-	for group, some := range [][]int{subregions, s.ofOtherShards(subregions)} {
-		actions, unreachable := s.relayedActions.collect(s, c, shardActions, some)
-		doubted = append(doubted, unreachable...)
-		for _, marked := range actions {
-			a, waits := unmarked(marked)
-			log.Add(group, &a)
-			pending[a] = pending[a] || waits
+	doubted, asked := s.inSilentShards(c, scope.subregions), make([]bool, s.Plan.Shards())
+	for _, n := range scope.subregions {
+		asked[s.Plan.ShardOf(n)] = true
+	}
+	for _, n := range s.collectRecords(c.Context(), c.client) {
+		if _, named := slices.BinarySearch(scope.subregions, n); named || !asked[s.Plan.ShardOf(n)] { // the others have notes
+			doubted = append(doubted, n)
 		}
 	}
 	end.Unreachable = s.mayLack(c, slices.Compact(slices.Sorted(slices.Values(doubted))))
-	found, end.More, err = log.Select(oplog.Query{Shards: func(group int) bool { return group == 0 }, Window: scope.window, Only: only, Page: scope.page})
+	found, end.More, err = s.operatorLog().Select(oplog.Query{Shards: func(shard int) bool { return asked[shard] }, Window: scope.window, Only: only, Page: scope.page})
+	pending := s.pendingActions()
 	return found, func(a *api.Action) api.Action {
 		shown := *a
-		shown.Pending = pending[shown]
+		shown.Pending = slices.Contains(pending, shown)
 		return shown
 	}, end, err
-}
-
-// ofOtherShards returns the subregions of the shards that own none of these.
-func (s *Server) ofOtherShards(subregions []int) []int {
-	owners := map[int]bool{}
-	for _, n := range subregions {
-		owners[s.Plan.ShardOf(n)] = true
-	}
-	return slices.DeleteFunc(api.Span(0, s.Plan.Subregions()-1), func(n int) bool { return owners[s.Plan.ShardOf(n)] })
 }
 
 // inSilentShards returns those of some subregions whose shards have a silent control process, if several shards do. Any two processes
@@ -211,8 +199,8 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		episodes, unreachable := s.allEpisodes(c)
-		members := alarm.Members(episodes, id)
+		unreachable := s.collectRecords(c.Context(), c.client)
+		members := s.alarmIndex().Named(id)
 		switch {
 		case len(members) == 0 && len(unreachable) > 0:
 			return problem(http.StatusServiceUnavailable, "alarm %q is not known here, and subregions %v are out of reach", id, api.Subregions(unreachable))

@@ -14,8 +14,7 @@ import (
 // are how an operator finds out. By the others a flood reaches the other shards, which give the window or the date.
 var servedOnWrongClock = map[string]bool{
 	"/v1/status": true, "/v1/alarms": true, "/v1/actions": true,
-	shardPrefix + "alarm-events": true, shardPrefix + "alarm-news": true, shardPrefix + "alarm-history": true,
-	shardPrefix + "alarm-action": true, shardPrefix + "actions": true,
+	shardPrefix + "records": true, shardPrefix + "news": true, shardPrefix + "alarm-action": true,
 	shardPrefix + "answer": true, shardPrefix + "trends": true,
 }
 

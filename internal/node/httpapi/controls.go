@@ -151,9 +151,7 @@ func (s *Server) watchControls(ctx context.Context) {
 		watchers.Go(func() { s.watchControl(ctx, index) })
 	}
 	for shard := range s.Plan.Shards() {
-		if shard != s.shard {
-			watchers.Go(func() { s.followAlarms(ctx, shard) })
-		}
+		watchers.Go(func() { s.followRecords(ctx, shard) })
 	}
 	watchers.Wait()
 	s.peers.clients().close()

@@ -16,7 +16,7 @@ import (
 var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/proof"}
 
 // shardLists are the calls between shards that another replica may answer better.
-var shardLists = []string{"nodes", "sensors", "maintenance", "alarm-events", "alarm-news", "alarm-history", "actions", "evidence"}
+var shardLists = []string{"nodes", "sensors", "maintenance", "records", "news", "evidence"}
 
 // markDoubtful has the client try another replica, and keep this reply if none does better.
 func (c *call) markDoubtful(why api.Doubts) {
@@ -40,7 +40,7 @@ func (s *Server) markIfBehind(c *call, r route) {
 	case s.Node.MayBeBehind():
 		c.markDoubtful(api.CutOff)
 		c.markDoubtful(s.solitude())
-	case name == "alarm-news", name == "alarm-history": // each is asked for again and again, so what one reply lacks comes with the next
+	case name == "news": // it is asked for again and again, so what one reply lacks comes with the next
 	case s.mayHaveSlept(c):
 		c.markDoubtful(api.ClockUnconfirmed)
 	}

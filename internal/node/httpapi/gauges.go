@@ -41,8 +41,10 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, append([]string{strconv.Itoa(s)}, labels...)...)
 	}
 	levels := map[int]int{}
-	for _, e := range c.s.Node.Episodes() {
-		levels[e.Subregion] = max(levels[e.Subregion], e.OpenLevel())
+	for _, l := range c.s.alarmIndex().Open() {
+		for _, e := range l.Incident {
+			levels[e.Subregion] = max(levels[e.Subregion], e.OpenLevel())
+		}
 	}
 	knewTime := c.s.Node.MayAnswer(c.s.Now())
 	trends := c.s.latest()

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -109,8 +110,11 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(droppedDesc, prometheus.CounterValue, float64(n.Dropped), subregion)
 	}
 	open := map[api.AlarmKind]float64{}
-	for _, a := range alarm.Group(node.Episodes()) {
-		open[a.Kind] += truth[a.Closed == nil]
+	for _, l := range c.s.alarmIndex().Open() {
+		own := slices.DeleteFunc(slices.Clone(l.Incident), func(e alarm.Episode) bool { return !c.s.Plan.Owned(c.s.Index).Contains(e.Subregion) })
+		for _, a := range alarm.Group(own) {
+			open[a.Kind] += truth[a.Closed == nil]
+		}
 	}
 	for _, kind := range api.AlarmKinds {
 		gauge(alarmsDesc, open[kind], string(kind))

@@ -2,44 +2,110 @@ package httpapi
 
 import (
 	"context"
-	"maps"
+	"errors"
+	"iter"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/httpapi/mirror"
+	"example.com/levee/internal/node/oplog"
+	"example.com/levee/internal/node/query"
 )
 
-// A shard's replicas copy each other's alarms and actions, but in
-// a partition each has some that the other lacks. A process that relays
-// them remembers what each replica gave, and shows the union: changing replicas
-// then hides nothing.
-
-// recordList is all the records of one sort that a control process has.
-type recordList[T any] struct {
-	Control int
-	// Life identifies one start of the process. Within one start, its list only grows.
-	Life    uint64
-	Records []T
-	// Doubted are the subregions of which it may lack some.
-	Doubted []int
-	// asked is how many replies the relay had taken when it sent the request.
-	asked uint64
+// records is the alarms and the operator log of every shard, kept up to date by their changes.
+type records struct {
+	alarms  *alarm.Index
+	actions *oplog.Log
+	// mirrors has one for each other shard.
+	mirrors map[int]*shardMirror
+	// ownIndexed counts the process's own entries that alarms has had, and ownRead those that actions has.
+	ownMu               sync.Mutex
+	ownIndexed, ownRead int
 }
 
-type recordCall[T any] = shardCall[struct{}, recordList[T]]
+type shardMirror struct {
+	*mirror.Mirror
+	// catchingUp has room for the one caller who reads on through a long history.
+	catchingUp chan struct{}
+}
 
-func newRecordCall[T any](name string, list func(*Server) []T) recordCall[T] {
-	return recordCall[T]{name, func(s *Server, c *call, _ struct{}) (recordList[T], error) {
-		doubted := s.ownDoubts()
-		if len(doubted) > 0 && strings.HasPrefix(c.URL.Path, shardPrefix) {
+func (s *Server) newRecords() *records {
+	r := &records{alarms: alarm.NewIndex(), actions: oplog.New(), mirrors: map[int]*shardMirror{}}
+	for shard := range s.Plan.Shards() {
+		if shard != s.shard {
+			r.mirrors[shard] = &shardMirror{mirror.New(shard, s.Plan.ReplicasOf(shard), r.actions, s.Node.Relayed(shard)), make(chan struct{}, 1)}
+		}
+	}
+	return r
+}
+
+// alarmIndex returns the alarms, with all that the process has read or been given.
+func (s *Server) alarmIndex() *alarm.Index {
+	logs := []iter.Seq2[int, []alarm.Episode]{s.ownNews}
+	for _, m := range s.records.mirrors {
+		logs = append(logs, m.Episodes)
+	}
+	s.records.alarms.Update(logs...)
+	return s.records.alarms
+}
+
+// ownNews yields the episodes of the owned subregions that have had events. Only the index calls it, under its lock.
+func (s *Server) ownNews(yield func(int, []alarm.Episode) bool) {
+	entries, _ := s.Node.Entries()
+	done := map[int]bool{}
+	for _, e := range entries[s.records.ownIndexed:] {
+		if e.Event != nil && !done[e.Subregion] {
+			done[e.Subregion] = yield(e.Subregion, s.Node.EpisodesOf(e.Subregion))
+		}
+	}
+	s.records.ownIndexed = len(entries)
+}
+
+// operatorLog is alarmIndex for actions.
+func (s *Server) operatorLog() *oplog.Log {
+	r := s.records
+	r.ownMu.Lock()
+	defer r.ownMu.Unlock()
+	for entries, _ := s.Node.Entries(); r.ownRead < len(entries); r.ownRead++ {
+		if a := entries[r.ownRead].Action; a != nil {
+			r.actions.Add(s.shard, a)
+		}
+	}
+	return r.actions
+}
+
+// pendingActions returns those that any shard has as pending. It must be called after they are selected, since others may add to the log until then.
+func (s *Server) pendingActions() []api.Action {
+	_, pending := s.Node.Entries()
+	for _, m := range s.records.mirrors {
+		pending = append(pending, m.Pending()...)
+	}
+	return pending
+}
+
+type recordCall = shardCall[mirror.Cursors, mirror.News]
+
+// shardNews is for those who ask again and again. shardRecords is for a list, which goes to another replica if this one may lack something.
+var (
+	shardNews = recordCall{"news", func(s *Server, _ *call, had mirror.Cursors) (mirror.News, error) {
+		news := mirror.News{Control: s.Index, Life: s.life, Doubted: s.ownDoubts()}
+		entries, pending := s.Node.Entries()
+		news.Pending = pending
+		news.Fill(entries, had)
+		return news, nil
+	}}
+	shardRecords = recordCall{"records", func(s *Server, c *call, had mirror.Cursors) (mirror.News, error) {
+		news, err := shardNews.run(s, c, had)
+		if len(news.Doubted) > 0 {
 			c.markDoubtful(api.MayLackRecords)
 		}
-		return recordList[T]{Control: s.Index, Life: s.life, Records: list(s), Doubted: doubted}, nil
+		return news, err
 	}}
-}
+)
 
 // ownDoubts returns the owned subregions of which the process may lack records. It must be called before those are read.
 // It gives replicas that have just been linked a moment to compare theirs.
@@ -58,145 +124,101 @@ func (s *Server) presentDoubts() []int {
 	return s.Node.RecordsInDoubt(slices.Collect(s.Plan.Owned(s.Index).All))
 }
 
-// relayedRecords is what other shards' processes have given this one. The zero value has nothing.
-type relayedRecords[T any] struct {
-	mu      sync.Mutex
-	replies uint64
-	// byControl has each process's records by its Life.
-	byControl map[int]map[uint64]*givenRecords[T]
-}
-
-type givenRecords[T any] struct {
-	// first is the number of the first reply that gave any.
-	first uint64
-	// records is keyed by content, without the mark of a pending action.
-	records map[string]T
-}
-
-// unmarked returns a record as it will be once it is confirmed, and whether it is pending.
-func unmarked[T any](record T) (_ T, pending bool) {
-	if a, is := any(&record).(*api.Action); is {
-		pending, a.Pending = a.Pending, false
-	}
-	return record, pending
-}
-
-// mergeRecords adds records to others. An action that either has as confirmed stays so.
-func mergeRecords[T any](into, records map[string]T) {
-	for key, record := range records {
-		_, had := into[key]
-		if _, pending := unmarked(record); !had || !pending {
-			into[key] = record
-		}
-	}
-}
-
-// collect returns, in no order, the records of the shards that own the subregions, and
-// the subregions of which they did not answer, or may lack some. What they gave before is included.
-func (r *relayedRecords[T]) collect(s *Server, c *call, op recordCall[T], subregions []int) (all []T, unreachable []int) {
-	all, asked := []T{}, r.ask()
-	for _, sh := range op.across(s, c, subregions, s.peers.patience, func([]int) struct{} { return struct{}{} }) {
-		replicas := s.Plan.ReplicasOf(sh.Shard)
-		unreachable = append(unreachable, among(sh.Subregions, sh.out.Doubted)...)
-		switch {
-		case sh.err != nil:
-			unreachable = append(unreachable, sh.Subregions...)
-		case sh.Shard == s.shard:
-			all = append(all, sh.out.Records...)
-		default:
-			sh.out.asked = asked
-			r.take(sh.out)
-			for _, other := range replicas {
-				// One that is cut off from storage is not ready, but still answers.
-				state := s.peers.states.all()[other].State
-				if other != sh.out.Control && (state == api.ControlUp || state == api.ControlNotReady) && r.exceeds(other, sh.out.Control) {
-					r.refresh(s, c, op, other)
-				}
+// collectRecords asks every other shard for its news, since an incident or a note may reach any distance.
+// It returns the subregions whose shards did not answer, or may lack some records.
+func (s *Server) collectRecords(ctx context.Context, who admit.Client) (unreachable []int) {
+	shards := query.Split(s.Plan, api.Span(0, s.Plan.Subregions()-1))
+	lacking := make([][]int, len(shards))
+	var asking sync.WaitGroup
+	for i, sh := range shards {
+		asking.Go(func() {
+			if sh.Shard == s.shard {
+				lacking[i] = s.ownDoubts()
+			} else if news, err := s.readShard(ctx, shardRecords, who, sh.Shard); err != nil {
+				lacking[i] = sh.Subregions
+			} else {
+				lacking[i] = among(sh.Subregions, news.Doubted)
+				s.readOtherReplicas(ctx, who, sh.Shard, &news)
 			}
-		}
-		all = slices.AppendSeq(all, maps.Values(r.union(replicas)))
+		})
 	}
-	return all, unreachable
+	asking.Wait()
+	return slices.Concat(lacking...)
 }
 
-// among returns those of some subregions that are also in others.
-func among(some, others []int) []int {
-	return slices.DeleteFunc(slices.Clone(some), func(n int) bool { return !slices.Contains(others, n) })
-}
-
-// ask must be called before a request is sent. Its result goes in the reply's asked field.
-func (r *relayedRecords[T]) ask() uint64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.replies
-}
-
-// take adds a reply's records. A reply from a later start of a process replaces what its earlier starts
-// gave: if the process has lost a record, nobody could ever close or undo that record. That waits
-// until the process has read all that it can.
-//
-// Lives are random and replies can overtake each other. So another start counts as earlier only if it
-// had already answered when this request was sent.
-func (r *relayedRecords[T]) take(list recordList[T]) {
-	records := make(map[string]T, len(list.Records))
-	for _, record := range list.Records {
-		content, _ := unmarked(record)
-		records[string(codec.Encode(content))] = record
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.replies++
-	lives := r.byControl[list.Control]
-	if lives == nil {
-		lives = map[uint64]*givenRecords[T]{}
-		if r.byControl == nil {
-			r.byControl = map[int]map[uint64]*givenRecords[T]{}
-		}
-		r.byControl[list.Control] = lives
-	}
-	maps.DeleteFunc(lives, func(life uint64, given *givenRecords[T]) bool {
-		return life != list.Life && len(list.Doubted) == 0 && given.first <= list.asked
+func (s *Server) readShard(ctx context.Context, op recordCall, who admit.Client, shard int) (mirror.News, error) {
+	return s.records.mirrors[shard].read(s.peers.patience, func(had mirror.Cursors) (mirror.News, error) {
+		return op.remote(ctx, s.peers, who, shard, s.peers.patience, had)
 	})
-	if given := lives[list.Life]; given != nil {
-		mergeRecords(given.records, records)
-	} else {
-		lives[list.Life] = &givenRecords[T]{r.replies, records}
+}
+
+// readOtherReplicas asks what has become of the records that the sender of some news lacks. If a replica does not say, its own stand.
+func (s *Server) readOtherReplicas(ctx context.Context, who admit.Client, shard int, news *mirror.News) {
+	m := s.records.mirrors[shard]
+	for _, other := range m.Beyond(news) {
+		// One that is cut off from storage is not ready, but still answers.
+		if state := s.peers.states.all()[other].State; state == api.ControlUp || state == api.ControlNotReady {
+			ctx, cancel := context.WithTimeout(ctx, s.Plan.Deadline)
+			_, _ = m.read(s.Plan.Deadline, func(had mirror.Cursors) (news mirror.News, err error) {
+				err = s.peers.askProcess(ctx, other, shardNews.path(who), had, &news)
+				return news, err
+			})
+			cancel()
+		}
 	}
 }
 
-// exceeds reports whether one process has given a record that another, which has answered, has not.
-func (r *relayedRecords[T]) exceeds(control, answered int) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	others := slices.Collect(maps.Values(r.byControl[answered]))
-	for _, given := range r.byControl[control] {
-		for key := range given.records {
-			if !slices.ContainsFunc(others, func(o *givenRecords[T]) bool { _, both := o.records[key]; return both }) {
-				return true
+var errLongHistory = errors.New("the shard's history is still being read")
+
+// read asks until the mirror has all that the one who answers has, or patience has run out.
+func (m *shardMirror) read(patience time.Duration, ask func(mirror.Cursors) (mirror.News, error)) (news mirror.News, err error) {
+	giveUp := time.Now().Add(patience)
+	done := func() bool {
+		had, asked := m.Ask()
+		news, err = ask(had)
+		return err != nil || m.Take(&news, asked)
+	}
+	if done() {
+		return news, err
+	}
+	select {
+	case m.catchingUp <- struct{}{}:
+		defer func() { <-m.catchingUp }()
+	case <-time.After(time.Until(giveUp)):
+	}
+	for time.Now().Before(giveUp) {
+		if done() {
+			return news, err
+		}
+	}
+	return news, errLongHistory
+}
+
+// followRecords keeps up with a shard's records until ctx ends, so that no request has much to read or to group.
+func (s *Server) followRecords(ctx context.Context, shard int) {
+	for who := (admit.Client{Name: "alarms", Duty: true}); ; {
+		if shard == s.shard {
+			if s.Node.Ready() {
+				s.alarmIndex()
+				s.operatorLog()
 			}
+		} else if news, err := s.readShard(ctx, shardNews, who, shard); err == nil {
+			s.readOtherReplicas(ctx, who, shard, &news)
+		} else if errors.Is(err, errLongHistory) {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(askReplicaEvery):
 		}
 	}
-	return false
 }
 
-// refresh asks one process what has become of its records. If it does not say, they stand.
-func (r *relayedRecords[T]) refresh(s *Server, c *call, op recordCall[T], control int) {
-	ctx, cancel := context.WithTimeout(c.Context(), s.Plan.Deadline)
-	defer cancel()
-	list := recordList[T]{asked: r.ask()}
-	if s.peers.askProcess(ctx, control, op.path(c.client), struct{}{}, &list) == nil {
-		r.take(list)
-	}
-}
-
-func (r *relayedRecords[T]) union(controls []int) map[string]T {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	all := map[string]T{}
-	for _, control := range controls {
-		for _, given := range r.byControl[control] {
-			mergeRecords(all, given.records)
-		}
-	}
-	return all
+// among returns those of some subregions that are also in others, which are ascending.
+func among(some, others []int) []int {
+	return slices.DeleteFunc(slices.Clone(some), func(n int) bool {
+		_, found := slices.BinarySearch(others, n)
+		return !found
+	})
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"maps"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -124,8 +123,7 @@ func TestAnAlarmOutlastsItsShardThoughNobodyHadAskedForIt(t *testing.T) {
 		return a.Kind == api.NodeDown && a.Closed == nil && slices.Contains(a.Subregions, 6)
 	}
 	w.eventually("control 0 has heard of it", func() bool {
-		events := slices.Collect(maps.Values(w.servers[0].relayedAlarms.union([]int{2, 3})))
-		return slices.ContainsFunc(alarm.Group(alarm.Replay(events)), down)
+		return slices.ContainsFunc(w.servers[0].alarmIndex().Open(), func(l *alarm.Listed) bool { return down(*l.Alarm()) })
 	})
 	w.kill(2)
 	w.kill(3)
@@ -142,28 +140,6 @@ func TestAnAlarmOutlastsItsShardThoughNobodyHadAskedForIt(t *testing.T) {
 	c := must(client.New(client.Config{Servers: []string{restarted.URL}, Token: operatorToken}))
 	if again := must(c.Alarms(t.Context())); !slices.ContainsFunc(again.Alarms, down) {
 		t.Errorf("after a restart the list has %+v", again)
-	}
-}
-
-func TestOnlyALaterStartReplacesRelayedRecords(t *testing.T) {
-	for name, earlierWasHeard := range map[string]bool{"known": true, "first heard of late": false} {
-		var r relayedRecords[string]
-		before := recordList[string]{Control: 2, Life: 9, Records: []string{"lost"}, asked: r.ask()}
-		if earlierWasHeard {
-			r.take(before)
-			before.asked = r.ask()
-		}
-		after := recordList[string]{Control: 2, Life: 4, Records: []string{"new"}, asked: r.ask()}
-		r.take(after)
-		r.take(before)
-		if got := slices.Collect(maps.Values(r.union([]int{2}))); !slices.Contains(got, "new") {
-			t.Errorf("%s: a late reply leaves %q", name, got)
-		}
-		after.asked = r.ask()
-		r.take(after)
-		if got := slices.Collect(maps.Values(r.union([]int{2}))); !slices.Equal(got, []string{"new"}) {
-			t.Errorf("%s: the next reply leaves %q", name, got)
-		}
 	}
 }
 
@@ -196,32 +172,5 @@ func TestAProcessThatHasReachedNobodySaysThatItsListsMayBeShort(t *testing.T) {
 	run(5 * time.Second)
 	if got := lacks(0); got != nil {
 		t.Errorf("having heard its twin, it may lack %v", got)
-	}
-}
-
-func TestARelayedActionIsPendingOnlyUntilAReplicaShowsItConfirmed(t *testing.T) {
-	confirmed := api.Action{What: api.VerbAck, Subject: "danger-1-1"}
-	pending := confirmed
-	pending.Pending = true
-	from := func(control int, a api.Action) recordList[api.Action] {
-		return recordList[api.Action]{Control: control, Life: 1, Records: []api.Action{a}}
-	}
-	for name, c := range map[string]struct {
-		replies []recordList[api.Action]
-		want    api.Action
-	}{
-		"unconfirmed":          {[]recordList[api.Action]{from(2, pending), from(2, pending)}, pending},
-		"confirmed":            {[]recordList[api.Action]{from(2, pending), from(2, confirmed)}, confirmed},
-		"a late reply":         {[]recordList[api.Action]{from(2, confirmed), from(2, pending)}, confirmed},
-		"at the later replica": {[]recordList[api.Action]{from(2, pending), from(3, confirmed)}, confirmed},
-		"at the first replica": {[]recordList[api.Action]{from(3, pending), from(2, confirmed)}, confirmed},
-	} {
-		var r relayedRecords[api.Action]
-		for _, reply := range c.replies {
-			r.take(reply)
-		}
-		if got := slices.Collect(maps.Values(r.union([]int{2, 3}))); !slices.Equal(got, []api.Action{c.want}) {
-			t.Errorf("%s: the relay shows %+v", name, got)
-		}
 	}
 }

@@ -94,9 +94,9 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardAnswer.route(), shardRows.route(), shardWatermark.route(), shardNodes.route(), shardAlarmEvents.route(), shardSensors.route(), shardActions.route(),
+	shardAnswer.route(), shardRows.route(), shardWatermark.route(), shardNodes.route(), shardRecords.route(), shardSensors.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardHistory.route(), shardAlarmNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(),
+	shardNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},

@@ -23,8 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/httpapi/webhook"
@@ -112,9 +110,8 @@ type Server struct {
 	// Tests lower these constants.
 	longFrom, pieceRows int
 	// life is a random id of this start of the process.
-	life           uint64
-	relayedAlarms  relayedRecords[alarm.PlacedEvent]
-	relayedActions relayedRecords[api.Action]
+	life    uint64
+	records *records
 	// granting is held while a token is added.
 	granting sync.Mutex
 	// backingUp is held while a copy of the store exists.
@@ -148,7 +145,7 @@ func New(o Options) (*Server, error) {
 	s.metrics = newMetrics(s)
 	s.peers.failures = s.metrics.shardFailures
 	s.mux = s.newMux()
-	s.recallAlarms()
+	s.records = s.newRecords()
 	s.webhook, err = s.newWebhook()
 	return s, err
 }

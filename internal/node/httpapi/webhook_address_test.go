@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -106,13 +105,12 @@ func TestAProcessThatStartsWhileAShardIsDownStillTellsAllOfAnAlarm(t *testing.T)
 	t.Parallel()
 	w := newWorld(t, settled)
 	s := w.servers[0]
-	inBackground(t, func(ctx context.Context) { s.followAlarms(ctx, 1) })
+	inBackground(t, func(ctx context.Context) { s.followRecords(ctx, 1) })
 	w.dead[3].Store(true)
 	w.dead[4].Store(true)
 	spans := func(a api.Alarm) bool { return slices.Contains(a.Subregions, 3) && slices.Contains(a.Subregions, 4) }
 	w.eventually("both halves are known", func() bool {
-		given := slices.Collect(maps.Values(s.relayedAlarms.union(w.plan.ReplicasOf(1))))
-		return slices.ContainsFunc(alarm.Group(append(alarm.Replay(given), s.Node.Episodes()...)), spans)
+		return slices.ContainsFunc(s.alarmIndex().Open(), func(l *alarm.Listed) bool { return spans(*l.Alarm()) })
 	})
 	for _, c := range w.plan.ReplicasOf(1) {
 		w.kill(c)

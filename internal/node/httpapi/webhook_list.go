@@ -3,13 +3,11 @@ package httpapi
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/proto/message"
 )
@@ -69,11 +67,9 @@ func (s *Server) losses(started time.Time) (text string) {
 // openAlarms also reports whether every subregion's records are in it.
 func (s *Server) openAlarms(ctx context.Context) (_ *api.OpenAlarms, whole bool) {
 	list := &api.OpenAlarms{AsOf: s.Now().Add(-listSettle).Stamp(), IDs: []string{}}
-	episodes, unreachable := s.allEpisodes(&call{Request: new(http.Request).WithContext(ctx), client: admit.Client{Name: "webhook", Duty: true}})
-	for _, a := range alarm.Group(episodes) {
-		if a.Closed == nil {
-			list.IDs = append(append(list.IDs, a.ID), a.Includes...)
-		}
+	unreachable := s.collectRecords(ctx, admit.Client{Name: "webhook", Duty: true})
+	for _, l := range s.alarmIndex().Open() {
+		list.IDs = slices.AppendSeq(list.IDs, l.Incident.IDs)
 	}
 	return list, len(unreachable) == 0
 }

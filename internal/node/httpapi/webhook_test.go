@@ -14,6 +14,9 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/httpapi/mirror"
 )
 
 // inBackground runs a server's task until the test ends.
@@ -145,9 +148,15 @@ func TestNoAlarmIsToldAsOverWhileItMayGoOnInAShardOutOfReach(t *testing.T) {
 func TestAShardThatHasLostEventsStillBringsItsNewsToTheWebhook(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	inBackground(t, func(ctx context.Context) { w.servers[0].followAlarms(ctx, 1) })
+	inBackground(t, func(ctx context.Context) { w.servers[0].followRecords(ctx, 1) })
 	notices := w.servers[0].newIncidentNotices()
-	notices.shards[1].Events = 1000 // before it lost them
+	var lost []office.Entry
+	for i := range 1000 {
+		lost = append(lost, office.Entry{Subregion: 7, Event: &alarm.Event{At: w.plan.Start.Add(time.Duration(i) * time.Millisecond), Step: alarm.End}})
+	}
+	before := mirror.News{Control: 2, Life: 1}
+	before.Fill(lost, nil)
+	w.servers[0].records.mirrors[1].Take(&before, 0)
 	w.dead[3].Store(true)
 	w.dead[4].Store(true)
 	w.eventually("both halves of the alarm are told", func() bool {

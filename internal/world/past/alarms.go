@@ -39,7 +39,7 @@ func (w *Writer) writeAlarms(ctx context.Context) error {
 		action := &api.Action{At: at.Stamp(), What: api.VerbAck, Subject: in[0].ID(), By: "scenario", Comment: "looking into it"}
 		for _, e := range in {
 			for i := range e.Events {
-				records[e.Subregion] = append(records[e.Subregion], office.Record{Event: &e.Events[i]})
+				records[e.Subregion] = append(records[e.Subregion], office.Record{Event: e.Events[i]})
 			}
 			answer := &alarm.Event{At: at, Step: alarm.Acknowledge, Finding: alarm.Finding{Kind: e.Kind}, Of: e.Opened, Action: action}
 			records[e.Subregion] = append(records[e.Subregion], office.Record{Event: answer, Action: action})

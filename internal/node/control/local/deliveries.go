@@ -99,6 +99,9 @@ func (d Deliveries) SetObeyed(order string) { d.set(obeyedKey, []byte(order)) }
 // SetWord replaces the note about an alarm.
 func (d Deliveries) SetWord(alarm string, note []byte) { d.set([]byte(wordPrefix+alarm), note) }
 
+// Word returns that note, or nil.
+func (d Deliveries) Word(alarm string) []byte { return d.notes.disk.Get([]byte(wordPrefix + alarm)) }
+
 // EachWord visits the notes. A note is valid only during the call.
 func (d Deliveries) EachWord(visit func(note []byte)) {
 	d.notes.disk.Scan([]byte(wordPrefix), []byte(wordPrefix+"\xff"), func(_, note []byte) bool {

@@ -55,6 +55,7 @@ type Office struct {
 	incarnation signedlog.Incarnation
 
 	logs        view.Table[operatorLog]
+	entries     entries
 	withdrawer  withdrawer
 	endings     endingDater
 	restoration restoration
@@ -72,6 +73,7 @@ func New(e view.Env, gossip *catchup.Gossip, host Host) *Office {
 		gossip: gossip, peers: message.Controls(e.Plan.PeersOf(e.Index)), host: host, incarnation: e.Incarnation, logs: view.NewTable[operatorLog](e.Layout)}
 	o.withdrawer = withdrawer{book: e.Revisions, office: o, clock: e.Clock, process: e.Process, saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
 	o.endings = endingDater{book: e.Revisions, signer: e.Signer, clock: e.Clock, disk: e.Disk, office: o, log: e.Log, seen: map[revision.ID]bool{}}
+	o.entries.revised = map[api.Action]bool{}
 	o.restoration = restoration{book: e.Revisions, resumed: map[revision.Era]roster.Time{}, recorded: map[int]revision.Era{}, backedUp: map[revision.Era]roster.Time{}}
 	return o
 }
@@ -85,8 +87,14 @@ func (o *Office) Tick() {
 	o.withdrawer.review()
 }
 
-// Apply takes the order, the action and the dates in a record of a given batch, whichever replica wrote it.
+// Apply takes the event, the order, the action and the dates in a record of a given batch, whichever replica wrote it.
 func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
+	owned := o.layout.Owned.Contains(sub.Index)
+	if r.Event != nil {
+		if r.Event = sub.Alarms.Add(*r.Event); owned {
+			o.entries.all = append(o.entries.all, Entry{Subregion: sub.Index, Event: r.Event})
+		}
+	}
 	if r.OrderV1 != nil {
 		r.Order = new(r.OrderV1.Upgrade(o.plan, r.Action != nil))
 	}
@@ -94,12 +102,14 @@ func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
 		o.ledger.Obey(*r.Order)
 	}
 	if r.Action != nil {
-		o.logs.Of(sub).noteAction(*r.Action, r.Order)
+		if o.logs.Of(sub).noteAction(*r.Action, r.Order); owned {
+			o.entries.addAction(r.Action)
+		}
 	}
-	if o.layout.Owned.Contains(sub.Index) {
+	if owned {
 		o.withdrawer.note(sub, in, r)
 	}
-	if r.BackedUp != nil {
+	if r.BackedUp != nil && owned { // another shard may have been restored from an older store
 		o.restoration.noteBackup(*r.BackedUp)
 	}
 	if r.Resumed != nil {

@@ -58,9 +58,6 @@ func (alone) Numbering(*view.Subregion) (bool, int)         { return true, 0 }
 
 func (a alone) ReadRecords(sub *view.Subregion, b *signedlog.Batch) {
 	for _, r := range office.RecordsOf(b) {
-		if r.Event != nil {
-			sub.Alarms.Add(*r.Event)
-		}
 		if a.p.Office.Apply(sub, b.Head, r); a.p.Apply != nil {
 			a.p.Apply(sub, b.Head, r)
 		}

@@ -118,8 +118,8 @@ func (w *Watcher) strainedSince(sub *view.Subregion, since roster.Time) bool {
 	if detourLoad(w.plan, sub.Index) > promptLoad {
 		times = 3
 	}
-	return w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) || slices.ContainsFunc(sub.Alarms.Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.NodeDown && (e.Open() || since.Sub(e.Closed) < times*e.Closed.Sub(e.Opened))
+	return w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) || slices.ContainsFunc(sub.Alarms.OfKind(api.NodeDown), func(e alarm.Episode) bool {
+		return e.Open() || since.Sub(e.Closed) < times*e.Closed.Sub(e.Opened)
 	})
 }
 

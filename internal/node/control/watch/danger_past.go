@@ -117,10 +117,7 @@ func (o *dangerMonitor) rationed(s, turn int) bool {
 // So one spell is followed outwards from where it was found, and its other parts do not ask as new ones.
 func (o *dangerMonitor) continueLate(l evaluation, due roster.Period) bool {
 	s, most := l.subregion, roster.Period(reviewAtOnce/o.plan.Period)
-	for _, e := range o.logOf(s).Episodes() {
-		if e.Kind != alarm.LateDanger {
-			continue
-		}
+	for _, e := range o.logOf(s).OfKind(alarm.LateDanger) {
 		for _, d := range []ledger.Docket{ledger.Postponed, ledger.Arrived} {
 			if first, _, found := o.ledger.Listed(d, s, max(0, o.plan.PeriodAt(e.During.From)-most), min(due, o.plan.PeriodAt(e.During.To)+most)); found {
 				_, last, _ := o.ledger.Listed(d, s, first, min(due, first+most))

@@ -32,6 +32,8 @@ type Options struct {
 	Secret string
 	// Stories returns each incident's notices, in order.
 	Stories func(context.Context) [][]api.Notice
+	// Told is given the place of each of those stories that is over, and needs nothing more unless it changes. It may be nil.
+	Told func(story int)
 	// Whole reports whether the last Stories had every alarm that is Standing, if that still exists. It may be nil.
 	Whole func() bool
 	// Partial reports whether the last Stories may lack a part of an alarm, of which another process may have told.
@@ -65,6 +67,7 @@ type Record interface {
 // WordRecord remembers, over a restart, a note of the last word about each alarm.
 type WordRecord interface {
 	EachWord(visit func(note []byte))
+	Word(alarm string) (note []byte)
 	SetWord(alarm string, note []byte)
 }
 
@@ -122,7 +125,9 @@ func New(o Options) (_ *Sender, err error) {
 			if failure := codec.DecodeOwn(note, &w); failure != nil {
 				err = fmt.Errorf("the record of what the webhook has been told: %w", failure)
 			}
-			s.words[w.Notice.Alarm.ID] = w
+			if w.standing() { // the others are read when a story needs them
+				s.words[w.Notice.Alarm.ID] = w
+			}
 		})
 	}
 	if err == nil {
@@ -139,6 +144,13 @@ func (s *Sender) Standing(alarm string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.words[alarm].standing()
+}
+
+// Owes is Standing, and also true while notices that may make it so are on their way.
+func (s *Sender) Owes(alarm string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.busy[alarm] || s.words[alarm].standing()
 }
 
 // State returns how deliveries are going.
@@ -231,10 +243,11 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 			runs = append(runs, r)
 		}
 	}
-	for _, story := range stories {
+	for place, story := range stories {
 		o := outlineOf(story)
 		for _, id := range o.alarms {
 			exists[id] = true
+			s.recall(id)
 		}
 		unsent, overtaken := s.unsent(story)
 		items := s.words.corrected(o, unsent, s.to)
@@ -246,6 +259,9 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 		}
 		offer(run{items, o.alarms})
 		offer(run{overtaken, o.alarms})
+		if len(items)+len(overtaken) == 0 && s.forget(o) {
+			s.options.Told(place)
+		}
 	}
 	for id, w := range s.words {
 		if whole && !exists[id] && w.standing() {
@@ -254,6 +270,27 @@ func (s *Sender) due(stories [][]api.Notice, whole bool) (runs []run) {
 	}
 	s.dueAt = dueAt
 	return runs
+}
+
+// recall reads the word about an alarm from the disk, unless it is in memory.
+func (s *Sender) recall(alarm string) {
+	if w, found := s.words[alarm]; !found && s.options.Words != nil && codec.DecodeOwn(s.options.Words.Word(alarm), &w) == nil {
+		s.words[alarm] = w
+	}
+}
+
+// forget leaves a story that has been told to the disk, and reports whether it could: the story must be over.
+func (s *Sender) forget(o outline) bool {
+	if s.options.Told == nil || s.options.Words == nil || slices.ContainsFunc(o.alarms, func(id string) bool { return s.busy[id] || s.words[id].standing() }) {
+		return false
+	}
+	for _, id := range o.alarms {
+		delete(s.words, id)
+	}
+	for id := range o.notices {
+		delete(s.delivered, id)
+	}
+	return true
 }
 
 // pastEra returns the era in which an incident began and ended, if only that era's lost network has had its alarms as open.

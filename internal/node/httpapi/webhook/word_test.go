@@ -85,6 +85,8 @@ func (p *replica) EachWord(visit func([]byte)) {
 	}
 }
 
+func (p *replica) Word(alarm string) []byte { return p.notes[alarm] }
+
 func (p *replica) SetWord(alarm string, note []byte) { p.notes[alarm] = note }
 
 func onDuty(t *testing.T, test func(d *duty, replicas [2]*replica)) {
@@ -143,7 +145,7 @@ func (d *duty) hear(p *replica, text string) {
 			}
 		}
 	}
-	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Restores: d.restores, Secret: secret, Record: p, Words: p,
+	s, err := New(Options{URL: "http://127.0.0.1/hook" + d.path, Era: d.era, Restores: d.restores, Secret: secret, Record: p, Words: p, Told: func(int) {},
 		Began: func() api.Time { return p.began }, Hold: 3 * time.Second, Count: func(Outcome) {},
 		Log: slog.New(slog.DiscardHandler), Stories: func(context.Context) [][]api.Notice { return stories }, Whole: func() bool { return true },
 		Partial: func(*api.Alarm) bool { return d.partial }})
