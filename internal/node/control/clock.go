@@ -210,6 +210,9 @@ func (n *Node) CheckAwake(wall roster.Time) func(wall roster.Time) (awake, settl
 		if waited := n.clock.Now().Sub(since); !asked && !agreed && waited >= 0 && (waited >= PeerWait || !n.clock.PeerAgreed()) {
 			asked, nodes = true, n.askTime()
 		}
+		if !agreed && !asked {
+			n.peers.askTime()
+		}
 		wrong := n.clock.Verdict().Wrong()
 		return agreed && !wrong, agreed || wrong || answered && asked && nodes == 0
 	}

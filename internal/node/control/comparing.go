@@ -25,6 +25,9 @@ func (ps *peers) compareClock(from *peer, c message.PeerClock) {
 	if c.Sent != 0 {
 		from.began = ps.clock.Steady().Add(-c.Sent.Sub(steady.Start))
 	}
+	if c.Echo >= from.timeAsked {
+		from.timeAsked = 0
+	}
 	if from.echo = c.Sent; c.Echo == 0 || took < 0 {
 		ps.clock.ForgetPeer(index)
 		return
@@ -32,6 +35,22 @@ func (ps *peers) compareClock(from *peer, c message.PeerClock) {
 	ps.links.compare(func() {
 		ps.clock.ComparePeer(index, ps.clock.Now().Add(-took), c.Now, clock.Standing{Verdict: clock.Verdict(c.Verdict), Jumped: c.Jumped})
 	})
+}
+
+// askTime spares a list the wait for the replicas' next signs of life. Each has one such question at a time, however many lists wait.
+func (ps *peers) askTime() {
+	for _, p := range ps.all {
+		if p.owned == ps.me.owned && p.timeAsked == 0 {
+			p.timeAsked = ps.clock.Steady()
+			ps.out.Send(p.addr, &message.Message{AskTime: p.timeAsked})
+		}
+	}
+}
+
+func (ps *peers) tellTime(to *peer, asked steady.Time) {
+	own := ps.clock.toPeer(to)
+	own.Echo = asked
+	ps.out.Send(to.addr, &message.Message{Time: &own})
 }
 
 // toPeer returns what a peer needs for its own comparison.

@@ -39,6 +39,8 @@ type peer struct {
 	heardAt, backAt steady.Time
 	// echo is the steady time of its latest word, by its own clock, or 0 if it is silent.
 	echo steady.Time
+	// timeAsked is when it was asked the time, until it has echoed that or later.
+	timeAsked steady.Time
 	// began is when it started, by this process's steady time.
 	began steady.Time
 	// edition is that of its plan.

@@ -39,10 +39,12 @@ func (c *call) await(patience time.Duration, done func() bool) bool {
 }
 
 func await(ctx context.Context, patience time.Duration, done func() bool) bool {
-	for giveUp := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(giveUp) || ctx.Err() != nil {
+	for began := time.Now(); !done(); {
+		waited := time.Since(began)
+		if waited > patience || ctx.Err() != nil {
 			return false
 		}
+		time.Sleep(min(250*time.Microsecond+waited/2, 5*time.Millisecond))
 	}
 	return true
 }
