@@ -1,11 +1,10 @@
 // Command lists times what consoles ask of a running network, at each control process of its first shard in turn.
-//
-//	levee up calm --dir aged --past 1825d --set past.expired=true --set retention=1h --set seal_after=20m --set past.alarms=100000 &
-//	go run ./bench/lists -dir aged
+// run.sh starts an old network for it.
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -14,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
@@ -23,12 +23,14 @@ import (
 // paths are what a console asks for. Here it does so every second, though it needs the operator log only every ten.
 var paths = []string{"/v1/alarms?limit=20", "/v1/status", "/v1/actions?only=notes&limit=208", "/v1/actions?only=actions&limit=1000"}
 
+var everySecond = backoff.WithBackOff(backoff.NewConstantBackOff(time.Second))
+
 func main() {
 	dir := flag.String("dir", "", "the network's directory")
 	consoles := flag.Int("consoles", 20, "how many consoles are open")
 	seconds := flag.Int("seconds", 15, "for how long")
 	flag.Parse()
-	config, err := client.ReadConfig(*dir)
+	config, err := backoff.Retry(context.Background(), func() (client.Config, error) { return client.ReadConfig(*dir) }, everySecond)
 	for index := 0; index < config.Replicas && err == nil; index++ {
 		fmt.Println("control", index)
 		err = measure(context.Background(), client.Config{Servers: config.Servers[index : index+1], Token: config.Token, CA: config.CA, Patience: time.Minute}, *consoles, *seconds)
@@ -44,6 +46,9 @@ func measure(ctx context.Context, config client.Config, consoles, seconds int) e
 		return err
 	}
 	defer c.Close()
+	if err := awaitWhole(ctx, c); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	waits := make([][]time.Duration, len(paths))
 	for p, path := range paths {
@@ -61,6 +66,22 @@ func measure(ctx context.Context, config client.Config, consoles, seconds int) e
 		fmt.Printf("  %-38s p50 %6.1f  p90 %6.1f  p99 %6.1f  worst %6.1f ms\n", paths[p], at(50), at(90), at(99), at(100))
 	}
 	return checkPage(ctx, c)
+}
+
+// awaitWhole returns once ten lists in a row have had every shard's alarms.
+func awaitWhole(ctx context.Context, c *client.Client) error {
+	whole := 0
+	_, err := backoff.Retry(ctx, func() (*api.Alarms, error) {
+		list, err := c.FindAlarms(ctx, api.AlarmQuery{Page: new(api.Page)})
+		if whole++; err != nil || len(list.Unreachable) > 0 {
+			whole = 0
+		}
+		if whole < 10 {
+			err = errors.Join(err, errors.New("the network has not settled"))
+		}
+		return list, err
+	}, everySecond)
+	return err
 }
 
 func poll(ctx context.Context, c *client.Client, path string, waits []time.Duration) error {

@@ -105,3 +105,21 @@ func TestAPeerThatCannotVouchKeepsNoReplicaInDoubtThatItIsAwake(t *testing.T) {
 		})
 	}
 }
+
+func TestListsShareOneQuestionToTheReplicaAndWaitForNoSignOfLife(t *testing.T) {
+	b, asked := running(t), 0
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		if m.AskTime != 0 {
+			asked++
+		}
+		return m
+	}
+	first, second := b.control(1).CheckAwake(b.now), b.control(1).CheckAwake(b.now)
+	b.now = b.now.Add(time.Millisecond)
+	first(b.now)
+	second(b.now)
+	b.drain()
+	if awake, _ := second(b.now); !awake || asked != 1 {
+		t.Errorf("after %d questions, awake is %t", asked, awake)
+	}
+}

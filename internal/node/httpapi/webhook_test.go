@@ -166,3 +166,25 @@ func TestAShardThatHasLostEventsStillBringsItsNewsToTheWebhook(t *testing.T) {
 		})
 	})
 }
+
+func TestAnAlarmThatIsOverAndToldIsLeftAloneUntilItChanges(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	notices := w.servers[0].newIncidentNotices()
+	place := func(last string) int {
+		return slices.IndexFunc(notices.current(t.Context()), func(story []api.Notice) bool {
+			return story[0].Alarm.ID == "node-down-1-1" && (last == "" || story[len(story)-1].Event == last)
+		})
+	}
+	w.dead[1].Store(true)
+	w.eventually("it is open", func() bool { return place("") >= 0 })
+	w.dead[1].Store(false)
+	w.eventually("it is closed", func() bool { return place(api.Closed) >= 0 })
+	if notices.told(place("")); place("") >= 0 {
+		t.Error("it is still among the stories")
+	}
+	must(w.client(0).ActOnAlarm(t.Context(), "node-down-1-1", api.VerbAck, api.Note{}))
+	if place("") < 0 {
+		t.Error("its acknowledgement is not told")
+	}
+}
