@@ -183,7 +183,9 @@ func (r *Router) tryHop(now roster.Time, j *job) bool {
 	}
 	if next, ok := r.nextHop(now, j); ok {
 		r.serial++
-		j.tried[j.tries], j.frames = next, j.parcel.Frames(r.serial)
+		parcel := j.parcel
+		parcel.Missed = parcel.Missed && !r.regainsGround(now, j, next)
+		j.tried[j.tries], j.frames = next, parcel.Frames(r.serial)
 		j.tries, j.unsent, j.failed, j.due = j.tries+1, len(j.frames), false, now.Add(radioWait)
 		for _, payload := range j.frames {
 			r.port.Transmit(transceiver.Frame{From: r.self, To: next, Payload: payload, Brief: j.urgent})
@@ -196,6 +198,13 @@ func (r *Router) tryHop(now roster.Time, j *job) bool {
 	r.solicit(now, j.destination)
 	j.waits, j.due = j.waits+1, now.Add(r.solicitWait()<<j.waits)
 	return true
+}
+
+// regainsGround reports whether a hop earns old readings another sidestep, by gaining more than the last can have lost. Their sensor may
+// have walked far from every holder, and with one sidestep for the whole way the chance of arriving would fall with each hop.
+func (r *Router) regainsGround(now roster.Time, j *job, next transceiver.Addr) bool {
+	i, goal := slices.Index(r.neighbours.addrs, next), storagePoint(r.plan, j.destination)
+	return j.rank.late() && i >= 0 && r.neighbours.last[i].at(now).distance(goal) < r.here(now).distance(goal)-sidestep*r.plan.Range
 }
 
 func (r *Router) nextHop(now roster.Time, j *job) (transceiver.Addr, bool) {

@@ -41,6 +41,14 @@ func (r *Router) rankOf(now roster.Time, h *report.Header) rank {
 	return retry
 }
 
+// aged returns the rank by which relays accept a report. Overdue packs come at the slowest pace, so they can go ahead of other repeats.
+func (k rank) aged(h *report.Header) rank {
+	if k.late() && h.Attempt >= report.Overdue {
+		return hurry
+	}
+	return k
+}
+
 // limit is how much the sensor may have sent of all kinds in any stretch of the last
 // five minutes: a pace, as a share of the budget's rate, and a burst, as a share of the budget.
 type limit struct{ pace, burst float64 }
@@ -95,7 +103,7 @@ func (r *Router) pressure(now roster.Time) (p Pressure) {
 func (r *Router) Admits(now roster.Time, h *report.Header, holder uint8) bool {
 	k := r.rankOf(now, h)
 	switch {
-	case r.pressure(now).refuses(k):
+	case r.pressure(now).refuses(k.aged(h)):
 		return false
 	case k != firstTry && r.Jammed(now) && !h.Alarming(r.plan) && (h.Attempt > 1 || holder != 0):
 		return false // later resends and failover grow with a jam, and keep it going

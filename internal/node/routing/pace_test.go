@@ -90,3 +90,36 @@ func TestARelayOwnsUpToARepeatThatNoNeighbourWouldTake(t *testing.T) {
 		t.Errorf("%d hops; Shedding is %v", len(hops), r.Shedding(r.now))
 	}
 }
+
+func TestARelayThatIsAlwaysBusyTakesOverduePacks(t *testing.T) {
+	r, ordinary, overdue := newRelay(t), 0, 0
+	for i := range 750 {
+		r.now = r.now.Add(time.Second * 4 / 5)
+		r.offer(sending{value: ordinaryFirst.Value})
+		if i > 450 && i%30 == 1 {
+			ordinary += len(r.offer(sending{value: ordinaryFirst.Value, attempt: report.Recalled, age: 4}))
+			overdue += len(r.offer(sending{value: ordinaryFirst.Value, attempt: report.Overdue, age: 4}))
+		}
+	}
+	if ordinary > 0 || overdue < 10 {
+		t.Errorf("of ten packs each, it passed on %d ordinary and %d overdue ones", ordinary, overdue)
+	}
+}
+
+func TestAPackThatRegainsItsGroundMaySidestepAgain(t *testing.T) {
+	for _, tc := range []struct {
+		gain  float64
+		age   roster.Period
+		again bool
+	}{{30, 4, true}, {15, 4, false}, {30, 0, false}} {
+		r := newRelay(t)
+		r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + tc.gain, Y: 30}})
+		slot := roster.Slot{Sensor: r.plan.Members(40)[1], Period: 100 - tc.age}
+		reading := report.Report{Header: report.Header{Slot: slot, Subregion: 40, HasReading: true, Value: ordinaryFirst.Value}}
+		sent := Parcel{Missed: true, Encoded: reading.Encode(r.plan, keys.Authority{}.Sensor(r.plan, slot.Sensor).MAC())}
+		r.Hear(r.now, transceiver.Frame{From: 100, To: 0, Payload: sent.Frames(0)[0]})
+		if p, whole := new(Assembler).Add(r.now, r.finishHops(true, time.Millisecond)[0]); !whole || p.Missed == tc.again {
+			t.Errorf("%+v: it goes on as %+v", tc, p)
+		}
+	}
+}

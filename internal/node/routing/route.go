@@ -96,7 +96,7 @@ func (r *Router) choose(now roster.Time, j *job, here, goal point, within float6
 			price += shortHopPrice
 		}
 		addr := r.neighbours.addrs[c.index]
-		if n := &r.neighbours.last[c.index]; n.load == overloaded && !j.urgent || n.pressure.refuses(j.rank) {
+		if n := &r.neighbours.last[c.index]; n.load == overloaded && !j.urgent || n.pressure.refuses(j.rank.aged(&j.header)) {
 			shunned = true
 			continue // it would only spend a link acknowledgement on dropping the report
 		}

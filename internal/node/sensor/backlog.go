@@ -21,6 +21,8 @@ const (
 	pacedCrowd = 200
 	// Each pack that gets no answer adds a pace to the wait for the next, up to mostPaces, or futilePaces while none is likely.
 	mostPaces, futilePaces = 4, 30
+	// overdueAfter is how many of a queue's packs in a row go unanswered before the next may be marked report.Overdue.
+	overdueAfter = 3
 	// longestRest bounds how long logged readings make way after an outage.
 	longestRest = 6 * time.Minute
 )
@@ -139,7 +141,11 @@ func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
 	// After a clock has stepped back, flash has them out of order.
 	slices.SortStableFunc(waiting, func(a, b flash.Reading) int { return cmp.Compare(b.Period, a.Period) })
 	e := &entry{header: s.headerOf(waiting[0]), place: waiting[0].Place, alarming: q.Alarming(), from: q}
-	e.header.Attempt = report.Recalled + uint8(s.packs%(report.MaxAttempt-report.Recalled))
+	e.header.Attempt = report.Recalled + uint8(s.packs%(report.Overdue-report.Recalled))
+	// Readings from another subregion cannot ride with fresh ones, and relays that are always busy would never get round to them.
+	if last.tries >= overdueAfter && q.Standing == flash.Unlogged && q.Subregion() != s.subregion && s.unanswered <= 1 {
+		e.header.Attempt = report.Overdue + uint8(s.packs%(report.MaxAttempt-report.Overdue))
+	}
 	to, lane := s.backlogRoute(now, e, last.tries), uint8(0)
 	if (q.Standing != flash.Unlogged || !e.alarming) && !s.affords(now, e, to) {
 		return false

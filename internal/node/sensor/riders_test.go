@@ -186,3 +186,20 @@ func TestBehindATiredRelayAnOrdinaryReadingWaitsToRide(t *testing.T) {
 		t.Error("the primary may be dead by now, and no backup was asked")
 	}
 }
+
+func TestPacksFromAnotherSubregionFallOverdueOnlyWhileFreshReadingsGetThrough(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		a := newAlone(t, flash.Reading{Period: 7, Subregion: 1, Value: ordinary})
+		var overdue []bool
+		a.run(30, func(to int, c carried) {
+			if c.reports[0].Period == 7 {
+				overdue = append(overdue, c.reports[0].Attempt >= report.Overdue)
+			} else if answered {
+				a.acknowledge(to, c)
+			}
+		})
+		if len(overdue) < 5 || slices.Contains(overdue[:3], true) || slices.Contains(overdue[3:], !answered) {
+			t.Errorf("fresh readings are answered: %v; its packs are overdue: %v", answered, overdue)
+		}
+	}
+}

@@ -14,7 +14,8 @@ import (
 const MaxRiders = 15
 
 // From Recalled to MaxAttempt, Header.Attempt counts nothing, and only tells a backlog's sendings apart. Higher values mark a rider.
-const Recalled, MaxAttempt = 32, 127
+// From Overdue on, it also says that several packs of these readings have gone unanswered while fresh ones got through.
+const Recalled, Overdue, MaxAttempt = 32, 96, 127
 
 // Rider reports whether the reading came in a pack behind another.
 func (h *Header) Rider() bool { return h.HasReading && h.Attempt > MaxAttempt }
