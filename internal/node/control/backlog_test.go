@@ -87,3 +87,16 @@ func TestOfficeLogsAreFetchedBeforeOldReadings(t *testing.T) {
 		t.Errorf("%d fetches of the office log, while old readings wait too", sent)
 	}
 }
+
+func TestAnEmptyProcessWaitsForRecordsThatShareTheirLink(t *testing.T) {
+	r := newRig(t)
+	h := r.layout.ownedSubregions()[0].holders[0]
+	h.office.Claim(message.Holding{Log: h.sub.office.Log, Vector: signedlog.Vector{{Incarnation: live, Seq: 100}}})
+	r.startup.recordsAt = r.clock.Steady()
+	if r.after(30 * time.Second); !r.startup.recordsComing() {
+		t.Error("it gives up within 30 s of its last records")
+	}
+	if r.after(30 * time.Second); r.startup.recordsComing() {
+		t.Error("a node's bare claim holds it up for over a minute")
+	}
+}

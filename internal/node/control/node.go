@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/control/audit"
@@ -187,6 +188,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	began := n.clock.Now()
 	n.startup.began = n.clock.Steady()
+	n.startup.beganEmpty = !slices.ContainsFunc(n.layout.subregions, func(sub *subregion) bool { return len(sub.office.Vector()) > 0 })
 	// Replicas that start together take different beats. In step, each would write the same records before it heard of the others'.
 	n.schedule = schedule{beat: plan.Rank(o.Index), beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
 	return n, nil

@@ -19,6 +19,8 @@ const (
 	// its subregions, since a captured node could feed it for ever. Those
 	// subregions are unavailable meanwhile in any case.
 	stragglerWait = 15 * time.Second
+	// sharedLinkPatience is how long an empty process waits for its next records. All its other logs, and its replicas', may be coming over the same narrow link.
+	sharedLinkPatience = time.Minute
 	// redialWait is how long after its first link has come up, or a cut has healed, its last links may still be down.
 	redialWait = 5 * time.Second
 	// witnessWait is how long after its first node has called, or a cut has healed, a process that has started waits for a fresh report. Its parts are unavailable until one comes.
@@ -51,6 +53,8 @@ type startup struct {
 	halfReady steady.Time
 	// recordsAt is when a fetch last brought something new of an office log.
 	recordsAt steady.Time
+	// beganEmpty is set if the process started with no office log.
+	beganEmpty bool
 }
 
 // Settled reports whether the process has had a clear view of a running network for a while.
@@ -158,7 +162,11 @@ func (su *startup) witnessComing() bool {
 // The wait for the nodes to call does not count, since nothing can be fetched until then.
 func (su *startup) recordsComing() bool {
 	claimsMore := func(h *holder) bool { return h.office.Credible() }
-	return su.clock.Steady().Sub(max(su.began, su.calledAt, su.recordsAt)) < stallPatience &&
+	patience := stallPatience
+	if su.recordsAt != 0 && su.beganEmpty {
+		patience = sharedLinkPatience
+	}
+	return su.clock.Steady().Sub(max(su.began, su.calledAt, su.recordsAt)) < patience &&
 		slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool { return slices.ContainsFunc(sub.holders, claimsMore) })
 }
 
