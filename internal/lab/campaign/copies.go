@@ -18,13 +18,16 @@ import (
 
 // synced returns a subregion's readings as storage node n would find them after a power cut.
 func (t *trial) synced(n, s int) *holding {
-	d, log := t.Disk(n), signedlog.Log{Subregion: s}
-	a, err := signedlog.Open(t.Plan, new(keys.Public), d, log)
+	return &holding{t.syncedLog(n, signedlog.Log{Subregion: s}), segment.Store{Disk: t.Disk(n)}, map[segment.Interval]map[roster.Slot]bool{}}
+}
+
+func (t *trial) syncedLog(n int, log signedlog.Log) *signedlog.Archive {
+	a, err := signedlog.Open(t.Plan, new(keys.Public), t.Disk(n), log)
 	if err != nil {
 		t.breach(RunsOn, "storage %d: %v", n, err)
 		a, _ = signedlog.Open(t.Plan, new(keys.Public), disk.NewMemory(), log)
 	}
-	return &holding{a, segment.Store{Disk: d}, map[segment.Interval]map[roster.Slot]bool{}}
+	return a
 }
 
 // keeps reports whether a node has the slot's reading, or may have let it expire.

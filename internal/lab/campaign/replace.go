@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -57,6 +59,34 @@ func (t *trial) awaitRecovery(ctx context.Context, lastFault time.Duration) erro
 		}
 	}
 	return nil
+}
+
+// outageRefill returns how long the links take to bring a new disk what a long outage has added to the logs.
+// The times allowed for a recovery are for a few minutes of readings, so this comes on top.
+func (t *trial) outageRefill(sc *scenario.Scenario, who scenario.Target) (longest time.Duration) {
+	if who.Role == scenario.Storage {
+		return t.timeOnLink(sc, who.Index)
+	}
+	for n := range t.Plan.Subregions() { // a log's holders share the work, which each of its readers may ask for
+		longest = max(longest, t.timeOnLink(sc, n)*time.Duration(len(t.Plan.ControlsOf(n)))/time.Duration(t.Plan.Replicas*len(t.Plan.Holders(n))))
+	}
+	return longest
+}
+
+// timeOnLink returns how long a storage node's link takes to carry a long outage's share of the logs that it holds.
+func (t *trial) timeOnLink(sc *scenario.Scenario, n int) time.Duration {
+	outage, bytes := stormEnd(sc)-stormUntil, 0
+	if !slices.ContainsFunc(sc.Faults, func(f scenario.Fault) bool { return f.At < outage && f.For > outage/2 }) {
+		return 0
+	}
+	for s := range t.Plan.Subregions() {
+		for _, log := range []signedlog.Log{{Subregion: s}, {Subregion: s, Office: true}} {
+			for b := range t.syncedLog(n, log).Since(nil) {
+				bytes += len(codec.Encode(b))
+			}
+		}
+	}
+	return time.Duration(float64(t.TimeToFetch(n, bytes)) * float64(outage) / float64(t.Elapsed()))
 }
 
 func (t *trial) fetched() (busy []time.Duration) {

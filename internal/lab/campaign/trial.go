@@ -104,17 +104,20 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.alterSegment(sc)
 	// Promise 4 has no grace period, so a query follows each step at once.
-	lastFault := stormEnd(sc)
+	lastFault, refill := stormEnd(sc), time.Duration(0)
 	for _, step := range scenario.Timeline(sc.Faults) {
 		// An operator acts just before it, so that it may strike a record on its way.
 		if err := t.RunUntil(ctx, t.When(step.At)-time.Duration(sc.Seed%8)*time.Millisecond-1); err != nil {
 			return err
 		}
 		if isReplacement(sc, step) && t.When(step.At) > lastFault {
-			if err := t.awaitRecovery(ctx, lastFault); err != nil {
+			if err := t.awaitRecovery(ctx, lastFault+refill); err != nil {
 				return err
 			}
-			lastFault = t.When(step.At)
+			lastFault, refill = t.When(step.At), 0
+		}
+		if isReplacement(sc, step) {
+			refill = max(refill, t.outageRefill(sc, step.Who))
 		}
 		t.answerAlarms(false)
 		recent := api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)}
@@ -136,6 +139,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		t.checkStore(sc, step.Who)
 		t.Send(recent)
 	}
+	t.PutOff(refill)
 	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore-t.Plan.SealAfter)); err != nil {
 		return err
 	}

@@ -29,11 +29,19 @@ func (s *Simulation) traffic() (t Traffic) {
 
 // Fetched returns for how long in all a storage node's backhaul has been busy bringing it bytes, or 0 if that has no limit.
 func (s *Simulation) Fetched(n int) time.Duration {
+	if line := s.storage[n].backhaul; line != nil {
+		return s.TimeToFetch(n, int(line.Bytes[backhaul.Down]))
+	}
+	return 0
+}
+
+// TimeToFetch returns how long a storage node's backhaul takes to bring it so many bytes, or 0 if that has no limit.
+func (s *Simulation) TimeToFetch(n, bytes int) time.Duration {
 	line := s.storage[n].backhaul
 	if line == nil || line.Mbits == 0 {
 		return 0
 	}
-	return time.Duration(float64(line.Bytes[backhaul.Down]) * 8 / (line.Mbits * 1e6) * float64(time.Second))
+	return time.Duration(float64(bytes) * 8 / (line.Mbits * 1e6) * float64(time.Second))
 }
 
 // add counts one node's traffic into the mean over a given number of nodes.
