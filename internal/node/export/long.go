@@ -29,7 +29,7 @@ type Long struct {
 // BeginLong writes all that comes before the rows. The head's own rows are left out.
 func BeginLong(format string, head *api.Answer, flush Flush) (*Long, error) {
 	l := &Long{format: format, head: new(*head), labels: partLabels(head), flush: flush}
-	l.head.Readings = nil
+	l.head.Readings, l.head.Tallies = nil, nil
 	out := &pieces{flush: l.send}
 	switch format {
 	case "json":

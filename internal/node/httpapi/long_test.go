@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"net/http"
@@ -55,6 +56,18 @@ func TestALongAnswerIsTheSameAsOneMadeAtOnce(t *testing.T) {
 		long, whole := must(w.client(0).Query(t.Context(), q)), must(w.client(1).Query(t.Context(), q))
 		if long.Watermark = whole.Watermark; !reflect.DeepEqual(long, whole) {
 			t.Errorf("in Arrow it is\n%+v\nand made at once\n%+v", long, whole)
+		}
+	}
+}
+
+func TestAnOverviewCountsTheRowsOfItsAnswer(t *testing.T) {
+	t.Parallel()
+	w := inPieces(t)
+	for _, sum := range must(w.client(0).Overview(t.Context(), alarming(0, 7))).Subregions {
+		rows := w.produced(alarming(sum.Subregion, sum.Subregion))
+		highest := slices.MaxFunc(rows, func(a, b api.Reading) int { return cmp.Compare(a.Value, b.Value) })
+		if sum.Readings != len(rows) || *sum.Highest != highest.Value || *sum.Newest != rows[len(rows)-1].Time {
+			t.Errorf("%+v for %d rows", sum, len(rows))
 		}
 	}
 }
