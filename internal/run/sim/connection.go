@@ -86,7 +86,7 @@ func (p *process) dial(to *process, wait time.Duration) {
 			lost := true
 			if from.running && !from.faults.Paused() {
 				from.carry(at, backhaul.Handshake[flight/2][flight%2], func() {
-					if lost && at.running && !at.faults.Paused() || !at.running && !at.unplugged {
+					if lost && (at.running && !at.faults.Paused() || !at.running && !at.unplugged) {
 						lost = false
 						step(flight+1, resends)
 					}
