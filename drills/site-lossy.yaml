@@ -1,4 +1,4 @@
-# levee bench drills/site-lossy.yaml --warmup 50s --for 3m
+# levee bench drills/site-lossy.yaml --for 3m
 extends: site-slow.yaml
 description: In a flood, the leader's site falls back to a link that loses a fifth of its packets.
 faults:

@@ -1,4 +1,4 @@
-# levee bench drills/site-narrow.yaml --warmup 50s --for 3m
+# levee bench drills/site-narrow.yaml --for 3m
 extends: site-slow.yaml
 description: In a flood, the leader's site falls back to a link that cannot carry the readings.
 faults:

@@ -1,4 +1,4 @@
-# levee bench drills/site-slow.yaml --warmup 50s --for 3m
+# levee bench drills/site-slow.yaml --for 3m
 extends: storm
 description: In a flood, the leader's site falls back to a link with a round trip of 600 ms.
 deployment:

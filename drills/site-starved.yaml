@@ -1,4 +1,4 @@
-# levee bench drills/site-starved.yaml --warmup 50s --for 3m
+# levee bench drills/site-starved.yaml --for 3m
 extends: site-slow.yaml
 description: In a flood, the leader's site is starved of CPU and disk.
 faults:

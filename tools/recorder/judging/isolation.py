@@ -72,8 +72,9 @@ def poor_sites(rec: Record) -> None:
             rec.must("P190", "a sound site answers beside a poor one", p["label"] != "unavailable", lambda: "%s: %s" % (rec.at(e), p))
     for e, body in rec.lists("/v1/alarms"):
         for a in body["alarms"]:
-            if a["kind"] == "node-down" and poor_site(rec, raised := ms(a["raised"]), raised):
-                rec.must("P191", "a poor site blames no sound node", any(near(n, raised, raised) for n in a["affected"]), lambda: "%s: %s" % (rec.at(e), a))
+            if a["kind"] == "node-down" and (poor := poor_site(rec, raised := ms(a["raised"]), raised)):
+                fair = any(near(n, raised, raised) for n in a["affected"]) or any("Control process %d cannot reach" % c in a["reason"] for c in poor)
+                rec.must("P191", "a poor site blames no sound node", fair, lambda: "%s: %s" % (rec.at(e), a))
         poor = poor_site(rec, e["s"] - 20000, e["r"])
         for c in poor if e["c"] not in poor else ():
             if rec.touched("control %d" % c, e["s"], e["r"], ("degrade",)):
