@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"time"
 
 	"example.com/levee/api"
@@ -54,12 +55,28 @@ func (n *network) connect(ctx context.Context, replica int) (*levee, error) {
 
 var ledGauge = regexp.MustCompile(`(?m)^levee_nodes_led (\d+)`)
 
-// leads says how many storage nodes the replica leads. Release 0.4.0 does not tell.
-func (l *levee) leads(ctx context.Context) string {
-	if reply, err := l.client.Do(ctx, http.MethodGet, "/metrics", nil); err == nil && ledGauge.Match(reply.Body) {
-		return string(ledGauge.FindSubmatch(reply.Body)[1])
+// leads says how many storage nodes the replica leads, or -1 if it does not tell.
+func (l *levee) leads(ctx context.Context) int {
+	reply, err := l.client.Do(ctx, http.MethodGet, "/metrics", nil)
+	if err != nil || !ledGauge.Match(reply.Body) {
+		return -1
 	}
-	return "?"
+	count, _ := strconv.Atoi(string(ledGauge.FindSubmatch(reply.Body)[1]))
+	return count
+}
+
+// choose connects to the one of the first two replicas that leads more storage nodes, or fewer.
+func (n *network) choose(ctx context.Context, follower bool) (*levee, error) {
+	chosen, err := n.connect(ctx, 0)
+	other, otherErr := n.connect(ctx, 1)
+	if err := errors.Join(err, otherErr); err != nil {
+		return nil, err
+	}
+	if follower == (chosen.leads(ctx) >= other.leads(ctx)) {
+		chosen, other = other, chosen
+	}
+	other.client.Close()
+	return chosen, nil
 }
 
 // snapshot copies the readings and gaps of both kinds, for a window and a half before the watermark.

@@ -28,6 +28,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -122,16 +123,17 @@ func run(ctx context.Context, o options) (err error) {
 	}
 	defer func() { err = errors.Join(err, pin(b.networks.processes(), b.cores.all)) }()
 
+	var failed error
 	for i, w := range chosen {
 		if err := b.run(ctx, w); err != nil {
-			return fmt.Errorf("%s: %w", w.name, err)
+			failed = errors.Join(failed, fmt.Errorf("%s: %w", w.name, err))
 		}
 		if !slices.ContainsFunc(chosen[i+1:], func(later workload) bool { return later.condition == w.condition }) {
 			b.networks[w.condition].stop()
 		}
 	}
 	fmt.Printf("Cores %s, seed %d\n", o.cores, o.seed)
-	return b.results.print(os.Stdout)
+	return errors.Join(b.results.print(os.Stdout), failed)
 }
 
 type bench struct {
@@ -146,7 +148,7 @@ type bench struct {
 
 // run measures each of a workload's cells, on a new copy of the readings.
 func (b *bench) run(ctx context.Context, w workload) error {
-	ours, err := b.networks[w.condition].connect(ctx, w.replica)
+	ours, err := b.networks[w.condition].choose(ctx, w.follower)
 	if err != nil {
 		return err
 	}
@@ -230,7 +232,7 @@ func (b *bench) measure(ctx context.Context, ours *levee, t *trial) {
 	}
 	r.notes, r.clientLoad = notes, r.clientLoad/float64(b.cores.clients.Count())
 	if t.system == ours {
-		r.leads = ours.leads(ctx)
+		r.leads = strconv.Itoa(ours.leads(ctx))
 	}
 	log.Print(r)
 	b.results = append(b.results, r)

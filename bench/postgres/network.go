@@ -176,14 +176,11 @@ func (n *network) allUp(ctx context.Context) error {
 	return nil
 }
 
-// strike causes the condition's faults. It also has control 0 lead, which it goes on doing once its peer has been away.
+// strike causes the condition's faults.
 func (n *network) strike(ctx context.Context, c condition, subregions int) (err error) {
 	inject := func(what scenario.Action, role scenario.Role, index int, share float64) {
 		err = errors.Join(err, cluster.Inject(ctx, n.dir, scenario.Fault{What: what, Who: scenario.Target{Role: role, Index: index}, Share: share}))
 	}
-	inject(scenario.Pause, scenario.Control, 1, 0)
-	sleep(ctx, 3*time.Second)
-	inject(scenario.Resume, scenario.Control, 1, 0)
 	switch c {
 	case thinned:
 		for s := range subregions {

@@ -24,9 +24,9 @@ type workload struct {
 	format string
 	// crowd asks Levee meanwhile, with the viewer's token.
 	crowd []group
-	// condition is that of the network, and replica the one to ask. Control 0 leads.
+	// condition is that of the network, and follower says to ask the replica that leads fewer storage nodes.
 	condition condition
-	replica   int
+	follower  bool
 	// roofline is set if the server that only probes can answer it.
 	roofline bool
 }
@@ -80,7 +80,7 @@ const readings, proofs = "/v1/readings", "/v1/proof"
 var workloads = []workload{
 	{name: "steady", rate: 300, shape: example, format: "json"},
 	{name: "example", clients: []int{8, 32, 256, 1024}, shape: example, format: "json", roofline: true},
-	{name: "follower", clients: []int{256}, shape: example, format: "json", replica: 1},
+	{name: "follower", clients: []int{256}, shape: example, format: "json", follower: true},
 	{name: "varied", clients: []int{256}, shape: varied, format: "json"},
 	{name: "skewed", clients: []int{256}, shape: skewed, format: "json"},
 	{name: "flood", clients: []int{8, 32, 256}, shape: flood, format: "arrow"},

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/levee/internal/node/availability"
-	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -16,7 +15,7 @@ import (
 // ledger may lack something that storage had confirmed when it began.
 func (t *PendingQuery) Unsure() (subregions []int) {
 	for i, s := range t.query.Subregions {
-		if f := t.parts[i].Facts; f.Storage != availability.Available && !slices.Contains(t.lulls, s) || f.UnreadFrom < f.UnreadUntil {
+		if f := t.parts[i].Facts; f.Storage != availability.Available && !t.parts[i].lull || f.UnreadFrom < f.UnreadUntil {
 			subregions = append(subregions, s)
 		}
 	}
@@ -41,7 +40,7 @@ func (t *PendingQuery) CatchingUp() bool {
 	n := t.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return !n.history.Catalog().AllRead(n.layout.followed) || slices.ContainsFunc(t.parts, func(s ledger.Standing) bool {
+	return !n.history.Catalog().AllRead(n.layout.followed) || slices.ContainsFunc(t.parts, func(s *assessment) bool {
 		return s.Facts.Storage.State() == availability.CatchingUp || s.Facts.UnreadFrom < s.Facts.UnreadUntil
 	})
 }

@@ -119,20 +119,21 @@ func (a *assessor) settle(sub *subregion) {
 	if sub.waiting[0].query.round > served {
 		return
 	}
-	standing := ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.Doubts(sub.view)}
-	released, lull := 0, standing.Facts.Storage == availability.RadioCut && a.condition(sub) == availability.Available
+	found := &assessment{Standing: ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.Doubts(sub.view), Overdue: view.WatermarkAt(a.plan, a.clock.Date())}}
+	found.lull = found.Facts.Storage == availability.RadioCut && a.condition(sub) == availability.Available
+	released, ready := 0, make([]*PendingQuery, 0, 16)
 	for _, w := range sub.waiting {
 		if w.query.round > served {
 			break
 		}
-		if released++; lull {
-			w.query.lulls = append(w.query.lulls, sub.index)
+		released++
+		w.query.parts[w.part] = found
+		if w.query.awaiting--; w.query.awaiting == 0 {
+			ready = append(ready, w.query)
 		}
-		w.query.parts[w.part] = standing
-		w.query.parts[w.part].Facts.Audited = a.auditedFor(&w.query.query, standing.Facts.Audited)
-		// After a start the date is late until the clock has been checked, but the query's watermark is not.
-		w.query.parts[w.part].Overdue = view.WatermarkAt(a.plan, max(a.clock.Date(), w.query.arrived))
-		w.query.done()
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)
+	for _, t := range ready { // last, since this may lead to further queries being admitted
+		t.ready()
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -168,8 +170,12 @@ func TestAHorizonInAnyReplyIsObeyedAndPassedOn(t *testing.T) {
 
 func TestAnotherReplicasWatermarkCountsOnlyIfTheOwnAuditIsWithinTheLag(t *testing.T) {
 	r := newRig(t)
-	q, limit := &query.Query{Watermark: r.now()}, r.Watermark(r.now())
-	if r.assessor.auditedFor(q, limit) != r.now() || r.assessor.auditedFor(q, limit-1) != limit-1 {
+	limit := r.Watermark(r.now())
+	counted := func(audited roster.Time) roster.Time {
+		found := &assessment{Standing: ledger.Standing{Facts: availability.Facts{Audited: audited}, Overdue: limit}}
+		return (&PendingQuery{node: r.Node, query: query.Query{Watermark: r.now()}, arrived: r.now(), parts: []*assessment{found}}).standing(0).Facts.Audited
+	}
+	if counted(limit) != r.now() || counted(limit-1) != limit-1 {
 		t.Error("it does not")
 	}
 }

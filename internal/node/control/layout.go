@@ -35,6 +35,8 @@ type subregion struct {
 	// holders are the storage nodes that keep the logs, the primary first.
 	holders []*holder
 	// waiting are the queries that need fresh replies, oldest first.
+	// asked is set if no holder has been probed since the last of them asked for that.
+	asked   bool
 	waiting []waiter
 	// repeats rations the batches that are passed on again.
 	repeats *catchup.Ration

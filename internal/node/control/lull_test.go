@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/availability"
-	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 )
@@ -44,7 +43,7 @@ func TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted(t *testing.T) 
 		if got := r.assessor.shownFacts(r.sub).Storage; got != shown || r.assessor.sampled(r.sub) != step.judged || r.primary.faltered != (step.judged != availability.Available) {
 			t.Errorf("step %d: it is shown as %v, and judged as %v; faltered: %v", i, got, r.assessor.sampled(r.sub), r.primary.faltered)
 		}
-		backup := &PendingQuery{node: r.Node, query: query.Query{Subregions: []int{r.sub.index}}, parts: make([]ledger.Standing, 1), awaiting: 1, ready: func() {}}
+		backup := &PendingQuery{node: r.Node, query: query.Query{Subregions: []int{r.sub.index}}, parts: make([]*assessment, 1), awaiting: 1, ready: func() {}}
 		r.sub.waiting = []waiter{{backup, 0}}
 		if r.assessor.settle(r.sub); backup.awaiting != 0 || (backup.Unsure() == nil) != (step.judged == availability.Available) {
 			t.Errorf("step %d: a backup is unsure of %v", i, backup.Unsure())

@@ -119,10 +119,10 @@ func TestANodesStatusSaysWhyItIsDownAndWhatItHolds(t *testing.T) {
 
 func TestABackupIsUnsureOfWhatIsUnavailableOrUnread(t *testing.T) {
 	r := newRig(t)
-	q := &PendingQuery{node: r.Node, query: query.Query{Subregions: []int{3, 2, 1}}, parts: []ledger.Standing{
-		{Facts: availability.Facts{Storage: availability.NodeDown}},
-		{Facts: availability.Facts{Storage: availability.Available}},
-		{Facts: availability.Facts{Storage: availability.Available, UnreadFrom: 1, UnreadUntil: roster.Never}},
+	q := &PendingQuery{node: r.Node, query: query.Query{Subregions: []int{3, 2, 1}}, parts: []*assessment{
+		{Standing: ledger.Standing{Facts: availability.Facts{Storage: availability.NodeDown}}},
+		{Standing: ledger.Standing{Facts: availability.Facts{Storage: availability.Available}}},
+		{Standing: ledger.Standing{Facts: availability.Facts{Storage: availability.Available, UnreadFrom: 1, UnreadUntil: roster.Never}}},
 	}}
 	if got := q.Unsure(); len(got) != 2 || got[0] != 1 || got[1] != 3 {
 		t.Errorf("it is unsure of %v", got)
@@ -141,7 +141,7 @@ func TestTheLedgersNewsAndTrendsReachTheirCallers(t *testing.T) {
 	if r.log(readingOf(21, 58)); told != 1 {
 		t.Errorf("%d readings are news", told)
 	}
-	q := &PendingQuery{node: r.Node, parts: make([]ledger.Standing, 1),
+	q := &PendingQuery{node: r.Node, parts: []*assessment{{}},
 		query: query.Query{Subregions: []int{2}, From: r.Plan.PeriodStart(50), To: r.now(), Watermark: r.now()}}
 	trends, err := q.Trends(query.Stepping{Periods: 5}, func() error { return nil })
 	if err != nil || len(trends) != 1 || trends[0].Subregion != 2 {

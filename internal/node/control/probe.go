@@ -40,6 +40,8 @@ type prober struct {
 
 	// round is that of the latest query.
 	round fresh.Round
+	// arrivals are the queries that have come since sendQueued last ran.
+	arrivals fresh.Arrivals[*PendingQuery]
 	// queue is the nodes whose probes are due, and wait for the pacer.
 	queue []*storageNode
 	pace  pacer
@@ -161,8 +163,19 @@ func (p *prober) schedule(node *storageNode) {
 	}
 }
 
-// sendQueued sends all that has waited long enough: probes, asks and replies.
+// sendQueued admits the queries that have come, and sends what is due. While a probe is
+// held back it will run again within a timer's grain, so no query need take the lock for that.
 func (p *prober) sendQueued() {
+	for more := true; more; more = !p.arrivals.Attend(len(p.queue) > 0 || p.asks.due() != steady.Never) {
+		for _, t := range p.arrivals.Take() {
+			t.admit()
+		}
+		p.sendDue()
+	}
+}
+
+// sendDue sends all that has waited long enough: probes, asks and replies.
+func (p *prober) sendDue() {
 	now := p.clock.Steady()
 	for node := range p.asks.release(now) {
 		p.sendIfDue(node, now)
@@ -274,6 +287,9 @@ func (p *prober) makeProbe(node *storageNode, hurried bool) {
 		probe.Version = 0 // a leader answers only the last of the asks that one probe serves
 	}
 	probing.sentAt = now
+	for _, h := range node.holders {
+		h.sub.asked = false
+	}
 	p.deadline.watch(p.expected(node))
 	p.nextAt = min(p.nextAt, p.dueAt(node))
 	if node.standby && node.leader == nil && now < node.triesAt {

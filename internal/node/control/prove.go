@@ -58,7 +58,7 @@ func (t *PendingQuery) Provable() error {
 // LacksEvidence reports whether batches of the window of a pending query that is ready have
 // been deleted, and their segments not read. The ledger may then have rows that nothing proves.
 func (t *PendingQuery) LacksEvidence() bool {
-	return slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(t.query.From, t.query.To) })
+	return slices.ContainsFunc(t.parts, func(s *assessment) bool { return s.Facts.UnreadIn(t.query.From, t.query.To) })
 }
 
 // Prove appends every part to an empty answer, once the pending query is ready, and
@@ -76,8 +76,8 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	// the logs say up to these positions.
 	n.mu.Lock()
 	for i, s := range q.Subregions {
-		section.Standings = append(section.Standings, t.parts[i])
-		n.ledger.AppendPart(a, asked, s, t.parts[i])
+		section.Standings = append(section.Standings, t.standing(i))
+		n.ledger.AppendPart(a, asked, s, t.standing(i))
 	}
 	for _, log := range c.logs {
 		c.asOf[log] = n.layout.subregion(log).data.Snapshot()
@@ -91,7 +91,7 @@ func (t *PendingQuery) Prove(a *api.Answer) ledger.Section {
 	section.Revocations = n.revoker.CutToHeld(n.ledger.RevocationsNear(section.Span()))
 	sealed, kept := n.ledger.SegmentsFor(asked, section.Span(), refs, view.WitnessPeriods)
 	// A segment that is unread or lost may arrive before takeKept holds the batches against the ledger.
-	if slices.ContainsFunc(t.parts, func(s ledger.Standing) bool { return s.Facts.UnreadIn(0, roster.Never) }) ||
+	if slices.ContainsFunc(t.parts, func(s *assessment) bool { return s.Facts.UnreadIn(0, roster.Never) }) ||
 		slices.ContainsFunc(near, func(s int) bool { return len(n.history.Catalog().Lost(s)) > 0 }) {
 		kept = nil
 	}

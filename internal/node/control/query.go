@@ -3,6 +3,7 @@ package control
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
@@ -23,19 +24,26 @@ type PendingQuery struct {
 	arrived roster.Time
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
 	// is called.
-	parts []ledger.Standing
-	// lulls has those of the subregions that are unavailable only for a lull of their radio.
-	lulls []int
+	parts []*assessment
 	// awaiting counts the subregions not yet released, and one more until Begin ends. ready is
 	// called once, when it reaches 0.
 	awaiting int
 	ready    func()
+	// queued is set if Begin left it to the prober.
+	queued bool
 }
 
 // waiter is one subregion of a pending query.
 type waiter struct {
 	query *PendingQuery
 	part  int
+}
+
+// assessment is a subregion's standing at a moment when it released some queries. They share it, so it never changes.
+type assessment struct {
+	ledger.Standing
+	// lull is set if it is unavailable only for a lull of its radio.
+	lull bool
 }
 
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
@@ -49,41 +57,64 @@ func (n *Node) BeginHurried(now roster.Time, q query.Query, ready func()) *Pendi
 	return n.begin(now, &PendingQuery{query: q, hurried: true, ready: ready})
 }
 
+// begin takes the lock only if no sweep of probes is under way. Otherwise the prober admits the query before its next burst.
 func (n *Node) begin(now roster.Time, t *PendingQuery) *PendingQuery {
-	t.arrived = now
-	n.lock(now)
-	defer n.mu.Unlock()
-	return n.beginLocked(t)
-}
-
-func (n *Node) beginLocked(t *PendingQuery) *PendingQuery {
-	q := &t.query
-	t.node, t.parts, t.awaiting = n, make([]ledger.Standing, len(q.Subregions)), len(q.Subregions)+1
-	t.round = n.probes.nextRound()
-	var hurried []*storageNode
-	for i, s := range q.Subregions {
-		sub := n.layout.subregion(s)
-		sub.waiting = append(sub.waiting, waiter{t, i})
-		for _, h := range sub.holders {
-			if n.probes.want(h.node); t.hurried {
-				hurried = append(hurried, h.node) // probed only once all its subregions have asked, so that one probe serves them
-			}
-		}
-		n.assessor.settle(sub)
+	t.node, t.arrived, t.parts = n, now, make([]*assessment, len(t.query.Subregions))
+	if t.queued = n.probes.arrivals.Add(t) && !t.hurried; !t.queued {
+		n.lock(now)
+		defer n.mu.Unlock()
+		n.probes.sendQueued()
 	}
-	for _, node := range hurried {
-		n.probes.hurry(node)
-	}
-	n.probes.sendQueued()
-	t.done()
 	return t
 }
 
-func (t *PendingQuery) done() {
-	t.awaiting--
-	if t.awaiting == 0 {
+// Queued reports whether Begin left the node as it was, with nothing to send and the same Due.
+func (t *PendingQuery) Queued() bool { return t.queued }
+
+func (n *Node) beginLocked(t *PendingQuery) {
+	t.node, t.parts = n, make([]*assessment, len(t.query.Subregions))
+	t.admit()
+	n.probes.sendQueued()
+}
+
+// admit asks for the query's probes. The caller holds the lock, and then sends them.
+func (t *PendingQuery) admit() {
+	n := t.node
+	t.awaiting = len(t.parts) + 1
+	t.round = n.probes.nextRound()
+	for i, s := range t.query.Subregions {
+		sub := n.layout.subregion(s)
+		if sub.waiting = append(sub.waiting, waiter{t, i}); sub.asked && len(sub.waiting) > 1 {
+			continue // it needs just what the one before it needs
+		}
+		sub.asked = true
+		for _, h := range sub.holders {
+			n.probes.want(h.node)
+		}
+		n.assessor.settle(sub)
+	}
+	if t.hurried { // only once all its subregions have asked, so that one probe serves them
+		for _, s := range t.query.Subregions {
+			for _, h := range n.layout.subregion(s).holders {
+				n.probes.hurry(h.node)
+			}
+		}
+	}
+	if t.awaiting--; t.awaiting == 0 {
 		t.ready()
 	}
+}
+
+// standing returns that of the query's i-th subregion, once the pending query is ready.
+func (t *PendingQuery) standing(i int) ledger.Standing {
+	s := t.parts[i].Standing
+	// If another replica set the query's watermark, that replica's audit covers it, and this one's need only be less than lag behind.
+	if s.Facts.Audited >= s.Overdue {
+		s.Facts.Audited = max(s.Facts.Audited, t.query.Watermark)
+	}
+	// After a start the date is late until the clock has been checked, but the query's watermark is not.
+	s.Overdue = max(s.Overdue, view.WatermarkAt(t.node.Plan, t.arrived))
+	return s
 }
 
 // AppendPart adds the query's i-th subregion to an answer, once the pending query is
@@ -92,9 +123,9 @@ func (t *PendingQuery) done() {
 func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, between func() error) error {
 	s := t.query.Subregions[i]
 	if t.query.CountUpTo == 0 {
-		return t.node.ledger.AppendLongPart(a, shared, t.query, s, t.parts[i], between)
+		return t.node.ledger.AppendLongPart(a, shared, t.query, s, t.standing(i), between)
 	}
-	m, err := t.node.ledger.CountPart(a, t.query, s, t.parts[i], between)
+	m, err := t.node.ledger.CountPart(a, t.query, s, t.standing(i), between)
 	if m.Count > 0 {
 		a.Tallies = append(a.Tallies, api.Tally{Subregion: s, Readings: m.Count, Lowest: m.Lowest.Float(), Highest: m.Highest.Float(), Newest: m.Newest})
 	}
@@ -110,7 +141,7 @@ func (n *Node) AppendRows(rows []api.Reading, q query.Query, most int) (_ []api.
 func (t *PendingQuery) Answer() *api.Answer {
 	a := t.query.EmptyAnswer()
 	for i := range t.parts {
-		t.node.ledger.AppendPart(a, t.query, t.query.Subregions[i], t.parts[i])
+		t.node.ledger.AppendPart(a, t.query, t.query.Subregions[i], t.standing(i))
 	}
 	return a
 }

@@ -20,5 +20,5 @@ func (t *PendingQuery) Trends(stepping query.Stepping, between func() error) (tr
 
 // Trend is Trends for the query's i-th subregion. Different ones may be asked for at the same time.
 func (t *PendingQuery) Trend(i int, stepping query.Stepping, between func() error) (api.Trend, error) {
-	return t.node.ledger.Trend(t.query, stepping, t.query.Subregions[i], t.parts[i], between)
+	return t.node.ledger.Trend(t.query, stepping, t.query.Subregions[i], t.standing(i), between)
 }

@@ -31,13 +31,3 @@ func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 	}
 	return max(q.Watermark, limit-limit%roster.Time(time.Millisecond))
 }
-
-// auditedFor returns the time up to which a subregion counts as audited for a query. If
-// another replica set the query's watermark, that replica's audit covers it, and this one's
-// need only be less than lag behind.
-func (a *assessor) auditedFor(q *query.Query, audited roster.Time) roster.Time {
-	if audited < view.WatermarkAt(a.plan, a.clock.Date()) {
-		return audited
-	}
-	return max(audited, q.Watermark)
-}

@@ -147,7 +147,9 @@ func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 		close(ready)
 	})
 	defer s.Released(-1)
-	s.Wake()
+	if !pending.Queued() {
+		s.Wake()
+	}
 	select {
 	case <-ready:
 		return pending, c.permit.Work(ctx)
