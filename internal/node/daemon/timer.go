@@ -20,6 +20,8 @@ func steadyNow() steady.Time { return steady.Start.Add(time.Since(started)) }
 // Timer rings no later than the earliest time that it was set for, and may
 // ring early. Most calls into a node leave its due time alone, and cost nothing here.
 type Timer[T roster.Time | steady.Time] struct {
+	ringing sync.Mutex
+
 	mu    sync.Mutex
 	due   T
 	now   func() T
@@ -30,6 +32,10 @@ type Timer[T roster.Time | steady.Time] struct {
 func NewTimer[T roster.Time | steady.Time](now func() T, ring func()) *Timer[T] {
 	t := &Timer[T]{due: math.MaxInt64, now: now}
 	t.timer = time.AfterFunc(time.Hour, func() {
+		// Rings must not overlap, or a process that has fallen behind would pile them up on its lock. Until
+		// this one's turn its time stays due, so no other is started.
+		t.ringing.Lock()
+		defer t.ringing.Unlock()
 		t.mu.Lock()
 		t.due = math.MaxInt64
 		t.mu.Unlock()
