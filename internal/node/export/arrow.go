@@ -137,7 +137,7 @@ type table struct {
 	schema *arrow.Schema
 	stream *ipc.Writer
 	out    *pieces
-	err    error
+	objects
 
 	rows              int
 	record, label     [batchRows]int8
@@ -179,12 +179,17 @@ func (t *table) add(e entry) {
 }
 
 func (t *table) addDetail(detail any) {
-	if p, ok := detail.(*api.Part); ok {
-		t.detail = appendPart(t.detail, p)
-		return
+	switch detail := detail.(type) {
+	case *api.Part:
+		t.detail = appendPart(t.detail, detail)
+	case *api.Gap:
+		t.detail = t.appendGap(t.detail, detail)
+	case *api.Pending:
+		t.detail = t.appendPending(t.detail, detail)
+	default:
+		text, err := json.Marshal(detail)
+		t.detail, t.err = append(t.detail, text...), errors.Join(t.err, err)
 	}
-	text, err := json.Marshal(detail)
-	t.detail, t.err = append(t.detail, text...), errors.Join(t.err, err)
 }
 
 func setCell[Cell int32 | int64 | float64, From int | api.Time | float64](t *table, field int, cell *Cell, from *From) {

@@ -72,7 +72,7 @@ type pieces struct {
 	buf []byte
 	// flush is nil if all is to stay in buf.
 	flush Flush
-	err   error
+	objects
 	// shared is the rows that follow the answer's own.
 	shared *excerpt.List
 }

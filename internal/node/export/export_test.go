@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/proto/roster"
@@ -97,7 +99,7 @@ func TestAFailureIsNotLostAndEndsTheWork(t *testing.T) {
 			t.Errorf("%s: %d bytes are made for a reader that has gone", name, len(rest))
 		}
 	}
-	if full := (pieces{buf: make([]byte, Piece), flush: func([]byte) error { return nil }, err: io.ErrClosedPipe}); full.pass() {
+	if full := (pieces{buf: make([]byte, Piece), flush: func([]byte) error { return nil }, objects: objects{err: io.ErrClosedPipe}}); full.pass() {
 		t.Error("a later piece hides the failure")
 	}
 	a = sample(0)
@@ -213,4 +215,24 @@ func TestPartsAndReadingsHaveOnlyTheFieldsThatAreWritten(t *testing.T) {
 	if parts, readings := reflect.TypeFor[api.Part]().NumField(), reflect.TypeFor[api.Reading]().NumField(); parts != 10 || readings != 5 {
 		t.Errorf("a part has %d fields and a reading %d: see appendPart and appendRow", parts, readings)
 	}
+}
+
+// Every field is drawn by reflection, so one that is added to the API and not written here fails this.
+func TestAnyAnswerIsWrittenAsTheStandardLibraryWould(t *testing.T) {
+	numbers := rapid.OneOf(rapid.Float64(), rapid.Map(rapid.IntRange(-5000, 2e9), func(n int) float64 { return float64(n) / 1000 }))
+	times := rapid.Map(rapid.Int64Range(-1e12, 3e14), func(t int64) api.Time { return api.Time(t) })
+	answers := rapid.MakeCustom[api.Answer](rapid.MakeConfig{Types: map[reflect.Type]*rapid.Generator[any]{
+		reflect.TypeFor[float64](): numbers.AsAny(), reflect.TypeFor[api.Time](): times.AsAny(),
+	}})
+	rapid.Check(t, func(t *rapid.T) {
+		a := answers.Draw(t, "answer")
+		a.Readings = sample(3).Readings
+		var got, want bytes.Buffer
+		if err := errors.Join(Format(JSON).To(&got, &a), json.NewEncoder(&want).Encode(a)); err != nil || got.String() != want.String() {
+			t.Fatalf("%v\n got %s\nwant %s", err, &got, &want)
+		}
+		if got, want := a.From.String(), a.From.UTC().Format("2006-01-02T15:04:05.000Z"); got != want {
+			t.Fatalf("the time %s is written as %s", want, got)
+		}
+	})
 }

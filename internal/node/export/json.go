@@ -3,8 +3,6 @@ package export
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
-	"strconv"
 
 	"example.com/levee/api"
 )
@@ -32,7 +30,7 @@ func (p *pieces) text(s string) { p.buf = append(p.buf, s...) }
 
 func (p *pieces) answer(a *api.Answer) {
 	p.text("{")
-	p.contents(head{Answer: a})
+	p.buf = p.appendHead(p.buf, a)
 	p.text(`,"subregions":[`)
 	for i := 0; i < len(a.Subregions) && p.pass(); i++ {
 		p.buf = append(appendPart(p.buf, &a.Subregions[i]), ',')
@@ -45,8 +43,16 @@ func (p *pieces) answer(a *api.Answer) {
 
 // entries adds the three lists to the object that is being written.
 func (p *pieces) entries(e *api.Entries) {
-	appendList(p, `"gaps":[`, e.Gaps)
-	appendList(p, `],"pending":[`, e.Pending)
+	p.text(`"gaps":[`)
+	for i := 0; i < len(e.Gaps) && p.pass(); i++ {
+		p.buf = append(p.appendGap(p.buf, &e.Gaps[i]), ',')
+	}
+	p.endList()
+	p.text(`],"pending":[`)
+	for i := 0; i < len(e.Pending) && p.pass(); i++ {
+		p.buf = append(p.appendPending(p.buf, &e.Pending[i]), ',')
+	}
+	p.endList()
 	p.text(`],"readings":[`)
 	for i := 0; i < len(e.Readings) && p.pass(); i++ {
 		p.buf = appendRow(p.buf, e.Readings[i])
@@ -68,45 +74,5 @@ func (p *pieces) contents(v any) {
 	p.buf = append(p.buf, text[1:len(text)-1]...)
 }
 
-func appendList[T any](p *pieces, opening string, items []T) {
-	p.text(opening)
-	for some := range slices.Chunk(items, 16) {
-		if p.pass() {
-			p.contents(some)
-			p.text(",")
-		}
-	}
-	p.endList()
-}
-
 // endList drops the comma that follows the last item, if there was one.
 func (p *pieces) endList() { p.buf = bytes.TrimSuffix(p.buf, []byte(",")) }
-
-// appendPart does what json.Marshal would. An answer has a part for every twenty
-// rows, and reflection would take longer over those than sharing does over the rows.
-func appendPart(buf []byte, p *api.Part) []byte {
-	if p.Label != api.Complete || p.Reason != "" || p.Started != 0 {
-		text, _ := json.Marshal(p) // strings and whole numbers cannot fail
-		return append(buf, text...)
-	}
-	buf = strconv.AppendInt(append(buf, `{"subregion":`...), int64(p.Subregion), 10)
-	buf = strconv.AppendInt(append(buf, `,"label":"complete","expected":`...), int64(p.Expected), 10)
-	buf = strconv.AppendInt(append(buf, `,"delivered":`...), int64(p.Delivered), 10)
-	buf = strconv.AppendInt(append(buf, `,"witnessed_only":`...), int64(p.WitnessedOnly), 10)
-	buf = strconv.AppendInt(append(buf, `,"silent":`...), int64(p.Silent), 10)
-	buf = strconv.AppendInt(append(buf, `,"out_of_range":`...), int64(p.OutOfRange), 10)
-	buf = strconv.AppendInt(append(buf, `,"retired":`...), int64(p.Retired), 10)
-	return append(buf, '}')
-}
-
-// appendRow writes a row and a comma, in a third of the time that reflection takes.
-func appendRow(buf []byte, r api.Reading) []byte {
-	buf = strconv.AppendInt(append(buf, `{"sensor":`...), int64(r.Sensor), 10)
-	buf = strconv.AppendInt(append(buf, `,"subregion":`...), int64(r.Subregion), 10)
-	buf = r.Time.Append(append(buf, `,"time":"`...))
-	buf = appendNumber(append(buf, `","value":`...), r.Value)
-	if r.KM != 0 {
-		buf = appendNumber(append(buf, `,"km":`...), r.KM)
-	}
-	return append(buf, "},"...)
-}

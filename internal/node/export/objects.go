@@ -1,0 +1,142 @@
+package export
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"strconv"
+
+	"example.com/levee/api"
+)
+
+// objects writes an answer's JSON objects as json.Marshal would, in a tenth of the time. It keeps the first error.
+type objects struct {
+	err error
+	// why is the text of the last gap's cause and reason, which the next mostly shares.
+	cause  api.Cause
+	reason string
+	why    []byte
+}
+
+// appendHead writes the fields that come before the answer's lists.
+func (o *objects) appendHead(buf []byte, a *api.Answer) []byte {
+	buf = appendString(append(buf, `"label":`...), string(a.Label))
+	buf = a.Watermark.Append(append(buf, `,"watermark":"`...))
+	buf = a.From.Append(append(buf, `","from":"`...))
+	buf = a.To.Append(append(buf, `","to":"`...))
+	if a.Started != 0 {
+		buf = a.Started.Append(append(buf, `","started":"`...))
+	}
+	q := &a.Query
+	buf = appendString(append(buf, `","query":{"kind":`...), q.Kind)
+	buf = appendString(append(buf, `,"unit":`...), q.Unit)
+	buf = o.appendOptional(o.appendOptional(buf, `,"above":`, q.Above), `,"below":`, q.Below)
+	buf = o.appendOptional(o.appendOptional(buf, `,"min":`, q.Min), `,"max":`, q.Max)
+	buf = appendUnlessEmpty(appendUnlessEmpty(buf, `,"sensors":`, q.Sensors), `,"km":`, q.KM)
+	buf = appendString(append(buf, `},"network":`...), a.Network)
+	return append(appendCounts(append(buf, `,"totals":{`...), a.Totals), '}')
+}
+
+func appendCounts(buf []byte, t api.Totals) []byte {
+	buf = appendInt(append(buf, `"expected":`...), t.Expected)
+	buf = appendInt(append(buf, `,"delivered":`...), t.Delivered)
+	buf = appendInt(append(buf, `,"witnessed_only":`...), t.WitnessedOnly)
+	buf = appendInt(append(buf, `,"silent":`...), t.Silent)
+	return appendInt(append(buf, `,"out_of_range":`...), t.OutOfRange)
+}
+
+func appendPart(buf []byte, p *api.Part) []byte {
+	buf = appendInt(append(buf, `{"subregion":`...), p.Subregion)
+	buf = appendString(append(buf, `,"label":`...), string(p.Label))
+	buf = appendUnlessEmpty(buf, `,"reason":`, p.Reason)
+	buf = appendCounts(append(buf, ','), api.Totals{Expected: p.Expected, Delivered: p.Delivered, WitnessedOnly: p.WitnessedOnly, Silent: p.Silent, OutOfRange: p.OutOfRange})
+	buf = appendInt(append(buf, `,"retired":`...), p.Retired)
+	if p.Started != 0 {
+		buf = append(p.Started.Append(append(buf, `,"started":"`...)), '"')
+	}
+	return append(buf, '}')
+}
+
+func (o *objects) appendGap(buf []byte, g *api.Gap) []byte {
+	if o.why == nil || g.Cause != o.cause || g.Reason != o.reason {
+		o.why = appendString(append(make([]byte, 0, 128), `","cause":`...), string(g.Cause))
+		o.cause, o.reason, o.why = g.Cause, g.Reason, appendString(append(o.why, `,"reason":`...), g.Reason)
+	}
+	buf = g.From.Append(append(appendPlace(buf, g.Sensor, g.Subregion), `,"from":"`...))
+	buf = append(g.To.Append(append(buf, `","to":"`...)), o.why...)
+	if g.Band != nil {
+		buf = o.appendBand(buf, g.Band)
+	}
+	buf = appendInt(append(o.appendOptional(buf, `,"km":`, g.KM), `,"witnesses":`...), g.Witnesses)
+	if g.Recovered {
+		buf = append(buf, `,"recovered":true`...)
+	}
+	if buf = o.appendOptional(buf, `,"value":`, g.Value); g.OutOfRange {
+		buf = append(buf, `,"out_of_range":true`...)
+	}
+	return append(buf, '}')
+}
+
+func (o *objects) appendPending(buf []byte, p *api.Pending) []byte {
+	buf = p.Time.Append(append(appendPlace(buf, p.Sensor, p.Subregion), `,"time":"`...))
+	return append(o.appendOptional(o.appendBand(append(buf, '"'), &p.Band), `,"km":`, p.KM), '}')
+}
+
+// appendRow writes a row and a comma.
+func appendRow(buf []byte, r api.Reading) []byte {
+	buf = r.Time.Append(append(appendPlace(buf, r.Sensor, r.Subregion), `,"time":"`...))
+	buf = appendNumber(append(buf, `","value":`...), r.Value)
+	if r.KM != 0 {
+		buf = appendNumber(append(buf, `,"km":`...), r.KM)
+	}
+	return append(buf, "},"...)
+}
+
+// appendPlace begins an entry.
+func appendPlace(buf []byte, sensor, subregion int) []byte {
+	buf = appendInt(append(buf, `{"sensor":`...), sensor)
+	return appendInt(append(buf, `,"subregion":`...), subregion)
+}
+
+func (o *objects) appendBand(buf []byte, band *api.Band) []byte {
+	buf = o.appendFloat(append(buf, `,"band":[`...), band[0])
+	return append(o.appendFloat(append(buf, ','), band[1]), ']')
+}
+
+func (o *objects) appendOptional(buf []byte, key string, x *float64) []byte {
+	if x == nil {
+		return buf
+	}
+	return o.appendFloat(append(buf, key...), x)
+}
+
+func (o *objects) appendFloat(buf []byte, x *float64) []byte {
+	if x == nil {
+		return append(buf, "null"...)
+	}
+	if size := math.Abs(*x); 1e-6 <= size && size < 1e21 { // which JSON writes with no exponent
+		return appendNumber(buf, *x)
+	}
+	text, err := json.Marshal(*x)
+	o.err = cmp.Or(o.err, err)
+	return append(buf, text...)
+}
+
+func appendInt(buf []byte, n int) []byte { return strconv.AppendInt(buf, int64(n), 10) }
+
+func appendUnlessEmpty(buf []byte, key, s string) []byte {
+	if s == "" {
+		return buf
+	}
+	return appendString(append(buf, key...), s)
+}
+
+func appendString(buf []byte, s string) []byte {
+	for _, c := range []byte(s) {
+		if c < '?' && (c < ' ' || c == '"' || c == '&' || c == '<' || c == '>') || c == '\\' || c > '~' {
+			text, _ := json.Marshal(s) // a string cannot fail
+			return append(buf, text...)
+		}
+	}
+	return append(append(append(buf, '"'), s...), '"')
+}
