@@ -2,7 +2,9 @@ package query
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -31,15 +33,21 @@ type slotRun struct {
 
 // totals adds up the parts, and takes off what they have counted more than once.
 func totals(period api.Time, a *api.Answer) (t api.Totals) {
-	runs := runsOf(a)
+	room := runRooms.Get().(*runRoom)
+	defer runRooms.Put(room)
+	runs := room.runsOf(a)
+	// These add up times, which are whole periods, so that no run needs a division.
 	var surplus [fates]int
 	for _, r := range runs {
-		surplus[r.fate] += int((r.to-r.from)/period) + 1
+		surplus[r.fate] += int(r.to - r.from + period)
 	}
 	before := 0
 	for s := range fates {
-		upTo := distinct(period, runs, s)
-		surplus[s] -= upTo - before
+		upTo := before
+		if surplus[s] > 0 {
+			upTo = distinct(period, runs, s)
+		}
+		surplus[s] = surplus[s]/int(period) - (upTo - before)
 		if s == silent {
 			t.Silent = upTo - before
 		}
@@ -55,8 +63,17 @@ func totals(period api.Time, a *api.Answer) (t api.Totals) {
 	return t
 }
 
-// runsOf returns the slots that may have been counted more than once, in order of sensor and time.
-func runsOf(a *api.Answer) (runs []slotRun) {
+// runRoom is scratch space for runsOf.
+type runRoom struct {
+	runs, grouped []slotRun
+	ends          []int32
+}
+
+var runRooms = sync.Pool{New: func() any { return new(runRoom) }}
+
+// runsOf returns the slots that may have been counted more than once. Each sensor's are together, in order of time.
+func (room *runRoom) runsOf(a *api.Answer) []slotRun {
+	runs := room.runs[:0]
 	for _, c := range a.Counted {
 		if c.Heard {
 			continue
@@ -70,7 +87,8 @@ func runsOf(a *api.Answer) (runs []slotRun) {
 		runs = append(runs, r)
 	}
 	if slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Band == nil }) {
-		for _, g := range a.Gaps {
+		for i := range a.Gaps {
+			g := &a.Gaps[i]
 			r := slotRun{g.Sensor, g.From, g.To, silent}
 			if g.Band != nil {
 				r.fate = banded
@@ -78,8 +96,35 @@ func runsOf(a *api.Answer) (runs []slotRun) {
 			runs = append(runs, r)
 		}
 	}
-	sortRuns(runs)
-	return runs
+	room.runs = runs
+	return room.group()
+}
+
+// group deals the runs into buckets by sensor, and sorts only within those. One sort of them all took longer than finding the gaps.
+func (room *runRoom) group() []slotRun {
+	buckets := 1 << bits.Len(uint(len(room.runs)))
+	bucketOf := func(r slotRun) int { return r.sensor / roster.Kinds & (buckets - 1) }
+	room.ends = append(room.ends[:0], make([]int32, buckets+1)...)
+	room.grouped = append(room.grouped[:0], room.runs...)
+	for _, r := range room.runs {
+		room.ends[bucketOf(r)+1]++
+	}
+	for i := range buckets {
+		room.ends[i+1] += room.ends[i]
+	}
+	for _, r := range room.runs {
+		end := &room.ends[bucketOf(r)]
+		room.grouped[*end] = r
+		*end++
+	}
+	var first int32
+	for _, end := range room.ends {
+		if end > first+1 {
+			sortRuns(room.grouped[first:end])
+		}
+		first = end
+	}
+	return room.grouped
 }
 
 func sortRuns(runs []slotRun) {
@@ -98,11 +143,11 @@ func distinct(period api.Time, runs []slotRun, last fate) (count int) {
 			sensor, uncounted = r.sensor, r.from
 		}
 		if first := max(uncounted, r.from); first <= r.to {
-			count += int((r.to-first)/period) + 1
+			count += int(r.to - first + period)
 			uncounted = r.to + period
 		}
 	}
-	return count
+	return count / int(period)
 }
 
 // Bordering returns those of some ascending subregions that can share a sensor with one of them in another shard.
