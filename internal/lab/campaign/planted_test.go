@@ -35,7 +35,7 @@ var plants = []plant{
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"proto/roster/quiet.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
-	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, q.Kind, from, to)", "l.mayYetReach, s, q.Kind, from, from)"}}},
+	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, kind, v.since, v.until)", "l.mayYetReach, s, kind, v.since, v.since)"}}},
 	{"label/before-the-start-is-complete", "could meet", []edit{
 		{"node/availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},

@@ -20,9 +20,10 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	first := roster.Never
-	for _, silent := range l.silencesWhere(nil, l.mayYetReach, s, q.Kind, from, to) {
-		if q.Filter.Wants(silent.sensor) {
-			first = min(first, l.plan.TimeOf(roster.Slot{Sensor: silent.sensor, Period: silent.First}))
+	window, unsettled := l.slotWindow(from, to), l.unsettled(s, q.Kind, from, to)
+	for i := range unsettled {
+		if id, silent := unsettled[i].sensor, window.cut(&unsettled[i]); !silent.empty() && q.Filter.Wants(id) {
+			first = min(first, l.plan.TimeOf(roster.Slot{Sensor: id, Period: silent.First}))
 		}
 	}
 	_, place := l.bandsOf(&q)
@@ -39,6 +40,14 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 		}
 	}
 	return min(limit, first-1)
+}
+
+// unsettled returns the slots that silences gives, or may give once more is heard. It may add some outside the window.
+func (l *Ledger) unsettled(s int, kind roster.Kind, from, to roster.Time) []silence {
+	all := l.viewsOf(s, kind)
+	return all.covering(&all.unsettled, l.mu.epoch, from, to, func(v *view) {
+		v.silent = l.silencesWhere(nil, l.mayYetReach, s, kind, v.since, v.until)
+	}).silent
 }
 
 // mayYetReach returns the periods of a silence that reachable gives, or may give once more is

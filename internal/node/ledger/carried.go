@@ -76,7 +76,7 @@ func (l *Ledger) weighAgain(s int, from roster.Period) {
 
 // EnterCarried records carried digests that are Vouched.
 func (l *Ledger) EnterCarried(all []report.Digest) {
-	l.mu.Lock()
+	l.mu.lockKeepingViews()
 	defer l.mu.Unlock()
 	for _, d := range all {
 		if !l.concerns(d.Slot) || l.logged(d.Claim) || l.Revoked(d.Sensor) {
@@ -198,7 +198,7 @@ func (t *partBuilder) cutCarried() {
 		i, _ := slices.BinarySearchFunc(t.carried, s.sensor, func(slot roster.Slot, id roster.SensorID) int { return cmp.Compare(slot.Sensor, id) })
 		for ; i < len(t.carried) && t.carried[i].Sensor == s.sensor; i++ {
 			if p := t.carried[i].Period; s.First <= p && p <= s.Last {
-				left, s.First = append(left, silence{s.sensor, run{s.First, p - 1}}), p+1
+				left, s.First = append(left, silence{s.sensor, s.placed, run{s.First, p - 1}, s.km}), p+1
 			}
 		}
 		left = append(left, s)

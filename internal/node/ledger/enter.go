@@ -78,7 +78,7 @@ func (l *Ledger) unchecked(b *signedlog.Batch) (all []Verified) {
 // It reads no clock, so a wrong one cannot keep a reading out.
 func (l *Ledger) Enter(all []Verified) (conflicts []report.Claim) {
 	w := writer{ledger: l}
-	l.mu.Lock()
+	l.mu.lockKeepingViews()
 	defer l.mu.Unlock()
 	for _, t := range all {
 		if t.HasReading {

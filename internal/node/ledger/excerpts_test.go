@@ -138,28 +138,6 @@ func TestLargeExcerptsLeaveRoomForSmallOnes(t *testing.T) {
 	}
 }
 
-// BenchmarkAnswer is 16 subregions of the full network over ten minutes.
-func BenchmarkAnswer(b *testing.B) {
-	r := rand.New(rand.NewPCG(1, 2))
-	l := filled(b, r, 200, 200, 30, 0)
-	now := l.plan.PeriodStart(30).Add(-7 * time.Second)
-	for name, above := range map[string]roster.Value{"example": 800, "flood": 566} {
-		b.Run(name, func(b *testing.B) {
-			q := query.Query{Values: roster.Range{Min: above + 1, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now, Watermark: now.Add(-l.plan.Lag)}
-			var a api.Answer
-			var shared excerpt.List
-			for b.Loop() {
-				a.Subregions, a.Readings = a.Subregions[:0], a.Readings[:0]
-				shared.Reset()
-				for first, i := r.IntN(184), 0; i < 16; i++ {
-					_ = l.AppendLongPart(&a, &shared, q, first+i, Standing{Facts: availability.Sound()}, func() error { return nil })
-				}
-			}
-			b.ReportMetric(float64(len(a.Readings)+shared.Most()), "rows")
-		})
-	}
-}
-
 // Each reading must be in every answer begun after it was entered, while other readers keep making excerpts.
 func TestNoExcerptHidesAReadingFromAConcurrentQuery(t *testing.T) {
 	const sensors, periods = 20, 2 * blockPeriods

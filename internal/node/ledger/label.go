@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"fmt"
-	"strings"
+	"strconv"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -57,23 +57,27 @@ func (t *partBuilder) label() (api.Label, string) {
 	case doubt != nil:
 		return api.Suspect, doubt.Reason
 	case t.gaps > 0 || t.part.Silent > 0:
-		var found []string
-		if t.gaps > 0 {
-			found = append(found, count(t.gaps, "witnessed reading")+" that may be in range never arrived")
-		}
-		if t.part.Silent > 0 {
-			found = append(found, "nothing is known of "+count(t.part.Silent, "slot"))
-		}
-		return api.GapsExplained, strings.Join(found, ", and ")
+		return api.GapsExplained, t.gapsInWords()
 	case t.Facts.LostIn(t.From, t.To):
 		return api.Unavailable, t.Facts.Explain(availability.AfterBackup, t.part.Subregion)
 	}
 	return api.Complete, ""
 }
 
+func (t *partBuilder) gapsInWords() string {
+	const never, nothing = " that may be in range never arrived", "nothing is known of "
+	switch {
+	case t.gaps == 0:
+		return nothing + count(t.part.Silent, "slot")
+	case t.part.Silent == 0:
+		return count(t.gaps, "witnessed reading") + never
+	}
+	return count(t.gaps, "witnessed reading") + never + ", and " + nothing + count(t.part.Silent, "slot")
+}
+
 func count(n int, thing string) string {
 	if n == 1 {
 		return "1 " + thing
 	}
-	return fmt.Sprintf("%d %ss", n, thing)
+	return strconv.Itoa(n) + " " + thing + "s"
 }

@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,9 +66,11 @@ type Ledger struct {
 
 	// mu lets queries read while the one writer changes the fields below. The writer itself
 	// may read them without it.
-	mu sync.RWMutex
+	mu epochLock
 	// subregions has one entry for each of paged, in order.
 	subregions []subregionState
+	// views is in the same order.
+	views [][roster.Kinds]views
 	// floor is the first period that has not expired. It never falls.
 	floor roster.Period
 	// kept has the expired fixes that still bear on a silence.
@@ -150,7 +151,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	for i := range l.tagRings {
 		l.tagRings[i].Ring = authority.Ring()
 	}
-	l.subregions = make([]subregionState, l.paged.Len())
+	l.subregions, l.views = make([]subregionState, l.paged.Len()), make([][roster.Kinds]views, l.paged.Len())
 	if blob := d.Get(floorKey); blob != nil {
 		l.floor = roster.Period(binary.BigEndian.Uint32(blob))
 	}
@@ -245,6 +246,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 		l.history.adopted[i].unsaved = nil
 	}
 	l.dropUnusedExcerpts()
+	clear(l.views)
 }
 
 // Expire forgets the periods that ended by the horizon.

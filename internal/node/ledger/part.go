@@ -42,8 +42,10 @@ type partBuilder struct {
 	silent      []silence
 	// carried are the slots that are gaps with a band only because their digests were carried.
 	carried []roster.Slot
-	// excused are the retired sensors, some more than once.
-	excused []roster.SensorID
+	// excused are the silences of retired sensors.
+	excused []silence
+	// order is scratch space for listSilences.
+	order []datedSilence
 	// found is scratch space for the rows of an excerpt.
 	found []excerpt.Row
 	naming
@@ -67,7 +69,8 @@ func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matche
 	t := partBuilders.Get().(*partBuilder)
 	t.matches = matches
 	defer func() {
-		*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found, naming: naming{witnessed: t.witnessed[:0]}}
+		*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
+			silent: t.silent[:0], excused: t.excused[:0], order: t.order[:0], naming: naming{witnessed: t.witnessed[:0]}}
 		partBuilders.Put(t)
 	}()
 	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
@@ -82,11 +85,9 @@ func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matche
 	}
 	t.nameHeard()
 	a.Counted = append(a.Counted, t.named...)
-	t.listSilences()
+	slices.SortStableFunc(a.Gaps[firstGap:], func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
+	t.listSilences(firstGap)
 	t.part.Retired = t.countExcused()
-	if gaps := a.Gaps[firstGap:]; len(gaps) > 1 {
-		slices.SortStableFunc(gaps, func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
-	}
 	if pending := a.Pending[firstPending:]; len(pending) > 1 {
 		slices.SortStableFunc(pending, func(a, b api.Pending) int {
 			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Sensor, b.Sensor))
@@ -101,10 +102,12 @@ func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matche
 }
 
 func (t *partBuilder) countExcused() int {
-	t.excused = slices.DeleteFunc(t.excused, func(id roster.SensorID) bool { return !t.Filter.Wants(id) })
-	slices.Sort(t.excused)
-	return len(slices.Compact(t.excused))
+	t.excused = slices.DeleteFunc(t.excused, t.unwanted)
+	slices.SortFunc(t.excused, bySensor)
+	return len(slices.CompactFunc(t.excused, func(a, b silence) bool { return a.sensor == b.sensor }))
 }
+
+func (t *partBuilder) unwanted(s silence) bool { return !t.Filter.Wants(s.sensor) }
 
 // lastPeriod returns the last in the window that can hold a reading, so that a
 // window reaching years ahead costs no more than one that ends now.
@@ -126,10 +129,7 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	from := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1)
 	to := min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
-		t.excused = t.ledger.retired(t.excused, t.part.Subregion, t.Kind, from, to)
-	}
-	if due := min(to, t.gapsUpTo()); from < due {
-		t.silent = t.ledger.silences(t.silent, t.part.Subregion, t.Kind, from, due)
+		t.readSilences(from, to)
 	}
 	return next
 }
@@ -162,7 +162,16 @@ func (t *partBuilder) upTo(rs rows, start, limit roster.Time) int {
 	case limit.Sub(start) >= t.ledger.plan.Period:
 		return len(rs)
 	}
-	return rs.from(slotKey(limit.Sub(start).Milliseconds()+1) << 24)
+	// Phases are spread evenly, so a guess is within a few rows, where halving would miss the processor's cache several times.
+	millis := limit.Sub(start).Milliseconds()
+	i := int(millis * int64(len(rs)) / t.ledger.plan.Period.Milliseconds())
+	for i > 0 && rs[i-1].key().millis() > millis {
+		i--
+	}
+	for i < len(rs) && rs[i].key().millis() <= millis {
+		i++
+	}
+	return i
 }
 
 func (t *partBuilder) readPage(p *page, start roster.Time) {
@@ -206,7 +215,7 @@ func (t *partBuilder) counts(n *note, taken roster.Time) bool {
 		return true
 	}
 	if taken <= t.Watermark {
-		t.excused = append(t.excused, slot.Sensor)
+		t.excused = append(t.excused, silence{sensor: slot.Sensor})
 	}
 	return false
 }
@@ -309,28 +318,56 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool) {
 	}
 }
 
-// listSilences makes one gap of each run, joining those that chunks cut in two.
-func (t *partBuilder) listSilences() {
-	t.silent = slices.DeleteFunc(t.silent, func(s silence) bool { return !t.Filter.Wants(s.sensor) })
-	if len(t.silent) == 0 {
+// datedSilence is the time of a silence's first slot, and its place in a list.
+type datedSilence struct {
+	from  api.Time
+	index int
+}
+
+// listSilences makes one gap of each run, and merges them into the part's other gaps, which are in order of time from firstGap on.
+func (t *partBuilder) listSilences(firstGap int) {
+	if t.joinSilences(); len(t.silent) == 0 {
+		return
+	}
+	plan, order := t.ledger.plan, t.order[:0]
+	for i, s := range t.silent {
+		order = append(order, datedSilence{plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: s.First}).Stamp(), i})
+	}
+	slices.SortFunc(order, func(a, b datedSilence) int { return cmp.Or(int(a.from-b.from), a.index-b.index) })
+	others := len(t.answer.Gaps)
+	gaps := slices.Grow(t.answer.Gaps, len(order))[:others+len(order)]
+	for i, next := range slices.Backward(order) {
+		for ; others > firstGap && gaps[others-1].From > next.from; others-- {
+			gaps[others+i] = gaps[others-1]
+		}
+		s := &t.silent[next.index]
+		gaps[others+i] = api.Gap{Sensor: int(s.sensor), Subregion: t.part.Subregion, From: next.from,
+			To: plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: s.Last}).Stamp(), Cause: api.Undetermined, Reason: reasonSilent, KM: s.km}
+		t.part.Silent += int(s.Last-s.First) + 1
+	}
+	t.answer.Gaps, t.order = gaps, order
+}
+
+// joinSilences leaves the runs that are to be listed, each with its place. It joins those that chunks cut in two.
+func (t *partBuilder) joinSilences() {
+	t.silent = slices.DeleteFunc(t.silent, t.unwanted)
+	slices.SortStableFunc(t.silent, bySensor)
+	t.cutCarried()
+	joined, placed := t.silent[:0], true
+	for _, s := range t.silent {
+		if last := len(joined) - 1; last >= 0 && joined[last].sensor == s.sensor && joined[last].Last+1 == s.First {
+			joined[last].Last = s.Last
+		} else {
+			joined, placed = append(joined, s), placed && s.placed
+		}
+	}
+	if t.silent = joined; placed {
 		return
 	}
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	t.places = locator{Ledger: t.ledger}
-	slices.SortStableFunc(t.silent, func(a, b silence) int { return cmp.Compare(a.sensor, b.sensor) })
-	t.cutCarried()
-	for i := 0; i < len(t.silent); {
-		s := t.silent[i]
-		for i++; i < len(t.silent) && t.silent[i].sensor == s.sensor && t.silent[i].First == s.Last+1; i++ {
-			s.Last = t.silent[i].Last
-		}
-		at := func(p roster.Period) api.Time {
-			return t.ledger.plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: p}).Stamp()
-		}
-		t.part.Silent += int(s.Last-s.First) + 1
-		t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: int(s.sensor), Subregion: t.part.Subregion,
-			From: at(s.First), To: at(s.Last), Cause: api.Undetermined, Reason: reasonSilent,
-			KM: t.places.lastKnown(roster.Slot{Sensor: s.sensor, Period: s.First})})
+	for i := range t.silent {
+		t.places.place(&t.silent[i])
 	}
 }

@@ -76,7 +76,7 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
 	if from < to {
 		t.silent = t.ledger.silences(t.silent[:0], t.part.Subregion, t.Kind, from, to)
-		t.excused = t.ledger.retired(t.excused, t.part.Subregion, t.Kind, from, to)
+		t.excused = t.ledger.excusedSilences(t.excused, t.part.Subregion, t.Kind, from, to)
 		tt.addCarried(from, to)
 		t.cutCarried()
 		for _, silent := range t.silent {

@@ -19,7 +19,10 @@ func (r run) within(o run) run { return run{max(r.First, o.First), min(r.Last, o
 // silence is a run of one sensor's slots of which nothing is known.
 type silence struct {
 	sensor roster.SensorID
+	// placed is set once km is where the sensor was last known to be, if anywhere.
+	placed bool
 	run
+	km *float64
 }
 
 // slotsOf returns a sensor's slots in from < time <= to that have not expired.
@@ -60,13 +63,13 @@ func (l *Ledger) silencesOf(found []silence, where charge, sub *subregionState, 
 		} else {
 			charged = l.inService(book, w.id, q.run).within(charged)
 		}
-		book.owed(charged, func(r run) { found = append(found, silence{w.id, r}) })
+		book.owed(charged, func(r run) { found = append(found, silence{sensor: w.id, run: r}) })
 	}
 	return found
 }
 
-// retired appends the sensors with a slot that silences would list, but for a retirement.
-func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from, to roster.Time) []roster.SensorID {
+// excusedSilences appends those that silences would list, but for a retirement.
+func (l *Ledger) excusedSilences(found []silence, s int, kind roster.Kind, from, to roster.Time) []silence {
 	for home := range l.plan.Around(s).All {
 		sub := l.subregion(home)
 		for id, book := range sub.orders {
@@ -76,8 +79,10 @@ func (l *Ledger) retired(found []roster.SensorID, s int, kind roster.Kind, from,
 			window := l.slotsOf(id, from, to)
 			for q := range sub.Tracks[book.member].silentRunsIn(window) {
 				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s, window))
-				if slices.ContainsFunc(book.excused, func(r run) bool { return !r.within(charged).empty() }) {
-					found = append(found, id)
+				for _, r := range book.excused {
+					if r = r.within(charged); !r.empty() {
+						found = append(found, silence{sensor: id, run: r})
+					}
 				}
 			}
 		}

@@ -201,6 +201,7 @@ func (l *Ledger) indexMembers(home int) {
 // subregion's heard at once, which keeps it sound, and leaves widening it to recomputeHeard.
 func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
 	w, t := &sub.index[l.plan.Kind(id)][sub.indexOf[member]], sub.Tracks[member]
+	l.endViews(id)
 	open := run{First: 0, Last: roster.MaxPeriods - 1}
 	w.lastSilent = math.MinInt64
 	if len(t) > 0 {

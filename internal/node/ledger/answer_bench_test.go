@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/excerpt"
+	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// BenchmarkAnswer is 16 subregions of the full network over ten minutes, from the watermark to the JSON.
+func BenchmarkAnswer(b *testing.B) {
+	none := func(roster.Slot) bool { return false }
+	for _, c := range []struct {
+		name              string
+		above             roster.Value
+		silent, witnessed func(roster.Slot) bool
+	}{
+		{"example", 800, none, none},
+		{"flood", 566, none, none},
+		{"dead", 800, func(s roster.Slot) bool { return s.Sensor%23 == 0 && s.Period > roster.Period(s.Sensor%17) }, none},
+		{"witnessed", 800, none, func(s roster.Slot) bool { return (int(s.Sensor)+7*int(s.Period))%163 == 0 }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			r := rand.New(rand.NewPCG(1, 2))
+			l := filled(b, r, 200, 200, 0, 0)
+			for period := range roster.Period(30) {
+				var all []Verified
+				for id := range roster.SensorID(l.plan.Enrolled()) {
+					t := reports(l.plan, r, roster.Slot{Sensor: id, Period: period})
+					if c.witnessed(t.Slot) {
+						t.Value = 900
+						t.Witnessed, t.HasReading = []report.Claim{t.Claim(l.plan)}, false
+					}
+					if !c.silent(t.Slot) {
+						all = append(all, t)
+					}
+				}
+				l.Enter(all)
+			}
+			now := l.plan.PeriodStart(30).Add(-7 * time.Second)
+			q := query.Query{Values: roster.Range{Min: c.above + 1, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now}
+			a, shared, text := new(api.Answer), &excerpt.List{WantsText: true}, []byte(nil)
+			for b.Loop() {
+				first, limit := r.IntN(184), now
+				q.Watermark = now.Add(-l.plan.Lag)
+				for i := range 16 {
+					limit = l.AccountedFor(q, first+i, limit)
+				}
+				q.Watermark = max(q.Watermark, limit)
+				q.EmptyAnswerIn(a)
+				shared.Reset()
+				for i := range 16 {
+					_ = l.AppendLongPart(a, shared, q, first+i, Standing{Facts: availability.Sound()}, func() error { return nil })
+				}
+				query.Conclude(l.plan, api.Query{Kind: "moisture"}, a)
+				text, _ = export.SharingFormats["json"].Append(text[:0], a, shared)
+			}
+			b.ReportMetric(float64(len(a.Gaps)), "gaps")
+			b.ReportMetric(float64(len(text)), "bytes")
+		})
+	}
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+func TestViewsChangeNoSilence(t *testing.T) {
+	const periods, sensors = 60, 4
+	for seed := range uint64(15) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		l := filled(t, r, 3, sensors, 0, 0)
+		// Times fall on a slot, or just beside one.
+		instant := func() roster.Time {
+			return l.plan.TimeOf(roster.Slot{Sensor: roster.SensorID(r.IntN(3 * sensors)), Period: roster.Period(r.IntN(periods) - 1)}).Add(time.Duration(r.IntN(3)-1) * time.Millisecond)
+		}
+		for step := range 2000 {
+			heard := reports(l.plan, r, roster.Slot{Sensor: roster.SensorID(r.IntN(3 * sensors)), Period: roster.Period(r.IntN(periods))})
+			if heard.X = uint8(r.Uint32()); r.IntN(4) == 0 {
+				heard.Subregion = 1
+			}
+			switch n := r.IntN(400); {
+			case n < 20:
+				heard.Witnessed, heard.HasReading = []report.Claim{heard.Claim(l.plan)}, false
+				fallthrough
+			case n < 40:
+				l.Enter([]Verified{heard})
+			case n < 42:
+				l.Withhold(&heard.Header, signedlog.Head{})
+			case n < 46:
+				l.Obey(Order{Sensor: heard.Sensor, Verb: []Verb{Retire, Enroll}[n%2], At: l.plan.PeriodStart(heard.Period), First: heard.Period})
+			case n < 47:
+				l.Expire(l.plan.PeriodStart(roster.Period(step / 200)))
+			case n < 60:
+				l.Checkpoint(l.plan.PeriodStart(periods))
+			}
+			s, kind, from, to := r.IntN(3), roster.Kind(r.IntN(2)), instant(), instant()
+			from, to = min(from, to), max(from, to)+1
+			part := partBuilder{ledger: l, places: locator{Ledger: l}, Query: query.Query{Kind: kind, Watermark: to}, Standing: Standing{Facts: availability.Sound()}}
+			part.part.Subregion = s
+			part.readSilences(from, to)
+			silent := l.silences(nil, s, kind, from, to)
+			for i := range silent {
+				(&locator{Ledger: l}).place(&silent[i])
+			}
+			for name, both := range map[string][2][]silence{
+				"silent":    {part.silent, silent},
+				"excused":   {part.excused, l.excusedSilences(nil, s, kind, from, to)},
+				"unsettled": {l.appendCut(nil, l.unsettled(s, kind, from, to), from, to), l.silencesWhere(nil, l.mayYetReach, s, kind, from, to)},
+			} {
+				slices.SortStableFunc(both[0], bySensor)
+				slices.SortStableFunc(both[1], bySensor)
+				if !reflect.DeepEqual(both[0], both[1]) {
+					t.Fatalf("seed %d, step %d: %s are %v by the view, and %v without", seed, step, name, both[0], both[1])
+				}
+			}
+		}
+	}
+}
