@@ -149,7 +149,7 @@ func (t *partBuilder) readCarried(periods run) {
 			t.equivocator, t.conflicted = new(d.Sensor), append(t.conflicted, d.Slot)
 		}
 		if band := plan.Scales[t.Kind].Range(d.Band); d.Subregion == t.part.Subregion && band.Overlaps(t.Values) {
-			t.listCarried(d, taken, query.Edges(band))
+			t.listCarried(d, taken, t.ledger.bands[t.Kind][d.Band])
 		}
 	})
 }

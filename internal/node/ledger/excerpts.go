@@ -57,6 +57,9 @@ type blockExcerpt struct {
 	used atomic.Bool
 	// noted lists the pages with notes or conflicts, by their place in the block.
 	noted []uint8
+	// notes counts those of all the pages, and places has their positions once a query has needed any.
+	notes  int
+	places atomic.Pointer[notePlaces]
 	excerpt.Excerpt
 
 	// before[i] counts all the rows in the first i pages.
@@ -200,7 +203,7 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 		}
 		e.pages[i], e.rows[i], e.before[i+1] = p, p.Rows[t.Kind], e.before[i]+int32(len(p.Rows[t.Kind]))
 		if len(p.Notes)+len(p.Conflicts) > 0 {
-			e.noted = append(e.noted, uint8(i))
+			e.noted, e.notes = append(e.noted, uint8(i)), e.notes+len(p.Notes)
 		}
 		since := int64(i) * l.plan.Period.Milliseconds()
 		for r := range matching(e.rows[i], values) {
@@ -236,10 +239,15 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	default:
 		t.shared.Add(chosen)
 	}
+	if len(e.noted) == 0 {
+		return
+	}
+	kept := t.keptPlaces(e)
 	for _, i := range e.noted {
 		if period := e.first + roster.Period(i); periods.First <= period && period <= periods.Last {
-			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period))
+			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period), kept)
 		}
+		kept = kept[len(e.pages[i].Notes):]
 	}
 }
 

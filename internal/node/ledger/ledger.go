@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
@@ -50,6 +52,8 @@ type Ledger struct {
 	plan *roster.Plan
 	disk disk.Disk
 	ring *keys.Ring
+	// bands has the edges of each, which answers share.
+	bands [roster.Kinds][]api.Band
 	// tagRings are for CheckTags, and checked is what Expect was last given.
 	tagRings [tagRings]tagRing
 	checked  Checked
@@ -150,6 +154,11 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		owned: owned, homes: plan.Widen(owned, plan.Reach), paged: plan.Widen(owned, 2*plan.Reach)}
 	for i := range l.tagRings {
 		l.tagRings[i].Ring = authority.Ring()
+	}
+	for kind, scale := range plan.Scales {
+		for band := range roster.Band(scale.Bands()) {
+			l.bands[kind] = append(l.bands[kind], query.Edges(scale.Range(band)))
+		}
 	}
 	l.subregions, l.views = make([]subregionState, l.paged.Len()), make([][roster.Kinds]views, l.paged.Len())
 	if blob := d.Get(floorKey); blob != nil {

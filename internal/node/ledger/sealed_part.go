@@ -125,7 +125,7 @@ func (t *partBuilder) readSealed(first roster.Period) (next roster.Period) {
 		for n := range f.eachNote(plan, f.First) {
 			if n.period >= next {
 				t.places.hint = hint{n, s}
-				t.readNotes(&page{Notes: []note{n.note}}, nil, plan.PeriodStart(n.period))
+				t.readNotes(&page{Notes: []note{n.note}}, nil, plan.PeriodStart(n.period), nil)
 			}
 		}
 		next, entries, f.found = f.periods.Last+1, entries+len(f.found)+len(f.notes), nil

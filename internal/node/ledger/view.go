@@ -133,3 +133,39 @@ func (t *partBuilder) readSilences(from, to roster.Time) {
 	})
 	t.excused, t.silent = l.appendCut(t.excused, v.excused, from, to), l.appendCut(t.silent, v.silent, from, due)
 }
+
+// notePlaces has where the sensor of each of an excerpt's notes was last known to be. Each takes a search of
+// several pages, so it is kept for as long as a view would be.
+type notePlaces struct {
+	epoch, changes uint64
+	kept           []keptKM
+}
+
+// keptKM is nil until the search has been made.
+type keptKM = atomic.Pointer[float64]
+
+// nowhere is the keptKM of a search that found nothing.
+var nowhere = new(float64)
+
+func (t *partBuilder) keptPlaces(e *blockExcerpt) []keptKM {
+	p, epoch, changes := e.places.Load(), t.ledger.mu.epoch, t.ledger.viewsOf(e.Subregion, t.Kind).changes
+	if p == nil || p.epoch != epoch || p.changes != changes {
+		p = &notePlaces{epoch, changes, make([]keptKM, e.notes)}
+		e.places.Store(p)
+	}
+	return p.kept
+}
+
+// recall is lastKnown. It keeps the result in the first of some places, if there are any.
+func (l *locator) recall(slot roster.Slot, kept []keptKM) *float64 {
+	if len(kept) == 0 {
+		return l.lastKnown(slot)
+	}
+	if kept[0].Load() == nil {
+		kept[0].Store(cmp.Or(l.lastKnown(slot), nowhere))
+	}
+	if km := kept[0].Load(); km != nowhere {
+		return km
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/report"
@@ -45,6 +46,14 @@ func TestViewsChangeNoSilence(t *testing.T) {
 			}
 			s, kind, from, to := r.IntN(3), roster.Kind(r.IntN(2)), instant(), instant()
 			from, to = min(from, to), max(from, to)+1
+			// No sensor is left out by this filter, but with it each note's place is looked up anew.
+			var kept, anew api.Answer
+			q := query.Query{Kind: kind, Values: roster.AllValues, From: from, To: to, Watermark: to}
+			l.AppendPart(&kept, q, s, Standing{})
+			q.Filter.Sensors = api.SensorSet{{0, 1000}}
+			if l.AppendPart(&anew, q, s, Standing{}); !reflect.DeepEqual(kept.Gaps, anew.Gaps) {
+				t.Fatalf("seed %d, step %d: the gaps are %+v with kept places, and %+v without", seed, step, kept.Gaps, anew.Gaps)
+			}
 			part := partBuilder{ledger: l, places: locator{Ledger: l}, Query: query.Query{Kind: kind, Watermark: to}, Standing: Standing{Facts: availability.Sound()}}
 			part.part.Subregion = s
 			part.readSilences(from, to)
