@@ -16,8 +16,9 @@ import (
 
 // Log is safe for concurrent use.
 type Log struct {
-	mu      sync.RWMutex
-	entries *btree.BTreeG[*entry]
+	mu sync.RWMutex
+	// entries has those of each of the parts, so that a few notes need not be sought among years of acknowledgements.
+	entries map[string]*btree.BTreeG[*entry]
 	// tries has the dates of the entries of each request id.
 	tries map[string][]api.Time
 }
@@ -37,29 +38,43 @@ func earlier(a, b *entry) bool {
 }
 
 // New returns an empty log.
-func New() *Log { return &Log{entries: btree.NewG(32, earlier), tries: map[string][]api.Time{}} }
+func New() *Log {
+	l := &Log{entries: map[string]*btree.BTreeG[*entry]{}, tries: map[string][]api.Time{}}
+	for name := range parts {
+		l.entries[name] = btree.NewG(32, earlier)
+	}
+	return l
+}
 
 // Add takes one shard's record of an action, which is not Pending and must not change afterwards.
 func (l *Log) Add(shard int, a *api.Action) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := &entry{Action: a}
-	if old, had := l.entries.ReplaceOrInsert(e); had {
-		e.shards = old.shards
-	} else if a.RequestID != "" {
+	e := &entry{a, []int{shard}}
+	if old, had := l.entries[whole].Get(e); had {
+		old.shards = append(old.shards, shard)
+		return
+	}
+	for name, has := range parts {
+		if has(a) {
+			l.entries[name].ReplaceOrInsert(e)
+		}
+	}
+	if a.RequestID != "" {
 		l.tries[a.RequestID] = append(l.tries[a.RequestID], a.At)
 	}
-	e.shards = append(e.shards, shard)
 }
 
 // Remove undoes an Add.
 func (l *Log) Remove(shard int, a *api.Action) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e, _ := l.entries.Get(&entry{Action: a})
+	e, _ := l.entries[whole].Get(&entry{Action: a})
 	i := slices.Index(e.shards, shard)
 	if e.shards = slices.Delete(e.shards, i, i+1); len(e.shards) == 0 {
-		l.entries.Delete(e)
+		for _, part := range l.entries {
+			part.Delete(e)
+		}
 	}
 }
 
@@ -72,8 +87,10 @@ type Query struct {
 	Page *api.Page
 }
 
+const whole = ""
+
 var parts = map[string]func(*api.Action) bool{
-	"":                func(*api.Action) bool { return true },
+	whole:             func(*api.Action) bool { return true },
 	api.OnlyNotes:     func(a *api.Action) bool { return a.What == api.VerbNote },
 	api.OnlyActions:   func(a *api.Action) bool { return a.What != api.VerbNote },
 	api.OnlyRevisions: func(a *api.Action) bool { return a.Revision != 0 },
@@ -110,8 +127,8 @@ func (q *Query) start() (from cursor, limit int, err error) {
 
 // Select returns the actions oldest first. It fails only for a bad query.
 func (l *Log) Select(q Query) (found []*api.Action, more *api.More, err error) {
-	wanted := parts[q.Only]
-	if wanted == nil {
+	part := l.entries[q.Only]
+	if part == nil {
 		return nil, nil, fmt.Errorf("only=%s: give %s, %s or %s", q.Only, api.OnlyNotes, api.OnlyActions, api.OnlyRevisions)
 	}
 	from, limit, err := q.start()
@@ -121,8 +138,8 @@ func (l *Log) Select(q Query) (found []*api.Action, more *api.More, err error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	reached := cursor{at: from.at}
-	l.entries.DescendLessOrEqual(&entry{Action: &api.Action{At: from.at + 1}}, func(e *entry) bool {
-		if e.At <= q.Window.From || e.At > from.at || !wanted(e.Action) || !q.covers(e) || l.repeats(&q, e) {
+	part.DescendLessOrEqual(&entry{Action: &api.Action{At: from.at + 1}}, func(e *entry) bool {
+		if e.At <= q.Window.From || e.At > from.at || !q.covers(e) || l.repeats(&q, e) {
 			return e.At > q.Window.From
 		}
 		if e.At != reached.at {
@@ -149,7 +166,7 @@ func (l *Log) repeats(q *Query, e *entry) bool {
 		return false
 	}
 	var since []api.Action
-	l.entries.AscendRange(&entry{Action: &api.Action{At: slices.Min(tries)}}, e, func(o *entry) bool {
+	l.entries[whole].AscendRange(&entry{Action: &api.Action{At: slices.Min(tries)}}, e, func(o *entry) bool {
 		if o.Subject == e.Subject && q.covers(o) {
 			since = append(since, *o.Action)
 		}

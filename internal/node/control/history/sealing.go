@@ -261,11 +261,13 @@ func (s *sealer) delete(sub *view.Subregion, d *deletion) bool {
 // no more, since the office log holds the proof, and other alarms rest on absence.
 func (s *sealer) alarmed(subregion int) func(roster.Time) bool {
 	var times []alarm.Doubt
+	for _, kind := range []api.AlarmKind{api.Danger, alarm.LateDanger} {
+		for _, e := range s.layout.Subregion(subregion).Alarms.OfKind(kind) {
+			times = append(times, alarm.Doubt{Since: e.Lasted().From.Add(-dangerLead), Until: e.Lasted().To})
+		}
+	}
 	for near := range s.plan.Widen(roster.Span{First: subregion, Last: subregion}, 1).All {
-		for _, e := range s.layout.Subregion(near).Alarms.Episodes() {
-			if (e.Kind == api.Danger || e.Kind == alarm.LateDanger) && near == subregion {
-				times = append(times, alarm.Doubt{Since: e.Lasted().From.Add(-dangerLead), Until: e.Lasted().To})
-			}
+		for _, e := range s.layout.Subregion(near).Alarms.OfKind(api.Misbehaviour) {
 			for _, event := range e.Events {
 				if event.Step == alarm.Raise && event.Cause == view.DetectorCause {
 					times = append(times, alarm.Doubt{Since: event.Since, Until: e.Closed})
