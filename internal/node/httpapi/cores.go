@@ -14,28 +14,27 @@ const mostHelpers = 8
 
 func (s *Server) helpers() int { return min(mostHelpers, s.Limits.Cores()) }
 
-// job is a piece of a long request's work.
-type job[T any] func() (T, error)
+// job is a piece of a long request's work. It takes a core with its helper's permit as it needs one.
+type job[T any] func(helper *call) (T, error)
 
-// inOrder does a request's jobs on several cores, and passes their results to use in order. One helper
-// at a time calls next, until that returns no job. Either takes a core with the helper's permit as it needs one.
+// inOrder does a request's jobs on several cores, and passes their results to use in order. It calls next for each job, until that gives nil.
 //
 // Helpers are a client of their own, so they take no more than one share of the cores from live queries, even from their own client's.
-func inOrder[T any](s *Server, c *call, next func(helper *call) (job[T], error), use func(T) error) error {
+func inOrder[T any](s *Server, c *call, next func() job[T], use func(T) error) error {
 	c.permit.Rest()
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	var taking sync.Mutex
 	results := make(chan chan T, s.helpers())
-	take := func(helper *call, result chan T) (job[T], error) {
+	take := func(result chan T) job[T] {
 		taking.Lock()
 		defer taking.Unlock()
 		select {
 		case results <- result: // with no core, since it waits for a slow reader
-			return next(helper)
+			return next()
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil
 		}
 	}
 	for range cap(results) {
@@ -48,14 +47,12 @@ func inOrder[T any](s *Server, c *call, next func(helper *call) (job[T], error),
 			defer helper.permit.Leave()
 			for {
 				result := make(chan T, 1)
-				do, err := take(helper, result)
-				if err != nil {
-					return err
-				} else if do == nil {
+				do := take(result)
+				if do == nil {
 					close(result)
 					return nil
 				}
-				done, err := do()
+				done, err := do(helper)
 				if helper.permit.Rest(); err != nil {
 					return err
 				}
@@ -102,12 +99,17 @@ func eachPart[T any](s *Server, c *call, n int, cost time.Duration, do func(i in
 		return nil
 	}
 	taken := 0
-	return inOrder(s, c, func(helper *call) (job[T], error) {
+	return inOrder(s, c, func() job[T] {
 		i := taken
 		if taken++; i >= n {
-			return nil, nil
+			return nil
 		}
-		return func() (T, error) { return do(i, helper.pause) }, helper.permit.Work(helper.Context())
+		return func(helper *call) (done T, err error) {
+			if err := helper.permit.Work(helper.Context()); err != nil {
+				return done, err
+			}
+			return do(i, helper.pause)
+		}
 	}, use)
 }
 

@@ -5,11 +5,12 @@ import (
 	"net/http"
 	"reflect"
 	"strconv"
-	"time"
+	"sync"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
 )
 
 // An answer with too many rows to keep is made twice. The first time gives its head: the label,
@@ -18,15 +19,17 @@ import (
 const (
 	// longFrom is the most readings and gaps of an answer that is made at once.
 	longFrom = 200_000
-	// A piece has about pieceRows rows, and their text takes at most pieceText bytes.
+	// A piece has about pieceRows rows, and up to about twice as many, whose text fits in pieceText bytes.
 	pieceRows, pieceText = 8_000, 2 << 20
 )
 
-// piece is the text of some of an answer's rows or steps.
+// piece is the text of a slice's rows up to a time.
 type piece struct {
-	buf   *[]byte
-	text  []byte
-	count int
+	query.Slice
+	reached roster.Time
+	rows    int
+	buf     *[]byte
+	text    []byte
 }
 
 // beginPieces counts against the client's memory a head of so many bytes, and all the pieces that can be under way.
@@ -46,12 +49,12 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 		return err
 	}
 	defer recycle(head)
-	rows := query.NewRows(counting, head)
+	rows, count := query.NewRows(s.Plan, counting, head, s.pieceRows)
 	if err := cmp.Or(checkWindow(), s.beginPieces(c, footprint(head))); err != nil {
 		return err
 	}
 	query.Conclude(s.Plan, q.Query, head)
-	c.header().Set(api.ReadingsHeader, strconv.Itoa(rows.Count()))
+	c.header().Set(api.ReadingsHeader, strconv.Itoa(count))
 	if c.begin(s.announce(c, &q, head), export.ContentTypes[format]); c.Method == http.MethodHead {
 		return nil
 	}
@@ -59,66 +62,58 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	if err != nil {
 		return err
 	}
-	err = inOrder(s, c, func(helper *call) (job[piece], error) {
-		found, err := s.nextRows(helper, rows)
-		if found == nil {
-			return nil, err
-		}
-		return func() (p piece, err error) {
-			defer answers.Put(found)
-			if err := helper.permit.Work(helper.Context()); err != nil {
-				return p, err
-			}
-			p.buf, p.count = takeBuffer(pieceText), len(found.Readings)
-			p.text, err = out.AppendRows(*p.buf, found.Readings)
-			return p, err
-		}, nil
-	}, func(p piece) error {
-		defer returnBuffer(p.buf)
-		if err := s.checkAgain(c); err != nil {
-			return err
-		}
-		return out.Write(p.text, p.count)
-	})
-	if err != nil {
-		s.Log.Debug("long answer cut off", "from", c.RemoteAddr, "error", err)
+	if err := s.sendRows(c, out, rows); err != nil {
 		out.CutOff(err)
 		return err
 	}
 	return out.End()
 }
 
-// nextRows returns an answer that has only the next piece's rows, or nil after the last.
-func (s *Server) nextRows(c *call, rows *query.Rows) (*api.Answer, error) {
-	q, more := rows.Next()
-	if !more {
-		return nil, nil
-	}
-	found, err := shardRows.on(s, c, s.Plan.ShardOf(q.Subregions[0]), writePatience, q)
+func (s *Server) sendRows(c *call, out *export.Long, rows *query.Rows) error {
+	return inOrder(s, c, func() job[piece] {
+		slice, more := rows.Next()
+		if !more {
+			return nil
+		}
+		return func(helper *call) (piece, error) { return s.makePiece(helper, out, slice) }
+	}, func(p piece) error {
+		if err := cmp.Or(p.Count(p.rows, p.reached), s.checkAgain(c)); err != nil {
+			return err
+		}
+		err := out.Write(p.text, p.rows)
+		if returnBuffer(p.buf); err != nil || p.reached == p.To {
+			return err
+		}
+		return s.sendRows(c, out, rows.Rest(p.Slice, p.reached))
+	})
+}
+
+func (s *Server) makePiece(c *call, out *export.Long, slice query.Slice) (p piece, err error) {
+	found, err := shardRows.on(s, c, s.Plan.ShardOf(slice.Subregions[0]), writePatience, slice.Query)
 	if err == nil {
-		found.Readings, err = rows.Take(found.Readings, query.Instant(found.To))
+		err = c.permit.Work(c.Context())
 	}
 	if err != nil {
-		return nil, err
+		return p, err
 	}
-	return found, nil
+	defer pieceAnswers.Put(found)
+	p = piece{Slice: slice, reached: query.Instant(found.To), buf: takeBuffer(pieceText)}
+	rows := slice.Keep(found.Readings, p.reached)
+	p.text, err = out.AppendRows(*p.buf, rows)
+	p.rows = len(rows)
+	return p, err
 }
+
+// pieceAnswers are kept apart from the others, whose clients would be charged for their room.
+var pieceAnswers = sync.Pool{New: func() any { return new(api.Answer) }}
 
 // shardRows returns the first rows of one subregion, and in To how far they go. It vouches for nothing, so it needs no probe.
 var shardRows = shardCall[query.Query, *api.Answer]{"rows", func(s *Server, c *call, q query.Query) (*api.Answer, error) {
-	// Where rows are rare, it reads so many intervals between pauses, and replies after so long with what it has.
-	const atOnce, longest = 128, 100 * time.Millisecond
 	if err := cmp.Or(s.checkShare(&q, false), c.permit.Work(c.Context())); err != nil {
 		return nil, err
 	}
-	a, end, began := emptyAnswer(&q), q.To, time.Now()
-	for q.From = max(q.From, s.Plan.Start.Add(-time.Millisecond)); q.From < end && len(a.Readings) < s.pieceRows && time.Since(began) < longest; {
-		q.To = min(end, q.From.Add(atOnce*time.Duration(s.Plan.IntervalPeriods())*s.Plan.Period))
-		a.Readings, q.From = s.Node.AppendRows(a.Readings, q, s.pieceRows-len(a.Readings))
-		if err := c.pause(); err != nil {
-			return nil, err
-		}
-	}
-	a.Label, a.To = api.Unavailable, q.From.Stamp()
+	a := q.EmptyAnswerIn(pieceAnswers.Get().(*api.Answer))
+	rows, reached := s.Node.AppendRows(a.Readings, q, 2*s.pieceRows)
+	a.Label, a.Readings, a.To = api.Unavailable, rows, reached.Stamp()
 	return a, nil
 }}

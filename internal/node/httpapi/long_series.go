@@ -39,9 +39,9 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 		return nil
 	}
 	trend, from := 0, q.From
-	err = inOrder(s, c, func(helper *call) (job[[]byte], error) {
+	err = inOrder(s, c, func() job[[]byte] {
 		if trend == len(heads) {
-			return nil, nil
+			return nil
 		}
 		head, before := &heads[trend], []byte(",")
 		if from == q.From {
@@ -51,14 +51,14 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 		if from = some.To; from == q.To {
 			trend, from = trend+1, q.From
 		}
-		return func() ([]byte, error) {
+		return func(helper *call) ([]byte, error) {
 			steps, err := s.stepsOf(helper, some, head)
 			if err != nil {
 				return nil, err
 			}
 			text, err := json.Marshal(steps[earlier:])
 			return slices.Concat(before, bytes.Trim(text, "[]")), err
-		}, nil
+		}
 	}, func(text []byte) error {
 		if err := s.checkAgain(c); err != nil {
 			return err

@@ -14,98 +14,145 @@ import (
 // those of the head's moment. The network goes on reporting meanwhile, but whatever arrives late was a gap
 // then, and stays one. Any other change shows in the count.
 type Rows struct {
-	query Query
-	// head loses the entries of each part as that is read.
-	head  api.Answer
-	count int
-
-	// The rest is about the part that is being read: how far, how many rows that gave, and each sensor's missing slots in order.
-	part    int
-	from    roster.Time
-	taken   int
-	missing map[int][]slotRun
+	plan *roster.Plan
+	// left has what is still to be read of each part.
+	left []Slice
 }
 
-// NewRows takes a query with CountUpTo, and its answer before Conclude.
-func NewRows(q Query, head *api.Answer) *Rows {
-	r := &Rows{query: q, head: *head, count: len(head.Readings), part: -1}
-	for _, t := range head.Tallies {
-		r.count += t.Readings
+// Slice is the rows of one part in a window of time.
+type Slice struct {
+	Query
+	part *partRows
+	// periods is the length of the slices into which it is cut: whole intervals, so that none is unpacked twice.
+	periods roster.Period
+}
+
+type partRows struct {
+	api.Tally
+	end roster.Time
+	// missing are the slots that the head has as gaps or pending, and twice those that it has counted as rows all the same. Both are in order.
+	missing, twice []slotRun
+	// listed are the newest rows, which the head has itself.
+	listed []api.Reading
+	sent   int
+}
+
+// NewRows takes a query with CountUpTo, and its answer before Conclude. A slice will have about so many rows.
+// It also returns how many the whole answer has.
+func NewRows(plan *roster.Plan, q Query, head *api.Answer, each int) (_ *Rows, count int) {
+	r, parts := &Rows{plan: plan}, map[int]*partRows{}
+	from := max(q.From, plan.Start.Add(-time.Millisecond))
+	for _, p := range head.Subregions {
+		part := &partRows{Tally: head.TallyOf(p.Subregion)}
+		part.end = max(Instant(part.Newest), from.Add(time.Millisecond))
+		parts[p.Subregion], count = part, count+part.Readings
+		whole := Query{Kind: q.Kind, Values: q.Values, Filter: q.Filter, Subregions: []int{p.Subregion}, From: from, To: part.end, Watermark: q.Watermark}
+		r.add(Slice{Query: whole, part: part}, part.end.Sub(from)/time.Duration(1+part.Readings/each))
 	}
-	r.nextPart()
-	return r
-}
-
-// Count returns how many rows the whole answer has.
-func (r *Rows) Count() int { return r.count }
-
-func (r *Rows) nextPart() {
-	r.part, r.from, r.taken, r.missing = r.part+1, r.query.From, 0, map[int][]slotRun{}
-	var runs []slotRun
-	h := &r.head
-	for ; len(h.Gaps) > 0 && h.Gaps[0].Subregion == h.Subregions[r.part].Subregion; h.Gaps = h.Gaps[1:] {
-		if g := &h.Gaps[0]; g.Value == nil && !g.OutOfRange {
-			runs = append(runs, slotRun{sensor: g.Sensor, from: g.From, to: g.To})
+	for i := range head.Gaps {
+		if g := &head.Gaps[i]; g.Value == nil && !g.OutOfRange {
+			parts[g.Subregion].missing = append(parts[g.Subregion].missing, slotRun{sensor: g.Sensor, from: g.From, to: g.To})
 		}
 	}
-	for ; len(h.Pending) > 0 && h.Pending[0].Subregion == h.Subregions[r.part].Subregion; h.Pending = h.Pending[1:] {
-		runs = append(runs, slotRun{sensor: h.Pending[0].Sensor, from: h.Pending[0].Time, to: h.Pending[0].Time})
+	for _, p := range head.Pending {
+		parts[p.Subregion].missing = append(parts[p.Subregion].missing, slotRun{sensor: p.Sensor, from: p.Time, to: p.Time})
 	}
-	sortRuns(runs)
-	for _, run := range runs {
-		r.missing[run.sensor] = append(r.missing[run.sensor], run)
+	for _, row := range head.Readings {
+		parts[row.Subregion].listed = append(parts[row.Subregion].listed, row)
 	}
-}
-
-// Next returns the query of one subregion whose first rows come next, unless all have been taken.
-func (r *Rows) Next() (q Query, more bool) {
-	if r.part == len(r.head.Subregions) {
-		return q, false
-	}
-	q = Query{Kind: r.query.Kind, Values: r.query.Values, Filter: r.query.Filter, Watermark: r.query.Watermark, From: r.from, To: r.end()}
-	q.Subregions = []int{r.head.Subregions[r.part].Subregion}
-	return q, true
-}
-
-// end returns the time after which the part has no row that was counted.
-func (r *Rows) end() roster.Time {
-	return max(Instant(r.head.TallyOf(r.head.Subregions[r.part].Subregion).Newest), r.query.From.Add(time.Millisecond))
-}
-
-// Take is given the rows of that query up to a time. It returns those to send, in the same memory.
-func (r *Rows) Take(rows []api.Reading, reached roster.Time) ([]api.Reading, error) {
-	s := r.head.Subregions[r.part].Subregion
-	counted := r.head.TallyOf(s).Readings
-	if counted == 0 {
-		rows = rows[:0]
-	} else if len(r.missing) > 0 {
-		rows = slices.DeleteFunc(rows, r.wasMissing)
-	}
-	r.from, r.taken = reached, r.taken+len(rows)
-	ended := reached >= r.end()
-	if r.taken > counted || ended && r.taken < counted {
-		return nil, fmt.Errorf("subregion %d no longer has the %d readings that the label was given for: some have since expired, been revoked or been added, "+
-			"or another control process has had to answer. Ask again", s, counted)
-	}
-	if ended {
-		n := sort.Search(len(r.head.Readings), func(i int) bool { return r.head.Readings[i].Subregion > s })
-		rows, r.head.Readings = append(rows, r.head.Readings[:n]...), r.head.Readings[n:]
-		r.nextPart()
-	}
-	return rows, nil
-}
-
-func (r *Rows) wasMissing(row api.Reading) bool {
-	gaps := r.missing[row.Sensor]
-	if len(gaps) == 0 || row.Time < gaps[0].from {
-		return false
-	}
-	for len(gaps) > 0 && gaps[0].to < row.Time {
-		gaps = gaps[1:]
-	}
-	r.missing[row.Sensor] = gaps
 	// A sensor that gave two versions of a slot can have one as a gap, and the other as a row.
-	return len(gaps) > 0 && gaps[0].from <= row.Time && !slices.ContainsFunc(r.head.Counted, func(c api.Counted) bool {
-		return c.Sensor == row.Sensor && !c.Missing && !c.Heard && c.From <= row.Time && row.Time <= c.To
-	})
+	var twice []slotRun
+	for _, c := range head.Counted {
+		if !c.Missing && !c.Heard {
+			twice = append(twice, slotRun{sensor: c.Sensor, from: c.From, to: c.To})
+		}
+	}
+	twice = joinRuns(twice)
+	for _, part := range parts {
+		part.missing, part.twice = joinRuns(part.missing), twice
+	}
+	return r, count + len(head.Readings)
+}
+
+// joinRuns sorts runs, and joins those that overlap.
+func joinRuns(runs []slotRun) []slotRun {
+	sortRuns(runs)
+	joined := runs[:0]
+	for _, r := range runs {
+		if last := len(joined) - 1; last >= 0 && joined[last].sensor == r.sensor && r.from <= joined[last].to {
+			joined[last].to = max(joined[last].to, r.to)
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// runsFrom returns those of some joined runs that are not wholly before a sensor's slot.
+func runsFrom(runs []slotRun, sensor int, t api.Time) []slotRun {
+	return runs[sort.Search(len(runs), func(i int) bool { return runs[i].sensor > sensor || runs[i].sensor == sensor && runs[i].to >= t }):]
+}
+
+func covers(runs []slotRun, row api.Reading) bool {
+	runs = runsFrom(runs, row.Sensor, row.Time)
+	return len(runs) > 0 && runs[0].sensor == row.Sensor && runs[0].from <= row.Time
+}
+
+// add has a slice read in shorter ones, of about a length of time.
+func (r *Rows) add(s Slice, length time.Duration) {
+	const mostIntervals = 128 // which are read without a pause
+	interval := r.plan.IntervalPeriods()
+	s.periods = interval * roster.Period(max(1, min(mostIntervals, length/r.plan.Period/time.Duration(interval))))
+	r.left = append(r.left, s)
+}
+
+// Next returns the next slice, unless there is none.
+func (r *Rows) Next() (s Slice, more bool) {
+	if len(r.left) == 0 {
+		return s, false
+	}
+	s = r.left[0]
+	first := r.plan.PeriodAt(s.From.Add(time.Millisecond))
+	s.To = min(s.To, r.plan.PeriodStart(first-first%r.plan.IntervalPeriods()+s.periods).Add(-time.Millisecond))
+	if r.left[0].From = s.To; s.To == r.left[0].To {
+		r.left = r.left[1:]
+	}
+	return s, true
+}
+
+// Rest returns what is left of a slice that had too many rows to be read beyond a time, as in a flood.
+func (r *Rows) Rest(s Slice, reached roster.Time) *Rows {
+	rest, length := &Rows{plan: r.plan}, reached.Sub(s.From)/4
+	s.From = reached
+	rest.add(s, length)
+	return rest
+}
+
+// Keep is given the slice's rows up to a time, and returns those to send, in the same memory. It is safe for concurrent use.
+func (s *Slice) Keep(rows []api.Reading, reached roster.Time) []api.Reading {
+	var missing []slotRun
+	for _, r := range s.part.missing {
+		if r.from <= reached.Stamp() && s.From.Stamp() < r.to {
+			missing = append(missing, r)
+		}
+	}
+	if s.part.Readings == 0 {
+		rows = rows[:0]
+	} else if missing != nil {
+		rows = slices.DeleteFunc(rows, func(row api.Reading) bool { return covers(missing, row) && !covers(s.part.twice, row) })
+	}
+	if reached == s.part.end {
+		rows = append(rows, s.part.listed...)
+	}
+	return rows
+}
+
+// Count takes the number of rows that Keep gave, slice after slice. It fails once they cannot be those of the head.
+func (s *Slice) Count(rows int, reached roster.Time) error {
+	p := s.part
+	if p.sent += rows; reached < p.end && p.sent <= p.Readings || reached == p.end && p.sent == p.Readings+len(p.listed) {
+		return nil
+	}
+	return fmt.Errorf("subregion %d no longer has the %d readings that the label was given for: some have since expired, been revoked or been added, "+
+		"or another control process has had to answer. Ask again", s.Subregions[0], p.Readings+len(p.listed))
 }

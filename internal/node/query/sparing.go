@@ -3,7 +3,6 @@ package query
 import (
 	"maps"
 	"slices"
-	"sort"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -54,21 +53,13 @@ func Settle(plan *roster.Plan, q Query, ask func(Query) (*api.Answer, error)) (*
 
 // disputed returns the blocks in which a silent gap has a slot that some part says is heard.
 func disputed(plan *roster.Plan, a *api.Answer) []roster.Period {
-	heard := map[int][]slotRun{} // each sensor's, in order and apart
 	var runs []slotRun
 	for _, c := range a.Counted {
 		if c.Heard {
 			runs = append(runs, slotRun{sensor: c.Sensor, from: c.From, to: c.To})
 		}
 	}
-	sortRuns(runs)
-	for _, r := range runs {
-		if own := heard[r.sensor]; len(own) > 0 && r.from <= own[len(own)-1].to {
-			own[len(own)-1].to = max(own[len(own)-1].to, r.to)
-		} else {
-			heard[r.sensor] = append(own, r)
-		}
-	}
+	runs = joinRuns(runs)
 	blocks := map[roster.Period]bool{}
 	blockAt := func(t api.Time) roster.Period { return plan.PeriodAt(Instant(t)) / disputePeriods }
 	for i := range a.Gaps {
@@ -76,9 +67,11 @@ func disputed(plan *roster.Plan, a *api.Answer) []roster.Period {
 		if g.Band != nil {
 			continue
 		}
-		own := heard[g.Sensor]
-		for j := sort.Search(len(own), func(j int) bool { return own[j].to >= g.From }); j < len(own) && own[j].from <= g.To; j++ {
-			for b, last := blockAt(max(g.From, own[j].from)), blockAt(min(g.To, own[j].to)); b <= last; b++ {
+		for _, heard := range runsFrom(runs, g.Sensor, g.From) {
+			if heard.sensor != g.Sensor || heard.from > g.To {
+				break
+			}
+			for b, last := blockAt(max(g.From, heard.from)), blockAt(min(g.To, heard.to)); b <= last; b++ {
 				blocks[b] = true
 			}
 		}
