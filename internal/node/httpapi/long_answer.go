@@ -89,7 +89,10 @@ func (s *Server) sendRows(c *call, out *export.Long, rows *query.Rows) error {
 }
 
 func (s *Server) makePiece(c *call, out *export.Long, slice query.Slice) (p piece, err error) {
-	found, err := shardRows.on(s, c, s.Plan.ShardOf(slice.Subregions[0]), writePatience, slice.Query)
+	found := slice.EmptyAnswer()
+	if !slice.Empty() {
+		found, err = shardRows.on(s, c, s.Plan.ShardOf(slice.Subregions[0]), writePatience, slice.Query)
+	}
 	if err == nil {
 		err = c.permit.Work(c.Context())
 	}

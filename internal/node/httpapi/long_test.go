@@ -168,6 +168,9 @@ func TestALongAnswerEndsWithItsShard(t *testing.T) {
 	if err := export.ReadArrow(text, new(api.Answer)); whole || err == nil || !strings.Contains(err.Error(), "no control process of shard 1") {
 		t.Errorf("without the other shard: whole: %v, %v", whole, err)
 	}
+	if a := must(w.client(0).Query(t.Context(), alarming(0, 7))); a.Label != api.Unavailable || !slices.Equal(a.Readings, w.produced(alarming(0, 3))) {
+		t.Errorf("asked again it is %s, with %d rows", a.Label, len(a.Readings))
+	}
 }
 
 func TestAClientWaitsForLongWorkOnlyWhileItGetsOn(t *testing.T) {

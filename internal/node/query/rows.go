@@ -128,6 +128,9 @@ func (r *Rows) Rest(s Slice, reached roster.Time) *Rows {
 	return rest
 }
 
+// Empty reports whether the slice need not be read. Its shard may be one that did not answer.
+func (s *Slice) Empty() bool { return s.part.Readings == 0 }
+
 // Keep is given the slice's rows up to a time, and returns those to send, in the same memory. It is safe for concurrent use.
 func (s *Slice) Keep(rows []api.Reading, reached roster.Time) []api.Reading {
 	var missing []slotRun
@@ -136,9 +139,7 @@ func (s *Slice) Keep(rows []api.Reading, reached roster.Time) []api.Reading {
 			missing = append(missing, r)
 		}
 	}
-	if s.part.Readings == 0 {
-		rows = rows[:0]
-	} else if missing != nil {
+	if missing != nil {
 		rows = slices.DeleteFunc(rows, func(row api.Reading) bool { return covers(missing, row) && !covers(s.part.twice, row) })
 	}
 	if reached == s.part.end {
