@@ -33,6 +33,9 @@ type Options struct {
 	Interfere func(sync bool) error
 	// Small halves the memory, for a store that is written and read at a few kilobytes a second.
 	Small bool
+	// Queue is how many bytes of writes may wait in memory, so that Write need not wait for a slow disk: see journal/background-work.md.
+	// It is off by default, since it costs that memory and a copy of each write. Set it if others wait for the writer.
+	Queue int
 	// FS defaults to the machine's.
 	FS vfs.FS
 	// SetAside, if set, is told why and where Open has put a damaged store.
@@ -47,6 +50,8 @@ type Disk struct {
 	db     *pebble.DB
 	origin uint64
 
+	// queue may be nil.
+	queue *queue
 	// writing keeps writes in the order of their numbers.
 	writing   sync.Mutex
 	lastWrite uint64
@@ -97,6 +102,10 @@ func Open(dir string, o Options) (*Disk, error) {
 		if err != nil {
 			return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, d.Close()))
 		}
+	}
+	if o.Queue > 0 {
+		d.queue = newQueue(o.Queue)
+		d.background.Go(func() { d.queue.feed(d.commit) })
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	d.stopScrub = cancel
@@ -153,13 +162,18 @@ func (s store) options() *pebble.Options {
 // Close waits for the last Sync. The Disk must not be in use.
 func (d *Disk) Close() error {
 	d.stopScrub()
-	close(d.wake)
+	if close(d.wake); d.queue != nil {
+		d.queue.close()
+	}
 	d.background.Wait()
 	return d.db.Close()
 }
 
 // Get implements disk.Disk.
 func (d *Disk) Get(key []byte) []byte {
+	if value, decided := d.queue.get(key); decided {
+		return value
+	}
 	value, closer, err := d.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -172,10 +186,14 @@ func (d *Disk) Get(key []byte) []byte {
 
 // Scan implements disk.Disk.
 func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	d.must(scan(d.db, from, to, visit))
+	if d.queue != nil && bytes.Compare(from, to) < 0 {
+		d.must(d.queue.scan(d.db, from, to, visit))
+	} else {
+		d.must(scan(d.db, from, to, visit))
+	}
 }
 
-func scan(db *pebble.DB, from, to []byte, visit func(key, value []byte) bool) (err error) {
+func scan(db *pebble.DB, from, to []byte, visit func(key, value []byte) bool) error {
 	if bytes.Compare(from, to) >= 0 {
 		return nil
 	}
@@ -183,6 +201,11 @@ func scan(db *pebble.DB, from, to []byte, visit func(key, value []byte) bool) (e
 	if err != nil {
 		return err
 	}
+	return iterate(it, visit)
+}
+
+// iterate closes the iterator.
+func iterate(it *pebble.Iterator, visit func(key, value []byte) bool) (err error) {
 	defer func() { err = cmp.Or(err, it.Close()) }()
 	for it.First(); it.Valid(); it.Next() {
 		value, err := it.ValueAndErr()
@@ -195,6 +218,14 @@ func scan(db *pebble.DB, from, to []byte, visit func(key, value []byte) bool) (e
 
 // Write implements disk.Disk.
 func (d *Disk) Write(changes ...disk.Change) {
+	if d.queue != nil {
+		d.queue.add(changes)
+	} else {
+		d.commit(changes)
+	}
+}
+
+func (d *Disk) commit(changes []disk.Change) {
 	batch := d.db.NewBatch()
 	for _, c := range changes {
 		switch {
@@ -224,6 +255,7 @@ func (d *Disk) Sync(ticket uint64) {
 func (d *Disk) keepSyncing(synced func(ticket uint64)) {
 	for range d.wake {
 		ticket := d.wanted.Load()
+		d.queue.drain()
 		d.syncLog()
 		synced(ticket)
 	}
@@ -235,7 +267,10 @@ func (d *Disk) keepSyncing(synced func(ticket uint64)) {
 func (d *Disk) syncLog() { d.must(d.db.LogData(nil, pebble.Sync)) }
 
 // Snapshot copies the store, as of now, into a directory that does not exist yet.
-func (d *Disk) Snapshot(dir string) error { return d.db.Checkpoint(dir, pebble.WithFlushedWAL()) }
+func (d *Disk) Snapshot(dir string) error {
+	d.queue.drain()
+	return d.db.Checkpoint(dir, pebble.WithFlushedWAL())
+}
 
 // Space returns the bytes that the store may still take, and the size of its
 // file system. Both are 0 if that cannot be told.
