@@ -41,3 +41,19 @@ func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The compiler keeps the parts of a control process from importing it. This keeps them from each other, but for the office's records.
+func TestThePartsOfControlMeetOnlyThroughInterfaces(t *testing.T) {
+	parts := []string{"audit", "carried", "history", "local", "watch"}
+	for _, part := range append([]string{"office", "view"}, parts...) {
+		pkg, err := build.ImportDir("node/control/"+part, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, imported := range pkg.Imports {
+			if other, _ := strings.CutPrefix(imported, "example.com/levee/internal/node/control/"); slices.Contains(parts, other) {
+				t.Errorf("%s imports %s", part, other)
+			}
+		}
+	}
+}

@@ -52,7 +52,7 @@ var plants = []plant{
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
 		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
-	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/watch/danger.go", "o.lookBack(l, turn)", "_ = o.lookBack"}}},
+	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/watch/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
 	{"danger/judged-by-a-time-that-ran-ahead", "raise a danger alarm", []edit{
 		{"node/control/watch/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
 		{"node/control/schedule.go", "n.watchOverrun()", ""},

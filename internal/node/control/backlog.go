@@ -69,7 +69,7 @@ func (f *follower) pressing(h *holder) bool {
 // nextTurn returns the place in the queue of a fetch that may go now, or -1.
 func (f *follower) nextTurn() int {
 	i := slices.IndexFunc(f.backlog.queued, func(t turn) bool { return f.pressing(t.holder) })
-	if i < 0 && len(f.backlog.taken) < maxTurns {
+	if i < 0 && len(f.backlog.taken) < maxTurns && f.unwritten() < unwrittenForBacklogs {
 		return slices.IndexFunc(f.backlog.queued, f.aim)
 	}
 	return i

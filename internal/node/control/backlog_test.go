@@ -34,9 +34,13 @@ func TestLongFetchesTakeTurns(t *testing.T) {
 		then  func(r *rig, first, waiting *holder)
 		turns int
 	}{
-		"nothing ends":        {func(r *rig, _, _ *holder) { r.follower.takeTurns() }, 0},
-		"a reply comes":       {func(r *rig, first, _ *holder) { r.follower.endTurn(first) }, 1},
-		"the beat ends":       {func(r *rig, _, _ *holder) { r.follower.renewTurns() }, 1},
+		"nothing ends":  {func(r *rig, _, _ *holder) { r.follower.takeTurns() }, 0},
+		"a reply comes": {func(r *rig, first, _ *holder) { r.follower.endTurn(first) }, 1},
+		"the beat ends": {func(r *rig, _, _ *holder) { r.follower.renewTurns() }, 1},
+		"the disk is behind": {func(r *rig, first, _ *holder) {
+			r.Unwritten = func() int { return unwrittenForBacklogs }
+			r.follower.endTurn(first)
+		}, 0},
 		"the next has died":   {func(r *rig, first, waiting *holder) { waiting.node.down = true; r.follower.endTurn(first) }, 0},
 		"the next is read up": {func(r *rig, first, waiting *holder) { waiting.claim(nil); r.follower.endTurn(first) }, 0},
 	} {

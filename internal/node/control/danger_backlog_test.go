@@ -29,7 +29,7 @@ func (c *crowd) judges(reports ...*report.Report) {
 	for some := range slices.Chunk(reports, 100) {
 		c.log(some...)
 	}
-	c.watcher.WatchDanger(c.sub.view, 0)
+	c.watchDanger(c.sub.view)
 }
 
 // editRules is setRules from now on, and not for all time.
@@ -117,7 +117,7 @@ func TestGrowthUnderAnUnmetRuleAsksOnceAfterAnEdit(t *testing.T) {
 				before, stood := r.dangerAsks(), r.sub.alarms.Latest(api.Danger).Newest()
 				for _, rep := range grown {
 					r.log(rep)
-					if r.watcher.WatchDanger(r.sub.view, 0); when == "on time" && rep.Sensor == 21 && r.dangerAsks() != before+asks {
+					if r.watchDanger(r.sub.view); when == "on time" && rep.Sensor == 21 && r.dangerAsks() != before+asks {
 						t.Errorf("%s: at %v kPa it asks %d times at once", name, level, r.dangerAsks()-before)
 					}
 					if when != "on time" {
@@ -198,7 +198,7 @@ func TestOnlyAnAlarmOfItsKindTakesOverABoilsFarSide(t *testing.T) {
 				return func() {
 					r.log(own...)
 					r.logIn(3, r.entries(other)...)
-					r.watcher.WatchDanger(r.sub.view, 0)
+					r.watchDanger(r.sub.view)
 				}
 			}
 			steady := func() {
@@ -240,7 +240,7 @@ func TestGrowthUnderAnUnmetRuleAsksOnceWhileTheClockIsWrong(t *testing.T) {
 			r.log(r.nextReports(kPa{21: map[bool]float64{true: level, false: 100}[period == 5], 23: 100})...)
 			now := r.now()
 			r.setClock(now, -time.Minute)
-			r.watcher.WatchDanger(r.sub.view, 0)
+			r.watchDanger(r.sub.view)
 			r.at(now)
 		}
 		if r.flows(20, steady); r.dangerAsks() != before+asks {
@@ -265,7 +265,7 @@ func TestLateGrowthAcrossABorderAsksOnceUnderAnUnmetRule(t *testing.T) {
 			return func() {
 				r.log(own...)
 				r.logIn(3, r.entries(other)...)
-				r.watcher.WatchDanger(r.sub.view, 0)
+				r.watchDanger(r.sub.view)
 			}
 		}
 		run := func(ours kPa, periods int) {

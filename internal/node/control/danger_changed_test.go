@@ -112,7 +112,7 @@ func (e *editing) pass(periods int) {
 	for range periods {
 		e.primary.down = true
 		e.after(e.Plan.Period)
-		e.watcher.WatchDanger(e.sub.view, 0)
+		e.watchDanger(e.sub.view)
 	}
 }
 
@@ -250,7 +250,7 @@ func TestEditsHoldADangerNoLongerThanItsOwnRule(t *testing.T) {
 func TestAnEditJustAfterAVoidOneEndsNoDanger(t *testing.T) {
 	e := newEditing(t, ruleSet{metAction}, sights["its sensors drowned"])
 	e.steal(ruleSet{wetSoil})()
-	e.watcher.WatchDanger(e.layout.subregion(0).view, 0)
+	e.watchDanger(e.layout.subregion(0).view)
 	e.setRules(metAction.rule("b"))
 	if e.pass(1); e.level() != 2 {
 		t.Errorf("the level is %d", e.level())

@@ -37,7 +37,7 @@ func (r *rig) nextReports(values kPa) (reports []*report.Report) {
 func (r *rig) flows(periods int, values kPa) {
 	for range periods {
 		r.log(r.nextReports(values)...)
-		r.watcher.WatchDanger(r.sub.view, 0)
+		r.watchDanger(r.sub.view)
 	}
 }
 
@@ -134,7 +134,7 @@ func (c *crowd) next(wet int, level float64) (reports []*report.Report) {
 func (c *crowd) stands(periods, wet int, level float64) {
 	for range periods {
 		c.log(c.next(wet, level)...)
-		c.watcher.WatchDanger(c.sub.view, 0)
+		c.watchDanger(c.sub.view)
 	}
 }
 
@@ -250,7 +250,7 @@ func TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode(t *testing.T) {
 	for range 3 {
 		r.log(r.nextReports(kPa{21: 200, 23: 100})...)
 		r.primary.down = true
-		r.watcher.WatchDanger(r.sub.view, 0)
+		r.watchDanger(r.sub.view)
 	}
 	if r.dangerAsks() != before+1 {
 		t.Errorf("from 100 to 200 kPa, it asks %d times", r.dangerAsks()-before)
@@ -279,7 +279,7 @@ func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
 		log := func(own []*report.Report, other *report.Report) {
 			r.log(own...)
 			r.logIn(3, r.entries(other)...)
-			r.watcher.WatchDanger(r.sub.view, 0)
+			r.watchDanger(r.sub.view)
 		}
 		steady := func() {
 			for range 20 {
@@ -319,7 +319,7 @@ func TestALateBoilBetweenTwoThatWereAskedAboutAsks(t *testing.T) {
 				*to = append(*to, rep)
 			}
 			c.log(prompt...)
-			c.watcher.WatchDanger(c.sub.view, 0)
+			c.watchDanger(c.sub.view)
 		}
 		arrive := func(backlog []*report.Report) int {
 			for some := range slices.Chunk(backlog, 100) {
@@ -373,7 +373,7 @@ func TestASecondBoilAsksOnceHoweverLateItsReadingsAre(t *testing.T) {
 				prompt = append(prompt, middle...)
 			}
 			c.log(prompt...)
-			c.watcher.WatchDanger(c.sub.view, 0)
+			c.watchDanger(c.sub.view)
 		}
 		if asks := c.dangerAsks(); asks != 2 {
 			t.Errorf("%d periods late, it has asked %d times", late, asks)

@@ -30,7 +30,7 @@ func TestTheSubregionsOfOneFloodRemindTogether(t *testing.T) {
 		r.water([]roster.SensorID{1, 11, 21, 31, 41}[:min(5, 1+r.now().Sub(began)/(5*time.Minute))]...)
 		for range 2 {
 			for _, sub := range r.layout.ownedSubregions() {
-				r.watcher.WatchDanger(sub.view, 0)
+				r.watchDanger(sub.view)
 			}
 		}
 	}

@@ -49,7 +49,7 @@ func TestADangerEndsOnlyWhenItsPlaceIsSeenToBeCalm(t *testing.T) {
 			if p > spike && tc.hinder != nil {
 				tc.hinder(r)
 			}
-			r.watcher.WatchDanger(r.sub.view, 0)
+			r.watchDanger(r.sub.view)
 		}
 		all := r.sub.alarms.Episodes()
 		if len(all) != 1 {
@@ -90,7 +90,7 @@ func TestADangerOnABorderDoesNotEndForMissingData(t *testing.T) {
 					r.logIn(rep.Subregion, r.entries(rep)...)
 				}
 			}
-			r.watcher.WatchDanger(r.sub.view, 0)
+			r.watchDanger(r.sub.view)
 		}
 		if all := r.sub.alarms.Episodes(); len(all) != 1 || all[0].Open() != tc.open {
 			t.Errorf("%s: the episodes are %+v", name, all)
@@ -139,7 +139,7 @@ func TestADangerWithAShortWindowDoesNotEndBetweenADrownedSensorsSlots(t *testing
 			if editAt >= 0 && at == 3*period+editAt {
 				r.setRules(api.Rule{Name: "high", Threshold: api.Threshold{Above: new(90.0)}}, floodRule("renamed", api.LevelAction))
 			}
-			r.watcher.WatchDanger(r.sub.view, 0)
+			r.watchDanger(r.sub.view)
 		}
 		if e := r.sub.alarms.Latest(api.Danger); e == nil || e.DangerLevel() != 2 {
 			t.Errorf("with an edit at %v, the episode is %+v", editAt, e)

@@ -9,6 +9,8 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/parttest"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -49,7 +51,7 @@ func (r *rig) water(high ...roster.SensorID) {
 // look judges subregion 2, and returns the event that it adds, if any.
 func (r *rig) look() *alarm.Event {
 	before := len(r.records())
-	r.watcher.WatchDanger(r.sub.view, 0)
+	r.watchDanger(r.sub.view)
 	if all := r.records(); len(all) > before {
 		return all[len(all)-1].Event
 	}
@@ -166,7 +168,7 @@ func TestANewDangerSaysHowFarTheFloodReaches(t *testing.T) {
 		r := newFloodRig(t)
 		r.water(tc.high...)
 		if tc.alarmed {
-			r.watcher.WatchDanger(r.layout.subregion(4).view, 0)
+			r.watchDanger(r.layout.subregion(4).view)
 		}
 		if e := r.look(); e == nil || e.Measure.Stirring != tc.want {
 			t.Errorf("%s: %+v", name, e)
@@ -268,7 +270,7 @@ func TestASecondFloodSaysAfreshHowFarItReaches(t *testing.T) {
 	watch := func(high ...roster.SensorID) *alarm.Event {
 		r.water(high...)
 		e := r.look()
-		r.watcher.WatchDanger(r.layout.subregion(3).view, 0)
+		r.watchDanger(r.layout.subregion(3).view)
 		return e
 	}
 	watch(21, 31)
@@ -288,7 +290,7 @@ func TestAFloodDoesNotReachAcrossTwoCalmSubregions(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(1, 31)
 	west := r.layout.subregion(0)
-	r.watcher.WatchDanger(west.view, 0)
+	r.watchDanger(west.view)
 	if got := west.alarms.Latest(api.Danger).Events[0].Measure.Stirring; got != (roster.Span{}) {
 		t.Errorf("it reaches %v", got)
 	}
@@ -320,4 +322,10 @@ func TestAProcessJustBackFromAPauseNeitherEndsNorRestatesADanger(t *testing.T) {
 			t.Fatalf("it adds %+v", e)
 		}
 	}
+}
+
+// watchDanger judges a subregion's present, and as much of the past as is due.
+func (r *rig) watchDanger(sub *view.Subregion) {
+	r.watcher.WatchDanger(sub, 0)
+	parttest.Finish(r.watcher.JudgePast)
 }

@@ -7,11 +7,12 @@ import (
 
 // follower copies the holders' logs, and keeps track of how far each has been read.
 type follower struct {
-	out      message.Sender
-	clock    *timekeeping
-	deadline *deadline
-	startup  *startup
-	backlog  backlog
+	unwritten func() int
+	out       message.Sender
+	clock     *timekeeping
+	deadline  *deadline
+	startup   *startup
+	backlog   backlog
 }
 
 // catchUp fetches what the holder claims and the ledger lacks. It reports

@@ -111,7 +111,7 @@ func (h host) MayHideReceipts(sub *view.Subregion) bool {
 	return h.n.follower.mayHideReceipts(h.own(sub))
 }
 
-// For package local.
+// For packages local and watch.
 
 func (h host) Lock()                   { h.n.mu.Lock() }
 func (h host) LockAt(wall roster.Time) { h.n.lock(wall) }

@@ -58,6 +58,10 @@ type Options struct {
 	// Swamped reports whether many queries have their replies, and wait only for a core.
 	// More probes would then not help. It may move Due, and may be nil.
 	Swamped func() bool
+	// Go starts background work that needs no lock, and may be nil to have Tick do it. When that is done, Due may have moved.
+	Go func(work func())
+	// Unwritten returns the bytes of writes that wait in memory for a slow disk, and may be nil.
+	Unwritten func() int
 	// Reopen, if set, has the host open the process again. It is a callback.
 	Reopen func()
 	// OtherRelease says why a peer is refused, if that is for its release. It is a callback, and may be nil.
@@ -80,13 +84,14 @@ type Node struct {
 	ledger *ledger.Ledger
 	layout layout
 
-	mu        budget.Lock
-	clock     timekeeping
-	schedule  schedule
-	startup   startup
-	stranding stranding
-	overrun   overrun
-	errands   errands
+	mu         budget.Lock
+	clock      timekeeping
+	schedule   schedule
+	background background
+	startup    startup
+	stranding  stranding
+	overrun    overrun
+	errands    errands
 
 	// Reading the logs.
 	peers    peers
@@ -124,6 +129,9 @@ type Node struct {
 func Open(now roster.Time, o Options) (*Node, error) {
 	plan := o.Plan
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	if o.Go == nil {
+		o.Go = func(work func()) { work() }
+	}
 	if o.OtherRelease == nil {
 		o.OtherRelease = func(message.Addr) string { return "" }
 	}
@@ -160,6 +168,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		}
 	}
 	n.assemble(detector, rules)
+	n.assembleBackground()
 	if err := n.office.Load(); err != nil {
 		return nil, err
 	}

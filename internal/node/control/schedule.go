@@ -43,12 +43,19 @@ func (s *schedule) stepAt() roster.Time {
 func (n *Node) Due() roster.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.next)
+	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.next, n.background.Due())
 	return min(n.clock.WallAt(max(n.clock.Now(), n.schedule.stepAt())), n.clock.wallAt(timeout))
 }
 
 // Tick does the work that has come due.
 func (n *Node) Tick(now roster.Time) {
+	if aside := n.tick(now); aside != nil {
+		n.Go(aside)
+	}
+}
+
+// tick sees to the timers, and then to the heartbeat or else the background. It may return work that needs no lock.
+func (n *Node) tick(now roster.Time) (aside func()) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.mu.For(budget.Timers)
@@ -61,12 +68,26 @@ func (n *Node) Tick(now roster.Time) {
 		n.startup.blindAt = n.clock.Now()
 		n.links.heldUp()
 	}
+	if n.clock.Now() < n.schedule.stepAt() {
+		return n.background.Step(n.clock.Steady(), &n.mu)
+	}
+	if n.mu.For(budget.Upkeep); n.schedule.stepped == n.schedule.steps {
+		n.beginBeat()
+	}
+	// A process that has fallen behind catches up, in turns of a few steps.
 	for n.schedule.stepped < n.schedule.steps && n.clock.Now() >= n.schedule.stepAt() {
-		n.step()
+		if n.step(); n.mu.Held() >= timerGrain {
+			break
+		}
 	}
-	if n.clock.Now() < n.schedule.beatAt {
-		return
+	// In a process that is short of CPU the heartbeat is always due, and must not starve the background.
+	if n.clock.Steady().Add(-heartbeat/beats) >= n.background.Due() {
+		return n.background.Step(n.clock.Steady(), &n.mu)
 	}
+	return nil
+}
+
+func (n *Node) beginBeat() {
 	n.schedule.lastBeat, n.schedule.beatAt = n.clock.Now(), n.clock.Now().Add(heartbeat/beats)
 	n.schedule.beat++
 	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
@@ -76,10 +97,14 @@ func (n *Node) Tick(now roster.Time) {
 	n.follower.renewTurns()
 	n.startup.watchIsolation()
 	n.stranding.review()
-	if n.Ready() {
-		n.history.Seal(n.history.Agreed())
-	} else {
+	if !n.Ready() {
 		n.startup.checkReady()
+	} else if n.unwritten() < unwrittenForSegments {
+		n.history.Beat()
+		n.later(&n.background.sealing)
+	}
+	if n.later(&n.background.judging); n.ledger.Unsaved() > maxUnsaved/2 {
+		n.later(&n.background.saving)
 	}
 	if n.schedule.beat%beats == 0 {
 		n.everyHeartbeat()
@@ -122,7 +147,7 @@ func (n *Node) everyHeartbeat() {
 	}
 	n.office.DateRestore()
 	if n.Ready() {
-		n.watchLosses()
+		n.later(&n.background.detecting)
 		n.carried.Recall()
 		n.carried.VoidRetirements()
 		n.reader.recordVoids(n.ledger.UnfiledVoids())
@@ -136,8 +161,7 @@ func (n *Node) everyHeartbeat() {
 			n.ledger.ForgetFarAhead(agreed)
 			n.carried.Expire(agreed)
 		}
-		n.reader.checkpoint()
-		n.carried.ForgetSaved()
+		n.later(&n.background.saving)
 	}
 }
 
@@ -191,17 +215,10 @@ func (n *Node) tendSubregion(sub *subregion) {
 
 // tendCopies tells the catalog of segments how a node can be reached. Segments wait until recent windows can be answered.
 func (n *Node) tendCopies(node *storageNode) {
-	route := catalog.Route{Working: n.Ready() && !n.clock.Checking(), Up: !node.down && node.replied > node.connectedIn,
+	route := catalog.Route{Working: n.Ready() && !n.clock.Checking() && n.unwritten() < unwrittenForSegments, Up: !node.down && node.replied > node.connectedIn,
 		Guest: n.peers.guestOf(node), Allowed: node.probing.allowed()}
 	if node.leader != nil {
 		route.Leader = &node.leader.addr
 	}
 	n.history.TendCopies(node.addr.Index, route)
-}
-
-func (n *Node) watchLosses() {
-	n.watcher.WatchLosses()
-	for _, node := range n.layout.nodes {
-		node.faltered = false
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/parttest"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
@@ -76,7 +77,8 @@ func (s *sealing) run(seconds int) {
 		s.after(time.Second)
 		s.holdAll()
 		for range beats {
-			s.history.Seal(s.Plan.PeriodStart(60))
+			s.history.Beat()
+			parttest.Finish(func() (func(), bool) { return s.history.Seal(s.Plan.PeriodStart(60)) })
 		}
 		s.tendCopies()
 	}

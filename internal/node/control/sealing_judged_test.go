@@ -34,7 +34,7 @@ func (s *sealing) judge() (alarms int) {
 	for range 45 {
 		s.after(time.Second)
 		for _, sub := range s.layout.ownedSubregions() {
-			s.watcher.WatchDanger(sub.view, 0)
+			s.watchDanger(sub.view)
 		}
 	}
 	for _, e := range s.layout.episodes() {

@@ -164,7 +164,8 @@ func TestTheDetectorIsAskedOnlyOnceTheProcessHasCaughtUp(t *testing.T) {
 		r := newRig(t)
 		r.startup.ready.Store(ready)
 		r.primary.faltered = true // until the detector is told
-		if r.everyHeartbeat(); r.primary.faltered == ready {
+		r.everyHeartbeat()
+		if r.background.Step(r.steady(), &r.mu); r.primary.faltered == ready {
 			t.Errorf("asked is not %v", ready)
 		}
 	}

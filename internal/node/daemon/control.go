@@ -85,6 +85,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
 		Wall: d.now, Monotonic: steadyNow, Grace: d.lag.grace, Swamped: d.swamped, Reopen: func() { go d.reopen() },
 		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf,
+		Go: d.setAside, Unwritten: d.disk.Queued,
 	})
 	if err != nil && copied {
 		d.disk.Damaged(err)
@@ -210,6 +211,13 @@ func (d *Control) countReleased(change int) {
 func (d *Control) tick() {
 	d.node.Tick(d.now())
 	d.followUp()
+}
+
+func (d *Control) setAside(work func()) {
+	go func() {
+		work()
+		d.followUp()
+	}()
 }
 
 func (d *Control) synced(ticket uint64) {

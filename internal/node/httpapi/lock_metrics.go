@@ -8,17 +8,19 @@ import (
 	"example.com/levee/internal/node/control/budget"
 )
 
-// lockCollector gives the use of the node's lock.
+// lockCollector gives the use of the node's lock, and the writes that it has not waited for.
 type lockCollector struct{ s *Server }
 
 var (
-	lockHeldDesc = prometheus.NewDesc("levee_lock_held_seconds", "Turns at the process's lock, by what they were for. Probes and their replies wait meanwhile.", []string{"cause"}, nil)
-	lockWaitDesc = prometheus.NewDesc("levee_lock_wait_seconds", "Waits for the process's lock while it was held.", nil, nil)
+	lockHeldDesc  = prometheus.NewDesc("levee_lock_held_seconds", "Turns at the process's lock, by what they were for. Probes and their replies wait meanwhile.", []string{"cause"}, nil)
+	unwrittenDesc = prometheus.NewDesc("levee_disk_unwritten_bytes", "Writes that wait in memory for the process's disk.", nil, nil)
+	lockWaitDesc  = prometheus.NewDesc("levee_lock_wait_seconds", "Waits for the process's lock while it was held.", nil, nil)
 )
 
 func (lockCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- lockHeldDesc
 	out <- lockWaitDesc
+	out <- unwrittenDesc
 }
 
 func (c lockCollector) Collect(out chan<- prometheus.Metric) {
@@ -27,6 +29,9 @@ func (c lockCollector) Collect(out chan<- prometheus.Metric) {
 		out <- histogramOf(lockHeldDesc, &times.Held[cause], cause.String())
 	}
 	out <- histogramOf(lockWaitDesc, &times.Waited)
+	if unwritten := c.s.Node.Unwritten; unwritten != nil {
+		out <- prometheus.MustNewConstMetric(unwrittenDesc, prometheus.GaugeValue, float64(unwritten()))
+	}
 }
 
 func histogramOf(desc *prometheus.Desc, h *budget.Histogram, labels ...string) prometheus.Metric {

@@ -222,29 +222,37 @@ func (l *Ledger) Floor() roster.Period { return l.floor }
 // Unsaved returns how many pages the next Checkpoint will write.
 func (l *Ledger) Unsaved() int { return l.dirtyPages }
 
+// Stage encodes what has changed of a subregion, for the next checkpoint to write. That is then left with only what changes again.
+// Only the caller changes the ledger, so this needs no lock.
+func (l *Ledger) Stage(s int) (pages int) {
+	if !l.paged.Contains(s) {
+		return 0
+	}
+	sub := l.subregion(s)
+	if sub.dirty {
+		l.staged = append(l.staged, disk.Change{Key: key(tableSubregion, s), Value: codec.Encode(sub.withLastRuns())})
+		sub.dirty = false
+	}
+	first := len(l.staged)
+	for period, p := range sub.pages {
+		if p.dirty {
+			l.staged = append(l.staged, disk.Change{Key: pageKey(s, period), Value: codec.Encode(p)})
+			p.dirty = false
+		}
+	}
+	slices.SortFunc(l.staged[first:], func(a, b disk.Change) int { return cmp.Compare(string(a.Key), string(b.Key)) })
+	return len(l.staged) - first
+}
+
 // Checkpoint saves the ledger in one write with the caller's record of how
 // far it has read the logs, and drops all but recent pages from memory.
 func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
-	changes, l.staged = append(l.staged, changes...), nil
-	// Only this goroutine writes, so encoding needs no lock.
 	for s := range l.paged.All {
-		sub := l.subregion(s)
-		if sub.dirty {
-			changes = append(changes, disk.Change{Key: key(tableSubregion, s), Value: codec.Encode(sub.withLastRuns())})
-			sub.dirty = false
-		}
-		changes = l.saveChunks(l.saveCarried(changes, s), s)
-		first := len(changes)
-		for period, p := range sub.pages {
-			if p.dirty {
-				changes = append(changes, disk.Change{Key: pageKey(s, period), Value: codec.Encode(p)})
-				p.dirty = false
-			}
-		}
-		slices.SortFunc(changes[first:], func(a, b disk.Change) int { return cmp.Compare(string(a.Key), string(b.Key)) })
+		l.Stage(s)
+		l.staged = l.saveChunks(l.saveCarried(l.staged, s), s)
 	}
-	l.disk.Write(changes...)
-	l.dirtyPages = 0
+	l.disk.Write(append(l.staged, changes...)...)
+	l.staged, l.dirtyPages = nil, 0
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

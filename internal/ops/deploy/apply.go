@@ -36,7 +36,7 @@ type HostChange struct {
 	// Force moves a storage node without its store even if that may lose readings. It gets a
 	// subregion back without waiting for a silent machine; the time saved was not measured. It is off
 	// because that store may have the only copy of a reading. Turn it on once the disk is known to be
-	// gone for good. See journal/storage-rules.md and journal/l16-restore-to-new-control-machines.md.
+	// gone for good. See journal/storage-rules.md and journal/bugs/l16-restore-to-new-control-machines.md.
 	Force bool
 	// IgnoreDown goes on while a subregion that was up is not. It loses no reading, but a new machine that cannot serve then goes unnoticed.
 	IgnoreDown bool

@@ -23,6 +23,9 @@ type controlHost struct {
 	waiting []*request
 }
 
+// asideTakes is how long background work lasts that runs without the lock. Messages and faults come meanwhile.
+const asideTakes = 5 * time.Millisecond
+
 func (h *controlHost) open() (_ message.Node, err error) {
 	log := slog.New(slog.DiscardHandler)
 	if h.sim.options.Log != nil {
@@ -34,6 +37,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
 		Incarnation: h.incarnation(), Disk: h.mountCopy(), Origin: h.rollbacks, Out: h.process, Log: log, Monotonic: monotonic,
 		Reopen: func() { h.later(0, h.life, h.reopen) },
+		Go:     func(work func()) { h.later(asideTakes, h.life, func() { h.do(work) }) },
 	})
 	if err != nil {
 		return nil, err

@@ -139,9 +139,12 @@ func (hist *History) WatchAgreement() { hist.expirer.watchAgreement() }
 // Agreed returns the time by which readings may be deleted, or 0.
 func (hist *History) Agreed() roster.Time { return hist.expirer.agreed() }
 
-// Seal does one beat's sealing. It is given what Agreed returns.
-func (hist *History) Seal(agreed roster.Time) {
-	hist.sealer.work(hist.layout.OwnedSubregions(), agreed)
+// Beat gives Seal its share of a beat.
+func (hist *History) Beat() { hist.sealer.left = sealingBytes * stepsEachBeat * backlogSpeed }
+
+// Seal takes one step, as a budget.Task. It is given what Agreed returns.
+func (hist *History) Seal(agreed roster.Time) (aside func(), more bool) {
+	return hist.sealer.step(hist.layout.OwnedSubregions(), agreed)
 }
 
 // Expire must be called for each subregion once a heartbeat. It is given what Agreed returns.

@@ -27,9 +27,9 @@ func (hist *History) Import(seg *segment.Segment, reply *api.Imported) {
 	}
 	reply.New, reply.Known = reply.New+len(fresh), reply.Known+len(seg.Readings)-len(fresh)-len(contradicted)-len(expired)
 	if len(fresh) > 0 {
-		entry, signed := hist.sealer.sign(&segment.Segment{Interval: seg.Interval, Readings: fresh})
-		entry.Unjudged, entry.Imported = true, true
-		hist.catalog.Offer(hist.clock.Steady(), entry, signed)
+		d := hist.sealer.draft(&segment.Segment{Interval: seg.Interval, Readings: fresh})
+		d.entry.Unjudged, d.entry.Imported = true, true
+		hist.sealer.offer(d.sign(hist.sealer.signer))
 	}
 	if len(fresh) > 0 || slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return h.LacksRecords(hist.sealer.states.Of(sub).importRecords) }) {
 		reply.Pending = append(reply.Pending, sub.Index)

@@ -24,10 +24,10 @@ import (
 // and deleted. Sealing too early or twice costs only space: what makes deleting
 // safe is the check, and the copies.
 const (
-	// sealingBytes bounds the work of one beat, which queries may wait behind. A
-	// backlog, such as an upgrade leaves, gets backlogSpeed times as much.
-	sealingBytes = 32 << 10
-	backlogSpeed = 8
+	// sealingBytes bounds the work of one step under the lock. A beat has stepsEachBeat
+	// of them, or backlogSpeed times as many for a backlog, such as an upgrade leaves.
+	sealingBytes, stepsEachBeat = 8 << 10, 4
+	backlogSpeed                = 8
 	// decodingBytes is what it takes of that to decode an interval's segments.
 	decodingBytes = 4 << 10
 	// One deletion covers about so much of a log, and so much evidence.
@@ -51,6 +51,10 @@ type sealer struct {
 	states      view.Table[sealState]
 	// turn is the index, among the owned subregions, of the one to work on first.
 	turn int
+	// left is the work that may still be done in this beat, in bytes of a backlog.
+	left int
+	// signing is nil unless a segment is being signed, without the lock.
+	signing *draft
 }
 
 // sealState is the sealer's record of one subregion.
@@ -98,10 +102,15 @@ func (d *deletion) full() bool {
 	return d.bytes >= deletionBytes || d.bytesForEvidence >= evidenceBytes
 }
 
-// work must be called once a beat. Agreed is the time on which deleting may rest, or 0.
-func (s *sealer) work(owned []*view.Subregion, agreed roster.Time) {
+// step does the next piece of work. Agreed is the time on which deleting may rest, or 0.
+func (s *sealer) step(owned []*view.Subregion, agreed roster.Time) (aside func(), more bool) {
+	if d := s.signing; d != nil {
+		s.signing = nil
+		s.offer(d)
+		return nil, s.spend(s.layout.Subregion(d.Subregion), len(d.signed))
+	}
 	if agreed == 0 {
-		return
+		return nil, false
 	}
 	s.judgingDuty.begin(agreed)
 	// Later replicas wait, and so mostly find nothing left to do.
@@ -113,16 +122,26 @@ func (s *sealer) work(owned []*view.Subregion, agreed roster.Time) {
 		if due > s.states.Of(sub).due {
 			s.beginRound(sub, due)
 		}
-		speed := 1
-		if s.states.Of(sub).backlog {
-			speed = backlogSpeed
+		cost := s.advance(sub, budget)
+		if more = s.spend(sub, cost); s.signing != nil {
+			d := s.signing
+			return func() { d.sign(s.signer) }, true
 		}
-		budget -= s.advance(sub, budget*speed) / speed
-		if budget <= 0 {
-			return
+		if budget -= cost; budget <= 0 {
+			return nil, more
 		}
 		s.turn = (s.turn + 1) % len(owned)
 	}
+	return nil, false
+}
+
+// spend reports whether the beat has room for more.
+func (s *sealer) spend(sub *view.Subregion, cost int) bool {
+	if !s.states.Of(sub).backlog {
+		cost *= backlogSpeed
+	}
+	s.left -= cost
+	return s.left > 0
 }
 
 func (s *sealer) beginRound(sub *view.Subregion, due roster.Period) {
@@ -143,7 +162,7 @@ func (s *sealer) advance(sub *view.Subregion, budget int) (cost int) {
 	case len(state.intervals) > 0:
 		interval := state.intervals[0]
 		state.intervals = state.intervals[1:]
-		return s.seal(interval)
+		s.signing = s.seal(interval)
 	case d == nil:
 		state.deletion = &deletion{began: sub.Data.Snapshot(), chains: s.expirer.states.Of(sub).ripe.Highest(), evidence: map[segment.Interval][]codec.Signed{},
 			check: ledger.DeletionCheck{Due: state.due, Alarmed: s.alarmed(sub.Index), Relied: map[segment.Interval]bool{}}}
@@ -167,30 +186,40 @@ func allCopies(sub *view.Subregion) bool {
 	return !slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return !h.IsCopy() || !h.HasBeenRead() })
 }
 
-// seal leaves an interval to the next round if another replica's segment of it is still to be read.
-func (s *sealer) seal(interval segment.Interval) (cost int) {
+// seal returns nil if there is nothing to seal. It leaves an interval to the next round if another replica's segment of it is still to be read.
+func (s *sealer) seal(interval segment.Interval) *draft {
 	if !s.catalog.IntervalRead(interval) {
-		return 0
+		return nil
 	}
 	seg := s.ledger.Draft(interval)
 	if seg == nil {
-		return 0
+		return nil
 	}
 	seg.Replies = s.auditor.RepliesFor(seg)
-	return s.offer(seg)
+	return s.draft(seg)
 }
 
-func (s *sealer) offer(seg *segment.Segment) (size int) {
-	entry, signed := s.sign(seg)
-	entry.Unjudged = len(seg.Batches) == 0 && s.judgingDuty.leaves(seg.Interval)
-	s.catalog.Offer(s.clock.Steady(), entry, signed)
-	return len(signed)
+// draft is a segment on its way to the catalog.
+type draft struct {
+	*segment.Segment
+	entry  catalog.Entry
+	signed codec.Signed
 }
 
-func (s *sealer) sign(seg *segment.Segment) (catalog.Entry, codec.Signed) {
-	id, signed := seg.Sign(s.signer)
-	return catalog.Entry{ID: id, Size: len(signed), Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: len(seg.Batches) > 0, Disputed: disputed(seg)}, signed
+func (s *sealer) draft(seg *segment.Segment) *draft {
+	evidence := len(seg.Batches) > 0
+	return &draft{Segment: seg, entry: catalog.Entry{Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: evidence, Disputed: disputed(seg),
+		Unjudged: !evidence && s.judgingDuty.leaves(seg.Interval)}}
 }
+
+// sign also compresses it, and needs no lock.
+func (d *draft) sign(key ed25519.PrivateKey) *draft {
+	d.entry.ID, d.signed = d.Sign(key)
+	d.entry.Size = len(d.signed)
+	return d
+}
+
+func (s *sealer) offer(d *draft) { s.catalog.Offer(s.clock.Steady(), d.entry, d.signed) }
 
 // check holds the next batches against the segments, up to the first that is still needed.
 func (s *sealer) check(sub *view.Subregion, d *deletion, budget int) (cost int) {
@@ -226,7 +255,7 @@ func (s *sealer) check(sub *view.Subregion, d *deletion, budget int) (cost int) 
 
 func (s *sealer) keepEvidence(d *deletion) {
 	for _, interval := range slices.SortedFunc(maps.Keys(d.evidence), func(a, b segment.Interval) int { return int(a.First - b.First) }) {
-		s.offer(&segment.Segment{Interval: interval, Batches: d.evidence[interval]})
+		s.offer(s.draft(&segment.Segment{Interval: interval, Batches: d.evidence[interval]}).sign(s.signer))
 		d.check.Relied[interval] = true
 	}
 	clear(d.evidence)

@@ -176,3 +176,12 @@ func (p *Process) Telling(of *report.Report, in roster.Period) *report.Report {
 	later.HasReading, later.Earlier = false, []report.Claim{of.Claim(p.Plan)}
 	return later
 }
+
+// Finish takes the steps of a background task until it has no more to do.
+func Finish(step func() (aside func(), more bool)) {
+	for aside, more := step(); aside != nil || more; aside, more = step() {
+		if aside != nil {
+			aside()
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 const (
@@ -50,6 +51,13 @@ type dangerMonitor struct {
 	remindedAt roster.Time
 	// reviews has one entry for each owned subregion.
 	reviews []review
+	// looking is the look at the past that is under way, or nil. The turns are the reviews that had the last of each kind.
+	looking               *look
+	recentTurn, olderTurn int
+	lastWasOlder          bool
+	// ration is the looks at older periods that are left until rationAt.
+	ration   int
+	rationAt steady.Time
 	// heard is scratch space, good until the next read.
 	heard []danger.Reading
 }
@@ -89,23 +97,33 @@ func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To
 // WatchDanger has the monitor judge a subregion, for the turn-th time. It holds back only
 // for a moment after a start. What arrives meanwhile is judged afterwards.
 func (w *Watcher) WatchDanger(sub *view.Subregion, turn int) {
-	judges, presentOnly := w.host.Judges(sub)
-	if !judges {
-		return
+	if l, judges := w.evaluate(sub); judges {
+		w.danger.watch(l, turn)
 	}
-	w.danger.watch(evaluation{subregion: sub.Index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
+}
+
+// evaluate says how the process sees a subregion now, and whether it judges that at all.
+func (w *Watcher) evaluate(sub *view.Subregion) (_ evaluation, judges bool) {
+	judges, presentOnly := w.host.Judges(sub)
+	return evaluation{subregion: sub.Index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
 		clear:         w.sees(sub) && w.host.Condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
 		awake:         w.process.Awake(),
 		presentOnly:   presentOnly,
 		inStep:        w.clock.Verdict() == clock.InStep,
-		recordsUnread: slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return h.HasMoreRecords() })}, turn)
+		recordsUnread: slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return h.HasMoreRecords() })}, judges
+}
+
+// complete takes the newest rules, and gives an evaluation its present.
+func (o *dangerMonitor) complete(l evaluation) evaluation {
+	o.rules.follow()
+	l.present, l.other = o.present(l)
+	l.seen = o.evidenceOf(l.subregion)
+	return l
 }
 
 // watch judges a subregion, for the turn-th time.
 func (o *dangerMonitor) watch(l evaluation, turn int) {
-	o.rules.follow()
-	l.present, l.other = o.present(l)
-	l.seen = o.evidenceOf(l.subregion)
+	l = o.complete(l)
 	rules := o.rules.current().In(l.subregion)
 	for _, r := range gravestFirst(rules) {
 		every := max(1, min(int(r.Step()/view.Heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat))
@@ -117,7 +135,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 		return
 	}
 	if !l.checking {
-		o.lookBack(l, turn)
+		o.lookBack(l)
 	}
 	for _, st := range o.standing(l.subregion) {
 		if !hasRule(rules, st.rule) {
@@ -181,16 +199,10 @@ func (o *dangerMonitor) read(s int, r *danger.Rule, window time.Duration, end ro
 // appendWindow is the ledger's AppendHeard, with the strays marked.
 func (o *dangerMonitor) appendWindow(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
 	all = o.ledger.AppendHeard(all, s, kind, from, to)
-	o.markStrays(all, s, from)
-	return all
-}
-
-func (o *dangerMonitor) markStrays(window []danger.Reading, s int, from roster.Time) {
-	if slices.ContainsFunc(window, isCarried) && o.undisturbed(s, from) {
-		for i := range window {
-			window[i].Stray = window[i].Carried
-		}
+	if slices.ContainsFunc(all, isCarried) && o.undisturbed(s, from) {
+		markStrays(all)
 	}
+	return all
 }
 
 // neighbour reads the window that ends at a given time in the subregions beside s.
@@ -371,4 +383,10 @@ func isCarried(h danger.Reading) bool { return h.Carried }
 func (o *dangerMonitor) rateAt(s int, r *danger.Rule, end roster.Time, places ...api.KMRange) *api.LocalRate {
 	latest := rate.Until(end, o.plan.Period)
 	return r.RateAt(o.plan, s, o.read(s, r, min(end.Sub(latest.From()), danger.MaxOver), end), places...)
+}
+
+func markStrays(window []danger.Reading) {
+	for i := range window {
+		window[i].Stray = window[i].Carried
+	}
 }

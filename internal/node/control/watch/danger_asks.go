@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
@@ -77,6 +78,8 @@ func (o *dangerMonitor) recordAsking(s int, ev *alarm.Event, asks []danger.Ask) 
 type evidence struct {
 	monitor   *dangerMonitor
 	subregion int
+	// lock is the process's while it is not held, and otherwise nil.
+	lock sync.Locker
 	// kept is by side, from the west, and by kind.
 	kept [3][roster.Kinds]struct {
 		during   alarm.Span
@@ -86,6 +89,15 @@ type evidence struct {
 }
 
 func (o *dangerMonitor) evidenceOf(s int) *evidence { return &evidence{monitor: o, subregion: s} }
+
+// locked is for whatever reads more than the ledger, which has a lock of its own.
+func (e *evidence) locked(do func()) {
+	if e.lock != nil {
+		e.lock.Lock()
+		defer e.lock.Unlock()
+	}
+	do()
+}
 
 // heard is danger.Case.Heard. If it has to read the ledger, it reads enough for all the windows with some ends.
 func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []danger.Reading {
@@ -111,7 +123,11 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 	if kept.carried && slices.ContainsFunc(readings, isCarried) {
 		readings = slices.Clone(readings)
 		o.ledger.CountUnheard(readings, s, kind, during.From)
-		o.markStrays(readings, s, during.From)
+		e.locked(func() {
+			if o.undisturbed(s, during.From) {
+				markStrays(readings)
+			}
+		})
 	}
 	return readings
 }

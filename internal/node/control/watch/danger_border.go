@@ -28,7 +28,9 @@ func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, 
 		}
 		if widest != nil && o.ledger.Covers(s+side) {
 			readings := widest.Adjoining(slices.Clone(l.seen.heard(side, r.Measures, during, ends)), side)
-			all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings, during)})
+			if len(readings) > 0 {
+				l.seen.locked(func() { all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings, during)}) })
+			}
 		}
 	}
 	return all

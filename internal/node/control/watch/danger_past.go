@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // The present window lacks whatever is still on its way. So each period is judged again once its
@@ -21,9 +22,9 @@ const (
 	// One look at a subregion's backlog covers so long a time. It begins as much earlier again,
 	// to know whether a rule was standing.
 	reviewAtOnce = 10 * time.Minute
-	// In a second, so many subregions get a ration of such looks at each docket. A ration
-	// ends with a look that finds a rule met, since that costs more than all the others.
-	rationsEachTurn, looksEachRation = 10, 10
+	// All the backlogs share a ration of such looks, so often. It ends with a look
+	// that finds a rule met, since that costs more than all the others.
+	looksEachRation, rationEvery = 20, 100 * time.Millisecond
 	// After a pass through a docket, it rests so long for each look that it took, and at most restLongest.
 	// Readings that trickle in are then judged many at a time, and the work does not grow with their number.
 	restEach, restLongest = 10 * time.Second, 30 * time.Second
@@ -39,6 +40,9 @@ const (
 
 // review is how far the monitor has got with one subregion's backlog.
 type review struct {
+	// due is the last period whose readings are due, and justDue is set until that has had its look.
+	due                    roster.Period
+	justDue                bool
 	ofArrived, ofPostponed passes
 	// waiting and postponed are since when those dockets have had old periods, or 0. arrived is when one last came.
 	waiting, postponed, arrived roster.Time
@@ -51,6 +55,8 @@ type passes struct{ recent, older pass }
 
 // pass goes through a docket from its oldest period to its newest, so that none starves the others.
 type pass struct {
+	// open is set while it may go on.
+	open bool
 	// next is where the next look begins, and looks is how many came before it.
 	next  roster.Period
 	looks int
@@ -62,76 +68,152 @@ type pass struct {
 // lateAfter is how old a window must be for its alarm to be late.
 func (o *dangerMonitor) lateAfter() time.Duration { return o.plan.Lag + o.plan.Period + 10*time.Second }
 
-// lookBack judges the periods that have just come due, and some of any older ones.
-func (o *dangerMonitor) lookBack(l evaluation, turn int) {
+// lookBack decides which of a subregion's dockets are ready to be judged. JudgePast does that.
+func (o *dangerMonitor) lookBack(l evaluation) {
 	o.retry(l)
 	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
 	due := o.plan.PeriodAt(view.WatermarkAt(o.plan, l.present)) - 1
-	if first, last, found := o.ledger.Listed(ledger.Arrived, s, due, due); found {
-		o.rejudge(l, ledger.Arrived, first, last)
-	}
+	state.due = due
+	_, _, state.justDue = o.ledger.Listed(ledger.Arrived, s, due, due)
 	readFrom := o.readFrom(s)
 	o.relistPartial(s, readFrom)
 	_, _, unread := o.ledger.Listed(ledger.Postponed, s, 0, readFrom-1)
 	_, _, arrived := o.ledger.Listed(ledger.Arrived, s, 0, due-1)
 	_, _, postponed := o.ledger.Listed(ledger.Postponed, s, 0, due)
 	state.waiting, state.postponed = sinceWhen(arrived, state.waiting, l.now), sinceWhen(postponed, state.postponed, l.now)
-	if waited := l.now.Sub(state.waiting); arrived && (waited >= recordsLatest || waited >= recordsSoonest && !l.recordsUnread) {
+	waited := l.now.Sub(state.waiting)
+	ready := arrived && (waited >= recordsLatest || waited >= recordsSoonest && !l.recordsUnread)
+	if state.ofArrived.setOpen(ready); ready {
 		state.arrived = l.now
-		o.work(l, ledger.Arrived, &state.ofArrived, due, turn)
 	}
-	if postponed && (l.clear && !arrived && !unread && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost) {
-		o.work(l, ledger.Postponed, &state.ofPostponed, due, turn)
-	}
+	state.ofPostponed.setOpen(postponed && (l.clear && !arrived && !unread && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost))
 }
 
-// work takes one turn's looks at a docket.
-func (o *dangerMonitor) work(l evaluation, d ledger.Docket, p *passes, due roster.Period, turn int) {
-	recent := max(0, due-roster.Period(reviewAtOnce/o.plan.Period))
-	o.rejudgeNext(l, d, &p.recent, recent, due)
-	if !o.rationed(l.subregion, turn) || d == ledger.Postponed && o.continueLate(l, recent-1) {
-		return
-	}
-	for range looksEachRation {
-		if o.rejudgeNext(l, d, &p.older, 0, recent-1) {
-			return
+func (p *passes) setOpen(open bool) { p.recent.open, p.older.open = open, open }
+
+// JudgePast takes one step at judging late readings, as a budget.Task. It must be run again after WatchDanger, and once for each ration.
+func (w *Watcher) JudgePast() (aside func(), more bool) {
+	o := &w.danger
+	if k := o.looking; k != nil {
+		l, may := w.lookingBack(k.subregion)
+		if !may {
+			return nil, false
+		}
+		if !o.conclude(k, l) {
+			return o.prepare(k, w.host), true
+		}
+		o.looking = nil
+		if o.relistPartial(k.subregion, o.readFrom(k.subregion)); k.met && o.lastWasOlder {
+			o.ration = 0
 		}
 	}
+	if o.looking = w.nextLook(); o.looking == nil {
+		return nil, false
+	}
+	return o.prepare(o.looking, w.host), true
 }
 
-// rationed reports whether it is a subregion's turn, among those that have a backlog.
-func (o *dangerMonitor) rationed(s, turn int) bool {
-	before, all := 0, 0
-	for i, state := range o.reviews {
-		if i == s-o.owned.First {
-			before = all
-		}
-		if state.waiting != 0 || state.postponed != 0 {
-			all++
-		}
+// lookingBack returns the evaluation for a look at a subregion's past, and whether that may be taken now.
+func (w *Watcher) lookingBack(s int) (_ evaluation, may bool) {
+	l, judges := w.evaluate(w.layout.Subregion(s))
+	if !judges || l.presentOnly || l.checking {
+		return l, false
 	}
-	return (turn+before)%((all+rationsEachTurn-1)/rationsEachTurn) == 0
+	return w.danger.complete(l), true
 }
 
-// continueLate judges the periods that are listed next to a late danger, if there are any, and puts none off.
+// nextLook gives the recent periods and the older ones a look in turn, so that neither waits for all of the others.
+func (w *Watcher) nextLook() *look {
+	o := &w.danger
+	if now := w.clock.Steady(); now >= o.rationAt {
+		o.ration, o.rationAt = looksEachRation, now-now%steady.Time(rationEvery)+steady.Time(rationEvery)
+	}
+	for _, older := range []bool{!o.lastWasOlder, o.lastWasOlder} {
+		var k *look
+		if !older {
+			k = w.inTurn(&o.recentTurn, (*review).hasRecent, o.nextRecent)
+		} else if o.ration > 0 {
+			k = w.inTurn(&o.olderTurn, (*review).hasOlder, o.nextOlder)
+		}
+		if k != nil {
+			if o.lastWasOlder = older; older {
+				o.ration--
+			}
+			return k
+		}
+	}
+	return nil
+}
+
+// inTurn goes on round the owned subregions, to the next that has a look to take.
+func (w *Watcher) inTurn(turn *int, has func(*review) bool, next func(evaluation, *review) *look) *look {
+	for range w.danger.reviews {
+		*turn = (*turn + 1) % len(w.danger.reviews)
+		state := &w.danger.reviews[*turn]
+		if !has(state) {
+			continue
+		}
+		if l, may := w.lookingBack(w.layout.Owned.First + *turn); may {
+			if k := next(l, state); k != nil {
+				return k
+			}
+		}
+	}
+	return nil
+}
+
+func (r *review) hasRecent() bool {
+	return r.justDue || r.ofArrived.recent.open || r.ofPostponed.recent.open
+}
+func (r *review) hasOlder() bool { return r.ofArrived.older.open || r.ofPostponed.older.open }
+
+func (o *dangerMonitor) firstRecent(due roster.Period) roster.Period {
+	return max(0, due-roster.Period(reviewAtOnce/o.plan.Period))
+}
+
+func (o *dangerMonitor) nextRecent(l evaluation, state *review) *look {
+	if state.justDue {
+		state.justDue = false
+		return o.beginLook(l, ledger.Arrived, state.due, state.due)
+	}
+	if k := o.nextOf(l, ledger.Arrived, &state.ofArrived.recent, o.firstRecent(state.due), state.due); k != nil {
+		return k
+	}
+	return o.nextOf(l, ledger.Postponed, &state.ofPostponed.recent, o.firstRecent(state.due), state.due)
+}
+
+func (o *dangerMonitor) nextOlder(l evaluation, state *review) *look {
+	last := o.firstRecent(state.due) - 1
+	if k := o.nextOf(l, ledger.Arrived, &state.ofArrived.older, 0, last); k != nil || !state.ofPostponed.older.open {
+		return k
+	}
+	if k := o.continueLate(l, last); k != nil {
+		return k
+	}
+	return o.nextOf(l, ledger.Postponed, &state.ofPostponed.older, 0, last)
+}
+
+// continueLate looks at the periods that are listed next to a late danger, if there are any, and puts none off.
 // So one spell is followed outwards from where it was found, and its other parts do not ask as new ones.
-func (o *dangerMonitor) continueLate(l evaluation, due roster.Period) bool {
+func (o *dangerMonitor) continueLate(l evaluation, due roster.Period) *look {
 	s, most := l.subregion, roster.Period(reviewAtOnce/o.plan.Period)
 	for _, e := range o.logOf(s).OfKind(alarm.LateDanger) {
 		for _, d := range []ledger.Docket{ledger.Postponed, ledger.Arrived} {
 			if first, _, found := o.ledger.Listed(d, s, max(0, o.plan.PeriodAt(e.During.From)-most), min(due, o.plan.PeriodAt(e.During.To)+most)); found {
 				_, last, _ := o.ledger.Listed(d, s, first, min(due, first+most))
 				o.ledger.Strike(d, s, first, last)
-				o.rejudge(l, ledger.Postponed, first, last)
-				return true
+				return o.beginLook(l, ledger.Postponed, first, last)
 			}
 		}
 	}
-	return false
+	return nil
 }
 
 // relistPartial has the periods judged again that lacked some segment the last time, and no longer do.
 func (o *dangerMonitor) relistPartial(s int, readFrom roster.Period) {
+	if o.looking != nil && o.looking.subregion == s {
+		return // those of the look are listed there too
+	}
 	first, last, found := o.ledger.Listed(ledger.Partial, s, readFrom, roster.MaxPeriods)
 	for ; found; first, _, found = o.ledger.Listed(ledger.Partial, s, first+1, last) {
 		o.ledger.Strike(ledger.Partial, s, first, first)
@@ -146,97 +228,22 @@ func sinceWhen(holds bool, since, now roster.Time) roster.Time {
 	return cmp.Or(since, now)
 }
 
-// rejudgeNext takes the next periods of a docket, among those from one to due, unless it is resting. They stay listed until then.
-func (o *dangerMonitor) rejudgeNext(l evaluation, d ledger.Docket, p *pass, from, due roster.Period) (met bool) {
-	if l.now.Sub(p.ended).Abs() < p.rest {
-		return false
+// nextOf looks at the next periods of a docket, among those from one to due, unless it is resting. They stay listed until then.
+func (o *dangerMonitor) nextOf(l evaluation, d ledger.Docket, p *pass, from, due roster.Period) (k *look) {
+	if !p.open || l.now.Sub(p.ended).Abs() < p.rest {
+		p.open = false
+		return nil
 	}
 	if first, _, found := o.ledger.Listed(d, l.subregion, max(from, p.next), due); found {
 		_, last, _ := o.ledger.Listed(d, l.subregion, first, min(due, first+roster.Period(reviewAtOnce/o.plan.Period)))
 		p.next, p.looks = last+1, p.looks+1
-		met = o.rejudge(l, d, first, last)
+		k = o.beginLook(l, d, first, last)
 	}
 	if _, _, more := o.ledger.Listed(d, l.subregion, max(from, p.next), due-1); !more {
 		*p = pass{ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
 	}
-	return met
-}
-
-// rejudge takes periods off a docket, and tries the rules of their time on every window that holds part of them. It reports whether any was met.
-func (o *dangerMonitor) rejudge(l evaluation, d ledger.Docket, first, last roster.Period) (met bool) {
-	s, from, until := l.subregion, o.plan.PeriodStart(first)-1, o.plan.PeriodStart(last+1)
-	o.ledger.Strike(d, s, first, last)
-	if readFrom := o.readFrom(s); first < readFrom {
-		o.ledger.List(ledger.Partial, s, first, min(last, readFrom-1))
-	}
-	watermark := view.WatermarkAt(o.plan, l.present)
-	checked := roster.Never
-	if l.inStep {
-		checked = l.date
-	}
-	l.seen = o.evidenceOf(s) // or each look would read all that those before it did
-	look := &retrospect{evaluation: l, patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
-	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
-		for _, r := range gravestFirst(e.In(s)) {
-			to := min(to, until.Add(r.Window()))
-			if to > watermark {
-				// The windows that have yet to end are judged with the next period, even if that stays empty.
-				o.ledger.List(ledger.Arrived, s, o.plan.PeriodAt(watermark), o.plan.PeriodAt(watermark))
-			}
-			if o.rejudgeRule(look, e, began, r, alarm.Span{From: from, To: min(to, watermark)}) {
-				o.ledger.List(ledger.Postponed, s, first, last)
-			}
-		}
-	})
-	return look.met
-}
-
-// retrospect is one look at the past.
-type retrospect struct {
-	evaluation
-	// patient says that it may put windows off until the backlog has settled. askedLate is the review's, as the look began.
-	patient   bool
-	askedLate [3]roster.Time
-	met       bool
-}
-
-// rejudgeRule reports whether a window has been put off.
-func (o *dangerMonitor) rejudgeRule(l *retrospect, e *edition, began roster.Time, r *danger.Rule, ends alarm.Span) (putOff bool) {
-	if ends.From >= ends.To {
-		return false
-	}
-	s, from := l.subregion, ends.From
-	old := !o.onTime(l.evaluation, ends.From)
-	if old {
-		from = max(from.Add(-reviewAtOnce), began)
-	}
-	c := o.caseOf(l.evaluation, e, r, alarm.Span{From: from, To: ends.To})
-	if old && l.patient {
-		c.AtLeast = int(mostlyHeard * danger.Usual(o.plan, s, r.Measures, r.Window()))
-	}
-	spells, unsure := r.Spells(c.Heard(0, from.Add(-r.Window()), ends.To), from, ends.To, c.AtLeast, c.Beside(r))
-	for _, spell := range spells {
-		c.Stood, l.met = append(c.Stood, alarm.Span{From: spell.First, To: spell.Last}), true
-	}
-	asks, doubt := r.Uncovered(c, ends.From, ends.To)
-	// A backlog can come in pieces, each of which would ask. Once one has, the others wait until they can be seen together.
-	waits := l.patient && l.present.Sub(ends.To) > reviewAtOnce &&
-		slices.ContainsFunc(l.askedLate[levelOf(r):], func(t roster.Time) bool { return l.now.Sub(t).Abs() < postponeAtMost })
-	for i := range spells {
-		spell := &spells[i]
-		own := take(&asks, func(a danger.Ask) bool { return spell.First <= a.At && a.At <= spell.Last })
-		if spell.Last > ends.From && !o.tell(l.evaluation, e, r, spell, own, waits) {
-			putOff = true
-		}
-	}
-	// What is left is growth while the rule stood and was not met.
-	for _, a := range asks {
-		then := l.evaluation
-		if then.present = a.At; !o.raiseUnmet(then, r, []danger.Ask{a}) {
-			o.tell(l.evaluation, e, r, &danger.Spell{First: a.At, Last: a.At, Worst: c.Heard(0, a.At.Add(-r.Window()), a.At)}, []danger.Ask{a}, false)
-		}
-	}
-	return putOff || unsure || doubt
+	p.open = p.open && k != nil
+	return k
 }
 
 // take moves some asks out of a list.

@@ -45,6 +45,7 @@ func (r *rig) secondsUntilAlarmed(l evaluation, each func(second int)) (second i
 		each(second)
 		l.subregion, l.now, l.date = 2, r.Now(), r.Now()
 		r.watcher.danger.watch(l, 0)
+		parttest.Finish(r.watcher.JudgePast)
 	}
 	return second - 1
 }
@@ -238,7 +239,7 @@ func TestAWeeksBacklogAsksOnceForEachSpellAndDelaysNothing(t *testing.T) {
 			}
 			for range 20 * 60 {
 				r.After(time.Second)
-				r.watcher.WatchDanger(r.Sub, 0)
+				r.watchDanger(r.Sub)
 			}
 			var got [][2]roster.Period
 			for _, e := range r.Sub.Alarms.Episodes() {
@@ -252,29 +253,5 @@ func TestAWeeksBacklogAsksOnceForEachSpellAndDelaysNothing(t *testing.T) {
 				t.Errorf("it asks about the minutes %v, for %v", got, spells)
 			}
 		})
-	}
-}
-
-func TestBacklogsShareABudgetAndNoneStarves(t *testing.T) {
-	for _, waiting := range []int{1, 7, 10, 11, 200} {
-		o := dangerMonitor{reviews: make([]review, 200)}
-		for s := range waiting {
-			o.reviews[s*(200/waiting)].waiting = 1
-		}
-		served := map[int]bool{}
-		for turn := range 20 {
-			looks := 0
-			for s := range o.reviews {
-				if o.reviews[s].waiting != 0 && o.rationed(s, turn) {
-					looks, served[s] = looks+1, true
-				}
-			}
-			if looks > rationsEachTurn {
-				t.Errorf("%d backlogs take %d rations in a turn", waiting, looks)
-			}
-		}
-		if len(served) != waiting {
-			t.Errorf("of %d backlogs, %d have had a look in twenty turns", waiting, len(served))
-		}
 	}
 }

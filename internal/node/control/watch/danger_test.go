@@ -41,7 +41,7 @@ func BenchmarkJudging(b *testing.B) {
 			}
 			r.At(r.Plan.PeriodStart(p+1) - 1)
 			r.Report(reports...)
-			r.watcher.WatchDanger(r.Sub, 0)
+			r.watchDanger(r.Sub)
 		}
 		b.Run(name+"/second", func(b *testing.B) {
 			for turn := 0; b.Loop(); turn++ {
@@ -50,7 +50,10 @@ func BenchmarkJudging(b *testing.B) {
 		})
 		b.Run(name+"/backlog", func(b *testing.B) {
 			for b.Loop() {
-				r.watcher.danger.rejudge(evaluation{subregion: 2, now: r.Now(), date: r.Now(), present: r.Now()}, ledger.Arrived, 160, 179)
+				o := &r.watcher.danger
+				o.looking = o.beginLook(o.complete(evaluation{subregion: 2, now: r.Now(), date: r.Now()}), ledger.Arrived, 160, 179)
+				o.prepare(o.looking, r)()
+				parttest.Finish(r.watcher.JudgePast)
 			}
 		})
 	}

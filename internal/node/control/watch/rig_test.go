@@ -48,6 +48,8 @@ func (r *rig) Facts(*view.Subregion) availability.Facts    { return r.facts }
 func (*rig) Condition(*view.Subregion) availability.Reason { return availability.Available }
 func (*rig) Judges(*view.Subregion) (bool, bool)           { return true, false }
 func (*rig) ReadFrom(int) roster.Period                    { return 0 }
+func (*rig) Lock()                                         {}
+func (*rig) Unlock()                                       {}
 func (*rig) Checkpoint()                                   {}
 
 func (r *rig) Revise(a *api.Action, c revision.Change) error {
@@ -96,7 +98,7 @@ func (r *rig) water(high ...roster.SensorID) {
 // look judges subregion 2, and returns the event that it adds, if any.
 func (r *rig) look() *alarm.Event {
 	before := len(r.Records())
-	r.watcher.WatchDanger(r.Sub, 0)
+	r.watchDanger(r.Sub)
 	if all := r.Records(); len(all) > before {
 		return all[len(all)-1].Event
 	}
@@ -139,4 +141,10 @@ func (r *rig) dangerAsks() (asks int) {
 		}
 	}
 	return asks
+}
+
+// watchDanger judges a subregion's present, and as much of the past as is due.
+func (r *rig) watchDanger(sub *view.Subregion) {
+	r.watcher.WatchDanger(sub, 0)
+	parttest.Finish(r.watcher.JudgePast)
 }

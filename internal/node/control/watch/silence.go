@@ -30,7 +30,13 @@ type silence struct {
 
 // AheadOfSensors reports whether a clock that is out of step, or has just raced, has taken the date past what most sensors have reported. All would then seem silent.
 func (w *Watcher) AheadOfSensors() bool {
-	return (w.clock.Verdict() != clock.InStep || w.clock.Raced(3*w.plan.Period)) && w.clock.Date().Sub(w.ledger.Reported()) > w.plan.Period
+	if w.clock.Verdict() == clock.InStep && !w.clock.Raced(3*w.plan.Period) {
+		return false
+	}
+	if now := w.clock.Steady(); now >= w.reportedUntil {
+		w.reported, w.reportedUntil = w.ledger.Reported(), now.Add(min(view.Heartbeat, w.plan.Period/10))
+	}
+	return w.clock.Date().Sub(w.reported) > w.plan.Period
 }
 
 // WatchSilence raises one alarm for a cluster of lost sensors. Only hearing

@@ -6,6 +6,7 @@
 package watch
 
 import (
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -23,6 +24,8 @@ import (
 
 // Host is what a Watcher needs of its process.
 type Host interface {
+	// Locker is the process's lock. Only the work that JudgePast sets aside takes it.
+	sync.Locker
 	// Condition returns what the latest replies say of a subregion's storage, leaving out claims of a moment.
 	Condition(*view.Subregion) availability.Reason
 	// Facts returns all that bears on its availability.
@@ -69,6 +72,9 @@ type Watcher struct {
 
 	danger dangerMonitor
 	states view.Table[subregionState]
+	// reported is the ledger's Reported, which is too costly to ask for each subregion. It is good until reportedUntil.
+	reported      roster.Time
+	reportedUntil steady.Time
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[message.Addr]api.Vitals
 	// controls are the other control processes that this one is told of, by index.
