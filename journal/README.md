@@ -23,300 +23,300 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 
 | Lost data, and a wrong `complete` | State |
 |---|---|
-| [L1: a restarted holder hid any log of over 16 chains](l01-restarted-holder-hides-log.md) | Fixed |
-| [L2: a holder that had just returned counted as a copy](l02-copies-counted-too-soon.md) | Fixed |
-| [L3: a late page of tips stood for a later listing](l03-stale-page-of-tips.md) | Fixed |
-| [L4: a replica from before a growth passed over an added spare's readings](l04-replica-from-before-a-growth.md) | Fixed |
-| [L5: a wiped holder stood in for one that had an enrolment](l05-enrolment-lost-with-a-wipe.md) | Fixed |
-| [L6: a replica expired readings by a retention that had been lengthened](l06-stale-retention-deletes.md) | Fixed |
-| [L7: ten seconds of slow clocks deleted batches that no segment stood for](l07-slow-boot-deletes-unsealed.md) | Fixed |
-| [L8: lowering the replicas discarded the only copies of an action](l08-fewer-replicas.md) | Fixed |
-| [L9: a copy restored for practice took over the real network](l09-practice-copy-takes-the-network.md) | Fixed |
-| [L10: a survivor's horizon deleted what had been restored](l10-lost-era-horizon.md) | Fixed |
-| [L11: the lost network's settings came back after a restore](l11-lost-networks-settings-come-back.md) | Fixed |
-| [L12: an honest survivor was proven a cheat](l12-survivor-framed-after-restore.md) | Fixed |
-| [L13: a backup lacked confirmed revocations and rules](l13-backup-misses-revocations.md) | Fixed |
-| [L14: a backup from an older copy of the authority lacked whole shards](l14-backup-misses-added-shard.md) | Fixed |
-| [L15: a restore that was killed could be started, with no readings](l15-broken-restore-starts-empty.md) | Fixed |
-| [L16: a restore onto new control machines was empty](l16-restore-to-new-control-machines.md) | Fixed |
-| [L17: two operators' changes of the plan displaced each other](l17-two-operators.md) | Fixed |
-| [L18: a killed `grow` changed past answers](l18-killed-growth.md) | Fixed |
-| [L19: readings that a cut-off primary had noted went to nobody else](l19-primarys-note-strands-readings.md) | Fixed |
-| [L20: a confirmed token was lost with the control disks](l20-revision-on-control-disks-only.md) | Fixed |
+| [L1: a restarted holder hid any log of over 16 chains](bugs/l01-restarted-holder-hides-log.md) | Fixed |
+| [L2: a holder that had just returned counted as a copy](bugs/l02-copies-counted-too-soon.md) | Fixed |
+| [L3: a late page of tips stood for a later listing](bugs/l03-stale-page-of-tips.md) | Fixed |
+| [L4: a replica from before a growth passed over an added spare's readings](bugs/l04-replica-from-before-a-growth.md) | Fixed |
+| [L5: a wiped holder stood in for one that had an enrolment](bugs/l05-enrolment-lost-with-a-wipe.md) | Fixed |
+| [L6: a replica expired readings by a retention that had been lengthened](bugs/l06-stale-retention-deletes.md) | Fixed |
+| [L7: ten seconds of slow clocks deleted batches that no segment stood for](bugs/l07-slow-boot-deletes-unsealed.md) | Fixed |
+| [L8: lowering the replicas discarded the only copies of an action](bugs/l08-fewer-replicas.md) | Fixed |
+| [L9: a copy restored for practice took over the real network](bugs/l09-practice-copy-takes-the-network.md) | Fixed |
+| [L10: a survivor's horizon deleted what had been restored](bugs/l10-lost-era-horizon.md) | Fixed |
+| [L11: the lost network's settings came back after a restore](bugs/l11-lost-networks-settings-come-back.md) | Fixed |
+| [L12: an honest survivor was proven a cheat](bugs/l12-survivor-framed-after-restore.md) | Fixed |
+| [L13: a backup lacked confirmed revocations and rules](bugs/l13-backup-misses-revocations.md) | Fixed |
+| [L14: a backup from an older copy of the authority lacked whole shards](bugs/l14-backup-misses-added-shard.md) | Fixed |
+| [L15: a restore that was killed could be started, with no readings](bugs/l15-broken-restore-starts-empty.md) | Fixed |
+| [L16: a restore onto new control machines was empty](bugs/l16-restore-to-new-control-machines.md) | Fixed |
+| [L17: two operators' changes of the plan displaced each other](bugs/l17-two-operators.md) | Fixed |
+| [L18: a killed `grow` changed past answers](bugs/l18-killed-growth.md) | Fixed |
+| [L19: readings that a cut-off primary had noted went to nobody else](bugs/l19-primarys-note-strands-readings.md) | Fixed |
+| [L20: a confirmed token was lost with the control disks](bugs/l20-revision-on-control-disks-only.md) | Fixed |
 
 | Clocks | State |
 |---|---|
-| [C1: a control machine that was suspended answered for an old window](c01-suspended-control.md) | Fixed |
-| [C2: in an outage, one node's wrong clock stopped every query and a flood's alarm](c02-lone-node-wrong-clock.md) | Fixed in part |
-| [C3: one node that shared its error kept a wrong control clock in step](c03-clock-tie.md) | Fixed |
-| [C4: reports that were sent again vouched for a slow clock](c04-resent-reports-look-prompt.md) | Fixed |
-| [C5: changes were dated by a clock that nobody had checked](c05-changes-dated-by-an-unchecked-clock.md) | Fixed in part |
-| [C6: a storage node's clock hid a pause, and so a cut from the radio](c06-pause-hidden-by-clock.md) | Fixed |
+| [C1: a control machine that was suspended answered for an old window](bugs/c01-suspended-control.md) | Fixed |
+| [C2: in an outage, one node's wrong clock stopped every query and a flood's alarm](bugs/c02-lone-node-wrong-clock.md) | Fixed in part |
+| [C3: one node that shared its error kept a wrong control clock in step](bugs/c03-clock-tie.md) | Fixed |
+| [C4: reports that were sent again vouched for a slow clock](bugs/c04-resent-reports-look-prompt.md) | Fixed |
+| [C5: changes were dated by a clock that nobody had checked](bugs/c05-changes-dated-by-an-unchecked-clock.md) | Fixed in part |
+| [C6: a storage node's clock hid a pause, and so a cut from the radio](bugs/c06-pause-hidden-by-clock.md) | Fixed |
 
 | Missed floods and wrong alarms | State |
 |---|---|
-| [A1: rules were confirmed, and then ignored](a01-confirmed-rules-ignored.md) | Fixed |
-| [A2: added subregions had no rules](a02-added-subregions-have-no-rules.md) | Fixed |
-| [A3: a rule crashed every control process](a03-rule-that-crashes.md) | Fixed |
-| [A4: `rules apply` dropped unknown keys](a04-rules-file-drops-keys.md) | Fixed |
-| [A5: a flood under the wrong rules was never judged again](a05-flood-under-void-rules.md) | Fixed |
-| [A6: A new flood under an acknowledged alarm asked nobody](a06-new-danger-under-acknowledged-alarm.md) | Fixed |
-| [A7: Sensors drowned after a silence alarm was cleared, and none opened](a07-silence-after-a-clear.md) | Fixed |
-| [A8: No silence was judged while most of a shard's nodes were out](a08-silence-beside-a-large-outage.md) | Fixed |
-| [A9: A node that stalled for moments muted every silence alarm](a09-stalling-node-mutes-silence.md) | Fixed |
-| [A10: One captured node at an outage's edge stopped the carrying](a10-captured-node-ends-trains.md) | Fixed |
-| [A11: sensors that dated a report ahead made a live flood late](a11-sensors-dated-ahead.md) | Fixed |
-| [A12: Half of a subregion drowned behind a dead node, with no alarm](a12-drowning-behind-a-dead-node.md) | Fixed |
-| [A13: a replaced control machine had no webhook](a13-webhook-lost-with-a-replica.md) | Fixed |
-| [A14: after a withdrawn clear, the webhook's last word was `closed`](a14-webhook-after-withdrawal.md) | Fixed |
-| [A15: A late alarm for two crests could not be acknowledged or cleared](a15-late-alarm-never-closes.md) | Fixed |
-| [A16: One late finding made a whole alarm late](a16-late-finding-makes-all-late.md) | Fixed |
-| [A17: an announced alarm never ended, and an id passed to another alarm](a17-orphans-and-reused-ids.md) | Fixed |
-| [A18: `control-down` closed for a dead process, or opened late or never](a18-control-down.md) | Fixed |
-| [A19: honest floods raised misbehaviour alarms](a19-honest-floods-accused.md) | Fixed |
-| [A19: an event that the receiver objected to was dropped](a19-refused-event-dropped.md) | Fixed |
+| [A1: rules were confirmed, and then ignored](bugs/a01-confirmed-rules-ignored.md) | Fixed |
+| [A2: added subregions had no rules](bugs/a02-added-subregions-have-no-rules.md) | Fixed |
+| [A3: a rule crashed every control process](bugs/a03-rule-that-crashes.md) | Fixed |
+| [A4: `rules apply` dropped unknown keys](bugs/a04-rules-file-drops-keys.md) | Fixed |
+| [A5: a flood under the wrong rules was never judged again](bugs/a05-flood-under-void-rules.md) | Fixed |
+| [A6: A new flood under an acknowledged alarm asked nobody](bugs/a06-new-danger-under-acknowledged-alarm.md) | Fixed |
+| [A7: Sensors drowned after a silence alarm was cleared, and none opened](bugs/a07-silence-after-a-clear.md) | Fixed |
+| [A8: No silence was judged while most of a shard's nodes were out](bugs/a08-silence-beside-a-large-outage.md) | Fixed |
+| [A9: A node that stalled for moments muted every silence alarm](bugs/a09-stalling-node-mutes-silence.md) | Fixed |
+| [A10: One captured node at an outage's edge stopped the carrying](bugs/a10-captured-node-ends-trains.md) | Fixed |
+| [A11: sensors that dated a report ahead made a live flood late](bugs/a11-sensors-dated-ahead.md) | Fixed |
+| [A12: Half of a subregion drowned behind a dead node, with no alarm](bugs/a12-drowning-behind-a-dead-node.md) | Fixed |
+| [A13: a replaced control machine had no webhook](bugs/a13-webhook-lost-with-a-replica.md) | Fixed |
+| [A14: after a withdrawn clear, the webhook's last word was `closed`](bugs/a14-webhook-after-withdrawal.md) | Fixed |
+| [A15: A late alarm for two crests could not be acknowledged or cleared](bugs/a15-late-alarm-never-closes.md) | Fixed |
+| [A16: One late finding made a whole alarm late](bugs/a16-late-finding-makes-all-late.md) | Fixed |
+| [A17: an announced alarm never ended, and an id passed to another alarm](bugs/a17-orphans-and-reused-ids.md) | Fixed |
+| [A18: `control-down` closed for a dead process, or opened late or never](bugs/a18-control-down.md) | Fixed |
+| [A19: honest floods raised misbehaviour alarms](bugs/a19-honest-floods-accused.md) | Fixed |
+| [A19: an event that the receiver objected to was dropped](bugs/a19-refused-event-dropped.md) | Fixed |
 
 | Captured nodes, and strangers | State |
 |---|---|
-| [N1: bands dated years ahead stalled every replica](n01-bands-dated-ahead.md) | Fixed |
-| [N2: a revoked sensor kept its subregion from ever being complete](n02-revoked-sensor-dated-ahead.md) | Fixed |
-| [N3: one node's replies hung both replicas](n03-replies-that-name-many-logs.md) | Fixed |
-| [N4: unasked batches made distant nodes seem down](n04-unasked-batches.md) | Fixed |
-| [N5: tips took memory without bound](n05-tips-without-bound.md) | Fixed |
-| [N6: a backup kept its neighbours `unavailable` without end](n06-backup-holds-neighbours.md) | Fixed in part |
-| [N7: a primary made its honest backups seem down](n07-primary-drowns-backups.md) | Fixed |
-| [N8: padded replies to challenges filled honest disks](n08-padded-replies.md) | Fixed |
-| [N9: a captured primary escaped its ration](n09-ration-escaped.md) | Fixed |
-| [N10: a removed replica kept an operator's rights](n10-removed-replica.md) | Fixed |
-| [N11: callers with no token who never read locked the operator out](n11-unread-responses.md) | Fixed |
-| [N12: each report from a sealed hour had a whole segment decoded](n12-old-reports-decode-segments.md) | Fixed |
-| [N13: one captured backup kept receipts from its neighbour's sensors](n13-backup-stops-receipts.md) | Fixed |
-| [N14: a captured sensor spoiled honest proofs, and junk swelled them](n14-captured-sensor-spoils-proofs.md) | Fixed |
-| [N15: flapping vitals filled the office log](n15-flapping-vitals.md) | Fixed |
-| [N16: a rebooted sensor took a replaced key, and a node could aim its packets at a stranger](n16-old-keys-and-false-addresses.md) | Fixed |
+| [N1: bands dated years ahead stalled every replica](bugs/n01-bands-dated-ahead.md) | Fixed |
+| [N2: a revoked sensor kept its subregion from ever being complete](bugs/n02-revoked-sensor-dated-ahead.md) | Fixed |
+| [N3: one node's replies hung both replicas](bugs/n03-replies-that-name-many-logs.md) | Fixed |
+| [N4: unasked batches made distant nodes seem down](bugs/n04-unasked-batches.md) | Fixed |
+| [N5: tips took memory without bound](bugs/n05-tips-without-bound.md) | Fixed |
+| [N6: a backup kept its neighbours `unavailable` without end](bugs/n06-backup-holds-neighbours.md) | Fixed in part |
+| [N7: a primary made its honest backups seem down](bugs/n07-primary-drowns-backups.md) | Fixed |
+| [N8: padded replies to challenges filled honest disks](bugs/n08-padded-replies.md) | Fixed |
+| [N9: a captured primary escaped its ration](bugs/n09-ration-escaped.md) | Fixed |
+| [N10: a removed replica kept an operator's rights](bugs/n10-removed-replica.md) | Fixed |
+| [N11: callers with no token who never read locked the operator out](bugs/n11-unread-responses.md) | Fixed |
+| [N12: each report from a sealed hour had a whole segment decoded](bugs/n12-old-reports-decode-segments.md) | Fixed |
+| [N13: one captured backup kept receipts from its neighbour's sensors](bugs/n13-backup-stops-receipts.md) | Fixed |
+| [N14: a captured sensor spoiled honest proofs, and junk swelled them](bugs/n14-captured-sensor-spoils-proofs.md) | Fixed |
+| [N15: flapping vitals filled the office log](bugs/n15-flapping-vitals.md) | Fixed |
+| [N16: a rebooted sensor took a replaced key, and a node could aim its packets at a stranger](bugs/n16-old-keys-and-false-addresses.md) | Fixed |
 
 | Other wrong answers, and dead ends | State |
 |---|---|
-| [W1: a series ignored carried digests](w01-carried-in-series.md) | Fixed |
-| [W2: lists that lacked actions and alarms claimed to be whole](w02-short-lists-look-whole.md) | Fixed in part |
-| [W3: a cut-off replica gave its own blindness as the truth](w03-cut-off-replica-calls-all-silent.md) | Fixed |
-| [W4: stored readings were called lost in transit](w04-stored-reading-called-lost.md) | Fixed |
-| [W5: a stream missed late readings that came sealed, or during its break](w05-stream-misses-late-readings.md) | Fixed |
-| [W6: `km` left out withheld gaps](w06-km-leaves-out-withheld-gaps.md) | Fixed |
-| [W7: logger files were misread in silence](w07-logger-files-misread.md) | Fixed |
-| [W8: jitter starved a narrow link](w08-jitter-starves-the-link.md) | Fixed |
-| [W9: a run of revisions made the whole network unavailable](w09-run-of-revisions.md) | Fixed |
-| [W10: a replica that was cut from storage called healthy subregions `unavailable`](w10-replica-without-links.md) | Fixed |
-| [W11: a copy lost its turn in the round of checks](w11-review-skips-copy.md) | Fixed |
-| [W12: three dead ends after a change of the network](w12-dead-ends.md) | Fixed |
-| [W13: an added subregion had gaps from before it began](w13-gaps-before-a-subregion-began.md) | Fixed |
-| [W14: a replica on an empty disk called a good token wrong](w14-good-token-refused-after-a-start.md) | Fixed |
-| [W14: a stream over another shard's distant node was refused as overloaded](w14-stream-over-distant-shard.md) | Fixed |
-| [W15: `--watch` skipped a second silence, and `--to` could mean tomorrow](w15-watch-and-to.md) | Fixed |
-| [W16: the console showed old things as present, and went blind after growth](w16-console-shows-old-as-present.md) | Fixed |
-| [W17: carrying was measured only while the relays' budgets were fresh](w17-carrying-measured-too-briefly.md) | Fixed |
-| [W18: a replica never got the carried digests that it had missed](w18-carried-digests-missed.md) | Fixed |
-| [W18: a cell's distance could lie in the next cell](w18-cell-of-a-km.md) | Fixed |
-| [W19: many masking relays hide for longer among lost reports](w19-many-relays-among-lost-reports.md) | Open |
-| [W19: a radio cut showed late in a sparse network](w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
+| [W1: a series ignored carried digests](bugs/w01-carried-in-series.md) | Fixed |
+| [W2: lists that lacked actions and alarms claimed to be whole](bugs/w02-short-lists-look-whole.md) | Fixed in part |
+| [W3: a cut-off replica gave its own blindness as the truth](bugs/w03-cut-off-replica-calls-all-silent.md) | Fixed |
+| [W4: stored readings were called lost in transit](bugs/w04-stored-reading-called-lost.md) | Fixed |
+| [W5: a stream missed late readings that came sealed, or during its break](bugs/w05-stream-misses-late-readings.md) | Fixed |
+| [W6: `km` left out withheld gaps](bugs/w06-km-leaves-out-withheld-gaps.md) | Fixed |
+| [W7: logger files were misread in silence](bugs/w07-logger-files-misread.md) | Fixed |
+| [W8: jitter starved a narrow link](bugs/w08-jitter-starves-the-link.md) | Fixed |
+| [W9: a run of revisions made the whole network unavailable](bugs/w09-run-of-revisions.md) | Fixed |
+| [W10: a replica that was cut from storage called healthy subregions `unavailable`](bugs/w10-replica-without-links.md) | Fixed |
+| [W11: a copy lost its turn in the round of checks](bugs/w11-review-skips-copy.md) | Fixed |
+| [W12: three dead ends after a change of the network](bugs/w12-dead-ends.md) | Fixed |
+| [W13: an added subregion had gaps from before it began](bugs/w13-gaps-before-a-subregion-began.md) | Fixed |
+| [W14: a replica on an empty disk called a good token wrong](bugs/w14-good-token-refused-after-a-start.md) | Fixed |
+| [W14: a stream over another shard's distant node was refused as overloaded](bugs/w14-stream-over-distant-shard.md) | Fixed |
+| [W15: `--watch` skipped a second silence, and `--to` could mean tomorrow](bugs/w15-watch-and-to.md) | Fixed |
+| [W16: the console showed old things as present, and went blind after growth](bugs/w16-console-shows-old-as-present.md) | Fixed |
+| [W17: carrying was measured only while the relays' budgets were fresh](bugs/w17-carrying-measured-too-briefly.md) | Fixed |
+| [W18: a replica never got the carried digests that it had missed](bugs/w18-carried-digests-missed.md) | Fixed |
+| [W18: a cell's distance could lie in the next cell](bugs/w18-cell-of-a-km.md) | Fixed |
+| [W19: many masking relays hide for longer among lost reports](bugs/w19-many-relays-among-lost-reports.md) | Open |
+| [W19: a radio cut showed late in a sparse network](bugs/w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
 
 | Tests and checks | State |
 |---|---|
-| [T1: `hosts apply` ended before the moved node had its copies](t01-machines-change-under-load.md) | Fixed |
-| [T2: the checkers excused too much](t02-checkers-excuse-too-much.md) | Fixed in part |
-| [T3: `wipe` and `rollback` were kinder than a lost disk](t03-faults-kinder-than-disks.md) | Fixed |
-| [T4: the campaign could not see most of the known bugs](t04-campaign-blind-spots.md) | Fixed in part |
-| [T5: twelve older seeds still failed](t05-old-failing-seeds.md) | Fixed in part |
-| [T6: stale stream labels after a long power cut](t06-stale-labels-under-load.md) | Not a bug of Levee's |
-| [T7: a hole in a replayed file failed the check](t07-hole-in-a-logger-file.md) | Fixed |
+| [T1: `hosts apply` ended before the moved node had its copies](bugs/t01-machines-change-under-load.md) | Fixed |
+| [T2: the checkers excused too much](bugs/t02-checkers-excuse-too-much.md) | Fixed in part |
+| [T3: `wipe` and `rollback` were kinder than a lost disk](bugs/t03-faults-kinder-than-disks.md) | Fixed |
+| [T4: the campaign could not see most of the known bugs](bugs/t04-campaign-blind-spots.md) | Fixed in part |
+| [T5: twelve older seeds still failed](bugs/t05-old-failing-seeds.md) | Fixed in part |
+| [T6: stale stream labels after a long power cut](bugs/t06-stale-labels-under-load.md) | Not a bug of Levee's |
+| [T7: a hole in a replayed file failed the check](bugs/t07-hole-in-a-logger-file.md) | Fixed |
 
 | Found while the others were fixed | State |
 |---|---|
-| [The campaign missed readings of a levee that was still split](x-a-levee-that-stayed-split.md) | Fixed |
-| [A surviving machine that an earlier restore had added could not join](x-added-survivor-refused.md) | Fixed |
-| [A stretch's list showed only a part of an alarm](x-alarm-cut-at-a-shard.md) | Fixed |
-| [An altered copy was repaired, and nobody was told](x-altered-copy-untold.md) | Fixed |
-| [A subregion stayed unavailable after an attack had overlapped a cut](x-attacker-skips-unpushed-batches.md) | Fixed |
-| [A backup from an older copy on one machine was refused with the wrong advice](x-backup-from-an-older-copy-advice.md) | Fixed |
-| [A backup could take one shard's store for another's](x-backup-of-the-wrong-shard.md) | Fixed |
-| [`backup` exited with 0 for a backup that `restore` refused](x-backup-without-a-scenario.md) | Fixed |
-| [The backup's `network.json` did not catch up in a restored network](x-backups-manifest-after-a-restore.md) | Fixed |
-| [An alarm on a border closed for missing data](x-border-alarm-closed.md) | Fixed |
-| [A boil on the border of a stretch with its own limit raised no alarm](x-border-between-two-rules.md) | Fixed |
-| [A boil on a border grew unasked on its smaller side](x-border-growth-unseen.md) | Fixed |
-| [Relays spent their budgets on stale courses, and had none for the backlog](x-budgets-spent-on-stale-courses.md) | Fixed in part |
-| [Four campaign seeds that missed a record or an alarm](x-campaign-records.md) | Fixed |
-| [Four seeds of a fresh campaign](x-campaign-windows.md) | Fixed in part |
-| [A simulated captured node was never audited after a restore](x-captured-node-after-a-restore.md) | Fixed |
-| [In an outage, a boil on a border raised no alarm](x-carried-boil-on-a-border.md) | Fixed |
-| [A flood during an outage raised no alarm if its own shard was away](x-carried-digests-of-another-shard.md) | Fixed |
-| [One carried reading made the dead count as calm](x-carried-reading-thins-a-share.md) | Fixed |
-| [On one machine, a certificate for its public name cut the shards from each other](x-certificate-for-a-public-name.md) | Fixed |
-| [A replica that woke carried out a change that had been overtaken](x-change-carried-out-on-waking.md) | Fixed |
-| [Making a rule stricter closed its alarm, with the sensors drowned](x-changed-rule-closes-alarm.md) | Fixed |
-| [A backup that claimed only at the heartbeat kept a neighbour `unavailable`](x-claim-timed-for-the-heartbeat.md) | Fixed |
-| [Clocks that stepped back together gave old windows as `complete`](x-clocks-step-back-together.md) | Fixed |
-| [Listing a backup's machines spoilt the backup](x-command-changes-a-backup.md) | Fixed |
-| [A survivor made a window `complete` without the sensors that its network had added](x-complete-without-a-lost-growth.md) | Fixed |
-| [The console believed a label however late it came](x-console-believes-late-labels.md) | Fixed |
-| [The console repeated a refused action under the same id](x-console-keeps-a-refused-id.md) | Fixed |
-| [In a wide outage, the console stayed on a blind replica](x-console-stays-on-a-blind-replica.md) | Fixed |
-| [The console said "No contact" while an unfit process answered](x-console-stays-on-a-dead-process.md) | Fixed |
-| [The console's test could follow a living sensor, and wait for it to be silent](x-console-test-follows-a-living-sensor.md) | Fixed |
-| [A node that had kept restarting stayed `unavailable` for minutes](x-crash-loop-debt.md) | Fixed |
-| [In an outage the right replica dated by its slow peer, and refused acknowledgements](x-dated-by-the-slow-peer.md) | Fixed |
-| [Over a slow link the client kept a cut-off replica's reply](x-degraded-reply-over-a-slow-link.md) | Fixed |
-| [Growth added a subregion that its radio could not serve, and said nothing](x-dense-growth.md) | Fixed |
-| [The doubt about a captured sensor ended where the backlog stood](x-doubt-ends-in-the-backlog.md) | Fixed |
-| [A band that the ledger had dropped kept a log from being sealed](x-dropped-band-stops-sealing.md) | Fixed |
-| [A practice copy that an earlier release had restored could give the real network orders](x-earlier-practice-copy.md) | Fixed in part |
-| [Rules that a stalled replica had taken replaced later ones](x-earlier-rules-win-a-tie.md) | Fixed |
-| [An edit of the rules hid growth under a rule that stood unmet](x-edit-hides-unmet-growth.md) | Fixed |
-| [Void rules closed a hidden danger for good, and an edit held a calm one open](x-edits-held-to-one-rule.md) | Fixed |
-| [A failed measurement in a logger file was no gap if a status stood beside it](x-empty-cell-beside-a-status.md) | Fixed |
-| [A retirement overrode the enrolment that came after it](x-enrolment-before-its-retirement.md) | Fixed |
-| [Every replica that was left gave 503, though none knew better](x-every-replica-sends-clients-on.md) | Fixed |
-| [Evidence was empty for a sensor that had walked into another shard](x-evidence-in-another-shard.md) | Fixed |
-| [A logger's failed 0 was read, if the failure stood outside its column of status](x-failed-zero-beside-a-message.md) | Fixed |
-| [A primary that feigned restarts dropped alarming readings with no alarm](x-feigned-restarts-mute-the-detector.md) | Fixed in part |
-| [After a long stop, a second flood hid under the first one's acknowledgement](x-flood-after-a-long-stop.md) | Fixed |
-| [A flood waited for a starting process to catch up](x-flood-behind-a-slow-start.md) | Fixed |
-| [A shard that could not tell the time kept its flood to itself](x-flood-behind-an-unchecked-clock.md) | Fixed |
-| [After a restore, a new flood hid under the backup's alarm](x-flood-under-the-backups-alarm.md) | Fixed |
-| [The console gave a followed sensor's old state as its present one](x-followed-sensor-shown-as-present.md) | Fixed |
-| [A follower kept a claim that its leader had seen withdrawn](x-follower-keeps-withdrawn-claim.md) | Fixed |
-| [A disk that was full at a store's first start was taken for damage](x-full-disk-at-first-start.md) | Fixed |
-| [After two breaks, a watch neither printed a late reading nor said to ask for it](x-gap-forgotten-at-a-break.md) | Fixed |
-| [A replica with a slow clock exported old pressures](x-gauges-by-a-wrong-clock.md) | Fixed |
-| [A subregion that was added again after the survivors had joined never got its copies](x-growth-after-the-survivors.md) | Fixed |
-| [`grow` and `hosts apply` at once left a node on a removed machine](x-growth-during-a-change-of-machines.md) | Fixed |
-| [The simulator let a growth be taken by the process that it added](x-growth-taken-by-its-own-process.md) | Fixed |
-| [A healthy replica marked its lists, and the client kept the cut-off replica's](x-healthy-replica-marks-lists.md) | Fixed |
-| [A replica on a new disk forgot that a spare had been heard](x-heard-spare-forgotten.md) | Fixed |
-| [After a jump of its clock, a node said for seconds that it could reach no backup](x-jump-leaves-no-backup.md) | Fixed |
-| [A Go query with `Last` and `To` was answered for another window](x-last-with-to-in-go.md) | Fixed |
-| [A replica's stale last word stood at the webhook once it had lost its disk](x-last-word-lost-with-a-disk.md) | Fixed |
-| [A late danger alarm was level 0 in the metrics](x-late-alarm-has-no-level.md) | Fixed |
-| [Alarms were late after a clock that had crept ahead was put right](x-late-alarms-after-a-creep.md) | Fixed |
-| [A late boil between two acknowledged ones asked nobody](x-late-boil-between-two.md) | Fixed |
-| [A second boil that was a little late asked nobody if it met another rule](x-late-boil-of-another-rule.md) | Fixed |
-| [A part that was `complete` gained a silent gap when a late digest came](x-late-digest-widens-a-silence.md) | Fixed |
-| [Late growth on a border boil's far side asked nobody while its rule stood unmet](x-late-growth-across-a-border-unmet.md) | Fixed |
-| [An action was listed before it was confirmed, and went with its only disk](x-listed-before-it-was-confirmed.md) | Fixed |
-| [A fast clock hid recent actions and closed alarms](x-lists-by-a-fast-clock.md) | Fixed |
-| [A lock was still held after it had been closed](x-lock-held-by-a-child.md) | Fixed |
-| [A storage node did not start while its killed predecessor still had the lock](x-lock-of-a-dying-process.md) | Fixed |
-| [A rotation or rekey from an older copy of the authority replaced nothing](x-lockout-replaces-nothing.md) | Fixed |
-| [A logger's -9999.9 and 9999 were read as measurements](x-logger-codes.md) | Fixed |
-| [What a logger file said below its first rows was passed over](x-logger-file-changes-below-its-first-rows.md) | Fixed |
-| [After a restart in a wide outage, the one node that was left was ignored](x-lone-node-after-a-restart.md) | Fixed |
-| [In a wide outage, a cut-off replica's empty reply was preferred](x-lonely-replica-preferred.md) | Fixed |
-| [A rule with a long `within` did not cross borders](x-long-within.md) | Fixed |
-| [A lost network's control folder was accepted if it had no revisions](x-lost-control-folder-without-revisions.md) | Fixed |
-| [A survivor brought back the lost network's retirements and acknowledgements](x-lost-networks-actions.md) | Fixed |
-| [The lost network's moves bound the restored one](x-lost-networks-moves.md) | Fixed |
-| [Five lost packets called a healthy node down](x-lost-probes-call-a-node-down.md) | Fixed |
-| [The webhook was not told that an alarm had eased](x-lowered-rule-untold.md) | Fixed |
-| [A replica was moved to a machine that part of storage could not reach](x-move-loses-a-link.md) | Fixed |
-| [A move to a machine that was cut off never ended, and could not be undone](x-move-to-a-cut-off-machine.md) | Fixed |
-| [`hosts apply` succeeded though the moved nodes could not serve](x-move-to-a-machine-that-cannot-serve.md) | Fixed |
-| [Empty replicas took a primary's new chain for a lost disk](x-new-chain-taken-for-a-wipe.md) | Fixed |
-| [A replica on a new disk closed the alarm for sensors that were still dead](x-new-disk-closes-a-silence.md) | Fixed |
-| [A stretch's report lacked notes about it](x-notes-in-another-shard.md) | Fixed |
-| [An old ask about huge values hid growth in a backlog](x-old-ask-hides-late-growth.md) | Fixed |
-| [Old bands kept new gaps from their challenge](x-old-bands-starve-challenges.md) | Fixed |
-| [Four commands printed a cut-off replica's state as the present](x-old-settings-shown-as-present.md) | Fixed |
-| [An older copy of the authority listed too few nodes](x-older-copy-lists-too-few-nodes.md) | Fixed |
-| [One node's packet made every subregion `unavailable`](x-one-packet-releases-megabytes.md) | Fixed |
-| [The log listed an enrolment before the retirement that it ended](x-orders-logged-out-of-turn.md) | Fixed |
-| [A moisture alarm next door hid a border boil's growth](x-other-alarm-hides-border-growth.md) | Fixed |
-| [After a second restore, floods that were over were posted again](x-past-alarms-after-a-second-restore.md) | Fixed |
-| [Three sensors drowned side by side, and no alarm opened](x-patch-with-guessed-places.md) | Fixed |
-| [One sensor's huge value kept a growing flood from asking again](x-peak-out-of-reach.md) | Fixed |
-| [`--watch` left a label standing for 16 s](x-polling-watch.md) | Fixed |
-| [A machine that was started just after a kill failed for its own port](x-port-of-a-dying-process.md) | Fixed |
-| [A captured primary could have its honest backup disbelieved](x-primary-outruns-its-backup.md) | Fixed |
-| [An honest proof failed, for want of a band beside its window](x-proof-lacks-a-band-beside-its-window.md) | Fixed |
-| [Beside an outage, an honest proof failed `levee verify`](x-proof-lacks-a-far-log.md) | Fixed |
-| [A replica that was still reading the logs signed a proof that did not verify](x-proof-while-a-log-is-unread.md) | Fixed |
-| [A proof failed the full check if one shard was cut off while a reading was withheld in the next](x-proof-with-a-cut-off-shard.md) | Fixed |
-| [A proof verified with a zero removed, added or made null](x-proof-without-its-zeros.md) | Fixed |
-| [Proofs of an hour whose segment is lost everywhere fail the full check](x-proofs-after-a-lost-segment.md) | Fixed |
-| [Proofs failed for readings that an earlier release's horizon let go](x-proofs-after-earlier-horizons.md) | Fixed |
-| [A primary's own refusals kept its excuse alive](x-refusals-renew-their-excuse.md) | Fixed |
-| [A rekey after a restore shut the survivors' readings out](x-rekey-before-the-survivors.md) | Fixed |
-| [After a repeated rekey, the runbook left the node's survivor locked out](x-rekeyed-survivor-locked-out.md) | Fixed |
-| [Another instrument's `ERR` cut hours of gaps into a logger's record](x-remark-just-before-a-measurement.md) | Fixed |
-| [An alarm that began with another's renewal took an older alarm's id](x-renewal-takes-an-old-id.md) | Fixed |
-| [An alarm that late readings opened again was not told as `opened`](x-reopened-alarm-untold.md) | Fixed |
-| [A proof verified after its rows were reordered](x-reordered-proof.md) | Fixed |
-| [A second `--sensors` or `--km` dropped the first, and the answer was `complete`](x-repeated-flag.md) | Fixed |
-| [Repeats of many orders kept a narrow link full for good](x-repeated-orders-filled-a-link.md) | Fixed |
-| [A repeated request covered what had come since](x-repeated-request.md) | Fixed |
-| [A repeated request brought a revoked token back](x-repeated-token-request.md) | Fixed |
-| [A replica that could not reach another shard hid its flood, and no client moved on](x-replica-severed-from-a-shard.md) | Fixed |
-| [A replica that started in an outage waited for readings that it refused itself](x-replica-waits-for-what-it-refuses.md) | Fixed |
-| [The report said that nobody watched while a replica had](x-report-blames-a-lost-record.md) | Fixed |
-| [A report from 1970 covered only the last 12 hours](x-report-from-1970.md) | Fixed |
-| [In an outage, a restart let a second flood pass under the first one's acknowledgement](x-restart-forgets-a-quiet.md) | Fixed |
-| [A restart moved a token's end later, and its thief kept a token](x-restart-moves-an-ending.md) | Fixed in part |
-| [A restart undid the clear of a silence alarm](x-restart-undoes-a-clear.md) | Fixed |
-| [Restarts of other control processes ran up a cheat's debt](x-restarts-ran-up-a-debt.md) | Fixed |
-| [A restored network could not be brought up on wholly new machines](x-restore-to-wholly-new-machines.md) | Fixed |
-| [A restore under a wrong clock left a new flood under the backup's acknowledgement](x-restore-under-a-wrong-clock.md) | Fixed |
-| [A retired sensor's backlog in a stream's break was neither sent nor missed](x-retired-backlog-in-a-break.md) | Fixed |
-| [A flood among retired sensors raised no alarm during an outage](x-retired-sensors-carried-readings.md) | Fixed |
-| [A place whose sensors were all retired was shown as calm](x-retired-sensors-shown-as-calm.md) | Fixed |
-| [A wiped replica took a token that only its dead twin knew to be revoked](x-revision-on-a-dead-twin.md) | Fixed in part |
-| [A revoked sensor's rows hung on one batch that no backup had](x-revocation-names-a-lost-batch.md) | Fixed |
-| [A revocation that one replica alone knew took a row back](x-revocation-takes-a-row-back.md) | Fixed in part |
-| [A lost network's revocation took back the rows of another sensor](x-revoked-id-given-out-again.md) | Fixed |
-| [A survivor brought back no unsealed reading of a revoked sensor](x-revoked-sensor-and-survivors.md) | Fixed |
-| [The simulated log rewriter left its subregion `unavailable`](x-rewriter-unavailable.md) | Fixed |
-| [A rise rule that took a warning's name made it an action](x-rise-rule-promotes-a-steady-danger.md) | Fixed |
-| [A process that had been away lacked the rows of a subregion whose holders were out](x-rows-while-the-holders-are-out.md) | Fixed |
-| [A rule that took another's name lowered or closed its alarm](x-rule-takes-anothers-name.md) | Fixed |
-| [A rotation took a running network for a stopped one, and locked nobody out](x-running-network-taken-for-stopped.md) | Fixed |
-| [A late flood that was sealed before it was judged raised no alarm](x-sealed-before-it-was-judged.md) | Fixed |
-| [Processes that sealed at once made a node on a narrow link look dead](x-sealers-crowd-a-narrow-link.md) | Fixed |
-| [A store that was damaged twice stayed down](x-second-damage.md) | Fixed |
-| [`sensors revoke` did not say which control processes lacked the order](x-sensors-revoke-names-nobody.md) | Fixed |
-| [A replica that could not reach another shard sent clients away from its own flood](x-sent-away-from-its-own-flood.md) | Fixed |
-| [After a growth a series was unavailable where the same query was complete](x-series-after-a-growth.md) | Fixed |
-| [A clock that stood for just under 4 s gave `complete` for an old window](x-short-stop-old-window.md) | Fixed |
-| [A danger closed between two slots of its drowned sensor](x-short-window-closes-a-danger.md) | Fixed |
-| [Nodes that had just been cut off raised a silence alarm](x-silence-after-the-last-reply.md) | Fixed |
-| [A node that was only cut off raised a silence alarm with nobody dead](x-silence-behind-a-cut-off-node.md) | Fixed |
-| [A silence behind a dead node did not say that the node was out](x-silence-behind-a-lossy-detour.md) | Fixed |
-| [Sensors that drowned beside a dead node raised no alarm until its repair](x-silence-beside-a-lasting-outage.md) | Fixed |
-| [After a slow boot, a primary never took its readings from a neighbour's log](x-slow-boot-adopts-nothing.md) | Fixed |
-| [A long query across a shard's border was 100 times slower, and starved live watches](x-slow-query-across-a-border.md) | Fixed |
-| [A power cut left small files empty](x-small-files-unsynced.md) | Fixed |
-| [One spike in an outage let a second flood pass unasked](x-spike-covers-a-second-flood.md) | Fixed |
-| [`hosts apply` deleted a survivor's store once a stale share had been copied over it](x-stale-share-over-a-survivor.md) | Fixed |
-| [A node whose disk had stalled still counted as a copy](x-stalled-disk-counted-as-a-copy.md) | Fixed |
-| [A stalled shard carried out actions that had been given up](x-stalled-shard-carries-out-actions.md) | Fixed |
-| [A shard that restarted in an outage raised its flood's alarm late, by the outage's age](x-stopped-shard-judges-the-past.md) | Fixed |
-| [After a clock stepped back by 1.7 s, a live answer stayed `unavailable`](x-stream-after-a-small-step-back.md) | Fixed |
-| [In a wide outage a stream spent half its time at a replica that heard nobody](x-stream-at-the-worse-replica.md) | Fixed |
-| [Subregions that began during a stream's break were neither sent nor missed](x-subregions-that-begin-in-a-break.md) | Fixed |
-| [A survivor kept the lost horizons in a network that an earlier release had restored](x-survivor-first-era.md) | Fixed |
-| [A survivor had "all its copies" while it alone had the last readings](x-survivor-switched-off-too-soon.md) | Fixed |
-| [`hosts apply` deleted a survivor's store that had never been read](x-survivors-store-deleted.md) | Fixed |
-| [Two tests of the API failed on a busy machine](x-tests-on-a-stalled-machine.md) | Fixed |
-| [A text watch dropped what came before its first label](x-text-watch-before-its-first-label.md) | Fixed |
-| [Torn last rows and unknown units were still read](x-torn-rows-and-unknown-units.md) | Fixed in part |
-| [Two dead shards hid a live one](x-two-dead-shards.md) | Fixed |
-| [Two processes could be given one port](x-two-processes-at-one-port.md) | Fixed |
-| [A void excuse came back once its report had expired](x-void-from-a-segment.md) | Fixed |
-| [A watch that began in a break never named it](x-watch-begun-in-a-break.md) | Fixed |
-| [A watch kept a stretch's old subregions](x-watch-of-a-redefined-stretch.md) | Fixed |
-| [A watch that polled, or printed JSON, let readings pass unseen](x-watch-that-polls.md) | Fixed |
-| [The webhook's last word on a standing alarm was `closed`](x-webhook-closed-across-a-cut.md) | Fixed |
-| [A wrong clock made every webhook event look stale](x-webhook-signed-by-a-wrong-clock.md) | Fixed |
-| [A watch whose window was about as long as `lag` missed a backlog](x-window-as-long-as-the-lag.md) | Fixed |
-| [A replica that woke from a pause took a token that had been revoked meanwhile](x-woken-replica-takes-a-revoked-token.md) | Fixed |
-| [A wrong clock hid growth under a rule that stood unmet](x-wrong-clock-hides-unmet-growth.md) | Fixed |
+| [The campaign missed readings of a levee that was still split](bugs/x-a-levee-that-stayed-split.md) | Fixed |
+| [A surviving machine that an earlier restore had added could not join](bugs/x-added-survivor-refused.md) | Fixed |
+| [A stretch's list showed only a part of an alarm](bugs/x-alarm-cut-at-a-shard.md) | Fixed |
+| [An altered copy was repaired, and nobody was told](bugs/x-altered-copy-untold.md) | Fixed |
+| [A subregion stayed unavailable after an attack had overlapped a cut](bugs/x-attacker-skips-unpushed-batches.md) | Fixed |
+| [A backup from an older copy on one machine was refused with the wrong advice](bugs/x-backup-from-an-older-copy-advice.md) | Fixed |
+| [A backup could take one shard's store for another's](bugs/x-backup-of-the-wrong-shard.md) | Fixed |
+| [`backup` exited with 0 for a backup that `restore` refused](bugs/x-backup-without-a-scenario.md) | Fixed |
+| [The backup's `network.json` did not catch up in a restored network](bugs/x-backups-manifest-after-a-restore.md) | Fixed |
+| [An alarm on a border closed for missing data](bugs/x-border-alarm-closed.md) | Fixed |
+| [A boil on the border of a stretch with its own limit raised no alarm](bugs/x-border-between-two-rules.md) | Fixed |
+| [A boil on a border grew unasked on its smaller side](bugs/x-border-growth-unseen.md) | Fixed |
+| [Relays spent their budgets on stale courses, and had none for the backlog](bugs/x-budgets-spent-on-stale-courses.md) | Fixed in part |
+| [Four campaign seeds that missed a record or an alarm](bugs/x-campaign-records.md) | Fixed |
+| [Four seeds of a fresh campaign](bugs/x-campaign-windows.md) | Fixed in part |
+| [A simulated captured node was never audited after a restore](bugs/x-captured-node-after-a-restore.md) | Fixed |
+| [In an outage, a boil on a border raised no alarm](bugs/x-carried-boil-on-a-border.md) | Fixed |
+| [A flood during an outage raised no alarm if its own shard was away](bugs/x-carried-digests-of-another-shard.md) | Fixed |
+| [One carried reading made the dead count as calm](bugs/x-carried-reading-thins-a-share.md) | Fixed |
+| [On one machine, a certificate for its public name cut the shards from each other](bugs/x-certificate-for-a-public-name.md) | Fixed |
+| [A replica that woke carried out a change that had been overtaken](bugs/x-change-carried-out-on-waking.md) | Fixed |
+| [Making a rule stricter closed its alarm, with the sensors drowned](bugs/x-changed-rule-closes-alarm.md) | Fixed |
+| [A backup that claimed only at the heartbeat kept a neighbour `unavailable`](bugs/x-claim-timed-for-the-heartbeat.md) | Fixed |
+| [Clocks that stepped back together gave old windows as `complete`](bugs/x-clocks-step-back-together.md) | Fixed |
+| [Listing a backup's machines spoilt the backup](bugs/x-command-changes-a-backup.md) | Fixed |
+| [A survivor made a window `complete` without the sensors that its network had added](bugs/x-complete-without-a-lost-growth.md) | Fixed |
+| [The console believed a label however late it came](bugs/x-console-believes-late-labels.md) | Fixed |
+| [The console repeated a refused action under the same id](bugs/x-console-keeps-a-refused-id.md) | Fixed |
+| [In a wide outage, the console stayed on a blind replica](bugs/x-console-stays-on-a-blind-replica.md) | Fixed |
+| [The console said "No contact" while an unfit process answered](bugs/x-console-stays-on-a-dead-process.md) | Fixed |
+| [The console's test could follow a living sensor, and wait for it to be silent](bugs/x-console-test-follows-a-living-sensor.md) | Fixed |
+| [A node that had kept restarting stayed `unavailable` for minutes](bugs/x-crash-loop-debt.md) | Fixed |
+| [In an outage the right replica dated by its slow peer, and refused acknowledgements](bugs/x-dated-by-the-slow-peer.md) | Fixed |
+| [Over a slow link the client kept a cut-off replica's reply](bugs/x-degraded-reply-over-a-slow-link.md) | Fixed |
+| [Growth added a subregion that its radio could not serve, and said nothing](bugs/x-dense-growth.md) | Fixed |
+| [The doubt about a captured sensor ended where the backlog stood](bugs/x-doubt-ends-in-the-backlog.md) | Fixed |
+| [A band that the ledger had dropped kept a log from being sealed](bugs/x-dropped-band-stops-sealing.md) | Fixed |
+| [A practice copy that an earlier release had restored could give the real network orders](bugs/x-earlier-practice-copy.md) | Fixed in part |
+| [Rules that a stalled replica had taken replaced later ones](bugs/x-earlier-rules-win-a-tie.md) | Fixed |
+| [An edit of the rules hid growth under a rule that stood unmet](bugs/x-edit-hides-unmet-growth.md) | Fixed |
+| [Void rules closed a hidden danger for good, and an edit held a calm one open](bugs/x-edits-held-to-one-rule.md) | Fixed |
+| [A failed measurement in a logger file was no gap if a status stood beside it](bugs/x-empty-cell-beside-a-status.md) | Fixed |
+| [A retirement overrode the enrolment that came after it](bugs/x-enrolment-before-its-retirement.md) | Fixed |
+| [Every replica that was left gave 503, though none knew better](bugs/x-every-replica-sends-clients-on.md) | Fixed |
+| [Evidence was empty for a sensor that had walked into another shard](bugs/x-evidence-in-another-shard.md) | Fixed |
+| [A logger's failed 0 was read, if the failure stood outside its column of status](bugs/x-failed-zero-beside-a-message.md) | Fixed |
+| [A primary that feigned restarts dropped alarming readings with no alarm](bugs/x-feigned-restarts-mute-the-detector.md) | Fixed in part |
+| [After a long stop, a second flood hid under the first one's acknowledgement](bugs/x-flood-after-a-long-stop.md) | Fixed |
+| [A flood waited for a starting process to catch up](bugs/x-flood-behind-a-slow-start.md) | Fixed |
+| [A shard that could not tell the time kept its flood to itself](bugs/x-flood-behind-an-unchecked-clock.md) | Fixed |
+| [After a restore, a new flood hid under the backup's alarm](bugs/x-flood-under-the-backups-alarm.md) | Fixed |
+| [The console gave a followed sensor's old state as its present one](bugs/x-followed-sensor-shown-as-present.md) | Fixed |
+| [A follower kept a claim that its leader had seen withdrawn](bugs/x-follower-keeps-withdrawn-claim.md) | Fixed |
+| [A disk that was full at a store's first start was taken for damage](bugs/x-full-disk-at-first-start.md) | Fixed |
+| [After two breaks, a watch neither printed a late reading nor said to ask for it](bugs/x-gap-forgotten-at-a-break.md) | Fixed |
+| [A replica with a slow clock exported old pressures](bugs/x-gauges-by-a-wrong-clock.md) | Fixed |
+| [A subregion that was added again after the survivors had joined never got its copies](bugs/x-growth-after-the-survivors.md) | Fixed |
+| [`grow` and `hosts apply` at once left a node on a removed machine](bugs/x-growth-during-a-change-of-machines.md) | Fixed |
+| [The simulator let a growth be taken by the process that it added](bugs/x-growth-taken-by-its-own-process.md) | Fixed |
+| [A healthy replica marked its lists, and the client kept the cut-off replica's](bugs/x-healthy-replica-marks-lists.md) | Fixed |
+| [A replica on a new disk forgot that a spare had been heard](bugs/x-heard-spare-forgotten.md) | Fixed |
+| [After a jump of its clock, a node said for seconds that it could reach no backup](bugs/x-jump-leaves-no-backup.md) | Fixed |
+| [A Go query with `Last` and `To` was answered for another window](bugs/x-last-with-to-in-go.md) | Fixed |
+| [A replica's stale last word stood at the webhook once it had lost its disk](bugs/x-last-word-lost-with-a-disk.md) | Fixed |
+| [A late danger alarm was level 0 in the metrics](bugs/x-late-alarm-has-no-level.md) | Fixed |
+| [Alarms were late after a clock that had crept ahead was put right](bugs/x-late-alarms-after-a-creep.md) | Fixed |
+| [A late boil between two acknowledged ones asked nobody](bugs/x-late-boil-between-two.md) | Fixed |
+| [A second boil that was a little late asked nobody if it met another rule](bugs/x-late-boil-of-another-rule.md) | Fixed |
+| [A part that was `complete` gained a silent gap when a late digest came](bugs/x-late-digest-widens-a-silence.md) | Fixed |
+| [Late growth on a border boil's far side asked nobody while its rule stood unmet](bugs/x-late-growth-across-a-border-unmet.md) | Fixed |
+| [An action was listed before it was confirmed, and went with its only disk](bugs/x-listed-before-it-was-confirmed.md) | Fixed |
+| [A fast clock hid recent actions and closed alarms](bugs/x-lists-by-a-fast-clock.md) | Fixed |
+| [A lock was still held after it had been closed](bugs/x-lock-held-by-a-child.md) | Fixed |
+| [A storage node did not start while its killed predecessor still had the lock](bugs/x-lock-of-a-dying-process.md) | Fixed |
+| [A rotation or rekey from an older copy of the authority replaced nothing](bugs/x-lockout-replaces-nothing.md) | Fixed |
+| [A logger's -9999.9 and 9999 were read as measurements](bugs/x-logger-codes.md) | Fixed |
+| [What a logger file said below its first rows was passed over](bugs/x-logger-file-changes-below-its-first-rows.md) | Fixed |
+| [After a restart in a wide outage, the one node that was left was ignored](bugs/x-lone-node-after-a-restart.md) | Fixed |
+| [In a wide outage, a cut-off replica's empty reply was preferred](bugs/x-lonely-replica-preferred.md) | Fixed |
+| [A rule with a long `within` did not cross borders](bugs/x-long-within.md) | Fixed |
+| [A lost network's control folder was accepted if it had no revisions](bugs/x-lost-control-folder-without-revisions.md) | Fixed |
+| [A survivor brought back the lost network's retirements and acknowledgements](bugs/x-lost-networks-actions.md) | Fixed |
+| [The lost network's moves bound the restored one](bugs/x-lost-networks-moves.md) | Fixed |
+| [Five lost packets called a healthy node down](bugs/x-lost-probes-call-a-node-down.md) | Fixed |
+| [The webhook was not told that an alarm had eased](bugs/x-lowered-rule-untold.md) | Fixed |
+| [A replica was moved to a machine that part of storage could not reach](bugs/x-move-loses-a-link.md) | Fixed |
+| [A move to a machine that was cut off never ended, and could not be undone](bugs/x-move-to-a-cut-off-machine.md) | Fixed |
+| [`hosts apply` succeeded though the moved nodes could not serve](bugs/x-move-to-a-machine-that-cannot-serve.md) | Fixed |
+| [Empty replicas took a primary's new chain for a lost disk](bugs/x-new-chain-taken-for-a-wipe.md) | Fixed |
+| [A replica on a new disk closed the alarm for sensors that were still dead](bugs/x-new-disk-closes-a-silence.md) | Fixed |
+| [A stretch's report lacked notes about it](bugs/x-notes-in-another-shard.md) | Fixed |
+| [An old ask about huge values hid growth in a backlog](bugs/x-old-ask-hides-late-growth.md) | Fixed |
+| [Old bands kept new gaps from their challenge](bugs/x-old-bands-starve-challenges.md) | Fixed |
+| [Four commands printed a cut-off replica's state as the present](bugs/x-old-settings-shown-as-present.md) | Fixed |
+| [An older copy of the authority listed too few nodes](bugs/x-older-copy-lists-too-few-nodes.md) | Fixed |
+| [One node's packet made every subregion `unavailable`](bugs/x-one-packet-releases-megabytes.md) | Fixed |
+| [The log listed an enrolment before the retirement that it ended](bugs/x-orders-logged-out-of-turn.md) | Fixed |
+| [A moisture alarm next door hid a border boil's growth](bugs/x-other-alarm-hides-border-growth.md) | Fixed |
+| [After a second restore, floods that were over were posted again](bugs/x-past-alarms-after-a-second-restore.md) | Fixed |
+| [Three sensors drowned side by side, and no alarm opened](bugs/x-patch-with-guessed-places.md) | Fixed |
+| [One sensor's huge value kept a growing flood from asking again](bugs/x-peak-out-of-reach.md) | Fixed |
+| [`--watch` left a label standing for 16 s](bugs/x-polling-watch.md) | Fixed |
+| [A machine that was started just after a kill failed for its own port](bugs/x-port-of-a-dying-process.md) | Fixed |
+| [A captured primary could have its honest backup disbelieved](bugs/x-primary-outruns-its-backup.md) | Fixed |
+| [An honest proof failed, for want of a band beside its window](bugs/x-proof-lacks-a-band-beside-its-window.md) | Fixed |
+| [Beside an outage, an honest proof failed `levee verify`](bugs/x-proof-lacks-a-far-log.md) | Fixed |
+| [A replica that was still reading the logs signed a proof that did not verify](bugs/x-proof-while-a-log-is-unread.md) | Fixed |
+| [A proof failed the full check if one shard was cut off while a reading was withheld in the next](bugs/x-proof-with-a-cut-off-shard.md) | Fixed |
+| [A proof verified with a zero removed, added or made null](bugs/x-proof-without-its-zeros.md) | Fixed |
+| [Proofs of an hour whose segment is lost everywhere fail the full check](bugs/x-proofs-after-a-lost-segment.md) | Fixed |
+| [Proofs failed for readings that an earlier release's horizon let go](bugs/x-proofs-after-earlier-horizons.md) | Fixed |
+| [A primary's own refusals kept its excuse alive](bugs/x-refusals-renew-their-excuse.md) | Fixed |
+| [A rekey after a restore shut the survivors' readings out](bugs/x-rekey-before-the-survivors.md) | Fixed |
+| [After a repeated rekey, the runbook left the node's survivor locked out](bugs/x-rekeyed-survivor-locked-out.md) | Fixed |
+| [Another instrument's `ERR` cut hours of gaps into a logger's record](bugs/x-remark-just-before-a-measurement.md) | Fixed |
+| [An alarm that began with another's renewal took an older alarm's id](bugs/x-renewal-takes-an-old-id.md) | Fixed |
+| [An alarm that late readings opened again was not told as `opened`](bugs/x-reopened-alarm-untold.md) | Fixed |
+| [A proof verified after its rows were reordered](bugs/x-reordered-proof.md) | Fixed |
+| [A second `--sensors` or `--km` dropped the first, and the answer was `complete`](bugs/x-repeated-flag.md) | Fixed |
+| [Repeats of many orders kept a narrow link full for good](bugs/x-repeated-orders-filled-a-link.md) | Fixed |
+| [A repeated request covered what had come since](bugs/x-repeated-request.md) | Fixed |
+| [A repeated request brought a revoked token back](bugs/x-repeated-token-request.md) | Fixed |
+| [A replica that could not reach another shard hid its flood, and no client moved on](bugs/x-replica-severed-from-a-shard.md) | Fixed |
+| [A replica that started in an outage waited for readings that it refused itself](bugs/x-replica-waits-for-what-it-refuses.md) | Fixed |
+| [The report said that nobody watched while a replica had](bugs/x-report-blames-a-lost-record.md) | Fixed |
+| [A report from 1970 covered only the last 12 hours](bugs/x-report-from-1970.md) | Fixed |
+| [In an outage, a restart let a second flood pass under the first one's acknowledgement](bugs/x-restart-forgets-a-quiet.md) | Fixed |
+| [A restart moved a token's end later, and its thief kept a token](bugs/x-restart-moves-an-ending.md) | Fixed in part |
+| [A restart undid the clear of a silence alarm](bugs/x-restart-undoes-a-clear.md) | Fixed |
+| [Restarts of other control processes ran up a cheat's debt](bugs/x-restarts-ran-up-a-debt.md) | Fixed |
+| [A restored network could not be brought up on wholly new machines](bugs/x-restore-to-wholly-new-machines.md) | Fixed |
+| [A restore under a wrong clock left a new flood under the backup's acknowledgement](bugs/x-restore-under-a-wrong-clock.md) | Fixed |
+| [A retired sensor's backlog in a stream's break was neither sent nor missed](bugs/x-retired-backlog-in-a-break.md) | Fixed |
+| [A flood among retired sensors raised no alarm during an outage](bugs/x-retired-sensors-carried-readings.md) | Fixed |
+| [A place whose sensors were all retired was shown as calm](bugs/x-retired-sensors-shown-as-calm.md) | Fixed |
+| [A wiped replica took a token that only its dead twin knew to be revoked](bugs/x-revision-on-a-dead-twin.md) | Fixed in part |
+| [A revoked sensor's rows hung on one batch that no backup had](bugs/x-revocation-names-a-lost-batch.md) | Fixed |
+| [A revocation that one replica alone knew took a row back](bugs/x-revocation-takes-a-row-back.md) | Fixed in part |
+| [A lost network's revocation took back the rows of another sensor](bugs/x-revoked-id-given-out-again.md) | Fixed |
+| [A survivor brought back no unsealed reading of a revoked sensor](bugs/x-revoked-sensor-and-survivors.md) | Fixed |
+| [The simulated log rewriter left its subregion `unavailable`](bugs/x-rewriter-unavailable.md) | Fixed |
+| [A rise rule that took a warning's name made it an action](bugs/x-rise-rule-promotes-a-steady-danger.md) | Fixed |
+| [A process that had been away lacked the rows of a subregion whose holders were out](bugs/x-rows-while-the-holders-are-out.md) | Fixed |
+| [A rule that took another's name lowered or closed its alarm](bugs/x-rule-takes-anothers-name.md) | Fixed |
+| [A rotation took a running network for a stopped one, and locked nobody out](bugs/x-running-network-taken-for-stopped.md) | Fixed |
+| [A late flood that was sealed before it was judged raised no alarm](bugs/x-sealed-before-it-was-judged.md) | Fixed |
+| [Processes that sealed at once made a node on a narrow link look dead](bugs/x-sealers-crowd-a-narrow-link.md) | Fixed |
+| [A store that was damaged twice stayed down](bugs/x-second-damage.md) | Fixed |
+| [`sensors revoke` did not say which control processes lacked the order](bugs/x-sensors-revoke-names-nobody.md) | Fixed |
+| [A replica that could not reach another shard sent clients away from its own flood](bugs/x-sent-away-from-its-own-flood.md) | Fixed |
+| [After a growth a series was unavailable where the same query was complete](bugs/x-series-after-a-growth.md) | Fixed |
+| [A clock that stood for just under 4 s gave `complete` for an old window](bugs/x-short-stop-old-window.md) | Fixed |
+| [A danger closed between two slots of its drowned sensor](bugs/x-short-window-closes-a-danger.md) | Fixed |
+| [Nodes that had just been cut off raised a silence alarm](bugs/x-silence-after-the-last-reply.md) | Fixed |
+| [A node that was only cut off raised a silence alarm with nobody dead](bugs/x-silence-behind-a-cut-off-node.md) | Fixed |
+| [A silence behind a dead node did not say that the node was out](bugs/x-silence-behind-a-lossy-detour.md) | Fixed |
+| [Sensors that drowned beside a dead node raised no alarm until its repair](bugs/x-silence-beside-a-lasting-outage.md) | Fixed |
+| [After a slow boot, a primary never took its readings from a neighbour's log](bugs/x-slow-boot-adopts-nothing.md) | Fixed |
+| [A long query across a shard's border was 100 times slower, and starved live watches](bugs/x-slow-query-across-a-border.md) | Fixed |
+| [A power cut left small files empty](bugs/x-small-files-unsynced.md) | Fixed |
+| [One spike in an outage let a second flood pass unasked](bugs/x-spike-covers-a-second-flood.md) | Fixed |
+| [`hosts apply` deleted a survivor's store once a stale share had been copied over it](bugs/x-stale-share-over-a-survivor.md) | Fixed |
+| [A node whose disk had stalled still counted as a copy](bugs/x-stalled-disk-counted-as-a-copy.md) | Fixed |
+| [A stalled shard carried out actions that had been given up](bugs/x-stalled-shard-carries-out-actions.md) | Fixed |
+| [A shard that restarted in an outage raised its flood's alarm late, by the outage's age](bugs/x-stopped-shard-judges-the-past.md) | Fixed |
+| [After a clock stepped back by 1.7 s, a live answer stayed `unavailable`](bugs/x-stream-after-a-small-step-back.md) | Fixed |
+| [In a wide outage a stream spent half its time at a replica that heard nobody](bugs/x-stream-at-the-worse-replica.md) | Fixed |
+| [Subregions that began during a stream's break were neither sent nor missed](bugs/x-subregions-that-begin-in-a-break.md) | Fixed |
+| [A survivor kept the lost horizons in a network that an earlier release had restored](bugs/x-survivor-first-era.md) | Fixed |
+| [A survivor had "all its copies" while it alone had the last readings](bugs/x-survivor-switched-off-too-soon.md) | Fixed |
+| [`hosts apply` deleted a survivor's store that had never been read](bugs/x-survivors-store-deleted.md) | Fixed |
+| [Two tests of the API failed on a busy machine](bugs/x-tests-on-a-stalled-machine.md) | Fixed |
+| [A text watch dropped what came before its first label](bugs/x-text-watch-before-its-first-label.md) | Fixed |
+| [Torn last rows and unknown units were still read](bugs/x-torn-rows-and-unknown-units.md) | Fixed in part |
+| [Two dead shards hid a live one](bugs/x-two-dead-shards.md) | Fixed |
+| [Two processes could be given one port](bugs/x-two-processes-at-one-port.md) | Fixed |
+| [A void excuse came back once its report had expired](bugs/x-void-from-a-segment.md) | Fixed |
+| [A watch that began in a break never named it](bugs/x-watch-begun-in-a-break.md) | Fixed |
+| [A watch kept a stretch's old subregions](bugs/x-watch-of-a-redefined-stretch.md) | Fixed |
+| [A watch that polled, or printed JSON, let readings pass unseen](bugs/x-watch-that-polls.md) | Fixed |
+| [The webhook's last word on a standing alarm was `closed`](bugs/x-webhook-closed-across-a-cut.md) | Fixed |
+| [A wrong clock made every webhook event look stale](bugs/x-webhook-signed-by-a-wrong-clock.md) | Fixed |
+| [A watch whose window was about as long as `lag` missed a backlog](bugs/x-window-as-long-as-the-lag.md) | Fixed |
+| [A replica that woke from a pause took a token that had been revoked meanwhile](bugs/x-woken-replica-takes-a-revoked-token.md) | Fixed |
+| [A wrong clock hid growth under a rule that stood unmet](bugs/x-wrong-clock-hides-unmet-growth.md) | Fixed |
 
 | Found after 0.4.0 | State |
 |---|---|

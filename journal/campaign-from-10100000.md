@@ -4,9 +4,9 @@
 
 | Seeds | Code | Failed |
 |---|---|---|
-| 1,000 from 10100000 | `02632ea6` | 10100328: [repeated orders filled a link](x-repeated-orders-filled-a-link.md). Fixed |
-| The 250 with fast sensors from 10101000 to 10103200 | With [the fix for stale courses](x-budgets-spent-on-stale-courses.md) | None |
-| 700 from 10104000 | The same | 10104220: [an action was listed before it was confirmed](x-listed-before-it-was-confirmed.md). Open |
+| 1,000 from 10100000 | `02632ea6` | 10100328: [repeated orders filled a link](bugs/x-repeated-orders-filled-a-link.md). Fixed |
+| The 250 with fast sensors from 10101000 to 10103200 | With [the fix for stale courses](bugs/x-budgets-spent-on-stale-courses.md) | None |
+| 700 from 10104000 | The same | 10104220: [an action was listed before it was confirmed](bugs/x-listed-before-it-was-confirmed.md). Open |
 | 500 from 10105000 | `c9a70310` | None |
 
 ## A paused node on a narrow link

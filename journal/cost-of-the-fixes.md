@@ -37,7 +37,7 @@ After the later fixes, `2a44dd6` and `37c1d304` ran Peak in the same way, for 60
 
 ## Alarms
 
-- `levee study floods`: see [A19](a19-honest-floods-accused.md).
+- `levee study floods`: see [A19](bugs/a19-honest-floods-accused.md).
 - An hour of `quiet-night` on 20 subregions raises no alarm.
 - `levee study drowning`, four runs of each setting: every drowning alarms, before and after. Runs that alarmed with nobody dead went from 15 of 80 to 16, all in the words "unheard".
 

@@ -18,7 +18,7 @@ QUIC has connection ids, migration and small packets built in, which is most of 
 Each QUIC datagram is acknowledged within 25 ms, and at these rates no other packet comes in time to carry that. At four probes a second the difference is 38 MB a day, of a budget of 300.
 Its congestion controller would also sit under the link's own scheduler, one for each session where the node needs one for all, and the simulator could not run it. It has no way through where UDP is blocked, so
 TLS on TCP would have stayed as well. What it would have spared is `seal.go` and the lobby in `port.go`. What it does better: it checks a new address before it sends much there, and changes its ids, so that
-a watcher cannot follow a node. A new address is [checked with an echo](n16-old-keys-and-false-addresses.md), as in QUIC.
+a watcher cannot follow a node. A new address is [checked with an echo](bugs/n16-old-keys-and-false-addresses.md), as in QUIC.
 
 ## Which port
 

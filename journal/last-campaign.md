@@ -28,7 +28,7 @@ Of the run before, 1802737 refills a narrow link too slowly, and in 1803338 a st
 ## After the fixes of 0.4.0
 
 At `b7758cd`, 8 of 4,000 seeds from 9300001 failed, in 5.3 million answers. None broke the rules on a wrong `complete`, a forged row or a lost reading.
-Four were about [records](x-campaign-records.md) and four about [windows and recovery](x-campaign-windows.md).
+Four were about [records](bugs/x-campaign-records.md) and four about [windows and recovery](bugs/x-campaign-windows.md).
 
 ## Old against new
 

@@ -29,7 +29,7 @@ so rows after it are refused.
 |---|---|
 | Every empty cell is missing (the old rule) | A barometer's own row ends the well's value |
 | An empty cell before the next step is due is not missing | `5, empty, 6`: the step is estimated from the rows with values, so the hole vanishes |
-| The row fills a column that this instrument mostly leaves empty, or most values are followed by an empty cell | [A status beside the empty cell](x-empty-cell-beside-a-status.md), which has a rule of its own |
+| The row fills a column that this instrument mostly leaves empty, or most values are followed by an empty cell | [A status beside the empty cell](bugs/x-empty-cell-beside-a-status.md), which has a rule of its own |
 
 **Holes are samples.** The hold used to be applied by the simulator, so `scenario replay` could not show where it lapsed. The reader now
 inserts a missing sample there, and the simulator, the barometer and `replay` all read one series. The step is local: the longer of

@@ -48,6 +48,6 @@ Once its batch had gone, and until its interval was sealed, a proof that had it 
 | **The proof signs, as a segment, what its ledger knows and its batches and segments do not show** | Chosen. It holds whichever replica deleted the batch, and whenever this one read it |
 
 Doing that in every proof would cost a second check of each tag, and would hide a proof that left out a batch by mistake. So a horizon says when it has let such a report go, and only then is it done.
-Horizons of earlier releases do not say so: see [what is done about that](x-proofs-after-earlier-horizons.md).
+Horizons of earlier releases do not say so: see [what is done about that](bugs/x-proofs-after-earlier-horizons.md).
 
 Testing that showed one more. A reading dated ahead can narrow an earlier silence, and a proof stopped seeking such readings after the first whose date had not come. It now seeks them all.

@@ -49,7 +49,7 @@ A third round took the code that had been in flux: the prober, shards' answers, 
 - A flood alarm that ends while its storage node's radio is cut, or its sensors are drowned. This is in `control/danger.go`.
 
 That round found no wrong answer and no loss, and changed no product code. It did show two oddities. `ReadJSON` took `.1` and `01` for numbers; `5cae221` has since removed it,
-for other reasons. And where a subregion is exactly 256 m long, `Cell` of a cell's `KM` can be the next cell. That has [since been fixed](w18-cell-of-a-km.md).
+for other reasons. And where a subregion is exactly 256 m long, `Cell` of a cell's `KM` can be the next cell. That has [since been fixed](bugs/w18-cell-of-a-km.md).
 
 A fourth round took the detector and `control`'s watches and operator calls. **635 of 1,415 mutants had survived** the quick tests. Among them:
 

@@ -41,7 +41,7 @@ These add the faults behind bugs that the first 25 could not see.
 | rules | P92, three times. P18: a rule crashes both replicas | A1 to A4 |
 | second-flood | P54: nobody is asked about a worse flood | A6 |
 | revisions | P17, P31: 300 tokens leave the network unavailable for minutes | W9 |
-| beyond | P72: once a segment is lost everywhere, proofs of its hour fail with `authority.json` | [New](x-proofs-after-a-lost-segment.md) |
+| beyond | P72: once a segment is lost everywhere, proofs of its hour fail with `authority.json` | [New](bugs/x-proofs-after-a-lost-segment.md) |
 | crowd, upgrade | Nothing of their own | |
 
 ## While the fixes were made
@@ -61,9 +61,9 @@ It saw no wrong `complete`, lost reading or missed flood.
 
 | Promise | Breach | Drill | Bug |
 |---|---|---|---|
-| P72, P37 | Proofs fail, and no alarm opens, once history is lost with its list | beyond | [Fixed](x-proofs-after-a-lost-segment.md) |
+| P72, P37 | Proofs fail, and no alarm opens, once history is lost with its list | beyond | [Fixed](bugs/x-proofs-after-a-lost-segment.md) |
 | P77, P90 | `hosts apply` exits with 0 while moved nodes reach no radio | practice | Fixed |
-| P34 | A store that is damaged twice stays down | damage | [Fixed](x-second-damage.md) |
+| P34 | A store that is damaged twice stays down | damage | [Fixed](bugs/x-second-damage.md) |
 | P49 | `control-down` takes 9 to 12 s if the twin restarts meanwhile | attacks | Narrowed to about 9 s |
 
 One rule was wrong: it did not allow `control-down` to be part of a `node-down`. The machine's disk was full for a second, through no fault of Levee's. That spoiled five runs, which were played again.
@@ -79,13 +79,13 @@ All 50 drills ran together at d9b79596 with seed 5201, on a heavily loaded machi
 | revisions | The recorder could not read an Arrow reply | Mended, and the same record passes |
 | second-flood | P41 broke once, while the whole machine stalled | Nothing changed |
 
-They ran again at b18990da with seed 5301: 889 faults and 208,322 answers. One failed: `flapping` broke P99, which is [fixed](x-gap-forgotten-at-a-break.md).
+They ran again at b18990da with seed 5301: 889 faults and 208,322 answers. One failed: `flapping` broke P99, which is [fixed](bugs/x-gap-forgotten-at-a-break.md).
 
 Once more at fb85b96f, on a machine with a load of over 500, only 35 passed. Another model then starved its own clusters, and traced the breaches of P17, P31, P41, P100 and P103 to the checker's time limits. None was a wrong answer.
 
 ## With a rule for every promise
 
-At a21f07da, with seed 6101, 49 of 50 drills passed. The one breach was [a bug](x-lists-by-a-fast-clock.md). A model that had written none of the code then added 27 drills, and rules for the 16 promises that had none. One of them found [another](x-new-chain-taken-for-a-wipe.md).
+At a21f07da, with seed 6101, 49 of 50 drills passed. The one breach was [a bug](bugs/x-lists-by-a-fast-clock.md). A model that had written none of the code then added 27 drills, and rules for the 16 promises that had none. One of them found [another](bugs/x-new-chain-taken-for-a-wipe.md).
 
 All 77 ran at f907041b with seed 6301: 1,140 faults, 336,091 answers and 323,988 stream labels. There was no wrong `complete`, lost reading or missed flood. Seven failed:
 
@@ -106,9 +106,9 @@ It then added seven drills, and P105 to P130. The new drills ran at the same com
 
 | Promise | Breach | Drill | Outcome |
 |---|---|---|---|
-| P62 | A replica that has just started serves `/metrics` and `/v1/settings` to a revoked token, for up to 3 s on a satellite link. It serves `/debug/pprof/` too | revoked | [Fixed](x-woken-replica-takes-a-revoked-token.md). The drill passes at 82fc186f |
-| P35 | A window that was `complete` gains a silent gap next door. With 30 sensors in 500 m and no fault, 5 of 285 parts did, and with 120 none of 876 | flapping, jammed | [A known issue](x-late-digest-widens-a-silence.md) |
-| P29 | After its clock jumps, a node "can reach no backup" for over 3 s | storage-clocks | [Fixed](x-jump-leaves-no-backup.md). At 82fc186f none of 20 jumps cost over 0.8 s |
+| P62 | A replica that has just started serves `/metrics` and `/v1/settings` to a revoked token, for up to 3 s on a satellite link. It serves `/debug/pprof/` too | revoked | [Fixed](bugs/x-woken-replica-takes-a-revoked-token.md). The drill passes at 82fc186f |
+| P35 | A window that was `complete` gains a silent gap next door. With 30 sensors in 500 m and no fault, 5 of 285 parts did, and with 120 none of 876 | flapping, jammed | [A known issue](bugs/x-late-digest-widens-a-silence.md) |
+| P29 | After its clock jumps, a node "can reach no backup" for over 3 s | storage-clocks | [Fixed](bugs/x-jump-leaves-no-backup.md). At 82fc186f none of 20 jumps cost over 0.8 s |
 
 `contradict`, `digest-only`, `loggers`, `upgrade-first` (0.1.0) and `upgrade-second` (0.2.0) found nothing. Their first records broke rules that knew no second version of a slot, no truth without `km`, and no jam.
 [Those rules were changed](replaced-tests.md#the-recorders-own-rules), as was `cheats`.
@@ -135,7 +135,7 @@ A model that had written none of the code played all 84 drills at b5c8d240: 1,17
 
 | Drill | Promise | Cause |
 |---|---|---|
-| droppers | P81 | [A bug](x-refusals-renew-their-excuse.md), which is open |
+| droppers | P81 | [A bug](bugs/x-refusals-renew-their-excuse.md), which is open |
 | disks, rekeys | P49 | The rules were wrong, and are [replaced](replaced-tests.md#after-the-last-fixes) |
 | sparse-cut | | The recorder's test of itself was wrong |
 | The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
@@ -146,8 +146,8 @@ Another such model played all 84 at 69ce0374, after the last fix: 1,205 faults, 
 
 | Drill | Promise | Cause |
 |---|---|---|
-| lost-confirmation | P62 | [A bug](x-revision-on-a-dead-twin.md), which is open |
-| sparse-cut | P17, P31 | [A lull of the radio](w19-radio-cut-in-a-sparse-network.md), now a known issue |
+| lost-confirmation | P62 | [A bug](bugs/x-revision-on-a-dead-twin.md), which is open |
+| sparse-cut | P17, P31 | [A lull of the radio](bugs/w19-radio-cut-in-a-sparse-network.md), now a known issue |
 | contradict | P21 | A step's mean had a captured sensor's invented value. The model judged the rule wrong, since that for rows allows it. By the times of receipts, the true value was not yet stored. The rule is unchanged |
 | The four `known-*`, and stolen | P18, P27, P55, P70, P128 | Known issues |
 
@@ -226,7 +226,7 @@ A model that had written none of the code played all 99 drills at 421cc061, once
 
 A run at `c9d4beff` shared its machine with other work, and the load passed 500 on 32 cores. So it says little about the rules that have a time in them.
 42 drills passed, 51 failed and 6 were stopped. None showed a wrong `complete` or a lost reading, and most failures were not traced one by one.
-It showed [a proof that did not verify](x-proof-while-a-log-is-unread.md) and [an id that was used twice](x-renewal-takes-an-old-id.md), and the same model found a further hole in [a lone replica's doubt](x-revision-on-a-dead-twin.md).
+It showed [a proof that did not verify](bugs/x-proof-while-a-log-is-unread.md) and [an id that was used twice](bugs/x-renewal-takes-an-old-id.md), and the same model found a further hole in [a lone replica's doubt](bugs/x-revision-on-a-dead-twin.md).
 
 ## With seed 61207
 
@@ -234,7 +234,7 @@ A model that had written none of the code played 89 drills, on builds from 99a11
 
 | Drill | Promise | Cause |
 |---|---|---|
-| Nine drills | P57 | A bug: a confirmed action stayed `pending`. [Fixed](x-listed-before-it-was-confirmed.md) |
+| Nine drills | P57 | A bug: a confirmed action stayed `pending`. [Fixed](bugs/x-listed-before-it-was-confirmed.md) |
 | mixed | P17 | A bug: a healed replica waited for segments. [Fixed](bugs/segments-awaited-from-a-broken-link.md) |
 | contradict | P81, P12 | A wrong `complete` for 2 s, after a captured sensor gave [two places for one slot](bugs/two-places-for-one-slot.md). Now a known issue |
 | jammed | P35 | One answer had an extra gap, under 3 s after both control disks were wiped. The sensor's last fix was probably in a segment that had not been read yet |
@@ -286,7 +286,7 @@ These are its changes from 2a44dd6 to b567b781, besides the README's known issue
 | P93 | `copies` gives a new batch 3 to 6 s to reach each holder |
 | P100, P101 | A console that has to poll takes a little over 2 s. After a degraded reply the Go client waits 2 s or more for a better one |
 
-Since then, a control process that hears only one storage node [needs no second one](x-lone-node-after-a-restart.md) before it trusts it.
+Since then, a control process that hears only one storage node [needs no second one](bugs/x-lone-node-after-a-restart.md) before it trusts it.
 A silence beside an outage takes the `lag` too (P138), a named token may get 503 after two failures (P62), and the time between a backup and its restore is `unavailable` where it has no gap (P31, P78).
 
 ## What is still not checked

@@ -9,7 +9,7 @@ it until the next one. The plan says where storage nodes stand. A report goes to
 reading was taken, wherever the sensor is by then.
 
 Where sensors can cross a radio range in one period, each checks its course every 3 s. If it has strayed by a fifth of its reach, and one of its
-own hops has failed in the last period or a neighbour has used half its budget, it sends a new beacon. In such a network that costs some readings their second witness. Relays there have [three further prices](x-budgets-spent-on-stale-courses.md).
+own hops has failed in the last period or a neighbour has used half its budget, it sends a new beacon. In such a network that costs some readings their second witness. Relays there have [three further prices](bugs/x-budgets-spent-on-stale-courses.md).
 
 A sensor within [reach](#reach) of the destination sends straight to it. Any other picks the cheapest neighbour that is nearer. The price is the
 distance left, plus:

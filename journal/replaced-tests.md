@@ -285,8 +285,8 @@ A model that wrote none of them read these.
 | Campaign: `clearsAgain` | **Tightened**, and now has a test. It also excused a false alarm in a run with no attacker |
 | Recorder: `together`, for P49 | **Tightened.** A storage node's wrong clock or slow link counted as its failure. It must now be stopped, paused or cut |
 
-That model also made three changes of its own, which nobody else has checked: the checker's `lead` and the campaign's `longInDebt`, both [for failing seeds](t04-campaign-blind-spots.md),
-and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now that each of its two revocations [takes two revisions](x-revocation-takes-a-row-back.md).
+That model also made three changes of its own, which nobody else has checked: the checker's `lead` and the campaign's `longInDebt`, both [for failing seeds](bugs/t04-campaign-blind-spots.md),
+and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now that each of its two revocations [takes two revisions](bugs/x-revocation-takes-a-row-back.md).
 
 ## Excuses that were narrowed, and a drill that relied on luck
 
@@ -296,10 +296,10 @@ and the count in `TestReplicasComeToKeepTheSameOfARevokedSensor`, which is 5 now
 | Campaign: an order may be dated later than its clock only by twice the tolerance | Any date had been accepted |
 | Audit: `refused` needs a 503 | Any failure had passed |
 | Audit: `growth-small` waits up to 90 s for its restarted replica before the second `grow` | The first `grow` used to wait that long for it, and is now refused for want of a quorum. The second must still succeed at once. A first replacement repeated it on status 3, which its second reader found looser |
-| The simulated `rewrite-log` [no longer trips over its own forks](x-rewriter-unavailable.md) | Its second reader calls it less hostile: it no longer gives wrong heads, digests or tips by mistake. No assertion was loosened |
+| The simulated `rewrite-log` [no longer trips over its own forks](bugs/x-rewriter-unavailable.md) | Its second reader calls it less hostile: it no longer gives wrong heads, digests or tips by mistake. No assertion was loosened |
 | Campaign: it alters no segment's last copy | In seed 9510003, with two holders, one had lost its disk and both replicas theirs, in an outage that lasted until the campaign flipped a bit of the fourth copy. Nothing could repair that. With any other copy left it alters as before. Its second reader found that a replica which had been refilled did not count, and it now does |
 | The sealer's rig strikes the periods that wait to be judged | It runs no danger monitor, and a deletion now waits for that. Its tests and their times are unchanged |
-| The script that first showed [W2](w02-short-lists-look-whole.md) | **Wrong at its end**, says a second reader. It wants an unmarked list from a wiped replica whose twin died in the same outage, and the two may have confirmed something alone. Restarting the twin before the last look would hide the bug, so it is replaced by that together with a run in which both replicas are wiped. That fails with the bug put back, and passes without. `TestAHoldersReplyIsNoReadingOfItsRecords` is the same run |
+| The script that first showed [W2](bugs/w02-short-lists-look-whole.md) | **Wrong at its end**, says a second reader. It wants an unmarked list from a wiped replica whose twin died in the same outage, and the two may have confirmed something alone. Restarting the twin before the last look would hide the bug, so it is replaced by that together with a run in which both replicas are wiped. That fails with the bug put back, and passes without. `TestAHoldersReplyIsNoReadingOfItsRecords` is the same run |
 
 ## Read by the testers of the later fixes
 
@@ -308,7 +308,7 @@ Each was read by a model that had written neither the fix nor the test. Those th
 | Test | Verdict |
 |---|---|
 | `TestRecordsAreInDoubtUntilTheyHaveBeenRead` | Weaker, since the rule for new disks hides the first bug. `TestAHoldersReplyIsNoReadingOfItsRecords` was added for that |
-| `TestEveryListOfACutOffReplicaSaysSo`, and the API tests' `eventually` | Slightly looser, on [a stalled machine](x-tests-on-a-stalled-machine.md) only |
+| `TestEveryListOfACutOffReplicaSaysSo`, and the API tests' `eventually` | Slightly looser, on [a stalled machine](bugs/x-tests-on-a-stalled-machine.md) only |
 | The tests of a root's dates | Slightly looser: their set-up counts towards a bound of 1 s. One now revokes after the outage, not in it |
 | The console's move to a twin that reaches another shard | Slightly weaker: it is checked only for a process that is `up` |
 | Two tests of a node that speaks as a peer | The door now drops those messages first, so they no longer reach the checks behind it |
@@ -365,12 +365,12 @@ It also made these stricter.
 | A `node-down` alarm may outlast a drill's last repair, if the drill restarted its nodes ten times in ten minutes. That holds for 125 s after the last restart, and the record must show it closed. `disks` records for 30 s longer | The manual has that alarm close after two minutes, and the rule wanted 109 s. It closed after 121 s | The author of fixes, who had not written the change |
 | A control process's alarm may be a joint `node-down` from an earlier fault, if under 5 s lay between each repair and the next fault | That alarm had never closed, and named the process throughout | The same |
 | The recorder does not doctor away a flood that is too small for its rule to demand | It says nothing about P46 | The same |
-| Two tests of doubted lists give a retirement 4.5 s, not 2 | [It is now held for 4 s](x-enrolment-before-its-retirement.md) in their state | A tester, who found it looser by just that hold |
-| The checker and the manual give a radio cut 3 s from 4 neighbours on, not 8 | [The limit moved](w19-radio-cut-in-a-sparse-network.md) | A tester found the first version, for any density, stricter |
-| A stream names excused slots after every break, whatever their count | The old test demanded no `MISSED` while the count stayed, [which was the bug](x-retired-backlog-in-a-break.md) | A tester, who found it stricter about a missing one, and silent on a needless one |
-| The tests of the status 503 with shards | [The rule changed](x-every-replica-sends-clients-on.md) | A tester, who found them at least as strict |
+| Two tests of doubted lists give a retirement 4.5 s, not 2 | [It is now held for 4 s](bugs/x-enrolment-before-its-retirement.md) in their state | A tester, who found it looser by just that hold |
+| The checker and the manual give a radio cut 3 s from 4 neighbours on, not 8 | [The limit moved](bugs/w19-radio-cut-in-a-sparse-network.md) | A tester found the first version, for any density, stricter |
+| A stream names excused slots after every break, whatever their count | The old test demanded no `MISSED` while the count stayed, [which was the bug](bugs/x-retired-backlog-in-a-break.md) | A tester, who found it stricter about a missing one, and silent on a needless one |
+| The tests of the status 503 with shards | [The rule changed](bugs/x-every-replica-sends-clients-on.md) | A tester, who found them at least as strict |
 | The campaign's `noteUntaken` and `checkArrivals`, and the checker's `outThroughout` | [Each was wrong about one seed](campaign-from-9800000.md) | A tester, who agreed. `checkArrivals` is generous, since a second's break earns a minute, and `outThroughout` may take a slow node for one that is out |
-| `TestADangerFollowsTheWaterEvenWhileTheViewIsUnclear` demands no alarm only in a process's first 15 s | It had demanded none before the process was ready, [which was the bug](x-flood-behind-a-slow-start.md) | A tester, who found the old one right only for the old behaviour. No test shows that a wrong clock takes no old flood for a present one then |
+| `TestADangerFollowsTheWaterEvenWhileTheViewIsUnclear` demands no alarm only in a process's first 15 s | It had demanded none before the process was ready, [which was the bug](bugs/x-flood-behind-a-slow-start.md) | A tester, who found the old one right only for the old behaviour. No test shows that a wrong clock takes no old flood for a present one then |
 
 ## Every test that has lost lines since `2a44dd6`
 
@@ -412,12 +412,12 @@ Of the commits from `b567b781` to `abfed583`, 72 changed both code and a test. I
 |---|---|
 | Status 3 for a rotation in a stopped network, and four known issues about tokens that became tests | As strict, or stricter |
 | Five known issues about alarms that became tests | As strict, by their diffs |
-| Two tests of a revocation's positions first have a backup hold the log | **Looser.** Replayed chains that no backup has can now swell a revocation, up to 256 heads a log. That is the price of [keeping a row that reaches a backup late](x-revocation-names-a-lost-batch.md), and a new test holds the bound |
+| Two tests of a revocation's positions first have a backup hold the log | **Looser.** Replayed chains that no backup has can now swell a revocation, up to 256 heads a log. That is the price of [keeping a row that reaches a backup late](bugs/x-revocation-names-a-lost-batch.md), and a new test holds the bound |
 | The model of where a silence is charged follows the new rule | Right. The test against the true positions is unchanged |
 | The tightenings above | Right, and stricter. `wayDuring` adds up separate breaks, so three of 1 s count as one. The old seed's alarm must be dated by 5:00, but listed only by 5:30 |
-| Four tests on real processes demanded `complete` of a window from after the backup, once a survivor had joined | That label [was unsound](x-complete-without-a-lost-growth.md). They demand every row, no gap, and no other reason against any part |
+| Four tests on real processes demanded `complete` of a window from after the backup, once a survivor had joined | That label [was unsound](bugs/x-complete-without-a-lost-growth.md). They demand every row, no gap, and no other reason against any part |
 | The planted bug `judged-by-a-time-that-ran-ahead` no longer hides an alarm in 200 seeds | A process whose time has run ahead now restarts, which masks it. The plant takes that restart out too, and **is still not caught** in 200 seeds, so the full run of planted bugs fails on it |
-| The checker wanted a length across a border to have its readings near that border | Wrong since [carried ones count there](x-carried-boil-on-a-border.md), which have no place: campaign seed 95 failed on an alarm for a real flood. Where a side has had a fault, all its readings now count. **Looser than the manual**, since a fault of a backup or a control process counts too |
+| The checker wanted a length across a border to have its readings near that border | Wrong since [carried ones count there](bugs/x-carried-boil-on-a-border.md), which have no place: campaign seed 95 failed on an alarm for a real flood. Where a side has had a fault, all its readings now count. **Looser than the manual**, since a fault of a backup or a control process counts too |
 | The tests of lost growths, of the webhook's eras, of two windows in a query and of stale courses | As strict, or stricter. One had stopped demanding `complete` just before a growth, and does again |
 
 ## After 0.4.0

@@ -38,4 +38,4 @@ It was a flag of one start, so a network that was resumed or restored without it
 | Each control store | Any restore | A wiped disk |
 | A revision | All of these | Stay secret, unless it is encrypted: every storage node has every revision |
 
-It is [kept in a revision](a13-webhook-lost-with-a-replica.md). The first two only hold what one machine was given.
+It is [kept in a revision](bugs/a13-webhook-lost-with-a-replica.md). The first two only hold what one machine was given.

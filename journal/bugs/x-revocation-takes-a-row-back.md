@@ -1,6 +1,6 @@
 # A revocation that one replica alone knew took a row back
 
-**How it showed.** The campaign found it [long ago](second-judge.md), and a model that audited the journal listed it again. One replica takes a revocation, and is cut off within a millisecond or so, before it has told anybody.
+**How it showed.** The campaign found it [long ago](../second-judge.md), and a model that audited the journal listed it again. One replica takes a revocation, and is cut off within a millisecond or so, before it has told anybody.
 The other shows the sensor's next readings, and dies. Once the first was back it left those out under `complete`, and counted the sensor in `retired`.
 
 **Cause.** One revision both locked the sensor out and excused its slots. The replica that signed it could not know that another would read on.

@@ -10,7 +10,7 @@ Of two amendments with one edition, the first in the revisions' order counted, w
 
 ## Fix
 
-The root takes a turn: a claim, the amendment and a settlement, as [the manual](../docs/revisions.md#changes-of-the-plan) describes. It is Paxos with all control processes in the first quorum and any one in the second.
+The root takes a turn: a claim, the amendment and a settlement, as [the manual](../../docs/revisions.md#changes-of-the-plan) describes. It is Paxos with all control processes in the first quorum and any one in the second.
 
 - A process records a claim before it tells what it knows. So an earlier amendment is either in its reply, or will be refused there.
 - Claims are revisions, so they need no store of their own, and most storage nodes keep them for control processes that lose their disks. A process also refuses an amendment if it has restarted since its vote.

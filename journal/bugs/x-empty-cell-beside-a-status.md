@@ -3,7 +3,7 @@
 **How it showed.** A model tester of the clients had rows such as `2024-01-15 04:00,,ERR` dropped, so that the last value stood through outages of five hours.
 It also found `Etc/GMT-1` in a comment read as UTC−1, and a last row torn to `92.1,2024-01-1` dated 1 January.
 
-**Cause.** A row that fills a mostly empty column [was taken for another instrument's](logger-layouts.md). An offset was sought before a zone's name. Only measurements were checked for tears.
+**Cause.** A row that fills a mostly empty column [was taken for another instrument's](../logger-layouts.md). An offset was sought before a zone's name. Only measurements were checked for tears.
 
 **Fix.** Such a row is a gap if a measurement was due, and it has a status that no measurement has: anything in this instrument's own status column, or a word of failure in another. Failures can hide the step, so a word of failure in its own column,
 in a row with no other number, is also a gap halfway between two rows. Any other row is dropped as before.

@@ -4,7 +4,7 @@
 
 **Cause.** Some rules had never been tight. Others were eased to let one failing seed pass, by more than it needed.
 
-**Fix.** [The rules](checking-rules.md) now demand these:
+**Fix.** [The rules](../checking-rules.md) now demand these:
 
 | Was excused | Is now demanded |
 |---|---|

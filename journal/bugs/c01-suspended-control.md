@@ -4,7 +4,7 @@
 
 **Cause.** Such a clock shows no jump. The sensors' verdict from before the sleep overruled every storage node until their next round ended. And in a large network the old opinions of the nodes outvoted the few fresh ones for up to a second more.
 
-**Fix.** C1 to C4 pull against each other, so they share [one rule](../docs/storage.md#clocks), in `internal/node/control/clock/rule.go`. Its part here: when another clock leaps ahead, this one may have stopped.
+**Fix.** C1 to C4 pull against each other, so they share [one rule](../../docs/storage.md#clocks), in `internal/node/control/clock/rule.go`. Its part here: when another clock leaps ahead, this one may have stopped.
 The sensors' word is suspended until new reports come on time. Once two servers have leapt, or one in an outage, the older opinions are dropped and every node is asked again.
 A `complete` part rests on at least two fresh replies, so the first query already finds out. Parts of other shards rest on none of its own replies, so those shards refuse a query whose sender's clock is over 3 s behind theirs. An alarm that is dated in the process's future ends only after another server has vouched for its clock.
 

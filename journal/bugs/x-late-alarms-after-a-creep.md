@@ -22,7 +22,7 @@ The first replica goes after 10 s, and the next a period and 20 s later. Each wa
 The test of a race also raised a silence alarm for living sensors, before the sensors had outvoted the servers. A clock that has gained over 2 s on the monotonic clock in small steps now counts as out of step for that alarm, for three periods, if most sensors seem behind it.
 
 **Still open.** A record that they made meanwhile keeps its date, and later ones of its kind and subregion must replay after it. So until that time has come, such alarms open and close on time, but show that date. The run on real processes showed it. With every radio cut for two minutes meanwhile, a silence alarm opens, as it does with right clocks. It has that date too, so the checker cannot match it with the cut.
-A second date for show would leave alarms grouped and numbered by the first, so that was not tried. That was [fixed later](bugs/alarms-dated-ahead.md).
+A second date for show would leave alarms grouped and numbered by the first, so that was not tried. That was [fixed later](alarms-dated-ahead.md).
 
 **Failed try.** Holding that time back while the clock was in step changed the alarms that a restored process showed. Much else relies on the two being close. To wait for a sensor without limit would stop orders and answers in a shard whose sensors are dead.
 

@@ -26,6 +26,6 @@ The last four miss that guard. With 30 sensors or fewer, few parts were `complet
 **Undone below 4 neighbours.** At first 2.5 s held at any density. With two neighbours, a healthy subregion was then `unavailable` a sixth of the time, and the two reproductions of N3 and N4, which run at that density, failed for that alone.
 There the limit is as long as before. The design promises 3 s only at the default density, and until a cut shows its slots are gaps. `TestKnownIssueARadioCutShowsLateAmongFewerThanFourNeighbours`. The price from 4 to 8 is a known issue too: `TestKnownIssueASparseSubregionIsAtTimesUnavailableWithNoFault`.
 
-**Tests.** `TestARadioCutShowsIn3SecondsAmongEightNeighbours`, `TestARadioCutShowsIn3SecondsInASparseNetwork`, `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted`. Two tests of the limit have moved with it, and `TestSensorsBehindAFullPathAreOnlyUnheard` was [replaced](replaced-tests.md).
+**Tests.** `TestARadioCutShowsIn3SecondsAmongEightNeighbours`, `TestARadioCutShowsIn3SecondsInASparseNetwork`, `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted`. Two tests of the limit have moved with it, and `TestSensorsBehindAFullPathAreOnlyUnheard` was [replaced](../replaced-tests.md).
 
 **Backups.** A model tester of the fix found that a lull also made `levee backup` exit with 3: in 11 of 12 runs with 40 subregions of 14 sensors. A node that hears no sensor has still shown its whole log, so a backup passes over a lull. `TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted` shows that too.

@@ -1,6 +1,6 @@
 # T5: twelve older seeds still failed
 
-**How it showed.** [The last campaign](last-campaign.md) left them untraced. A model that audited the journal traced most.
+**How it showed.** [The last campaign](../last-campaign.md) left them untraced. A model that audited the journal traced most.
 
 | Seeds | Cause | What was done |
 |---|---|---|
