@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
@@ -74,11 +75,20 @@ func (j *judge) blame(at api.Time, alarm *api.Alarm) {
 		slices.ContainsFunc(covered(alarm), func(s int) bool { return h.poorSite(s, raised) == nil }) {
 		return
 	}
-	var raiser int
-	if _, err := fmt.Sscanf(alarm.Reason, "Control process %d cannot reach", &raiser); err == nil &&
-		slices.ContainsFunc(h.controls, func(f *fault) bool { return f.control == raiser && f.overlaps(raised) }) {
+	if slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.overlaps(raised) && strings.Contains(alarm.Reason, fmt.Sprintf("Control process %d ", f.control))
+	}) {
 		return
 	}
 	j.accused[alarm.ID] = true
 	j.breach(poorSiteIsNamed, at, "alarm %s, of %v: %s", alarm.ID, alarm.Raised, alarm.Reason)
+}
+
+// leftToPoorSite reports whether some shard may have had only a replica behind a poor link, for which the other shards then wait.
+func (h *history) leftToPoorSite(during interval) bool {
+	return h.options.Sharded && slices.ContainsFunc(h.controls, func(poor *fault) bool {
+		return poor.what == truth.Degrade && poor.overlaps(during) && slices.ContainsFunc(h.controls, func(f *fault) bool {
+			return f.what != truth.Degrade && f.unrecovered().overlaps(during)
+		})
+	})
 }

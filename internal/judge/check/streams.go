@@ -48,7 +48,7 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 func (j *judge) asked(e *loadgen.Streamed) roster.Time {
 	h, asked, received := j.history, e.Event.Label.Asked, e.Received.Stamp()
 	lately := interval{min(asked, received) - clockError, received}
-	troubled := slices.ContainsFunc(h.controls, func(f *fault) bool {
+	troubled := h.leftToPoorSite(lately) || slices.ContainsFunc(h.controls, func(f *fault) bool {
 		return f.overlaps(lately) && f.mayBeOf(e.Server)
 	})
 	if oldest := received - millis(api.LabelPatience+4*h.options.RoundTrip) - h.skew; !troubled && (asked < oldest || asked > received+h.skew+h.lead(e.Server, lately)) {

@@ -43,6 +43,11 @@ var plants = []plant{
 		{"node/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
+	{"sites/a-late-leader-is-followed", "the others answer", []edit{
+		{"node/control/paths/way.go", "w.Late = w.owed >= lateFor ||", "w.Late ="},
+		{"node/control/paths/gauge.go", "g.worseAt, g.Poor = now, true", "g.worseAt = now"},
+	}},
+
 	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"node/sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{

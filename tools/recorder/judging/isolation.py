@@ -73,7 +73,7 @@ def poor_sites(rec: Record) -> None:
     for e, body in rec.lists("/v1/alarms"):
         for a in body["alarms"]:
             if a["kind"] == "node-down" and (poor := poor_site(rec, raised := ms(a["raised"]), raised)):
-                fair = any(near(n, raised, raised) for n in a["affected"]) or any("Control process %d cannot reach" % c in a["reason"] for c in poor)
+                fair = any(near(n, raised, raised) for n in a["affected"]) or any("Control process %d " % c in a["reason"] for c in poor)
                 rec.must("P191", "a poor site blames no sound node", fair, lambda: "%s: %s" % (rec.at(e), a))
         poor = poor_site(rec, e["s"] - 20000, e["r"])
         for c in poor if e["c"] not in poor else ():

@@ -50,7 +50,7 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 	date := w.clock.Date()
 	reason := availability.Of(w.plan, sub.Index, facts, availability.Window{From: date, To: date, Watermark: view.WatermarkAt(w.plan, date)})
 	open, cause := sub.OpenOutage(), stuckCause(w.index)
-	if !w.process.Ready() || !w.process.Settled() && open == nil {
+	if !w.process.Ready() || !w.process.Settled() && (open == nil || w.host.KnownToBePoor()) {
 		return
 	}
 	if spell.fitful = spell.fitful && open != nil; open != nil {
@@ -74,6 +74,9 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
 			Reason: fmt.Sprintf("Subregion %d keeps becoming unavailable, for over a minute in all: %s.", sub.Index, why)})
 	case open != nil && (lasted >= view.DownAfter || open.Kind == alarm.Isolation):
+		if open.Kind == alarm.Isolation {
+			why += fmt.Sprintf(". Control process %d has yet to catch up", w.index)
+		}
 		w.office.Raise(sub, alarm.Finding{Kind: open.Kind, Cause: cause, Sequel: true,
 			Reason: fmt.Sprintf("Subregion %d is still unavailable: %s.", sub.Index, why)})
 	}
