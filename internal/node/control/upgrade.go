@@ -21,3 +21,6 @@ func migrations(plan *roster.Plan, followed roster.Span) []disk.Migration {
 		}},
 	}
 }
+
+// IndexOldHistory is the ledger's, and needs no lock.
+func (n *Node) IndexOldHistory() (more bool) { return n.ledger.IndexOldHistory() }

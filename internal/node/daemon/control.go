@@ -111,6 +111,7 @@ func (d *Control) Start(ctx context.Context) {
 	close(d.started)
 	d.links.Start(slices.DeleteFunc(d.peers(), d.accept)...)
 	self := message.Addr{Role: message.Control, Index: d.process.Index}
+	go d.indexOldHistory(ctx)
 	go d.process.watchVitals(ctx, d.disk, func(v api.Vitals) {
 		d.node.TakeVitals(d.now(), self, v)
 		d.followUp()
@@ -122,6 +123,13 @@ func (d *Control) Start(ctx context.Context) {
 		d.reopen()
 	})
 	d.followUp()
+}
+
+// indexOldHistory ends at once, unless the store is from an earlier release. It takes a fifth of a core.
+func (d *Control) indexOldHistory(ctx context.Context) {
+	for began := time.Now(); ctx.Err() == nil && d.node.IndexOldHistory(); began = time.Now() {
+		time.Sleep(4 * time.Since(began))
+	}
 }
 
 // reopen has the program started again, under the latest plan.

@@ -14,8 +14,8 @@ import (
 const (
 	// maxEntries bounds the gaps and readings that an answer keeps in memory.
 	maxEntries = 1_000_000
-	// From longCost on, a query is long work, which gets several cores and gives way to live queries. That is three weeks of a subregion.
-	longCost = 100 * time.Millisecond
+	// From longCost on, a query is long work, which gets several cores and gives way to live queries. That is a day of three subregions.
+	longCost = 12 * time.Millisecond
 )
 
 // These estimate the CPU time of a query. They are used only to order the waiting queries. A client is

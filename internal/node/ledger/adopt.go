@@ -47,7 +47,7 @@ func (l *Ledger) AdoptAs(id segment.ID, how Adoption) (_ *segment.Segment, confl
 	brought := l.history.unpack(seg)
 	all := l.history.joined(l.history.sealed(id.Interval), brought)
 	if index == nil || all != brought {
-		index = l.indexOfUnion(all)
+		index = l.indexOfUnion(all, append(l.history.segmentsIn(id.Interval), id))
 	}
 
 	l.mu.Lock()

@@ -45,7 +45,7 @@ func (h *history) loadSealed(s int, sealed *track) (filled bool) {
 		})
 	}
 	if filled {
-		h.dropOldIndex(s)
+		h.dropOldIndex(s, sealed.last().Period)
 	}
 	if last := sealed.last(); last != nil {
 		h.noteSealed(h.intervalAt(s, last.Period))

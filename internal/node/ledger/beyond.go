@@ -62,6 +62,15 @@ func (l *Ledger) beyond(id roster.SensorID, q silentRun, window run) (fixes []fi
 // Nothing further off can rule out more than that reading does.
 func (l *Ledger) appendPast(fixes []fix, id roster.SensorID, end *fix, step roster.Period) []fix {
 	seen, slots := []uint16{end.Subregion}, new(slotReader)
+	if n, found := slots.note(l, int(end.Subregion), roster.Slot{Sensor: id, Period: end.Period}); found && end.Period-beyondPeriods >= l.beyondFrom() {
+		near := n.after
+		if step < 0 {
+			near = n.before
+		}
+		if near.periods > 0 && near.periods <= beyondPeriods {
+			return append(fixes, fix{Period: end.Period + step*roster.Period(near.periods), Subregion: end.Subregion, X: near.x, Exact: true})
+		}
+	}
 	for i := range roster.Period(beyondPeriods) {
 		for _, f := range l.fixesIn(slots, id, end.Period+(i+1)*step) {
 			if f.Exact {
@@ -86,7 +95,7 @@ func (l *Ledger) fixesIn(slots *slotReader, id roster.SensorID, period roster.Pe
 	}
 	at := slotKeyOf(l.plan, id)
 	for s := range l.plan.Around(home).All {
-		p := slots.sealedPage(l, s, roster.Slot{Sensor: id, Period: period})
+		p := slots.pageWith(l, s, roster.Slot{Sensor: id, Period: period})
 		if p == nil {
 			p = l.read(s, period)
 		}

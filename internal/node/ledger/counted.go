@@ -88,7 +88,7 @@ func (t *partBuilder) canCross(id roster.SensorID) bool {
 
 // spares reports whether some periods begin in sealed history, and the query lets their slots go unnamed.
 func (t *partBuilder) spares(periods run) bool {
-	return t.Sparing.Spares(periods.First, periods.Last) && t.ledger.whollySealed(t.ledger.history.intervalAt(t.part.Subregion, periods.First))
+	return t.Sparing.Spares(periods.First, periods.Last) && t.ledger.onlySealed(t.part.Subregion, run{periods.First, periods.First})
 }
 
 // nameHeard gives, for the spared periods, the slots that the ledger has heard of. Those that the part counted are among them.

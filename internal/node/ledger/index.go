@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -45,10 +46,13 @@ func (s source) key(c column, last roster.Period) []byte {
 	return binary.BigEndian.AppendUint32(append(key(tableIndex, s.subregion), byte(s.kind)<<4|byte(c)), uint32(last))
 }
 
+// indexVersion goes into every checksum. Raise it with any change to the records, and the old ones are made again.
+const indexVersion = 1
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(key, value []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
+	return crc32.Update(crc32.Update(indexVersion, castagnoli, key), castagnoli, value)
 }
 
 // put returns the write that stores a record.
@@ -109,7 +113,7 @@ func (l *Ledger) reindexInterval(interval segment.Interval) {
 		all = h.joined(all, h.unpack(seg))
 	}
 	if all != nil {
-		l.disk.Write(l.indexOfUnion(all)...)
+		l.disk.Write(l.indexOfUnion(all, ids)...)
 	}
 }
 
@@ -123,12 +127,20 @@ func (h *history) indexOfOne(id segment.ID, seg *segment.Segment, signed []byte)
 	return indexOf(h.plan, seg, summary{segment: id.Hash, checksum: checksum(nil, packed)})
 }
 
-func (l *Ledger) indexOfUnion(all *sealedInterval) []disk.Change {
+// indexOfUnion returns the index of what some segments say together.
+func (l *Ledger) indexOfUnion(all *sealedInterval, ids []segment.ID) []disk.Change {
 	seg := &segment.Segment{Interval: all.Interval}
 	for i := range all.pages {
 		all.pages[i].appendTo(seg, all.First+roster.Period(i))
 	}
 	seg.Readings = l.bySensor(seg.Readings)
+	// Most further segments bring only witnesses or denials. One that has all the readings saves a copy of them.
+	union := seg.Readings.Pack()
+	for _, id := range ids {
+		if packed, _ := segment.ReadingsOf(l.history.store().Get(id)); bytes.Equal(packed, union) {
+			return indexOf(l.plan, seg, summary{segment: id.Hash, checksum: checksum(nil, packed)})
+		}
+	}
 	return indexOf(l.plan, seg, summary{})
 }
 

@@ -29,9 +29,9 @@ func indexOf(plan *roster.Plan, seg *segment.Segment, where summary) (changes []
 	readings := make(segment.Readings, 0, len(seg.Readings)*6/10)
 	for kind := range roster.Kind(roster.Kinds) {
 		readings = readings[:0]
-		for _, r := range seg.Readings {
-			if plan.Kind(r.Sensor) == kind {
-				readings = append(readings, r)
+		for i := range seg.Readings {
+			if plan.Kind(seg.Readings[i].Sensor) == kind {
+				readings = append(readings, seg.Readings[i])
 			}
 		}
 		x := indexer{plan, source{seg.Subregion, kind}, seg, readings, where}
@@ -123,8 +123,7 @@ func (x *indexer) tail(has func(roster.Value) bool) (record []byte) {
 			found = append(found, datedRow{rowOf(slotKeyOf(x.plan, r.Sensor), r.X, r.Value), r.Period - x.seg.First})
 		}
 	}
-	slices.SortFunc(found, compareDated)
-	for _, r := range found {
+	for _, r := range byTime(found) {
 		record = appendSlot(append(record, byte(r.value()), byte(r.value()>>8), r.x()), r.key().sensor(), r.offset)
 	}
 	return record
@@ -147,15 +146,24 @@ func (x *indexer) listNotes() {
 	bySlot := map[roster.Slot]*sealedNote{}
 	for _, n := range x.seg.Notes {
 		if x.plan.Kind(n.Slot.Sensor) == x.kind {
-			sealed := &sealedNote{note: noteOf(x.plan, n), period: n.Slot.Period, seen: n.Slot.Period}
+			sealed := &sealedNote{note: noteOf(x.plan, n), period: n.Slot.Period}
 			notes, bySlot[n.Slot], x.sum.disputed = append(notes, sealed), sealed, x.sum.disputed || !sealed.missing()
 		}
 	}
-	// A slot with one version is in one subregion. So a reading here is the sensor's last for each note that follows it here.
 	for i := 0; i < len(x.readings) && len(notes) > 0; i++ {
 		r := &x.readings[i]
-		for next := (roster.Slot{Sensor: r.Sensor, Period: r.Period + 1}); bySlot[next] != nil; next.Period++ {
-			bySlot[next].seen, bySlot[next].x = r.Period, r.X
+		for _, step := range [...]roster.Period{-1, +1} {
+			slot := roster.Slot{Sensor: r.Sensor, Period: r.Period + step}
+			if j := i + int(step); j >= 0 && j < len(x.readings) && x.readings[j].Slot == slot {
+				continue // as most are, without a look at the map
+			}
+			for near := (nearest{1, r.X}); bySlot[slot] != nil; slot.Period, near.periods = slot.Period+step, near.periods+1 {
+				if step > 0 {
+					bySlot[slot].before = near
+				} else {
+					bySlot[slot].after = near
+				}
+			}
 		}
 	}
 	slices.SortStableFunc(notes, func(a, b *sealedNote) int { return cmp.Or(cmp.Compare(a.period, b.period), cmp.Compare(a.Key, b.Key)) })

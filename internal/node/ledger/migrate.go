@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"encoding/binary"
+
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 )
@@ -14,11 +16,37 @@ func Discard() (changes []disk.Change) {
 	return changes
 }
 
-// dropOldIndex deletes the summaries and totals that releases up to 0.4.0 kept. Queries make the present index as they need it.
-func (h *history) dropOldIndex(s int) {
+// unindexedKey holds a period up to which a subregion's sealed history may have no index.
+func unindexedKey(s int) []byte { return append(key(tableIndex, s), 0xff) }
+
+// dropOldIndex deletes the summaries and totals that releases up to 0.4.0 kept.
+func (h *history) dropOldIndex(s int, last roster.Period) {
+	changes := []disk.Change{{Key: unindexedKey(s), Value: binary.AppendUvarint(nil, uint64(last))}}
 	for _, table := range []byte("UVWX") {
-		disk.Clear(h.disk, key(table, s), disk.End(key(table, s)))
+		changes = append(changes, disk.Change{Key: key(table, s), End: disk.End(key(table, s))})
 	}
+	h.disk.Write(changes...)
+}
+
+// IndexOldHistory indexes each subregion's newest interval that an earlier release has left without an index. It reports
+// whether there was any. A query would index what it needs, so this only saves it a wait. It may overlap any call but itself.
+func (l *Ledger) IndexOldHistory() (more bool) {
+	for s := range l.paged.All {
+		last, size := binary.Uvarint(l.disk.Get(unindexedKey(s)))
+		if size <= 0 {
+			continue
+		}
+		interval, progress := l.history.intervalAt(s, roster.Period(last)), disk.Delete(unindexedKey(s))
+		l.reindexInterval(interval)
+		l.mu.RLock()
+		if interval.First > l.floor && l.subregion(s).Sealed.heardIn(run{l.floor, interval.First - 1}) {
+			progress = disk.Change{Key: progress.Key, Value: binary.AppendUvarint(nil, uint64(interval.First-1))}
+		}
+		l.mu.RUnlock()
+		l.disk.Write(progress)
+		more = true
+	}
+	return more
 }
 
 // OrderV1 is an order as office logs of format 1 and proofs of version 1 hold it.

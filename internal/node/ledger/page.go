@@ -169,7 +169,7 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 }
 
 // readPages visits the pages of a chunk of periods from the first on, as read gives them, and returns the period after it.
-// It stops at either end of a sealed interval, since the next may need no pages.
+// It stops wherever the index may be able to take over.
 func (l *Ledger) readPages(s int, periods run, visit func(roster.Period, *page)) (next roster.Period) {
 	if periods.First < l.floor {
 		return min(l.floor, periods.Last+1)
@@ -178,6 +178,9 @@ func (l *Ledger) readPages(s int, periods run, visit func(roster.Period, *page))
 	periods.Last = min(periods.Last, periods.First+chunkPeriods-1)
 	if sub.Sealed.heardIn(periods) {
 		periods.Last = min(periods.Last, l.history.intervalAt(s, periods.First).Last)
+	}
+	if sub.Sealed.heardIn(periods) && sub.hasPage(periods.First) {
+		periods.Last = min(periods.Last, sub.Paged[sub.Paged.from(periods.First)].Last.Period)
 	}
 	var stored []*page
 	for period := periods.First; period <= periods.Last; period++ {

@@ -146,6 +146,14 @@ func (t *partBuilder) readRows(periods run) (next roster.Period) {
 	return next
 }
 
+// charge is reachable for the sensors that the query wants. The others' silences need not be placed.
+func (t *partBuilder) charge(id roster.SensorID, q silentRun, s int, window run) run {
+	if !t.Filter.Wants(id) {
+		return run{0, -1}
+	}
+	return t.ledger.reachable(id, q, s, window)
+}
+
 // gapsUpTo returns the time after which a missing reading is no gap yet.
 func (t *partBuilder) gapsUpTo() roster.Time {
 	if t.Overdue != 0 && t.Facts.Storage != availability.Available {

@@ -36,11 +36,8 @@ type search struct {
 
 // newestRow returns the km of a sensor's newest reading in some periods, or nil.
 func (l *locator) newestRow(id roster.SensorID, periods run) *float64 {
-	if h := &l.hint; h.Key.sensor() == id && h.period == periods.Last && h.seen < h.period {
-		if h.seen < periods.First {
-			return nil
-		}
-		return new(l.subregion(h.subregion).km[h.x])
+	if h := &l.hint; h.Key.sensor() == id && h.period == periods.Last && h.before.periods > 0 {
+		return l.kmBefore(h, periods)
 	}
 	now, unseen := search{run: periods}, periods.First
 	if last, made := l.searches[id]; made && last.First <= periods.First && periods.First <= last.Last && last.Last <= periods.Last {
@@ -48,12 +45,25 @@ func (l *locator) newestRow(id roster.SensorID, periods run) *float64 {
 			now.found, now.km = last.found, last.km
 		}
 	}
-	home, _ := l.plan.Home(id)
+	home, member := l.plan.Home(id)
 	at, kind := slotKeyOf(l.plan, id), l.plan.Kind(id)
 scan:
 	for period := periods.Last; period >= unseen; period-- {
+		slot := roster.Slot{Sensor: id, Period: period}
+		if int64(period) <= l.history.newest.Load() { // so that its pages may be dear
+			if !l.subregion(home).Tracks[member].heardIn(run{period, period}) {
+				continue
+			}
+			for s := range l.plan.Around(home).All {
+				if n, found := l.slots.note(l.Ledger, s, slot); found && n.before.periods > 0 {
+					return l.kmBefore(&hint{n, s}, periods)
+				} else if found {
+					continue scan
+				}
+			}
+		}
 		for s := range l.plan.Around(home).All {
-			if found := l.pageWith(s, roster.Slot{Sensor: id, Period: period}).Rows[kind].at(at); len(found) > 0 {
+			if found := l.pageWith(s, slot).Rows[kind].at(at); len(found) > 0 {
 				now.found, now.km = period, new(l.plan.KM(s, found[0].x()))
 				break scan
 			}
@@ -66,9 +76,17 @@ scan:
 	return now.km
 }
 
+// kmBefore returns the km of the reading before a note, or nil if that is not in some periods.
+func (l *locator) kmBefore(h *hint, periods run) *float64 {
+	if h.period-roster.Period(h.before.periods) < periods.First {
+		return nil
+	}
+	return new(l.subregion(h.subregion).km[h.before.x])
+}
+
 // pageWith returns a page that has all there is of a slot, and perhaps no more.
 func (l *locator) pageWith(s int, slot roster.Slot) *page {
-	if p := l.slots.sealedPage(l.Ledger, s, slot); p != nil {
+	if p := l.slots.pageWith(l.Ledger, s, slot); p != nil {
 		return p
 	}
 	return l.page(s, slot.Period)

@@ -92,18 +92,18 @@ func (p *prefetcher) readAhead(periods run) {
 	inParallel(len(tasks), func(i int) { p.readRecords(tasks[i]) })
 }
 
-// sealedStart returns the periods, from the first on, of intervals that their segments say all of.
+// sealedStart returns the periods, from the first on, that segments say all of.
 func (p *prefetcher) sealedStart(periods run) run {
 	l := p.ledger
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if periods.First < l.floor || !l.whollySealed(l.history.intervalAt(p.subregion, periods.First)) {
+	if periods.First < l.floor || !l.onlySealed(p.subregion, run{periods.First, periods.First}) {
 		return run{0, -1}
 	}
 	sub := l.subregion(p.subregion)
 	periods.Last = min(periods.Last, sub.Sealed[sub.Sealed.from(periods.First)].Last.Period)
 	if i := sub.Paged.from(periods.First); i < len(sub.Paged) {
-		periods.Last = min(periods.Last, l.history.intervalAt(p.subregion, sub.Paged[i].First.Period).First-1)
+		periods.Last = min(periods.Last, sub.Paged[i].First.Period-1)
 	}
 	p.revisions = l.history.adoptions(p.subregion).revisions
 	return periods
@@ -183,7 +183,7 @@ func (p *prefetcher) take(first roster.Period) *fetched {
 		p.queue = nil
 		return nil
 	}
-	if !f.done || f.periods.First != first || first < l.floor || !l.whollySealed(f.Interval) {
+	if !f.done || f.periods.First != first || first < l.floor || !l.onlySealed(p.subregion, f.periods) {
 		return nil
 	}
 	p.queue, p.found, p.mostRows = p.queue[1:], p.found+len(f.found), p.mostRows+f.mostRows

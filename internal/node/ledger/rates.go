@@ -20,7 +20,7 @@ func (tt *trendBuilder) fitPage(period roster.Period, all, wanted rows) {
 		return
 	}
 	// A sealed period gives the same rate whether or not its page had to be read.
-	if len(wanted) == len(all) && t.ledger.whollySealed(t.ledger.history.intervalAt(t.part.Subregion, period)) && !t.filters() && !tt.wholePeriods().within(run{period, period}).empty() {
+	if len(wanted) == len(all) && t.ledger.onlySealed(t.part.Subregion, run{period, period}) && !t.filters() && !tt.wholePeriods().within(run{period, period}).empty() {
 		tt.addFit(period, tt.ahead.fitTotals(t.ledger.plan, period, heard))
 		return
 	}

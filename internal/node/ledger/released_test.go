@@ -2,7 +2,9 @@ package ledger_test
 
 import (
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"os"
 	"testing"
 
@@ -49,6 +51,15 @@ func TestHistoryThatWasSealedInColumnsGivesTheSameAnswers(t *testing.T) {
 		p.sealing.restart()
 		p.same("the trends", query.Query{}, p.trends(), released.Trends)
 		p.compare(p.sealing)
+	}
+	for p.sealing.IndexOldHistory() {
+		p.sealing.restart()
+	}
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, p.sealing.table('I')))); got != "6736515c86d5a3de" {
+		t.Errorf("the index is %s. If its records have changed, raise indexVersion", got)
+	}
+	if len(p.sealing.table('U'))+len(p.sealing.table('X')) > 0 {
+		t.Error("the old index is left")
 	}
 	// A late reading joins a segment of each form.
 	for _, a := range []*account{p.plain, p.sealing} {

@@ -47,7 +47,11 @@ var everyReading = func() (all [segment.BlockReadings]uint8) {
 // scan visits the blocks of the query's kind and sensors. chosen numbers the readings that are within its km and its window, and may be changed.
 func (t *partBuilder) scan(f *fetched, packed segment.Packed, s *scratch, visit func(b *segment.Block, chosen []uint8)) error {
 	plan, b, wanted, whole := t.ledger.plan, &s.block, t.cellsWanted(), t.coversAll(f)
-	return packed.Each(b, func(id roster.SensorID) bool { return plan.Kind(id) == t.Kind && t.Filter.Wants(id) }, func() {
+	low, width := roster.SensorID(0), roster.SensorID(roster.MaxSensors)
+	if set := t.Filter.Sensors; len(set) > 0 {
+		low, width = roster.SensorID(set[0][0]), roster.SensorID(set[len(set)-1][1]-set[0][0])
+	}
+	return packed.Each(b, func(id roster.SensorID) bool { return id-low <= width && plan.Kind(id) == t.Kind && t.Filter.Wants(id) }, func() {
 		s.chosen = everyReading
 		chosen := s.chosen[:b.Count]
 		if wanted != allCells {
@@ -73,6 +77,17 @@ func keepWithin[T uint8 | roster.Value | roster.Period](chosen []uint8, column [
 		n += int(flag(uint64(int64(column[i])-low) < width))
 	}
 	return chosen[:n]
+}
+
+// appendChosen appends some of a block's readings, given the first period of its interval.
+func appendChosen(found []datedRow, plan *roster.Plan, b *segment.Block, chosen []uint8, first roster.Period) []datedRow {
+	if len(chosen) > 0 {
+		at, values, xs, periods := slotKeyOf(plan, b.Sensor), b.Values(), b.Xs(), b.Periods()
+		for _, i := range chosen {
+			found = append(found, datedRow{rowOf(at, xs[i], values[i]), periods[i] - first})
+		}
+	}
+	return found
 }
 
 // byTime returns a sorted copy of rows. A sealer writes the blocks in order of key, so dealing the rows out by period is enough.

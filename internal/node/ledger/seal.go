@@ -89,8 +89,12 @@ func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {
 
 // tellsOf reports whether a segment has a reading or a note of such a slot.
 func tellsOf(seg *segment.Segment, such func(roster.Slot) bool) bool {
-	return slices.ContainsFunc(seg.Readings, func(r segment.Reading) bool { return such(r.Slot) }) ||
-		slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return such(n.Slot) })
+	for i := range seg.Readings {
+		if such(seg.Readings[i].Slot) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(seg.Notes, func(n segment.Note) bool { return such(n.Slot) })
 }
 
 // Covers reports whether the ledger has a use for a subregion's segments.
@@ -99,8 +103,12 @@ func (l *Ledger) Covers(s int) bool { return l.paged.Contains(s) }
 // Adopted reports whether the ledger has taken a segment in.
 func (l *Ledger) Adopted(id segment.ID) bool { return l.history.holds(id) }
 
-// whollySealed reports whether an interval's segments say all of it, so that its index
-// can stand in for its pages. The caller holds a lock.
+// onlySealed reports whether segments say all of some periods of one interval, so that its index
+// can stand in for their pages. The caller holds a lock.
+func (l *Ledger) onlySealed(s int, periods run) bool {
+	return l.history.has(l.history.intervalAt(s, periods.First)) && !l.subregion(s).Paged.heardIn(periods)
+}
+
 func (l *Ledger) whollySealed(interval segment.Interval) bool {
-	return l.history.has(interval) && !l.subregion(interval.Subregion).Paged.heardIn(run{interval.First, interval.Last})
+	return l.onlySealed(interval.Subregion, run{interval.First, interval.Last})
 }

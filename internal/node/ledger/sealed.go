@@ -132,8 +132,10 @@ func (h *history) stranger(slot roster.Slot) bool {
 }
 
 func (h *history) dropStrangers(seg *segment.Segment) {
-	seg.Readings = slices.DeleteFunc(seg.Readings, func(r segment.Reading) bool { return h.stranger(r.Slot) })
-	seg.Notes = slices.DeleteFunc(seg.Notes, func(n segment.Note) bool { return h.stranger(n.Slot) })
+	if tellsOf(seg, h.stranger) {
+		seg.Readings = slices.DeleteFunc(seg.Readings, func(r segment.Reading) bool { return h.stranger(r.Slot) })
+		seg.Notes = slices.DeleteFunc(seg.Notes, func(n segment.Note) bool { return h.stranger(n.Slot) })
+	}
 	seg.Conflicts = slices.DeleteFunc(seg.Conflicts, h.stranger)
 }
 
@@ -147,7 +149,8 @@ func (h *history) unpack(seg *segment.Segment) *sealedInterval {
 		}
 	}
 	at := slotKeyOf(h.plan, 0)
-	for _, r := range seg.Readings {
+	for i := range seg.Readings {
+		r := &seg.Readings[i]
 		if r.Sensor != at.sensor() {
 			at = slotKeyOf(h.plan, r.Sensor)
 		}

@@ -79,13 +79,7 @@ func (t *partBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err e
 	case f.scan:
 		err = t.scan(f, packed, s, func(b *segment.Block, chosen []uint8) {
 			f.delivered += len(chosen)
-			values := b.Values()
-			if chosen = keepWithin(chosen, values, int64(t.Values.Min), int64(t.Values.Max)); len(chosen) > 0 {
-				at, xs, periods := slotKeyOf(plan, b.Sensor), b.Xs(), b.Periods()
-				for _, i := range chosen {
-					found = append(found, datedRow{rowOf(at, xs[i], values[i]), periods[i] - f.First})
-				}
-			}
+			found = appendChosen(found, plan, b, keepWithin(chosen, b.Values(), int64(t.Values.Min), int64(t.Values.Max)), f.First)
 		})
 	case f.column == histograms:
 		f.delivered, f.matches = f.count, f.matchesIn(f.record, t.Values)
@@ -122,9 +116,11 @@ func (t *partBuilder) readSealed(first roster.Period) (next roster.Period) {
 			readings = append(readings, r.reading(s, began+int64(r.offset)*period, km))
 		}
 		t.answer.Readings = readings
-		for n := range f.eachNote(plan, f.First) {
-			if n.period >= next {
-				t.places.hint = hint{n, s}
+		for n := range f.notes.each(plan, f.First) {
+			if next <= n.period && n.period <= f.periods.Last {
+				if t.ledger.whollySealed(f.Interval) { // or a page may have a nearer reading
+					t.places.hint = hint{n, s}
+				}
 				t.readNotes(&page{Notes: []note{n.note}}, nil, plan.PeriodStart(n.period), nil)
 			}
 		}

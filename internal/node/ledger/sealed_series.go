@@ -111,7 +111,7 @@ func (tt *trendBuilder) readSealed(first roster.Period) (next roster.Period) {
 			tt.step(s.first).add(s.totals)
 			tt.addFit(s.first, s.fit)
 		}
-		for n := range f.eachNote(tt.tally.ledger.plan, f.First) {
+		for n := range f.notes.each(tt.tally.ledger.plan, f.First) {
 			if next <= n.period && n.period <= f.periods.Last {
 				tt.addPage(n.period, &page{Notes: []note{n.note}})
 			}

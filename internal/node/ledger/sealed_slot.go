@@ -2,80 +2,123 @@ package ledger
 
 import (
 	"slices"
+	"sort"
 
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
 
-// sensorPages is what one sealed interval says of one sensor.
-type sensorPages struct {
-	segment.Interval
-	sensor roster.SensorID
-	found  []datedRow
-	notes  []sealedNote
-}
-
-// slotReader looks up single slots, without decoding the other sensors' readings of a sealed interval.
+// slotReader looks up single slots of sealed intervals, without decoding all their readings.
 // It is good only while its caller holds a lock.
 type slotReader struct {
-	// read has the intervals of the sensor that was asked for last.
-	read []sensorPages
+	// opened are the latest intervals that it has looked in.
+	opened []*openedInterval
 }
 
-// sealedPage returns a page with a slot's rows and notes in a subregion, or nil if the whole page must be read.
-func (r *slotReader) sealedPage(l *Ledger, s int, slot roster.Slot) *page {
-	if int64(slot.Period) > l.history.newest.Load() || slot.Period < l.floor {
+type openedInterval struct {
+	source
+	segment.Interval
+	summary
+	// rows are those of sensor, if they are not nil.
+	sensor roster.SensorID
+	rows   []datedRow
+}
+
+// open returns nil if a period must be read from its page, or might as well be.
+func (r *slotReader) open(l *Ledger, from source, period roster.Period) *openedInterval {
+	if int64(period) > l.history.newest.Load() || period < l.floor || !l.onlySealed(from.subregion, run{period, period}) {
 		return nil
 	}
-	if len(r.read) > 0 && r.read[0].sensor != slot.Sensor {
-		r.read = r.read[:0]
-	}
-	interval := l.history.intervalAt(s, slot.Period)
-	i := slices.IndexFunc(r.read, func(p sensorPages) bool { return p.Interval == interval })
+	interval := l.history.intervalAt(from.subregion, period)
+	i := slices.IndexFunc(r.opened, func(o *openedInterval) bool { return o.source == from && o.Interval == interval })
 	if i < 0 {
-		pages := sensorPages{Interval: interval, sensor: slot.Sensor}
-		if !l.whollySealed(interval) || !l.history.costly(interval) || !pages.load(l.history) {
+		if !l.history.costly(interval) {
 			return nil
 		}
-		r.read = append(r.read[max(0, len(r.read)-cachedIntervals):], pages)
-		i = len(r.read) - 1
+		o := &openedInterval{source: from, Interval: interval, summary: summary{disputed: true}}
+		l.history.scanIndex(from, summaries, run{o.Last, o.Last}, func(_ roster.Period, record []byte) bool {
+			o.unpack(slices.Clone(record))
+			return false
+		})
+		r.opened = append(r.opened[max(0, len(r.opened)-cachedIntervals):], o)
+		i = len(r.opened) - 1
 	}
-	p := &page{shared: true}
-	for _, found := range r.read[i].found {
-		if kind := l.plan.Kind(slot.Sensor); interval.First+found.offset == slot.Period {
-			p.Rows[kind] = append(p.Rows[kind], found.row)
-		}
+	if r.opened[i].disputed {
+		return nil
 	}
-	for _, n := range r.read[i].notes {
-		if n.period == slot.Period {
-			p.Notes = append(p.Notes, n.note)
-		}
-	}
-	return p
+	return r.opened[i]
 }
 
-func (p *sensorPages) load(h *history) (done bool) {
-	from, sum := source{p.Subregion, h.plan.Kind(p.sensor)}, summary{disputed: true}
-	h.scanIndex(from, summaries, run{p.Last, p.Last}, func(_ roster.Period, record []byte) bool {
-		sum.unpack(record)
-		for n := range sum.eachNote(h.plan, p.First) {
-			if n.Key.sensor() == p.sensor {
-				p.notes = append(p.notes, n)
+// note returns a slot's, if it has one in a subregion that the index can tell of. The slot then has no other version anywhere.
+func (r *slotReader) note(l *Ledger, s int, slot roster.Slot) (_ sealedNote, found bool) {
+	if o := r.open(l, source{s, l.plan.Kind(slot.Sensor)}, slot.Period); o != nil && l.whollySealed(o.Interval) {
+		for n := range o.notesOf(slot.Period).each(l.plan, o.First) {
+			if n.Key.sensor() == slot.Sensor {
+				return n, true
 			}
 		}
-		return false
-	})
-	if sum.disputed {
-		return false
 	}
-	h.withReadings(from, p.Interval, &sum, func(packed segment.Packed) {
-		var b segment.Block
-		done = packed.Each(&b, func(id roster.SensorID) bool { return id == p.sensor }, func() {
-			at, values, xs := slotKeyOf(h.plan, p.sensor), b.Values(), b.Xs()
-			for i, period := range b.Periods() {
-				p.found = append(p.found, datedRow{rowOf(at, xs[i], values[i]), period - p.First})
-			}
-		}) == nil
+	return sealedNote{}, false
+}
+
+func (o *openedInterval) notesOf(period roster.Period) packedNotes {
+	from := func(p roster.Period) int {
+		return packedNoteSize * sort.Search(len(o.notes)/packedNoteSize, func(i int) bool {
+			_, offset := unpackSlot(o.notes[i*packedNoteSize:])
+			return o.First+offset >= p
+		})
+	}
+	return o.notes[from(period):from(period+1)]
+}
+
+// pageWith returns a page that has a slot's rows and notes in a subregion, or nil if the whole page must be read.
+func (r *slotReader) pageWith(l *Ledger, s int, slot roster.Slot) *page {
+	o := r.open(l, source{s, l.plan.Kind(slot.Sensor)}, slot.Period)
+	if o != nil && (o.rows == nil || o.sensor != slot.Sensor) {
+		o.sensor, o.rows = slot.Sensor, o.find(l.history, func(id roster.SensorID) bool { return id == slot.Sensor }, run{o.First, o.Last})
+	}
+	if o == nil || o.rows == nil {
+		return nil
+	}
+	return o.page(l.plan, slot.Period, o.rows)
+}
+
+// readKind is read for a caller that needs only one kind, and no other period of the interval.
+func (l *Ledger) readKind(from source, period roster.Period) *page {
+	if o := new(slotReader).open(l, from, period); o != nil {
+		if found := o.find(l.history, func(id roster.SensorID) bool { return l.plan.Kind(id) == from.kind }, run{period, period}); found != nil {
+			return o.page(l.plan, period, found)
+		}
+	}
+	return l.read(from.subregion, period)
+}
+
+// find returns some sensors' rows of some periods, or nil if they cannot be read.
+func (o *openedInterval) find(h *history, wanted func(roster.SensorID) bool, periods run) (found []datedRow) {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	h.withReadings(o.source, o.Interval, &o.summary, func(packed segment.Packed) {
+		b, all := &s.block, []datedRow{}
+		err := packed.Each(b, wanted, func() {
+			s.chosen = everyReading
+			all = appendChosen(all, h.plan, b, keepWithin(s.chosen[:b.Count], b.Periods(), int64(periods.First), int64(periods.Last)), o.First)
+		})
+		if err == nil {
+			found = byTime(all)
+		}
 	})
-	return done
+	return found
+}
+
+func (o *openedInterval) page(plan *roster.Plan, period roster.Period, found []datedRow) *page {
+	p := &page{shared: true}
+	for _, r := range found {
+		if o.First+r.offset == period {
+			p.Rows[o.kind] = append(p.Rows[o.kind], r.row)
+		}
+	}
+	for n := range o.notesOf(period).each(plan, o.First) {
+		p.Notes = append(p.Notes, n.note)
+	}
+	return p
 }

@@ -63,19 +63,21 @@ func (tt *trendBuilder) wholePeriods() run {
 func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	t := &tt.tally
 	whole := tt.wholePeriods()
-	if periods.First < whole.First {
-		periods.Last = periods.First
-	}
 	tt.ahead.readAhead(periods.within(whole))
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
-	if next = tt.readSealed(periods.First); next == periods.First {
+	switch next = tt.readSealed(periods.First); {
+	case next > periods.First:
+	case next >= t.ledger.floor && (next < whole.First || next > whole.Last):
+		tt.addPage(next, t.ledger.readKind(tt.ahead.source, next))
+		next++
+	default:
 		next = t.ledger.readPages(t.part.Subregion, periods, tt.addPage)
 	}
 	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
 	if from < to {
-		t.silent = t.ledger.silences(t.silent[:0], t.part.Subregion, t.Kind, from, to)
+		t.silent = t.ledger.silencesWhere(t.silent[:0], t.charge, t.part.Subregion, t.Kind, from, to)
 		t.excused = t.ledger.excusedSilences(t.excused, t.part.Subregion, t.Kind, from, to)
 		tt.addCarried(from, to)
 		t.cutCarried()

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
@@ -21,8 +20,7 @@ type summary struct {
 	checksum uint32
 	// disputed says that a reading was withheld or has two versions. Only the pages can then answer.
 	disputed bool
-	// notes are packed in order of time.
-	notes []byte
+	notes    packedNotes
 }
 
 func (s *summary) inUnion() bool { return s.segment == signedlog.Hash{} }
@@ -45,7 +43,7 @@ func (s *summary) unpack(record []byte) {
 	s.totals = r.totals()
 	s.middle = roster.Range{Min: roster.Value(r.next()), Max: roster.Value(r.next())}
 	s.checksum, s.disputed = uint32(r.next()), r.next() != 0
-	s.notes = r
+	s.notes = packedNotes(r)
 }
 
 func flag(set bool) byte {
@@ -69,47 +67,4 @@ func (v *varints) next() int64 {
 	n, size := binary.Varint(*v)
 	*v = (*v)[size:]
 	return n
-}
-
-// sealedNote is as much of a missing reading's note as an answer shows.
-type sealedNote struct {
-	note
-	period roster.Period
-	// seen is the period of the sensor's last reading before it, at x. It is period itself if that would take another interval to tell.
-	seen roster.Period
-	x    uint8
-}
-
-// A packed slot is a sensor, and a period counted from the interval's first.
-func appendSlot(b []byte, id roster.SensorID, offset roster.Period) []byte {
-	return binary.LittleEndian.AppendUint32(b, uint32(id)<<8|uint32(offset))
-}
-
-func unpackSlot(b []byte) (_ roster.SensorID, offset roster.Period) {
-	return roster.SensorID(binary.LittleEndian.Uint32(b) >> 8), roster.Period(b[0])
-}
-
-const packedNoteSize = 9
-
-func (n *sealedNote) appendTo(b []byte, first roster.Period) []byte {
-	return append(appendSlot(b, n.Key.sensor(), n.period-first), byte(n.Band), byte(len(n.Witnesses)), flag(n.Denial != nil), byte(n.seen-first), n.x)
-}
-
-// These stand in for the witnesses and denials of sealed notes, which an answer only counts.
-var (
-	someWitnesses [256]roster.SensorID
-	someDenial    = [2]*Denial{1: {}}
-)
-
-// eachNote yields the notes of the interval that begins with a period.
-func (s *summary) eachNote(plan *roster.Plan, first roster.Period) iter.Seq[sealedNote] {
-	return func(yield func(sealedNote) bool) {
-		for b := s.notes; len(b) > 0; b = b[packedNoteSize:] {
-			id, offset := unpackSlot(b)
-			n := note{Key: slotKeyOf(plan, id), Band: roster.Band(b[4]), Witnesses: someWitnesses[:b[5]], Denial: someDenial[b[6]]}
-			if !yield(sealedNote{n, first + offset, first + roster.Period(b[7]), b[8]}) {
-				return
-			}
-		}
-	}
 }

@@ -9,18 +9,28 @@ type totals struct {
 	lowest, highest roster.Value
 }
 
-func totalsOf(rs rows, normal roster.Range) (t totals) {
-	for _, r := range rs {
-		t.addValue(r.value(), normal)
+func totalsOf(rs rows, normal roster.Range) totals {
+	if len(rs) == 0 {
+		return totals{}
 	}
-	return t
+	over, sum, lowest, highest := 0, int64(0), roster.MaxValue, roster.MinValue // in registers, unlike a totals
+	for _, r := range rs {
+		v := r.value()
+		over, sum, lowest, highest = over+outside(v, normal), sum+int64(v), min(lowest, v), max(highest, v)
+	}
+	return totals{len(rs), over, sum, lowest, highest}
+}
+
+// outside returns 1 or 0, without a branch.
+func outside(v roster.Value, normal roster.Range) int {
+	return int(flag(v < normal.Min) | flag(v > normal.Max))
 }
 
 func (t *totals) addValue(v roster.Value, normal roster.Range) {
 	if t.count == 0 {
 		t.lowest, t.highest = v, v
 	}
-	t.count, t.over = t.count+1, t.over+int(flag(v < normal.Min)|flag(v > normal.Max))
+	t.count, t.over = t.count+1, t.over+outside(v, normal)
 	t.sum, t.lowest, t.highest = t.sum+int64(v), min(t.lowest, v), max(t.highest, v)
 }
 

@@ -120,7 +120,7 @@ func (l *Ledger) appendCut(found, all []silence, from, to roster.Time) []silence
 func (t *partBuilder) readSilences(from, to roster.Time) {
 	l, s, due := t.ledger, t.part.Subregion, min(to, t.gapsUpTo())
 	if from < t.Watermark.Add(-Recent) {
-		t.excused, t.silent = l.excusedSilences(t.excused, s, t.Kind, from, to), l.silences(t.silent, s, t.Kind, from, due)
+		t.excused, t.silent = l.excusedSilences(t.excused, s, t.Kind, from, to), l.silencesWhere(t.silent, t.charge, s, t.Kind, from, due)
 		return
 	}
 	all := l.viewsOf(s, t.Kind)

@@ -18,13 +18,14 @@ const BlockReadings = 128
 type Block struct {
 	Sensor roster.SensorID
 	Count  int
-	// Runs are its periods.
-	Runs []Run
 
+	runs                  []run
 	lowest                roster.Value
 	firstX                uint8
 	valueWidth, stepWidth uint
 	packedValues, steps   []byte
+	// hasValues says that they have been decoded.
+	hasValues bool
 
 	padded  [2*BlockReadings + 16]byte
 	fields  [BlockReadings + 2]uint16
@@ -33,10 +34,10 @@ type Block struct {
 	periods [BlockReadings]roster.Period
 }
 
-// Run is consecutive periods.
-type Run struct {
-	First roster.Period
-	Count int
+// run is consecutive periods.
+type run struct {
+	first roster.Period
+	count int
 }
 
 // stepWidths is how many there are: 0 to 8 bits.
@@ -94,13 +95,13 @@ func (b *Block) open(body []byte, base roster.Period) bool {
 	b.Count, b.valueWidth, b.stepWidth = int(count), uint(widths/stepWidths), uint(widths%stepWidths)
 	b.lowest, b.firstX = roster.Value(r.uvarint()), uint8(r.uvarint())
 	b.packedValues, b.steps = r.bytes((count*uint64(b.valueWidth)+7)/8), r.bytes((count*uint64(b.stepWidth)+7)/8)
-	b.Runs = b.Runs[:0]
+	b.runs, b.hasValues = b.runs[:0], false
 	for last := base; count > 0; {
 		first, n := last+roster.Period(r.uvarint()), r.uvarint()
 		if n == 0 || n > count {
 			return false
 		}
-		b.Runs, last, count = append(b.Runs, Run{first, int(n)}), first+roster.Period(n)-1, count-n
+		b.runs, last, count = append(b.runs, run{first, int(n)}), first+roster.Period(n)-1, count-n
 	}
 	return !r.short && len(r.rest) == 0
 }
@@ -120,6 +121,10 @@ func (b *Block) unpack(packed []byte, width uint) []uint16 {
 // Values returns that column.
 func (b *Block) Values() []roster.Value {
 	values, lowest := b.values[:b.Count], b.lowest
+	if b.hasValues {
+		return values
+	}
+	b.hasValues = true
 	for i, field := range b.unpack(b.packedValues, b.valueWidth)[:len(values)] {
 		values[i] = lowest + roster.Value(field)
 	}
@@ -138,11 +143,12 @@ func (b *Block) Xs() []uint8 {
 
 // Periods returns that column.
 func (b *Block) Periods() []roster.Period {
-	periods := b.periods[:0]
-	for _, r := range b.Runs {
-		for i := range roster.Period(r.Count) {
-			periods = append(periods, r.First+i)
+	rest := b.periods[:]
+	for _, r := range b.runs {
+		for i := range rest[:r.count] {
+			rest[i] = r.first + roster.Period(i)
 		}
+		rest = rest[r.count:]
 	}
-	return periods
+	return b.periods[:b.Count]
 }

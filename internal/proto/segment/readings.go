@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"example.com/levee/internal/proto/roster"
 )
@@ -79,9 +80,11 @@ func (rs *Readings) UnmarshalBinary(packed []byte) error {
 	var b Block
 	all := make(Readings, 0, len(packed)/2)
 	err := Packed(packed).Each(&b, func(roster.SensorID) bool { return true }, func() {
-		values, xs := b.Values(), b.Xs()
+		values, xs, first := b.Values(), b.Xs(), len(all)
+		all = slices.Grow(all, b.Count)[:first+b.Count]
 		for i, period := range b.Periods() {
-			all = append(all, Reading{roster.Slot{Sensor: b.Sensor, Period: period}, values[i], xs[i]})
+			r := &all[first+i]
+			r.Sensor, r.Period, r.Value, r.X = b.Sensor, period, values[i], xs[i]
 		}
 	})
 	*rs = all
@@ -106,6 +109,12 @@ type cursor struct {
 }
 
 func (c *cursor) uvarint() uint64 {
+	// Nearly all have one byte or two, and which cannot be foreseen, so that takes no branch.
+	if b := c.rest; len(b) > 2 && b[0]&b[1] < 0x80 {
+		long := uint64(b[0] >> 7)
+		c.rest = b[1+long:]
+		return uint64(b[0]&0x7f) | uint64(b[1])<<7&-long
+	}
 	n, size := binary.Uvarint(c.rest)
 	if size <= 0 {
 		c.rest, c.short = nil, true
