@@ -20,13 +20,13 @@ type job[T any] func(helper *call) (T, error)
 // inOrder does a request's jobs on several cores, and passes their results to use in order. It calls next for each job, until that gives nil.
 //
 // Helpers are a client of their own, so they take no more than one share of the cores from live queries, even from their own client's.
-func inOrder[T any](s *Server, c *call, next func() job[T], use func(T) error) error {
+func inOrder[T any](s *Server, c *call, helpers int, next func() job[T], use func(T) error) error {
 	c.permit.Rest()
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	var taking sync.Mutex
-	results := make(chan chan T, s.helpers())
+	results := make(chan chan T, helpers)
 	take := func(result chan T) job[T] {
 		taking.Lock()
 		defer taking.Unlock()
@@ -99,7 +99,7 @@ func eachPart[T any](s *Server, c *call, n int, cost time.Duration, do func(i in
 		return nil
 	}
 	taken := 0
-	return inOrder(s, c, func() job[T] {
+	return inOrder(s, c, min(n, s.helpers()), func() job[T] {
 		i := taken
 		if taken++; i >= n {
 			return nil

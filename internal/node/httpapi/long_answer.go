@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
-	"reflect"
 	"strconv"
 	"sync"
 
@@ -32,11 +31,14 @@ type piece struct {
 	text    []byte
 }
 
-// beginPieces counts against the client's memory a head of so many bytes, and all the pieces that can be under way.
+// beginPieces returns how many helpers a call may have once it is counted in s.sending. It charges
+// the client for their pieces, and a head of so many bytes. More helpers than its share of the cores would only fill the memory.
+//
 // The rest may take hours, so it is not done ahead of anybody's live queries, even for a client on duty.
-func (s *Server) beginPieces(c *call, head int64) error {
+func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
 	c.client.Duty = false
-	return hold(c, head+int64(s.helpers()+1)*(pieceText+2*pieceRows*int64(reflect.TypeFor[api.Reading]().Size())))
+	helpers = max(1, s.helpers()/int(s.sending.Load()))
+	return helpers, hold(c, head+int64(helpers+1)*pieceText)
 }
 
 // longAnswer is readings for a query with more than longFrom entries.
@@ -50,7 +52,10 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	}
 	defer recycle(head)
 	rows, count := query.NewRows(s.Plan, counting, head, s.pieceRows)
-	if err := cmp.Or(checkWindow(), s.beginPieces(c, footprint(head))); err != nil {
+	s.sending.Add(1)
+	defer s.sending.Add(-1)
+	helpers, err := s.beginPieces(c, footprint(head))
+	if err := cmp.Or(err, checkWindow()); err != nil {
 		return err
 	}
 	query.Conclude(s.Plan, q.Query, head)
@@ -62,15 +67,15 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	if err != nil {
 		return err
 	}
-	if err := s.sendRows(c, out, rows); err != nil {
+	if err := s.sendRows(c, helpers, out, rows); err != nil {
 		out.CutOff(err)
 		return err
 	}
 	return out.End()
 }
 
-func (s *Server) sendRows(c *call, out *export.Long, rows *query.Rows) error {
-	return inOrder(s, c, func() job[piece] {
+func (s *Server) sendRows(c *call, helpers int, out *export.Long, rows *query.Rows) error {
+	return inOrder(s, c, helpers, func() job[piece] {
 		slice, more := rows.Next()
 		if !more {
 			return nil
@@ -84,7 +89,7 @@ func (s *Server) sendRows(c *call, out *export.Long, rows *query.Rows) error {
 		if returnBuffer(p.buf); err != nil || p.reached == p.To {
 			return err
 		}
-		return s.sendRows(c, out, rows.Rest(p.Slice, p.reached))
+		return s.sendRows(c, helpers, out, rows.Rest(p.Slice, p.reached))
 	})
 }
 

@@ -21,7 +21,10 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkWindow(), s.beginPieces(c, 0)); err != nil {
+	s.sending.Add(1)
+	defer s.sending.Add(-1)
+	helpers, err := s.beginPieces(c, 0)
+	if err := cmp.Or(err, checkWindow()); err != nil {
 		return err
 	}
 	series := q.Answer(s.Plan, heads)
@@ -39,7 +42,7 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 		return nil
 	}
 	trend, from := 0, q.From
-	err = inOrder(s, c, func() job[[]byte] {
+	err = inOrder(s, c, helpers, func() job[[]byte] {
 		if trend == len(heads) {
 			return nil
 		}

@@ -107,6 +107,8 @@ type Server struct {
 	stalls           *stallDetector // nil until Serve
 	absences         absences
 	refill           refill
+	// sending counts the answers that are being sent as they are made.
+	sending atomic.Int32
 	// Tests lower these constants.
 	longFrom, pieceRows int
 	// life is a random id of this start of the process.

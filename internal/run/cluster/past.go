@@ -127,7 +127,7 @@ func (c *Cluster) watchPast() {
 				break
 			}
 			select {
-			case <-time.After(time.Second + 10*time.Since(began)):
+			case <-time.After(time.Second + 2*time.Since(began)):
 			case <-c.ctx.Done():
 				return
 			}
