@@ -109,7 +109,7 @@ func (h *history) restart(at api.Time) {
 		h.end(who, at, func(f *fault) bool { return f.sensor == nil })
 	}
 	h.controls = append(h.controls, &fault{interval: interval{at, at}, what: truth.Kill, control: -1})
-	if h.latest != 0 {
+	if h.latest > h.bygone.present {
 		for s := range h.subregions {
 			h.disturb(&fault{interval: interval{min(h.latest, at), at}, subregion: s})
 		}

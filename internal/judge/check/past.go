@@ -29,10 +29,11 @@ type Past struct {
 // bygone is the past up to the time end. The zero value has none.
 type bygone struct {
 	*past.Past
-	plan   *roster.Plan
-	end    api.Time
-	blocks map[blockID][]pastSlot
-	cached int
+	plan *roster.Plan
+	// present is when the run began.
+	end, present api.Time
+	blocks       map[blockID][]pastSlot
+	cached       int
 }
 
 type blockID struct {
@@ -57,7 +58,7 @@ func (h *history) enterPast(sc *scenario.Scenario, plan *roster.Plan) error {
 	}
 	present := sc.Present(plan)
 	first := max(sc.Past.Sealed(plan), plan.PeriodAt(present.Add(-pastEntered)))
-	h.bygone = bygone{Past: all, plan: plan.Origin(), end: plan.PeriodStart(first).Stamp() - 1, blocks: map[blockID][]pastSlot{}}
+	h.bygone = bygone{Past: all, plan: plan.Origin(), end: plan.PeriodStart(first).Stamp() - 1, present: present.Stamp(), blocks: map[blockID][]pastSlot{}}
 	h.forgotten = h.bygone.end
 	for _, r := range all.Survey(roster.Span{Last: plan.Origin().Subregions() - 1}).InOrder(first, plan.PeriodAt(present)) {
 		if taken := plan.TimeOf(r.Slot); taken < present && err == nil {

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
 )
 
 func TestANetworkWithAPastAnswersForItAndGoesOnWithoutAGapOrAnAlarm(t *testing.T) {
@@ -35,6 +36,7 @@ func TestANetworkWithAPastAnswersForItAndGoesOnWithoutAGapOrAnAlarm(t *testing.T
 		t.Fatal(err)
 	}
 	defer s.Close()
+	s.Checker().Record(truth.Event{Event: truth.Repair, Who: truth.Cluster, At: sim.Start.Stamp()}) // as a cluster's start does
 	if err := s.RunUntil(t.Context(), 2*time.Minute); err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +47,7 @@ func TestANetworkWithAPastAnswersForItAndGoesOnWithoutAGapOrAnAlarm(t *testing.T
 	if err := s.RunUntil(t.Context(), 4*time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	if r := s.Result(); r.BrokenPromises > 0 || r.Unchecked > 0 || r.Alarms[api.Danger] != 1 || long == nil {
+	if r := s.Result(); r.BrokenPromises > 0 || r.Unchecked > 0 || r.HealthyComplete.Of == 0 || r.Alarms[api.Danger] != 1 || long == nil {
 		t.Fatalf("want no broken promise, the scenario's flood after the past, and an answer with old gaps:\n%v", r)
 	}
 
