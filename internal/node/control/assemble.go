@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/control/history"
 	"example.com/levee/internal/node/control/local"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/prove"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/control/watch"
 	"example.com/levee/internal/node/danger"
@@ -36,6 +37,8 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.auditor = audit.New(env, random, n.office, host{n})
 	n.watcher = watch.New(env, detector, rules, n.office, host{n})
 	n.history = history.New(env, random, n.office, n.auditor, n.watcher, host{n})
+	n.prover = prove.New(env, &n.mu, n.revoker, n.history, n.auditor)
+	n.savings = local.NewSavings(env, func(s int) *catchup.Ration { return n.layout.subregion(s).holders[0].data.Ration })
 	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, sharer: &n.sharer, gossip: n.gossip, reopening: &n.reopening}
 	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
 	n.errands = errands{replies: map[int]errand{}}

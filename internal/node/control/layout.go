@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/fresh"
@@ -124,3 +125,6 @@ func (l *layout) episodes() (all []alarm.Episode) {
 	}
 	return all
 }
+
+// outageSaved is the most that it saves up. An honest node logs under an eighth of its ration, so the backlog of three weeks is read as fast as the link allows.
+const outageSaved = 3 * 24 * time.Hour

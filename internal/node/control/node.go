@@ -21,6 +21,7 @@ import (
 	"example.com/levee/internal/node/control/history"
 	"example.com/levee/internal/node/control/local"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/prove"
 	"example.com/levee/internal/node/control/watch"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
@@ -101,7 +102,7 @@ type Node struct {
 	intake   intake
 	reader   reader
 	carried  *carried.Receiver
-	savings  savings
+	savings  *local.Savings
 
 	// Passing them on.
 	replicator replicator
@@ -112,6 +113,7 @@ type Node struct {
 	// Judging what they say.
 	assessor assessor
 	auditor  *audit.Auditor
+	prover   *prove.Prover
 	watcher  *watch.Watcher
 	office   *office.Office
 
@@ -191,8 +193,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if err := n.carried.Replay(); err != nil {
 		return nil, err
 	}
-	n.savings = savings{plan: plan, disk: o.Disk, clock: &n.clock, layout: &n.layout}
-	if err := n.savings.resume(now); err != nil {
+	if err := n.savings.Resume(now); err != nil {
 		return nil, err
 	}
 	began := n.clock.Now()

@@ -51,7 +51,7 @@ func (n *Node) tickRevisions() {
 	n.revoker.EnterWidenings()
 	n.office.Tick()
 	n.comparer.tick()
-	n.savings.tick()
+	n.savings.Tick()
 	if n.reopening.keptDisk {
 		n.gossip.MakeDo(n.clock.Steady())
 	}

@@ -12,7 +12,7 @@ func TestARestartAddsToARationOnlyTheTimeThatHasPassed(t *testing.T) {
 		r := newRig(t)
 		r.after(time.Hour)
 		r.sub.holders[0].data.Ration.Forfeit(r.steady())
-		r.savings.tick()
+		r.savings.Tick()
 		o := r.Options
 		o.Incarnation++
 		n, err := Open(r.now().Add(away), o)
@@ -31,7 +31,7 @@ func TestARestartForgivesNoDebt(t *testing.T) {
 		r := newRig(t)
 		r.after(2 * time.Hour)
 		r.sub.holders[0].data.Ration.Restore(r.steady(), -debt)
-		r.savings.tick()
+		r.savings.Tick()
 		o := r.Options
 		o.Incarnation++
 		n, err := Open(r.now().Add(away), o)

@@ -7,6 +7,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/prove"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/node/query"
@@ -59,7 +61,7 @@ func (s *Server) reserveProof(c *call, q *query.Query) error {
 	}
 	window, _ := s.window(q)
 	periods, reports := int((window+s.Plan.Period-1)/s.Plan.Period), 0
-	for _, log := range control.Sources(s.Plan, q.Subregions) {
+	for _, log := range view.Sources(s.Plan, q.Subregions) {
 		reports += (periods + 1) * s.Plan.Sensors[log]
 	}
 	if reports > maxProofReports {
@@ -100,7 +102,7 @@ func (s *Server) proof(c *call) error {
 	if err := c.permit.Work(c.Context()); err != nil {
 		return err
 	}
-	for _, n := range control.AllSources(s.Plan, q.resolved.Subregions) {
+	for _, n := range prove.AllSources(s.Plan, q.resolved.Subregions) {
 		statement.AddKeys(n, s.Node.StorageKeys(n))
 	}
 	if err := checkWindow(); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/node/query"
 )
@@ -32,7 +33,7 @@ func (s *Simulation) ProveAndVerify(ctx context.Context, asked api.Query) (*proo
 		return nil, err
 	}
 	statement := proof.Attestation{Query: asked.Values().Encode(), Issued: s.now, Network: s.Plan.Config, Answer: *q.EmptyAnswer()}
-	for _, n := range control.Sources(s.Plan, q.Subregions) {
+	for _, n := range view.Sources(s.Plan, q.Subregions) {
 		statement.AddKeys(n, node.StorageKeys(n))
 	}
 	statement.Sections = append(statement.Sections, pending.Prove(&statement.Answer))

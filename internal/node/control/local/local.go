@@ -1,5 +1,5 @@
 // Package local has what a control process notes on its own disk alone: what it has told
-// the webhook, when it was on duty, and what it has heard of other shards' alarms. No answer rests on any of it.
+// the webhook, when it was on duty, what it has heard of other shards' alarms, and its primaries' rations. No answer rests on any of it.
 package local
 
 import (
@@ -12,7 +12,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Notes is the way to those. It takes the process's lock for itself.
+// Notes is the way to the first three. It takes the process's lock for itself.
 type Notes struct {
 	disk      disk.Disk
 	origin    uint64

@@ -1,4 +1,4 @@
-package control
+package prove
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ import (
 // carries such rows in segments of its own, which are as true as any: the ledger has checked their tags.
 
 // vouch signs what some drafts say and a proof's batches do not. It takes the lock.
-func (n *Node) vouch(drafts []*segment.Segment, batches []*signedlog.Batch) (all []codec.Signed) {
+func (p *Prover) vouch(drafts []*segment.Segment, batches []*signedlog.Batch) (all []codec.Signed) {
 	if len(drafts) == 0 {
 		return nil
 	}
@@ -24,7 +24,7 @@ func (n *Node) vouch(drafts []*segment.Segment, batches []*signedlog.Batch) (all
 	}
 	shown, witnessed := map[placed]bool{}, map[report.Claim]bool{}
 	for _, b := range batches {
-		for _, t := range n.verify(b) {
+		for _, t := range p.verify(b) {
 			if t.HasReading {
 				shown[placed{segment.Reading{Slot: t.Slot, Value: t.Value, X: t.X}, t.Subregion}] = true
 			}
@@ -40,7 +40,7 @@ func (n *Node) vouch(drafts []*segment.Segment, batches []*signedlog.Batch) (all
 			return note.Proof != nil || witnessed[report.Claim{Slot: note.Slot, Band: note.Band, Subregion: seg.Subregion}]
 		})
 		if len(seg.Readings)+len(seg.Notes) > 0 {
-			_, signed := seg.Sign(n.Authority.Signer())
+			_, signed := seg.Sign(p.signer)
 			all = append(all, signed)
 		}
 	}

@@ -1,4 +1,4 @@
-package control
+package prove
 
 import (
 	"cmp"
