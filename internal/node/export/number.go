@@ -9,7 +9,7 @@ func appendNumber(buf []byte, x float64) []byte {
 	if thousandths == 0 || float64(thousandths)/1000 != x {
 		return strconv.AppendFloat(buf, x, 'f', -1, 64)
 	}
-	buf = strconv.AppendUint(buf, uint64(thousandths/1000), 10)
+	buf = appendInt(buf, int(thousandths/1000))
 	switch rest := thousandths % 1000; {
 	case rest == 0:
 		return buf
