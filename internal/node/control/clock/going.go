@@ -27,22 +27,25 @@ const runsAgainAfter = Tolerance + time.Second
 // Once the wall clock has fallen behind half the monotonic clock's pace, the readings go on at that pace.
 // They are then those of a slow clock, which the Keeper finds out. The result is safe for concurrent use.
 func KeepGoing(wall func() roster.Time, monotonic func() steady.Time) func() roster.Time {
-	// One small step back is how a clock is put right, so only a run of them counts.
-	return paced(paced(wall, monotonic, standSlack, 0), monotonic, Tolerance, Tolerance)
-}
-
-// paced adds to a clock what it loses, beyond some slack. A step back of over stepBack sets it anew.
-func paced(wall func() roster.Time, monotonic func() steady.Time, slack, stepBack time.Duration) func() roster.Time {
 	var mu sync.Mutex
-	// lost is at most slack, and added is what has been lost beyond that.
-	var lost, added time.Duration
-	last, lastAt := wall(), monotonic()
-	// steppedAt is when it last stepped back, or 0 once it has run again.
-	var steppedAt steady.Time
+	first, firstAt := wall(), monotonic()
+	// One small step back is how a clock is put right, so only a run of them counts.
+	standing, reversing := paced(first, firstAt, standSlack, 0), paced(first, firstAt, Tolerance, Tolerance)
 	return func() roster.Time {
 		mu.Lock()
 		defer mu.Unlock()
 		now, at := wall(), monotonic()
+		return reversing(standing(now, at), at)
+	}
+}
+
+// paced adds to a clock's readings what it loses after the last, beyond some slack. A step back of over stepBack sets it anew.
+func paced(last roster.Time, lastAt steady.Time, slack, stepBack time.Duration) func(roster.Time, steady.Time) roster.Time {
+	// lost is at most slack, and added is what has been lost beyond that.
+	var lost, added time.Duration
+	// steppedAt is when it last stepped back, or 0 once it has run again.
+	var steppedAt steady.Time
+	return func(now roster.Time, at steady.Time) roster.Time {
 		moved := now.Sub(last)
 		lost += min(at.Sub(lastAt), longestGap)/2 - moved
 		if -stepBack <= moved && moved < 0 {
