@@ -27,7 +27,7 @@ type edit struct{ file, right, wrong string }
 
 var plants = []plant{
 	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"node/ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
-	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"node/ledger/accounted.go", "l.plan.Scales[q.Kind].Range(n.Band).Overlaps(q.Values)", "q.Values.Contains(l.plan.Scales[q.Kind].Range(n.Band).Min)"}}},
+	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"node/ledger/accounted.go", "l.valuesOf(q.Kind, n).Overlaps(q.Values)", "q.Values.Contains(l.valuesOf(q.Kind, n).Min)"}}},
 	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
 		{"node/ledger/silence.go", "for _, f := range l.beyond(", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nfor _, f := range l.beyond("},
 	}},
@@ -35,7 +35,7 @@ var plants = []plant{
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"proto/roster/quiet.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
 	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
-	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, kind, v.since, v.until)", "l.mayYetReach, s, kind, v.since, v.since)"}}},
+	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, kind, from, to)", "l.mayYetReach, s, kind, from, from)"}}},
 	{"label/before-the-start-is-complete", "could meet", []edit{
 		{"node/availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -19,35 +22,57 @@ func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Ti
 	}
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	first := roster.Never
-	window, unsettled := l.slotWindow(from, to), l.unsettled(s, q.Kind, from, to)
-	for i := range unsettled {
-		if id, silent := unsettled[i].sensor, window.cut(&unsettled[i]); !silent.empty() && q.Filter.Wants(id) {
-			first = min(first, l.plan.TimeOf(roster.Slot{Sensor: id, Period: silent.First}))
+	first, period := to+1, roster.Time(l.plan.Period)
+	for _, o := range l.obstacles(s, q.Kind, from, to) {
+		if o.first >= first {
+			break
+		}
+		if o.last > from && (o.silent || q.AllGaps || o.values.Overlaps(q.Values)) && q.Filter.Wants(o.sensor) {
+			if o.first <= from {
+				o.first += ((from-o.first)/period + 1) * period
+			}
+			first = min(first, o.first)
 		}
 	}
-	_, place := l.bandsOf(&q)
+	if first > to {
+		return limit
+	}
+	return first - 1
+}
+
+// obstacle is a sensor's slots from first to last, which may be gaps. Unless they are silent, their values are known to be in a range.
+type obstacle struct {
+	first, last roster.Time
+	sensor      roster.SensorID
+	values      roster.Range
+	silent      bool
+}
+
+// obstacles is findObstacles, and may add some that are outside the window.
+func (l *Ledger) obstacles(s int, kind roster.Kind, from, to roster.Time) []obstacle {
+	all := l.viewsOf(s, kind)
+	return all.covering(&all.obstacles, l.mu.epoch, from, to, l.plan.Lag+2*viewAhead, func(v *view) {
+		v.obstacles = l.findObstacles(s, kind, v.since, v.until)
+	}).obstacles
+}
+
+// findObstacles returns the notes in from < time <= to, and the slots that silences gives or may yet give, earliest first.
+func (l *Ledger) findObstacles(s int, kind roster.Kind, from, to roster.Time) (found []obstacle) {
+	for _, silent := range l.silencesWhere(nil, l.mayYetReach, s, kind, from, to) {
+		at := func(p roster.Period) roster.Time { return l.plan.TimeOf(roster.Slot{Sensor: silent.sensor, Period: p}) }
+		found = append(found, obstacle{first: at(silent.First), last: at(silent.Last), sensor: silent.sensor, silent: true})
+	}
 	for period := max(l.floor, l.plan.PeriodAt(from)); period <= l.plan.PeriodAt(to); period++ {
-		if l.lacksNotes(s, period, place) {
-			continue
-		}
 		notes := l.read(s, period).Notes
 		for i := range notes {
-			slot := roster.Slot{Sensor: notes[i].Key.sensor(), Period: period}
-			if taken := l.plan.TimeOf(slot); from < taken && taken <= to && l.plan.Kind(slot.Sensor) == q.Kind && q.Filter.Wants(slot.Sensor) && (q.AllGaps || l.inRange(&q, &notes[i])) {
-				first = min(first, taken)
+			id, taken := notes[i].Key.sensor(), notes[i].Key.taken(l.plan.PeriodStart(period))
+			if from < taken && taken <= to && l.plan.Kind(id) == kind {
+				found = append(found, obstacle{first: taken, last: taken, sensor: id, values: l.valuesOf(kind, &notes[i])})
 			}
 		}
 	}
-	return min(limit, first-1)
-}
-
-// unsettled returns the slots that silences gives, or may give once more is heard. It may add some outside the window.
-func (l *Ledger) unsettled(s int, kind roster.Kind, from, to roster.Time) []silence {
-	all := l.viewsOf(s, kind)
-	return all.covering(&all.unsettled, l.mu.epoch, from, to, func(v *view) {
-		v.silent = l.silencesWhere(nil, l.mayYetReach, s, kind, v.since, v.until)
-	}).silent
+	slices.SortFunc(found, func(a, b obstacle) int { return cmp.Compare(a.first, b.first) })
+	return found
 }
 
 // mayYetReach returns the periods of a silence that reachable gives, or may give once more is
@@ -66,8 +91,12 @@ func (l *Ledger) mayYetReach(id roster.SensorID, q silentRun, s int, window run)
 
 // inRange reports whether a missing or withheld reading may have a value that the query wants.
 func (l *Ledger) inRange(q *query.Query, n *note) bool {
+	return l.valuesOf(q.Kind, n).Overlaps(q.Values)
+}
+
+func (l *Ledger) valuesOf(kind roster.Kind, n *note) roster.Range {
 	if n.missing() {
-		return l.plan.Scales[q.Kind].Range(n.Band).Overlaps(q.Values)
+		return l.plan.Scales[kind].Range(n.Band)
 	}
-	return q.Values.Contains(n.Value)
+	return roster.Range{Min: n.Value, Max: n.Value}
 }

@@ -115,13 +115,6 @@ func (l *Ledger) bandsOf(q *query.Query) (_ roster.Range, place int) {
 	return roster.Range{Min: scale.Range(low).Min, Max: scale.Range(high).Max}, int(q.Kind)*shelfPlaces + (int(low)+int(high))%shelfPlaces
 }
 
-// lacksNotes reports whether an excerpt in that place shows a page to have no note. Such an
-// excerpt is in the processor's cache more often than the page is. The caller holds a lock.
-func (l *Ledger) lacksNotes(s int, period roster.Period, place int) bool {
-	e := l.shelfOf(s, period).places[place].Load()
-	return e != nil && e.first <= period && period <= e.last && !slices.Contains(e.noted, uint8(period-e.first))
-}
-
 // dropExcerpts withdraws those of a page that is about to change. The caller holds the write lock.
 func (l *Ledger) dropExcerpts(s int, period roster.Period) {
 	l.dropFrom(l.shelfOf(s, period), func(e *blockExcerpt) bool { return e.first/blockPeriods == period/blockPeriods })

@@ -91,13 +91,6 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 		}
 		sharing += min(1, shared.Most())
 		shared.MoveTo(&with)
-		accounted := l.AccountedFor(q, s, end)
-		shelves := l.subregion(s).shelves
-		l.subregion(s).shelves = new([shelvedBlocks]shelf)
-		if want := l.AccountedFor(q, s, end); accounted != want {
-			t.Fatalf("%+v: accounted for up to %v with excerpts, and %v without", q, accounted, want)
-		}
-		l.subregion(s).shelves = shelves
 		q.Filter = everyone
 		for range 2 {
 			l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})
@@ -221,13 +214,5 @@ func TestALongWindowListsEachGapOnce(t *testing.T) {
 func TestARangeWithNoValueMatchesNoRow(t *testing.T) {
 	for r := range matching(rows{rowOf(0, 0, 0), rowOf(0, 0, 5), rowOf(0, 0, 20)}, roster.Range{Min: 9, Max: 1}) {
 		t.Errorf("it matches %v", r.value())
-	}
-}
-
-func TestAnExcerptSaysNothingOfNotesInThePeriodsAfterIt(t *testing.T) {
-	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 1, 9, 1)
-	l.rowsIn(0, l.plan.PeriodStart(5))
-	if _, place := l.bandsOf(&query.Query{Kind: roster.Moisture, Values: roster.AllValues}); l.shelfOf(0, 0).places[place].Load() == nil || l.lacksNotes(0, 7, place) {
-		t.Error("there is none, or it does")
 	}
 }

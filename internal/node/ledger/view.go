@@ -37,14 +37,15 @@ func (m *epochLock) lockKeepingViews() { m.RWMutex.Lock() }
 type views struct {
 	// changes counts those to the sensors that can reach the subregion.
 	changes uint64
-	// silent is of the silences that a part lists, and unsettled of those that hold back a watermark.
-	silent, unsettled atomic.Pointer[view]
+	// silent is of the silences that a part lists, and obstacles of what holds back a watermark.
+	silent, obstacles atomic.Pointer[view]
 }
 
-// view is some silences in since < time <= until. It never changes.
+// view is the silences or the obstacles in since < time <= until. It never changes.
 type view struct {
 	epoch, changes  uint64
 	since, until    roster.Time
+	obstacles       []obstacle
 	silent, excused []silence
 }
 
@@ -60,14 +61,14 @@ func (l *Ledger) endViews(id roster.SensorID) {
 
 // covering returns the view in a place, if it is current and covers from < time <= to. Otherwise it has
 // fill make one. The caller holds the read lock.
-func (all *views) covering(place *atomic.Pointer[view], epoch uint64, from, to roster.Time, fill func(*view)) *view {
+func (all *views) covering(place *atomic.Pointer[view], epoch uint64, from, to roster.Time, longest time.Duration, fill func(*view)) *view {
 	old := place.Load()
 	if old != nil && old.epoch == epoch && old.changes == all.changes && old.since <= from && to <= old.until {
 		return old
 	}
 	v := &view{epoch: epoch, changes: all.changes, since: from, until: to.Add(viewAhead)}
 	// Those who used the old one will soon ask again. A checkpoint forgets them.
-	if old != nil && max(v.until, old.until).Sub(min(from, old.since)) <= 2*Recent {
+	if old != nil && max(v.until, old.until).Sub(min(from, old.since)) <= longest {
 		v.since, v.until = min(from, old.since), max(v.until, old.until)
 	}
 	fill(v)
@@ -124,7 +125,7 @@ func (t *partBuilder) readSilences(from, to roster.Time) {
 		return
 	}
 	all := l.viewsOf(s, t.Kind)
-	v := all.covering(&all.silent, l.mu.epoch, from, to, func(v *view) {
+	v := all.covering(&all.silent, l.mu.epoch, from, to, 2*Recent, func(v *view) {
 		v.excused, v.silent = l.excusedSilences(nil, s, t.Kind, v.since, v.until), l.silences(nil, s, t.Kind, v.since, v.until)
 		slices.SortStableFunc(v.silent, bySensor)
 		for i := range v.silent {

@@ -54,6 +54,17 @@ func TestViewsChangeNoSilence(t *testing.T) {
 			if l.AppendPart(&anew, q, s, Standing{}); !reflect.DeepEqual(kept.Gaps, anew.Gaps) {
 				t.Fatalf("seed %d, step %d: the gaps are %+v with kept places, and %+v without", seed, step, kept.Gaps, anew.Gaps)
 			}
+			q.Watermark, q.Filter = to.Add(-time.Duration(r.Int64N(2e10))), query.Filter{}
+			accounted := to
+			for _, o := range l.findObstacles(s, kind, q.Watermark, to) {
+				accounted = min(accounted, o.first-1)
+			}
+			if step%2 == 0 {
+				l.obstacles(s, kind, 0, l.plan.PeriodStart(periods))
+			}
+			if got := l.AccountedFor(q, s, to); got != accounted {
+				t.Fatalf("seed %d, step %d: accounted for up to %v by the view, and %v without", seed, step, got, accounted)
+			}
 			part := partBuilder{ledger: l, places: locator{Ledger: l}, Query: query.Query{Kind: kind, Watermark: to}, Standing: Standing{Facts: availability.Sound()}}
 			part.part.Subregion = s
 			part.readSilences(from, to)
@@ -62,9 +73,8 @@ func TestViewsChangeNoSilence(t *testing.T) {
 				(&locator{Ledger: l}).place(&silent[i])
 			}
 			for name, both := range map[string][2][]silence{
-				"silent":    {part.silent, silent},
-				"excused":   {part.excused, l.excusedSilences(nil, s, kind, from, to)},
-				"unsettled": {l.appendCut(nil, l.unsettled(s, kind, from, to), from, to), l.silencesWhere(nil, l.mayYetReach, s, kind, from, to)},
+				"silent":  {part.silent, silent},
+				"excused": {part.excused, l.excusedSilences(nil, s, kind, from, to)},
 			} {
 				slices.SortStableFunc(both[0], bySensor)
 				slices.SortStableFunc(both[1], bySensor)
