@@ -149,7 +149,7 @@ func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
 // long as they have excerpts. It returns the period after those.
 func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 	next = periods.First
-	if !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
+	if t.matches != nil || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
 		return next
 	}
 	plan := t.ledger.plan

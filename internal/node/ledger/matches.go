@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -42,6 +43,27 @@ func (l *Ledger) CountPart(a *api.Answer, q query.Query, s int, standing Standin
 		return between()
 	})
 	return m, err
+}
+
+// countRows counts those of a page's rows that are not to be listed, and returns the rest.
+func (t *partBuilder) countRows(rs rows, startMillis int64) (rest rows) {
+	end := len(rs)
+	for t.CountUpTo != 0 && end > 0 && startMillis+rs[end-1].key().millis() > t.CountUpTo.Millis() {
+		end--
+	}
+	var buffer matchBuffer
+	for some := range slices.Chunk(rs[:end], len(buffer)) {
+		found := buffer.filter(some, t.Values)
+		if len(found) == 0 || t.Values.Min > t.Values.Max {
+			continue
+		}
+		lowest, highest := roster.MaxValue, roster.MinValue
+		for _, r := range found {
+			lowest, highest = min(lowest, r.value()), max(highest, r.value())
+		}
+		t.matches.Add(Matches{len(found), lowest, highest, api.Time(startMillis + found[len(found)-1].key().millis())})
+	}
+	return rs[end:]
 }
 
 // AppendRows appends only the rows of subregion s, in q.From < time <= reached. It stops short of q.To once it has about so many.

@@ -240,6 +240,9 @@ func (t *partBuilder) equivocatorIn(p *page, start roster.Time) (found *roster.S
 }
 
 func (t *partBuilder) appendRows(rs rows, startMillis int64) {
+	if t.matches != nil {
+		rs = t.countRows(rs, startMillis)
+	}
 	t.shared.MoveTo(t.answer)
 	readings, s := t.answer.Readings, t.part.Subregion
 	km := t.ledger.subregion(s).km
