@@ -54,7 +54,7 @@ func (c *Client) Export(ctx context.Context, q api.Query, format string) (*Reply
 // Answer reads a reply that holds an answer, in JSON or Arrow.
 func (r *Reply) Answer(a *api.Answer) error {
 	if r.Header.Get("Content-Type") != export.ContentTypes["arrow"] {
-		return Decode(r.Body, a)
+		return notJSON(export.ReadJSON(r.Body, a))
 	}
 	if err := export.ReadArrow(r.Body, a); err != nil {
 		return fmt.Errorf("the server's reply is not Levee's Arrow: %w", err)
@@ -63,8 +63,10 @@ func (r *Reply) Answer(a *api.Answer) error {
 }
 
 // Decode reads the JSON of a reply, such as an api.Answer.
-func Decode(body []byte, v any) error {
-	if err := json.Unmarshal(body, v); err != nil {
+func Decode(body []byte, v any) error { return notJSON(json.Unmarshal(body, v)) }
+
+func notJSON(err error) error {
+	if err != nil {
 		return fmt.Errorf("the server's reply is not Levee's JSON: %w", err)
 	}
 	return nil

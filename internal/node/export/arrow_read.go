@@ -12,6 +12,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+	gojson "github.com/goccy/go-json"
 
 	"example.com/levee/api"
 )
@@ -107,5 +108,5 @@ func readBatch(columns []arrow.Array, a *api.Answer) (ended bool, err error) {
 
 func appendDecoded[T any](list *[]T, text string) error {
 	*list = append(*list, *new(T))
-	return json.Unmarshal([]byte(text), &(*list)[len(*list)-1])
+	return gojson.Unmarshal([]byte(text), &(*list)[len(*list)-1])
 }

@@ -231,6 +231,13 @@ func TestAnyAnswerIsWrittenAsTheStandardLibraryWould(t *testing.T) {
 		if err := errors.Join(Format(JSON).To(&got, &a), json.NewEncoder(&want).Encode(a)); err != nil || got.String() != want.String() {
 			t.Fatalf("%v\n got %s\nwant %s", err, &got, &want)
 		}
+		var read, standard api.Answer
+		if json.Unmarshal(want.Bytes(), &standard) == nil && (ReadJSON(got.Bytes(), &read) != nil || !reflect.DeepEqual(read, standard)) {
+			t.Fatalf("%s is read as %+v", &got, read)
+		}
+		if cut := got.Bytes()[:rapid.IntRange(0, got.Len()-2).Draw(t, "cut")]; ReadJSON(cut, &read) == nil {
+			t.Fatalf("%s is read", cut)
+		}
 		if got, want := a.From.String(), a.From.UTC().Format("2006-01-02T15:04:05.000Z"); got != want {
 			t.Fatalf("the time %s is written as %s", want, got)
 		}
