@@ -46,7 +46,7 @@ const controlQueue = 256 << 20
 func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk, error) {
 	store, err := pebbledisk.Open(p.DataDir(), pebbledisk.Options{
 		Synced: synced, Fail: p.Abort, Log: p.Log, Small: p.Self.Role == message.Storage, NoteOrigin: p.Self.Role == message.Control,
-		Queue: map[message.Role]int{message.Control: controlQueue}[p.Self.Role],
+		Queue: map[message.Role]int{message.Control: controlQueue}[p.Self.Role], Large: p.Self.Role == message.Control,
 		SetAside: func(damage error, path string) {
 			p.Log.Error("rebuilding the store from other nodes", "cause", damage, "kept", path)
 			p.Notify("is rebuilding its store from other nodes, and has kept the old one as %s: %s", path, strings.Join(strings.Fields(damage.Error()), " "))

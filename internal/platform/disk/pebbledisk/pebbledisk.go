@@ -36,6 +36,9 @@ type Options struct {
 	// Queue is how many bytes of writes may wait in memory, so that Write need not wait for a slow disk: see journal/background-work.md.
 	// It is off by default, since it costs that memory and a copy of each write. Set it if others wait for the writer.
 	Queue int
+	// Large gathers 16 times as many writes in memory. Those of hundreds of logs that fill at once are then rewritten far
+	// less often. It is off since it takes up to 64 MB. Turn it on for a control process: see journal/empty-replica.md.
+	Large bool
 	// FS defaults to the machine's.
 	FS vfs.FS
 	// SetAside, if set, is told why and where Open has put a damaged store.
@@ -89,6 +92,10 @@ func Open(dir string, o Options) (*Disk, error) {
 		}
 		if o.Small {
 			options.CacheSize, options.MemTableSize = options.CacheSize/2, options.MemTableSize/2
+		}
+		if o.Large {
+			options.MemTableSize *= 16
+			options.CacheSize += 3 * int64(options.MemTableSize) // memtables count against it
 		}
 		options.WithFSDefaults() // watches for slow writes
 	})
