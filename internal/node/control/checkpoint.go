@@ -47,10 +47,11 @@ func (rd *reader) replay() error {
 		cursors = append(cursors, make([]signedlog.Vector, len(rd.layout.subregions)-len(cursors))...)
 	}
 	for _, sub := range rd.layout.subregions {
-		for b := range sub.office.Since(nil) {
+		for b := range sub.office.Since(rd.history.PassOver(sub.view)) {
 			rd.readRecords(sub, b)
 		}
 	}
+	rd.history.BeginRecall()
 	for i, sub := range rd.layout.subregions {
 		for b := range sub.data.Since(cursors[i]) {
 			rd.enter(sub, b)

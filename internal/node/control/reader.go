@@ -93,7 +93,9 @@ func (rd *reader) recordHeardSpares() {
 
 // readRecords applies an office batch, whichever replica wrote it.
 func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
-	for _, r := range office.RecordsOf(b) {
+	records := office.RecordsOf(b)
+	rd.history.NoteBatch(sub.view, b.Head, records)
+	for _, r := range records {
 		if r.Event != nil && r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && rd.layout.owned.Contains(sub.index) {
 			rd.detector.Dismiss(sub.index, r.Event.At)
 		}

@@ -95,6 +95,9 @@ func (n *Node) beginBeat() {
 	n.auditor.FailOverdue()
 	n.office.Confirm()
 	n.follower.renewTurns()
+	if n.history.Catalog().Partial && n.Ready() {
+		n.later(&n.background.recalling)
+	}
 	n.startup.watchIsolation()
 	n.stranding.review()
 	if !n.Ready() {

@@ -219,6 +219,9 @@ func (l *Ledger) firstRecent(now roster.Time) roster.Period {
 // overlap a call that changes the ledger.
 func (l *Ledger) Floor() roster.Period { return l.floor }
 
+// SaveToo has the next checkpoint write a change of the caller's.
+func (l *Ledger) SaveToo(c disk.Change) { l.staged = append(l.staged, c) }
+
 // Unsaved returns how many pages the next Checkpoint will write.
 func (l *Ledger) Unsaved() int { return l.dirtyPages }
 

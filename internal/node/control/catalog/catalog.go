@@ -6,6 +6,7 @@
 package catalog
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -61,6 +62,8 @@ type Options struct {
 // Catalog is not safe for concurrent use.
 type Catalog struct {
 	Options
+	// Partial is set while some entries of segments that have been read are yet to be added.
+	Partial  bool
 	arrivals uint64
 	// lists has one entry for each of Subregions, and links one for each node that holds any
 	// of them.
@@ -203,6 +206,9 @@ func (c *Catalog) AllRead(subregions roster.Span) bool {
 	return true
 }
 
+// Whole reports whether every segment of a subregion has arrived.
+func (c *Catalog) Whole(s int) bool { return first(c.list(s).oldest(isAwaited|isLost), nil) == nil }
+
 // IntervalRead reports whether every segment of an interval has arrived or is lost.
 func (c *Catalog) IntervalRead(interval segment.Interval) bool {
 	return !slices.ContainsFunc(c.list(interval.Subregion).in(interval), (*item).awaited)
@@ -233,8 +239,13 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 	return min(from, until), until
 }
 
-// Arrivals returns how many segments have been read so far.
-func (c *Catalog) Arrivals() uint64 { return c.arrivals }
+// Arrivals returns how many segments have been read so far, or more while that is not known.
+func (c *Catalog) Arrivals() uint64 {
+	if c.Partial {
+		return math.MaxUint64
+	}
+	return c.arrivals
+}
 
 // Safe reports whether an interval's original batches may be deleted: each of its segments that was
 // among so many arrivals is proven on every holder, and its entry was known by the given time. It
@@ -250,7 +261,7 @@ func (c *Catalog) Safe(interval segment.Interval, arrivals uint64, knownBy stead
 		}
 		made = max(made, it.Made)
 	}
-	return made, true
+	return made, !c.Partial
 }
 
 func (it *item) provenBy(holders int) bool {
@@ -260,5 +271,5 @@ func (it *item) provenBy(holders int) bool {
 // Holds reports whether a subregion's holder, by its index in Plan.Holders, is known to have
 // every segment of it that was made by a given time, and is not lost.
 func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
-	return first(c.list(s).oldest(unheld.of(rank)), func(it *item) bool { return it.Made <= madeBy || it.Imported }) == nil
+	return !c.Partial && first(c.list(s).oldest(unheld.of(rank)), func(it *item) bool { return it.Made <= madeBy || it.Imported }) == nil
 }

@@ -90,6 +90,8 @@ type History struct {
 	expirer     expirer
 	sealer      sealer
 	judgingDuty judgingDuty
+	chains      view.Table[entryChains]
+	passedOver  []passedOver
 	// unsyncedFaults counts the faults of copies whose alarms are not yet on the disk.
 	unsyncedFaults int
 	// untold has, by subregion, the period before which a report may have been let go with no horizon saying so.
@@ -106,6 +108,7 @@ func New(e view.Env, random *rand.ChaCha8, o Office, auditor Auditor, watcher Wa
 		Out: hist, Peers: host.LivePeers, Faulted: hist.recordFault,
 		Stored: hist.file, Arrived: hist.adopt, Expiring: hist.expiring,
 	})
+	hist.chains = view.NewTable[entryChains](e.Layout)
 	hist.expirer = expirer{plan: e.Plan, public: e.Public, signer: e.Signer, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger,
 		office: o, auditor: auditor, watcher: watcher, host: host, states: view.NewTable[expiry](e.Layout)}
 	hist.judgingDuty = judgingDuty{plan: e.Plan, disk: e.Disk, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, watcher: watcher, dangerRecords: view.NewTable[signedlog.Vector](e.Layout)}
@@ -183,6 +186,7 @@ func (hist *History) Tend(sub *view.Subregion) {
 		hist.catalog.Store.Expire(sub.Index, floor)
 	}
 	hist.watchLost(sub)
+	hist.settle(sub)
 	if !hist.layout.Owned.Contains(sub.Index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.SealAfter {
 		return
 	}
@@ -229,6 +233,9 @@ func (hist *History) outageStopsSealing(sub *view.Subregion) bool {
 func (hist *History) adopt(e catalog.Entry) {
 	id := e.ID
 	seg, conflicts := hist.ledger.AdoptAs(id, ledger.Adoption{RestoredBefore: hist.plan.PeriodAt(hist.office.RestoredAt()) + 1, Unjudged: hist.judgingDuty.inherits(e)})
+	if seg == nil && hist.ledger.Covers(id.Subregion) && id.Last >= hist.ledger.Floor() && !hist.ledger.Adopted(id) {
+		hist.chains.Of(hist.layout.Subregion(id.Subregion)).refused = true
+	}
 	if seg == nil || !hist.layout.Owned.Contains(id.Subregion) {
 		return
 	}

@@ -1,0 +1,80 @@
+package history
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/proto/steady"
+)
+
+const entryChain signedlog.Incarnation = 77
+
+func (r *rig) readRecord(record office.Record) {
+	b := r.Sub.Office.Append(r.Signer, entryChain, [][]byte{codec.Encode(record)})
+	r.history.NoteBatch(r.Sub, b.Head, []office.Record{record})
+	r.history.Apply(r.Sub, b.Head, record)
+}
+
+// fileHour has another replica file a segment, and returns what brings that.
+func (r *rig) fileHour(hour roster.Period) (e catalog.Entry, arrive func()) {
+	e, signed := r.sealer.sign(&segment.Segment{Interval: segment.IntervalAt(r.Plan, r.Sub.Index, hour*r.Plan.IntervalPeriods())})
+	r.readRecord(office.Record{Segment: &e})
+	return e, func() { r.history.catalog.Offer(r.Clock.Steady(), e, signed) }
+}
+
+func (r *rig) restarted() *History {
+	return New(r.Env, rand.NewChaCha8([32]byte{}), r.Office, r.history.auditor, nil, r)
+}
+
+func TestAStartPassesOverOnlyEntriesWhoseSegmentsTheCheckpointHas(t *testing.T) {
+	r := newRig(t)
+	expect := func(when string, checkpoint bool, want uint64) {
+		t.Helper()
+		if r.history.settle(r.Sub); checkpoint {
+			r.Ledger.Checkpoint(r.Now())
+		}
+		if got := r.restarted().PassOver(r.Sub).Of(entryChain).Seq; got != want {
+			t.Errorf("%s it passes over %d, not %d", when, got, want)
+		}
+	}
+	_, first := r.fileHour(0)
+	_, second := r.fileHour(1)
+	second()
+	expect("with one to come", true, 0)
+	first()
+	expect("before the checkpoint", false, 0)
+	expect("after it", true, 2)
+	r.readRecord(office.Record{})
+	_, third := r.fileHour(2)
+	third()
+	expect("with another record in the chain", true, 2)
+}
+
+func TestNoCopyCountsAndNothingIsDeletedUntilAllEntriesAreRecalled(t *testing.T) {
+	r := newRig(t)
+	_, first := r.fileHour(0)
+	last, second := r.fileHour(1)
+	first()
+	second()
+	r.history.settle(r.Sub)
+	r.Ledger.Checkpoint(r.Now())
+
+	r.history, r.Sent = r.restarted(), nil
+	r.history.PassOver(r.Sub)
+	for _, all := range []bool{false, true} {
+		if all && r.history.Recall() || !all && !r.history.recall(1) {
+			t.Fatal("it miscounts what is left")
+		}
+		r.deliverSegments()
+		list := r.history.catalog
+		if _, safe := list.Safe(last.ID.Interval, list.Arrivals(), steady.Never); safe != all || list.Holds(r.Sub.Index, 0, roster.Never) != all {
+			t.Errorf("all are recalled: %v; safe: %v", all, safe)
+		}
+	}
+}
