@@ -191,7 +191,7 @@ func (c *Catalog) Restarted(node int, incarnation signedlog.Incarnation) {
 	if l := c.links[node]; l != nil {
 		l.incarnation = incarnation
 		for _, h := range l.holds {
-			for it := range h.list.oldest(anyItem) {
+			for it := range h.list.oldest(asked.of(h.rank)) {
 				it.copies[h.rank].state = unasked
 				h.list.mark(it)
 			}

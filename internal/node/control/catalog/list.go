@@ -29,8 +29,6 @@ const (
 	isAwaitedImport
 	isMissed
 	itemMarks = iota
-
-	anyItem = isDrafted | isRead | isLost | isAwaited
 )
 
 // A copy has a mark for each need that it has while its link allows, and these.
@@ -40,6 +38,7 @@ const (
 	// unsupplied is for one of an unread segment, that the holder lacks.
 	unsupplied
 	unproven
+	asked
 	copyMarks
 )
 
@@ -155,7 +154,7 @@ func (it *item) marksNow(holders int) marks {
 		m &^= isMissed.when(c.missedAt == 0)
 		m |= unproven.of(rank).when(c.state != proven) | unheld.of(rank).when(c.state < listed && it.stage != drafted && !it.lost()) |
 			delivery.of(rank).when(c.state != proven && it.stage == drafted) | listing.of(rank).when(c.state == unasked) |
-			unsupplied.of(rank).when(c.state == lacking && it.stage == unread)
+			asked.of(rank).when(c.state != unasked) | unsupplied.of(rank).when(c.state == lacking && it.stage == unread)
 		if n := it.transferFor(c); n != nothing {
 			m |= n.of(rank)
 		}

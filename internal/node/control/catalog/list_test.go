@@ -35,7 +35,7 @@ func TestASearchFindsWhatAWalkWould(t *testing.T) {
 				all = slices.DeleteFunc(all, func(it *item) bool { return it.ID.Last < l.floor })
 			},
 			"search": func(t *rapid.T) {
-				wanted := rapid.SampledFrom([]marks{isRead, isAwaited, anyItem, listing.of(2), unproven.of(2)}).Draw(t, "marks")
+				wanted := rapid.SampledFrom([]marks{isRead, isAwaited, isRead | isDrafted, listing.of(2), unproven.of(2)}).Draw(t, "marks")
 				want := slices.DeleteFunc(slices.Clone(all), func(it *item) bool { return it.marksNow(3)&wanted == 0 })
 				slices.SortFunc(want, func(a, b *item) int { return segment.Compare(a.ID, b.ID) })
 				if !slices.Equal(slices.Collect(l.oldest(wanted)), want) || l.length != len(all) {
@@ -51,20 +51,35 @@ func TestASearchFindsWhatAWalkWould(t *testing.T) {
 	})
 }
 
+func TestALongPastMakesTheRoundNoDearer(t *testing.T) {
+	s := newSite(t)
+	s.addHours(4 * mostReviewed)
+	s.run(20 * time.Minute)
+	s.sent = nil
+	if s.run(80 * time.Second); len(s.arrived) != 4*mostReviewed || len(s.sent) != 10*nodes {
+		t.Errorf("with %d segments read, it makes %d requests in 80 s", len(s.arrived), len(s.sent))
+	}
+}
+
+// addHours gives the holders so many small segments, and the site their entries.
+func (s *site) addHours(hours int) {
+	for hour := range hours {
+		signed := fmt.Append(nil, hour)
+		id := segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed)
+		for _, h := range s.holders {
+			h.Put(id, signed)
+		}
+		s.Add(s.now, Entry{ID: id, Size: len(signed)}, false)
+	}
+}
+
 // The time for a segment should not grow with the days.
 func BenchmarkRefill(b *testing.B) {
 	for _, days := range []int{30, 365, 3650} {
 		b.Run(fmt.Sprint(days, "d"), func(b *testing.B) {
 			for b.Loop() {
 				s := newSite(b)
-				for hour := range 24 * days {
-					signed := fmt.Append(nil, hour)
-					id := segment.IntervalAt(s.Plan, 1, roster.Period(hour)*s.Plan.IntervalPeriods()).IDOf(signed)
-					for _, h := range s.holders {
-						h.Put(id, signed)
-					}
-					s.Add(s.now, Entry{ID: id, Size: len(signed)}, false)
-				}
+				s.addHours(24 * days)
 				for len(s.arrived) < 24*days {
 					s.run(time.Second)
 				}

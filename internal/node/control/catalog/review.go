@@ -9,7 +9,8 @@ import (
 
 // A copy that a node has only listed is checked soon, at checksPerSecond in all. After that each node is
 // asked about one copy at a time, often enough to go round them all in twice the sealing age, but at half that pace at most.
-const checksPerSecond = 40
+// The pace is that for mostReviewed copies if there are more, so that a long past makes the round longer and no dearer.
+const checksPerSecond, mostReviewed = 40, 3600
 
 // review goes on with the round of all the node's copies. It goes back in time, so that new segments
 // cannot keep it from ending. A process that does not lead the node looks only at its own copies.
@@ -29,7 +30,7 @@ func (c *Catalog) review(now steady.Time, l *link) {
 		}
 		l.askAgain(now)
 		// Tend is called only once a second, so up to a second of missed reviews is made up.
-		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.SealAfter/count, steady.Stall)))
+		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.SealAfter/min(count, mostReviewed), steady.Stall)))
 		if l.ownReviewed = next.item; l.led() {
 			l.reviewed = next.item
 		}
