@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"example.com/levee/internal/node/control/budget"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/link"
@@ -28,8 +26,7 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		m = n.admit(now, node, m)
 	}
 	// Signatures and tags are the costliest steps, and need no lock. Each batch remembers its verdict.
-	forged := func(b *signedlog.Batch) bool { return b == nil || !b.Genuine(n.public) }
-	if p == nil && node == nil || m == nil || slices.ContainsFunc(m.SignedBatches(), forged) {
+	if p == nil && node == nil || m == nil || !signedlog.AllGenuine(m.SignedBatches(), n.public) {
 		return
 	}
 	checked := n.ledger.CheckTags(m.SignedBatches())

@@ -122,3 +122,18 @@ func FuzzSignedStatements(f *testing.F) {
 		}
 	})
 }
+
+func TestOneForgeryAnywhereSpoilsALongRun(t *testing.T) {
+	writer := open(t, disk.NewMemory())
+	var run []*Batch
+	for period := range roster.Period(201) {
+		run = append(run, writer.Append(primary, 9, entries(period)))
+	}
+	for i, b := range run {
+		for _, run[i] = range []*Batch{nil, Sign(authority.Storage(2).Signer, b.Contents), b} {
+			if AllGenuine(run, public) != (run[i] == b) {
+				t.Fatalf("batch %d is not checked", i)
+			}
+		}
+	}
+}

@@ -18,6 +18,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
@@ -110,6 +112,26 @@ func (b *Batch) Genuine(public *keys.Public) bool {
 		}
 	}
 	return false
+}
+
+// AllGenuine reports whether every batch is Genuine, and none is nil. It checks a long run on several cores.
+func AllGenuine(batches []*Batch, public *keys.Public) bool {
+	const share = 48
+	forged := func(b *Batch) bool { return b == nil || !b.Genuine(public) }
+	if len(batches) <= share {
+		return !slices.ContainsFunc(batches, forged)
+	}
+	var checks sync.WaitGroup
+	var failed atomic.Bool
+	for some := range slices.Chunk(batches, max(share, len(batches)/4+1)) {
+		checks.Go(func() {
+			if slices.ContainsFunc(some, forged) {
+				failed.Store(true)
+			}
+		})
+	}
+	checks.Wait()
+	return !failed.Load()
 }
 
 // Superseded reports whether the batch is signed with a key that its writer no

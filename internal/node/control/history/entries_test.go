@@ -23,7 +23,8 @@ func (r *rig) readRecord(record office.Record) {
 
 // fileHour has another replica file a segment, and returns what brings that.
 func (r *rig) fileHour(hour roster.Period) (e catalog.Entry, arrive func()) {
-	e, signed := r.sealer.sign(&segment.Segment{Interval: segment.IntervalAt(r.Plan, r.Sub.Index, hour*r.Plan.IntervalPeriods())})
+	id, signed := (&segment.Segment{Interval: segment.IntervalAt(r.Plan, r.Sub.Index, hour*r.Plan.IntervalPeriods())}).Sign(r.Signer)
+	e = catalog.Entry{ID: id, Size: len(signed), Made: r.Now()}
 	r.readRecord(office.Record{Segment: &e})
 	return e, func() { r.history.catalog.Offer(r.Clock.Steady(), e, signed) }
 }
