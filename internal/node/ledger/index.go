@@ -28,12 +28,11 @@ const (
 	periodTotals
 	// histograms has how many rows there are of each value.
 	histograms
-	// highest and lowest have the rows at each end of the values.
-	highest
-	lowest
 	// unions has the packed readings, only of an interval for which no one segment will do.
 	unions
-	columns
+	// tails have the rows at each end of the values: the high and then the low tail for each of tailShares.
+	tails
+	columns = tails + 2*column(len(tailShares))
 )
 
 // source is the records of one kind in one subregion.
@@ -47,7 +46,7 @@ func (s source) key(c column, last roster.Period) []byte {
 }
 
 // indexVersion goes into every checksum. Raise it with any change to the records, and the old ones are made again.
-const indexVersion = 1
+const indexVersion = 2
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

@@ -10,9 +10,9 @@ import (
 	"example.com/levee/internal/proto/segment"
 )
 
-// One row in tailShare is listed at each end of an interval's values. A query that wants more reads the
-// interval's segment, which is then at most twice the size of those rows as text.
-const tailShare = 40
+// One row in so many is listed at each end of an interval's values. A query reads the shortest tail that has all that it
+// wants. If none has it reads the interval's segment, which is then at most twice the size of those rows as text.
+var tailShares = [...]int{400, 40}
 
 // datedRow is a row, and its period counted from the interval's first.
 type datedRow struct {
@@ -43,8 +43,11 @@ func indexOf(plan *roster.Plan, seg *segment.Segment, where summary) (changes []
 		}
 		add(periodTotals, x.total())
 		add(histograms, x.histogram())
-		add(highest, x.tail(func(v roster.Value) bool { return v > x.sum.middle.Max }))
-		add(lowest, x.tail(func(v roster.Value) bool { return v < x.sum.middle.Min }))
+		for i, record := range x.tails() {
+			if len(record) > 0 { // no query asks for an empty one
+				add(tails+column(i), record)
+			}
+		}
 		x.listNotes()
 		add(summaries, x.sum.pack())
 	}
@@ -81,16 +84,18 @@ func (x *indexer) histogram() (record []byte) {
 	for i := range x.readings {
 		counts[uint16(x.readings[i].Value-x.sum.lowest)]++
 	}
-	below, next, inTail := 0, 0, x.sum.count/tailShare
+	below, next := 0, 0
 	for i, count := range counts {
 		if count == 0 {
 			continue
 		}
-		if below <= inTail {
-			x.sum.middle.Min = x.sum.lowest + roster.Value(i)
-		}
-		if x.sum.count-below > inTail {
-			x.sum.middle.Max = x.sum.lowest + roster.Value(i)
+		for j, share := range tailShares {
+			if below <= x.sum.count/share {
+				x.sum.middles[j].Min = x.sum.lowest + roster.Value(i)
+			}
+			if x.sum.count-below > x.sum.count/share {
+				x.sum.middles[j].Max = x.sum.lowest + roster.Value(i)
+			}
 		}
 		if i > next {
 			record = appendVarints(record, int64(next-i))
@@ -115,18 +120,33 @@ func (s *summary) matchesIn(histogram varints, values roster.Range) (m Matches) 
 
 const tailRowSize = 7
 
-// tail packs some rows in order of time.
-func (x *indexer) tail(has func(roster.Value) bool) (record []byte) {
-	found := make([]datedRow, 0, x.sum.count/tailShare)
-	for i := range x.readings {
-		if r := &x.readings[i]; has(r.Value) {
+// tails packs the rows of each in order of time.
+func (x *indexer) tails() (records [columns - tails][]byte) {
+	var found []datedRow
+	for i, narrowest := 0, x.sum.middles[len(tailShares)-1]; i < len(x.readings); i++ {
+		if r := &x.readings[i]; !narrowest.Contains(r.Value) {
 			found = append(found, datedRow{rowOf(slotKeyOf(x.plan, r.Sensor), r.X, r.Value), r.Period - x.seg.First})
 		}
 	}
 	for _, r := range byTime(found) {
-		record = appendSlot(append(record, byte(r.value()), byte(r.value()>>8), r.x()), r.key().sensor(), r.offset)
+		for j, middle := range x.sum.middles {
+			if !middle.Contains(r.value()) {
+				record := &records[2*j+int(flag(r.value() < middle.Min))]
+				*record = appendSlot(append(*record, byte(r.value()), byte(r.value()>>8), r.x()), r.key().sensor(), r.offset)
+			}
+		}
 	}
-	return record
+	return records
+}
+
+// tailWith returns the shortest tail that has every row in range and the most rows that it has, unless none does.
+func (s *summary) tailWith(values roster.Range) (_ column, rows int, found bool) {
+	for j, middle := range s.middles {
+		if !values.Overlaps(middle) {
+			return tails + column(2*j) + column(flag(values.Max < middle.Min)), s.count / tailShares[j], true
+		}
+	}
+	return summaries, s.count, false
 }
 
 // appendTail appends those of a tail's rows that are in range.

@@ -19,6 +19,8 @@ const (
 	batchWork, taskWork = 6000, 200
 	// What it takes to read a summary, another record, and so many packed readings.
 	summaryWork, recordWork, readingsPerWork = 3, 4, 250
+	// Passing over so many records costs about as much as a new scan.
+	passOver = 8
 	// reindexAtOnce is how many intervals are indexed together, where the index is missing.
 	reindexAtOnce = 16
 )
@@ -138,27 +140,13 @@ func (p *prefetcher) readRecords(task []fetched) {
 	h, s := p.ledger.history, scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	s.records = s.records[:0]
-	var ends [columns]run
-	for i := range slices.Backward(task) {
-		f := &task[i]
-		ends[f.column] = run{f.Last + 1, max(ends[f.column].Last, f.Last+1)} // so that 0 means none
-	}
-	for c := summaries + 1; c < columns; c++ {
-		if ends[c].Last == 0 {
-			continue
-		}
-		h.scanIndex(p.source, c, run{ends[c].First - 1, ends[c].Last - 1}, func(last roster.Period, record []byte) bool {
-			if f := &task[(last-task[0].Last)/h.plan.IntervalPeriods()]; f.column == c {
-				s.records = append(s.records, record...)
-				f.record = s.records[len(s.records)-len(record):]
-			}
-			return true
-		})
-	}
 	for i := range task {
 		f := &task[i]
 		if !f.done {
 			continue
+		}
+		if f.column != summaries && f.record == nil {
+			p.readColumn(task[i:], s)
 		}
 		switch f.done = false; {
 		case f.column != summaries && f.record == nil:
@@ -171,6 +159,23 @@ func (p *prefetcher) readRecords(task []fetched) {
 			p.ledger.reindexInterval(f.Interval)
 		}
 	}
+}
+
+// readColumn gets the first interval's record, and those of the same column that follow it closely.
+func (p *prefetcher) readColumn(rest []fetched, s *scratch) {
+	h, c, last := p.ledger.history, rest[0].column, 0
+	for i := 1; i < len(rest) && i <= last+passOver; i++ {
+		if rest[i].column == c {
+			last = i
+		}
+	}
+	h.scanIndex(p.source, c, run{rest[0].Last, rest[last].Last}, func(last roster.Period, record []byte) bool {
+		if f := &rest[(last-rest[0].Last)/h.plan.IntervalPeriods()]; f.column == c {
+			s.records = append(s.records, record...)
+			f.record = s.records[len(s.records)-len(record):]
+		}
+		return true
+	})
 }
 
 // take returns the result that begins with a period, or nil if the pages must be read. The caller holds a lock.

@@ -54,21 +54,16 @@ func (t *partBuilder) choose(f *fetched) bool {
 	if t.bordering && !t.Sparing.Spares(f.First, f.Last) { // its rows must be named
 		return false
 	}
-	switch {
+	switch tail, rows, found := f.tailWith(t.Values); {
 	case t.filters() || !t.coversAll(f):
-		f.scan = true
+		f.scan, f.mostRows = true, f.count
 	case f.count == 0 || !t.Values.Overlaps(roster.Range{Min: f.lowest, Max: f.highest}):
-	case t.Values.Min > f.middle.Max:
-		f.column = highest
-	case t.Values.Max < f.middle.Min:
-		f.column = lowest
+	case found:
+		f.column, f.mostRows = tail, rows
 	case t.matches != nil:
 		f.column = histograms
 	default:
-		f.scan = true
-	}
-	if f.mostRows = f.count; !f.scan {
-		f.mostRows /= tailShare
+		f.scan, f.mostRows = true, f.count
 	}
 	return true
 }

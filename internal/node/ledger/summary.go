@@ -13,8 +13,8 @@ type summary struct {
 	// totals are counted by the kind's alarm limits.
 	totals
 	fit rate.Stored
-	// middle is the values whose rows are in neither highest nor lowest.
-	middle roster.Range
+	// middles are, for each of tailShares, the values whose rows are in neither tail.
+	middles [len(tailShares)]roster.Range
 	// segment has the readings, unless it is zero. checksum is of their packed form.
 	segment  signedlog.Hash
 	checksum uint32
@@ -30,7 +30,10 @@ func (s *summary) pack() []byte {
 	for _, word := range s.fit {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
-	b = appendVarints(s.appendTo(b), int64(s.middle.Min), int64(s.middle.Max), int64(s.checksum), int64(flag(s.disputed)))
+	for _, middle := range s.middles {
+		b = appendVarints(b, int64(middle.Min), int64(middle.Max))
+	}
+	b = appendVarints(s.appendTo(b), int64(s.checksum), int64(flag(s.disputed)))
 	return append(b, s.notes...)
 }
 
@@ -40,8 +43,10 @@ func (s *summary) unpack(record []byte) {
 	for i := range s.fit {
 		s.fit[i], r = binary.LittleEndian.Uint64(r), r[8:]
 	}
+	for i := range s.middles {
+		s.middles[i] = roster.Range{Min: roster.Value(r.next()), Max: roster.Value(r.next())}
+	}
 	s.totals = r.totals()
-	s.middle = roster.Range{Min: roster.Value(r.next()), Max: roster.Value(r.next())}
 	s.checksum, s.disputed = uint32(r.next()), r.next() != 0
 	s.notes = packedNotes(r)
 }
