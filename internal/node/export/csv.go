@@ -103,29 +103,25 @@ func writeCSVEnd(out *pieces, a *api.Answer, readings int) {
 	_ = w.WriteAll([][]string{end[:]}) // out keeps the error
 }
 
+const commas = ",,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,"
+
+// appendLines writes readings. None of their cells needs quotes, and most are
+// empty or as in the line before, so this takes a tenth of the time that a csv.Writer does.
 func appendLines(buf []byte, rows []api.Reading, labels map[int]api.Label) []byte {
-	var label api.Label
+	start := make([]byte, 0, 64)
 	for i := range rows {
-		if i == 0 || rows[i].Subregion != rows[i-1].Subregion {
-			label = labels[rows[i].Subregion]
+		r := &rows[i]
+		if i == 0 || r.Subregion != rows[i-1].Subregion {
+			start = append(append(append(start[:0], "reading,"...), labels[r.Subregion]...), ',')
+			start = append(strconv.AppendInt(start, int64(r.Subregion), 10), ',')
 		}
-		buf = appendLine(buf, &rows[i], label)
+		buf = appendInt(append(buf, start...), r.Sensor)
+		buf = r.Time.Append(append(buf, ','))
+		buf = appendNumber(append(buf, ','), r.Value)
+		buf = appendNumber(append(buf, commas[colValue:colKM]...), r.KM)
+		buf = append(append(buf, commas[colKM:columns-1]...), "\r\n"...)
 	}
 	return buf
-}
-
-var commas = strings.Repeat(",", columns)
-
-// appendLine writes a reading. None of its cells needs quotes, and most are
-// empty, so this takes a fifth of the time that a csv.Writer does.
-func appendLine(buf []byte, r *api.Reading, label api.Label) []byte {
-	buf = append(append(buf, "reading,"...), label...)
-	buf = strconv.AppendInt(append(buf, ','), int64(r.Subregion), 10)
-	buf = strconv.AppendInt(append(buf, ','), int64(r.Sensor), 10)
-	buf = r.Time.Append(append(buf, ','))
-	buf = appendNumber(append(buf, ','), r.Value)
-	buf = appendNumber(append(buf, commas[colValue:colKM]...), r.KM)
-	return append(append(buf, commas[colKM:columns-1]...), "\r\n"...)
 }
 
 func answerRecord(a *api.Answer) record {

@@ -22,12 +22,15 @@ const tableIndex = 'I'
 type column byte
 
 const (
-	// Every query reads the summaries, and at most one other column.
+	// Every query reads the summaries, and at most two other columns.
 	summaries column = iota
 	// periodTotals has the totals of each period.
 	periodTotals
 	// histograms has how many rows there are of each value.
 	histograms
+	// sensorCounts and cellCounts have how many there are of each sensor, and of each X.
+	sensorCounts
+	cellCounts
 	// unions has the packed readings, only of an interval for which no one segment will do.
 	unions
 	// tails have the rows at each end of the values: the high and then the low tail for each of tailShares.
@@ -46,7 +49,7 @@ func (s source) key(c column, last roster.Period) []byte {
 }
 
 // indexVersion goes into every checksum. Raise it with any change to the records, and the old ones are made again.
-const indexVersion = 2
+const indexVersion = 3
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

@@ -43,6 +43,8 @@ func indexOf(plan *roster.Plan, seg *segment.Segment, where summary) (changes []
 		}
 		add(periodTotals, x.total())
 		add(histograms, x.histogram())
+		add(sensorCounts, x.sensorCounts())
+		add(cellCounts, x.cellCounts())
 		for i, record := range x.tails() {
 			if len(record) > 0 { // no query asks for an empty one
 				add(tails+column(i), record)

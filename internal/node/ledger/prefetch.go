@@ -31,10 +31,9 @@ type fetched struct {
 	// periods are those of it that the query wants.
 	periods run
 	summary
-	// column is the record that the query needs, which may be just the summary. scan says that it needs the readings too.
-	column column
-	scan   bool
-	record []byte
+	// counts and values are the further records that the query needs. scan says that it needs the readings.
+	counts, values need
+	scan           bool
 	// mostRows is how many it can give.
 	mostRows int
 
@@ -46,8 +45,27 @@ type fetched struct {
 	stretches []stretch
 }
 
+// need is of nothing while its column is summaries. The record is there only during a sealedReader's read.
+type need struct {
+	column column
+	record []byte
+}
+
+// needOf returns the need of a column, or nil.
+func (f *fetched) needOf(c column) *need {
+	switch c {
+	case f.counts.column:
+		return &f.counts
+	case f.values.column:
+		return &f.values
+	}
+	return nil
+}
+
+func (n *need) unmet() bool { return n.column != summaries && n.record == nil }
+
 func (f *fetched) work() int {
-	return summaryWork + recordWork*int(flag(f.column != summaries)) + (recordWork+f.count/readingsPerWork)*int(flag(f.scan))
+	return summaryWork + recordWork*int(flag(f.counts.unmet())+flag(f.values.unmet())) + (recordWork+f.count/readingsPerWork)*int(flag(f.scan))
 }
 
 // sealedReader is a kind of query.
@@ -145,34 +163,36 @@ func (p *prefetcher) readRecords(task []fetched) {
 		if !f.done {
 			continue
 		}
-		if f.column != summaries && f.record == nil {
-			p.readColumn(task[i:], s)
+		for _, n := range [...]*need{&f.counts, &f.values} {
+			if n.unmet() {
+				p.readColumn(n.column, task[i:], s)
+			}
 		}
 		switch f.done = false; {
-		case f.column != summaries && f.record == nil:
+		case f.counts.unmet() || f.values.unmet():
 		case f.scan:
 			h.withReadings(p.source, f.Interval, &f.summary, func(packed segment.Packed) { f.done = p.reader.read(f, packed, s) == nil })
 		default:
 			f.done = p.reader.read(f, nil, s) == nil
 		}
-		if f.record = nil; !f.done {
+		if f.counts.record, f.values.record = nil, nil; !f.done {
 			p.ledger.reindexInterval(f.Interval)
 		}
 	}
 }
 
-// readColumn gets the first interval's record, and those of the same column that follow it closely.
-func (p *prefetcher) readColumn(rest []fetched, s *scratch) {
-	h, c, last := p.ledger.history, rest[0].column, 0
+// readColumn gets the first interval's record of a column, and those that follow it closely.
+func (p *prefetcher) readColumn(c column, rest []fetched, s *scratch) {
+	h, last := p.ledger.history, 0
 	for i := 1; i < len(rest) && i <= last+passOver; i++ {
-		if rest[i].column == c {
+		if rest[i].needOf(c) != nil {
 			last = i
 		}
 	}
 	h.scanIndex(p.source, c, run{rest[0].Last, rest[last].Last}, func(last roster.Period, record []byte) bool {
-		if f := &rest[(last-rest[0].Last)/h.plan.IntervalPeriods()]; f.column == c {
+		if n := rest[(last-rest[0].Last)/h.plan.IntervalPeriods()].needOf(c); n != nil {
 			s.records = append(s.records, record...)
-			f.record = s.records[len(s.records)-len(record):]
+			n.record = s.records[len(s.records)-len(record):]
 		}
 		return true
 	})

@@ -55,7 +55,7 @@ func TestHistoryThatWasSealedInColumnsGivesTheSameAnswers(t *testing.T) {
 	for p.sealing.IndexOldHistory() {
 		p.sealing.restart()
 	}
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, p.sealing.table('I')))); got != "ef5fd5448f0c1f76" {
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, p.sealing.table('I')))); got != "a222f6ef111f8745" {
 		t.Errorf("the index is %s. If its records have changed, raise indexVersion", got)
 	}
 	if len(p.sealing.table('U'))+len(p.sealing.table('X')) > 0 {

@@ -25,6 +25,14 @@ type cells struct{ first, end int }
 
 var allCells = cells{0, 256}
 
+func (c cells) contain(x int) bool { return c.first <= x && x < c.end }
+
+// wants is Filter.Wants, and quicker to say no.
+func (t *partBuilder) wants(id roster.SensorID) bool {
+	set := t.Filter.Sensors
+	return len(set) == 0 || uint(int(id)-set[0][0]) <= uint(set[len(set)-1][1]-set[0][0]) && set.Contains(int(id))
+}
+
 // cellsWanted returns those of the subregion that pass the query's km.
 func (t *partBuilder) cellsWanted() cells {
 	wanted, km := t.Filter.KM, t.ledger.subregion(t.part.Subregion).km
@@ -46,12 +54,8 @@ var everyReading = func() (all [segment.BlockReadings]uint8) {
 
 // scan visits the blocks of the query's kind and sensors. chosen numbers the readings that are within its km and its window, and may be changed.
 func (t *partBuilder) scan(f *fetched, packed segment.Packed, s *scratch, visit func(b *segment.Block, chosen []uint8)) error {
-	plan, b, wanted, whole := t.ledger.plan, &s.block, t.cellsWanted(), t.coversAll(f)
-	low, width := roster.SensorID(0), roster.SensorID(roster.MaxSensors)
-	if set := t.Filter.Sensors; len(set) > 0 {
-		low, width = roster.SensorID(set[0][0]), roster.SensorID(set[len(set)-1][1]-set[0][0])
-	}
-	return packed.Each(b, func(id roster.SensorID) bool { return id-low <= width && plan.Kind(id) == t.Kind && t.Filter.Wants(id) }, func() {
+	plan, b, wanted, whole := t.ledger.plan, &s.block, t.cellsWanted(), f.periods == run{f.First, f.Last} && t.coversAll(f.periods)
+	return packed.Each(b, func(id roster.SensorID) bool { return t.wants(id) && plan.Kind(id) == t.Kind }, func() {
 		s.chosen = everyReading
 		chosen := s.chosen[:b.Count]
 		if wanted != allCells {

@@ -31,7 +31,7 @@ func (t *partBuilder) readAhead(periods run) {
 	for i := range slices.Backward(p.queue) {
 		if f := &p.queue[i]; f.done && f.matches.Count > 0 {
 			if f.matches.Newest == 0 {
-				f.column, f.scan, f.delivered, f.matches = summaries, true, 0, Matches{}
+				f.values.column, f.scan, f.delivered, f.matches = summaries, true, 0, Matches{}
 				p.readRecords(p.queue[i : i+1])
 			}
 			if f.done {
@@ -41,10 +41,15 @@ func (t *partBuilder) readAhead(periods run) {
 	}
 }
 
-// coversAll reports whether the query's window has every slot of an interval.
-func (t *partBuilder) coversAll(f *fetched) bool {
-	from, until := f.Times(t.ledger.plan)
-	return f.periods == run{f.First, f.Last} && t.From < from && until.Add(-time.Millisecond) <= t.To
+// coversAll reports whether the query's window has every slot of some periods.
+func (t *partBuilder) coversAll(periods run) bool {
+	plan := t.ledger.plan
+	return t.From < plan.PeriodStart(periods.First) && plan.PeriodStart(periods.Last+1).Add(-time.Millisecond) <= t.To
+}
+
+// mayMatch reports whether an interval's values reach into the query's range.
+func (t *partBuilder) mayMatch(f *fetched) bool {
+	return f.count > 0 && t.Values.Overlaps(roster.Range{Min: f.lowest, Max: f.highest})
 }
 
 func (t *partBuilder) choose(f *fetched) bool {
@@ -54,14 +59,14 @@ func (t *partBuilder) choose(f *fetched) bool {
 	if t.bordering && !t.Sparing.Spares(f.First, f.Last) { // its rows must be named
 		return false
 	}
+	counter, countable := t.counter(f)
 	switch tail, rows, found := f.tailWith(t.Values); {
-	case t.filters() || !t.coversAll(f):
-		f.scan, f.mostRows = true, f.count
-	case f.count == 0 || !t.Values.Overlaps(roster.Range{Min: f.lowest, Max: f.highest}):
-	case found:
-		f.column, f.mostRows = tail, rows
-	case t.matches != nil:
-		f.column = histograms
+	case countable && !t.mayMatch(f):
+		f.counts.column = counter
+	case countable && found:
+		f.counts.column, f.values.column, f.mostRows = counter, tail, rows
+	case countable && counter == summaries && t.matches != nil:
+		f.values.column = histograms
 	default:
 		f.scan, f.mostRows = true, f.count
 	}
@@ -73,13 +78,19 @@ func (t *partBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err e
 	switch {
 	case f.scan:
 		err = t.scan(f, packed, s, func(b *segment.Block, chosen []uint8) {
-			f.delivered += len(chosen)
-			found = appendChosen(found, plan, b, keepWithin(chosen, b.Values(), int64(t.Values.Min), int64(t.Values.Max)), f.First)
+			if f.delivered += len(chosen); t.mayMatch(f) {
+				found = appendChosen(found, plan, b, keepWithin(chosen, b.Values(), int64(t.Values.Min), int64(t.Values.Max)), f.First)
+			}
 		})
-	case f.column == histograms:
-		f.delivered, f.matches = f.count, f.matchesIn(f.record, t.Values)
+	case f.values.column == histograms:
+		f.delivered, f.matches = f.count, f.matchesIn(f.values.record, t.Values)
 	default:
-		f.delivered, found = f.count, appendTail(found, plan, f.record, t.Values)
+		f.delivered, found = t.delivered(f, f.counts.column, f.counts.record), appendTail(found, plan, f.values.record, t.Values)
+		if cells := t.cellsWanted(); f.counts.column != summaries {
+			found = slices.DeleteFunc(found, func(r datedRow) bool {
+				return !t.wants(r.key().sensor()) || !cells.contain(int(r.x())) || f.First+r.offset < f.periods.First || f.First+r.offset > f.periods.Last
+			})
+		}
 	}
 	if s.found = found; t.matches == nil {
 		f.found = byTime(found)

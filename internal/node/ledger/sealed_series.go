@@ -30,10 +30,10 @@ func (tt *trendBuilder) together(first, last roster.Period) bool {
 func (tt *trendBuilder) choose(f *fetched) bool {
 	_, settled := tt.recount(f.totals)
 	switch filters := tt.tally.filters(); {
-	case filters || !tt.tally.coversAll(f) || !tt.together(f.First, f.Last):
-		f.column, f.scan = periodTotals, filters || !settled
+	case filters || f.periods != run{f.First, f.Last} || !tt.together(f.First, f.Last):
+		f.counts.column, f.scan = periodTotals, filters || !settled
 	case !settled:
-		f.column = histograms
+		f.values.column = histograms
 	}
 	return true
 }
@@ -47,15 +47,15 @@ func (tt *trendBuilder) recount(stored totals) (_ totals, settled bool) {
 }
 
 func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err error) {
-	if f.column != periodTotals {
+	if f.counts.column != periodTotals {
 		sum, settled := tt.recount(f.totals)
 		if !settled {
-			sum.over = sum.count - f.matchesIn(f.record, tt.stepping.Normal).Count
+			sum.over = sum.count - f.matchesIn(f.values.record, tt.stepping.Normal).Count
 		}
 		f.stretches = []stretch{{f.First, sum, f.fit.Fit()}}
 		return nil
 	}
-	plan, filters, record := tt.tally.ledger.plan, tt.tally.filters(), varints(f.record)
+	plan, filters, record := tt.tally.ledger.plan, tt.tally.filters(), varints(f.counts.record)
 	if f.scan {
 		err = tt.scan(f, packed, s, filters)
 	}

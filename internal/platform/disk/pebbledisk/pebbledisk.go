@@ -37,7 +37,7 @@ type Options struct {
 	// It is off by default, since it costs that memory and a copy of each write. Set it if others wait for the writer.
 	Queue int
 	// Large gathers 16 times as many writes in memory. Those of hundreds of logs that fill at once are then rewritten far
-	// less often. It is off since it takes up to 64 MB. Turn it on for a control process: see journal/empty-replica.md.
+	// less often. It is off since it takes up to 96 MB. Turn it on for a control process: see journal/empty-replica.md.
 	Large bool
 	// FS defaults to the machine's.
 	FS vfs.FS
@@ -95,7 +95,7 @@ func Open(dir string, o Options) (*Disk, error) {
 		}
 		if o.Large {
 			options.MemTableSize *= 16
-			options.CacheSize += 3 * int64(options.MemTableSize) // memtables count against it
+			options.CacheSize += 5 * int64(options.MemTableSize) // memtables count against it, and the rest is for queries about the past
 		}
 		options.WithFSDefaults() // watches for slow writes
 	})
