@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/disk"
@@ -29,7 +27,7 @@ import (
 const (
 	// distrustFor is how long after a copy that proves damaged no other is made. The damage may be the replica's.
 	distrustFor = time.Hour
-	copyPiece   = 256 << 10
+	copyBuffer  = 256 << 10
 )
 
 // copyHeader goes ahead of the packed store.
@@ -56,7 +54,8 @@ func (d *Control) offersStore(to message.Addr) bool {
 
 // sendStore never takes the node's lock.
 func (d *Control) sendStore(to *transport.Bulk) {
-	w := bufio.NewWriterSize(pacedWriter{to, rate.NewLimiter(catchup.CopyRate, 4*copyPiece)}, copyPiece)
+	paced := newWindowWriter(to)
+	w := bufio.NewWriterSize(paced, copyBuffer)
 	err := d.disk.Export(func(archive io.Reader, size int64) error {
 		if err := gob.NewEncoder(w).Encode(copyHeader{size, d.node.Revisions.State().Signed()}); err != nil {
 			return err
@@ -68,20 +67,8 @@ func (d *Control) sendStore(to *transport.Bulk) {
 		d.process.Log.Warn("could not send a copy of the store", "to", to.Peer.String(), "error", err)
 		return
 	}
+	paced.linger()
 	d.process.Log.Info("sent a copy of the store", "to", to.Peer.String())
-}
-
-type pacedWriter struct {
-	to   *transport.Bulk
-	pace *rate.Limiter
-}
-
-func (w pacedWriter) Write(p []byte) (int, error) {
-	time.Sleep(w.pace.ReserveN(time.Now(), min(len(p), w.pace.Burst())).Delay())
-	if err := w.to.SetWriteDeadline(time.Now().Add(steady.Timeout)); err != nil {
-		return 0, err
-	}
-	return w.to.Write(p)
 }
 
 // openStore sets d.disk, and reports whether that has just been copied.
@@ -124,8 +111,8 @@ func (d *Control) copyStore(ctx context.Context, copying func(message.Addr, int6
 	defer func() { _ = from.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = from.Close() })()
 
-	timed := &timedReader{from: from, began: time.Now()}
-	r, book := bufio.NewReaderSize(timed, copyPiece), d.process.Revisions
+	timed := &timedReader{Bulk: from, began: time.Now()}
+	r, book := bufio.NewReaderSize(&windowReader{from: timed}, copyBuffer), d.process.Revisions
 	var header copyHeader
 	if err := gob.NewDecoder(r).Decode(&header); err != nil {
 		return false, err
@@ -180,18 +167,18 @@ func (d *Control) firstOffer(ctx context.Context) (_ *transport.Bulk, refusals e
 
 // timedReader fails once a copy comes too slowly.
 type timedReader struct {
-	from           *transport.Bulk
+	*transport.Bulk
 	began          time.Time
 	size, received int64
 }
 
 func (r *timedReader) Read(p []byte) (int, error) {
-	if err := r.from.SetReadDeadline(r.began.Add(catchup.CopyDeadline(r.size, r.received, time.Since(r.began)))); err != nil {
+	if err := r.SetReadDeadline(r.began.Add(catchup.CopyDeadline(r.size, r.received, time.Since(r.began)))); err != nil {
 		return 0, err
 	}
-	n, err := r.from.Read(p)
+	n, err := r.Bulk.Read(p)
 	if r.received += int64(n); errors.Is(err, os.ErrDeadlineExceeded) {
-		err = fmt.Errorf("%s sent only %d of %d kB in %v", r.from.Peer, r.received/1e3, r.size/1e3, time.Since(r.began).Round(time.Second))
+		err = fmt.Errorf("%s sent only %d of %d kB in %v", r.Peer, r.received/1e3, r.size/1e3, time.Since(r.began).Round(time.Second))
 	}
 	return n, err
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/proto/message"
@@ -17,15 +16,12 @@ import (
 const bulkProtocol = "bulk"
 
 // Bulk is a second connection between two control processes, for a transfer that would hold up their frames.
-// It is made on the same terms as the first, and leaves that alone. Writes block. A cut ends it. It is for one goroutine.
+// It is made on the same terms as the first, and leaves that alone. Writes block. A cut ends it.
 type Bulk struct {
 	net.Conn
 	// Peer is whom the other end's certificate names.
 	Peer message.Addr
 	conn *Conn
-	// held counts the bytes given to Conditions.Hold, and crossed those that it has passed on.
-	held    int64
-	crossed atomic.Int64
 }
 
 func (c *Conn) asBulk() *Bulk {
@@ -38,32 +34,38 @@ func (b *Bulk) Close() error { return b.conn.wire.Close() }
 
 func (b *Bulk) Read(p []byte) (int, error) {
 	n, err := b.Conn.Read(p)
-	if !b.cross(false, p[:n]) {
+	crossed := make(chan struct{})
+	if !b.cross(false, p[:n], func([]byte) { close(crossed) }) {
 		return 0, errCut
 	}
+	<-crossed
 	return n, err
 }
 
+// Write ends the connection if it fails, which the next call reports.
 func (b *Bulk) Write(p []byte) (int, error) {
-	if !b.cross(true, p) {
+	write := func(p []byte) {
+		_ = b.SetWriteDeadline(time.Now().Add(silenceLimit)) // it fails only if Write does
+		if _, err := b.Conn.Write(p); err != nil {
+			b.conn.Close()
+		}
+	}
+	if !b.cross(true, p, write) {
 		return 0, errCut
 	}
-	return b.Conn.Write(p)
+	return len(p), nil
 }
 
-// cross subjects some bytes to the Conditions. Those that a slow link holds may grow as TCP's window does.
-func (b *Bulk) cross(sent bool, p []byte) (crosses bool) {
-	const widestWindow = 6 << 20
-	conditions := b.conn.links.conditions.Load()
-	if crosses = !conditions.on(false).cut() && b.conn.admitted(); !crosses || conditions.Hold == nil {
-		return crosses
+// cross subjects some bytes to the Conditions.
+func (b *Bulk) cross(sent bool, p []byte, next func([]byte)) (crosses bool) {
+	switch conditions := b.conn.links.conditions.Load(); {
+	case conditions.on(false).cut() || !b.conn.admitted() || b.conn.wire.closed.Load():
+		return false
+	case conditions.Hold != nil:
+		return conditions.Hold(b.Peer, sent, p, next)
 	}
-	b.held += int64(len(p))
-	crosses = conditions.Hold(b.Peer, sent, p, func(p []byte) { b.crossed.Add(int64(len(p))) })
-	for crosses && b.held-b.crossed.Load() > min(b.crossed.Load(), widestWindow) {
-		time.Sleep(time.Millisecond)
-	}
-	return crosses
+	next(p)
+	return true
 }
 
 // DialBulk opens a Bulk to another control process, which gets it in Handler.Bulk. The context bounds only the call.
