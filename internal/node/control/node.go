@@ -223,3 +223,9 @@ func (n *Node) Synced(now roster.Time, ticket uint64) {
 
 // LockTimes returns how long the process's lock has been held and waited for. It does not need the lock.
 func (n *Node) LockTimes() *budget.Times { return &n.mu.Times }
+
+// AwaitTurn returns once it has had the process's lock.
+func (n *Node) AwaitTurn() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+}

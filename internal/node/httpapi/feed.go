@@ -145,7 +145,7 @@ func (f *feed) readNews() (joining bool, err error) {
 func (f *feed) begin(ctx context.Context) {
 	f.begun = time.Now()
 	if f.begun.Sub(f.posted) >= query.AskEvery || f.rounds > 0 && f.begun.Sub(f.posted) >= query.AskEvery/2 {
-		f.publish(keepAlive)
+		f.showLife()
 	}
 	if f.rounds == query.MostRounds {
 		return
@@ -165,6 +165,12 @@ func (f *feed) begin(ctx context.Context) {
 			r.release()
 		}
 	}()
+}
+
+// showLife sends a keepAlive, once the state machine has shown that it runs. If that is stuck, the readers move on.
+func (f *feed) showLife() {
+	f.feeds.server.Node.AwaitTurn()
+	f.publish(keepAlive)
 }
 
 // ask answers the query as a request of the creator's would be answered.
