@@ -131,5 +131,6 @@ func partial(c api.Coverage) error {
 	if len(c.Unreachable) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the list lacks subregions %v: no control process that is sure to have their records answered", api.Subregions(c.Unreachable))
+	return fmt.Errorf("the list lacks subregions %v: no control process that is sure to have their records answered. "+
+		"Act on what is shown, and ask again once a process that 'levee status' names is back. Nothing watches a subregion whose control processes are all out", api.Subregions(c.Unreachable))
 }

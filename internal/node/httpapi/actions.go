@@ -142,11 +142,11 @@ func (s *Server) confirm(c *call, a api.Action) error {
 
 // unconfirmed returns the error for an action that did not reach two disks in time.
 func unconfirmed(what string) error {
-	lacks := "no storage node there has confirmed the action, so it is on one disk only"
 	if what == api.VerbEnroll {
-		lacks = "an enrolment needs all three storage nodes of each subregion where the sensor can be, or two of them and every control replica, and they have not confirmed it"
+		return problem(http.StatusServiceUnavailable, "an enrolment needs all three storage nodes of each subregion where the sensor can be, or two of them and every control replica, "+
+			"and they have not confirmed it. A spare can go out now, since it is in service from its first report. The order is safe to repeat: do so once a process that 'levee status' names is back")
 	}
-	return problem(http.StatusServiceUnavailable, "%s; it may still take effect, and is safe to repeat", lacks)
+	return problem(http.StatusServiceUnavailable, "no storage node there has confirmed the action, so it is on one disk only; it may still take effect, and is safe to repeat")
 }
 
 // record starts an action and waits until it is confirmed.
