@@ -155,5 +155,5 @@ func (s *Slice) Count(rows int, reached roster.Time) error {
 		return nil
 	}
 	return fmt.Errorf("subregion %d no longer has the %d readings that the label was given for: some have since expired, been revoked or been added, "+
-		"or another control process has had to answer. Ask again", s.Subregions[0], p.Readings+len(p.listed))
+		"or another control process has had to answer. Ask again, and begin later if the window reaches the end of the retention", s.Subregions[0], p.Readings+len(p.listed))
 }

@@ -127,7 +127,7 @@ func (c *Cluster) watchPast() {
 				break
 			}
 			select {
-			case <-time.After(time.Second + 2*time.Since(began)):
+			case <-time.After(time.Second + min(time.Since(began), 5*time.Second)):
 			case <-c.ctx.Done():
 				return
 			}

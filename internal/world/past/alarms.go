@@ -17,7 +17,7 @@ import (
 )
 
 // writeAlarms puts the alarms of the past in the office logs. An operator has acknowledged each, and all have closed.
-func (w *Writer) writeAlarms(ctx context.Context) error {
+func (w *Writer) writeAlarms(ctx context.Context, progress func(share float64)) error {
 	incidents, err := w.incidents(ctx)
 	if err != nil {
 		return err
@@ -45,9 +45,22 @@ func (w *Writer) writeAlarms(ctx context.Context) error {
 			records[e.Subregion] = append(records[e.Subregion], office.Record{Event: answer, Action: action})
 		}
 	}
+	total := 0
+	for _, own := range records {
+		total += len(own)
+	}
 	return inParallel(ctx, len(records), func(s int) {
-		for i := 0; i < len(records[s]) && ctx.Err() == nil; i++ {
-			appendTo(w.offices[s], w.signer, author, codec.Encode(records[s][i]))
+		const perBatch = 3 // a brief alarm's
+		for some := range slices.Chunk(records[s], perBatch) {
+			if ctx.Err() != nil {
+				return
+			}
+			var entries [][]byte
+			for _, r := range some {
+				entries = append(entries, codec.Encode(r))
+			}
+			appendTo(w.offices[s], w.signer, author, entries...)
+			progress(float64(len(some)) / float64(total))
 		}
 	})
 }
@@ -104,26 +117,44 @@ func trouble(e scenario.PastEvent, kind api.AlarmKind) (in alarm.Incident) {
 	return in
 }
 
-// judgeFlood returns the events by which a subregion's rules were met during a flood, and then ceased to be.
+// floodLooks is how often the rules are tried during a flood. To try them each second would take longer than all else.
+const floodLooks = 48
+
+// judgeFlood returns the events by which a subregion's rules were first met during a flood, and last ceased to be.
 func (p *Past) judgeFlood(flood scenario.PastEvent, s int, rules []*danger.Rule) (events []alarm.Event) {
-	var heard [roster.Kinds][]danger.Reading
-	for _, r := range p.Survey(roster.Span{First: s, Last: s}).InOrder(p.plan.PeriodAt(flood.From), p.plan.PeriodAt(flood.Until)) {
-		if kind := p.plan.Kind(r.Sensor); r.Fate == Delivered {
-			heard[kind] = append(heard[kind], danger.Reading{Taken: p.plan.TimeOf(r.Slot), Sensor: r.Sensor, Value: roster.Range{Min: r.Value, Max: r.Value}, X: r.X, Placed: true})
-		}
-	}
-	alone := func(int) []danger.Reading { return nil }
+	step := (flood.Until.Sub(flood.From) / floodLooks).Truncate(time.Millisecond)
 	for _, r := range rules {
-		spells, _ := r.Spells(heard[r.Measures], flood.From.Add(r.Window()), flood.Until, 0, func(roster.Time) danger.Neighbour { return alone })
-		if len(spells) > 0 { // the control center holds an alarm through the lulls of a rising and a falling flood
-			spell := slices.MaxFunc(spells, func(a, b danger.Spell) int { return cmp.Compare(a.Last-a.First, b.Last-b.First) })
-			spell.First, spell.Last = spells[0].First, spells[len(spells)-1].Last
-			m := &alarm.Measure{Peak: r.Peak(p.plan, s, spell.Worst), Rule: new(r.Threshold), Stirring: flood.Span}
-			f := alarm.Finding{Kind: api.Danger, Cause: r.Description(), Name: r.Name, Reason: r.Explain(s, spell.Worst),
-				KM: r.Where(p.plan, s, spell.Worst), Extent: alarm.DangerExtent(r.Level, m.Peak)}
-			events = append(events, alarm.Event{At: spell.First, Step: alarm.Raise, Finding: f, Measure: m, During: alarm.Span{From: spell.First.Add(-r.Window()), To: spell.First}},
-				alarm.Event{At: spell.Last.Add(time.Millisecond), Step: alarm.End, Finding: alarm.Finding{Kind: f.Kind, Cause: f.Cause}})
+		survey := p.Survey(roster.Span{First: s, Last: s}, r.Measures)
+		var raise *alarm.Event
+		var last roster.Time
+		for at := flood.From; at < flood.Until; at = at.Add(step) {
+			window := alarm.Span{From: at.Add(-r.Window()), To: at}
+			heard := survey.heard(window)
+			if !r.Met(heard) {
+				continue
+			}
+			if last = at; raise == nil {
+				raise = &alarm.Event{At: at, Step: alarm.Raise, During: window, Measure: &alarm.Measure{Rule: new(r.Threshold), Stirring: flood.Span}}
+			}
+			if peak := r.Peak(p.plan, s, heard); at == raise.At || peak.Beats(raise.Measure.Peak) {
+				raise.Measure.Peak, raise.Finding = peak, alarm.Finding{Kind: api.Danger, Cause: r.Description(), Name: r.Name,
+					Reason: r.Explain(s, heard), KM: r.Where(p.plan, s, heard), Extent: alarm.DangerExtent(r.Level, peak)}
+			}
+		}
+		if raise != nil {
+			events = append(events, *raise, alarm.Event{At: last.Add(step), Step: alarm.End, Finding: alarm.Finding{Kind: api.Danger, Cause: raise.Cause}})
 		}
 	}
 	return events
+}
+
+// heard returns the readings of a window that arrived.
+func (v *Survey) heard(window alarm.Span) (all []danger.Reading) {
+	plan := v.past.plan
+	for _, r := range v.InOrder(max(0, plan.PeriodAt(window.From)), plan.PeriodAt(window.To)) {
+		if taken := plan.TimeOf(r.Slot); r.Fate == Delivered && window.From < taken && taken <= window.To {
+			all = append(all, danger.Reading{Taken: taken, Sensor: r.Sensor, Value: roster.Range{Min: r.Value, Max: r.Value}, X: r.X, Placed: true})
+		}
+	}
+	return all
 }

@@ -45,13 +45,14 @@ func (p *Past) Write(ctx context.Context, stores Stores, until roster.Time, prog
 	if err := w.open(); err != nil {
 		return nil, err
 	}
-	const originalCost = 100 // as much as so many sealed readings
-	first := p.firstKept(until)
-	total := float64(p.plan.Subregions()) * (float64(p.sealed-first) + originalCost*float64(p.plan.PeriodAt(until)+1-p.sealed))
+	// The work is counted in sealed periods of one subregion. An alarm takes as long as 500 sealed readings.
+	const originalCost = 100
+	first, alarms := p.firstKept(until), 500*float64(len(p.events.Alarms)*p.plan.Subregions())/float64(p.plan.Enrolled())
+	total := alarms + float64(p.plan.Subregions())*(float64(p.sealed-first)+originalCost*float64(p.plan.PeriodAt(until)+1-p.sealed))
 	if err := w.seal(ctx, first, func(periods int) { progress(float64(periods) / total) }); err != nil {
 		return nil, err
 	}
-	if err := w.writeAlarms(ctx); err != nil {
+	if err := w.writeAlarms(ctx, func(share float64) { progress(share * alarms / total) }); err != nil {
 		return nil, err
 	}
 	return w, w.log(ctx, until, func(periods int) { progress(originalCost * float64(periods) / total) })
