@@ -117,3 +117,12 @@ func sleepUntil(t time.Time) {
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(time.Until(t)))), nil) // a signal only ends it early
 	}
 }
+
+// datagramsSent counts the machine's. Under load nearly all are probes and their replies.
+func datagramsSent() float64 {
+	self, _ := procfs.Self() // the cores have been set through the same files
+	if snmp, err := self.Snmp(); err == nil && snmp.Udp.OutDatagrams != nil {
+		return *snmp.Udp.OutDatagrams
+	}
+	return 0
+}

@@ -54,6 +54,7 @@ func (t *trial) run(ctx context.Context, length time.Duration) result {
 	before, peak, began := cpuTime(pids), watchMemory(pids), time.Now()
 	self := []int{os.Getpid()}
 	ownBefore := cpuTime(self)[self[0]]
+	datagramsBefore := datagramsSent()
 	var asking sync.WaitGroup
 	for client := range t.clients {
 		asking.Go(func() {
@@ -72,11 +73,12 @@ func (t *trial) run(ctx context.Context, length time.Duration) result {
 	asking.Wait()
 	took, after := time.Since(began), cpuTime(pids)
 	own := cpuTime(self)[self[0]] - ownBefore
+	probes := (datagramsSent() - datagramsBefore) / 2
 	t.checking.Wait()
 
 	r, n := t.result, max(1, len(t.waits))
 	r.perSecond, r.rows, r.gaps, r.memory = float64(n-r.failures)/took.Seconds(), r.rows/n, r.gaps/n, peak()
-	r.clientLoad = own.Seconds() / took.Seconds()
+	r.clientLoad, r.probes = own.Seconds()/took.Seconds(), probes/float64(n)
 	for pid, used := range after {
 		r.cpu += (used - before[pid]) / time.Duration(n)
 		r.busiest = max(r.busiest, (used-before[pid])/time.Duration(n))

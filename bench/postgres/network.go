@@ -38,7 +38,7 @@ const (
 	// stricken has a dead storage node, and another that hides readings.
 	stricken condition = "stricken"
 
-	deadShare = 0.105
+	deadShare = 0.09
 )
 
 func deadNode(subregions int) int  { return subregions / 4 }

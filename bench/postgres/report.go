@@ -30,6 +30,8 @@ type result struct {
 	perSecond float64
 	// cpu is all that the system's processes used, for each query, and busiest one process's part.
 	p50, p99, cpu, busiest time.Duration
+	// probes is about how many there were for each query.
+	probes float64
 	// clientLoad is the share of their cores that the clients used.
 	clientLoad float64
 	// memory is the most that any one of its processes had resident.
@@ -42,8 +44,8 @@ type result struct {
 }
 
 func (r result) String() string {
-	text := fmt.Sprintf("%s, storage %s, %s: %.0f/s, %d clients, %d rows, %d gaps, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %d MB, clients %.0f%% busy",
-		r.workload, r.storage, r.system, r.perSecond, r.clients, r.rows, r.gaps, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.memory>>20, 100*r.clientLoad)
+	text := fmt.Sprintf("%s, storage %s, %s: %.0f/s, %d clients, %d rows, %d gaps, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %.2f probes, %d MB, clients %.0f%% busy",
+		r.workload, r.storage, r.system, r.perSecond, r.clients, r.rows, r.gaps, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.probes, r.memory>>20, 100*r.clientLoad)
 	if r.failures > 0 {
 		text += fmt.Sprintf("; %d FAILED, first: %v", r.failures, r.firstFailure)
 	}
@@ -60,7 +62,7 @@ func p99(r result) float64       { return ms(r.p99) }
 // print gives the medians over the rounds, beside those of PostgreSQL's best index. It fails if any query did.
 func (all report) print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(w, "workload\tstorage\tclients\tleads\tgaps\t/s\tp99 ms\tCPU µs\tMB\tfailed\tbest index\t/s\tp99 ms\tratio\troofline\tshare")
+	fmt.Fprintln(w, "workload\tstorage\tclients\tleads\tgaps\t/s\tp99 ms\tCPU µs\tprobes\tMB\tfailed\tbest index\t/s\tp99 ms\tratio\troofline\tshare")
 	var failure error
 	var notes []string
 	var printed []cell
@@ -78,9 +80,10 @@ func (all report) print(out io.Writer) error {
 		for _, round := range ours {
 			failures, notes, leads = failures+round.failures, append(notes, round.notes...), append(leads, round.leads)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%.0f\t%.0f\t%d", r.workload, r.storage, r.clients, strings.Join(slices.Compact(leads), ","), ours[0].gaps,
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%.0f\t%.2f\t%.0f\t%d", r.workload, r.storage, r.clients, strings.Join(slices.Compact(leads), ","), ours[0].gaps,
 			ours.spread("%.0f", perSecond), ours.spread("%.1f", p99),
-			ours.median(func(r result) float64 { return ms(r.cpu) * 1000 }), slices.Max(ours.sorted(func(r result) float64 { return float64(r.memory >> 20) })), failures)
+			ours.median(func(r result) float64 { return ms(r.cpu) * 1000 }), ours.median(func(r result) float64 { return r.probes }),
+			slices.Max(ours.sorted(func(r result) float64 { return float64(r.memory >> 20) })), failures)
 		if best := all.ofPostgres(r.cell); len(best) > 0 {
 			fmt.Fprintf(w, "\t%s\t%s\t%s", best[0].system, best.spread("%.0f", perSecond), best.spread("%.1f", p99))
 			if r.clients > 0 { // at a fixed rate both answer as many
