@@ -125,6 +125,7 @@ var plants = []plant{
 // narrowPlants show only within one round trip, or once a second guard has gone too, so the
 // campaign does not find them. Their caughtBy is the package and the name of a test that must fail.
 var narrowPlants = []plant{
+	{"label/a-view-outlives-a-report", "node/ledger TestViewsChangeNoSilence", []edit{{"node/ledger/track.go", "l.endViews(id)", ""}}},
 	{"replication/rival-branch-refused", "node/control TestEveryBranchOutlivesARollingReplacementOfDisks", []edit{
 		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
 	}},
