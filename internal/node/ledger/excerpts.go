@@ -149,7 +149,8 @@ func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
 // long as they have excerpts. It returns the period after those.
 func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 	next = periods.First
-	if t.matches != nil || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
+	// Counting most of the rows is quicker in the pages.
+	if t.matches != nil && t.Values.Overlaps(t.ledger.plan.Scales[t.Kind].Normal) || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
 		return next
 	}
 	plan := t.ledger.plan
