@@ -14,8 +14,10 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 
 // connection returns the call's, or nil in a test's own server.
 func (c *call) connection() *net.TCPConn {
-	conn, _ := c.Context().Value(connectionKey{}).(*net.TCPConn)
-	return conn
+	if conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn); ok {
+		return conn.TCPConn
+	}
+	return nil
 }
 
 // multiplexed reports whether other calls may be using the connection too.

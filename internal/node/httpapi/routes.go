@@ -237,7 +237,7 @@ func (c *call) send(piece []byte) error {
 		}
 		return err
 	}
-	return c.whileRead(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, time.Time{}, write)
+	return c.whileRead(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, time.Time{}, c.gathered(write))
 }
 
 func (c *call) text(contentType, body string) error {

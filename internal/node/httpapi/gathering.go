@@ -1,0 +1,85 @@
+package httpapi
+
+import (
+	"net"
+	"sync"
+)
+
+// net/http writes the first 4 KB of a response by themselves, and TLS each 16 KB after that. Every write
+// costs a pass through the network stack and wakes the client, so those of one piece are gathered into one.
+
+const (
+	mostGathered = 64 << 10
+	// A write longer than any TLS record is a whole body, and is not copied.
+	longestRecord = 17 << 10
+)
+
+type gatheringListener struct{ net.Listener }
+
+func (l gatheringListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if plain, ok := conn.(*net.TCPConn); ok {
+		return &gatheringConn{TCPConn: plain}, err
+	}
+	return conn, err
+}
+
+type gatheringConn struct {
+	*net.TCPConn
+	// mu is never held while a write waits, since TLS may write from another goroutine, as when it closes.
+	mu sync.Mutex
+	// held is nil unless writes are being gathered.
+	held []byte
+}
+
+func (c *gatheringConn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	before := c.held
+	if before != nil && len(p) <= longestRecord && len(before)+len(p) <= mostGathered {
+		c.held = append(before, p...)
+		c.mu.Unlock()
+		return len(p), nil
+	}
+	c.held = before[len(before):]
+	c.mu.Unlock()
+	if len(before) == 0 {
+		return c.TCPConn.Write(p)
+	}
+	written, err := (&net.Buffers{before, p}).WriteTo(c.TCPConn)
+	return max(0, int(written)-len(before)), err
+}
+
+// gather calls write, and then sends what that has written. After a failure the connection is closed.
+func (c *gatheringConn) gather(write func() error) error {
+	room := takeBuffer(mostGathered)
+	defer returnBuffer(room)
+	c.mu.Lock()
+	c.held = *room
+	c.mu.Unlock()
+	err := write()
+	for held := c.take(); len(held) > 0; held = c.take() {
+		if _, failed := c.TCPConn.Write(held); failed != nil {
+			err, _ = failed, c.Close()
+		}
+	}
+	return err
+}
+
+// take returns what is held. If that is nothing, the gathering ends.
+func (c *gatheringConn) take() (held []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if held, c.held = c.held, c.held[len(c.held):]; len(held) == 0 {
+		c.held = nil
+	}
+	return held
+}
+
+// gathered has a write leave in one piece, unless other calls share its connection.
+func (c *call) gathered(write func() error) func() error {
+	conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn)
+	if !ok || c.multiplexed() {
+		return write
+	}
+	return func() error { return conn.gather(write) }
+}
