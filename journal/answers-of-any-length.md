@@ -48,7 +48,7 @@ That is only for clients that ask, since others may take it for the response.
 At first one helper at a time read rows, and only the encoding was spread. Slices that are cut by the count can be read side by side. In three runs taken in turn, three days of all rows went from
 2.11, 2.21 and 2.46 s to 1.89, 1.97 and 2.19 s. "Above 80" did not change (0.42 to 0.62 s both ways), as the cores were full already. The gain on many cores, or with a distant shard, was not measured.
 
-Thirty readers at 100 kB/s each took room for a full set of helpers, which filled the memory for answers: six were refused and two cut off, though no live query suffered. A long answer now gets its share of the helpers.
+Thirty readers at 100 kB/s each took room for a full set of helpers, which filled the memory for answers: six were refused and two cut off, though no live query suffered. A long answer now gets its share of the helpers, and all thirty are served.
 
 ## What is still bounded
 
