@@ -64,13 +64,15 @@ type Client struct {
 	fleet       atomic.Pointer[fleet]
 	credentials *credentials
 	// agent tells this client from others at its address, for the server's fair shares.
-	agent     string
-	spread    bool
-	era       int
-	patience  time.Duration
-	roundTrip atomic.Int64
-	turn      atomic.Uint64
-	degraded  atomic.Uint64
+	agent    string
+	spread   bool
+	era      int
+	patience time.Duration
+	// promptBytes is timedBody.prompt.
+	promptBytes atomic.Int64
+	roundTrip   atomic.Int64
+	turn        atomic.Uint64
+	degraded    atomic.Uint64
 	// quickest has, for each kind of query, the least time in which an answer has begun.
 	quickest sync.Map
 }

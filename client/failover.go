@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -171,6 +172,8 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 			if r.progress.quiet() >= stallAfter && servers[0].answers.Load() == answers {
 				r.askNext()
 			}
+		case <-r.progress.trickles:
+			r.askNext()
 		case <-timer.C:
 			quiet, patience := r.progress.quiet(), patient()
 			if r.fallback != nil {
@@ -339,8 +342,12 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 		return &Reply{Status: resp.StatusCode, Header: resp.Header, unread: resp.Body}, nil
 	}
 	defer resp.Body.Close()
+	body := io.Reader(resp.Body)
 	if resp.Header.Get(api.LabelHeader) != "" {
 		c.noteAnswer(s, r, time.Since(sent))
+		if readingsIn(resp.Header) <= mostWhole { // a longer one is made as it is sent
+			body = c.timeBody(body, p)
+		}
 	}
 	c.noteRoundTrip(resp.Header)
 
@@ -349,7 +356,7 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 		size = 1 << 20
 	}
 	whole := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-	if _, err := whole.ReadFrom(progressReader{resp.Body, p}); err != nil {
+	if _, err := whole.ReadFrom(progressReader{body, p}); err != nil {
 		return nil, fmt.Errorf("the reply was cut off after %d bytes: %w", whole.Len(), err)
 	}
 	if resp.StatusCode == http.StatusOK || resp.Header.Get(api.LabelHeader) != "" {
@@ -370,9 +377,12 @@ func problemIn(status int, body []byte) *api.Problem {
 type progress struct {
 	began time.Time
 	last  atomic.Int64 // since began
+	// trickles gets one word, if an answer comes too slowly.
+	trickles    chan struct{}
+	trickleOnce sync.Once
 }
 
-func newProgress() *progress { return &progress{began: time.Now()} }
+func newProgress() *progress { return &progress{began: time.Now(), trickles: make(chan struct{}, 1)} }
 
 func (p *progress) mark() { p.last.Store(int64(time.Since(p.began))) }
 
