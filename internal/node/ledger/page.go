@@ -81,10 +81,14 @@ func (rs rows) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary unpacks the rows.
 func (rs *rows) UnmarshalBinary(b []byte) error {
 	*rs = make(rows, len(b)/rowSize)
-	for i := range *rs {
-		(*rs)[i] = row(binary.LittleEndian.Uint64(b[i*rowSize:]))
-	}
+	rs.fill(b)
 	return nil
+}
+
+func (rs rows) fill(packed []byte) {
+	for i := range rs {
+		rs[i], packed = row(binary.LittleEndian.Uint64(packed)), packed[rowSize:]
+	}
 }
 
 // note is a reading that an answer may have to list as a gap.
@@ -142,10 +146,14 @@ func (p *page) versions(kind roster.Kind, at slotKey) int {
 
 func decodePage(blob []byte) *page {
 	p := new(page)
+	decodePageInto(p, blob)
+	return p
+}
+
+func decodePageInto(p any, blob []byte) {
 	if err := codec.DecodeOwn(blob, p); err != nil {
 		panic(fmt.Errorf("a ledger page is damaged: %w", err))
 	}
-	return p
 }
 
 var emptyPage = page{shared: true}
@@ -166,50 +174,6 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 	}
 	l.requireNoPage(s, period)
 	return &emptyPage
-}
-
-// readPages visits the pages of a chunk of periods from the first on, as read gives them, and returns the period after it.
-// It stops wherever the index may be able to take over.
-func (l *Ledger) readPages(s int, periods run, visit func(roster.Period, *page)) (next roster.Period) {
-	if periods.First < l.floor {
-		return min(l.floor, periods.Last+1)
-	}
-	sub := l.subregion(s)
-	periods.Last = min(periods.Last, periods.First+chunkPeriods-1)
-	if sub.Sealed.heardIn(periods) {
-		periods.Last = min(periods.Last, l.history.intervalAt(s, periods.First).Last)
-	}
-	if sub.Sealed.heardIn(periods) && sub.hasPage(periods.First) {
-		periods.Last = min(periods.Last, sub.Paged[sub.Paged.from(periods.First)].Last.Period)
-	}
-	var stored []*page
-	for period := periods.First; period <= periods.Last; period++ {
-		p := sub.pages[period]
-		if p == nil && !sub.hasPage(period) {
-			p = l.history.onePage(s, period)
-		}
-		if p == nil {
-			if stored == nil {
-				stored = l.storedPages(s, periods)
-			}
-			if p = stored[period-periods.First]; p == nil {
-				l.requireNoPage(s, period)
-				p = &emptyPage
-			}
-		}
-		visit(period, p)
-	}
-	return periods.Last + 1
-}
-
-// storedPages returns the disk's page for each of some periods, or nil. One scan costs much less than a search for each.
-func (l *Ledger) storedPages(s int, periods run) []*page {
-	pages := make([]*page, periods.Last-periods.First+1)
-	l.disk.Scan(pageKey(s, periods.First), pageKey(s, periods.Last+1), func(k, blob []byte) bool {
-		pages[roster.Period(binary.BigEndian.Uint32(k[3:]))-periods.First] = decodePage(blob)
-		return true
-	})
-	return pages
 }
 
 // edit returns a page to change. The caller holds the write lock.

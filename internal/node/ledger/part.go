@@ -141,7 +141,7 @@ func (t *partBuilder) readRows(periods run) (next roster.Period) {
 		next = t.readSealed(periods.First)
 	}
 	if next == periods.First {
-		next = t.ledger.readPages(t.part.Subregion, periods, func(period roster.Period, p *page) { t.readPage(p, t.ledger.plan.PeriodStart(period)) })
+		next = t.ledger.readPages(t.ahead.source, periods, func(period roster.Period, p *page) { t.readPage(p, t.ledger.plan.PeriodStart(period)) })
 	}
 	return next
 }

@@ -38,9 +38,10 @@ type history struct {
 	// floor is a period of the first interval that has not expired.
 	floor roster.Period
 	// newest is the last period of any segment of readings. It may be read without a lock.
-	newest  atomic.Int64
-	cache   intervalCache
-	spreads spreads
+	newest    atomic.Int64
+	cache     intervalCache
+	spreads   spreads
+	summaries summaryCache
 }
 
 func openHistory(plan *roster.Plan, d disk.Disk, span roster.Span, floor roster.Period) *history {

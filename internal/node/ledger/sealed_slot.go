@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -18,7 +19,7 @@ type slotReader struct {
 type openedInterval struct {
 	source
 	segment.Interval
-	summary
+	*summary
 	// rows are those of sensor, if they are not nil.
 	sensor roster.SensorID
 	rows   []datedRow
@@ -35,11 +36,7 @@ func (r *slotReader) open(l *Ledger, from source, period roster.Period) *openedI
 		if !l.history.costly(interval) {
 			return nil
 		}
-		o := &openedInterval{source: from, Interval: interval, summary: summary{disputed: true}}
-		l.history.scanIndex(from, summaries, run{o.Last, o.Last}, func(_ roster.Period, record []byte) bool {
-			o.unpack(slices.Clone(record))
-			return false
-		})
+		o := &openedInterval{source: from, Interval: interval, summary: l.history.summaryOf(from, interval)}
 		r.opened = append(r.opened[max(0, len(r.opened)-cachedIntervals):], o)
 		i = len(r.opened) - 1
 	}
@@ -47,6 +44,31 @@ func (r *slotReader) open(l *Ledger, from source, period roster.Period) *openedI
 		return nil
 	}
 	return r.opened[i]
+}
+
+// summaryCache has the latest summaries that slots were looked up in. A flood's gaps all begin and end in a few intervals.
+type summaryCache [64]atomic.Pointer[cachedSummary]
+
+type cachedSummary struct {
+	source
+	last      roster.Period
+	revisions int
+	summary
+}
+
+// summaryOf returns a disputed one if the index has none. The caller holds a lock.
+func (h *history) summaryOf(from source, interval segment.Interval) *summary {
+	place := &h.summaries[(int(interval.Last/h.plan.IntervalPeriods())*11+from.subregion*roster.Kinds+int(from.kind))%len(h.summaries)]
+	c, revisions := place.Load(), h.adoptions(from.subregion).revisions
+	if c == nil || c.source != from || c.last != interval.Last || c.revisions != revisions {
+		c = &cachedSummary{from, interval.Last, revisions, summary{disputed: true}}
+		h.scanIndex(from, summaries, run{c.last, c.last}, func(_ roster.Period, record []byte) bool {
+			c.unpack(slices.Clone(record))
+			place.Store(c)
+			return false
+		})
+	}
+	return &c.summary
 }
 
 // note returns a slot's, if it has one in a subregion that the index can tell of. The slot then has no other version anywhere.
@@ -97,7 +119,7 @@ func (l *Ledger) readKind(from source, period roster.Period) *page {
 func (o *openedInterval) find(h *history, wanted func(roster.SensorID) bool, periods run) (found []datedRow) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	h.withReadings(o.source, o.Interval, &o.summary, func(packed segment.Packed) {
+	h.withReadings(o.source, o.Interval, o.summary, func(packed segment.Packed) {
 		b, all := &s.block, []datedRow{}
 		err := packed.Each(b, wanted, func() {
 			s.chosen = everyReading

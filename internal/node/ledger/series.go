@@ -73,7 +73,7 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 		tt.addPage(next, t.ledger.readKind(tt.ahead.source, next))
 		next++
 	default:
-		next = t.ledger.readPages(t.part.Subregion, periods, tt.addPage)
+		next = t.ledger.readPages(tt.ahead.source, periods, tt.addPage)
 	}
 	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
 	if from < to {
