@@ -12,6 +12,9 @@ import (
 // mostHelpers bounds the cores that one request uses, and so the pieces of it that are in memory.
 const mostHelpers = 8
 
+// ahead is how many results may wait for each helper, so that one slow job does not stop the others.
+const ahead = 2
+
 func (s *Server) helpers() int { return min(mostHelpers, s.Limits.Cores()) }
 
 // job is a piece of a long request's work. It takes a core with its helper's permit as it needs one.
@@ -26,7 +29,7 @@ func inOrder[T any](s *Server, c *call, helpers int, next func() job[T], use fun
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	var taking sync.Mutex
-	results := make(chan chan T, helpers)
+	results := make(chan chan T, ahead*helpers)
 	take := func(result chan T) job[T] {
 		taking.Lock()
 		defer taking.Unlock()
@@ -37,7 +40,7 @@ func inOrder[T any](s *Server, c *call, helpers int, next func() job[T], use fun
 			return nil
 		}
 	}
-	for range cap(results) {
+	for range helpers {
 		helper := c.detached().within(ctx)
 		helper.client.Name += " (long)"
 		group.Go(func() (err error) {

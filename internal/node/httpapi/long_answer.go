@@ -38,7 +38,7 @@ type piece struct {
 func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
 	c.client.Duty = false
 	helpers = max(1, s.helpers()/int(s.sending.Load()))
-	return helpers, hold(c, head+int64(helpers+1)*pieceText)
+	return helpers, hold(c, head+int64(ahead*helpers+1)*pieceText)
 }
 
 // longAnswer is readings for a query with more than longFrom entries.
@@ -68,6 +68,43 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 		return err
 	}
 	if err := s.sendRows(c, helpers, out, rows); err != nil {
+		out.CutOff(err)
+		return err
+	}
+	return out.End()
+}
+
+// writeOnCores is writeInPieces for an answer of long work, whose rows are many.
+func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer) error {
+	s.sending.Add(1)
+	defer s.sending.Add(-1)
+	helpers, err := s.beginPieces(c, footprint(a))
+	if err != nil {
+		return err
+	}
+	c.begin(status, export.ContentTypes[format])
+	out, err := export.BeginLong(format, a, c.send)
+	if err != nil {
+		return err
+	}
+	left := a.Readings
+	err = inOrder(s, c, helpers, func() job[piece] {
+		rows := left[:min(len(left), pieceRows/2)]
+		if left = left[len(rows):]; len(rows) == 0 {
+			return nil
+		}
+		return func(helper *call) (p piece, err error) {
+			if err = helper.permit.Work(helper.Context()); err == nil {
+				p = piece{rows: len(rows), buf: takeBuffer(pieceText)}
+				p.text, err = out.AppendRows(*p.buf, rows)
+			}
+			return p, err
+		}
+	}, func(p piece) error {
+		defer returnBuffer(p.buf)
+		return out.Write(p.text, p.rows)
+	})
+	if err != nil {
 		out.CutOff(err)
 		return err
 	}

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"example.com/levee/api"
@@ -13,7 +15,7 @@ func (s *Server) gatherLong(c *call, pending *control.PendingQuery, q query.Quer
 	a := emptyAnswer(&q)
 	var entries atomic.Int64
 	part := func(i int, pause func() error) (*api.Answer, error) {
-		part, counted := emptyAnswer(&q), 0
+		part, counted := q.EmptyAnswer(), 0
 		check := func() error {
 			more := len(part.Readings) + len(part.Gaps) - counted
 			if counted += more; entries.Add(int64(more)) > int64(limit) {
@@ -26,13 +28,19 @@ func (s *Server) gatherLong(c *call, pending *control.PendingQuery, q query.Quer
 		}
 		return part, check()
 	}
+	var parts []*api.Answer
+	var rows int
+	var held int64
 	err := eachPart(s, c, len(q.Subregions), s.costOf(&q), part, func(part *api.Answer) error {
-		query.Append(a, part)
-		recycle(part)
-		return hold(c, footprint(a))
+		parts, rows, held = append(parts, part), rows+len(part.Readings), held+footprint(part)
+		return hold(c, held)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return a, c.permit.Work(c.Context())
+	a.Readings = slices.Grow(a.Readings, rows)
+	for _, part := range parts {
+		query.Append(a, part)
+	}
+	return a, cmp.Or(hold(c, footprint(a)), c.permit.Work(c.Context()))
 }

@@ -144,6 +144,9 @@ func (s *Server) readings(c *call) error {
 	size := sharing.Size(a, shared)
 	if shared.Most() == 0 || size > mostWhole {
 		shared.MoveTo(a)
+		if len(a.Readings) > 2*pieceRows && s.costOf(&q.resolved) >= longCost {
+			return s.writeOnCores(c, status, format, a)
+		}
 		return c.writeInPieces(status, format, a)
 	}
 	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {

@@ -134,13 +134,16 @@ func (s *Slice) Empty() bool { return s.part.Readings == 0 }
 // Keep is given the slice's rows up to a time, and returns those to send, in the same memory. It is safe for concurrent use.
 func (s *Slice) Keep(rows []api.Reading, reached roster.Time) []api.Reading {
 	var missing []slotRun
+	var maybe [1024]bool // by sensor, so that most rows need no search
 	for _, r := range s.part.missing {
 		if r.from <= reached.Stamp() && s.From.Stamp() < r.to {
-			missing = append(missing, r)
+			missing, maybe[r.sensor%len(maybe)] = append(missing, r), true
 		}
 	}
 	if missing != nil {
-		rows = slices.DeleteFunc(rows, func(row api.Reading) bool { return covers(missing, row) && !covers(s.part.twice, row) })
+		rows = slices.DeleteFunc(rows, func(row api.Reading) bool {
+			return maybe[uint(row.Sensor)%uint(len(maybe))] && covers(missing, row) && !covers(s.part.twice, row)
+		})
 	}
 	if reached == s.part.end {
 		rows = append(rows, s.part.listed...)
