@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 )
 
 // A part says how many readings were delivered, whatever their values. These records give that
@@ -78,3 +79,14 @@ func (t *partBuilder) delivered(f *fetched, counter column, record varints) (cou
 	}
 	return count
 }
+
+// presence returns the column that may show a scan to be needless.
+func (t *partBuilder) presence() column {
+	if len(t.Filter.Sensors) > 0 {
+		return sensorCounts
+	}
+	return summaries
+}
+
+// noReadings is scanned in place of an interval's if that column shows none of the query's sensors.
+var noReadings = segment.Readings(nil).Pack()

@@ -21,7 +21,10 @@ type datedRow struct {
 }
 
 func compareDated(a, b datedRow) int {
-	return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.row, b.row))
+	if a.offset != b.offset {
+		return int(a.offset - b.offset)
+	}
+	return cmp.Compare(a.row, b.row)
 }
 
 // indexOf returns the writes that index all that is sealed of an interval. where says which segment that is, if it is one.

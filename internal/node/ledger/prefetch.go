@@ -79,6 +79,7 @@ type sealedReader interface {
 // prefetcher reads ahead for one part or trend.
 type prefetcher struct {
 	ledger *Ledger
+	part   *partBuilder
 	reader sealedReader
 	source
 	// queue is what is left of batch. revisions is the subregion's count of them before the batch was read.
@@ -170,6 +171,8 @@ func (p *prefetcher) readRecords(task []fetched) {
 		}
 		switch f.done = false; {
 		case f.counts.unmet() || f.values.unmet():
+		case f.values.column == sensorCounts && p.part.delivered(f, sensorCounts, f.values.record) == 0:
+			f.done = p.reader.read(f, noReadings, s) == nil
 		case f.scan:
 			h.withReadings(p.source, f.Interval, &f.summary, func(packed segment.Packed) { f.done = p.reader.read(f, packed, s) == nil })
 		default:

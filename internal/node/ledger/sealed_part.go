@@ -16,7 +16,7 @@ const chunkIntervals, chunkEntries = 256, 16_000
 // readAhead must come before readSealed, without the lock.
 func (t *partBuilder) readAhead(periods run) {
 	p := &t.ahead
-	p.ledger, p.reader, p.source = t.ledger, t, source{t.part.Subregion, t.Kind}
+	p.ledger, p.part, p.reader, p.source = t.ledger, t, t, source{t.part.Subregion, t.Kind}
 	if p.readAhead(periods); len(p.queue) == 0 {
 		return
 	}
@@ -68,7 +68,7 @@ func (t *partBuilder) choose(f *fetched) bool {
 	case countable && counter == summaries && t.matches != nil:
 		f.values.column = histograms
 	default:
-		f.scan, f.mostRows = true, f.count
+		f.scan, f.mostRows, f.values.column = true, f.count, t.presence()
 	}
 	return true
 }

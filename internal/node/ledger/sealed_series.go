@@ -31,7 +31,7 @@ func (tt *trendBuilder) choose(f *fetched) bool {
 	_, settled := tt.recount(f.totals)
 	switch filters := tt.tally.filters(); {
 	case filters || f.periods != run{f.First, f.Last} || !tt.together(f.First, f.Last):
-		f.counts.column, f.scan = periodTotals, filters || !settled
+		f.counts.column, f.values.column, f.scan = periodTotals, tt.tally.presence(), filters || !settled
 	case !settled:
 		f.values.column = histograms
 	}

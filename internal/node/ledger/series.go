@@ -35,7 +35,7 @@ type trendBuilder struct {
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
 func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
 	tt := trendBuilder{tally: partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
-	tt.ahead = prefetcher{ledger: l, reader: &tt, source: source{s, q.Kind}}
+	tt.ahead = prefetcher{ledger: l, part: &tt.tally, reader: &tt, source: source{s, q.Kind}}
 	tt.latest = rate.Until(min(q.To, q.Watermark), l.plan.Period)
 	tt.first, _ = st.Span(l.plan, q.From, q.To)
 	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
