@@ -58,3 +58,4 @@ Gaps are kept in memory, since the totals must count each silent slot once acros
 
 - I dropped the counts from an answer when it is concluded, so that clients would not get them. Overviews read them after that, and said that no part had a reading. The recorder and the comparison with DuckDB both caught it.
 - Slices were asked for even where a part had no rows, so one dead shard broke off every long answer, instead of making its own parts `unavailable`.
+- The usual 10 s for a reader that takes nothing seemed enough. Two downloads by `curl --limit-rate` were cut off within a minute, and no longer were once a long answer's reader had ten minutes.

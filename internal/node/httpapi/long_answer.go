@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/export"
@@ -35,8 +36,9 @@ type piece struct {
 // the client for their pieces, and a head of so many bytes. More helpers than its share of the cores would only fill the memory.
 //
 // The rest may take hours, so it is not done ahead of anybody's live queries, even for a client on duty.
+// Its reader may pause, as one does that loads a database. The gate takes the memory back if others need it.
 func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
-	c.client.Duty = false
+	c.client.Duty, c.readerGrace = false, 10*time.Minute
 	helpers = max(1, s.helpers()/int(s.sending.Load()))
 	return helpers, hold(c, head+int64(ahead*helpers+1)*pieceText)
 }

@@ -25,6 +25,8 @@ type writeWatch struct {
 	taken       func() uint64
 	// latest, unless zero, is the deadline however steady the reader.
 	latest time.Time
+	// grace is added to writePatience.
+	grace time.Duration
 
 	mu    sync.Mutex
 	timer *time.Timer
@@ -35,14 +37,14 @@ type writeWatch struct {
 func (w *writeWatch) start() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	_ = w.setDeadline(time.Now().Add(writePatience)) // a test's recorder has no deadline
+	_ = w.setDeadline(time.Now().Add(writePatience + w.grace)) // a test's recorder has no deadline
 	w.timer = time.AfterFunc(progressEvery, w.look)
 }
 
 func (w *writeWatch) look() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	deadline := time.Now().Add(writePatience)
+	deadline := time.Now().Add(writePatience + w.grace)
 	if w.over || !w.latest.IsZero() && deadline.After(w.latest) {
 		return
 	}
@@ -72,7 +74,7 @@ func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, wr
 	if conn := c.connection(); conn != nil && c.multiplexed() {
 		transport.LimitUnsent(conn, mostUnsent) // HTTP/2 times each write to its connection as well
 	}
-	w := &writeWatch{setDeadline: setDeadline, taken: c.taken, latest: latest}
+	w := &writeWatch{setDeadline: setDeadline, taken: c.taken, latest: latest, grace: c.readerGrace}
 	w.start()
 	defer w.stop()
 	if c.permit == nil {

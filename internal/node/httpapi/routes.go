@@ -38,6 +38,8 @@ type call struct {
 	metStall      bool
 	// pulse is set while a client that has asked for that is told of long work.
 	pulse *pulse
+	// readerGrace is how much longer than writePatience its client may read nothing.
+	readerGrace time.Duration
 	// status is zero until the response has begun.
 	status int
 	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.
