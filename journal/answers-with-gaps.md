@@ -1,0 +1,38 @@
+# Answers with gaps
+
+## The problem
+
+In a storm nearly every answer has gaps, and no benchmark had any. After a restart left 176 in the example answer, its rate fell from about 20,000 a second to 5,800.
+
+`BenchmarkAnswer` in `internal/node/ledger` now times an answer from its watermark to its JSON. With about 200 gaps it took 30 to 40 times as long as with none. The profile showed four causes:
+
+- Gaps were written by reflection.
+- The totals sorted every gap, and then divided each one's length six times.
+- Each part looked at all 300 sensors that can reach it, once for the watermark and once for its gaps, and worked out where each silent one can have been.
+- Each gap with a band searched up to 27 pages for its sensor's last place.
+
+## Each change's own gain
+
+Each row adds one commit to those above it. Times are in µs: the median and range of three runs, taken in turn on two cores of a busy machine.
+
+| Change | No gaps | 209 silent gaps | 192 gaps with bands |
+|---|---|---|---|
+| Before | 12.4 (12.3-13.5) | 376 (326-417) | 478 (462-673) |
+| Gaps, parts and the head without reflection | 9.6 (7.7-10.2) | 171 (157-186) | 388 (360-458) |
+| Totals by buckets, with one division | 10.8 (9.5-11.4) | 125 (121-148) | 307 (293-396) |
+| A view of each subregion's silences | 9.8 (8.5-10.6) | 61 (60-66) | 408 (188-459) |
+| Each note's place kept with its excerpt | 10.4 (8.4-10.6) | 56 (41-70) | 60 (45-122) |
+| Times and whole numbers from tables | 9.7 (9.2-12.4) | 44 (34-51) | 61 (50-66) |
+| A view of what holds back the watermark | 8.3 (7.4-9.9) | 36 (33-53) | 62 (46-68) |
+
+## Why views
+
+A view is the silences of one subregion and kind over the recent past. A query only cuts its window from them, so all windows and thresholds share one. `label` is still the only place that says `complete`, and the simulator reads the same views.
+
+A stale view could hide a gap, so staleness is ruled out by default: taking the ledger's write lock ends every view. Only the two frequent writers opt out, and a report ends the three views that its sensor can reach. `TestViewsChangeNoSilence` holds views against the long way on random histories, and a planted bug shows that it notices.
+
+## Not built
+
+- **Keeping each gap's text.** A gap is cut to its window, so text would be shared only by equal windows.
+- **Reading views with no lock at all.** The read lock is under 1% of the profile, and rows and notes would have needed copies.
+- **A shorter text for a gap.** The reason is a third of its 230 bytes, but programs read that field. So 200 gaps still make the answer 2.5 times as long, and the kernel must copy that.
