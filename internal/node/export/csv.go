@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"slices"
@@ -77,19 +78,15 @@ func writeCSVHead(out *pieces, a *api.Answer) {
 		_ = w.Write(r[:]) // out keeps the error
 	}
 	labels := partLabels(a)
-	entry := func(kind string, subregion, sensor int) record {
-		return record{colRecord: kind, colLabel: string(labels[subregion]), colSubregion: strconv.Itoa(subregion), colSensor: strconv.Itoa(sensor)}
-	}
 	write(header)
 	write(answerRecord(a))
 	for _, p := range a.Subregions {
 		write(partRecord(p))
 	}
-	for _, g := range a.Gaps {
-		write(gapRecord(entry("gap", g.Subregion, g.Sensor), g))
-	}
+	w.Flush()
+	writeGapLines(out, a.Gaps, labels)
 	for _, p := range a.Pending {
-		r := entry("pending", p.Subregion, p.Sensor)
+		r := record{colRecord: "pending", colLabel: string(labels[p.Subregion]), colSubregion: strconv.Itoa(p.Subregion), colSensor: strconv.Itoa(p.Sensor)}
 		r[colTime], r[colBandAbove], r[colBandMax], r[colKM] = p.Time.String(), number(p.Band[0]), number(p.Band[1]), number(p.KM)
 		write(r)
 	}
@@ -149,22 +146,44 @@ func partRecord(p api.Part) record {
 	return r
 }
 
-func gapRecord(r record, g api.Gap) record {
-	r[colFrom], r[colTo], r[colCause], r[colReason] = g.From.String(), g.To.String(), string(g.Cause), g.Reason
-	r[colWitnesses], r[colRecovered], r[colOutOfRange] = strconv.Itoa(g.Witnesses), strconv.FormatBool(g.Recovered), strconv.FormatBool(g.OutOfRange)
-	r[colValue], r[colKM] = number(g.Value), number(g.KM)
-	if g.Band != nil {
-		r[colBandAbove], r[colBandMax] = number(g.Band[0]), number(g.Band[1])
+// writeGapLines is appendLines for gaps, which mostly share their cause and reason.
+func writeGapLines(out *pieces, gaps []api.Gap, labels map[int]api.Label) {
+	cells := map[string]string{"": ""}
+	cell := func(text string) string {
+		if _, known := cells[text]; !known {
+			var line strings.Builder
+			w := csv.NewWriter(&line)
+			w.UseCRLF = true
+			_ = w.WriteAll([][]string{{inert(text)}}) // a Builder cannot fail
+			cells[text] = strings.TrimSuffix(line.String(), "\r\n")
+		}
+		return cells[text]
 	}
-	return r
+	for i := 0; i < len(gaps) && out.pass(); i++ {
+		g := &gaps[i]
+		band := cmp.Or(g.Band, &api.Band{})
+		buf := append(append(out.buf, "gap,"...), labels[g.Subregion]...)
+		buf = appendInt(append(appendInt(append(buf, ','), g.Subregion), ','), g.Sensor)
+		buf = appendCell(append(buf, commas[colSensor:colValue]...), g.Value)
+		buf = out.appendTime(append(buf, commas[colValue:colFrom]...), g.From)
+		buf = append(append(out.appendTime(append(buf, ','), g.To), ','), cell(string(g.Cause))...)
+		buf = appendCell(append(appendCell(append(buf, ','), band[0]), ','), band[1])
+		buf = strconv.AppendBool(append(appendInt(append(buf, ','), g.Witnesses), ','), g.Recovered)
+		buf = strconv.AppendBool(append(buf, commas[colRecovered:colOutOfRange]...), g.OutOfRange)
+		buf = append(append(buf, ','), cell(g.Reason)...)
+		buf = appendCell(append(buf, commas[colReason:colKM]...), g.KM)
+		out.buf = append(append(buf, commas[colKM:columns-1]...), "\r\n"...)
+	}
 }
 
-func number(x *float64) string {
+func appendCell(buf []byte, x *float64) []byte {
 	if x == nil {
-		return ""
+		return buf
 	}
-	return string(appendNumber(nil, *x))
+	return appendNumber(buf, *x)
 }
+
+func number(x *float64) string { return string(appendCell(nil, x)) }
 
 // inert keeps a spreadsheet from reading text as a formula.
 func inert(text string) string {

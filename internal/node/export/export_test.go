@@ -243,3 +243,16 @@ func TestAnyAnswerIsWrittenAsTheStandardLibraryWould(t *testing.T) {
 		}
 	})
 }
+
+func TestEachFieldOfAGapIsInItsColumn(t *testing.T) {
+	a := sample(0)
+	a.Gaps = []api.Gap{{Sensor: 7, Subregion: 1, From: noon, To: noon + 30_001, Cause: api.Withheld, Reason: "=\"a\",\nb", Band: &api.Band{new(1.0), new(2.5)},
+		KM: new(3.125), Witnesses: 4, Value: new(-5.5), OutOfRange: true}}
+	text, _ := CSV(nil, a, nil)
+	lines, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
+	want := record{colRecord: "gap", colLabel: "suspect", colSubregion: "1", colSensor: "7", colValue: "-5.5", colFrom: noon.String(), colTo: (noon + 30_001).String(),
+		colCause: "withheld", colBandAbove: "1", colBandMax: "2.5", colWitnesses: "4", colRecovered: "false", colOutOfRange: "true", colReason: "'=\"a\",\nb", colKM: "3.125"}
+	if err != nil || !slices.ContainsFunc(lines, func(line []string) bool { return slices.Equal(line, want[:]) }) {
+		t.Errorf("%v\n%s", err, text)
+	}
+}

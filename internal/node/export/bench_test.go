@@ -9,12 +9,28 @@ import (
 	"example.com/levee/api"
 )
 
-// BenchmarkRead is a client's work for the example answer in a storm.
-func BenchmarkRead(b *testing.B) {
+// stormAnswer is as large as the example answer in a storm.
+func stormAnswer() *api.Answer {
 	a := sample(320)
 	a.Subregions = slices.Repeat(a.Subregions[:1], 16)
 	a.Gaps = slices.Repeat([]api.Gap{{Sensor: 8101, From: noon, To: noon, Cause: api.Undetermined, KM: new(20.125),
 		Reason: "silent: neither the reading nor a digest of it has arrived"}}, 200)
+	return a
+}
+
+func BenchmarkWrite(b *testing.B) {
+	a, text := stormAnswer(), []byte(nil)
+	for name, format := range Formats {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				text, _ = format(text[:0], a, nil)
+			}
+		})
+	}
+}
+
+func BenchmarkRead(b *testing.B) {
+	a := stormAnswer()
 	for _, c := range []struct {
 		name   string
 		format Format
