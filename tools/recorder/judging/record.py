@@ -31,6 +31,13 @@ class Fault(NamedTuple):
     ended: float
 
 
+def resumed_by(replies: list[Json]) -> float:
+    """A restore is dated by the start of the process that catches up first. That may be any that had replied at all by the first 200."""
+    served = min((e["r"] for e in replies if e["status"] == 200), default=INF)
+    firsts = [min(e["r"] for e in replies if e["c"] == c) for c in {e["c"] for e in replies}]
+    return float(max((t for t in firsts if t <= served), default=INF))
+
+
 class Record:
     def __init__(self, entries: list[Json], truth: Truth, scenario: str) -> None:
         self.entries, self.truth = entries, truth
@@ -55,7 +62,7 @@ class Record:
         self.restored = self.said["restored"][0]["s"] if self.said["restored"] else INF
         ends = [e["r"] for e in self.of("command") if e["line"].startswith("backup") and not e["status"] and self.backup <= e["s"] < self.restored]
         self.backup_ended = min(ends, default=INF)
-        self.resumed = min((e["r"] for e in self.of("get") if e["s"] > self.restored and "status" in e), default=INF)
+        self.resumed = resumed_by([e for e in self.of("get") if e["s"] > self.restored and "status" in e])
         # Beyond the fault model, only some promises still bind.
         self.binding: list[str] | None = self.said["beyond"][0]["promises"] if self.said["beyond"] else None
         self.read_faults()
