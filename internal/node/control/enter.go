@@ -85,7 +85,7 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) 
 	if source == nil || b.Log.Office || h != h.sub.holders[0] {
 		return
 	}
-	if leader == nil {
+	if leader == nil && !in.peers.knownToBePoor() { // a poor process's backlog is no reason for a new chain
 		in.replicator.clearWay(h.sub, b)
 	}
 	outcome := signedlog.Orphan

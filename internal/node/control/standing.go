@@ -47,14 +47,20 @@ func (ps *peers) reviewPaths() {
 	now := ps.clock.Steady()
 	var replicas []paths.Replica
 	for _, p := range ps.heardWithin(steady.Seldom) {
-		replicas = append(replicas, paths.Replica{OwnLinks: p.last.Links, Late: p.way.Late})
+		replicas = append(replicas, paths.Replica{OwnLinks: p.last.Links, Late: p.way.Late, Prompt: p.way.Prompt(now)})
 	}
+	wasPoor := ps.gauge.Poor
 	if ps.gauge.Review(now, replicas) {
 		for _, sub := range paths.Panel(ps.layout.ownedSubregions()) {
 			node := sub.holders[0].node
 			probe := message.Probe{Serial: node.probing.Stale(uint16(now.Sub(steady.Start) / heartbeat)), Version: node.version, Standby: true}
 			ps.gauge.Sent(node.addr.Index, probe.Serial)
 			ps.out.Send(node.addr, &message.Message{Probe: &probe})
+		}
+	}
+	for _, p := range ps.all {
+		if wasPoor && !ps.gauge.Poor && p.way.Prompt(now) {
+			p.way = paths.Way{} // its lateness was this process's own
 		}
 	}
 	sound := slices.DeleteFunc(ps.heardWithin(steady.Stall), func(p *peer) bool { return !p.sound() })
@@ -71,10 +77,12 @@ func (ps *peers) knownToBePoor() bool {
 	return ps.gauge.Poor && slices.ContainsFunc(ps.heardWithin(steady.Seldom), func(p *peer) bool { return p.way.Late && p.sound() })
 }
 
-// mayBePoor allows for a link so narrow that the replica's measurement has yet to cross it.
+// mayBePoor allows for a link so narrow that the replica's measurement has yet to cross it, or has only just.
 func (ps *peers) mayBePoor() bool {
 	return ps.knownToBePoor() ||
-		slices.ContainsFunc(ps.heardWithin(steady.Seldom), func(p *peer) bool { return p.way.Late && p.sound() && p.last.Links.Samples == 0 })
+		slices.ContainsFunc(ps.heardWithin(steady.Seldom), func(p *peer) bool {
+			return p.way.Late && p.sound() && (min(p.last.Links.Samples, ps.gauge.Samples) == 0 || paths.Better(p.last.Links, ps.gauge.OwnLinks))
+		})
 }
 
 // limps reports whether another control process is a replica that this one knows to be limping.

@@ -132,3 +132,14 @@ func TestSitesWithASlowLinkBetweenThemBothUseTheirOwn(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+func TestASiteThatHasJustMendedDoesNotFollowOneThatFails(t *testing.T) {
+	t.Parallel()
+	s := twoSites(t, "8", "{what: degrade, who: site 0, at: 30s, for: 20s, round_trip: 900ms}, {what: degrade, who: site 1, at: 58s, mbits: 0.032}")
+	watchUntil(t, s, 62*time.Second, func() {})
+	watchUntil(t, s, 80*time.Second, func() {
+		if c := s.controls[0].control; c.Led() < 8 || c.Limping() {
+			t.Fatalf("at %v it leads %d nodes", s.Elapsed(), c.Led())
+		}
+	})
+}

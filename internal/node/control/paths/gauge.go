@@ -23,6 +23,9 @@ const (
 	// Links count as poor for poorFor after they last measured so. A narrow one measures well once its
 	// process has stood back, so while that still hears its replica late it is idleFor.
 	poorFor, idleFor = 10 * Round, 10 * steady.Seldom
+	// But they have mended after so many Rounds in a row with prompt words, and probes within evenWith of the
+	// replica's. The other site may be the next to fail, and this one must not then follow it.
+	mendedAfter, evenWith = 3, 120 * time.Millisecond
 )
 
 // Panel returns the nodes to probe, which are spread evenly.
@@ -37,7 +40,7 @@ func Panel[T any](nodes []T) (panel []T) {
 // Replica is another process of the shard that has been heard lately.
 type Replica struct {
 	message.OwnLinks
-	Late bool
+	Late, Prompt bool
 }
 
 // Gauge measures the process's own links, and holds them against its replicas'.
@@ -47,6 +50,7 @@ type Gauge struct {
 
 	doubtedAt, worseAt, roundAt steady.Time
 	probes                      []probe
+	evenRounds                  int
 }
 
 type probe struct {
@@ -60,9 +64,17 @@ func (g *Gauge) Doubt(now steady.Time) { g.doubtedAt = now }
 
 // Review must be called once a Round. It reports whether the panel is to be probed now.
 func (g *Gauge) Review(now steady.Time, replicas []Replica) (measure bool) {
+	var latest time.Duration
 	for _, p := range g.probes {
+		latest += p.took / time.Duration(len(g.probes))
 		g.Samples = min(g.Samples+1, mostSamples)
 		g.Wait += (p.took - g.Wait) / time.Duration(g.Samples)
+	}
+	if g.evenRounds++; !slices.ContainsFunc(replicas, func(r Replica) bool { return r.Prompt && latest <= r.Wait+evenWith }) {
+		g.evenRounds = 0
+	}
+	if g.Poor && g.evenRounds >= mendedAfter {
+		g.Poor, g.Wait, g.Samples = false, latest, len(g.probes)
 	}
 	if g.roundAt == 0 {
 		g.doubtedAt = max(g.doubtedAt, now.Add(-doubtFor))

@@ -39,7 +39,7 @@ func compare(nodes, rounds int, farther time.Duration, lossier float64) (poor [2
 		now := steady.Start.Add(time.Duration(round) * Round)
 		for i := range gauges {
 			g := &gauges[i]
-			g.Review(now, []Replica{{gauges[1-i].OwnLinks, true}})
+			g.Review(now, []Replica{{OwnLinks: gauges[1-i].OwnLinks, Late: true}})
 			for node := range nodes {
 				if g.Sent(node, 7); node%3 != 2 && random.Float64() > 0.06+float64(i)*lossier {
 					g.Answered(now.Add(180*time.Millisecond+time.Duration(i)*farther), node, 7)

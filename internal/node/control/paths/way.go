@@ -29,8 +29,8 @@ type Way struct {
 	// Late is set while the peer should not be waited for.
 	Late bool
 
-	timedAt steady.Time
-	owed    time.Duration
+	timedAt, lateAt steady.Time
+	owed            time.Duration
 }
 
 // Time takes the round trip of a word that has just come.
@@ -38,6 +38,8 @@ func (w *Way) Time(now steady.Time, trip time.Duration) {
 	passed := min(now.Sub(w.timedAt), longestStall)
 	if trip <= lateAfter {
 		passed /= -amends
+	} else {
+		w.lateAt = now
 	}
 	w.Trip, w.timedAt, w.owed = trip, now, min(max(w.owed+passed, 0), mostOwed)
 	w.Late = w.owed >= lateFor || w.Late && w.owed > 0
@@ -46,4 +48,9 @@ func (w *Way) Time(now steady.Time, trip time.Duration) {
 // Clogged reports whether more bulk would only hold up what is on its way, and break the connection in the end.
 func (w *Way) Clogged(now steady.Time) bool {
 	return w.Late && now.Sub(w.timedAt)+w.Trip > cloggedAfter
+}
+
+// Prompt reports whether no word has been late for a Round, though the way may have yet to make up for earlier ones.
+func (w *Way) Prompt(now steady.Time) bool {
+	return now.Sub(w.lateAt) >= Round && now.Sub(w.timedAt) < lateAfter
 }
