@@ -101,7 +101,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
 	o.Node, o.Authority = d.node, d.authority
-	o.Wake, o.Released, o.Overload, o.Now = d.followUp, d.countReleased, d.lag.overload, d.now
+	o.Wake, o.Released, o.Overload, o.Lags, o.Now = d.followUp, d.countReleased, d.lag.overload, d.lag.samples, d.now
 	o.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { console.Handler(o.ControlURLs()...).ServeHTTP(w, r) })
 	return httpapi.New(o)
 }

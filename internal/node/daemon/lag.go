@@ -31,6 +31,8 @@ type lagMeter struct {
 	due atomic.Int64
 	// worst is the longest that recent ones took.
 	worst atomic.Int64
+	// samples gets how long each took, if it has room.
+	samples chan time.Duration
 }
 
 // newLagMeter sends bytes until ctx ends. handle stands for what a reply must wait for once it is read.
@@ -39,7 +41,7 @@ func newLagMeter(ctx context.Context, handle func()) (*lagMeter, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &lagMeter{origin: time.Now()}
+	m := &lagMeter{origin: time.Now(), samples: make(chan time.Duration, 1)}
 	go func() {
 		defer func() { _, _ = w.Close(), r.Close() }()
 		for mark := make([]byte, 1); ctx.Err() == nil; {
@@ -48,6 +50,10 @@ func newLagMeter(ctx context.Context, handle func()) (*lagMeter, error) {
 			time.AfterFunc(markEvery, func() { _, _ = w.Write([]byte{0}) })
 			_, _ = io.ReadFull(r, mark) // both ends are open
 			handle()
+			select {
+			case m.samples <- m.overdue():
+			default:
+			}
 			worst := min(m.lag(), mostGrace/graceFactor*2) // a pause is soon forgotten
 			m.worst.Store(int64(worst - worst/fading))
 		}

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
 )
@@ -57,12 +55,11 @@ type awaiting struct{ duty, rest atomic.Int64 }
 // enter reports whether a query's probes should pass the others'. In a crowd they wait for a slow
 // sweep. A query on duty need not, unless such queries are a crowd themselves and must share probes too.
 func (w *awaiting) enter(who admit.Client) (hurried bool) {
-	const outnumbered = 4
 	if !who.Duty {
 		w.rest.Add(1)
 		return false
 	}
-	return outnumbered*w.duty.Add(1) <= w.rest.Load()
+	return admit.Outnumbered*w.duty.Add(1) <= w.rest.Load()
 }
 
 func (w *awaiting) leave(who admit.Client) {
@@ -95,30 +92,4 @@ func overloadIn(err error) *api.Problem {
 		return p
 	}
 	return nil
-}
-
-const (
-	// refusalsPerCore is the refusals a second that cost about a sixth of an idle core.
-	refusalsPerCore = 5000
-	// If the process still lags, it refuses more slowly, by up to mostSlowing times.
-	mostSlowing = 8
-)
-
-// refusalPace keeps clients that ignore Retry-After from spending the server's cores on refusals.
-type refusalPace struct {
-	limiter  *rate.Limiter
-	overload func() float64
-}
-
-func newRefusalPace(o *Options) refusalPace {
-	return refusalPace{rate.NewLimiter(refusalsPerCore, o.Limits.Seats/4), o.Overload}
-}
-
-// after flushes a refusal to the client. If refusals are over their rate, it then waits, which keeps
-// the next request on this connection from being read.
-func (p refusalPace) after(c *call) {
-	p.limiter.SetLimit(rate.Limit(float64(refusalsPerCore*runtime.GOMAXPROCS(0)) / min(p.overload(), mostSlowing)))
-	if http.NewResponseController(c.ResponseWriter).Flush() == nil {
-		_ = p.limiter.Wait(c.Context()) // fails only if the client has gone
-	}
 }

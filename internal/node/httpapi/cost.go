@@ -45,15 +45,7 @@ func (s *Server) costOf(q *query.Query) time.Duration {
 // expect refuses a query for which the server has no time, before any work is done.
 func (s *Server) expect(c *call, q *query.Query) (time.Duration, error) {
 	cost := s.costOf(q)
-	return cost, c.expect(cost)
-}
-
-// expect charges long work only its first turns. Its helpers are charged the rest as they go.
-func (c *call) expect(cost time.Duration) error {
-	if cost >= longCost {
-		c.keepWaiting()
-	}
-	return c.permit.Expect(min(cost, longCost))
+	return cost, s.admit(c, cost)
 }
 
 // tooManyProblem is the Type of tooMany's problems, by which the process that took a query knows another shard's.

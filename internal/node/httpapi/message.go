@@ -123,6 +123,7 @@ func (s *Server) refuse(c *call, err error) {
 	c.header().Del(api.WatermarkHeader)
 	if p.Temporary() {
 		c.header().Set("Retry-After", "1")
+		s.paceRefusal(c)
 	}
 	body, _ := json.Marshal(p) // strings and a number cannot fail
 	_ = c.writeWhole(p.Status, "application/problem+json", append(body, '\n'))

@@ -77,6 +77,7 @@ type shardCollector struct{ s *Server }
 
 var (
 	readyDesc      = prometheus.NewDesc("levee_ready", "1 once this process has caught up and answers queries.", nil, nil)
+	sheddingDesc   = prometheus.NewDesc("levee_shedding", "1 while this process holds queries back, because it is short of CPU.", nil, nil)
 	clockDesc      = prometheus.NewDesc("levee_clock_offset_seconds", "How far this process's clock is ahead, or 0 unless it is out of step.", nil, nil)
 	watermarkDesc  = prometheus.NewDesc("levee_watermark_lag_seconds", "How far an answer's watermark may trail the clock.", nil, nil)
 	upDesc         = prometheus.NewDesc("levee_storage_up", "1 if the subregion's storage node is up and well.", []string{"subregion"}, nil)
@@ -87,7 +88,7 @@ var (
 )
 
 func (c shardCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{readyDesc, clockDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, droppedDesc, alarmsDesc} {
+	for _, d := range []*prometheus.Desc{readyDesc, sheddingDesc, clockDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, droppedDesc, alarmsDesc} {
 		out <- d
 	}
 }
@@ -100,6 +101,7 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 	node, now := c.s.Node, c.s.Now()
 	verdict, by := node.Clock(now)
 	gauge(readyDesc, truth[node.Ready() && !verdict.Wrong()])
+	gauge(sheddingDesc, truth[c.s.shedder.Shedding()])
 	gauge(clockDesc, by.Seconds())
 	gauge(watermarkDesc, now.Sub(node.Watermark(now)).Seconds())
 	for _, n := range node.Nodes(now) {

@@ -67,7 +67,10 @@ func (s *Server) reserveProof(c *call, q *query.Query) error {
 	if reports > maxProofReports {
 		return problem(http.StatusBadRequest, "the proof would carry about %d reports, and the limit is %d: ask for fewer subregions or a shorter window", reports, maxProofReports)
 	}
-	if err := c.permit.Expect(time.Duration(reports) * proofCost); err != nil {
+	if err := s.awaitTurn(c); err != nil {
+		return err
+	}
+	if err := c.permit.Expect(time.Duration(reports)*proofCost); err != nil {
 		return err
 	}
 	return c.permit.Hold(int64(reports) * proofBytes)

@@ -31,6 +31,8 @@ type call struct {
 	// client and permit are set on routes that read the ledger.
 	client admit.Client
 	permit *admit.Permit
+	// admitted is set once the call has been to the shedder, so that it waits there only once.
+	admitted bool
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
 	// revisedBefore is what the process knew when the request was read, and metStall is set if it had just been stalled then.
@@ -157,9 +159,6 @@ func (s *Server) handler(r route) http.HandlerFunc {
 		if cutOff {
 			// The connection ends without the closing chunk, so the client knows.
 			panic(http.ErrAbortHandler)
-		}
-		if c.status == http.StatusTooManyRequests || c.status == http.StatusServiceUnavailable {
-			s.refusals.after(c)
 		}
 	}
 }

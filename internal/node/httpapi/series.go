@@ -65,7 +65,7 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 	cost += time.Duration((all - old).Hours() * float64(len(q.Subregions)) * float64(fitHourCost))
 	steps := q.Steps(s.Plan)
 	cost += time.Duration(steps) * stepCost
-	if err := c.expect(cost); err != nil {
+	if err := s.admit(c, cost); err != nil {
 		return 0, err
 	}
 	return cost, c.permit.Hold(int64(steps) * stepBytes)

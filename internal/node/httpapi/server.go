@@ -78,6 +78,8 @@ type Options struct {
 	// Overload, if set, returns how slowly the process reads its incoming messages, as a multiple of the
 	// acceptable delay. It is at least 1.
 	Overload func() float64
+	// Lags, if set, gives how long a message has just waited to be read, about 20 times a second.
+	Lags <-chan time.Duration
 	// Limits defaults to DefaultLimits.
 	Limits admit.Limits
 	Log    *slog.Logger
@@ -93,7 +95,8 @@ type Server struct {
 	askingAboutToken sync.Mutex
 	peerTokens       peerTokens
 	gate             *admit.Gate
-	refusals         refusalPace
+	shedder          admit.Shedder
+	refusals         *refusalPace
 	awaiting         awaiting
 	sockets          *transport.SocketTable
 	feeds            *feeds
@@ -129,7 +132,7 @@ func New(o Options) (*Server, error) {
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(&o), peerTokens: peerTokens{identity: o.Identity}}
+	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
 	s.life, s.longFrom, s.pieceRows = rand.Uint64(), longFrom, pieceRows
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
@@ -200,6 +203,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	defer cancel()
 	s.stalls = new(stallDetector)
 	background.Go(func() { s.stalls.run(ctx) })
+	background.Go(func() { s.shed(ctx) })
 	background.Go(func() { s.webhook.Run(ctx) })
 	background.Go(func() { s.webhookAddress.share(ctx) })
 	background.Go(func() { s.postLists(ctx) })

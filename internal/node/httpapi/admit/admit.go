@@ -26,6 +26,7 @@ var (
 	ErrBacklog = &Refusal{true, "this client's requests are arriving faster than its share of the server can answer them"}
 	ErrMemory  = &Refusal{true, "this client's unread answers fill its share of the server's memory"}
 	ErrBusy    = &Refusal{false, "the server has more requests than it can answer"}
+	ErrShort   = &Refusal{false, "the server is short of CPU, and keeps it for the readings"}
 	ErrFull    = &Refusal{false, "other clients' answers fill the server's memory"}
 )
 
