@@ -70,7 +70,7 @@ func (s *Server) reserveProof(c *call, q *query.Query) error {
 	if err := s.awaitTurn(c); err != nil {
 		return err
 	}
-	if err := c.permit.Expect(time.Duration(reports)*proofCost); err != nil {
+	if err := c.permit.Expect(time.Duration(reports) * proofCost); err != nil {
 		return err
 	}
 	return c.permit.Hold(int64(reports) * proofBytes)

@@ -42,11 +42,15 @@ func forDaemon(p *cluster.Process) daemon.Process {
 // controlQueue is how far a control process's disk may fall behind before the process waits for it.
 const controlQueue = 256 << 20
 
+// fewSubregions is the most that a small shard follows.
+const fewSubregions = 32
+
 // openDisk opens the process's store, subject to its troubles.
 func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk, error) {
 	store, err := pebbledisk.Open(p.DataDir(), pebbledisk.Options{
 		Synced: synced, Fail: p.Abort, Log: p.Log, Small: p.Self.Role == message.Storage, NoteOrigin: p.Self.Role == message.Control,
 		Queue: map[message.Role]int{message.Control: controlQueue}[p.Self.Role], Large: p.Self.Role == message.Control,
+		Few: p.Self.Role == message.Control && p.Plan.Followed(p.Self.Index).Len() <= fewSubregions && p.Plan.Shards() > 1,
 		SetAside: func(damage error, path string) {
 			p.Log.Error("rebuilding the store from other nodes", "cause", damage, "kept", path)
 			p.Notify("is rebuilding its store from other nodes, and has kept the old one as %s: %s", path, strings.Join(strings.Fields(damage.Error()), " "))

@@ -39,6 +39,8 @@ type Options struct {
 	// Large gathers 16 times as many writes in memory. Those of hundreds of logs that fill at once are then rewritten far
 	// less often. It is off since it takes up to 96 MB. Turn it on for a control process: see journal/empty-replica.md.
 	Large bool
+	// Few makes that 4 times, for a small shard, of which one machine may run dozens.
+	Few bool
 	// FS defaults to the machine's.
 	FS vfs.FS
 	// SetAside, if set, is told why and where Open has put a damaged store.
@@ -96,6 +98,9 @@ func Open(dir string, o Options) (*Disk, error) {
 		if o.Large {
 			options.MemTableSize *= 16
 			options.CacheSize += 5 * int64(options.MemTableSize) // memtables count against it, and the rest is for queries about the past
+			if o.Few {
+				options.MemTableSize /= 4
+			}
 		}
 		options.WithFSDefaults() // watches for slow writes
 	})
