@@ -10,18 +10,26 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// provenClaims is what a proof's batches say of the periods first to last. A captured node can log junk
-// and replays that name any period, so a batch goes in only for something genuine that the proof lacks.
+// provenClaims is what a proof's batches say of some periods. A captured node can log junk and replays that name any
+// period, so a batch goes in only for something genuine that the proof lacks.
+//
+// Nearly every batch has the first report of some slot, and one that is genuine is enough. So the tags of the others are
+// checked only once another batch has a report of the same slot. A batch is left out only when all that it says has
+// been found in those that were taken, each as it counts in its own log.
 type provenClaims struct {
-	verify      func(*signedlog.Batch) []ledger.Verified
-	first, last roster.Period
-	seen        map[provenClaim]bool
 	// only picks the slots that count, unless it is nil.
 	only func(roster.Slot) bool
+
+	plan        *roster.Plan
+	verify      func(*signedlog.Batch) []ledger.Verified
+	first, last roster.Period
+	// unread has a key for the slot of each report so far, with those of taken batches that are not yet in seen.
+	unread map[roster.Slot][]entry
+	seen   map[claim]bool
 }
 
-// provenClaim is a reading, or a band with the sensor that told of it.
-type provenClaim struct {
+// claim is a reading, or a band with the sensor that told of it.
+type claim struct {
 	reading report.Header
 	band    report.Claim
 	by      roster.SensorID
@@ -29,26 +37,70 @@ type provenClaim struct {
 	ignoredIn signedlog.Log
 }
 
-// adds notes what a batch says, and reports whether any of it is new.
-func (pc *provenClaims) adds(b *signedlog.Batch) (news bool) {
-	note := func(slot roster.Slot, t provenClaim) {
-		if pc.first <= slot.Period && slot.Period <= pc.last && !pc.seen[t] && (pc.only == nil || pc.only(slot)) {
-			pc.seen[t], news = true, true
+// entry is one report of a batch.
+type entry struct {
+	batch *signedlog.Batch
+	index int
+}
+
+// newProvenClaims begins with no batch. verify is the ledger's.
+func newProvenClaims(plan *roster.Plan, verify func(*signedlog.Batch) []ledger.Verified, first, last roster.Period) *provenClaims {
+	return &provenClaims{plan: plan, verify: verify, first: first, last: last, unread: map[roster.Slot][]entry{}, seen: map[claim]bool{}}
+}
+
+// adds reports whether the proof must take a batch.
+func (cs *provenClaims) adds(b *signedlog.Batch) (taken bool) {
+	for i, encoded := range b.Entries {
+		h, err := report.ParseHeader(cs.plan, encoded)
+		if err != nil {
+			continue
+		}
+		e := entry{b, i}
+		unread, met := cs.unread[h.Slot]
+		if met && !taken {
+			for _, earlier := range unread {
+				cs.note(earlier)
+			}
+			cs.unread[h.Slot], taken = nil, cs.note(e)
+		} else if taken = taken || len(cs.in(e)) > 0; taken {
+			cs.unread[h.Slot] = append(unread, e)
 		}
 	}
-	for _, r := range pc.verify(b) {
+	return taken
+}
+
+// note adds a report's claims to those seen, and reports whether any is new.
+func (cs *provenClaims) note(e entry) bool {
+	before := len(cs.seen)
+	for _, c := range cs.in(e) {
+		cs.seen[c] = true
+	}
+	return len(cs.seen) > before
+}
+
+// in returns a report's genuine claims that count.
+func (cs *provenClaims) in(e entry) (claims []claim) {
+	add := func(slot roster.Slot, c claim) {
+		if cs.first <= slot.Period && slot.Period <= cs.last && (cs.only == nil || cs.only(slot)) {
+			claims = append(claims, c)
+		}
+	}
+	alone := *e.batch
+	alone.Entries = alone.Entries[e.index : e.index+1]
+	for _, r := range cs.verify(&alone) {
+		claims = make([]claim, 0, 1+len(r.Earlier)+len(r.Witnessed))
 		h := r.Header
 		switch h.Attempt = 0; {
 		case h.HasReading:
-			note(h.Slot, provenClaim{reading: h})
+			add(h.Slot, claim{reading: h})
 		case r.Revoked: // a verifier sees for itself what a revocation rules out of each log
-			note(h.Slot, provenClaim{reading: h, ignoredIn: b.Log})
+			add(h.Slot, claim{reading: h, ignoredIn: alone.Log})
 		}
 		for _, c := range slices.Concat(r.Earlier, r.Witnessed) {
-			note(c.Slot, provenClaim{band: c, by: r.Sensor})
+			add(c.Slot, claim{band: c, by: r.Sensor})
 		}
 	}
-	return news
+	return claims
 }
 
 // nearestFirst orders logs by their distance from a span, so that a reading is taken from its own before a replay of it.

@@ -104,9 +104,10 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 			section.Segments = append(section.Segments, signed)
 		}
 	}
-	window := provenClaims{verify: p.verify, first: p.plan.PeriodAt(q.From), last: p.plan.PeriodAt(q.To), seen: map[provenClaim]bool{}}
+	first, last := p.plan.PeriodAt(q.From), p.plan.PeriodAt(q.To)
+	window := newProvenClaims(p.plan, p.verify, first, last)
 	for _, log := range nearestFirst(near, section.Span()) {
-		c.take(log, window.first, window.last+view.WitnessPeriods, window.adds)
+		c.take(log, first, last+view.WitnessPeriods, window.adds)
 	}
 	homes := p.plan.Widen(section.Span(), p.plan.Reach)
 	window.only = func(slot roster.Slot) bool {
@@ -114,11 +115,11 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 		return homes.Contains(home)
 	}
 	for _, log := range slices.DeleteFunc(slices.Clone(logs), func(s int) bool { return slices.Contains(near, s) }) {
-		c.take(log, window.first, window.last+view.WitnessPeriods, func(b *signedlog.Batch) bool {
+		c.take(log, first, last+view.WitnessPeriods, func(b *signedlog.Batch) bool {
 			return slices.ContainsFunc(view.SlotsIn(p.plan, b), window.only) && window.adds(b)
 		})
 	}
-	c.takeKept(kept, window.first, window.last, p.knows)
+	c.takeKept(kept, first, last, p.knows)
 	c.follow(refs, latest)
 	section.Segments = append(section.Segments, p.vouch(drafts, c.batches)...)
 	section.Rivals = p.rivalsAmong(c.batches, section.Revocations)
