@@ -39,7 +39,7 @@ func (c *credentials) newConnections(a *access, readBuffer, writeBuffer int) con
 		pool := &http.Transport{
 			DialContext: socket.DialContext, TLSClientConfig: checked, TLSHandshakeTimeout: giveUpAfter,
 			MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
-			DisableCompression: true, ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer,
+			DisableCompression: onLoopback(a.seats[first].address), ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer,
 			ExpectContinueTimeout: time.Hour, // a request is given up long before
 		}
 		if proxy, err := proxyFor(&http.Request{URL: &url.URL{Scheme: "https", Host: a.seats[first].address}}); !c.noProxy && (proxy != nil || err != nil) {
@@ -50,6 +50,12 @@ func (c *credentials) newConnections(a *access, readBuffer, writeBuffer int) con
 		all.pools[first] = pool
 	}
 	return all
+}
+
+// onLoopback reports whether an address is this machine's own, where compression would only cost time.
+func onLoopback(address string) bool {
+	host := (&url.URL{Host: address}).Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 func dialDirectly(checked *tls.Config, ca string) func(ctx context.Context, network, address string) (net.Conn, error) {

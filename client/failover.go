@@ -352,7 +352,9 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 	c.noteRoundTrip(resp.Header)
 
 	size := min(resp.ContentLength, 64<<20)
-	if size < 0 { // only large answers come without a length
+	if resp.Uncompressed {
+		size = 64 << 10
+	} else if size < 0 { // only large answers come without a length
 		size = 1 << 20
 	}
 	whole := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))

@@ -94,6 +94,11 @@ func jsonLine(v any) ([]byte, error) {
 }
 
 func (c *call) writeWhole(status int, contentType string, body []byte) error {
+	if c.gzip != nil && len(body) >= leastCompressed {
+		c.markCompressed()
+		body = c.gzip.whole(body)
+	}
+	c.gzip = nil
 	c.header().Set("Content-Length", strconv.Itoa(len(body)))
 	c.begin(status, contentType)
 	for piece := range slices.Chunk(body, 2*export.Piece) {

@@ -42,6 +42,8 @@ type call struct {
 	pulse *pulse
 	// readerGrace is how much longer than writePatience its client may read nothing.
 	readerGrace time.Duration
+	// gzip is set if the response is to be compressed, unless it is small.
+	gzip *compressor
 	// status is zero until the response has begun.
 	status int
 	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.
@@ -211,7 +213,13 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return err
 	}
 	defer c.leave()
-	return r.serve(s, c)
+	if !strings.HasSuffix(r.path, "/stream") { // its readers share the text of its events
+		c.gzip = s.compressorFor(c)
+	}
+	if err := r.serve(s, c); err != nil || !c.gzip.inPieces() {
+		return err
+	}
+	return c.send(c.gzip.end())
 }
 
 // leave gives back the permit, so that a refusal can be sent without holding it.
@@ -225,12 +233,24 @@ func (c *call) header() http.Header { return c.ResponseWriter.Header() }
 // begin sends the status line and headers.
 func (c *call) begin(status int, contentType string) {
 	c.header().Set("Content-Type", contentType)
+	if c.gzip != nil {
+		c.markCompressed()
+		c.gzip.begin()
+	}
 	c.status = status
 	c.WriteHeader(status)
 }
 
+func (c *call) markCompressed() {
+	c.header().Set("Content-Encoding", "gzip")
+	c.header().Set("Vary", "Accept-Encoding")
+}
+
 // send writes a piece of the body, without holding a core or waiting for ever.
 func (c *call) send(piece []byte) error {
+	if c.gzip.inPieces() {
+		piece = c.gzip.piece(piece)
+	}
 	write := func() error {
 		_, err := c.ResponseWriter.Write(piece)
 		if flusher, ok := c.ResponseWriter.(interface{ FlushError() error }); ok && err == nil {

@@ -97,6 +97,7 @@ type Server struct {
 	gate             *admit.Gate
 	shedder          admit.Shedder
 	refusals         *refusalPace
+	compression      compression
 	awaiting         awaiting
 	sockets          *transport.SocketTable
 	feeds            *feeds

@@ -2,20 +2,28 @@ package transport
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // Acknowledged returns how many bytes the peer has taken of a connection, or 0 if that is not known.
-func Acknowledged(conn *net.TCPConn) (bytes uint64) {
+func Acknowledged(conn *net.TCPConn) uint64 { return tcpInfo(conn).Bytes_acked }
+
+// LeastRoundTrip returns the shortest recent round trip on a connection, or 0 if that cannot be told.
+func LeastRoundTrip(conn *net.TCPConn) time.Duration {
+	return time.Duration(tcpInfo(conn).Min_rtt) * time.Microsecond
+}
+
+func tcpInfo(conn *net.TCPConn) (info unix.TCPInfo) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { // fails once the connection is closed
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				bytes = info.Bytes_acked
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *got
 			}
 		})
 	}
-	return bytes
+	return info
 }
 
 // LimitUnsent has writes wait once the kernel holds so many bytes that it has yet to send.

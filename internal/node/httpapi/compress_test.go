@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+)
+
+func TestAnswersAreCompressedForAClientThatAsks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 15*time.Minute)
+	share := &w.servers[0].compression.near
+	get := func(path, accepts string, owed time.Duration) (head, []byte) {
+		share.spend(time.Now(), owed)
+		req := must(http.NewRequestWithContext(t.Context(), "GET", w.web[0].URL+path, nil))
+		req.Header = http.Header{"Authorization": {"Bearer " + viewerToken}, "Accept-Encoding": {accepts}}
+		resp := must(w.web[0].Client().Do(req)) //nolint:bodyclose // on the next line
+		defer resp.Body.Close()
+		return head{resp.Status, resp.StatusCode, resp.Header, resp.ContentLength}, must(io.ReadAll(resp.Body))
+	}
+	for last, inPieces := range map[int]bool{0: false, 7: true} {
+		q := api.Query{Kind: "moisture", Subregions: api.Span(0, last), From: start.Stamp(), To: start.Add(14 * time.Minute).Stamp()}
+		path := "/v1/readings?" + q.Values().Encode()
+		resp, body := get(path, "br, GZIP; q=0.5", -time.Hour)
+		text := must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(body)))))
+		var a api.Answer
+		if err := client.Decode(text, &a); err != nil || len(a.Readings) != len(w.produced(q)) || 4*len(body) > len(text) ||
+			resp.Header.Get("Content-Encoding") != "gzip" || resp.ContentLength < 0 != inPieces {
+			t.Errorf("%d rows in %d bytes of %d: %v, %v", len(a.Readings), len(body), len(text), resp.Header, err)
+		}
+		for accepts, owed := range map[string]time.Duration{"identity": -time.Hour, "gzip;q=0": -time.Hour, "gzip": 100 * time.Hour} {
+			if resp, body := get(path, accepts, owed); resp.Header.Get("Content-Encoding") != "" || client.Decode(body, &a) != nil {
+				t.Errorf("%s, with a debt of %v: %v", accepts, owed, resp.Header)
+			}
+		}
+	}
+	if resp, body := get("/v1/readings", "gzip", -time.Hour); resp.StatusCode != http.StatusBadRequest || client.Decode(body, new(api.Problem)) != nil {
+		t.Errorf("a refusal: %s: %q", resp.Status, body)
+	}
+}
+
+func TestCompressionKeepsToItsShare(t *testing.T) {
+	var share timeShare
+	done := 0
+	for now := range time.Duration(100_000) {
+		if at := time.Unix(1, 0).Add(now * time.Millisecond); share.left(at) {
+			share.spend(at, 50*time.Millisecond)
+			done++
+		}
+	}
+	if want := int((100*time.Second + savedUp) / (50 * time.Millisecond)); done != want {
+		t.Errorf("%d were compressed, and the share covers %d", done, want)
+	}
+}
