@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
 )
 
@@ -46,7 +47,11 @@ func (s *Server) series(c *call) error {
 		return err
 	}
 	series := divided.Answer(s.Plan, trends)
-	return c.writeJSON(s.announceSeries(c, series), series)
+	text, err := export.SeriesJSON(series) // stepBytes has room for it
+	if err != nil {
+		return err
+	}
+	return c.writeWhole(s.announceSeries(c, series), "application/json", text)
 }
 
 // announceSeries sets the headers that go with a series, and returns its status.

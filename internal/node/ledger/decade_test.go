@@ -29,7 +29,7 @@ func BenchmarkLongTrend(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	d, err := pebbledisk.Open(b.TempDir(), pebbledisk.Options{Fail: func(err error) { panic(err) }})
+	d, err := pebbledisk.Open(b.TempDir(), pebbledisk.Options{Large: true, Fail: func(err error) { panic(err) }})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -38,8 +38,8 @@ func BenchmarkLongTrend(b *testing.B) {
 	now := plan.PeriodStart(end)
 	l, _ := ledger.Open(now, plan, d, keys.Authority{}, roster.Span{Last: 15})
 	began := time.Now()
-	for first := end - plan.IntervalPeriods(); first >= 0; first -= plan.IntervalPeriods() {
-		for s := range 16 {
+	for s := range 16 {
+		for first := end - plan.IntervalPeriods(); first >= 0; first -= plan.IntervalPeriods() {
 			seg := segment.Segment{Interval: segment.IntervalAt(plan, s, first)}
 			for _, id := range plan.Members(s)[:2] {
 				for period := seg.First; period <= seg.Last; period++ {
@@ -49,9 +49,9 @@ func BenchmarkLongTrend(b *testing.B) {
 			unsigned := codec.Assemble('S', &seg, make([]byte, 64))
 			segment.Store{Disk: d}.Put(seg.IDOf(unsigned), unsigned)
 			l.Adopt(seg.IDOf(unsigned))
-		}
-		if first/plan.IntervalPeriods()%100 == 0 {
-			l.Checkpoint(now)
+			if first/plan.IntervalPeriods()%1000 == 0 {
+				l.Checkpoint(now)
+			}
 		}
 	}
 	filled := time.Now()
