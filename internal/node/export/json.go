@@ -26,7 +26,7 @@ func JSON(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
 // ReadJSON is the inverse of JSON, in a fifth of the time that encoding/json takes.
 func ReadJSON(text []byte, a *api.Answer) error { return gojson.Unmarshal(text, a) }
 
-// SeriesJSON returns a series as one line, in half of the time that encoding/json takes.
+// SeriesJSON returns a series as one line, in three quarters of the time that encoding/json takes.
 func SeriesJSON(s *api.Series) ([]byte, error) {
 	text, err := gojson.Marshal(s)
 	return append(text, '\n'), err

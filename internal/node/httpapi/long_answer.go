@@ -39,6 +39,8 @@ type piece struct {
 // Its reader may pause, as one does that loads a database. The gate takes the memory back if others need it.
 func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
 	c.client.Duty, c.readerGrace = false, 10*time.Minute
+	// The helpers do the rest. If the gate still expected work on duty of this call, it would keep half the cores from them.
+	_ = c.permit.Expect(0) // it has been admitted already
 	helpers = max(1, s.helpers()/int(s.sending.Load()))
 	return helpers, hold(c, head+int64(ahead*helpers+1)*pieceText)
 }
