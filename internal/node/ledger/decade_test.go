@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
@@ -37,7 +36,6 @@ func BenchmarkLongTrend(b *testing.B) {
 	end := roster.Period(*trendDays) * 24 * plan.IntervalPeriods()
 	now := plan.PeriodStart(end)
 	l, _ := ledger.Open(now, plan, d, keys.Authority{}, roster.Span{Last: 15})
-	began := time.Now()
 	for s := range 16 {
 		for first := end - plan.IntervalPeriods(); first >= 0; first -= plan.IntervalPeriods() {
 			seg := segment.Segment{Interval: segment.IntervalAt(plan, s, first)}
@@ -54,9 +52,9 @@ func BenchmarkLongTrend(b *testing.B) {
 			}
 		}
 	}
-	filled := time.Now()
+	filled := b.Elapsed()
 	l, _ = ledger.Open(now, plan, d, keys.Authority{}, roster.Span{Last: 15})
-	b.Logf("adopted in %v, and opened in %v", filled.Sub(began), time.Since(filled))
+	b.Logf("adopted in %v, and opened in %v", filled, b.Elapsed()-filled)
 	q := query.Query{Values: roster.AllValues, From: plan.Start - 1e6, To: now - 1e6, Watermark: now}
 	for b.Loop() {
 		for s := range 16 {
