@@ -97,7 +97,7 @@ var plants = []plant{
 
 	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/history/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
 	{"sealing/missing-readings-dropped", "promise", []edit{
-		{"node/ledger/sealed.go", "for _, n := range seg.Notes {", "for _, n := range seg.Notes[:0] {"},
+		{"node/ledger/sealed.go", "err == nil && id.Names(signed) {", "err == nil && id.Names(signed) {\nseg.Notes = nil"},
 		{"node/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
 	}},
 	{"sealing/unread-history-is-answered", "promise", []edit{{"node/availability/availability.go", "case f.UnreadIn(w.From, w.To):", "case false:"}}},
