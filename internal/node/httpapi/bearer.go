@@ -35,11 +35,11 @@ func tokenOf(r *http.Request) string {
 // bearerOf compares only hashes, so its timing tells nothing about a token.
 func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	hash := revision.HashOf(token)
-	builtIn := func(name, first string) bool {
+	builtIn := func(name string, first revision.TokenHash) bool {
 		if rotated, found := state.Rotated[name]; found {
 			return hash == rotated.Hash
 		}
-		return hash == revision.HashOf(first)
+		return hash == first
 	}
 	switch grant, named := state.Tokens[hash]; {
 	case token == "":
@@ -47,12 +47,12 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 		return bearer{role: operator, duty: grant.Duty, name: grant.Name, by: new(grant.Bearer)}
 	case named:
 		return bearer{role: viewer, duty: grant.Duty, name: grant.Name}
-	case builtIn(revision.OperatorToken, s.Token):
+	case builtIn(revision.OperatorToken, s.operatorHash):
 		return bearer{role: operator, duty: true, by: &revision.Bearer{Name: revision.OperatorToken, Generation: state.Rotated[revision.OperatorToken].Generation}}
+	case builtIn(revision.ViewerToken, s.viewerHash):
+		return bearer{role: viewer}
 	case s.peerTokens.good(s.Plan, state, token):
 		return bearer{role: operator, duty: true}
-	case builtIn(revision.ViewerToken, s.ViewerToken):
-		return bearer{role: viewer}
 	}
 	permit, genuine := s.peerTokens.open(token)
 	return bearer{root: genuine && permit.Who.Role == message.Operator}
@@ -66,7 +66,7 @@ func (c *call) unauthorized() error {
 
 // checkAgain refuses a call whose token has been revoked or rotated since its headers arrived.
 func (s *Server) checkAgain(c *call) error {
-	if s.bearerOf(s.Node.Revisions.State(), tokenOf(c.Request)).role < c.role {
+	if state := s.Node.Revisions.State(); state != c.revisedBefore && s.bearerOf(state, tokenOf(c.Request)).role < c.role {
 		return c.unauthorized()
 	}
 	return nil

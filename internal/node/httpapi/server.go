@@ -91,6 +91,8 @@ type Server struct {
 	shard        int
 	peers        *peers
 	revisionSync revisionSync
+	// These are of the built-in tokens as they were first.
+	operatorHash, viewerHash revision.TokenHash
 	// askingAboutToken is held while other processes are asked about a token, so that strangers can cause one such round at a time.
 	askingAboutToken sync.Mutex
 	peerTokens       peerTokens
@@ -135,6 +137,7 @@ func New(o Options) (*Server, error) {
 	o.setDefaults()
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
 	s.life, s.longFrom, s.pieceRows = rand.Uint64(), longFrom, pieceRows
+	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {
