@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// joinSpacing is the least time between the rounds that new readers ask for. When
-	// a replica dies they come in thousands, and must not multiply the rounds.
-	joinSpacing = query.AskEvery / 2
+	// labelCost is about what it takes to send one reader a label.
+	labelCost = 20 * time.Microsecond
 	// mostHeldUp is how long a round may take beyond its wait for storage.
 	mostHeldUp = 600 * time.Millisecond
 	// leastFeedBytes is about what a feed takes with an empty answer.
@@ -53,6 +52,8 @@ type feed struct {
 	rounds  int
 	answers chan round
 	begun   time.Time
+	// cost is about how long the last one computed.
+	cost time.Duration
 	// labelled is set once a round has been used.
 	labelled bool
 	// waiting is the readers that joined before a round now under way, and have had no answer
@@ -112,7 +113,9 @@ func (f *feed) serve(ctx context.Context) (err error) {
 			f.begin(ctx)
 			due.Reset(query.AskEvery)
 		case r := <-f.answers:
+			began := time.Now()
 			err = f.finish(r)
+			f.cost = f.feeds.server.costOf(&f.resolved) + time.Since(began)
 		case news := <-relayed:
 			f.events.Resume(news.resumed)
 			err = cmp.Or(f.post(f.events.HearLate(news.late), nil), f.post(f.events.Hear(news.Entries), nil))
@@ -120,7 +123,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 			var joining bool
 			joining, err = f.readNews()
 			if joining {
-				due.Reset(time.Until(f.begun.Add(joinSpacing)))
+				due.Reset(time.Until(f.begun.Add(f.joinSpacing())))
 			}
 		}
 	}
@@ -139,6 +142,18 @@ func (f *feed) readNews() (joining bool, err error) {
 		return joining, err
 	}
 	return joining, f.post(f.events.Hear(s.Node.Known(q)), nil)
+}
+
+// joinSpacing is the least time between the rounds that new readers ask for. When a replica
+// dies they come in thousands, and their rounds must take no more than a tenth of a core.
+func (f *feed) joinSpacing() time.Duration {
+	const longest = query.AskEvery / 2
+	if f.rounds > 1 { // across a backhaul they would soon be too many
+		return longest
+	}
+	f.feeds.mu.Lock()
+	defer f.feeds.mu.Unlock()
+	return min(longest, 10*(f.cost+time.Duration(f.readers)*labelCost))
 }
 
 // begin starts a round, unless too many are under way.

@@ -146,7 +146,14 @@ func roundsKeepTheirPace(t *testing.T, w *world) {
 		f.joining = make([]*reader, joining)
 		f.feeds.mu.Unlock()
 		f.wake()
-		time.Sleep(query.AskEvery - 1)
+		const soon = 10 * time.Millisecond
+		time.Sleep(soon)
+		f.feeds.mu.Lock()
+		if len(f.joining) > 0 {
+			t.Error("a lone reader still waits for a round")
+		}
+		f.feeds.mu.Unlock()
+		time.Sleep(query.AskEvery - 1 - soon)
 		close(f.ended)
 		synctest.Wait()
 		if begun := f.events.Begin() - 1; begun != want || !f.feedChunks.tail.isReady() {
