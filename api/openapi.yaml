@@ -111,6 +111,7 @@ paths:
             Levee-Degraded: {$ref: "#/components/headers/Degraded"}
             Levee-Doubts: {$ref: "#/components/headers/Doubts"}
             Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+            Levee-Load: {$ref: "#/components/headers/Load"}
           content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
         "503": {$ref: "#/components/responses/StrandedSeries"}
         default: {$ref: "#/components/responses/Problem"}
@@ -566,6 +567,9 @@ components:
   headers:
     Label: {required: true, schema: {$ref: "#/components/schemas/Label"}}
     Watermark: {required: true, schema: {$ref: "#/components/schemas/Time"}}
+    Load:
+      description: Share queries among the replicas. With `leading`, leave this one out for a second.
+      schema: {type: string, enum: [busy, leading]}
     RoundTrip:
       description: The longest round trip to a storage node in milliseconds, if that is across a backhaul. Every answer takes about so long.
       schema: {type: integer}
@@ -612,6 +616,7 @@ components:
         Levee-Watermark: {$ref: "#/components/headers/Watermark"}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+        Levee-Load: {$ref: "#/components/headers/Load"}
       content:
         application/json: {schema: {$ref: "#/components/schemas/Answer"}}
         text/csv: {schema: {type: string, description: "One table, whose last record is `end`."}}
@@ -623,6 +628,7 @@ components:
         Levee-Watermark: {$ref: "#/components/headers/Watermark"}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+        Levee-Load: {$ref: "#/components/headers/Load"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
     Proof:
       description: The proof. The status is 409 if the answer is not complete and `require=complete` was given.
@@ -631,6 +637,7 @@ components:
         Levee-Watermark: {$ref: "#/components/headers/Watermark"}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+        Levee-Load: {$ref: "#/components/headers/Load"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
     StrandedAnswer:
       description: &stranded >-
@@ -642,6 +649,7 @@ components:
         Levee-Watermark: {schema: {$ref: "#/components/schemas/Time"}}
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+        Levee-Load: {$ref: "#/components/headers/Load"}
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         application/json: {schema: {$ref: "#/components/schemas/Answer"}}

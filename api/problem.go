@@ -40,6 +40,10 @@ const DegradedHeader = "Levee-Degraded"
 // every answer takes so long and a client should not give up on the server sooner.
 const RoundTripHeader = "Levee-Round-Trip"
 
+// LoadHeader asks a client to share its queries among a shard's replicas. With LoadLeading, it should
+// leave this one out for a second, since the others wait for its probes.
+const LoadHeader, LoadBusy, LoadLeading = "Levee-Load", "busy", "leading"
+
 // OverloadProblem is the Type of a Problem that only too many requests have caused:
 // this client's if the status is 429, or everyone's if it is 503.
 const OverloadProblem = "urn:levee:overload"

@@ -19,7 +19,7 @@ var ErrNotComplete = errors.New("the answer is not complete")
 // Query returns the answer to a range query. Its label says how far it can be
 // trusted; with q.RequireComplete, any label but the best also gives ErrNotComplete.
 func (c *Client) Query(ctx context.Context, q api.Query) (*api.Answer, error) {
-	reply, err := c.first(ctx, c.order(q.Subregions), c.patience, queryRequest(q))
+	reply, err := c.first(ctx, c.balanced(q.Subregions), c.patience, queryRequest(q))
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (c *Client) Export(ctx context.Context, q api.Query, format string) (*Reply
 	if format != "json" {
 		params.Set("format", format)
 	}
-	return c.do(ctx, c.order(q.Subregions), c.patience, http.MethodGet, "/v1/readings?"+params.Encode(), nil)
+	return c.do(ctx, c.balanced(q.Subregions), c.patience, http.MethodGet, "/v1/readings?"+params.Encode(), nil)
 }
 
 // Answer reads a reply that holds an answer, in JSON or Arrow.
@@ -79,7 +79,7 @@ func (c *Client) Overview(ctx context.Context, q api.Query) (*api.Overview, erro
 
 // Proof returns a signed answer with its evidence, for `levee verify`.
 func (c *Client) Proof(ctx context.Context, q api.Query) (*Reply, error) {
-	return c.do(ctx, c.order(q.Subregions), slowPatience, http.MethodGet, "/v1/proof?"+q.Values().Encode(), nil)
+	return c.do(ctx, c.balanced(q.Subregions), slowPatience, http.MethodGet, "/v1/proof?"+q.Values().Encode(), nil)
 }
 
 // Status returns the network's settings and the state of the subregions' storage

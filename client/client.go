@@ -38,10 +38,9 @@ type Config struct {
 	// its first subregion, which saves a hop.
 	ShardSize int `json:"shard_size,omitempty"`
 	Replicas  int `json:"replicas,omitempty"`
-	// Spread sends requests to a shard's replicas in turn, not all to one. Eight replicas that
-	// share a load serve about 5.5 times as many queries as one. It is off because replicas may be a
-	// moment apart, so successive answers can seem to step back. Turn it on for a load that one replica
-	// cannot carry. See journal/replicas-add-up.md.
+	// Spread sends requests to a shard's replicas in turn at any load. Without it, queries are shared out only
+	// once a replica says that it is busy. It is off because replicas may be a moment apart, so successive
+	// answers can seem to step back. Turn it on to exercise every replica. See journal/sparing-the-leader.md.
 	Spread bool `json:"-"`
 	// Patience is how long a server may send nothing before the next is asked as well. The default is just
 	// over the servers' 400 ms wait for a storage node. Across a backhaul, one and a half times RoundTrip
@@ -73,6 +72,9 @@ type Client struct {
 	roundTrip   atomic.Int64
 	turn        atomic.Uint64
 	degraded    atomic.Uint64
+	// sharesUntil, in Unix nanoseconds, and favourite are for balanced.
+	sharesUntil atomic.Int64
+	favourite   int
 	// quickest has, for each kind of query, the least time in which an answer has begun.
 	quickest sync.Map
 }
@@ -122,7 +124,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{
 		credentials: newCredentials(config, trust), agent: fmt.Sprintf("levee-client/%08x", rand.Uint32()), spread: config.Spread, era: config.Era,
-		patience: cmp.Or(config.Patience, defaultPatience),
+		patience: cmp.Or(config.Patience, defaultPatience), favourite: rand.IntN(1 << 20),
 	}
 	c.turn.Store(uint64(rand.Uint32())) // or every new client would begin at the same replica
 	if err := c.useServers(config); err != nil {

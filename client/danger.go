@@ -10,7 +10,7 @@ import (
 
 // Series returns each subregion's readings summed up step by step, with a label for each step.
 func (c *Client) Series(ctx context.Context, q api.SeriesQuery) (*api.Series, error) {
-	return decoded[api.Series](c.do(ctx, c.order(q.Subregions), slowPatience, http.MethodGet, "/v1/series?"+q.Values().Encode(), nil))
+	return decoded[api.Series](c.do(ctx, c.balanced(q.Subregions), slowPatience, http.MethodGet, "/v1/series?"+q.Values().Encode(), nil))
 }
 
 // Rules returns the danger rules in force.

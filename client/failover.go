@@ -38,6 +38,7 @@ type server struct {
 	recheckAt atomic.Int64
 	// answers counts its answers to queries.
 	answers atomic.Uint64
+	load
 }
 
 func (s *server) shun() { s.recheckAt.Store(time.Now().Add(recheckEvery).UnixNano()) }
@@ -333,6 +334,8 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 		ctx, cancel = context.WithCancel(r.unread)
 		defer context.AfterFunc(race, cancel)()
 	}
+	s.open.Add(1)
+	defer s.open.Add(-1)
 	sent := time.Now()
 	resp, err := c.send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: p.interim}), s.base, r)
 	if err != nil {
@@ -350,6 +353,7 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 		}
 	}
 	c.noteRoundTrip(resp.Header)
+	c.noteLoad(s, resp.Header)
 
 	size := min(resp.ContentLength, 64<<20)
 	if resp.Uncompressed {

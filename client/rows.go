@@ -39,7 +39,7 @@ func (c *Client) Rows(ctx context.Context, q api.Query) (_ *Rows, err error) {
 	}()
 	req := queryRequest(q)
 	req.unread = ctx
-	reply, err := c.first(ctx, c.order(q.Subregions), c.patience, req)
+	reply, err := c.first(ctx, c.balanced(q.Subregions), c.patience, req)
 	if err != nil {
 		return nil, err
 	}

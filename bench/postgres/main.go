@@ -162,6 +162,9 @@ func (b *bench) run(ctx context.Context, w workload) error {
 	} else if b.options.clients != nil {
 		w.clients = b.options.clients
 	}
+	if w.replicas {
+		return b.compareReplicas(ctx, ours, w, data)
+	}
 	systems := []system{ours}
 	if b.database != nil && w.crowd == nil {
 		if err := b.database.load(ctx, data); err != nil {

@@ -29,6 +29,8 @@ type workload struct {
 	follower  bool
 	// roofline is set if the server that only probes can answer it.
 	roofline bool
+	// replicas is set to compare all of a shard's with one. Give their number with -set.
+	replicas bool
 }
 
 // shape makes a query about the snapshot's subregions.
@@ -81,6 +83,7 @@ var workloads = []workload{
 	{name: "steady", rate: 300, shape: example, format: "json"},
 	{name: "example", clients: []int{8, 32, 256, 1024}, shape: example, format: "json", roofline: true},
 	{name: "follower", clients: []int{256}, shape: example, format: "json", follower: true},
+	{name: "replicas", clients: []int{256}, shape: example, format: "json", replicas: true},
 	{name: "varied", clients: []int{256}, shape: varied, format: "json"},
 	{name: "skewed", clients: []int{256}, shape: skewed, format: "json"},
 	{name: "flood", clients: []int{8, 32, 256}, shape: flood, format: "arrow"},

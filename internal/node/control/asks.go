@@ -137,3 +137,15 @@ func (h *heldReplies) send(out message.Sender) {
 		h.byFollower[follower] = held[:0]
 	}
 }
+
+// TakeAsks returns how many probes each other replica's queries have wanted of this process since the last call.
+func (n *Node) TakeAsks() (asks []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, p := range n.peers.all {
+		if p.owned == n.layout.owned {
+			asks, p.asks = append(asks, p.asks), 0
+		}
+	}
+	return asks
+}

@@ -38,6 +38,7 @@ func (l *links) takeAsks(from *peer, asks []message.Ask) {
 		if node := l.layout.find(message.StorageAddr(a.Node)); node != nil && node.leader == nil {
 			l.probes.ask(node, fresh.Ask{Who: from.addr.Index, Token: uint64(a.Serial)<<32 | uint64(a.Version), Urgent: !a.Lazy})
 			if !a.Lazy {
+				from.asks++
 				l.probes.pace.askedAt = l.clock.Steady()
 			}
 			if a.Hurried {

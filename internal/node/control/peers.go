@@ -43,6 +43,8 @@ type peer struct {
 	timeAsked steady.Time
 	// began is when it started, by this process's steady time.
 	began steady.Time
+	// asks counts the probes that its queries have wanted since TakeAsks.
+	asks int
 	// edition is that of its plan.
 	edition int
 	// said is its latest word, or the zero Leading if it is silent. last outlasts a silence.

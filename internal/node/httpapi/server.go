@@ -100,6 +100,7 @@ type Server struct {
 	shedder          admit.Shedder
 	refusals         *refusalPace
 	compression      compression
+	spared           atomic.Bool
 	awaiting         awaiting
 	sockets          *transport.SocketTable
 	feeds            *feeds
@@ -208,6 +209,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	s.stalls = new(stallDetector)
 	background.Go(func() { s.stalls.run(ctx) })
 	background.Go(func() { s.shed(ctx) })
+	background.Go(func() { s.watchFollowers(ctx) })
 	background.Go(func() { s.webhook.Run(ctx) })
 	background.Go(func() { s.webhookAddress.share(ctx) })
 	background.Go(func() { s.postLists(ctx) })

@@ -35,6 +35,9 @@ func (s *Server) awaitTurn(c *call) error {
 		return nil
 	}
 	c.admitted = true
+	if err := s.shareLoad(c); err != nil {
+		return err
+	}
 	turn, err := s.shedder.Admit(c.client)
 	if turn == nil {
 		return err

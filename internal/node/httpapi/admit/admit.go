@@ -8,6 +8,7 @@ package admit
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,7 @@ var (
 	ErrMemory  = &Refusal{true, "this client's unread answers fill its share of the server's memory"}
 	ErrBusy    = &Refusal{false, "the server has more requests than it can answer"}
 	ErrShort   = &Refusal{false, "the server is short of CPU, and keeps it for the readings"}
+	ErrLeading = &Refusal{false, "the server probes storage for the other replicas, and leaves the queries to them"}
 	ErrFull    = &Refusal{false, "other clients' answers fill the server's memory"}
 )
 
@@ -59,6 +61,7 @@ type Gate struct {
 	mu         sync.Mutex
 	duty, rest fairQueue
 	memory     memory
+	queued     atomic.Int64
 }
 
 // dutyPatience is how many times Backlog the clients on duty may queue, if there are too many even of them.
@@ -84,8 +87,12 @@ func (g *Gate) Enter(who Client) (*Permit, error) {
 	return &Permit{gate: g, lane: lane, account: account}, nil
 }
 
+// Queued returns about how many requests wait for a core.
+func (g *Gate) Queued() int { return int(g.queued.Load()) }
+
 // dispatch gives the free cores to the requests whose turn it is.
 func (g *Gate) dispatch() {
+	g.queued.Store(int64(g.duty.arrivals.Len() + g.rest.arrivals.Len()))
 	if !g.duty.waiting() && !g.rest.waiting() {
 		return
 	}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"net/http"
+	"testing"
+
+	"example.com/levee/api"
+)
+
+func TestQueriesAreSharedOutOnceAReplicaIsBusy(t *testing.T) {
+	c, err := New(Config{Servers: []string{"http://a", "http://b", "http://c", "http://d"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	all := c.fleet.Load().servers
+	begin := func(queries int) (open [4]int64) {
+		for range queries {
+			c.balanced(nil)[0].open.Add(1)
+		}
+		for i, s := range all {
+			open[i] = s.open.Swap(0)
+		}
+		return open
+	}
+	for _, step := range []struct {
+		says string
+		open [4]int64
+	}{{"", [4]int64{12}}, {api.LoadBusy, [4]int64{3, 3, 3, 3}}, {api.LoadLeading, [4]int64{0, 4, 4, 4}}} {
+		if c.noteLoad(all[0], http.Header{api.LoadHeader: {step.says}}); all[0].sparedUntil.Load() != 0 {
+			all[0].sparedUntil.Add(int64(shareFor)) // however slowly the test runs
+		}
+		first := c.balanced(nil)
+		if open := begin(12); open != step.open || len(first) != len(all) || c.balanced(nil)[0] != first[0] {
+			t.Errorf("after %q: %v", step.says, open)
+		}
+	}
+}

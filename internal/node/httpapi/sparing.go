@@ -1,0 +1,42 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/admit"
+)
+
+const (
+	// A leader that is spared still answers so many queries at a time, for clients that know no other process.
+	sparedQueries = 8
+	// A process is busy once so many queries wait for a core.
+	busyQueries = 16
+)
+
+// watchFollowers decides whether this process is spared queries, until ctx ends.
+func (s *Server) watchFollowers(ctx context.Context) {
+	for since := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-time.After(retryAfter / 2):
+			s.spared.Store(admit.SparesLeader(s.Node.TakeAsks(), now.Sub(since)))
+			since = now
+		}
+	}
+}
+
+// shareLoad tells a client when its queries are better sent to other replicas. A proxy knows only a refusal.
+func (s *Server) shareLoad(c *call) error {
+	switch {
+	case s.spared.Load():
+		if c.header().Set(api.LoadHeader, api.LoadLeading); !c.client.Duty && s.awaiting.rest.Load() >= sparedQueries {
+			return admit.ErrLeading
+		}
+	case s.gate.Queued() >= busyQueries:
+		c.header().Set(api.LoadHeader, api.LoadBusy)
+	}
+	return nil
+}
