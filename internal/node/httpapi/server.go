@@ -187,7 +187,6 @@ var protocols = []string{"h2", "http/1.1"}
 // Serve answers requests, watches the other control processes and delivers the webhook until ctx ends. The
 // certificate may be nil only on loopback: tokens must not cross a network in the clear.
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
-	go func(beside net.Addr) { s.Log.Info("fasthttp ended", "error", s.serveFast(ctx, beside, certificate)) }(l.Addr())
 	if l = (gatheringListener{l}); certificate != nil {
 		l = tls.NewListener(l, &tls.Config{GetCertificate: s.showCertificate(certificate), MinVersion: tls.VersionTLS12, NextProtos: protocols})
 	} else if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() {
