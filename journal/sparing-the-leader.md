@@ -1,0 +1,12 @@
+# Sparing the leader
+
+Eight replicas served [3.9 to 5.5 times one](replicas-add-up.md), since every follower waits for the probes of a leader that is busy with its own answers.
+
+| Option | |
+|---|---|
+| Never ask the leader | Two replicas would serve no more than one |
+| Leave it out in the proxy's recipe | Who leads changes |
+| The leader decides (chosen) | While three or more followers want 10,000 probes a second, it says so in `Levee-Load`, and refuses more than eight queries at a time. Both proxy recipes already repeat a 503 elsewhere |
+
+The Go client kept to one replica unless it was told otherwise, so that answers never seem to step back. It now shares queries out once a replica says that it is busy, by the fewest requests in progress.
+Ties go to a replica that each client picks once, so a program that asks one thing at a time still stays with one.
