@@ -9,7 +9,7 @@ A query should pause for at most 1 s under any one control fault, and a stream f
 | Each sync takes 4 s | 0.35 | 0.6 |
 | Its site is 600 ms away | 1.06 | 1.0 |
 | Its site has 1 Mbit/s; loses a fifth of its packets | 4.4; 5.6 | 1.1; 0.8 |
-| The same, with the rule below, in two runs | 0.7, 0.7; 1.8, 0.8 | 1.0; 0.9 |
+| The same, with the rule below, in three runs | 0.7, 0.7, 4.2; 1.8, 0.8, 3.2 | 1.2; 1.3 |
 
 **A frozen disk** held a stream for 13 s, because the feed went on sending keep-alives while the state machine was stuck in a write. Writes no longer happen under the lock. A keep-alive now also waits for the lock, so no other hang can do the same.
 
