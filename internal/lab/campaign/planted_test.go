@@ -33,7 +33,7 @@ var plants = []plant{
 	}},
 	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"node/control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"proto/roster/quiet.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
-	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/enter.go", " || !report.Authentic(entry, l.ring.For(r.Sensor))", ""}}},
+	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/tags.go", " || !report.Authentic(entry, ring.For(r.Sensor))", ""}}},
 	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
 	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, kind, from, to)", "l.mayYetReach, s, kind, from, from)"}}},
 	{"label/before-the-start-is-complete", "could meet", []edit{
@@ -119,7 +119,7 @@ var plants = []plant{
 		{"platform/disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
 	}},
 	{"recovery/ledger-not-replayed", "promise 4", []edit{{"node/control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
-	{"recovery/records-not-replayed", "are kept", []edit{{"node/control/checkpoint.go", "sub.office.Since(nil)", "sub.office.Since(sub.office.Vector())"}}},
+	{"recovery/records-not-replayed", "are kept", []edit{{"node/control/checkpoint.go", "sub.office.Since(rd.history.PassOver(sub.view))", "sub.office.Since(sub.office.Vector())"}}},
 }
 
 // narrowPlants show only within one round trip, or once a second guard has gone too, so the
