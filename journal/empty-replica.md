@@ -1,0 +1,48 @@
+# An empty control process
+
+## The problem
+
+With a full shard and four days, an empty control process answered for the present after about 14 minutes, and raised a false `node-down` alarm over 177 subregions. A live twin did not help: the process fetched every unsealed batch through it, and checked each again.
+
+A full shard's unsealed logs are about 3.3 million batches and 24 million reports. On busy cores a batch cost 75 µs for its signature, 17 for its tags and 28 to enter and write. That is 400 core-seconds, and the last 90 are under one lock. The twin's store is about 3 GB, which is 24 s at 1 Gbit/s. So only a copy can meet a minute.
+
+## The copy
+
+| Option | Verdict |
+|---|---|
+| Trust the twin's batches, and skip their checks | Not built. The 90 s under the lock stay, and so does judging them all for danger |
+| Start from the logs, copy meanwhile, and swap | Unsound. The process would give up a disk on which it had confirmed operators' actions |
+| Copy the ledger without its segments, and fetch those later | Unsound. The tracks would say that a slot was heard while its row could still be lost, and no gap would show |
+| Copy Pebble's files before the node opens | Chosen. A checkpoint is what the twin would find after a crash, so every argument for an old disk applies |
+
+The process is away while it copies. So it gives up a copy that cannot beat the logs: see `catchup.CopyDeadline`. A store of over 30 GB is therefore never copied, and nor is one of 3 GB over 100 Mbit/s.
+
+| Case | Why it is safe |
+|---|---|
+| The twin is empty, or both are | It offers nothing until it has caught up. An empty process listens early, so that the other is refused at once |
+| It is behind, or rolled back | The copy is an old disk. Without `Met` it doubts its lists until it has met every replica |
+| It is damaged | Checksums and write numbers are checked first. If a copy proves damaged later, none is made until an hour after it, or the two would go round for ever |
+| It is of another era or release, or rekeyed | The link's own handshake refuses it, and the stamp in the store is compared too |
+| Either dies | The copy gets the store's name last |
+
+One thing was not obvious. Three places took "has some readings" for "has kept its disk", such as the rule by which a wiped holder is trusted again. A copy has readings and has kept nothing, so those now ask `hadRead`.
+
+The first version left the pace to TCP, with a cap. On a link of 80 Mbit/s, TCP's window of 6 MB would be 600 ms of queue, ahead of the twin's probes. The sender now narrows a window of its own once pieces queue for 20 ms. In a model of links from 8 Mbit/s to 2 Gbit/s, it uses over 96% of each, and the longest queue is 30 to 100 ms.
+
+## From the logs
+
+Twenty subregions with four days, on four cores that storage shared, on a busy machine. One run each, so small differences mean nothing.
+
+| Change | Present after | Core-seconds | All after |
+|---|--:|--:|--:|
+| None, with 5 hours unsealed | 39 s | 88 | 64 s |
+| Tags checked before the lock, and each report parsed once, with 4.5 hours unsealed. Segments had a new layout too | 26 s | 63 | 42 s |
+| A memtable of 16 MB, for 1 MB | 26 s | 50 | 40 s |
+| Twelve fetches at once, for four | 21 s | 45 | |
+
+The first change took a batch's time under the lock from about 60 µs to 28. The last was not kept, since more replies would queue for the lock ahead of probes. A reply's signatures are checked on four cores instead, which also helps a process that gets everything through one peer. That was not timed by itself.
+
+A table of the key's multiples took a signature from 47 µs to 27, and accepted exactly what `crypto/ed25519` does. I had guessed at a third. It saves a sixth of a refill's CPU, which does not pay for a second verifier. It is in the commit "Try a table of a key's multiples for long runs of signatures".
+Checking only the last signature of a run is unsound: the chain proves the earlier batches' bytes, but a cheat can put a bad signature there, and the proof that needs it would then fail.
+
+Reading the newest batches first would not give an earlier `complete`, since any batch may hold a second version of a present slot.
