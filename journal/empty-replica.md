@@ -46,3 +46,17 @@ A table of the key's multiples took a signature from 47 µs to 27, and accepted 
 Checking only the last signature of a run is unsound: the chain proves the earlier batches' bytes, but a cheat can put a bad signature there, and the proof that needs it would then fail.
 
 Reading the newest batches first would not give an earlier `complete`, since any batch may hold a second version of a present slot.
+
+## A full shard
+
+`bench/empty/run.sh 4` was tried once, on 32 cores of an overloaded host. Making the past and the first start of both replicas had not ended after nine minutes, when it was stopped. So the full size has no figure.
+
+This one is a full shard with one day and 40 minutes unsealed, with the sites 40 ms apart. Four cores ran all of it, storage and sensors included. It is one run of `bench/empty/run.sh 1 --set past.originals=40m --set 'sites.between={round_trip: 40ms}'`.
+
+| The empty process | Present after | All after | Meanwhile |
+|---|--:|--:|---|
+| Beside a twin with 825 MB | 9 s | 10 s | The twin's 73 answers were all `complete`, with a p99 of 125 ms |
+| Alone, from storage | 125 s | 182 s | It had 1.1 cores. Its live p99 was 2 s while it fetched segments |
+| Both at once, from storage | Over 277 s | | Each took sound nodes for down thousands of times, and false alarms followed |
+
+The last row is an open fault. The likely cause is that two refills take the cores that storage needs to answer probes, but that was not traced.
