@@ -5,4 +5,4 @@ values:
   floods:
     - {subregions: 10-39, at: 10s, rise: 30s, share: 0.33}
 faults:
-  - {what: cut, who: storage 10-39, from: backhaul, at: 90s, for: 4m}
+  - {what: cut, who: storage 10-39, from: backhaul, at: 1m, for: 3m}

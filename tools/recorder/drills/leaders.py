@@ -63,7 +63,7 @@ def leader_faults(r: Run) -> None:
     leader = roles(r, 2)[0]
     r.fault("kill " + leader)
     r.sleep(2)
-    r.levee("sensors revoke 130")
+    r.post("/v1/sensors/130/revoke")
     lose_disks(r, "rollback", leader)
     r.fault("wipe storage 2", "restart storage 2")
     wipe_controls(r)
@@ -131,11 +131,12 @@ def captured_growth(r: Run) -> None:
     r.sleep(10)
     r.levee("grow --subregions 9 --spares 5")
     r.sleep(70)
-    r.levee("sensors enroll 579 582")
-    r.levee("sensors revoke 330")
+    for order in ("579/enroll", "582/enroll", "330/revoke"):
+        r.post("/v1/sensors/" + order)
     strike(r, "storage 3-6", "cut --from backhaul", 40)
-    r.whole()
-    lose_disks(r, "rollback", "storage 3")
+    r.sleep(15)  # The captured node lacks a copy until it is rekeyed.
+    strike(r, "storage 3", "rollback", 0)
+    r.sleep(15)
     r.levee("rekey storage 5")
     r.levee("rekey storage 4")
     r.whole()
