@@ -45,7 +45,7 @@ func TestReadsSeeEveryWriteHoweverFarTheQueueIsBehind(t *testing.T) {
 			var seen [2][]string
 			for i, store := range []disk.Disk{d, want} {
 				store.Write(changes...)
-				seen[i] = []string{fmt.Sprint(store.Get(from), store.Get(from) == nil)}
+				seen[i] = []string{fmt.Sprint(string(store.Get(from)), store.Get(from) == nil)}
 				store.Scan(from, to, func(key, value []byte) bool {
 					seen[i] = append(seen[i], fmt.Sprintf("%s=%s", key, value))
 					return len(seen[i]) <= most
