@@ -34,7 +34,20 @@ Twenty consoles (`bench/lists`), with all the network's processes on the same tw
 
 | Network | Median | p99 |
 |---|--:|--:|
+| 40 subregions in 1 shard, 100,000 alarms, but for the notes (see below) | 2.5 to 4.0 | 22 to 46 |
 | 40 subregions in 4 shards, 50,000 alarms | 5.3 to 7.3 | 14 to 19 |
+| 200 subregions in 1 shard, 100,000 alarms, first replica only | 14 to 20 | 240 to 380 |
+
+The last network left the two cores under 15% idle, on a busy machine and just after several restarts. Its run ended at the second replica, with a list that was marked as degraded. It has yet to be measured with cores to spare, which `bench/lists/run.sh` does.
+The whole list of 100,000 takes 2 s on the first network.
+
+Three builds were started in turn on the last one, to give each change's own gain. It was too starved for that:
+
+| Build | One client's page of alarms at the follower, ms |
+|---|---|
+| Pages, with a full replay | It was not ready after six minutes |
+| Kept up to date | 451, 516, 42 |
+| With the question of the time too | 130, 715, 7.7 |
 
 ## Wrong guesses
 
