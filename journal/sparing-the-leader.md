@@ -10,3 +10,9 @@ Eight replicas served [3.9 to 5.5 times one](replicas-add-up.md), since every fo
 
 The Go client kept to one replica unless it was told otherwise, so that answers never seem to step back. It now shares queries out once a replica says that it is busy, by the fewest requests in progress.
 Ties go to a replica that each client picks once, so a program that asks one thing at a time still stays with one.
+
+With four replicas on one core and 256 viewers, the leader answered 4% of the queries behind HAProxy's recipe and 1% behind nginx's. About one query a second was refused in the end. That shows the sharing, and not the gain. This measures the gain:
+
+```sh
+go run ./bench/postgres -workloads replicas -set deployment.replicas=8 -cores 0-7
+```

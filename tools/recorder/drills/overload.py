@@ -60,4 +60,5 @@ def short_of_cpu(r: Run) -> None:
     blamed = [a["id"] for a in r.read(0, "/v1/alarms").get("alarms", []) if a["kind"] in ("node-down", "isolation")]
     r.expect("P23", "load raises no alarm about a node", not blamed, blamed)
     confine(r, cores)
+    r.say("confined", since=since)
     r.finish()

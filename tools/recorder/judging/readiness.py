@@ -19,6 +19,7 @@ def readiness(rec: Record) -> None:
                 rec.must("P41", "ready only while it answers", len(around) < 10 or not all(around), rec.at(e))
             elif (
                 e["s"] > rec.start + 30000
+                and not ("short of CPU" in e.get("body", "") and any(x["since"] < e["r"] and e["s"] < x["s"] for x in rec.said["confined"]))
                 and not rec.changing(e["s"] - 15000, e["r"])
                 and not rec.any_touched(("control %d" % c, "storage"), e["s"] - 30000, e["r"] + 500)
             ):
