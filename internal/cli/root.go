@@ -47,6 +47,7 @@ func rootCommand() *cobra.Command {
 		tokensCommand,
 		rekeyCommand,
 		hostsCommand,
+		upgradeCommand,
 		growCommand,
 		settingsCommand,
 		revisionsCommand,

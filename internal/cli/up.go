@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,7 @@ type upFlags struct {
 	scenario          *scenarioFlags
 	duration          time.Duration
 	certFile, keyFile string
+	trial             string
 }
 
 func upCommand() *cobra.Command {
@@ -60,23 +62,41 @@ that holds a network, up resumes it with the stored data.`,
 	flags.StringVar(&f.options.Webhook, "webhook", "", "post alarms to this `URL` from now on, or to none; if it is a secret, set LEVEE_WEBHOOK instead, since any user can list a command line")
 	flags.StringVar(&f.certFile, "tls-cert", "", "PEM `file` of the API's certificate, instead of one from the cluster's CA; a renewed one is taken up")
 	flags.StringVar(&f.keyFile, "tls-key", "", "PEM `file` of that certificate's key")
+	flags.StringVar(&f.trial, cluster.TrialFlag, "", "only say whether this program could take over stores of this `format`; 'levee upgrade' has it asked")
+	flags.Lookup(cluster.TrialFlag).Hidden = true
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.MarkFlagsMutuallyExclusive("host", "listen")
 	return cmd
 }
 
-func (f *upFlags) run(cmd *cobra.Command, args []string) (err error) {
+func (f *upFlags) run(cmd *cobra.Command, args []string) error {
+	if f.trial != "" {
+		program, err := cluster.Trial(f.options, f.trial)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(program)
+	}
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	f.options.Succession = cluster.NewSuccession(cancel)
+	err := f.supervise(ctx, cmd, args)
+	return errors.Join(err, f.options.Succession.Pass(cmd.Context()))
+}
+
+func (f *upFlags) supervise(ctx context.Context, cmd *cobra.Command, args []string) (err error) {
 	if f.duration < 0 {
 		return usagef("--for cannot be negative")
 	}
-	if len(args) > 0 || slices.ContainsFunc([]string{"subregions", "seed", "set", "past"}, cmd.Flags().Changed) {
+	named := len(args) > 0 || slices.ContainsFunc([]string{"subregions", "seed", "set", "past"}, cmd.Flags().Changed)
+	if named && !f.options.Succession.Inherited { // by then the file, or the built-in scenario, may be another
 		f.options.Scenario, err = f.scenario.load(args)
 		if err != nil {
 			return err
 		}
 	}
 	f.options.Webhook = cmp.Or(f.options.Webhook, os.Getenv("LEVEE_WEBHOOK"))
-	ctx, cancel := context.WithCancel(cmd.Context())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// These would end or stop the network if nobody read its output. A hangup also follows a renewal, by custom.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGTTOU)

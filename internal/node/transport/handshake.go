@@ -104,7 +104,7 @@ func (l *Links) answer(socket net.Conn) (*Conn, error) {
 }
 
 func (l *Links) keepDialing(ctx context.Context, to message.Addr) {
-	warnAt := time.Now().Add(warnAfter)
+	warnAt, upgradedAt := time.Now().Add(warnAfter), time.Now().Add(upgradeSpread)
 	for wait := firstRedial; ctx.Err() == nil; wait = min(2*wait, LongestRedial) {
 		if c, err := l.call(l.ctx, to); err == nil {
 			began, stop := time.Now(), context.AfterFunc(ctx, c.Close)
@@ -119,7 +119,7 @@ func (l *Links) keepDialing(ctx context.Context, to message.Addr) {
 				level, warnAt = slog.LevelWarn, time.Now().Add(warnEvery)
 			}
 			l.options.Log.Log(ctx, level, "no link", "peer", to.String(), "error", err)
-			if errors.As(err, new(otherReleaseError)) {
+			if errors.As(err, new(otherReleaseError)) && (!l.options.Upgrading || time.Now().After(upgradedAt)) {
 				wait = otherReleaseRedial
 			}
 		}

@@ -67,6 +67,8 @@ type Options struct {
 	Era func(called message.Role) int
 	Log *slog.Logger
 
+	// Upgrading says that peers of another release are about to restart with this one.
+	Upgrading bool
 	// release is set by tests, in place of the program's.
 	release string
 }

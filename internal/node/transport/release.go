@@ -7,6 +7,7 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"time"
 
 	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/proto/message"
@@ -21,6 +22,8 @@ const (
 	maxReleaseName = 32
 	// otherReleaseRedial is the pause after such a refusal. The link may be paid for by the byte.
 	otherReleaseRedial = 2 * handshakeTimeout
+	// upgradeSpread is how long a process that is Upgrading does without that pause.
+	upgradeSpread = 10 * time.Second
 )
 
 // plainRelease keeps a captured node's text out of terminals.

@@ -48,6 +48,27 @@ func TestAnotherReleaseIsRefusedByNameAndBacksOff(t *testing.T) {
 	}
 }
 
+func TestInAnUpgradeAnotherReleaseIsSoonDialledAgain(t *testing.T) {
+	t.Parallel()
+	ca := must(NewCA())
+	control := start(t, ca, control0)
+	control.Start()
+	dials := make(chan bool, 100)
+	start(t, ca, storage0, func(o *Options) {
+		o.release, o.Upgrading = "9.0.0", true
+		o.Resolve = func(message.Addr) (string, error) {
+			dials <- true
+			return control.address(), nil
+		}
+	}).Start(control0)
+	<-dials
+	select {
+	case <-dials:
+	case <-time.After(otherReleaseRedial / 2):
+		t.Error("it has backed off")
+	}
+}
+
 // Up to 0.4.0, a caller takes any four bytes for a welcome, and dials again within 2 s of a close.
 func TestACallerThatNamesNoReleaseIsLeftWaiting(t *testing.T) {
 	t.Parallel()

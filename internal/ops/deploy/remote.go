@@ -35,6 +35,8 @@ type remote struct {
 	tls       *tls.Config
 	// switchboards may put a call through, if the machine only dials.
 	switchboards []remote
+	// token takes the place of TLS for the supervisor of a single machine, which listens on loopback.
+	token string
 }
 
 // machineName is the name in a machine's own certificate.
@@ -85,6 +87,10 @@ func (r remote) call(ctx context.Context, method, path string, body io.Reader) (
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+r.addresses[0]+path, body)
 	if err != nil {
 		return nil, err
+	}
+	if r.token != "" {
+		request.URL.Scheme = "http"
+		request.Header.Set("Authorization", "Bearer "+r.token)
 	}
 	response, err := (&http.Transport{DialTLSContext: r.dial, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {

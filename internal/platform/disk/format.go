@@ -15,6 +15,9 @@ const (
 // formats lists every format that this release opens, oldest first.
 var formats = []string{Format1, Format}
 
+// Opens reports whether this release opens a store of a format.
+func Opens(format string) bool { return slices.Contains(formats, format) }
+
 // OwnerKey holds the format and the owner, in a store that a node has used.
 var OwnerKey = []byte("!owner")
 

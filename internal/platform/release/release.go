@@ -7,7 +7,8 @@ import (
 )
 
 // Name is that of the newest section of the changelog. Only processes with the same one are linked.
-const Name = "0.5.0"
+// Only tests change it, to be another release.
+var Name = "0.5.0"
 
 // Version is the release, followed by the commit if Go recorded one: "0.5.0+0123456789ab".
 // A build from an archive, or with -buildvcs=false, has no commit.

@@ -45,6 +45,7 @@ func (c *Cluster) serveFaults() (url string, err error) {
 	}))
 	if c.options.Host == "" {
 		mux.HandleFunc("POST /share", c.answerRoot(c.takeUpdate))
+		c.serveUpgrades(mux)
 	}
 	guarded := func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.info.SupervisorToken)) != 1 {

@@ -53,6 +53,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	cmd := exec.Command(c.options.Executable, "run", string(m.who.Role), strconv.Itoa(m.who.Index), "--dir", c.Directory().Path)
 	cmd.Path = cmp.Or(c.runningProgram, cmd.Path)
 	launch := Launch{OutputFails: c.outputFails(), Record: c.options.Record, Troubles: m.faults.Troubles()}
+	launch.Upgrading = c.options.Succession != nil && c.options.Succession.Inherited && !c.isPublished()
 	var manner scheduling
 	if m.who.Role != message.Control { // the others work under one lock, and idle threads would only spin
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")

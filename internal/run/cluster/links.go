@@ -67,7 +67,7 @@ func (r *refuser) Accept() (net.Conn, error) {
 
 // Links prepares the process's links, and listens if the handler takes calls.
 func (p *Process) Links(h transport.Handler) (_ *transport.Links, err error) {
-	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Era: p.eraTowards, Log: p.Log}
+	o := transport.Options{Handler: h, Identity: p.Keys.Identity, Resolve: p.Resolve, Era: p.eraTowards, Log: p.Log, Upgrading: p.Launch.Upgrading}
 	if p.Launch.Backhaul != (backhaul.Link{}) {
 		o.Detour = backhaul.Imitate(p.Launch.Backhaul)
 	}

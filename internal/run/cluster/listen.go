@@ -97,6 +97,7 @@ func (a *apiPorts) close() {
 
 func (c *Cluster) openAPI() error {
 	c.api = &apiPorts{killed: c.killed, addresses: map[int]string{}, unused: map[int]net.Listener{}}
+	c.inherit()
 	if c.options.Host == "" {
 		return c.openLocalAPI()
 	}
@@ -127,7 +128,7 @@ func (c *Cluster) openLocalAPI() error {
 		}
 		c.api.own = &id
 	}
-	if c.options.Listen != "" {
+	if c.options.Listen != "" && c.api.addresses[0] == "" {
 		if err := c.api.open(0, listen, c.killed); err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)
 		}

@@ -44,6 +44,8 @@ type Launch struct {
 	Troubles          fault.Troubles
 	// OutputFails says that the supervisor's does.
 	OutputFails bool `json:",omitempty"`
+	// Upgrading is as in transport.Options.
+	Upgrading bool `json:",omitempty"`
 
 	// Controls has every control process's URL. A control process finds its
 	// listener at apiDescriptor.
@@ -70,6 +72,8 @@ type order struct {
 	Placement *revision.Placement `json:",omitempty"`
 	// Grown has a sensors process switch on those that it has since been given keys for.
 	Grown bool `json:",omitempty"`
+	// Halt has a sensors process leave its sensors to the next one.
+	Halt bool `json:",omitempty"`
 	// Certificate replaces a control process's Launch.API, and OutputFails any process's.
 	Certificate *transport.Identity `json:",omitempty"`
 	OutputFails *bool               `json:",omitempty"`
@@ -229,6 +233,7 @@ type Hooks struct {
 	// Strike does a fault to sensors in the field.
 	Strike func(scenario.Fault)
 	Grow   func() error
+	Halt   func() error
 	Renew  func(transport.Identity) error
 	// AwaitReady returns once the process can do its work.
 	AwaitReady func(context.Context)
@@ -282,7 +287,7 @@ func (p *Process) Announce() {
 
 func (p *Process) follow(o *order) sign {
 	var hooks Hooks
-	if reached(p.serving) || o.Field != nil || o.Grown || o.Certificate != nil || o.Snapshot != "" {
+	if reached(p.serving) || o.Field != nil || o.Grown || o.Halt || o.Certificate != nil || o.Snapshot != "" {
 		<-p.serving
 		hooks = p.hooks
 	}
@@ -299,6 +304,11 @@ func (p *Process) follow(o *order) sign {
 	}
 	if o.Grown {
 		if err := hooks.Grow(); err != nil {
+			return sign{Done: o.ID, Error: err.Error()}
+		}
+	}
+	if o.Halt {
+		if err := hooks.Halt(); err != nil {
 			return sign{Done: o.ID, Error: err.Error()}
 		}
 	}

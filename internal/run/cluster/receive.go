@@ -65,6 +65,7 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	mux.HandleFunc("PUT /disturbed", c.answerRoot(c.takeDisturbed))
 	mux.HandleFunc("GET /stores/{role}/{index}", c.answerRoot(c.giveStore))
 	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
+	c.serveUpgrades(mux)
 	server := &http.Server{
 		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxRootCallers).Track,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),

@@ -49,6 +49,8 @@ type Options struct {
 
 	// Executable is the levee binary. The default is this one.
 	Executable string
+	// Succession, if set, takes the orders of `levee upgrade`.
+	Succession *Succession
 	// Notify, if set, is told of each fault and unexpected exit. It must not block.
 	Notify func(message string)
 	// OutputFails, if set, reports whether those notices reach nobody.
@@ -130,6 +132,9 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c.running.Store(new([]*member))
 	if err := c.start(ctx); err != nil {
 		c.abandoned = c.Directory() != nil && !c.resumed
+		if ctx.Err() == nil {
+			c.fallBack(err)
+		}
 		return nil, errors.Join(err, c.Stop())
 	}
 	return c, nil
@@ -318,15 +323,10 @@ func (c *Cluster) shutDown() error {
 	err := c.unpublish()
 	c.background.Wait()
 	// Control goes first, so that it raises no alarm about the others.
-	for _, control := range []bool{true, false} {
-		var stopping sync.WaitGroup
-		for _, m := range c.members() {
-			if (m.who.Role == message.Control) == control {
-				stopping.Go(func() { c.stopMember(m) })
-			}
-		}
-		stopping.Wait()
-	}
+	c.eachOf(c.stopMember, message.Control)
+	c.eachOf(c.stopMember, message.Storage, message.Radio)
+	c.handOver()
+	c.eachOf(c.stopMember, message.Sensors)
 	if c.api != nil {
 		c.api.close()
 	}
@@ -340,6 +340,17 @@ func (c *Cluster) shutDown() error {
 		err = errors.Join(err, c.lock.Close())
 	}
 	return err
+}
+
+// eachOf does something to the members of some roles, side by side.
+func (c *Cluster) eachOf(do func(*member), roles ...message.Role) {
+	var group sync.WaitGroup
+	for _, m := range c.members() {
+		if slices.Contains(roles, m.who.Role) {
+			group.Go(func() { do(m) })
+		}
+	}
+	group.Wait()
 }
 
 func (c *Cluster) stopMember(m *member) {

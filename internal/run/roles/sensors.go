@@ -43,7 +43,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 	if len(all.running) == 1 {
 		debug.FreeOSMemory()
 	}
-	return p.Serve(ctx, cluster.Hooks{Strike: all.strike, Grow: func() error { return all.grow(ctx) }}, func(ctx context.Context) error {
+	return p.Serve(ctx, cluster.Hooks{Strike: all.strike, Halt: all.halt, Grow: func() error { return all.grow(ctx) }}, func(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	})
@@ -89,7 +89,8 @@ func (p *sensorsProcess) add(ctx context.Context, d *deploy.Directory, k deploy.
 	}
 	layout := p.Radios()
 	layout.Plan = d.Plan
-	radios, err := radiohost.NewSensors(radiohost.SensorsOptions{Layout: layout, Sensors: ids, Dial: cluster.RadioDialer(p.links), Log: p.Log})
+	wereOn := p.takeHalted()
+	radios, err := radiohost.NewSensors(radiohost.SensorsOptions{Layout: layout, Sensors: ids, Halted: wereOn, Dial: cluster.RadioDialer(p.links), Log: p.Log})
 	if err != nil {
 		return err
 	}
@@ -109,6 +110,9 @@ func (p *sensorsProcess) add(ctx context.Context, d *deploy.Directory, k deploy.
 			h.sensors.Schedule(f)
 		}
 		h.sensors.Start(now)
+		for id := range wereOn { // a spare would otherwise wait to hear of its enrolment again
+			h.sensors.Install(now, id)
+		}
 	})
 	for _, id := range ids {
 		p.running[id] = true

@@ -18,8 +18,10 @@ type SensorsOptions struct {
 	Layout
 	// Sensors all have their homes in one zone.
 	Sensors []roster.SensorID
-	Dial    Dial
-	Log     *slog.Logger
+	// Halted has what Halt returned in the last process, for the sensors that go on from there.
+	Halted map[roster.SensorID]roster.Time
+	Dial   Dial
+	Log    *slog.Logger
 }
 
 // Sensors runs sensors in real time, on one connection. Calls on them never
@@ -89,7 +91,23 @@ func (s *Sensors) Attach(now roster.Time, addr transceiver.Addr, station transce
 	p.attach()
 	if s.host.timer != nil { // otherwise Run wakes it
 		s.host.alarms.Set(int(p.index), now)
+	} else if until, halted := s.options.Halted[s.options.Sensors[p.index]]; halted {
+		station.Wake(until + 1)
 	}
+}
+
+// Halt stops the sensors for good, and Do with them. It returns those that were on, and the time up to which they have done their work.
+// Unlike the other methods, it is called outside Do.
+func (s *Sensors) Halt() (on []roster.SensorID, until roster.Time) {
+	s.host.lock.Lock()
+	until, s.host.handling = s.host.time(), true
+	for i, id := range s.options.Sensors {
+		if station := s.host.ports[i].station; station != nil {
+			station.Wake(until)
+			on = append(on, id)
+		}
+	}
+	return on, until
 }
 
 // Detach powers a sensor off. Its timer and the outcomes of its frames are lost.

@@ -181,6 +181,9 @@ func (h *stations) run(ctx context.Context, dial Dial, zone int, log *slog.Logge
 	h.armed, h.timer = roster.Never, time.AfterFunc(time.Hour, func() {
 		_ = h.batch(func() error { h.armed = roster.Never; return nil })
 	})
+	if h.events != nil {
+		h.settle() // sensors that were halted go on at once
+	}
 	h.lock.Unlock()
 	// Power comes on after the first dial, so that the first frames are not lost needlessly.
 	powerOn := sync.OnceFunc(func() {

@@ -1,6 +1,7 @@
-"""A network is stopped, is given bad input, and is started again by the next release."""
+"""A network goes to the next release: by being stopped and started, or by `levee upgrade`."""
 
 import os
+import pathlib
 import re
 import subprocess
 
@@ -56,4 +57,45 @@ def upgrade(r: Run) -> None:
     in_force(r, retention="1464h", subregions=7)
     first, second = (run(r, "sim", "storm", "--subregions", "3", "--for", "2m", "--seed", str(r.seed), "--json") for _ in range(2))
     r.expect("P88", "a simulation repeats itself", first[0] == 0 and first[1].partition("{")[2] == second[1].partition("{")[2], first[1][:200])
+    r.finish()
+
+
+def install(r: Run, mark: bytes) -> None:
+    """Puts a program in place for every machine. Its mark makes it another file."""
+    fresh = pathlib.Path(r.folder, "levee.new")
+    fresh.write_bytes(pathlib.Path(os.environ["LEVEE_BIN"]).read_bytes() + mark)
+    fresh.chmod(0o700)
+    r.binary = str(fresh.replace(fresh.with_suffix("")))
+
+
+def installed(r: Run) -> None:
+    r.down()
+    install(r, b"old")
+
+
+@drill(scenario(subregions=6, flood="2-3"), machines=True, history=installed)
+def upgrade_together(r: Run) -> None:
+    """Every machine is upgraded twice in a flood, the second time without one that is off."""
+    for mark, age, off in ((b"new", 60, []), (b"newer", 130, ["east-2"])):
+        r.at(age)
+        install(r, mark)
+        began = now()
+        r.halt(*off)
+        for n in (1, 4) if off else ():
+            r.caused("kill storage %d" % n, began)
+        began = now()
+        status = r.levee("upgrade", may_refuse=bool(off))
+        for who in ("storage 0-5", "control 0-1", "radio 0", "sensors 0"):
+            r.caused("restart " + who, began)
+        r.expect("P230", "an upgrade says how it has ended", status == (3 if off else 0) and "it is answering" in r.said, r.said)
+        labels = [x["label"] for x in r.read(0, "/v1/readings", kind="pressure", above=80, last="20s").get("subregions", ())]
+        r.expect("P230", "the new release answers when the command ends", len(labels) - labels.count("unavailable") == 6 - 2 * len(off), labels)
+        r.expect("P230", "an upgrade ends no supervisor", all(process.poll() is None for process in r.running.values()))
+        began = now()
+        for name in off:
+            r.switch_on(name)
+            r.sleep(3)
+            for n in (1, 4):
+                r.caused("restart storage %d" % n, began)
+        r.whole()
     r.finish()

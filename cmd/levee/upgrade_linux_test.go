@@ -1,0 +1,231 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/release"
+)
+
+// A copy of the test binary is another release if it ends in a tail, which has that release's name and the role that fails to start in it.
+const tailFormat, tailSize = "release %-16s fails %-16s", 47
+
+func init() {
+	program, err := os.Open("/proc/self/exe")
+	if err != nil {
+		panic(err)
+	}
+	defer program.Close()
+	var name, role string
+	_, _ = program.Seek(-tailSize, io.SeekEnd)
+	if _, err := fmt.Fscanf(program, "release %s fails %s", &name, &role); err != nil {
+		return
+	}
+	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role {
+		os.Exit(9)
+	}
+}
+
+// fleet is a site on which each machine has a binary of its own, and so has the operator's desk.
+type fleet struct {
+	*site
+	bin string
+}
+
+func newFleet(t *testing.T, machines ...string) fleet {
+	f := fleet{&site{running{T: t, dir: t.TempDir()}, freePorts(t, 60), map[string]string{}, map[string]*command{}}, t.TempDir()}
+	if machines != nil {
+		levee(t, 0, "init", small, "--set", "protocol.period=5s", "--dir", f.dir, "--record", "--start-in", "5s", "--hosts", f.list(machines...))
+	}
+	return f
+}
+
+func (f fleet) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+// install replaces the machines' binaries, as a package manager does.
+func (f fleet) install(name, failing string, hosts ...string) {
+	self, err := os.Executable()
+	f.must(err)
+	built := filepath.Join(f.bin, "built")
+	// Another process writes it, since a child of this one would inherit the open file, and keep it from being run.
+	f.must(exec.Command("sh", "-c", `cp "$0" "$1" && printf %s "$2" >> "$1"`, self, built, fmt.Sprintf(tailFormat, name, failing)).Run())
+	for _, host := range hosts {
+		f.must(os.RemoveAll(filepath.Join(f.bin, host)))
+		f.must(os.Link(built, filepath.Join(f.bin, host)))
+	}
+	f.must(os.Remove(built))
+}
+
+func (f fleet) begin(host string, args ...string) *command {
+	return beginBy(f.T, func(_ string, args ...string) *exec.Cmd { return exec.Command(filepath.Join(f.bin, host), args...) }, args...)
+}
+
+func (f fleet) start(hosts ...string) {
+	for _, host := range hosts {
+		if f.shares[host] == "" {
+			f.shares[host] = filepath.Join(f.TempDir(), host)
+			f.must(os.CopyFS(f.shares[host], os.DirFS(filepath.Join(f.dir, "hosts", host))))
+		}
+		f.ups[host] = f.begin(host, "up", "--host", host, "--dir", f.shares[host], "--stop-on-death")
+	}
+	for _, host := range hosts {
+		awaitReady(f.T, f.ups[host], f.shares[host])
+	}
+	f.running = open(f.T, f.dir)
+}
+
+func (f fleet) upgrade(status int, says string, flags ...string) {
+	f.Helper()
+	c := f.begin("desk", append([]string{"upgrade", "--dir", f.dir}, flags...)...)
+	if <-c.exited; c.ProcessState.ExitCode() != status || !strings.Contains(c.output.String(), says) {
+		f.Fatalf("levee upgrade: %v, want status %d and %q", c.ProcessState, status, says)
+	}
+}
+
+func (f fleet) requireRelease(name string) {
+	f.Helper()
+	f.awaitComplete()
+	eventually(f.T, "every node at release "+name, func() bool {
+		status, err := f.client.Status(f.Context())
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return !strings.HasPrefix(n.Version, name) })
+	})
+	for host, up := range f.ups {
+		if !alive(up.Process.Pid) {
+			f.Fatalf("the supervisor of %s has ended", host)
+		}
+	}
+}
+
+// requireEveryReading leaves no slot silent since an earlier answer began.
+func (f fleet) requireEveryReading(before *api.Answer) {
+	f.Helper()
+	all := *before
+	all.Watermark = api.TimeOf(time.Now())
+	f.requireRowsOnce(&all, "every reading", func(a *api.Answer) bool { return a.Label == api.Complete && a.Watermark >= all.Watermark })
+}
+
+var fleetMachines, fleetHosts = []string{"hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage"}, []string{"hq", "a", "b", "c"}
+
+func TestAnUpgradeLosesNoReading(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetMachines...)
+	d, err := deploy.Open(f.dir)
+	f.must(err)
+	b, _ := d.Host("b")
+	taken, err := net.Listen("tcp", d.SupervisorAddress(b)) // so b can only dial, as behind NAT
+	f.must(err)
+	defer taken.Close()
+	f.install("old", "none", fleetHosts...)
+	f.start(fleetHosts...)
+	before := f.awaitComplete()
+	load := begin(t, "load", "--dir", f.dir, "--for", "1h")
+
+	f.install("new", "none", "desk", "hq", "a", "c")
+	f.upgrade(1, "\nb: "+filepath.Join(f.bin, "b")+" is old")
+	levee(t, 0, "fault", "restart", "storage", "2", "--dir", f.shares["c"])
+	f.must(os.Remove(filepath.Join(f.bin, "b")))
+	f.must(os.WriteFile(filepath.Join(f.bin, "b"), []byte("half a download"), 0o700))
+	f.upgrade(1, "cannot take over")
+	f.requireRelease("old")
+
+	f.install("broken", "control", append(fleetHosts, "desk")...)
+	f.upgrade(1, "The old program is answering again")
+	f.requireRelease("old")
+
+	f.install("new", "none", append(fleetHosts, "desk")...)
+	f.upgrade(0, "4 of 4 machines run new")
+	if a := f.ask(recent()); a.Label == api.Unavailable {
+		t.Errorf("the command has ended before the network answers: %+v", a.Subregions)
+	}
+	f.requireRelease("new")
+	f.requireEveryReading(before)
+	requirePromisesKept(t, load, f.dirs()...)
+
+	// The copies are a whole network, with its program.
+	for _, host := range fleetHosts {
+		if status := f.ups[host].end(syscall.SIGTERM); status != 0 {
+			t.Errorf("%s stopped with status %d", host, status)
+		}
+		share := f.shares[host]
+		f.must(os.Rename(share, share+".failed"))
+		f.must(os.Rename(filepath.Join(share+".failed", deploy.FallbackDir), share))
+		f.must(os.Rename(filepath.Join(share, "levee"), filepath.Join(f.bin, host)))
+	}
+	f.start(fleetHosts...)
+	f.requireRelease("old")
+	f.requireRows(before)
+}
+
+func TestAnUpgradeGoesOnWithoutAMachineThatIsOut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetMachines...)
+	f.install("old", "none", fleetHosts...)
+	f.start(fleetHosts...)
+	before := f.awaitComplete()
+	f.install("new", "none", append(fleetHosts, "desk")...)
+
+	frozen := []int{f.ups["c"].Process.Pid, running{T: t, dir: f.shares["c"]}.pid("storage", 2)}
+	thaw := func() { _, _ = syscall.Kill(frozen[0], syscall.SIGCONT), syscall.Kill(frozen[1], syscall.SIGCONT) }
+	defer func() { _ = f.ups["c"].Process.Signal(syscall.SIGCONT) }()
+	f.must(syscall.Kill(frozen[0], syscall.SIGSTOP))
+	f.upgrade(3, "would cut off subregions 2")
+	f.must(syscall.Kill(frozen[1], syscall.SIGSTOP))
+	f.upgrade(3, "3 of 4 machines run new")
+	thaw()
+
+	// A command that is killed while the machine prepares holds nothing up.
+	killed := f.begin("desk", "upgrade", "--dir", f.dir)
+	copies := func() []string {
+		var all []string
+		for share := range maps.Values(f.shares) {
+			found, _ := filepath.Glob(filepath.Join(share, deploy.FallbackDir+"*"))
+			all = append(all, found...)
+		}
+		return all
+	}
+	eventually(t, "the last copy begun", func() bool { return len(copies()) == len(fleetHosts) })
+	killed.end(syscall.SIGKILL)
+	f.upgrade(0, "4 of 4 machines run new")
+	f.requireRelease("new")
+	f.requireEveryReading(before)
+	if f.upgrade(0, "No machine keeps", "--discard-copies"); len(copies()) > 0 {
+		t.Errorf("%q are left", copies())
+	}
+}
+
+func TestOneMachineIsUpgradedAndGoesBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.install("old", "none", "desk")
+	f.ups["desk"] = f.begin("desk", "up", small, "--set", "protocol.period=5s", "--set", "layout.spares=1", "--dir", f.dir, "--listen", "127.0.0.1:0")
+	awaitReady(t, f.ups["desk"], f.dir)
+	f.running = open(t, f.dir)
+	levee(t, 0, "sensors", "enroll", "48", "--dir", f.dir)
+	f.reports(48, true)
+	before := f.awaitComplete()
+	for _, name := range []string{"new", "old"} {
+		f.install(name, "none", "desk")
+		f.upgrade(0, "it is answering")
+		f.requireRelease(name)
+	}
+	f.install("broken", "storage", "desk")
+	f.upgrade(1, "The old program is answering again")
+	f.requireEveryReading(before)
+}

@@ -1,0 +1,147 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/levee/internal/platform/files"
+)
+
+// The fallback is a directory as it was when an upgrade stopped its stores, with the program that ran it.
+// The stores' tables never change, so it has hard links to those, and copies only the small rest.
+const (
+	// FallbackDir is whole or absent.
+	FallbackDir     = "before-upgrade"
+	nextFallback    = FallbackDir + ".new"
+	earlierFallback = FallbackDir + ".old"
+	programFile     = "levee"
+)
+
+// FallbackProgram returns the path of the program that ran before the last upgrade.
+func (d *Directory) FallbackProgram() string { return filepath.Join(d.Path, FallbackDir, programFile) }
+
+func isTable(name string) bool { return filepath.Ext(name) == ".sst" }
+
+// fallbackFiles lists what a fallback holds, by folder.
+func (d *Directory) fallbackFiles() (map[string][]fs.FileInfo, error) {
+	folders := []string{"."}
+	for _, who := range d.On(d.manifest.Share) {
+		folders = append(folders, string(who.Role), ProcessDir(who), filepath.Join(ProcessDir(who), StoreDir))
+	}
+	all := map[string][]fs.FileInfo{}
+	for _, folder := range slices.Compact(slices.Sorted(slices.Values(folders))) {
+		entries, err := os.ReadDir(d.File(folder))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		all[folder] = nil
+		for _, entry := range entries {
+			wanted := filepath.Base(folder) == StoreDir || entry.Name() != InfoFile && slices.Contains([]string{".json", ".yaml", ".sha256"}, filepath.Ext(entry.Name()))
+			info, err := os.Stat(filepath.Join(d.Path, folder, entry.Name()))
+			switch {
+			case !wanted || errors.Is(err, fs.ErrNotExist): // a store that runs deletes files
+			case err != nil:
+				return nil, err
+			case info.Mode().IsRegular():
+				all[folder] = append(all[folder], info)
+			}
+		}
+	}
+	return all, nil
+}
+
+// PrepareFallback copies the program, and checks that the rest can follow. The stores may be running.
+func (d *Directory) PrepareFallback(program string) error {
+	all, err := d.fallbackFiles()
+	if err := errors.Join(err, d.TidyFallback(), os.Mkdir(d.File(nextFallback), 0o700)); err != nil {
+		return err
+	}
+	copied := filepath.Join(d.Path, nextFallback, programFile)
+	needed := int64(256 << 20) // for the program, and to leave the stores some
+	for folder, infos := range all {
+		for _, info := range infos {
+			if isTable(info.Name()) {
+				needed += info.Size() / 10 // a link takes space once the store has rewritten that table
+			} else {
+				needed += info.Size()
+			}
+		}
+		if i := slices.IndexFunc(infos, func(info fs.FileInfo) bool { return isTable(info.Name()) }); i >= 0 {
+			if err := os.Link(filepath.Join(d.Path, folder, infos[i].Name()), copied); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("the copy to go back to needs hard links: %w", err)
+			}
+			if err := os.RemoveAll(copied); err != nil {
+				return err
+			}
+		}
+	}
+	space, err := vfs.Default.GetDiskUsage(d.Path)
+	if err != nil {
+		return err
+	}
+	if int64(space.AvailBytes) < needed {
+		return fmt.Errorf("the copy to go back to needs %d MB free in %s, which has %d", needed/1e6, d.Path, space.AvailBytes/1e6)
+	}
+	if err := vfs.Copy(vfs.Default, program, copied); err != nil {
+		return err
+	}
+	return os.Chmod(copied, 0o700)
+}
+
+// KeepFallback finishes the one that was prepared, in place of any earlier one. No store may be running.
+func (d *Directory) KeepFallback() error {
+	all, err := d.fallbackFiles()
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(256) // syncs that wait together share the disk's flushes
+	for folder, infos := range all {
+		from, to := d.File(folder), filepath.Join(d.Path, nextFallback, folder)
+		err = errors.Join(err, os.MkdirAll(to, 0o700))
+		for _, info := range infos {
+			group.Go(func() error {
+				from, to := filepath.Join(from, info.Name()), filepath.Join(to, info.Name())
+				if isTable(from) {
+					return os.Link(from, to)
+				}
+				return vfs.Copy(vfs.Default, from, to)
+			})
+		}
+	}
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	for folder := range all {
+		group.Go(func() error { return files.Sync(filepath.Join(d.Path, nextFallback, folder)) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := os.Rename(d.File(FallbackDir), d.File(earlierFallback)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(os.Rename(d.File(nextFallback), d.File(FallbackDir)), files.Sync(d.Path))
+}
+
+// TidyFallback removes one that was not finished or has been replaced, which may take a while.
+func (d *Directory) TidyFallback() error {
+	return errors.Join(os.RemoveAll(d.File(nextFallback)), os.RemoveAll(d.File(earlierFallback)))
+}
+
+// DiscardFallback removes the fallback, if there is one.
+func (d *Directory) DiscardFallback() error {
+	if err := d.TidyFallback(); err != nil || !exists(d.File(FallbackDir)) {
+		return err
+	}
+	return errors.Join(os.Rename(d.File(FallbackDir), d.File(earlierFallback)), d.TidyFallback())
+}

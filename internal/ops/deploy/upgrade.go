@@ -1,0 +1,220 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/release"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Upgrade restarts a running network's machines together, with the program that has been installed on them.
+// It keeps no record of its progress, so after any failure it is simply made again. See journal/upgrade-together.md.
+type Upgrade struct {
+	// HostChange needs only its Dir, Field, Learn and Report.
+	HostChange
+	Program release.Program
+	// LeaveBehind goes on without silent machines on which a subregion still depends. It gains the rest of the
+	// network its upgrade. It is off because those subregions are then unavailable until their machines follow.
+	// Turn it on when somebody is about to restart them by hand.
+	LeaveBehind bool
+
+	network shareWriter
+	// before has the machines that answered at first.
+	before map[string]MachineState
+}
+
+// errNoStart means that a machine has tried the program, in vain.
+var errNoStart = errors.New("could not run it")
+
+// withHosts keeps other changes of the machines out while do runs.
+func (u *Upgrade) withHosts(ctx context.Context, do func([]Host) error) error {
+	if _, err := Open(u.Dir); err != nil {
+		return err
+	}
+	held, err := Lock(filepath.Join(u.Dir, applyLockDir))
+	if err != nil {
+		return fmt.Errorf("the machines are being changed already: %w", err)
+	}
+	defer func() { _ = held.Close() }()
+	if err := u.checkEra(ctx); err != nil {
+		return err
+	}
+	if u.network, err = u.revise(func(*Root) error { return nil }); err != nil {
+		return err
+	}
+	if !u.network.Spread() {
+		return do([]Host{{Name: "this machine"}})
+	}
+	u.switchboards = u.network.dialled()
+	return do(u.network.Hosts())
+}
+
+// Discard removes every machine's fallback.
+func (u *Upgrade) Discard(ctx context.Context) error {
+	return u.withHosts(ctx, func(hosts []Host) error {
+		ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+		defer cancel()
+		if err := errors.Join(u.each(hosts, func(_ int, machine remote) error {
+			reply, err := machine.call(ctx, http.MethodDelete, upgradePath, u.stamped(UpgradeOrder{}))
+			if err != nil {
+				return err
+			}
+			return reply.Close()
+		})...); err != nil {
+			return fmt.Errorf("%w\nAny other machine has removed its copy. For the rest, %w", err, ErrUnfinished)
+		}
+		u.Report("No machine keeps a copy to go back to any more.")
+		return nil
+	})
+}
+
+// Run returns nil once every machine runs the program, and the network answers as it did.
+func (u *Upgrade) Run(ctx context.Context) error {
+	return u.withHosts(ctx, func(hosts []Host) error {
+		var silence error
+		if u.before, silence = u.states(ctx, hosts); len(u.before) == 0 {
+			return silence
+		}
+		if err := u.noteServing(ctx); err != nil {
+			return err
+		}
+		reached := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return u.before[h.Name].Run == "" })
+		due := slices.DeleteFunc(slices.Clone(reached), func(h Host) bool { return u.before[h.Name].Program.Is(u.Program) || u.before[h.Name].Leaving })
+		forward := func(Host) UpgradeOrder { return UpgradeOrder{Program: u.Program} }
+		if len(due) > 0 {
+			if err := u.checkLeftBehind(ctx); err != nil {
+				return errors.Join(silence, err)
+			}
+			if err := u.order(ctx, due, forward); err != nil {
+				return fmt.Errorf("nothing was changed, since not every machine is ready for %s:\n%w", u.Program, err)
+			}
+			u.Report("Restarting %d of %d machines with %s.", len(due), len(hosts), u.Program)
+		}
+		err := u.converge(ctx, reached, forward)
+		if errors.Is(err, errNoStart) && len(due) > 0 {
+			return u.goBack(ctx, due, err)
+		} else if err != nil {
+			return fmt.Errorf("%w\nTo go back, see Upgrading in docs/runbooks.md. To wait longer, %w", err, ErrUnfinished)
+		}
+		u.Report("%d of %d machines run %s, and it is answering.", len(reached), len(hosts), u.Program)
+		if silence != nil {
+			return fmt.Errorf("%w\nOnce these machines answer, %w", silence, ErrUnfinished)
+		}
+		return nil
+	})
+}
+
+// goBack returns the machines that this command has restarted to their programs. Their stores stay as they are.
+func (u *Upgrade) goBack(ctx context.Context, hosts []Host, cause error) error {
+	u.Report("It has failed to start. Going back.")
+	if err := u.converge(ctx, hosts, func(h Host) UpgradeOrder { return UpgradeOrder{Program: u.before[h.Name].Program, Back: true} }); err != nil {
+		return fmt.Errorf("%w\nGoing back has failed too, so see Upgrading in docs/runbooks.md:\n%w", cause, err)
+	}
+	return fmt.Errorf("%w\nThe old program is answering again, and nothing is lost. Install it again, since a machine that restarts runs what is installed", cause)
+}
+
+// leftBehind reports whether a process's machine is silent.
+func (u *Upgrade) leftBehind(who message.Addr) bool {
+	return u.network.Spread() && u.before[u.network.HostOf(who)].Run == ""
+}
+
+// unwatched reports whether all of a subregion's control processes are left behind.
+func (u *Upgrade) unwatched(s int) bool {
+	plan := u.network.Plan
+	return !slices.ContainsFunc(plan.ReplicasOf(plan.ShardOf(s)), func(c int) bool { return !u.leftBehind(message.ControlAddr(c)) })
+}
+
+// cutOff reports whether a subregion needs a process that is left behind, with which the new release will not talk.
+func (u *Upgrade) cutOff(s int) bool {
+	return u.unwatched(s) || u.leftBehind(message.StorageAddr(s)) || u.leftBehind(message.Addr{Role: message.Radio, Index: u.network.RadioOf(s)}) ||
+		slices.ContainsFunc(u.network.Plan.Members(s), func(id roster.SensorID) bool { return u.leftBehind(u.network.RunnerOf(id)) })
+}
+
+// checkLeftBehind tells a machine that is out from one that only this command cannot reach.
+func (u *Upgrade) checkLeftBehind(ctx context.Context) error {
+	for shown := time.Now().Add(cutShows); !u.LeaveBehind; {
+		var blinded api.Subregions
+		for s := range u.network.Plan.Subregions() {
+			if u.unwatched(s) || u.cutOff(s) && slices.Contains(u.serving.wereUp, s) {
+				blinded = append(blinded, s)
+			}
+		}
+		if blinded == nil {
+			break
+		} else if time.Now().After(shown) {
+			return fmt.Errorf("nothing was changed, since the upgrade would cut off subregions %s, whose machines may still be at work. Add --leave-behind or, once they answer, %w", blinded, ErrUnfinished)
+		}
+		sleep(ctx, time.Second)
+		if err := cmp.Or(ctx.Err(), u.noteServing(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// converge waits until the machines have carried out their orders, and the network answers.
+func (u *Upgrade) converge(ctx context.Context, hosts []Host, orderFor func(Host) UpgradeOrder) error {
+	for deadline := time.Now().Add(arrivePatience); ; sleep(ctx, 500*time.Millisecond) {
+		states, err := u.states(ctx, hosts)
+		if err = errors.Join(err, u.checkMachines(ctx, hosts, states, orderFor)); err == nil {
+			err = u.checkAnswering(ctx, states)
+		}
+		if err == nil || errors.Is(err, errNoStart) || ctx.Err() != nil || time.Now().After(deadline) {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+// checkMachines also gives the order to any that has not had it.
+func (u *Upgrade) checkMachines(ctx context.Context, hosts []Host, states map[string]MachineState, orderFor func(Host) UpgradeOrder) (err error) {
+	var due []Host
+	for _, h := range hosts {
+		was, is := u.before[h.Name], states[h.Name]
+		arrived := is.Program.Is(orderFor(h).Program)
+		lost := slices.IndexFunc(was.Running, func(who message.Addr) bool { return !slices.Contains(is.Running, who) })
+		switch {
+		case is.Run == "":
+		case !arrived && is.Failure != "" && is.Run != was.Run:
+			err = errors.Join(err, fmt.Errorf("%s %w: %s", h.Name, errNoStart, is.Failure))
+		case is.Leaving || arrived && !is.Ready:
+			err = errors.Join(err, fmt.Errorf("%s is still starting", h.Name))
+		case !arrived:
+			due, err = append(due, h), errors.Join(err, fmt.Errorf("%s still runs %s", h.Name, is.Program))
+		case lost >= 0 && is.Run != was.Run:
+			err = errors.Join(err, fmt.Errorf("%s %w: %s has stopped", h.Name, errNoStart, was.Running[lost]))
+		}
+	}
+	if due != nil && !errors.Is(err, errNoStart) {
+		err = errors.Join(err, u.order(ctx, due, orderFor))
+	}
+	return err
+}
+
+// checkAnswering requires that each control process answers, that each storage node is heard, and that those which were up are up again.
+func (u *Upgrade) checkAnswering(ctx context.Context, states map[string]MachineState) error {
+	var storage []int
+	for _, machine := range states {
+		for _, who := range machine.Running {
+			if who.Role == message.Control {
+				if _, err := u.controlStatus(ctx, u.network.Directory, who.Index); err != nil {
+					return err
+				}
+			} else if who.Role == message.Storage && !u.cutOff(who.Index) {
+				storage = append(storage, who.Index)
+			}
+		}
+	}
+	if err := u.checkHeard(ctx, u.network, storage, nil); err != nil {
+		return err
+	}
+	return u.checkServing(ctx, u.network, slices.DeleteFunc(storage, func(s int) bool { return !slices.Contains(u.serving.wereUp, s) }))
+}

@@ -1,0 +1,128 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// handoverVariable has a handover, as JSON.
+const handoverVariable = "LEVEE_HANDOVER"
+
+// handover is what a supervisor tells the next. That is of another release, so fields may only be added.
+type handover struct {
+	// Fallback is the program to go back to if the start fails, and Failure why that was done.
+	Fallback, Failure string `json:",omitempty"`
+	// API has the addresses of a single machine's control processes.
+	API map[int]string `json:",omitempty"`
+}
+
+// successor is a program that is to take a supervisor's place.
+type successor struct {
+	path string
+	handover
+}
+
+// Succession lets one program after another be the supervisor, in the same process and with the
+// same command line. So a service manager or a terminal sees nothing end.
+type Succession struct {
+	run  string
+	stop func()
+	// Inherited is set if another program was the supervisor before this one.
+	Inherited bool
+	inherited handover
+
+	// taking is held while an order is prepared, or the fallback tidied.
+	taking  sync.Mutex
+	ordered atomic.Pointer[successor]
+	// next is set once the cluster has stopped for it.
+	next *successor
+}
+
+// NewSuccession takes over from any earlier program. An order calls stop, after which the cluster must be stopped and Pass called.
+func NewSuccession(stop func()) *Succession {
+	s := &Succession{run: rand.Text(), stop: stop}
+	if s.Inherited = json.Unmarshal([]byte(os.Getenv(handoverVariable)), &s.inherited) == nil; s.Inherited {
+		showName()
+		_ = os.Unsetenv(handoverVariable) // the name is valid
+	}
+	return s
+}
+
+// Pass becomes the next program, if there is one and no signal has ended ctx. It returns only otherwise.
+func (s *Succession) Pass(ctx context.Context) error {
+	if s.next == nil {
+		return nil
+	}
+	// From here on a signal does at once what the next program would make of it.
+	signal.Ignore(syscall.SIGHUP)
+	if signal.Reset(os.Interrupt, syscall.SIGTERM); ctx.Err() != nil {
+		return nil //nolint:nilerr // it was asked to stop
+	}
+	err := s.next.exec()
+	return (&successor{runningProgram, handover{Failure: err.Error(), API: s.next.API}}).exec()
+}
+
+func (s *successor) exec() error {
+	text, _ := json.Marshal(s.handover) // strings always encode
+	return fmt.Errorf("%s: %w", s.path, syscall.Exec(s.path, os.Args, append(os.Environ(), handoverVariable+"="+string(text))))
+}
+
+// inherit needs the directory's lock.
+func (c *Cluster) inherit() {
+	if s := c.options.Succession; s != nil {
+		maps.Copy(c.api.addresses, s.inherited.API)
+		s.taking.Lock()
+		go func() {
+			defer s.taking.Unlock()
+			_ = c.Directory().TidyFallback() // or else the next order does
+		}()
+	}
+}
+
+// fallBack has the last program take over again after a start that has failed.
+func (c *Cluster) fallBack(cause error) {
+	if s := c.options.Succession; s != nil && s.inherited.Fallback != "" {
+		c.notify("going back to the last program: %v", cause)
+		s.ordered.Store(&successor{s.inherited.Fallback, handover{Failure: cause.Error()}})
+	}
+}
+
+// handOver readies the directory for a successor, if there is one. Only the sensors may still run. They are halted
+// last, so that they are off for the shortest time.
+func (c *Cluster) handOver() {
+	s := c.options.Succession
+	if s == nil || s.ordered.Load() == nil {
+		return
+	}
+	if s.next = s.ordered.Load(); s.next.Fallback != "" {
+		if err := c.Directory().KeepFallback(); err != nil {
+			s.next = &successor{runningProgram, handover{Failure: "no copy to go back to could be made: " + err.Error()}}
+			c.notify("%s", s.next.Failure)
+		}
+	}
+	if s.next.API = s.inherited.API; c.api != nil {
+		s.next.API = c.api.addresses
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	c.eachOf(func(m *member) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.child.running() {
+			if err := m.give(ctx, order{Halt: true}); err != nil {
+				c.notify("%s may miss the readings of this moment: %v", m.who, err)
+			}
+		}
+	}, message.Sensors)
+}

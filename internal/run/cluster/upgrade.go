@@ -1,0 +1,153 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/release"
+)
+
+const (
+	// TrialFlag has `levee up` print what Trial returns, and start nothing. Every later release must take it.
+	TrialFlag    = "trial"
+	trialTimeout = 30 * time.Second
+	// lastCalls is how long a machine goes on after its order, since others get theirs through its switchboard.
+	lastCalls = time.Second
+)
+
+var ownProgram = sync.OnceValues(func() (release.Program, error) {
+	path, err := os.Executable()
+	if runningProgram != "" {
+		path = runningProgram
+	} else if err != nil {
+		return release.Program{}, err
+	}
+	return release.Running(path)
+})
+
+// OwnProgram describes the program that is running, whatever has become of its file.
+func OwnProgram() (release.Program, error) { return ownProgram() }
+
+// Trial is OwnProgram, if this program can take over a directory whose stores are in the given format. It changes nothing.
+func Trial(o Options, format string) (_ release.Program, err error) {
+	if !disk.Opens(format) {
+		return release.Program{}, fmt.Errorf("it cannot read stores in %s", format)
+	}
+	if o.Host != "" {
+		if o.Dir, err = deploy.FindShare(o.Dir, o.Host); err != nil {
+			return release.Program{}, err
+		}
+	}
+	d, err := deploy.Open(o.Dir)
+	if err == nil {
+		_, err = ReadScenario(d)
+	}
+	if err != nil {
+		return release.Program{}, err
+	}
+	return OwnProgram()
+}
+
+// serveUpgrades adds the calls of `levee upgrade`.
+func (c *Cluster) serveUpgrades(mux *http.ServeMux) {
+	if c.options.Succession != nil {
+		mux.HandleFunc("GET /upgrade", c.answerRoot(c.giveState))
+		mux.HandleFunc("POST /upgrade", c.answerRoot(c.takeOrder))
+		mux.HandleFunc("DELETE /upgrade", c.answerRoot(c.takeOrder))
+	}
+}
+
+func (c *Cluster) giveState(w http.ResponseWriter, _ *http.Request) error {
+	s := c.options.Succession
+	program, err := OwnProgram()
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(deploy.MachineState{
+		Run: s.run, Program: program, Ready: c.isPublished(), Running: c.runningProcesses(), Leaving: s.ordered.Load() != nil, Failure: s.inherited.Failure,
+	})
+}
+
+func (c *Cluster) takeOrder(w http.ResponseWriter, r *http.Request) error {
+	s, d, call := c.options.Succession, c.Directory(), http.NewResponseController(w)
+	words := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultRequest))
+	var order deploy.UpgradeOrder
+	if err := errors.Join(call.EnableFullDuplex(), call.SetReadDeadline(time.Now().Add(2*deploy.StartTimeout)), words.Decode(&order)); err != nil {
+		return err
+	}
+	if err := d.CheckOrder(order); err != nil {
+		return err
+	}
+	s.taking.Lock()
+	defer s.taking.Unlock()
+	if s.ordered.Load() != nil {
+		return errors.New("it is restarting already")
+	}
+	if r.Method == http.MethodDelete {
+		return d.DiscardFallback()
+	}
+	next, err := c.prepare(order)
+	var confirmed bool
+	if err != nil || call.Flush() != nil || words.Decode(&confirmed) != nil || !confirmed {
+		_ = d.TidyFallback() // or else the next order does
+		return err
+	}
+	s.ordered.Store(next)
+	c.notify("restarting with %s", order.Program)
+	time.AfterFunc(lastCalls, s.stop)
+	return nil
+}
+
+// prepare does all of an order that can be done while the processes run.
+func (c *Cluster) prepare(order deploy.UpgradeOrder) (*successor, error) {
+	if runningProgram == "" {
+		return nil, errors.New("only Linux can upgrade a running network")
+	}
+	d := c.Directory()
+	name := os.Args[0] // not the executable's path, since a link may now lead to another
+	if order.Back {
+		name = d.FallbackProgram()
+	}
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return nil, err
+	}
+	found, err := c.try(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot take over: %w", path, err)
+	}
+	if !found.Is(order.Program) {
+		return nil, fmt.Errorf("%s is %s", path, found)
+	}
+	if kept, _ := release.Sum(d.FallbackProgram()); kept == found.SHA256 {
+		return &successor{path: path}, nil // going back leaves the fallback as it is
+	}
+	return &successor{path, handover{Fallback: d.FallbackProgram()}}, d.PrepareFallback(runningProgram)
+}
+
+// try gives a program this one's command line, as a trial.
+func (c *Cluster) try(path string) (found release.Program, _ error) {
+	ctx, cancel := context.WithTimeout(c.ctx, trialTimeout)
+	defer cancel()
+	trial := exec.CommandContext(ctx, path, slices.Concat([]string{"--" + TrialFlag + "=" + disk.Format}, os.Args[1:])...)
+	var said strings.Builder
+	trial.Stderr, trial.WaitDelay = &said, time.Second
+	out, err := trial.Output()
+	if err != nil {
+		line, _, _ := strings.Cut(said.String(), "\n")
+		return found, fmt.Errorf("%w %s", err, line)
+	}
+	err = json.Unmarshal(out, &found)
+	return found, err
+}
