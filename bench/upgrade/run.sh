@@ -23,7 +23,7 @@ token=$(jq -r .token "$dir/cluster.json")
 get() { curl -s -m 2 --cacert "$work/ca" -H "Authorization: Bearer $token" "$@" || true; }
 sleep 50
 from=$(date -u +%FT%TZ)
-"$levee" load --dir "$dir" --for 1h --rate "${RATE:-100}" >/dev/null &
+"$levee" load --dir "$dir" --for 1h --rate "${RATE:-100}" >/dev/null 2>&1 &
 load=$! && pids+=($!)
 for url in $(jq -r '.control[]' "$dir/cluster.json"); do
   while sleep 0.1; do
@@ -42,7 +42,7 @@ for n in 1 2 0; do
   sort -n "$work/answered" | awk 'NR > 1 && $1 - last > most { most = $1 - last } { last = $1 } END { printf "  %.1f s without an answer\n", most }'
 done
 to=$(date -u +%FT%TZ) && sleep 60
-get "$url/v1/readings?kind=pressure&above=80&from=$from&to=$to" | jq -c '{label, expected: [.subregions[].expected] | add, gaps: [.subregions[].gaps[]?] | length}'
+get "$url/v1/readings?kind=pressure&above=80&from=$from&to=$to" | jq -r '"The whole run is \(.["label"]), with \([.subregions[].expected] | add) readings."'
 get "$url/v1/alarms" | jq -r '.alarms[] | "alarm: \(.kind): \(.reason[:100])"'
 kill -INT $load && wait $load
 "$levee" check "$dir" "$dir"/hosts/m*

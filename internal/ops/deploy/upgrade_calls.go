@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -81,7 +82,9 @@ func (u *Upgrade) states(ctx context.Context, hosts []Host) (_ map[string]Machin
 	replies, states := make([]MachineState, len(hosts)), map[string]MachineState{}
 	failures := u.each(hosts, func(i int, machine remote) error {
 		reply, err := machine.call(ctx, http.MethodGet, upgradePath, nil)
-		if err != nil {
+		if err != nil && strings.HasSuffix(err.Error(), "404 page not found") {
+			return fmt.Errorf("%s runs 0.4.0 or earlier, which is upgraded by hand: see Upgrading in docs/runbooks.md", machine.name)
+		} else if err != nil {
 			return err
 		}
 		return errors.Join(json.NewDecoder(io.LimitReader(reply, 16<<20)).Decode(&replies[i]), reply.Close())
