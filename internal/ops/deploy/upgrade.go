@@ -119,6 +119,10 @@ func (u *Upgrade) goBack(ctx context.Context, hosts []Host, cause error) error {
 	if err := u.converge(ctx, hosts, func(h Host) UpgradeOrder { return UpgradeOrder{Program: u.before[h.Name].Program, Back: true} }); err != nil {
 		return fmt.Errorf("%w\nGoing back has failed too, so see Upgrading in docs/runbooks.md:\n%w", cause, err)
 	}
+	if ahead := len(u.before) - len(hosts); ahead > 0 {
+		return fmt.Errorf("%w\nThe machines that were restarted have gone back. Another %d had the new program already, and two releases do not talk. "+
+			"Mend the cause and give the command again, or see Upgrading in docs/runbooks.md to take them all back", cause, ahead)
+	}
 	return fmt.Errorf("%w\nThe old program is answering again, and nothing is lost. Install it again, since a machine that restarts runs what is installed", cause)
 }
 
