@@ -89,8 +89,7 @@ func (p *sensorsProcess) add(ctx context.Context, d *deploy.Directory, k deploy.
 	}
 	layout := p.Radios()
 	layout.Plan = d.Plan
-	wereOn := p.takeHalted()
-	radios, err := radiohost.NewSensors(radiohost.SensorsOptions{Layout: layout, Sensors: ids, Halted: wereOn, Dial: cluster.RadioDialer(p.links), Log: p.Log})
+	radios, err := radiohost.NewSensors(radiohost.SensorsOptions{Layout: layout, Sensors: ids, Dial: cluster.RadioDialer(p.links), Log: p.Log})
 	if err != nil {
 		return err
 	}
@@ -103,6 +102,8 @@ func (p *sensorsProcess) add(ctx context.Context, d *deploy.Directory, k deploy.
 		own.Growth = k.Growth
 		return own
 	}
+	wereOn := p.takeHalted()
+	radios.Resume(wereOn)
 	h := &sensorsHost{plan: d.Plan, radios: radios, sensors: world.Sensors(ids, own, world.ChipsIn(p.chips), radios)}
 	h.timer = daemon.NewTimer(daemon.Now, func() { h.change(func(roster.Time) {}) })
 	h.change(func(now roster.Time) {

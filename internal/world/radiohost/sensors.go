@@ -18,10 +18,8 @@ type SensorsOptions struct {
 	Layout
 	// Sensors all have their homes in one zone.
 	Sensors []roster.SensorID
-	// Halted has what Halt returned in the last process, for the sensors that go on from there.
-	Halted map[roster.SensorID]roster.Time
-	Dial   Dial
-	Log    *slog.Logger
+	Dial    Dial
+	Log     *slog.Logger
 }
 
 // Sensors runs sensors in real time, on one connection. Calls on them never
@@ -30,6 +28,7 @@ type Sensors struct {
 	options SensorsOptions
 	zone    int
 	host    *stations
+	halted  map[roster.SensorID]roster.Time
 }
 
 // NewSensors returns places for the sensors, all empty.
@@ -54,7 +53,7 @@ func NewSensors(o SensorsOptions) (*Sensors, error) {
 	for i, id := range o.Sensors {
 		h.ports[i].spare = o.Plan.Spare(id)
 	}
-	return &Sensors{o, zone, h}, nil
+	return &Sensors{options: o, zone: zone, host: h}, nil
 }
 
 // SensorEvents acts on what a radio process has to tell of the sensors themselves.
@@ -91,10 +90,13 @@ func (s *Sensors) Attach(now roster.Time, addr transceiver.Addr, station transce
 	p.attach()
 	if s.host.timer != nil { // otherwise Run wakes it
 		s.host.alarms.Set(int(p.index), now)
-	} else if until, halted := s.options.Halted[s.options.Sensors[p.index]]; halted {
+	} else if until, halted := s.halted[s.options.Sensors[p.index]]; halted {
 		station.Wake(until + 1)
 	}
 }
+
+// Resume has sensors go on from where Halt left them in the last process. It must come before Attach.
+func (s *Sensors) Resume(halted map[roster.SensorID]roster.Time) { s.halted = halted }
 
 // Halt stops the sensors for good, and Do with them. It returns those that were on, and the time up to which they have done their work.
 // Unlike the other methods, it is called outside Do.
