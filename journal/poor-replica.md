@@ -1,0 +1,37 @@
+# A poor replica is no worse than a dead one
+
+## The problem
+
+With machines in network namespaces, and the leader's site put behind a 600 ms link, the sound site answered `unavailable` 55 to 99% of the time. Losing that site altogether did no harm.
+Once scenarios had sites, the same showed in virtual time (8 subregions: half of all healthy parts `unavailable`). At full size on 4 cores, a site of 2 Mbit/s made it 60%, 33 of 245 alarming readings never surfaced, and 20 `node-down` alarms opened.
+
+There were three causes. A process followed the first peer whose word kept coming, however late. Of two leaders the lower number won, so the poor one took back each node that it had lost. And a storage node had one window for all its sessions, so the poor site set the pace for the sound one.
+
+## What was tried
+
+Each step is on top of the one before: `drills/site-narrow.yaml` in `levee sim`, with 8 flooded subregions, 0.1 Mbit/s and one seed.
+
+| Step | The sound site | Time to surface, p99 | A node sends, MB a day (usually 202) |
+|---|---|---|---|
+| A late peer counts as dead, and the replica with the worse links stands back | Almost always `unavailable` | 33.8 s | 255 |
+| … a window for every session (committed, then removed) | Available | 0.9 s | 295 |
+| … no batches for a peer that is 1.5 s behind | Available | 1.0 s | 242 |
+| … instead, a window of its own only for a session that is 400 ms farther (kept) | Available | 0.9 s | 297 |
+| … a poor process stands by for the nodes that it has lost (kept) | Available | 0.9 s | 269 |
+
+The first step alone was enough for a slow site and for a lossy one: p99 1.0 s, against 0.9 s with no fault.
+
+A window for every session is simpler, and cheaper here. I gave it up by reasoning and not by measurement: with eight replicas fetching, [classes were once inverted](relayed-link.md) when sessions did not share a queue, and eight least windows are 600 ms at 256 kbit/s.
+
+**Why two measurements.** A late word does not say whose fault it is: both ends see the same. If both then lead, every storage link carries twice the bytes, and the poor site floods its own link. So replicas compare their own links, by the mean time of probes to the same 20 nodes, with a lost one counting as a second. One figure then covers delay, loss and a starved CPU, and dead nodes cancel out.
+Racing both paths all the time was not built. By my estimate it would cost a small network 15 MB a day for each node and replica.
+
+## Wrong guesses
+
+- I let a site count as poor until its mean had recovered, about half a minute. If the other site failed in that time, the mended one followed it. Three even rounds now end it.
+- At full size the sound site had parts "catching up after a restart" with no restart: 27 of 529,499 beside a narrow site and 45 of 525,928 beside a lossy one. The poor process took its own lag for a backlog, and asked nodes for new chains.
+- Two campaign seeds seemed to show a replica that never recovered. The simulator's handshake had begun a second call when a packet came late.
+
+## What is left
+
+A lone site whose round trip has just grown by 600 ms gives few receipts for up to four minutes, since each link takes the new delay for a queue until it has forgotten the old one. That needs two faults, or one replica.
