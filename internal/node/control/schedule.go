@@ -211,7 +211,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 		n.auditor.Audit(sub.view)
 		n.auditor.Challenge(sub.view, n.Watermark(n.clock.Date()))
 	}
-	if n.startup.Awake() && !n.watcher.AheadOfSensors() {
+	if n.startup.Awake() && !n.watcher.AheadOfSensors() && !n.peers.knownToBePoor() { // or the silence may be its own lag
 		n.watcher.WatchSilence(sub.view)
 	}
 }
