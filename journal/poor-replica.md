@@ -26,6 +26,20 @@ A window for every session is simpler, and cheaper here. I gave it up by reasoni
 **Why two measurements.** A late word does not say whose fault it is: both ends see the same. If both then lead, every storage link carries twice the bytes, and the poor site floods its own link. So replicas compare their own links, by the mean time of probes to the same 20 nodes, with a lost one counting as a second. One figure then covers delay, loss and a starved CPU, and dead nodes cancel out.
 Racing both paths all the time was not built. By my estimate it would cost a small network 15 MB a day for each node and replica.
 
+## At full size
+
+`levee bench drills/site-NAME.yaml`, on 4 shared cores, for 80 s to 2 minutes, once each. The Go client asks both sites. Bytes are the mean of all nodes, once the change is over.
+
+| Site 0 is | Healthy parts `unavailable` | Time to surface, p99 | A link's MB a day, about |
+|---|---|---|---|
+| Sound | 0 | 0.96 s | 290 |
+| Slow | 0 | 1.0 s | 290 |
+| Narrow | 0.026% | 0.96 s | 325 |
+| Lossy | 0.006% | 0.92 s | 295 |
+| Starved | 0 | 1.0 s | 300 |
+
+The narrow and the lossy run still broke the checker's rule, which counts seconds with any such part. In the first, the sound site stood by for one node for 7 s; now only a process that has lost most nodes does. The starved process raised three false silence alarms; now it leaves those to its replica. Neither change was run again at full size, and the lossy run's 25 parts were not traced.
+
 ## Wrong guesses
 
 - I let a site count as poor until its mean had recovered, about half a minute. If the other site failed in that time, the mended one followed it. Three even rounds now end it.
