@@ -93,3 +93,19 @@ func TestAFullFlashDropsOrdinaryReadingsAndTheControlCenterLearnsHowMany(t *test
 		}
 	}
 }
+
+// What a paused process still owed a sensor from before its reboot must not be done, or two would write to one flash.
+func TestSensorsMayRebootWhileTheirProcessIsPaused(t *testing.T) {
+	t.Parallel()
+	s, taken := darkLevee(t, "2m", "512", `
+  - {what: restart, who: subregion 1, share: 1, at: 3m0.1s}
+  - {what: restart, who: subregion 1, share: 1, at: 20.1s}
+  - {what: pause, who: sensors 0, at: 20s, for: 20s}
+  - {what: pause, who: sensors 0, at: 3m, for: 20s}`)
+	if err := s.RunUntil(t.Context(), 10*time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	if s.strikeOut(taken); len(taken) > 0 {
+		t.Errorf("%d readings are lost", len(taken))
+	}
+}

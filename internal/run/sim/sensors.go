@@ -26,7 +26,18 @@ type sensorsHost struct {
 	// pausable is set if the process can ever hold its sensors up. Only then do
 	// their calls, which are the hot path, go through it.
 	pausable bool
+	// plugs has the sensors that are on, if so.
+	plugs map[transceiver.Addr]*plug
 }
+
+// plug drops the calls that have waited for a sensor that is switched off meanwhile.
+type plug struct{ transceiver.Station }
+
+type switchedOff struct{}
+
+func (switchedOff) Wake(roster.Time)                          {}
+func (switchedOff) Hear(roster.Time, transceiver.Frame)       {}
+func (switchedOff) Sent(roster.Time, transceiver.Frame, bool) {}
 
 func (h *sensorsHost) ids() (ids []roster.SensorID) {
 	for home := range h.faults.Serves.All {
@@ -42,7 +53,7 @@ func (h *sensorsHost) open() (message.Node, error) {
 	if h.chips == nil {
 		h.chips = simulated.ChipsInMemory()
 	}
-	h.cuts = map[transceiver.Addr]radiosim.Cut{}
+	h.cuts, h.plugs = map[transceiver.Addr]radiosim.Cut{}, map[transceiver.Addr]*plug{}
 	h.retuneRadios()
 	h.groups, h.keyed = nil, -1
 	h.addKeyed()
@@ -99,12 +110,23 @@ func (h *sensorsHost) Port(addr transceiver.Addr) transceiver.Port { return h.si
 
 func (h *sensorsHost) Attach(now roster.Time, addr transceiver.Addr, station transceiver.Station) {
 	if h.pausable {
-		station = hosted{h.process, station}
+		h.unplug(addr)
+		h.plugs[addr] = &plug{station}
+		station = hosted{h.process, h.plugs[addr]}
 	}
 	h.sim.medium.Attach(now, addr, station)
 }
 
-func (h *sensorsHost) Detach(addr transceiver.Addr) { h.sim.medium.Detach(addr) }
+func (h *sensorsHost) Detach(addr transceiver.Addr) {
+	h.unplug(addr)
+	h.sim.medium.Detach(addr)
+}
+
+func (h *sensorsHost) unplug(addr transceiver.Addr) {
+	if p := h.plugs[addr]; p != nil {
+		p.Station = switchedOff{}
+	}
+}
 
 func (h *sensorsHost) UseFlash(addr transceiver.Addr, d time.Duration) {
 	h.sim.medium.UseFlash(addr, d)
