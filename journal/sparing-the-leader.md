@@ -16,3 +16,6 @@ With four replicas on one core and 256 viewers, the leader answered 4% of the qu
 ```sh
 go run ./bench/postgres -workloads replicas -set deployment.replicas=8 -cores 0-7
 ```
+
+With the full network and one core for each replica, one gave 5,334 answers a second (5,126 to 5,637 in three rounds), and eight 18,049 (10,012 to 28,971). None failed. **That is 3.4 times, and the aim was 6.5.**
+The cause was not traced. The clients, which check every answer, used up to 10 of their 11 cores, the storage nodes and the field had only five, and another network ran on the machine's other eight.

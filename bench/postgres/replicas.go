@@ -54,6 +54,7 @@ func (b *bench) compareReplicas(ctx context.Context, one *levee, w workload, dat
 		} {
 			t.workload, t.data, t.seed = w, data, b.options.seed+round
 			r := t.measure(ctx, b.options.each)
+			r.clientLoad /= float64(b.cores.clients.Count())
 			log.Print(r)
 			b.results = append(b.results, r)
 		}
