@@ -32,9 +32,11 @@ Only the chosen ones were built. Two hazards showed in the code:
 | `levee check` | Not reached, by a mistake in the script | 0 broken promises in 22,044 answers, and no alarm |
 | The whole run's window, a minute later | Not reached | `complete` |
 
+With `--seed 40213 --subregions 68` the three took 5.9, 5.0 and 5.6 s. There were 0 broken promises in 21,537 answers and no alarm, and the window was `complete`.
+
 ## What it costs
 
-The simulated sensors lose their routes and the witness records that they held. With three upgrades in two and a half minutes, 96.3% of readings had two witnesses within a minute, which misses that guard's 98%.
+The simulated sensors lose their routes and the witness records that they held. With three upgrades in two and a half minutes, 96.3% of readings had two witnesses within a minute (94.5% with 68 subregions), which misses that guard's 98%.
 15% of the answers were `gaps-explained`, and those gaps closed. Carrying a sensor's memory over would make all of it a stored format, for something that real sensors never go through.
 
 A supervisor that passes its trial and then crashes cannot go back by itself. The operator installs the old program, and starts it.
