@@ -37,7 +37,7 @@ func inPieces(t *testing.T) *world {
 	return w
 }
 
-var watermarks = regexp.MustCompile(`"watermark":"[^"]*"|\nanswer,\w+,,,,,[^,]*`)
+var watermarks = regexp.MustCompile(`"watermark":"[^"]*"|\nanswer,[\w-]+,,,,,[^,]*`)
 
 func TestALongAnswerIsTheSameAsOneMadeAtOnce(t *testing.T) {
 	t.Parallel()
