@@ -32,10 +32,10 @@ def backlog_on_a_frozen_disk(r: Run) -> None:
     r.fault("kill control 1", "slow control 0 --delay 20s", "heal storage 2-5")
     r.sleep(5)
     note = r.post("/v1/notes", 0, tries=1)
-    r.expect("P170", "nothing is confirmed before it is on the disk", note.get("status") != 200, note)
+    r.expect("P171", "nothing is confirmed before it is on the disk", note.get("status") != 200, note)
     r.sleep(120)
     turns = long_turns(r, 0)
-    r.expect("P170", "neither background work nor the disk holds the lock for a second", bool(turns) and not any(turns.values()), turns)
+    r.expect("P171", "neither background work nor the disk holds the lock for a second", bool(turns) and not any(turns.values()), turns)
     r.fault("power-loss control 0", "heal control 0", "restart control 0", "restart control 1")
     r.whole()
     r.operating = True
