@@ -16,6 +16,7 @@ const (
 	// A session ends once its packets have gone unacknowledged for a Stall, and through
 	// giveUpSilences timeouts. A process that was itself paused has seen only one.
 	giveUpSilences = 4
+	lossOver       = 32
 )
 
 // received is which of the peer's numbered packets have come.
@@ -74,6 +75,8 @@ type sent struct {
 	flying int
 	trip   roundTrip
 	delay  delay
+	// loss is the share of about the last lossOver packets that had to go again.
+	loss float64
 	// overtakenAt is when the latest packet was sent that has been acknowledged.
 	overtakenAt steady.Time
 	// silences counts the timeouts since waitingSince, when an ack last brought news or the wait for one began.
@@ -136,13 +139,15 @@ func (s *sent) takeAck(now steady.Time, a ack, w *window) {
 			s.flying -= p.size()
 		}
 		p.state, s.silences, s.waitingSince = acked, 0, now
-		if !p.repeated {
+		if s.loss -= s.loss / lossOver; p.repeated {
+			s.loss += 1.0 / lossOver
+		} else {
 			s.overtakenAt = max(s.overtakenAt, p.at)
 		}
 		// A packet that was repeated needlessly is timed too. If the link has become slower, all of them are.
 		if p.number == highest && !a.ofRepeat && a.wait < maxWait {
 			s.trip.add(min(now.Sub(p.firstAt)-a.wait, 2*s.trip.longest()+steady.Moment)) // a peer's pause must not pass for a slow link
-			s.delay.add(now, a.arrival-millis(p.firstAt))
+			s.delay.add(now, a.arrival-millis(p.firstAt), w.memory())
 		}
 		w.acked(p.size(), s.delay.queued(), p.pressing)
 	}

@@ -156,12 +156,14 @@ func (e *End) Due() steady.Time {
 	return due
 }
 
-// farther is how much longer than another's a session's round trip must be, for the cause to lie beyond the link that they share.
-const farther = 2 * steady.Moment
+// A session's round trip must exceed another's by farther, or the share of its packets
+// that are lost by lossier, for the cause to lie beyond the link that they share.
+const farther, lossier = 2 * steady.Moment, 0.08
 
 func (e *End) chooseWindow(now steady.Time, s *session) {
 	outruns := func(other *session) bool {
-		return now.Sub(other.heard) < steady.Lapse && other.sent.trip.mean != 0 && other.sent.trip.mean+farther < s.sent.trip.mean
+		return now.Sub(other.heard) < steady.Lapse && other.sent.trip.mean != 0 &&
+			(other.sent.trip.mean+farther < s.sent.trip.mean || other.sent.loss+lossier < s.sent.loss)
 	}
 	switch {
 	case !slices.ContainsFunc(e.sessions, outruns):

@@ -41,6 +41,15 @@ func (w *window) acked(size int, queued time.Duration, pressing bool) {
 // drops its excess without queueing it, the window settles where a seventh are lost.
 func (w *window) lost(size int) { w.change(-size) }
 
+// memory returns how long the delay of an empty link is remembered. That outlasts most backlogs.
+// But a delay that stands while the window is at its least is no queue of this End's: the way has become longer.
+func (w *window) memory() time.Duration {
+	if w.bytes == leastWindow {
+		return steady.Lapse
+	}
+	return 2 * steady.Seldom
+}
+
 // pace lets a packet, or a millisecond's worth, go early, since timers are no finer.
 func (w *window) pace(now steady.Time, size int, trip time.Duration) {
 	timeFor := func(bytes int) time.Duration { return trip * time.Duration(bytes) / time.Duration(w.bytes) }
@@ -61,15 +70,14 @@ type delay struct {
 func millis(t steady.Time) uint16 { return uint16(time.Duration(t).Milliseconds()) }
 
 // add takes a packet's arrival less its departure, which wraps round.
-func (d *delay) add(now steady.Time, took uint16) {
+func (d *delay) add(now steady.Time, took uint16, memory time.Duration) {
 	sample := d.latest[0] + time.Duration(int16(took-millis(steady.Time(d.latest[0]))))*time.Millisecond
 	if !d.empty.Known() {
 		d.latest = [...]time.Duration{sample, sample, sample}
 	}
 	d.jitter += (min((sample-d.latest[0]).Abs(), mostJitter) - d.jitter) / 16
 	d.latest = [...]time.Duration{sample, d.latest[0], d.latest[1]}
-	// The memory outlasts most backlogs, and a link that really has become slower is used only in part for that long.
-	d.empty.Add(now, sample, 2*steady.Seldom)
+	d.empty.Add(now, sample, memory)
 }
 
 // queued leaves out what jitter explains: even the least of a few samples is later than the least of all by about that much.

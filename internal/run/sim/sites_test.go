@@ -103,7 +103,7 @@ func TestAPoorSiteIsNoWorseThanADeadOne(t *testing.T) {
 func TestAPoorSiteStillAnswersWhenTheSoundOneDies(t *testing.T) {
 	t.Parallel()
 	s := twoSites(t, "8", "{what: degrade, who: site 0, at: 30s, round_trip: 600ms}, {what: power-loss, who: site 1, at: 60s}")
-	watchUntil(t, s, 5*time.Minute, func() {})
+	watchUntil(t, s, 95*time.Second, func() {})
 	a, err := s.Ask(t.Context(), api.Query{Kind: "pressure", Last: time.Minute})
 	if err != nil {
 		t.Fatal(err)
