@@ -67,7 +67,7 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 // statusOf returns the status of an answer that has been through markDegraded. A
 // proxy reads nothing else, and asks another replica on 503.
 func (s *Server) statusOf(c *call, a *api.Answer) int {
-	if c.header().Get(api.DegradedHeader) == "" || !s.Node.Stranded() && !s.outdone(a) {
+	if a.Label != api.Unavailable || c.header().Get(api.DegradedHeader) == "" || !s.Node.Stranded() && !s.outdone(a) {
 		return http.StatusOK
 	}
 	c.header().Set("Retry-After", "1")
