@@ -574,7 +574,7 @@ components:
       description: The longest round trip to a storage node in milliseconds, if that is across a backhaul. Every answer takes about so long.
       schema: {type: integer}
     Degraded:
-      description: Another replica may do better. An answer is then unavailable, and any other reply may be short or old, because this process is cut off or cannot vouch for its subregions.
+      description: Another replica may do better. If this process is cut off or cannot vouch for its subregions, an answer is unavailable, and any other reply may be short or old. If it is only behind a poor link, an answer may have any label.
       schema: {type: boolean}
     Doubts:
       description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if it lacks a shard that another replica may reach, 16 if the process is cut off, 32 if no storage node and no replica answers it, 64 if it hears no other process at all. An answer has only 8 and up, and 16 in place of 8 if it lacks the process's own shard too. Of two degraded replies, keep the one with the lower number. From 8 to 15, ask only the replicas of the same shard."

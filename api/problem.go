@@ -31,7 +31,7 @@ const BackupRevisions = "revisions.json"
 
 // DegradedHeader marks an unavailable answer from a control process that is cut off or cannot
 // vouch for most of its subregions or may lack rows that a peer has, the alarms and actions of one that is cut off, and any reply
-// from one whose clock is wrong.
+// from one whose clock is wrong or whose link is poor.
 // The fault may be its own, so another replica may have a better answer.
 const DegradedHeader = "Levee-Degraded"
 

@@ -43,3 +43,21 @@ func TestADegradedListLeavesTheOtherReplicaTimeToAskStorage(t *testing.T) {
 		t.Errorf("got %+v, %v", reply, err)
 	}
 }
+
+// The site that limps may have mended, and the other be the poor one by now.
+func TestALimpingServersAnswerIsTakenAtOnceUnlessItIsUnavailable(t *testing.T) {
+	for label, want := range map[api.Label]string{api.Complete: "0", api.Suspect: "0", api.Unavailable: answer} {
+		c := connect(t, time.Hour, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/readyz" {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			w.Header().Set(api.LabelHeader, string(label))
+			doubting(0)(w, r)
+		}, well)
+		for _, want := range []string{want, answer} { // the next query goes elsewhere
+			if reply, err := c.Do(t.Context(), http.MethodGet, "/v1/readings", nil); err != nil || string(reply.Body) != want {
+				t.Errorf("%s: got %+v, %v", label, reply, err)
+			}
+		}
+	}
+}

@@ -109,6 +109,12 @@ func (r *Reply) replaces(earlier *Reply) bool {
 	return earlier.lastResort() || api.DoubtsIn(r.Header) <= api.DoubtsIn(earlier.Header)
 }
 
+// onlyLate reports whether a degraded reply is an answer that lacks nothing, from a server behind a poor link.
+func (r *Reply) onlyLate() bool {
+	label := api.Label(r.Header.Get(api.LabelHeader))
+	return r.Header.Get(api.DegradedHeader) != "" && api.DoubtsIn(r.Header) == 0 && r.Status == http.StatusOK && label != "" && label != api.Unavailable
+}
+
 // lastResort reports whether a reply has the status 503 for more than the lack of another shard.
 func (r *Reply) lastResort() bool {
 	return r.Status == http.StatusServiceUnavailable && !api.DoubtsIn(r.Header).KeepShard()
@@ -239,6 +245,9 @@ func (r *race) settle(o outcome) bool {
 	}
 	r.answered = r.answered || o.err == nil || refused(o.err)
 	switch {
+	case o.err == nil && o.reply.onlyLate():
+		o.server.shun()
+		return true
 	case o.err == nil && o.reply.Header.Get(api.DegradedHeader) != "":
 		if r.slowest = max(r.slowest, o.took); r.fallback == nil || o.reply.replaces(r.fallback) {
 			r.fallback = o.reply
@@ -386,6 +395,8 @@ type progress struct {
 	// trickles gets one word, if an answer comes too slowly.
 	trickles    chan struct{}
 	trickleOnce sync.Once
+	// bodies counts the answers that have begun to come.
+	bodies atomic.Int32
 }
 
 func newProgress() *progress { return &progress{began: time.Now(), trickles: make(chan struct{}, 1)} }

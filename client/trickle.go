@@ -17,10 +17,12 @@ type timedBody struct {
 	moment      *time.Timer
 	// prompt is how many bytes the client can expect in that time.
 	prompt *atomic.Int64
+	race   *progress
 }
 
 func (c *Client) timeBody(body io.Reader, p *progress) *timedBody {
-	b := &timedBody{Reader: body, prompt: &c.promptBytes}
+	b := &timedBody{Reader: body, prompt: &c.promptBytes, race: p}
+	p.bodies.Add(1)
 	b.moment = time.AfterFunc(c.patience*2/5, func() {
 		if b.early.Store(b.read.Load()); b.early.Load() < b.prompt.Load() {
 			p.trickleOnce.Do(func() { p.trickles <- struct{}{} })
@@ -35,10 +37,14 @@ func (b *timedBody) Read(into []byte) (int, error) {
 	if err == nil {
 		return n, nil
 	}
-	if inTime := b.moment.Stop(); inTime {
+	switch inTime := b.moment.Stop(); {
+	case inTime:
 		b.prompt.Store(max(b.prompt.Load(), read))
-	} else if err == io.EOF { // no other server has overtaken it
+	case err != io.EOF: // another server has overtaken it
+	case b.race.bodies.Load() > 1: // another's came no faster
 		b.prompt.Store(b.early.Load() / 2)
+	default: // it was too short to tell
+		b.prompt.Store(b.prompt.Load() * 7 / 8)
 	}
 	return n, err
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -63,4 +64,21 @@ func TestAQueryLeavesAServerWhoseAnswersHaveBegunToTrickle(t *testing.T) {
 			time.Sleep(slow)
 		})
 	}
+}
+
+// A short answer may trickle in before the next server has begun its own.
+func TestOneAnswerThatIsNotOvertakenDoesNotMakeATrickleUsual(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{patience: defaultPatience}
+		trickles := func(each time.Duration) bool {
+			resp, _ := narrow{map[string]time.Duration{"first": each}, new(atomic.Int64)}.RoundTrip(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://first", http.NoBody))
+			defer resp.Body.Close()
+			p := newProgress()
+			_, _ = io.Copy(io.Discard, c.timeBody(resp.Body, p))
+			return len(p.trickles) > 0
+		}
+		if trickles(0) || !trickles(time.Second) || !trickles(time.Second) {
+			t.Error("only the two slow answers should ask another server")
+		}
+	})
 }
