@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -10,8 +11,11 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -43,6 +47,19 @@ func TestViewsChangeNoSilence(t *testing.T) {
 				l.Expire(l.plan.PeriodStart(roster.Period(step / 200)))
 			case n < 60:
 				l.Checkpoint(l.plan.PeriodStart(periods))
+			case n < 61:
+				l.Revoke(revision.Revocation{Sensor: heard.Sensor, First: heard.Period})
+			case n < 66:
+				l.EnterCarried([]report.Digest{{Claim: heard.Claim(l.plan)}})
+			case n < 72: // a segment of the ledger's own pages, or one that brings a reading
+				interval := l.history.intervalAt(heard.Subregion, heard.Period)
+				seg := &segment.Segment{Interval: interval, Readings: segment.Readings{{Slot: heard.Slot, Value: heard.Value, X: heard.X}}}
+				if n%2 == 0 {
+					seg = cmp.Or(l.Draft(interval), seg)
+				}
+				id, signed := seg.Sign(keys.Authority{}.Signer())
+				l.history.store().Put(id, signed)
+				l.Adopt(id)
 			}
 			s, kind, from, to := r.IntN(3), roster.Kind(r.IntN(2)), instant(), instant()
 			from, to = min(from, to), max(from, to)+1
@@ -55,9 +72,15 @@ func TestViewsChangeNoSilence(t *testing.T) {
 				t.Fatalf("seed %d, step %d: the gaps are %+v with kept places, and %+v without", seed, step, kept.Gaps, anew.Gaps)
 			}
 			q.Watermark, q.Filter = to.Add(-time.Duration(r.Int64N(2e10))), query.Filter{}
+			q.Values.Min, q.AllGaps = roster.Value(r.IntN(900)), r.IntN(3) == 0
+			if r.IntN(2) == 0 {
+				q.Filter.Sensors = api.SensorSet{{int(heard.Sensor), int(heard.Sensor) + 1}}
+			}
 			accounted := to
 			for _, o := range l.findObstacles(s, kind, q.Watermark, to) {
-				accounted = min(accounted, o.first-1)
+				if q.Filter.Wants(o.sensor) && (o.silent || q.AllGaps || o.values.Overlaps(q.Values)) {
+					accounted = min(accounted, o.first-1)
+				}
 			}
 			if step%2 == 0 {
 				l.obstacles(s, kind, 0, l.plan.PeriodStart(periods))
