@@ -8,7 +8,7 @@
 //
 // It starts the networks that the workloads need, each of full size with a quarter of an hour
 // already in its logs. Levee keeps taking readings throughout. PostgreSQL has a still copy, the
-// best of three indexes, and the cores to itself.
+// best of four indexes, and the cores to itself.
 //
 // Starting a network takes two minutes. To measure one cell in seconds, keep one running:
 //
@@ -210,7 +210,7 @@ func (b *bench) place(s system, storage string) error {
 	return err
 }
 
-// bestOf returns the index with which PostgreSQL answers most, in a short trial.
+// bestOf returns the index with which PostgreSQL answers most, in one trial of each.
 func (b *bench) bestOf(ctx context.Context, candidates []system, w workload, data *snapshot) (best system, _ error) {
 	most := -1.0
 	w.rate = 0
@@ -219,7 +219,8 @@ func (b *bench) bestOf(ctx context.Context, candidates []system, w workload, dat
 			return nil, err
 		}
 		t := trial{system: s, workload: w, cell: cell{w.name, elsewhere, connections}, data: data, seed: b.options.seed}
-		if r := t.measure(ctx, b.options.each/4); r.perSecond > most {
+		r := t.measure(ctx, b.options.each)
+		if log.Print("choosing an index: ", r); r.perSecond > most {
 			best, most = s, r.perSecond
 		}
 	}

@@ -51,6 +51,8 @@ var indexes = []index{
 	{"by_time", "(kind, subregion, time, value) include (sensor)", math.Inf(-1)},
 	{"by_value", "(kind, subregion, value, time) include (sensor)", math.Inf(-1)},
 	{"over_70", "(kind, subregion, time, value) include (sensor)", 70},
+	// One of Levee's bands begins at the example's threshold, so PostgreSQL may be built for that too.
+	{"over_80", "(kind, subregion, time, value) include (sensor)", 80},
 }
 
 func (i index) condition() string {
