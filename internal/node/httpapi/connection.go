@@ -3,6 +3,8 @@ package httpapi
 import (
 	"context"
 	"net"
+	"sync"
+	"time"
 )
 
 type connectionKey struct{}
@@ -22,3 +24,27 @@ func (c *call) connection() *net.TCPConn {
 
 // multiplexed reports whether other calls may be using the connection too.
 func (c *call) multiplexed() bool { return c.ProtoMajor > 1 }
+
+// extendDeadline lets the reader of a call with readerGrace pause, until restore is called. HTTP/2 gives each
+// write to a connection writePatience, whichever call it is for.
+func (c *call) extendDeadline() (restore func()) {
+	conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn)
+	if !ok || !c.multiplexed() || c.readerGrace == 0 {
+		return func() {}
+	}
+	_ = conn.changeDeadline(func() { conn.extensions++ }) // the write will find a closed connection
+	return sync.OnceFunc(func() { _ = conn.changeDeadline(func() { conn.extensions-- }) })
+}
+
+func (c *gatheringConn) SetWriteDeadline(t time.Time) error {
+	return c.changeDeadline(func() { c.deadline = t })
+}
+
+func (c *gatheringConn) changeDeadline(change func()) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if change(); c.extensions > 0 && !c.deadline.IsZero() {
+		return c.TCPConn.SetWriteDeadline(c.deadline.Add(longReaderGrace))
+	}
+	return c.TCPConn.SetWriteDeadline(c.deadline)
+}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net"
 	"sync"
+	"time"
 )
 
 // net/http writes the first 4 KB of a response by themselves, and TLS each 16 KB after that. Every write
@@ -30,6 +31,9 @@ type gatheringConn struct {
 	mu sync.Mutex
 	// held is nil unless writes are being gathered.
 	held []byte
+	// deadline is the one that was last set for writes. It is put off while there are extensions: see extendDeadline.
+	deadline   time.Time
+	extensions int
 }
 
 func (c *gatheringConn) Write(p []byte) (int, error) {

@@ -21,6 +21,8 @@ const (
 	longFrom = 200_000
 	// A piece has about pieceRows rows, and up to about twice as many, whose text fits in pieceText bytes.
 	pieceRows, pieceText = 8_000, 2 << 20
+	// longReaderGrace is the readerGrace of an answer in pieces.
+	longReaderGrace = 10 * time.Minute
 )
 
 // piece is the text of a slice's rows up to a time.
@@ -38,7 +40,7 @@ type piece struct {
 // The rest may take hours, so it is not done ahead of anybody's live queries, even for a client on duty.
 // Its reader may pause, as one does that loads a database. The gate takes the memory back if others need it.
 func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
-	c.client.Duty, c.readerGrace = false, 10*time.Minute
+	c.client.Duty, c.readerGrace = false, longReaderGrace
 	// The helpers do the rest. If the gate still expected work on duty of this call, it would keep half the cores from them.
 	_ = c.permit.Expect(0) // it has been admitted already
 	helpers = max(1, s.helpers()/int(s.sending.Load()))

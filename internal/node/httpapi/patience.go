@@ -77,10 +77,15 @@ func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, wr
 	w := &writeWatch{setDeadline: setDeadline, taken: c.taken, latest: latest, grace: c.readerGrace}
 	w.start()
 	defer w.stop()
+	restore := c.extendDeadline()
+	defer restore()
 	if c.permit == nil {
 		return write()
 	}
-	return c.permit.Send(write, w.interrupt)
+	return c.permit.Send(write, func() {
+		restore()
+		w.interrupt()
+	})
 }
 
 // taken returns how many bytes of the call's connection its client has acknowledged.
