@@ -16,7 +16,7 @@ import (
 // first, from a series of one step. The steps follow as they are made, unless one has a worse label.
 func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) error {
 	whole := q
-	whole.Stepping.Periods = s.Plan.End()
+	whole.Stepping.Periods, whole.Stepping.LabelAs = s.Plan.End(), q.Stepping.Periods
 	heads, err := s.trendsOf(c, whole)
 	if err != nil {
 		return err

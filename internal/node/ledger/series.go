@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/report"
@@ -46,7 +47,33 @@ func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standin
 			return api.Trend{}, err
 		}
 	}
-	return tt.trend(), nil
+	trend := tt.trend()
+	for _, some := range l.worseAlone(q, st.LabelAs, s, standing.Facts) {
+		steps, err := l.Trend(some, query.Stepping{Periods: st.LabelAs, Normal: st.Normal}, s, standing, between)
+		if err != nil {
+			return api.Trend{}, err
+		}
+		trend.Label = steps.Label.Worse(trend.Label)
+	}
+	return trend, nil
+}
+
+// worseAlone returns the parts of a query in which a step of some length can have a worse label than the whole window: one may
+// end before its sensors had keys, or have no gap at a time of which a backup knows nothing. They are whole steps.
+func (l *Ledger) worseAlone(q query.Query, length roster.Period, s int, f availability.Facts) (parts []query.Query) {
+	before := func(step int) roster.Time {
+		return l.plan.PeriodStart(roster.Period(step) * length).Add(-time.Millisecond)
+	}
+	for _, span := range append([]availability.Span{{Until: f.Keyless}}, f.Lost...) {
+		from, to := max(q.From, max(span.From, l.plan.StartOf(s)).Add(-time.Millisecond)), min(q.To, span.Until)
+		if length > 0 && from.Add(time.Millisecond) <= to {
+			first, last := query.Stepping{Periods: length}.Span(l.plan, from, to)
+			part := q
+			part.From, part.To = max(q.From, before(first)), min(q.To, before(last+1))
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 func (tt *trendBuilder) step(period roster.Period) *stepCounts {

@@ -143,3 +143,36 @@ func TestAnAddedSubregionsTrendSaysWhatItsPartSays(t *testing.T) {
 		}
 	}
 }
+
+// A long series takes its labels from one of a single step, and breaks off at any step that is worse.
+func TestOneStepCanStandForTheLabelsOfMany(t *testing.T) {
+	a := accountOf(t, sealingPlan(t))
+	at := a.plan.PeriodStart
+	for period := range roster.Period(12) {
+		if period != 5 {
+			a.enter(reading(a.id, period, 2, 100))
+		}
+	}
+	q := query.Query{Kind: a.plan.Kind(a.id), Values: roster.AllValues, From: at(0) - 1e6, To: at(12) - 1e6, Watermark: at(12),
+		Filter: query.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
+	for name, tc := range map[string]struct {
+		keyless roster.Time
+		lost    []availability.Span
+		want    api.Label
+	}{
+		"sound":                           {want: api.GapsExplained},
+		"keys came late":                  {keyless: at(3), want: api.Unavailable},
+		"keys came in the first step":     {keyless: at(1), want: api.GapsExplained},
+		"lost in a step with no gap":      {lost: []availability.Span{{From: at(5), Until: at(7)}}, want: api.Unavailable},
+		"lost only in the step with that": {lost: []availability.Span{{From: at(4), Until: at(5)}}, want: api.GapsExplained},
+		"lost after the window":           {lost: []availability.Span{{From: at(20), Until: roster.Never}}, want: api.GapsExplained},
+	} {
+		standing := ledger.Standing{Facts: availability.Sound()}
+		standing.Facts.Keyless, standing.Facts.Lost = tc.keyless, tc.lost
+		many, _ := a.Trend(q, query.Stepping{Periods: 2}, 2, standing, carryOn)
+		one, _ := a.Trend(q, query.Stepping{Periods: a.plan.End(), LabelAs: 2}, 2, standing, carryOn)
+		if many.Label != tc.want || one.Label != tc.want {
+			t.Errorf("%s: %s in steps, and %s in one", name, many.Label, one.Label)
+		}
+	}
+}

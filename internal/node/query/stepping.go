@@ -13,6 +13,8 @@ type Stepping struct {
 	// that a sealed period lies in one and its totals will do.
 	Periods roster.Period
 	Normal  roster.Range
+	// LabelAs, unless it is 0, gives each trend the label that it would have with steps of that length.
+	LabelAs roster.Period `json:",omitzero"`
 }
 
 // Span returns the numbers of the steps that have a share of from < time <= to.
