@@ -157,6 +157,19 @@ func (j *judge) pastGaps(p *part) map[int][]*api.Gap {
 	return bySensor
 }
 
+// pastKM checks that a gap of the past is where its sensor's last reading was, unless that is long before it.
+func (j *judge) pastKM(p *part, sensor int, t api.Time, km float64) {
+	b := &j.history.bygone
+	for period := b.periodAt(t); period >= max(0, b.periodAt(t)-pastBlock); period-- {
+		if r := b.At(roster.Slot{Sensor: roster.SensorID(sensor), Period: period}); r.Fate == past.Delivered {
+			if want := b.plan.KM(r.Subregion, r.X); km != want {
+				j.broke(positionsAreTrue, p, "by %v sensor %d was last heard at km %v, not %v", t, sensor, want, km)
+			}
+			return
+		}
+	}
+}
+
 func (b *bygone) periodAt(t api.Time) roster.Period { return b.plan.PeriodAt(roster.TimeOf(t.UTC())) }
 
 // oldest returns the time of the network's first reading, to within a period.

@@ -48,6 +48,9 @@ func (j *judge) entryKM(p *part, sensor int, t api.Time, km *float64) {
 	if !p.wantsSensor(sensor) {
 		j.broke(gapsBelong, p, "it lists sensor %d, which was not asked for", sensor)
 	}
+	if km != nil && p.own && h.bygone.Past != nil && t <= h.bygone.end && p.Label != api.Unavailable {
+		j.pastKM(p, sensor, t, *km)
+	}
 	if km == nil || !h.covers(sensor) || h.forgotten >= h.first {
 		return
 	}
