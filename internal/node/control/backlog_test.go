@@ -104,3 +104,20 @@ func TestAnEmptyProcessWaitsForRecordsThatShareTheirLink(t *testing.T) {
 		t.Error("a node's bare claim holds it up for over a minute")
 	}
 }
+
+// Their replies would queue in its sockets ahead of those to its probes, and it would take sound nodes for down.
+func TestAProcessThatIsBehindRenewsItsTurnsOnlyOnceAHeartbeat(t *testing.T) {
+	for behind, want := range map[time.Duration]int{0: beats, 50 * ms: 1} {
+		r, renewed := newRig(t), 0
+		r.Behind = func() time.Duration { return behind }
+		for range beats {
+			r.follower.backlog.taken = []*holder{r.sub.holders[0]}
+			if r.beginBeat(); len(r.follower.backlog.taken) == 0 {
+				renewed++
+			}
+		}
+		if renewed != want {
+			t.Errorf("%v behind: renewed %d times", behind, renewed)
+		}
+	}
+}

@@ -54,6 +54,8 @@ type Options struct {
 	// clock, and Grace says how much of a reply's lateness may be this process's own doing.
 	Wall  func() roster.Time
 	Grace func() time.Duration
+	// Behind returns for how long the process has not kept up with what storage sends it, and may be nil.
+	Behind func() time.Duration
 	// Monotonic reads the machine's monotonic clock, and may be nil.
 	Monotonic func() steady.Time
 	// Swamped reports whether many queries have their replies, and wait only for a core.

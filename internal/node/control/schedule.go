@@ -94,7 +94,10 @@ func (n *Node) beginBeat() {
 	n.step()
 	n.auditor.FailOverdue()
 	n.office.Confirm()
-	n.follower.renewTurns()
+	// A fetch that is late because its reply lies unread keeps its turn. More would bury the replies to probes.
+	if n.Behind == nil || n.Behind() == 0 || n.schedule.beat%beats == 0 {
+		n.follower.renewTurns()
+	}
 	if n.history.Catalog().Partial && n.Ready() {
 		n.later(&n.background.recalling)
 	}

@@ -70,7 +70,7 @@ func (m *lagMeter) lag() time.Duration { return max(time.Duration(m.worst.Load()
 // overload returns how many times usualLag the process lags, and at least 1.
 func (m *lagMeter) overload() float64 { return max(1, float64(m.lag())/float64(usualLag)) }
 
-// grace returns how much longer than the deadline a storage node's reply may take.
-func (m *lagMeter) grace() time.Duration {
-	return m.overdue() + min(mostGrace, graceFactor*max(0, m.lag()-usualLag))
+// grace returns how much longer than the deadline a storage node's reply may take, if it may have lain in its socket for so long.
+func (m *lagMeter) grace(unread time.Duration) time.Duration {
+	return m.overdue() + min(mostGrace, unread+graceFactor*max(0, m.lag()-usualLag))
 }

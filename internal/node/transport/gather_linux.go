@@ -92,13 +92,14 @@ func (g *gatherer) change(op int, s *session) (fd int32, _ error) {
 	return fd, err
 }
 
-// run calls drained after each pass over the sockets, until close.
-func (g *gatherer) run(drained func()) {
+// run tells found how many sockets each pass has to read, and calls drained after it, until close.
+func (g *gatherer) run(found func(sockets int), drained func()) {
 	events, buffer := make([]unix.EpollEvent, gatherAtOnce), make([]byte, maxSealed)
 	var ready int
 	poll := func(fd uintptr) (done bool) {
 		var err error
 		ready, err = unix.EpollWait(int(fd), events, 0)
+		found(ready)
 		return ready > 0 || err != nil
 	}
 	for g.raw.Read(poll) == nil {

@@ -15,5 +15,5 @@ func newGatherer() (*gatherer, error) { return nil, nil }
 func (*gatherer) adopt(*net.UDPConn) (datagramSocket, error) { return nil, errors.ErrUnsupported }
 func (*gatherer) watch(*session) error                       { return errors.ErrUnsupported }
 func (*gatherer) forget(*session)                            {}
-func (*gatherer) run(func())                                 {}
+func (*gatherer) run(func(int), func())                      {}
 func (*gatherer) close()                                     {}

@@ -19,6 +19,7 @@ type port struct {
 	lobby *net.UDPConn
 	// gatherer is nil if each session reads its own socket.
 	gatherer *gatherer
+	arrears  arrears
 	// capped is set if the system gives a socket less than burstRoom.
 	capped bool
 
@@ -82,7 +83,7 @@ func (l *Links) BuffersCapped() bool { return l.port != nil && l.port.capped }
 func (p *port) start(running *sync.WaitGroup, drained func()) {
 	running.Go(func() { p.readLobby(drained) })
 	if p.gatherer != nil {
-		running.Go(func() { p.gatherer.run(drained) })
+		running.Go(func() { p.gatherer.run(p.arrears.found, drained) })
 	}
 }
 
