@@ -59,4 +59,21 @@ This one is a full shard with one day and 40 minutes unsealed, with the sites 40
 | Alone, from storage | 125 s | 182 s | It had 1.1 cores. Its live p99 was 2 s while it fetched segments |
 | Both at once, from storage | Over 277 s | | Each took sound nodes for down thousands of times, and false alarms followed |
 
-The last row is an open fault. The likely cause is that two refills take the cores that storage needs to answer probes, but that was not traced.
+## The false alarms of two refills
+
+The guess was that two refills take the cores that storage needs. But each storage node used half a percent of a core.
+The second guess was that replies pile up in the signature check. Goroutine dumps showed at most five there.
+
+`ss -uan` showed the queue: 20 to 130 kB lay unread in the sessions' sockets. One goroutine reads them all, and half its samples waited for the lock.
+The four turns for long fetches were renewed every beat, so that a slow link could not hold one. So the process asked for 40 more portions a second, however few it had read.
+Replies to probes lay behind those. The grace for an overloaded process did not count that wait, since its meter has a pipe of its own.
+
+The port now knows for how long eight or more sockets have had datagrams waiting, without a break. Meanwhile turns are renewed only once a second, and that time counts towards the grace, whose cap stays.
+It takes eight so that one captured node cannot bring this about by a flood. The two changes were not measured apart.
+
+A full shard with 30 minutes unsealed, sites 40 ms apart, and both replicas wiped. All 210 processes were on two cores. One run each:
+
+| | Times that a sound node was given up | Alarm records that blame storage or the links |
+|---|--:|--:|
+| Before, in 90 s | 1,315 | 1,056 |
+| After, until both had caught up, at 92 and 110 s | 1 | 0 |
