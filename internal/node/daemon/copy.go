@@ -108,7 +108,11 @@ func (d *Control) copyStore(ctx context.Context, copying func(message.Addr, int6
 	if err != nil {
 		return false, err
 	}
-	defer func() { _ = from.Close() }()
+	defer func() {
+		if _ = from.Close(); err != nil {
+			err = fmt.Errorf("the copy from %s: %w", from.Peer, err)
+		}
+	}()
 	defer context.AfterFunc(ctx, func() { _ = from.Close() })()
 
 	timed := &timedReader{Bulk: from, began: time.Now()}
