@@ -45,11 +45,16 @@ func isReplacement(sc *scenario.Scenario, step scenario.Fault) bool {
 // awaitRecovery has the operator do as the runbook says before the next disks are replaced: wait
 // until status shows every node up with all its copies. The rest of the run is put off by as long.
 // From the last fault, the network has no longer for that than it has at the end of a run, unless a link is too narrow.
-func (t *trial) awaitRecovery(ctx context.Context, lastFault time.Duration) error {
+// Of refill, it gets only as much as some link has been busy meanwhile.
+func (t *trial) awaitRecovery(ctx context.Context, lastFault, refill time.Duration) error {
 	const lookEvery = time.Second
-	began, before := t.Elapsed(), t.fetched()
+	began, before, busy := t.Elapsed(), t.ofLinks(t.Fetched), t.ofLinks(t.Busy)
 	for t.unrecovered() != "" {
-		if late := t.Elapsed() - lastFault - (end - stormUntil); late >= 0 && (late >= clearBefore || !t.linkFull(began, before)) {
+		var earned time.Duration
+		for n := range busy {
+			earned = max(earned, min(refill, t.Busy(n)-busy[n]))
+		}
+		if late := t.Elapsed() - lastFault - earned - (end - stormUntil); late >= 0 && (late >= clearBefore || !t.linkFull(began, before)) {
 			t.breach(LabelsReturn, "the next disk cannot be replaced: %s", t.unrecovered())
 			return nil
 		}
@@ -89,16 +94,16 @@ func (t *trial) timeOnLink(sc *scenario.Scenario, n int) time.Duration {
 	return time.Duration(float64(t.TimeToFetch(n, bytes)) * float64(outage) / float64(t.Elapsed()))
 }
 
-func (t *trial) fetched() (busy []time.Duration) {
+func (t *trial) ofLinks(of func(n int) time.Duration) (busy []time.Duration) {
 	for n := range t.Plan.Subregions() {
-		busy = append(busy, t.Fetched(n))
+		busy = append(busy, of(n))
 	}
 	return busy
 }
 
 // linkFull reports whether each subregion that lacks copies has a holder whose link has been full since a time, so that it could not have been refilled sooner.
 func (t *trial) linkFull(since time.Duration, before []time.Duration) bool {
-	busy := t.fetched()
+	busy := t.ofLinks(t.Fetched)
 	full := func(n int) bool { return float64(busy[n]-before[n]) > 0.75*float64(t.Elapsed()-since) }
 	for replica := range t.Plan.Replicas {
 		o, serving := t.Observe(replica)

@@ -111,7 +111,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 			return err
 		}
 		if isReplacement(sc, step) && t.When(step.At) > lastFault {
-			if err := t.awaitRecovery(ctx, lastFault+refill); err != nil {
+			if err := t.awaitRecovery(ctx, lastFault, refill); err != nil {
 				return err
 			}
 			lastFault, refill = t.When(step.At), 0

@@ -35,6 +35,14 @@ func (s *Simulation) Fetched(n int) time.Duration {
 	return 0
 }
 
+// Busy returns for how long in all a storage node's backhaul has been busy, up and down added together, or 0 if that has no limit.
+func (s *Simulation) Busy(n int) time.Duration {
+	if line := s.storage[n].backhaul; line != nil {
+		return s.TimeToFetch(n, int(line.Bytes[backhaul.Up]+line.Bytes[backhaul.Down]))
+	}
+	return 0
+}
+
 // TimeToFetch returns how long a storage node's backhaul takes to bring it so many bytes, or 0 if that has no limit.
 func (s *Simulation) TimeToFetch(n, bytes int) time.Duration {
 	line := s.storage[n].backhaul
