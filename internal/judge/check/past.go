@@ -157,10 +157,11 @@ func (j *judge) pastGaps(p *part) map[int][]*api.Gap {
 	return bySensor
 }
 
-// pastKM checks that a gap of the past is where its sensor's last reading was, unless that is long before it.
+// pastKM checks that a gap of the past is where its sensor's last reading was, unless that is long before it,
+// or before the window, where history may still be unread.
 func (j *judge) pastKM(p *part, sensor int, t api.Time, km float64) {
 	b := &j.history.bygone
-	for period := b.periodAt(t); period >= max(0, b.periodAt(t)-pastBlock); period-- {
+	for period := b.periodAt(t); period >= max(0, b.periodAt(t)-pastBlock, b.periodAt(p.answer.From)+1); period-- {
 		if r := b.At(roster.Slot{Sensor: roster.SensorID(sensor), Period: period}); r.Fate == past.Delivered {
 			if want := b.plan.KM(r.Subregion, r.X); km != want {
 				j.broke(positionsAreTrue, p, "by %v sensor %d was last heard at km %v, not %v", t, sensor, want, km)
