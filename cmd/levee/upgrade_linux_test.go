@@ -1,10 +1,13 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +19,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/platform/release"
+	"example.com/levee/internal/run/cluster"
 )
 
 // A copy of the test binary is another release if it ends in a tail, which has that release's name and the role that fails to start in it.
@@ -35,6 +41,8 @@ func init() {
 	}
 	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role {
 		os.Exit(9)
+	} else if os.Args[1] == "run" && "mute-"+os.Args[2] == role {
+		release.Name = "mute" // it starts, and nobody talks with it
 	}
 }
 
@@ -158,10 +166,15 @@ func TestAnUpgradeLosesNoReading(t *testing.T) {
 	f.requireEveryReading(before)
 	requirePromisesKept(t, load, f.dirs()...)
 
-	// The copies are a whole network, with its program.
+	f.goBackToCopies()
+	f.requireRows(before)
+}
+
+// goBackToCopies follows the runbook. The copies are a whole network, with its program.
+func (f fleet) goBackToCopies() {
 	for _, host := range fleetHosts {
 		if status := f.ups[host].end(syscall.SIGTERM); status != 0 {
-			t.Errorf("%s stopped with status %d", host, status)
+			f.Errorf("%s stopped with status %d", host, status)
 		}
 		share := f.shares[host]
 		f.must(os.Rename(share, share+".failed"))
@@ -170,7 +183,25 @@ func TestAnUpgradeLosesNoReading(t *testing.T) {
 	}
 	f.start(fleetHosts...)
 	f.requireRelease("old")
-	f.requireRows(before)
+}
+
+func TestKnownIssueTheCopiesKnowNothingOfASpareEnrolledSinceTheUpgrade(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	levee(t, 0, "init", small, "--set", "protocol.period=5s", "--set", "layout.spares=1", "--dir", f.dir, "--start-in", "5s", "--hosts", f.list(fleetMachines...))
+	f.startOld()
+	f.install("new", "none", append(fleetHosts, "desk")...)
+	f.upgrade(0, "it is answering")
+	spare := api.Query{Kind: "moisture", From: api.TimeOf(time.Now()), Sensors: api.SensorSet{{48, 48}}}
+	levee(t, 0, "sensors", "enroll", "48", "--dir", f.dir)
+	f.reports(48, true)
+	spare.To = f.ask(spare).Readings[0].Time
+	f.goBackToCopies()
+	found := ""
+	if a := f.ask(spare); a.Label == api.Complete && len(a.Readings) == 0 {
+		found = "an answer is complete without a reading that the new release has shown"
+	}
+	known.Issue(t, found)
 }
 
 func TestAnUpgradeGoesOnWithoutAMachineThatIsOut(t *testing.T) {
@@ -208,6 +239,82 @@ func TestAnUpgradeGoesOnWithoutAMachineThatIsOut(t *testing.T) {
 	if f.upgrade(0, "No machine keeps", "--discard-copies"); len(copies()) > 0 {
 		t.Errorf("%q are left", copies())
 	}
+}
+
+// installed describes the desk's program, as JSON.
+func (f fleet) installed() string {
+	trial := f.begin("desk", "up", "--trial", disk.Format, "--dir", f.dir)
+	<-trial.exited
+	return trial.output.String()
+}
+
+// ordered returns a command whose machines have their order.
+func (f fleet) ordered() *command {
+	c := f.begin("desk", "upgrade", "--dir", f.dir)
+	eventually(f.T, "a machine's copy", func() bool {
+		_, err := os.Stat(filepath.Join(f.shares["b"], deploy.FallbackDir))
+		return err == nil
+	})
+	return c
+}
+
+func (f fleet) startOld() fleet {
+	f.install("old", "none", fleetHosts...)
+	f.start(fleetHosts...)
+	f.awaitComplete()
+	return f
+}
+
+func TestARepeatedUpgradeWaitsForWhatTheFirstHasBlinded(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetMachines...).startOld()
+	f.install("new", "mute-radio", append(fleetHosts, "desk")...)
+	f.ordered().end(syscall.SIGKILL)
+	eventually(t, "the new release without its radio", func() bool {
+		status, err := f.client.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return !strings.HasPrefix(n.Version, "new") || n.State == api.StateUp })
+	})
+	again := deploy.Upgrade{HostChange: deploy.HostChange{Dir: f.dir, Field: cluster.ReadField, Report: t.Logf, ArrivePatience: 5 * time.Second}}
+	f.must(json.Unmarshal([]byte(f.installed()), &again.Program))
+	if err := again.Run(t.Context()); !errors.Is(err, deploy.ErrUnfinished) || !strings.Contains(err.Error(), "To wait longer") {
+		t.Fatalf("given again: %v", err)
+	}
+	f.install("old", "none", append(fleetHosts, "desk")...)
+	f.upgrade(0, "it is answering")
+	if a := f.ask(recent()); a.Label == api.Unavailable {
+		t.Errorf("the command has ended before the network answers: %+v", a.Subregions)
+	}
+}
+
+func TestAnInterruptedUpgradeStillGoesBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetMachines...).startOld()
+	f.install("broken", "control", append(fleetHosts, "desk")...)
+	c := f.ordered()
+	if status := c.end(syscall.SIGINT); status != 1 || !strings.Contains(c.output.String(), "The old program is answering again") {
+		t.Fatalf("it has ended with status %d, and left two releases", status)
+	}
+	f.requireRelease("old")
+}
+
+func TestASecondUpgradeAtOnceIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.install("old", "none", "desk")
+	awaitReady(t, f.begin("desk", "up", small, "--dir", f.dir, "--listen", "127.0.0.1:0"), f.dir)
+	f.install("new", "none", "desk")
+	info, err := deploy.ReadInfo(f.dir)
+	f.must(err)
+	// The first has prepared this machine, and waits for others.
+	rest, word := io.Pipe()
+	defer word.Close()
+	order, err := http.NewRequestWithContext(t.Context(), http.MethodPost, info.Supervisor+"/upgrade", io.MultiReader(strings.NewReader(`{"Program":`+f.installed()+"}"), rest))
+	f.must(err)
+	order.Header.Set("Authorization", "Bearer "+info.SupervisorToken)
+	prepared, err := http.DefaultClient.Do(order)
+	f.must(err)
+	defer prepared.Body.Close()
+	f.upgrade(1, "another 'levee upgrade'")
 }
 
 func TestOneMachineIsUpgradedAndGoesBack(t *testing.T) {

@@ -19,7 +19,7 @@ If a machine lacks it, or lacks the space, upgrade names that machine and change
 Each machine keeps its stores and its old program in ` + deploy.FallbackDir + `, and restarts.
 If the new program fails to start on one, all go back to the old.
 It needs the directory that has operator.json, and calls machines as 'levee hosts apply' does.
-It is safe to interrupt and to repeat.
+It is safe to repeat, and must be repeated if it is killed.
 
 Exit status: 0 the new release is answering, 3 a machine does not answer yet or a subregion is not up again, 1 error, 2 usage.`,
 		Example: "  levee upgrade --dir authority\n  levee upgrade --discard-copies --dir authority",
@@ -27,6 +27,7 @@ Exit status: 0 the new release is answering, 3 a machine does not answer yet or 
 	}
 	dirFlag(cmd, &upgrade.Dir)
 	cmd.Flags().BoolVar(&upgrade.LeaveBehind, "leave-behind", false, "go on without machines that do not answer but may still be at work; their subregions are unavailable until they follow")
+	cmd.Flags().BoolVar(&upgrade.IgnoreDown, "ignore-down", false, "stop waiting for what has been down since an earlier try, if the upgrade is not the cause")
 	discard := cmd.Flags().Bool("discard-copies", false, "upgrade nothing, and remove the copies that the machines keep to go back to")
 	cmd.MarkFlagsMutuallyExclusive("leave-behind", "discard-copies")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,9 +18,9 @@ import (
 )
 
 // Upgrade restarts a running network's machines together, with the program that has been installed on them.
-// It keeps no record of its progress, so after any failure it is simply made again. See journal/upgrade-together.md.
+// It keeps no record but of what it owes, so after any failure it is simply made again. See journal/upgrade-together.md.
 type Upgrade struct {
-	// HostChange needs only its Dir, Field, Learn and Report.
+	// HostChange needs only its Dir, Field, Learn and Report, and takes IgnoreDown and ArrivePatience.
 	HostChange
 	Program release.Program
 	// LeaveBehind goes on without silent machines on which a subregion still depends. It gains the rest of the
@@ -30,7 +31,12 @@ type Upgrade struct {
 	network shareWriter
 	// before has the machines that answered at first.
 	before map[string]MachineState
+	// owed has the processes and subregions that must be at work again.
+	owed Disturbed
 }
+
+// owedDir keeps Upgrade.owed until the upgrade has ended, since a command that is given again finds what the first has broken down to begin with.
+const owedDir = "upgrade"
 
 // errNoStart means that a machine has tried the program, in vain.
 var errNoStart = errors.New("could not run it")
@@ -90,32 +96,78 @@ func (u *Upgrade) Run(ctx context.Context) error {
 		reached := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return u.before[h.Name].Run == "" })
 		due := slices.DeleteFunc(slices.Clone(reached), func(h Host) bool { return u.before[h.Name].Program.Is(u.Program) || u.before[h.Name].Leaving })
 		forward := func(Host) UpgradeOrder { return UpgradeOrder{Program: u.Program} }
+		record := filepath.Join(u.Dir, applyLockDir, owedDir)
+		earlier, err := ReadDisturbed(record)
+		if err != nil {
+			return err
+		}
 		if len(due) > 0 {
 			if err := u.checkLeftBehind(ctx); err != nil {
 				return errors.Join(silence, err)
 			}
+		}
+		if u.owed = u.found(); !u.IgnoreDown {
+			u.owed.add(earlier)
+		}
+		if err := errors.Join(os.MkdirAll(record, 0o700), u.owed.Write(record)); err != nil {
+			return err
+		}
+		if len(due) > 0 {
 			if err := u.order(ctx, due, forward); err != nil {
-				return fmt.Errorf("nothing was changed, since not every machine is ready for %s:\n%w", u.Program, err)
+				return fmt.Errorf("nothing was changed, since not every machine is ready for %s:\n%w", u.Program, errors.Join(err, earlier.Write(record)))
 			}
 			u.Report("Restarting %d of %d machines with %s.", len(due), len(hosts), u.Program)
+			defer context.AfterFunc(ctx, func() {
+				u.Report("Still waiting, to take the machines back if one fails to start. Interrupt again to leave them as they are.")
+			})()
+			ctx = context.WithoutCancel(ctx)
 		}
-		err := u.converge(ctx, reached, forward)
+		err = u.converge(ctx, reached, forward)
 		if errors.Is(err, errNoStart) && len(due) > 0 {
 			return u.goBack(ctx, due, err)
 		} else if err != nil {
-			return fmt.Errorf("%w\nTo go back, see Upgrading in docs/runbooks.md. To wait longer, %w", err, ErrUnfinished)
+			return fmt.Errorf("%w\nTo go back, see Upgrading in docs/runbooks.md. If the upgrade is not the cause, add --ignore-down. To wait longer, %w", err, ErrUnfinished)
 		}
-		u.Report("%d of %d machines run %s, and it is answering.", len(reached), len(hosts), u.Program)
+		outcome, err := u.outcome(ctx)
+		u.Report("%d of %d machines run %s, %s.", len(reached), len(hosts), u.Program, outcome)
 		if silence != nil {
 			return fmt.Errorf("%w\nOnce these machines answer, %w", silence, ErrUnfinished)
 		}
-		return nil
+		return errors.Join(err, Disturbed{}.Write(record))
 	})
+}
+
+// found returns what was at work when this command began.
+func (u *Upgrade) found() (atWork Disturbed) {
+	for _, machine := range u.before {
+		atWork.add(Disturbed{Processes: machine.Running})
+	}
+	atWork.Subregions = slices.DeleteFunc(slices.Clone(u.serving.wereUp), func(s int) bool { return !slices.Contains(atWork.Processes, message.StorageAddr(s)) })
+	return atWork
+}
+
+// outcome also tells of the subregions that were not waited for, since another operator's upgrade may have broken them.
+func (u *Upgrade) outcome(ctx context.Context) (string, error) {
+	err := u.noteServing(ctx)
+	var notUp api.Subregions
+	for s := range u.network.Plan.Subregions() {
+		if !slices.Contains(u.serving.wereUp, s) {
+			notUp = append(notUp, s)
+		}
+	}
+	switch {
+	case len(u.serving.wereUp) == 0:
+		return "but no subregion is up", cmp.Or(err, fmt.Errorf("see 'levee status' for why. To check once more, %w", ErrUnfinished))
+	case notUp != nil:
+		return fmt.Sprintf("and it is answering, though subregions %s are not up", notUp), err
+	}
+	return "and it is answering", err
 }
 
 // goBack returns the machines that this command has restarted to their programs. Their stores stay as they are.
 func (u *Upgrade) goBack(ctx context.Context, hosts []Host, cause error) error {
 	u.Report("It has failed to start. Going back.")
+	u.owed = u.found()
 	if err := u.converge(ctx, hosts, func(h Host) UpgradeOrder { return UpgradeOrder{Program: u.before[h.Name].Program, Back: true} }); err != nil {
 		return fmt.Errorf("%w\nGoing back has failed too, so see Upgrading in docs/runbooks.md:\n%w", cause, err)
 	}
@@ -167,7 +219,7 @@ func (u *Upgrade) checkLeftBehind(ctx context.Context) error {
 
 // converge waits until the machines have carried out their orders, and the network answers.
 func (u *Upgrade) converge(ctx context.Context, hosts []Host, orderFor func(Host) UpgradeOrder) error {
-	for deadline := time.Now().Add(arrivePatience); ; sleep(ctx, 500*time.Millisecond) {
+	for deadline := time.Now().Add(cmp.Or(u.ArrivePatience, arrivePatience)); ; sleep(ctx, 500*time.Millisecond) {
 		states, err := u.states(ctx, hosts)
 		if err = errors.Join(err, u.checkMachines(ctx, hosts, states, orderFor)); err == nil {
 			err = u.checkAnswering(ctx, states)
@@ -206,7 +258,12 @@ func (u *Upgrade) checkMachines(ctx context.Context, hosts []Host, states map[st
 // checkAnswering requires that each control process answers, that each storage node is heard, and that those which were up are up again.
 func (u *Upgrade) checkAnswering(ctx context.Context, states map[string]MachineState) error {
 	var storage []int
-	for _, machine := range states {
+	for name, machine := range states {
+		for _, who := range u.owed.Processes {
+			if u.network.Has(who) && (!u.network.Spread() || u.network.HostOf(who) == name) && !slices.Contains(machine.Running, who) {
+				return fmt.Errorf("%s on %s has stopped", who, name)
+			}
+		}
 		for _, who := range machine.Running {
 			if who.Role == message.Control {
 				if _, err := u.controlStatus(ctx, u.network.Directory, who.Index); err != nil {
@@ -220,5 +277,5 @@ func (u *Upgrade) checkAnswering(ctx context.Context, states map[string]MachineS
 	if err := u.checkHeard(ctx, u.network, storage, nil); err != nil {
 		return err
 	}
-	return u.checkServing(ctx, u.network, slices.DeleteFunc(storage, func(s int) bool { return !slices.Contains(u.serving.wereUp, s) }))
+	return u.checkServing(ctx, u.network, slices.DeleteFunc(slices.Clone(u.owed.Subregions), u.cutOff))
 }

@@ -43,8 +43,10 @@ type Succession struct {
 	inherited handover
 
 	// taking is held while an order is prepared, or the fallback tidied.
-	taking  sync.Mutex
-	ordered atomic.Pointer[successor]
+	taking sync.Mutex
+	// prepared is when the order that holds taking began to wait for its word.
+	prepared atomic.Pointer[time.Time]
+	ordered  atomic.Pointer[successor]
 	// next is set once the cluster has stopped for it.
 	next *successor
 }

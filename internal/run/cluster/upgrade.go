@@ -24,6 +24,8 @@ const (
 	trialTimeout = 30 * time.Second
 	// lastCalls is how long a machine goes on after its order, since others get theirs through its switchboard.
 	lastCalls = time.Second
+	// rivalPatience is how long a prepared order holds up another. Two commands may each have machines that the other waits for.
+	rivalPatience = 3 * time.Second
 )
 
 var ownProgram = sync.OnceValues(func() (release.Program, error) {
@@ -89,7 +91,11 @@ func (c *Cluster) takeOrder(w http.ResponseWriter, r *http.Request) error {
 	if err := d.CheckOrder(order); err != nil {
 		return err
 	}
-	s.taking.Lock()
+	for ; !s.taking.TryLock(); time.Sleep(50 * time.Millisecond) {
+		if since := s.prepared.Load(); since != nil && time.Since(*since) > rivalPatience {
+			return errors.New("another 'levee upgrade' is under way")
+		}
+	}
 	defer s.taking.Unlock()
 	if s.ordered.Load() != nil {
 		return errors.New("it is restarting already")
@@ -98,8 +104,7 @@ func (c *Cluster) takeOrder(w http.ResponseWriter, r *http.Request) error {
 		return d.DiscardFallback()
 	}
 	next, err := c.prepare(order)
-	var confirmed bool
-	if err != nil || call.Flush() != nil || words.Decode(&confirmed) != nil || !confirmed {
+	if err != nil || call.Flush() != nil || !s.awaitWord(words) {
 		_ = d.TidyFallback() // or else the next order does
 		return err
 	}
@@ -107,6 +112,14 @@ func (c *Cluster) takeOrder(w http.ResponseWriter, r *http.Request) error {
 	c.notify("restarting with %s", order.Program)
 	time.AfterFunc(lastCalls, s.stop)
 	return nil
+}
+
+// awaitWord reports whether the root confirms its order.
+func (s *Succession) awaitWord(words *json.Decoder) (confirmed bool) {
+	now := time.Now()
+	s.prepared.Store(&now)
+	defer s.prepared.Store(nil)
+	return words.Decode(&confirmed) == nil && confirmed
 }
 
 // prepare does all of an order that can be done while the processes run.
