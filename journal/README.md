@@ -341,6 +341,11 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A cheat's subregion was "catching up" for good, and did not say why](bugs/withheld-log-called-catching-up.md) | Fixed |
 | [A healed replica was `unavailable` for 18 s, waiting for segments](bugs/segments-awaited-from-a-broken-link.md) | Fixed |
 | [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Open |
+| [The copies of an upgrade forget an enrolment](bugs/copies-forget-an-enrolment.md) | Open |
+| [A reading from another subregion stayed in flash for good](bugs/packs-starved-behind-busy-relays.md) | Fixed |
+| [A page that was changed after it was dropped](bugs/page-changed-after-it-was-dropped.md) | Fixed |
+| [An upgrade that was given again reported success on a blind levee](bugs/repeated-upgrade-reported-success.md) | Fixed |
+| [An empty control process listed half of the operator log](bugs/short-operator-log-after-a-refill.md) | Fixed |
 
 ## The link and replication
 
@@ -365,6 +370,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Each segment and horizon crosses a link once](segments-once.md)
 - [Bearing a backlog of days](bearing-days.md)
 - [What Levee relies on outside itself](outside.md)
+- [Background work, and the one lock](background-work.md)
+- [The catalog at any age](catalog-at-any-age.md)
+- [An empty control process](empty-replica.md)
+- [A poor replica is no worse than a dead one](poor-replica.md)
 
 ## Answers and their speed
 
@@ -384,6 +393,14 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [One wrong control clock](wrong-clocks.md)
 - [Sealing history](sealing.md)
 - [Lost segments, and backups that were unsure](lost-segments.md)
+- [Answers of any length](answers-of-any-length.md)
+- [Answers with gaps](answers-with-gaps.md)
+- [History, laid out for its queries](history-layout.md)
+- [The HTTP server, compression, proofs and a stream's first answer](http-server.md)
+- [How soon a client leaves a poor server](leaving-a-poor-server.md)
+- [The path of an answer](path-of-an-answer.md)
+- [Shedding queries on a machine that is short of CPU](shedding.md)
+- [Sparing the leader](sparing-the-leader.md)
 
 ## The radio
 
@@ -432,6 +449,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A console that stays still](console-live.md)
 - [A console that outlives its server, in any number of tabs](console-failover.md)
 - [A console that does not mislead](console-truth.md)
+- [Alarms are kept up to date, and come in pages](alarms-at-any-age.md)
 
 ## Operating a network
 
@@ -446,6 +464,9 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Real data](real-data.md)
 - [Logger files that were misread](logger-layouts.md)
 - [A survivor is read, and never joins](salvage.md)
+- [A backup is made of pieces, and shares them with the last](backups-by-pieces.md)
+- [What can go on when a control site and a storage node are both out](site-and-node.md)
+- [Upgrading every machine together](upgrade-together.md)
 
 ## Checking
 
@@ -468,6 +489,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A new user's trial, and a review of the design](new-user-trial.md)
 - [An independent check of the relayed link](independent-check.md)
 - [Growing a running network](growth.md)
+- [A network with a past](a-network-with-a-past.md)
+- [4,000 seeds from 9800000](campaign-from-9800000.md)
 
 ## Measurements and the code's shape
 
@@ -479,6 +502,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Where CI's time went](ci-time.md)
 - [One meaning for each word](vocabulary.md)
 - [Halving the manual](short-manual.md)
+- [Taking `control` apart](control-packages.md)
 
 ## Runs and rules that are too detailed for the manual
 

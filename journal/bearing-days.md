@@ -55,4 +55,14 @@ Runs of 12 hours to 3 days each raised one `clock` or `disk` alarm with no such 
 
 On `610734fb`, `links --for 12h` lost 0 of 1,460,001 readings and drained in 93 minutes, and `links-week` lost 0 of 2,421,601 and drained in 11.1 hours. Each raised the false `clock` alarm above, which that build still had.
 The flood of the first asked 59 times, and the second's worst hour took 65 s to surface. Neither was traced.
-`power --for 12h` and `power-week` were stopped after their repair and before their backlog had drained, so neither has shown that no reading is lost. No case has run on a LAN.
+
+These ran to their end on `8898a22b`, with seed 62001. None lost a reading, broke a promise or raised a false alarm.
+
+| Case | Links | Readings | Drained after | Time to surface inside | Times that the flood asked |
+|---|---|--:|--:|--:|--:|
+| `power --for 12h` | Both | 1,460,001 each | 2.0 h | 10 s | 33 |
+| `power-week` | Both | 2,421,601 each | 13.5 h | 14 s | 30 |
+| `links-week` | LAN | 2,421,601 | 11.1 h | 14 s | 28 |
+| `control-week` | LAN | 1,816,201 | 11.2 h | | 5 |
+
+For the 65 s I tried a third train for each digest. Over 13 hours that gave 13 s against 12 without it, so it was dropped.

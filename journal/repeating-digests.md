@@ -32,7 +32,9 @@ A reading goes again each minute for four minutes, and then in laps. The sensor 
 
 I had taken repeats to be enough. But a repeat needs the whole path at once, and five subregions of 60 m width seldom have that. Of their alarming readings, 94% came out within 5 minutes with repeats alone, and 99.7% once trains waited too.
 
-In `levee study days sparse --for 13h`, the worst hour's p99 is 3.8 minutes if sensors roam 85 m. If they roam only 30 m it is 56 minutes, presumably because a break then lasts that long. I did not trace it.
+In `levee study days sparse --for 13h`, the worst hour's p99 is 3.8 minutes if sensors roam 85 m. If they roam only 30 m it is 56 minutes, presumably because a break then lasts that long. I did not trace it then.
+Later runs with other seeds gave 3.8 and 5.6 minutes for 30 m, and 6.6 and 8.1 for 85 m, so it depends more on the layout's luck than on the roaming. With a perfect radio, and every sensor keeping every digest until it meets another, two seeds of each would give 48 to 76 s.
+So the limit is the design's, and not the field's. A digest is stamped for one train, so a relay cannot keep it for the next, and the whole chain must be unbroken at once.
 
 In a deep flood at full density the budget has little room for repeats, so they mostly wait until it ends.
 
