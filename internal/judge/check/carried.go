@@ -36,7 +36,7 @@ func (j *judge) carried(p *part) {
 // wayOut reports whether a sound node is near in one direction, with nothing on the way but storage nodes that are out.
 func (h *history) wayOut(from, direction int, during interval) bool {
 	lately := interval{during.from - recovery, during.to}
-	for s := from; s >= 0 && s < len(h.subregions) && (s-from)*direction <= carriedSurely; s += direction {
+	for s := from; s >= 0 && s < h.existing(during.from) && (s-from)*direction <= carriedSurely; s += direction {
 		here, sound := &h.subregions[s], true
 		for _, f := range here.faults {
 			if f.overlaps(lately) && (f.deafens || !slices.Contains(here.node, f)) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -14,12 +15,18 @@ func TestAlarmingReadingsMustComeOutOfAnOutage(t *testing.T) {
 	for name, tc := range map[string]struct {
 		shown  int
 		also   func(*world)
+		added  []Addition
 		broken bool
 	}{
 		"few are shown":    {shown: 5, broken: true},
 		"two thirds are":   {shown: 14, broken: true},
 		"most are shown":   {shown: 15},
 		"the radio is out": {also: func(w *world) { w.fault(truth.Kill, "radio 0", 3, start) }},
+		"the only sound node has yet to be added": {added: []Addition{{roster.Span{First: 4, Last: 9}, asked + minute}}, also: func(w *world) {
+			for n := range 3 {
+				w.storageFault(truth.PowerLoss, n, n, start)
+			}
+		}},
 	} {
 		w := new(world)
 		w.storageFault(truth.PowerLoss, 3, 3, start)
@@ -36,7 +43,7 @@ func TestAlarmingReadingsMustComeOutOfAnOutage(t *testing.T) {
 		}
 		w.Exchange = loadgen.Exchange{Sent: nanos(asked), Received: nanos(asked), Answer: a,
 			Query: loadgen.Query{Query: api.Query{Kind: "pressure", Above: new(80.0), Subregions: []int{3}, Last: 210 * time.Second}}}
-		if r := w.check(Options{Network: Network{Carries: true}}); r.Broken[alarmingComesOut] != r.BrokenPromises || (r.BrokenPromises > 0) != tc.broken {
+		if r := w.check(Options{Network: Network{Carries: true, Added: tc.added}}); r.Broken[alarmingComesOut] != r.BrokenPromises || (r.BrokenPromises > 0) != tc.broken {
 			t.Errorf("%s: %s", name, r.Details())
 		}
 	}
