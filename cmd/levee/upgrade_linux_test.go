@@ -274,10 +274,16 @@ func TestARepeatedUpgradeWaitsForWhatTheFirstHasBlinded(t *testing.T) {
 		status, err := f.client.Status(t.Context())
 		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return !strings.HasPrefix(n.Version, "new") || n.State == api.StateUp })
 	})
-	again := deploy.Upgrade{HostChange: deploy.HostChange{Dir: f.dir, Field: cluster.ReadField, Report: t.Logf, ArrivePatience: 5 * time.Second}}
+	again := deploy.Upgrade{HostChange: deploy.HostChange{Dir: f.dir, Field: cluster.ReadField, Report: t.Logf, ArrivePatience: 3 * time.Second}}
 	f.must(json.Unmarshal([]byte(f.installed()), &again.Program))
-	if err := again.Run(t.Context()); !errors.Is(err, deploy.ErrUnfinished) || !strings.Contains(err.Error(), "To wait longer") {
-		t.Fatalf("given again: %v", err)
+	for range 3 { // at first a node may still pass for up
+		eventually(t, "a wait for the subregions", func() bool {
+			err := again.Run(t.Context())
+			if !errors.Is(err, deploy.ErrUnfinished) || !strings.Contains(err.Error(), "To wait longer") {
+				t.Fatalf("given again: %v", err)
+			}
+			return strings.Contains(err.Error(), "is impaired")
+		})
 	}
 	f.install("old", "none", append(fleetHosts, "desk")...)
 	f.upgrade(0, "it is answering")
