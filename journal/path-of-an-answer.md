@@ -36,6 +36,21 @@ go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin -each 1s -storage e
 
 `a52f461b`, from before this work, was run once between those runs. It gave 4,400 a second with gaps, or 0.39 times PostgreSQL, and 19,200 without, or 1.57. PostgreSQL was an eighth slower in that run, so some of the gain from 19,200 to 23,100 may be the machine's.
 
+## PostgreSQL had a better index
+
+At `d6eb5239` PostgreSQL's only partial index began at 70 kPa. The example asks for values above 80, where one of Levee's bands begins, so PostgreSQL now has an index that begins there too. The ratios of that commit are too high for every workload but the varied ones, which cannot use it.
+
+These are for the example with 256 clients, on two cores of a busy machine: medians (ranges) of three rounds, taken in turn.
+
+| Index | Answers a second | CPU for each |
+|---|---|--:|
+| By time | 2,900 (2,800-2,900) | 699 µs |
+| By time, above 70 | 12,500 (12,300-12,700) | 151 |
+| By value | 15,500 (15,300-15,600) | 122 |
+| By time, above 80 | 22,400 (21,800-22,700) | 82 |
+
+In a later run Levee took 90 µs and that index 87. The ratio of their rates was 0.72, but Levee's 200 storage nodes had only two more cores. A pool of 8 connections in place of 32 changed PostgreSQL's median rates by 4% at most.
+
 ## What limits it
 
 CPU does. An answer costs 161 µs, and 2.5 times would need about 110. With 1,024 clients probes are four times rarer, and it still costs 149.
