@@ -142,6 +142,13 @@ func readContents(dir string) (*Contents, error) {
 	if written.Format < 1 || written.Format > format {
 		return nil, fmt.Errorf("the backup is in format %d; this version of levee reads formats 1 to %d", written.Format, format)
 	}
+	// Nothing in the other pieces shows that one is missing.
+	present, _ := fs.Glob(os.DirFS(dir), "shard-*/[0-9]*"+pieceSuffix) // the pattern is valid
+	for _, name := range present {
+		if written.Files[name] == "" {
+			return nil, fmt.Errorf("%s is damaged, since it does not list %s: use another backup", filepath.Join(dir, contentsFile), name)
+		}
+	}
 	return &written, nil
 }
 

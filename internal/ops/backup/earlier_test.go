@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -192,4 +194,17 @@ func TestADeadShardKeepsAStoreOfTheFirstFormat(t *testing.T) {
 	s.save("new", Options{})
 	must(t, os.RemoveAll(s.path("old")))
 	s.requireRestores("new", s.history)
+}
+
+// One flipped bit gives a piece the name of the next. Every file that is still listed is then as it was written.
+func TestABackupWhoseListHasLostAPieceIsNotRestored(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.save("monday", Options{})
+	list, err := os.ReadFile(s.path("monday", contentsFile))
+	must(t, err)
+	must(t, os.WriteFile(s.path("monday", contentsFile), bytes.Replace(list, []byte("000000004.piece"), []byte("000000005.piece"), 1), 0o600))
+	if _, _, err := restore(t, s.path("monday"), t.TempDir()); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("the restore gave %v", err)
+	}
 }
