@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -169,6 +170,39 @@ func TestAfterAnEarlierReleasesRestoreNoWindowIsCompleteUntilTheBackupIsDated(t 
 			t.Fatal(err)
 		}
 		b.run(5 * time.Second)
+	}
+}
+
+func TestTimeThatABackupLackedStaysLostAfterAnotherRestore(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	plan := lost.plan
+	lost.restartUnder(roster.Amendment{Growth: &roster.Growth{Spares: 2, From: plan.PeriodAt(lost.now) + 1}})
+	lost.run(30 * time.Second)
+	from := lost.now
+	flood := lost.skip(addedTo(plan, lost.plan))
+	lost.hear(2, flood)
+	lost.run(30 * time.Second)
+	survivor, to := lost.disks[store(2)], lost.plan.TimeOf(flood.Slot)
+
+	b := lost.beginEra(plan, true, 0, 1, 2, 3, 4)
+	b.restoreBut(message.Addr{}, disk.NewMemory())
+	b.imports(nil, survivor)
+	for restores := 1; restores <= 2; restores++ {
+		b.run(2 * time.Minute)
+		if a, _ := b.proven(from.Add(-plan.Period), to); a.Label != api.Unavailable || !readButForLostSensors(a) {
+			t.Errorf("after %d restores, without the added sensor's flood, the part is %+v", restores, a.Subregions[0])
+		}
+		if a, _ := b.proven(b.now.Add(-time.Minute), b.now); a.Label != api.Complete {
+			t.Errorf("after %d restores, the present is %+v", restores, a.Subregions[0])
+		}
+		backup := b.saved()
+		if err := b.era.Revise(eraRoot, nil, revision.NewRestore(b.era.State(), b.now.Stamp())); err != nil {
+			t.Fatal(err)
+		}
+		clear(b.nodes)
+		b.work, b.unacknowledged = nil, nil
+		b.restoreBut(message.Addr{}, backup)
 	}
 }
 

@@ -103,7 +103,7 @@ func TestARestoreSaysWhichShardsItsBackupLacks(t *testing.T) {
 	root, err := restored.OpenRoot()
 	must(t, err)
 	defer root.Close()
-	if state := root.State(); state.BackupLacks(restored.Plan, 2) || !state.BackupLacks(restored.Plan, 3) {
+	if state := root.State(); state.BackupLacks(state.Era, restored.Plan, 2) || !state.BackupLacks(state.Era, restored.Plan, 3) {
 		t.Error("the revisions do not say which")
 	}
 }

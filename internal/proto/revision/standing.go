@@ -109,15 +109,15 @@ func (s *State) Eras() (all []Era) {
 	return all
 }
 
-// BackupLacks reports whether the backup from which the era began had nothing of one of a plan's subregions.
-func (s *State) BackupLacks(plan *roster.Plan, subregion int) bool {
+// BackupLacks reports whether the backup from which an era began had nothing of one of a plan's subregions.
+func (s *State) BackupLacks(era Era, plan *roster.Plan, subregion int) bool {
 	count := plan.Origin().Subregions()
 	for _, id := range s.editions {
-		if e := s.standing[id]; e.Era != s.Era && e.Change.Amend.Growth != nil {
+		if e := s.standing[id]; e.Era < era && e.Change.Amend.Growth != nil {
 			count += e.Change.Amend.Growth.Subregions
 		}
 	}
-	return subregion >= count || slices.Contains(s.lacking, subregion)
+	return subregion >= count || slices.Contains(s.lacking[era], subregion)
 }
 
 // GaveOutAgain reports whether the id that a revocation names was given to a sensor of the plan in a later era than its own.
@@ -165,15 +165,17 @@ func (c *Change) endedNames() (names []string) {
 func (s *State) judge() {
 	var restore Restore
 	for i, e := range s.entries {
-		if r := e.Change.Restore; r != nil && r.Era > restore.Era {
-			restore = *r
+		if r := e.Change.Restore; r != nil {
+			if s.lacking[r.Era] = r.Lacking; r.Era > restore.Era {
+				restore = *r
+			}
 		}
 		s.noteDating(e.Change.Dating)
 		for _, name := range e.Change.endedNames() {
 			s.endings[name] = append(s.endings[name], &s.entries[i])
 		}
 	}
-	if s.Era, s.lacking = restore.Era, restore.Lacking; restore.Marked {
+	if s.Era = restore.Era; restore.Marked {
 		s.MarkedEra = s.Era
 	}
 	kept := make(map[ID]bool, len(restore.Kept))

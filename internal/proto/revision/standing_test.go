@@ -300,7 +300,7 @@ func TestOnlyGrowthFromBeforeARestoreWasInItsBackup(t *testing.T) {
 	restored.hear(lost)
 	s := restored.State()
 	for subregion := range 9 {
-		if lacks := s.BackupLacks(plan.Under(s.Amendments), subregion); lacks != (subregion >= 5) {
+		if lacks := s.BackupLacks(s.Era, plan.Under(s.Amendments), subregion); lacks != (subregion >= 5) {
 			t.Errorf("the backup lacks subregion %d: %v", subregion, lacks)
 		}
 	}

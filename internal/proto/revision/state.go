@@ -57,8 +57,8 @@ type State struct {
 	// keys has what each rekeyed storage node has been given, oldest first.
 	keys map[int][]ed25519.PublicKey
 	pins map[int][]Pin
-	// lacking is that of the era's Restore.
-	lacking []int
+	// lacking is that of each era's Restore.
+	lacking map[Era][]int
 	// spent has the actions that added each token that has since been ended.
 	spent map[Token][]api.Action
 }
@@ -75,7 +75,7 @@ func newState(entries []entry) *State {
 	slices.SortFunc(entries, compareEntries)
 	s := &State{entries: entries, known: map[ID]bool{}, Tokens: map[TokenHash]Grant{}, Rotated: map[string]Rotate{},
 		standing: map[ID]*entry{}, endings: map[string][]*entry{}, spent: map[Token][]api.Action{}, datings: map[ID]api.Time{},
-		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}}
+		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}, lacking: map[Era][]int{}}
 	s.judge()
 	s.orderAmendments()
 	s.findUndecided()

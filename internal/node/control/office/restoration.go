@@ -62,7 +62,7 @@ func (o *Office) LostTimes(subregion int) (all []availability.Span) {
 	for _, restore := range state.Restores() {
 		era := restore.Era
 		from, dated := r.backedUp[era]
-		if !dated && restore.Marked && (era != state.Era || !state.BackupLacks(plan, subregion)) {
+		if !dated && restore.Marked && !state.BackupLacks(era, plan, subregion) {
 			continue
 		}
 		until := r.resumed[era]

@@ -96,7 +96,7 @@ func (w *withdrawer) note(sub *view.Subregion, in signedlog.Head, r Record) {
 func (w *withdrawer) lost(a askedAction) bool {
 	words := w.saved[savedLog{a.sub.Index, w.state.Era}]
 	if len(words) == 0 {
-		return a.Asker.Era < w.state.Era && w.state.BackupLacks(w.office.plan, a.sub.Index)
+		return a.Asker.Era < w.state.Era && w.state.BackupLacks(w.state.Era, w.office.plan, a.sub.Index)
 	}
 	had := func(v signedlog.Vector) bool { return v.Covers(signedlog.Vector{a.in}) }
 	return a.Asker.Era != w.state.Era && !slices.ContainsFunc(words, had)
