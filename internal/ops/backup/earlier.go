@@ -90,7 +90,7 @@ func pieces(all []earlier, shard int) map[string]string {
 func (f *fetch) keep(ctx context.Context, all []earlier, shard int, owned api.Subregions) (began api.Time, _ error) {
 	for _, e := range all {
 		contents, err := e.contents()
-		if err != nil || !e.lists(contents, shard) {
+		if err != nil || len(contents.storeFiles(shard)) == 0 {
 			continue
 		}
 		var store []file
@@ -111,14 +111,6 @@ func (f *fetch) keep(ctx context.Context, all []earlier, shard int, owned api.Su
 		}
 	}
 	return 0, nil
-}
-
-// lists reports whether the contents name a store for the shard, and every file in its folder. A damaged name would drop a piece unseen.
-func (e earlier) lists(contents *Contents, shard int) bool {
-	entries, _ := os.ReadDir(filepath.Join(e.path, shardDir(shard))) // none is no store
-	return len(entries) > 0 && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return contents.Files[filepath.Join(shardDir(shard), entry.Name())] == ""
-	})
 }
 
 // linkFile makes a hard link, which takes no room and outlasts the first name. Not every pair of folders can have one.

@@ -167,6 +167,7 @@ func TestADeadShardKeepsItsLastWholeStoreAndItsDate(t *testing.T) {
 	must(t, os.Truncate(s.path("damaged", s.save("damaged", Options{Full: true}).storeFiles(1)[7]), 10))
 	s.dead[1].Store(true)
 	s.seal(0, 200, 203, 1)
+	must(t, os.WriteFile(s.path("monday", "shard-1", ".DS_Store"), nil, 0o600)) // somebody has looked at it
 	requireKept("tuesday", monday.Began)
 	must(t, os.RemoveAll(s.path("monday")))
 	requireKept("wednesday", monday.Began)
