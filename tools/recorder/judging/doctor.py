@@ -320,6 +320,16 @@ def the_time_before_a_backup_is_called_lost(c: Record) -> Spoiled:
     return None
 
 
+@doctor("P78", queries.answers)
+def the_time_after_a_restore_is_called_lost(c: Record) -> Spoiled:
+    served = min((e for e in c.of("get") if e["s"] > c.restored and e.get("status") == 200), key=lambda e: e["r"], default=None)
+    for e, a in replies(c, "/v1/readings") if served else ():
+        if served and min(millis(a["from"]), e["s"]) > served["r"] and a["subregions"]:
+            a["subregions"][0].update(label="unavailable", reason=LOST_TIME)
+            return [served, edited(e, dict(a, label="unavailable"))]
+    return None
+
+
 @doctor("P141", actions.tokens)
 def a_revoked_token_is_served_after_an_absence(c: Record) -> Spoiled:
     served = [dict(e, status=200, head={"levee-label": "unavailable"}) for e in c.of("token-use")]

@@ -154,7 +154,7 @@ class Record:
         return float(max([self.backup_ended, *(e["s"] for e in self.said["saved"] if subregion in e["subregions"])]))
 
     def in_lost_time(self, window: Json) -> bool:
-        """Whether a window may reach into the time from a backup to the restored network's first reply."""
+        """Whether a window may reach into the time from a backup to the restored network's start."""
         return self.backup < ms(window["to"]) and ms(window["from"]) < self.resumed
 
     def backed_up(self, question: Iterable[tuple[str, str]]) -> bool:
