@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -56,6 +57,7 @@ func newSite(t *testing.T) *site {
 		s.seal(shard, 0, 200, 2)
 		control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if s.dead[shard].Load() {
+				_, _ = io.Copy(io.Discard, r.Body) // or the server waits for it before it hangs up
 				panic(http.ErrAbortHandler)
 			} else if err := sendStore(w, r, s.stores[shard], nil); err != nil {
 				t.Error(err)
