@@ -11,7 +11,7 @@ import (
 // since, it still wants an acknowledgement afterwards.
 func (c *Client) Acknowledge(ctx context.Context, shown api.Alarm, note api.Note) (*api.Action, error) {
 	return post(ctx, c, "/v1/alarms/"+url.PathEscape(shown.ID)+"/ack",
-		api.AlarmNote{Note: note, Shown: &api.Shown{Raised: shown.Raised, Affected: shown.Affected}})
+		api.AlarmNote{Note: identified(note), Shown: &api.Shown{Raised: shown.Raised, Affected: shown.Affected}})
 }
 
 // Maintenance returns the lone silent sensors, which raise no alarm, that were

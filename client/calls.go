@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -117,12 +119,12 @@ func (c *Client) Actions(ctx context.Context, subregions ...int) (*api.Actions, 
 
 // ActOnAlarm does "ack" or "clear" to the alarm as it is now, and returns once that is on two disks.
 func (c *Client) ActOnAlarm(ctx context.Context, id, what string, note api.Note) (*api.Action, error) {
-	return post(ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, note)
+	return post(ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, identified(note))
 }
 
 // ActOnSensor does "retire", "enroll" or "revoke", and returns once that is on two disks.
 func (c *Client) ActOnSensor(ctx context.Context, sensor int, what string, note api.Note) (*api.Action, error) {
-	return post(ctx, c, "/v1/sensors/"+strconv.Itoa(sensor)+"/"+what, note)
+	return post(ctx, c, "/v1/sensors/"+strconv.Itoa(sensor)+"/"+what, identified(note))
 }
 
 func about(subregions api.Subregions) url.Values {
@@ -143,6 +145,13 @@ func get[T any](ctx context.Context, c *Client, path string, subregions []int, p
 
 // DegradedLists counts the lists that have been returned although they were marked as degraded, for want of a better one.
 func (c *Client) DegradedLists() uint64 { return c.degraded.Load() }
+
+// identified gives a note a request id if it has none. A server that is given up for
+// the next may have passed the action on, which would then be logged twice.
+func identified(note api.Note) api.Note {
+	note.RequestID = cmp.Or(note.RequestID, rand.Text())
+	return note
+}
 
 func post(ctx context.Context, c *Client, path string, note any) (*api.Action, error) {
 	body, err := json.Marshal(note)

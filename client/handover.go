@@ -37,6 +37,7 @@ func (c *Client) FindActions(ctx context.Context, q api.ActionQuery) (*api.Actio
 
 // Note adds to the operator log, and returns once that is on two disks.
 func (c *Client) Note(ctx context.Context, note api.PlacedNote) (*api.Action, error) {
+	note.Note = identified(note.Note)
 	return post(ctx, c, "/v1/notes", note)
 }
 
