@@ -67,7 +67,7 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	levels := map[int]api.Level{}
 	for i := range o.Alarms {
 		if a := &o.Alarms[i]; a.Kind == api.Danger {
-			j.realDanger(a, at)
+			j.realDanger(a, o.Alarms, at)
 			subregions, level := standing(a)
 			for _, s := range subregions {
 				if levels[s] != api.LevelAction {
@@ -173,7 +173,7 @@ func meets(r *api.Rule, beyond, of int) bool {
 }
 
 // realDanger checks, once each, that an alarm's subregions met a rule and that its peak was read.
-func (j *judge) realDanger(a *api.Alarm, at api.Time) {
+func (j *judge) realDanger(a *api.Alarm, listed []api.Alarm, at api.Time) {
 	d, h := &j.dangers, j.history
 	if p := a.Peak; p != nil && h.scope.Contains(p.Subregion) && p.Time > h.forgotten && !d.judged[[2]any{p.Sensor, p.Time}] {
 		d.judged[[2]any{p.Sensor, p.Time}] = true
@@ -186,7 +186,7 @@ func (j *judge) realDanger(a *api.Alarm, at api.Time) {
 	// Readings that are no more than a period overdue still open an ordinary alarm.
 	began := min(a.Opened, at) - millis(h.options.Lag) - h.period - 10*second
 	if a.Late || a.During != nil {
-		j.lateIsDated(a, at)
+		j.lateIsDated(a, listed, at)
 	}
 	if a.During != nil {
 		began = min(began, a.During.From)

@@ -56,3 +56,15 @@ queries: {rate: 0.5, example: 0.4, watch: 0.5, census: 0.5, odd: 0.2, max_window
 		t.Error(o)
 	}
 }
+
+// A backlog shows that a danger grew while its rule was no longer met. Its alarm has closed by then, so a late one asks.
+func TestLateGrowthUnderAnAlarmThatHasClosedIsDatedWhenItGrew(t *testing.T) {
+	t.Parallel()
+	sc, err := Draw(62100867)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if outcome, err := Try(t.Context(), sc); err != nil || len(outcome.Violations) > 0 {
+		t.Fatal(outcome, err)
+	}
+}
