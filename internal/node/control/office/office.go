@@ -129,6 +129,14 @@ func (o *Office) Sync() uint64 {
 	return o.syncs
 }
 
+// AwaitedSync returns the ticket of the oldest Sync that the disk has yet to finish, or 0.
+func (o *Office) AwaitedSync() uint64 {
+	if o.synced >= o.syncs {
+		return 0
+	}
+	return o.synced + 1
+}
+
 // AfterSync calls then once all that has been written is on this disk.
 func (o *Office) AfterSync(then func()) { o.unsynced = append(o.unsynced, unsynced{o.Sync(), then}) }
 

@@ -21,12 +21,13 @@ type rig struct {
 	Host
 	t       testing.TB
 	watcher *Watcher
-	// facts are those of every subregion.
-	facts availability.Facts
+	// facts and condition are those of every subregion.
+	facts     availability.Facts
+	condition availability.Reason
 }
 
 func newRig(t testing.TB, adjust ...func(*roster.Config)) *rig {
-	r := &rig{Process: parttest.New(t, adjust...), t: t}
+	r := &rig{Process: parttest.New(t, adjust...), t: t, condition: availability.Available}
 	r.open()
 	return r
 }
@@ -44,13 +45,13 @@ func (r *rig) stopAndStart() {
 	r.open()
 }
 
-func (r *rig) Facts(*view.Subregion) availability.Facts    { return r.facts }
-func (*rig) Condition(*view.Subregion) availability.Reason { return availability.Available }
-func (*rig) Judges(*view.Subregion) (bool, bool)           { return true, false }
-func (*rig) ReadFrom(int) roster.Period                    { return 0 }
-func (*rig) Lock()                                         {}
-func (*rig) Unlock()                                       {}
-func (*rig) Checkpoint()                                   {}
+func (r *rig) Facts(*view.Subregion) availability.Facts      { return r.facts }
+func (r *rig) Condition(*view.Subregion) availability.Reason { return r.condition }
+func (*rig) Judges(*view.Subregion) (bool, bool)             { return true, false }
+func (*rig) ReadFrom(int) roster.Period                      { return 0 }
+func (*rig) Lock()                                           {}
+func (*rig) Unlock()                                         {}
+func (*rig) Checkpoint()                                     {}
 
 func (r *rig) Revise(a *api.Action, c revision.Change) error {
 	return r.Revisions.Revise(r.Signer, a, c)

@@ -24,8 +24,16 @@ func (w *Watcher) TakeVitals(from message.Addr, v api.Vitals) {
 	}
 }
 
+// frozenAfter is how long this process's disk may take over one sync. Writes wait in memory meanwhile, so nothing else shows it.
+const frozenAfter = 30 * time.Second
+
 // WatchDisks must be called once a heartbeat.
 func (w *Watcher) WatchDisks() {
+	if ticket := w.office.AwaitedSync(); ticket == 0 || ticket != w.awaitedSync {
+		w.awaitedSync, w.awaitedBeats = ticket, 0
+	} else {
+		w.awaitedBeats++
+	}
 	w.watchDisk(w.layout.Keeper(), message.ControlAddr(w.index))
 	for _, sub := range w.layout.OwnedSubregions() {
 		if node := sub.Primary(); !node.Down() {
@@ -59,6 +67,10 @@ func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
 		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
 	watch("salvage", v.SalvageFile, !v.SalvageFile,
 		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")
+	if who.Role == message.Control {
+		frozen := w.awaitedBeats >= int(frozenAfter/view.Heartbeat)
+		watch("frozen", frozen, !frozen, "The disk of %s has stopped taking writes, so the process can confirm no action, and will stop answering: check that disk.")
+	}
 }
 
 // A trouble that has ended once within relapseMemory next stands for at least relapseHold, and

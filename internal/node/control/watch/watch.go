@@ -50,6 +50,7 @@ type Host interface {
 
 // Office files its alarms.
 type Office interface {
+	AwaitedSync() uint64
 	Raise(*view.Subregion, alarm.Finding)
 	End(sub *view.Subregion, kind api.AlarmKind, cause string)
 	EndAfter(sub *view.Subregion, kind api.AlarmKind, cause string, hold time.Duration)
@@ -77,6 +78,9 @@ type Watcher struct {
 	reportedUntil steady.Time
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[message.Addr]api.Vitals
+	// awaitedSync is the office's, and has been for so many heartbeats. A pause of the process counts as one.
+	awaitedSync  uint64
+	awaitedBeats int
 	// controls are the other control processes that this one is told of, by index.
 	controls map[int]*controlHealth
 }
