@@ -57,5 +57,5 @@ The narrow and the lossy run still broke the checker's rule, which counts second
 |---|---|---|---|
 | A link took a longer round trip for a queue, for up to four minutes | While the window is at its least, the empty link's delay is remembered for only 3 s | 3 KB/s, 30 s after 600 ms were added | 54 KB/s |
 | A lossy site narrowed the window that it shared with the sound one | A session that loses 8 in 100 more than another has its own | 422 of 500 batches of 6 KB in time | 500 |
-| A limping process that had been stranded gave `complete` answers the status 503 | Only `unavailable` ones get it | 98 breaches in one run of alternating faults | 0 |
-| The client held a limping server's whole answer while it waited for the other. And one short slow answer made it take any trickle for usual | It takes that answer, and forgets the usual pace slowly. These were not timed apart | Worst wait 4.2 s in that run | 1.7 s |
+| A limping process that had been stranded gave `complete` answers the status 503 | Only `unavailable` ones get it | 98 breaches in one run of alternating faults | 0 in two |
+| The client held a limping server's whole answer while it waited for the other. And one short slow answer made it take any trickle for usual | It takes that answer, and forgets the usual pace slowly. These were not timed apart | Worst wait 4.2 s in that run | 1.7 s and 2.6 s |
