@@ -3,13 +3,16 @@ package httpapi
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/proto/roster"
 )
 
 func TestAnswersAreCompressedForAClientThatAsks(t *testing.T) {
@@ -56,5 +59,22 @@ func TestCompressionKeepsToItsShare(t *testing.T) {
 	}
 	if want := int((100*time.Second + savedUp) / (50 * time.Millisecond)); done != want {
 		t.Errorf("%d were compressed, and the share covers %d", done, want)
+	}
+}
+
+func TestACompressedAnswerThatIsCutOffCannotPassForWhole(t *testing.T) {
+	t.Parallel()
+	w := inPieces(t)
+	sensor := roster.SensorID(1)
+	for _, format := range []string{"json", "csv", "arrow"} {
+		sensor += 100
+		w.servers[0].compression.near.spend(time.Now(), -time.Hour)
+		req := httptest.NewRequestWithContext(t.Context(), "GET", "/v1/readings?"+alarming(0, 7).Values().Encode()+"&format="+format, nil)
+		req.Header = http.Header{"Authorization": {"Bearer " + viewerToken}, "Accept-Encoding": {"gzip"}}
+		body, whole := w.serveWhile(req, func() { w.deliver(roster.Slot{Sensor: sensor, Period: 1}, 1234) })
+		text, err := io.ReadAll(must(gzip.NewReader(bytes.NewReader(body))))
+		if whole || !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.Contains(text, []byte("no longer has the")) {
+			t.Errorf("%s: whole: %v, read: %v, and ends %q", format, whole, err, text[max(0, len(text)-200):])
+		}
 	}
 }

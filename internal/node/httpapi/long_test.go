@@ -98,6 +98,10 @@ func (i interrupted) Write(b []byte) (int, error) {
 func (w *world) askWhile(q api.Query, format, token string, meanwhile func()) (text []byte, whole bool) {
 	req := httptest.NewRequestWithContext(w.Context(), "GET", "/v1/readings?"+q.Values().Encode()+"&format="+format, nil)
 	req.Header.Set("Authorization", "Bearer "+token)
+	return w.serveWhile(req, meanwhile)
+}
+
+func (w *world) serveWhile(req *http.Request, meanwhile func()) (text []byte, whole bool) {
 	out := interrupted{httptest.NewRecorder(), sync.OnceFunc(meanwhile)}
 	defer func() { text, whole = out.Body.Bytes(), recover() == nil }()
 	w.servers[0].ServeHTTP(out, req)
