@@ -172,8 +172,10 @@ func (f *feed) begin(ctx context.Context) {
 		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
 	}
 	f.feeds.mu.Unlock()
+	c := f.creator.within(ctx)
+	c.standing = f.labelled
 	go func() {
-		r.err = f.ask(ctx, &r)
+		r.err = f.ask(c, &r)
 		select {
 		case f.answers <- r:
 		case <-ctx.Done():
@@ -189,8 +191,8 @@ func (f *feed) showLife() {
 }
 
 // ask answers the query as a request of the creator's would be answered.
-func (f *feed) ask(ctx context.Context, r *round) (err error) {
-	s, c := f.feeds.server, f.creator.within(ctx)
+func (f *feed) ask(c *call, r *round) (err error) {
+	s := f.feeds.server
 	q, err := s.resolve(f.query.Query)
 	if err != nil {
 		return err

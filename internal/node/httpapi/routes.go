@@ -33,6 +33,8 @@ type call struct {
 	permit *admit.Permit
 	// admitted is set once the call has been to the shedder, so that it waits there only once.
 	admitted bool
+	// standing is set for a round of a stream that has begun, which no proxy can repeat at another replica.
+	standing bool
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
 	// revisedBefore is what the process knew when the request was read, and metStall is set if it had just been stalled then.

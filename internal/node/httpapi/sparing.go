@@ -32,7 +32,7 @@ func (s *Server) watchFollowers(ctx context.Context) {
 func (s *Server) shareLoad(c *call) error {
 	switch {
 	case s.spared.Load():
-		if c.header().Set(api.LoadHeader, api.LoadLeading); !c.client.Duty && s.awaiting.rest.Load() >= sparedQueries {
+		if c.header().Set(api.LoadHeader, api.LoadLeading); !c.client.Duty && !c.standing && s.awaiting.rest.Load() >= sparedQueries {
 			return admit.ErrLeading
 		}
 	case s.gate.Queued() >= busyQueries:

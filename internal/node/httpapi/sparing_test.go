@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
 )
 
@@ -27,5 +28,22 @@ func TestALeaderOfManyBusyFollowersSendsACrowdToThem(t *testing.T) {
 		if resp, _ := w.request("GET", "/v1/readings?"+alarming(0, 1).Values().Encode(), tc.token, ""); resp.StatusCode != tc.status || resp.Header.Get(api.LoadHeader) != api.LoadLeading {
 			t.Errorf("%+v: %s, %v", tc, resp.Status, resp.Header)
 		}
+	}
+}
+
+// A proxy can repeat a refused query elsewhere, but nobody hears of a stream's refused round.
+func TestASparedLeaderGoesOnLabellingItsStreams(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	viewer := must(client.New(client.Config{Servers: []string{w.web[0].URL}, Token: viewerToken}))
+	defer viewer.Close()
+	until := w.follow(viewer, standing(0, 1))
+	until("a label", labelled)
+	w.servers[0].spared.Store(true)
+	w.servers[0].awaiting.rest.Add(sparedQueries)
+	crowded := w.now().Stamp()
+	until("a later label", func(u client.Update) bool { return labelled(u) && u.Event.Label.Asked > crowded })
+	if resp, _ := w.request("HEAD", "/v1/readings/stream?"+standing(2, 3).Values().Encode(), viewerToken, ""); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("a new standing query: %s", resp.Status)
 	}
 }
