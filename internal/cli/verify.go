@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,55 +20,120 @@ import (
 func verifyCommand() *cobra.Command {
 	var dir, keyFile string
 	cmd := &cobra.Command{
-		Use:   "verify FILE",
-		Short: "Check a saved answer offline",
-		Long: `Check an answer that 'levee query --proof FILE' saved. No cluster need be running.
+		Use:   "verify FILE|DIR...",
+		Short: "Check saved answers offline",
+		Long: `Check answers that 'levee query --proof FILE' saved. A directory stands for its
+.json files. No cluster need be running.
 
 With public.json, this checks the Authority's signature, that the file still says
 what was signed, and each withheld gap against the storage node's own signatures.
 With authority.json, the Authority's secret, it also works out the rows, gaps and
 label again from the sensors' own reports. --dir uses the secret if it is there.
 
-Exit status: 0 if the proof holds, whatever its label; 1 if not.`,
+Exit status: 0 if every proof holds, whatever its label; 1 if not.`,
 		Example: `  levee verify answer.json
-  levee verify answer.json --key public.json`,
-		Args: cobra.ExactArgs(1),
+  levee verify inquiry/ --key public.json`,
+		Args: cobra.MinimumNArgs(1),
 	}
 	dirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&keyFile, "key", "", "a copy of the cluster's public.json or authority.json `file`, instead of --dir")
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		text, err := readUpTo(args[0], proof.MaxSize)
-		if err != nil {
-			return err
-		}
 		if keyFile == "" {
 			keyFile = deploy.VerifyingKeyFile(dir)
 		}
-		public, secret, err := readVerifyingKey(keyFile)
+		paths, err := savedAnswers(args, keyFile)
 		if err != nil {
 			return err
 		}
-		verdict, err := proof.Verify(text, public, secret)
-		if *asJSON {
-			outcome := struct {
-				Verified bool   `json:"verified"`
-				Reason   string `json:"reason,omitempty"`
-				*proof.Verdict
-			}{Verified: err == nil, Verdict: verdict}
-			if err != nil {
-				outcome.Reason = plain(err.Error())
+		v := verification{cmd: cmd, asJSON: *asJSON, several: len(paths) > 1 || paths[0] != args[0]}
+		if v.public, v.secret, err = readVerifyingKey(keyFile); err != nil {
+			return err
+		}
+		var failures []error
+		for _, path := range paths {
+			if err := cmd.Context().Err(); err != nil {
+				return err
 			}
-			err = errors.Join(err, printJSON(cmd, outcome))
-		} else if err == nil {
-			printProven(cmd.OutOrStdout(), verdict)
+			if err := v.check(path); err != nil {
+				failures = append(failures, fmt.Errorf("%s is NOT verified: %s", plain(path), plain(err.Error())))
+			}
 		}
-		if err != nil {
-			return fmt.Errorf("%s is NOT verified: %s", args[0], plain(err.Error()))
+		if v.several && !v.asJSON {
+			fmt.Fprintf(cmd.OutOrStdout(), "%d of %s verified\n", len(paths)-len(failures), count(len(paths), "file"))
 		}
-		return nil
+		return errors.Join(failures...)
 	}
 	return cmd
+}
+
+// savedAnswers puts each directory's JSON files in its place, but for the key.
+func savedAnswers(args []string, keyFile string) (paths []string, _ error) {
+	key, _ := os.Stat(keyFile) // reading it will say what is wrong
+	for _, arg := range args {
+		if info, err := os.Stat(arg); err != nil {
+			return nil, err
+		} else if !info.IsDir() {
+			paths = append(paths, arg)
+			continue
+		}
+		entries, err := os.ReadDir(arg)
+		if err != nil {
+			return nil, err
+		}
+		before := len(paths)
+		for _, e := range entries {
+			path := filepath.Join(arg, e.Name())
+			if info, _ := os.Stat(path); strings.EqualFold(filepath.Ext(path), ".json") && e.Name()[0] != '.' && !os.SameFile(info, key) {
+				paths = append(paths, path)
+			}
+		}
+		if len(paths) == before {
+			return nil, fmt.Errorf("%s has no saved answer: no file in it ends in .json", arg)
+		}
+	}
+	return paths, nil
+}
+
+// verification is one run of the command.
+type verification struct {
+	cmd    *cobra.Command
+	public ed25519.PublicKey
+	secret *keys.Authority
+	// several has each outcome name its file.
+	asJSON, several bool
+}
+
+// check verifies one file, and prints the outcome.
+func (v *verification) check(path string) error {
+	var outcome struct {
+		File     string `json:"file,omitempty"`
+		Verified bool   `json:"verified"`
+		Reason   string `json:"reason,omitempty"`
+		*proof.Verdict
+	}
+	text, err := readUpTo(path, proof.MaxSize)
+	if err == nil {
+		outcome.Verdict, err = proof.Verify(text, v.public, v.secret)
+	}
+	if outcome.Verified = err == nil; err != nil {
+		outcome.Reason = plain(err.Error())
+	}
+	if v.several {
+		outcome.File = path
+	}
+	out := v.cmd.OutOrStdout()
+	switch {
+	case v.asJSON:
+		return errors.Join(err, printJSON(v.cmd, outcome))
+	case err != nil:
+		return err
+	case v.several:
+		fmt.Fprintf(out, "file        %s\n", plain(path))
+		defer fmt.Fprintln(out)
+	}
+	printProven(out, outcome.Verdict)
+	return nil
 }
 
 // maxKeyFile has room for the keys of the most storage nodes that a network can have.
