@@ -26,7 +26,7 @@ figures are measured after the warm-up. A broken promise gives exit status 3.`,
 	}
 	var o bench.Options
 	scenarioFlags, asJSON, flags := addScenarioFlags(cmd).withPast(), addJSONFlag(cmd), cmd.Flags()
-	flags.DurationVar(&o.For, "for", 5*time.Minute, "how long to measure")
+	flags.DurationVar(&o.For, "for", 5*time.Minute, "how long to measure; a story such as hurricane is stretched to it")
 	flags.DurationVar(&o.Warmup, "warmup", 30*time.Second, "how long to send queries before that")
 	flags.StringVar(&o.Dir, "dir", "", "keep the cluster and its recording in this new `directory` (default: a temporary one)")
 	flags.BoolVar(&o.Acknowledge, "acknowledge", false, "have an operator acknowledge every alarm")
@@ -41,6 +41,9 @@ figures are measured after the warm-up. A broken promise gives exit status 3.`,
 		}
 		o.Scenario, err = scenarioFlags.load(append(args, "peak"))
 		if err != nil {
+			return err
+		}
+		if o.For, err = scenarioFlags.fitStory(o.Scenario, o.For); err != nil {
 			return err
 		}
 		o.Notify = timedNotices(cmd)

@@ -119,6 +119,8 @@ func printVerdict(cmd *cobra.Command, asJSON bool, report fmt.Stringer, result *
 		return err
 	case result.BrokenPromises > 0:
 		return exitError{statusBroken, fmt.Errorf("%d broken promises", result.BrokenPromises)}
+	case storyLoss(result.Story) != nil:
+		return exitError{statusBroken, storyLoss(result.Story)}
 	case result.Answers == 0:
 		return errors.New("no query was answered, so nothing was checked")
 	}

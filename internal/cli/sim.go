@@ -39,11 +39,12 @@ It exits with status 1 if a promise is broken.`,
   levee sim masking --subregions 10 --seeds 8 --json
   levee sim storm --subregions 10 --set witnesses=0
   levee sim storm --subregions 6 --compare witnesses=4,8 --compare backhaul=cellular,satellite
+  levee sim hurricane --subregions 9 --set layout=small --set rate=1 --for 12h
   levee sim peak --subregions 10 --record run && levee check run --warmup 1m`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, asJSON := addScenarioFlags(cmd).withPast(), addJSONFlag(cmd)
-	cmd.Flags().DurationVar(&options.For, "for", sim.DefaultFor, "how much virtual time to run")
+	cmd.Flags().DurationVar(&options.For, "for", sim.DefaultFor, "how much virtual time to run; a story such as hurricane is stretched to it")
 	cmd.Flags().BoolVar(&verbose, "verbose", false, "print the control processes' logs")
 	cmd.Flags().StringVar(&record, "record", "", "write the truth, answers and alarms into a new `DIR`, for levee check")
 	cmd.Flags().StringArrayVar(&compare, "compare", nil, "run each of a setting's values, as `KEY=A,B,C`, and print one table; repeatable")
@@ -55,7 +56,7 @@ It exits with status 1 if a promise is broken.`,
 			return err
 		}
 		var scenarios []*scenario.Scenario
-		subregions := 0
+		subregions, longest := 0, time.Duration(0)
 		for _, variant := range variants {
 			varied := *flags
 			varied.set = slices.Concat(flags.set, variant)
@@ -66,8 +67,13 @@ It exits with status 1 if a promise is broken.`,
 			if options.For < time.Second || options.For > roster.Lifetime {
 				return usagef("--for %v: use 1s to %v", options.For, roster.Lifetime)
 			}
-			scenarios, subregions = append(scenarios, sc), subregions+sc.Layout.Subregions
+			length, err := flags.fitStory(sc, options.For)
+			if err != nil {
+				return err
+			}
+			scenarios, subregions, longest = append(scenarios, sc), subregions+sc.Layout.Subregions, max(longest, length)
 		}
+		options.For = longest
 		if err := checkSeedsFlags(seeds, workers); err != nil {
 			return err
 		}
@@ -133,11 +139,19 @@ func printSim(cmd *cobra.Command, results []*sim.Result, asJSON bool) error {
 		for _, r := range all.Runs {
 			fmt.Fprintf(cmd.OutOrStdout(), "seed %d: %d broken promises, %d misbehaviour alarms; time to surface %v\n",
 				r.Seeds[0], r.BrokenPromises, r.MisbehaviourAlarms, &r.Surface.All)
+			if r.Story != nil {
+				fmt.Fprint(cmd.OutOrStdout(), r.Outcomes())
+			}
 		}
 		fmt.Fprint(cmd.OutOrStdout(), plainLines(all.String()))
 	}
 	if all.BrokenPromises > 0 {
 		return fmt.Errorf("%d broken promises", all.BrokenPromises)
+	}
+	for _, r := range results {
+		if err := storyLoss(r.Story); err != nil {
+			return fmt.Errorf("seed %d: %w", r.Seeds[0], err)
+		}
 	}
 	return nil
 }

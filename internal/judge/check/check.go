@@ -72,6 +72,7 @@ func (c *Checker) Record(e truth.Event) {
 	if err := c.history.record(&e); err != nil {
 		c.judge.breach(truthIsSound, e.When(), "%v", err)
 	}
+	c.figures.story.record(&e)
 	c.history.forget(c.figures.forget)
 }
 
@@ -96,6 +97,9 @@ func (c *Checker) Observe(o loadgen.Observation) {
 	c.history.noteRetentions(&o)
 	c.judge.observe(&o)
 	c.figures.observe(&o)
+	if story := c.figures.story; story != nil {
+		story.observe(&o, &c.judge.dangers)
+	}
 }
 
 // Action tells of an operator's action ahead of the Observation that lists it,

@@ -41,6 +41,8 @@ type figures struct {
 	answering  map[*fault]api.Time
 	detection  detection
 	challenges challenges
+	// story is nil unless the run is one.
+	story *chronicle
 }
 
 // watchedTimes are the times in which somebody was watching, oldest first.
@@ -63,6 +65,7 @@ func newFigures(h *history) *figures {
 	m := &figures{
 		history: h, result: newResult(h.options.Calm), since: h.options.Since.Stamp(),
 		windows: map[int64]*Spread{}, answering: map[*fault]api.Time{}, detection: newDetection(h), challenges: newChallenges(h.scope),
+		story: newChronicle(h),
 	}
 	if h.options.Warmup > 0 {
 		m.since = forever
@@ -73,6 +76,12 @@ func newFigures(h *history) *figures {
 // exchange measures a query as a whole, and reports whether its parts are to be measured too.
 func (m *figures) exchange(x *loadgen.Exchange) (measured bool) {
 	if x.Query.Class == loadgen.Odd { // many are rightly refused or unavailable
+		return false
+	}
+	if x.Query.Class == loadgen.RollCall {
+		if m.story != nil {
+			m.story.called(x)
+		}
 		return false
 	}
 	if m.since == forever {
@@ -126,6 +135,9 @@ func (m *figures) part(p *part, measured bool) {
 		m.gap(p, &p.gaps[i])
 	}
 	m.result.Parts[p.Label]++
+	if c := m.story; c.holds(p.received) {
+		c.steps[c.stepAt(p.received)].Parts[p.Label]++
+	}
 	if !p.healthy {
 		return
 	}
@@ -191,6 +203,9 @@ func (m *figures) sum() *Result {
 	m.detection.sum(&r)
 	r.Challenges = m.challenges.sum()
 	r.holdGuards()
+	if m.story != nil {
+		r.Story = m.story.sum()
+	}
 	return &r
 }
 
@@ -210,6 +225,9 @@ func (m *figures) time(x *loadgen.Exchange) {
 		wait = Infinite
 	}
 	r.Waits.All.Add(wait)
+	if c := m.story; c.holds(due) {
+		c.steps[c.stepAt(due)].Wait.Add(wait)
+	}
 	r.Waits.Late.Add(x.Sent.Sub(x.Due))
 	if m.asksStarvedNode(x) {
 		r.Waits.Starved.Add(wait)
@@ -253,7 +271,10 @@ func (m *figures) settle(result *Result, r *reading) {
 		result.TwoWitnesses.add(before(r.witnessed[1], r.time+minute+1))
 	}
 	if r.alarming() && m.watched.cover(r.time) {
-		m.surfaced(&result.Surface, r, r.shown)
+		took, linked := m.surfaced(&result.Surface, r, r.shown)
+		if e := m.story.entry(r.sensor.id, r.time); e != nil {
+			e.timed, e.surfaced, e.linked = true, took, linked
+		}
 	}
 	if r.alarming() && m.streaming.cover(r.time) {
 		m.surfaced(&result.StreamSurface, r, r.streamed)
@@ -261,14 +282,14 @@ func (m *figures) settle(result *Result, r *reading) {
 }
 
 // surfaced adds an alarming reading, which was shown at the given time or never.
-func (m *figures) surfaced(surface *Surface, r *reading, shown api.Time) {
+func (m *figures) surfaced(surface *Surface, r *reading, shown api.Time) (took time.Duration, linked bool) {
 	took, until := Infinite, r.time+surfaceTarget
 	if shown != 0 {
 		took, until = between(r.time, shown), min(until, shown)
 	}
 	if m.history.subregions[r.subregion].nodeFault(interval{r.time, until}, (*fault).down) {
 		surface.NodeDown.Add(took)
-		return
+		return took, false
 	}
 	surface.All.Add(took)
 	if r.attacked != 0 {
@@ -279,6 +300,7 @@ func (m *figures) surfaced(surface *Surface, r *reading, shown api.Time) {
 	}) {
 		surface.Repaired.Add(took)
 	}
+	return took, true
 }
 
 // recoveries adds the time from each repair of a node until it answered again.

@@ -43,6 +43,8 @@ type Network struct {
 
 	// Past is set if the network was started with one.
 	Past *Past
+	// Story is set if the scenario says how long it lasts.
+	Story *Told
 	// Added has the runs of subregions that were added while the network ran, in order.
 	Added []Addition
 	// Owes, if set, tells whether a sensor that was added is no spare.
@@ -92,6 +94,9 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	}
 	if sc.Past.For > 0 {
 		n.Past = &Past{sc, plan}
+	}
+	if sc.Lasts > 0 {
+		n.Story = &Told{sc, plan}
 	}
 	if plan.Replicas > 1 && len(sc.Changes) == 0 {
 		n.SiteOf = plan.Rank

@@ -44,6 +44,9 @@ type Result struct {
 	Liars              []Liar                `json:"lying_storage"`
 	Masking            []Masking             `json:"masking"`
 	Challenges         Challenges            `json:"challenges"`
+
+	// Story is that of one whole run, so a merged Result has none.
+	Story *Story `json:"story,omitempty"`
 }
 
 // Shares are the ratios that the guards bound.

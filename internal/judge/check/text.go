@@ -11,8 +11,8 @@ import (
 	"example.com/levee/api"
 )
 
-// String returns the details and then the summary.
-func (r *Result) String() string { return r.Details() + r.Summary() }
+// String returns the details, the summary and any timeline.
+func (r *Result) String() string { return r.Details() + r.Summary() + r.Timeline() }
 
 // Details lists broken rules with examples, errors, and why healthy parts
 // were not complete.

@@ -84,6 +84,9 @@ func NewScopedGenerator(mix scenario.Mix, scope roster.Span, seed uint64) *Gener
 			g.burst(b)
 		}
 	}
+	for _, c := range mix.Crowds {
+		g.crowd(c)
+	}
 	return g
 }
 
@@ -119,6 +122,19 @@ func (g *Generator) steady(rate float64, query func() Query, spacing func() floa
 	g.sources = append(g.sources, source{draw: func() (Query, time.Duration) {
 		return query(), time.Duration(min(spacing()/rate*float64(time.Second), float64(Never/2)))
 	}})
+}
+
+func (g *Generator) crowd(c scenario.Crowd) {
+	if g.mix.Rate == 0 {
+		return
+	}
+	g.steady(g.mix.Rate*(c.Times-1), func() Query { return g.engineer(g.place()) }, func() float64 {
+		if c.For > 0 && g.now >= c.At+c.For {
+			return math.Inf(1)
+		}
+		return g.random.ExpFloat64()
+	})
+	g.sources[len(g.sources)-1].due = c.At
 }
 
 func (g *Generator) burst(b scenario.Burst) {

@@ -18,6 +18,7 @@ const (
 	Census     Class = "census"
 	Narrow     Class = "narrow"
 	Odd        Class = "odd"
+	RollCall   Class = "roll-call"
 )
 
 // Query is a range query and its Class. Its Subregions are ascending.

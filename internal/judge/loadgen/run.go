@@ -35,6 +35,8 @@ type Options struct {
 	Mix    scenario.Mix
 	Seed   uint64
 	For    time.Duration
+	// Last has queries to send once the time is up.
+	Last []Query
 	// Scope, if set, keeps the queries to these subregions.
 	Scope *roster.Span
 	// Owned, if set, tells which subregions each of Config.Servers answers for.
@@ -101,7 +103,7 @@ func Run(ctx context.Context, o Options) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	exchanges, observations := make(chan Entry, 1024), make(chan Entry, 16)
-	for i := range 1 + int(min(o.Mix.Rate/ratePerRecorder, 15)) {
+	for i := range 1 + int(min(o.Mix.HighestRate()/ratePerRecorder, 15)) {
 		group.Go(func() error { return r.record(fmt.Sprint("-", i, ExchangesSuffix), exchanges) })
 	}
 	group.Go(func() error { return r.record(ObservationsSuffix, observations) })
@@ -122,6 +124,7 @@ func Run(ctx context.Context, o Options) error {
 	})
 	r.send(ctx, generator, pool, exchanges)
 	endStreams()
+	r.sendLast(ctx, pool, exchanges)
 	close(sent)
 	close(exchanges)
 	return group.Wait()

@@ -25,7 +25,7 @@ type Options struct {
 	// Dir must be new or empty.
 	Dir string
 	// The load runs for Warmup and then For. Promises are checked throughout,
-	// and all else is measured during For.
+	// and all else is measured during For. In a story, For counts from the story's start.
 	Warmup, For time.Duration
 	// Acknowledge has an operator acknowledge every alarm, so that a drill has acknowledgements to lose.
 	// That has no gain to measure. It is off because it changes how alarms close and ask again. Turn it
@@ -51,6 +51,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		Scenario: o.Scenario.Name, Subregions: c.Plan().Subregions(), Seed: o.Scenario.Seed,
 		Rate: o.Scenario.Queries.Rate, Cores: runtime.NumCPU(), Ready: check.Took(time.Since(launched)),
 	}
+	if o.Scenario.Lasts > 0 {
+		o.Acknowledge, o.For = true, (time.Until(c.Present().Add(o.For).UTC()) - o.Warmup).Round(time.Second)
+	}
 	o.Notify(fmt.Sprintf("ready after %v; sending queries for %v", r.Ready, o.Warmup+o.For))
 	since := time.Now().Add(o.Warmup)
 	streams := check.NewStreams()
@@ -68,6 +71,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	r.Streams = streams // the checker has seen only those that were recorded
+	if r.Story != nil {
+		r.Story.Memory = r.memory
+	}
 	r.UntilComplete = check.Took(check.Infinite)
 	if r.FirstComplete != 0 {
 		r.UntilComplete = check.Took(r.FirstComplete.UTC().Sub(launched))
@@ -103,14 +109,19 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	if o.Acknowledge {
 		beside.Go(func() { operatorErr = acknowledge(during, config) })
 	}
-	err = loadgen.Run(ctx, loadgen.Options{
+	load := loadgen.Options{
 		Config: config, Mix: o.Scenario.Queries, Seed: o.Scenario.Seed, For: o.Warmup + o.For, Owned: c.Plan().Owned, Dir: o.Dir,
 		EachStreamed: func(e *loadgen.Streamed) {
 			if e.Received >= roster.TimeOf(since) {
 				streams.Add(e)
 			}
 		},
-	})
+	}
+	if o.Scenario.Lasts > 0 {
+		followStory(&load, c)
+		beside.Go(func() { r.memory = weigh(during, c, o.Dir) })
+	}
+	err = loadgen.Run(ctx, load)
 	r.Seconds = max(0, time.Since(since).Seconds())
 	stop()
 	beside.Wait()

@@ -31,9 +31,12 @@ type Report struct {
 	// Radio covers the warm-up too. It is nil if a radio process was down at the end.
 	Radio *radiohost.Figures `json:"radio"`
 	Usage map[string]Usage   `json:"usage"`
+
+	// memory is for the Result's Story.
+	memory map[string][]float64
 }
 
-// String ends with a summary of under 2,000 characters.
+// String ends with a summary of under 2,000 characters, or with a story's timeline.
 func (r *Report) String() string {
 	text := r.Details() + fmt.Sprintf("%s, %d subregions, seed %d, %g queries/s for %.0f s, %d cores\n",
 		r.Scenario, r.Subregions, r.Seed, r.Rate, r.Seconds, r.Cores) + r.Summary()
@@ -48,7 +51,7 @@ func (r *Report) String() string {
 	}
 	text += r.usageLine("CPU cores", "%.2f", func(u Usage) float64 { return u.Cores })
 	text += r.usageLine("memory MB", "%.0f", func(u Usage) float64 { return u.Megabytes })
-	return text + check.Line("first complete", "%v after launch", r.UntilComplete)
+	return text + check.Line("first complete", "%v after launch", r.UntilComplete) + r.Timeline()
 }
 
 func (r *Report) usageLine(name, format string, of func(Usage) float64) string {

@@ -63,6 +63,16 @@ func measure(ctx context.Context, dir string, from time.Time) map[string]Usage {
 	return m.usage
 }
 
+// megabytesOf returns a process's PSS, or 0 if it has ended.
+func megabytesOf(pid int) float64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	rollup, _ := process.ProcSMapsRollup()
+	return float64(rollup.Pss) / 1e6
+}
+
 func (m *meter) sample(memory bool) {
 	pids := map[string][]int{loadRole: {os.Getpid()}}
 	if info, err := deploy.ReadInfo(m.dir); err == nil {
@@ -86,8 +96,7 @@ func (m *meter) sample(memory bool) {
 				m.cpu[pid] = stat.CPUTime()
 			}
 			if memory {
-				rollup, _ := process.ProcSMapsRollup() // zero if it has just ended
-				megabytes += float64(rollup.Pss) / 1e6
+				megabytes += megabytesOf(pid)
 			}
 		}
 		u.Processes, u.Megabytes = max(u.Processes, len(list)), max(u.Megabytes, megabytes)

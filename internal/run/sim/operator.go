@@ -69,6 +69,9 @@ func (s *Simulation) look() {
 				s.options.Observation(o)
 			}
 			s.checker.Observe(o)
+			if s.scenario.Lasts > 0 {
+				s.acknowledgeAll(o.Alarms)
+			}
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
 	"strings"
 
@@ -30,9 +31,13 @@ type Result struct {
 // Result returns the figures so far.
 func (s *Simulation) Result() *Result {
 	s.look()
+	verdict := s.checker.Result()
+	if verdict.Story != nil {
+		verdict.Story.Memory = maps.Clone(s.memory)
+	}
 	return &Result{
 		Scenario: s.scenario.Name, Seeds: []uint64{s.scenario.Seed}, Subregions: s.Plan.Subregions(),
-		Result: s.checker.Result(), Figures: s.medium.Figures(), Backhaul: s.traffic(), Bills: s.bills(),
+		Result: verdict, Figures: s.medium.Figures(), Backhaul: s.traffic(), Bills: s.bills(),
 	}
 }
 
@@ -52,7 +57,7 @@ func (r *Result) String() string {
 	if r.Backhaul != (Traffic{}) {
 		b.WriteString(check.Line("backhaul", "%v", r.Backhaul))
 	}
-	return b.String()
+	return b.String() + r.Timeline()
 }
 
 // Merged returns the figures of several runs of one scenario together. The

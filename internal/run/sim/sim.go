@@ -100,6 +100,9 @@ func Run(ctx context.Context, sc *scenario.Scenario, o Options) (*Result, error)
 	if err := s.RunUntil(ctx, cmp.Or(o.For, DefaultFor)); err != nil {
 		return nil, err
 	}
+	if err := s.callRoll(ctx); err != nil {
+		return nil, err
+	}
 	return s.Result(), nil
 }
 
@@ -137,6 +140,8 @@ type Simulation struct {
 	turn int
 	// actionCounts counts the operator's actions on each subject.
 	actionCounts map[actionSubject]int
+	// memory is that of a check.Story.
+	memory map[string][]float64
 }
 
 // New starts every process of a scenario, at time zero.
@@ -184,6 +189,9 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	s.scheduleChanges()
+	if sc.Lasts > 0 {
+		s.scheduleWeighing()
+	}
 	for _, f := range sc.Timeline(plan) {
 		among := len(s.processes[f.Who.Role])
 		if err := f.CheckAmong(plan, among); err != nil && f.CheckAmong(plan.Origin(), among) != nil {

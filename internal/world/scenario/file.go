@@ -134,12 +134,12 @@ func flatten(s setting, t reflect.Type) []setting {
 	return parts
 }
 
-// resizeFirst moves a change of size ahead of the settings beside it, whose
-// places are meant for the new size.
+// resizeFirst moves a change of size or length ahead of the settings beside it, whose
+// places and times are meant for the new one.
 func resizeFirst(settings []setting) []setting {
 	var first, rest []setting
 	for _, s := range settings {
-		if s.resizes() {
+		if s.resizes() || s.stretches() {
 			first = append(first, s)
 		} else {
 			rest = append(rest, s)

@@ -60,6 +60,23 @@ type Mix struct {
 	Odd float64 `yaml:"odd,omitempty" json:"odd,omitempty"`
 
 	Bursts []Burst `yaml:"bursts" json:"bursts"`
+	Crowds []Crowd `yaml:"crowds,omitempty" json:"crowds,omitempty"`
+}
+
+// Crowd makes the Rate so many Times as high for a while. A For of 0 lasts to the end.
+type Crowd struct {
+	At    time.Duration `yaml:"at" json:"at"`
+	For   time.Duration `yaml:"for" json:"for"`
+	Times float64       `yaml:"times" json:"times"`
+}
+
+// HighestRate returns the Rate with all the crowds at once.
+func (m *Mix) HighestRate() float64 {
+	rate := m.Rate
+	for _, c := range m.Crowds {
+		rate += m.Rate * (c.Times - 1)
+	}
+	return rate
 }
 
 // Burst is so many queries at one instant, all covering one subregion.
@@ -98,6 +115,11 @@ func (m *Mix) Validate(subregions int) error {
 		return errors.New("max_width must be at least 1 subregion")
 	case m.MaxWindow < ShortestWindow:
 		return fmt.Errorf("max_window must be at least %v", ShortestWindow)
+	}
+	for _, c := range m.Crowds {
+		if c.At < 0 || c.For < 0 || !(c.Times > 1) || m.HighestRate() > maxRate {
+			return fmt.Errorf("the crowd at %v needs times above 1, no negative time, and at most %d queries a second", c.At, maxRate)
+		}
 	}
 	places := slices.Clone(m.Hot)
 	for _, b := range m.Bursts {

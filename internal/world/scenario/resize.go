@@ -183,7 +183,9 @@ func (m *mapping) shrink(landmarks []int, busy []bool) {
 			room = mark - landmarks[i-1]
 			want = min(m.moved[landmarks[i-1]]+room, to-1)
 		}
-		m.moved[mark] = nearestFree(taken, busy, want, room)
+		if m.moved[mark] = nearestFree(taken, busy, want, room); mark == from-1 && !taken[to-1] {
+			m.moved[mark] = to - 1 // and so is its end
+		}
 		taken[m.moved[mark]] = true
 	}
 }

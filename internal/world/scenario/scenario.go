@@ -22,6 +22,8 @@ type Scenario struct {
 	Name        string `yaml:"name"`
 	Description string `yaml:"description"`
 	Seed        uint64 `yaml:"seed"`
+	// Lasts, unless it is 0, makes the scenario a story: see Last.
+	Lasts time.Duration `yaml:"lasts,omitempty"`
 
 	Layout   Layout          `yaml:"layout"`
 	Mobility field.Mobility  `yaml:"mobility"`

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
@@ -33,6 +34,7 @@ var presets = map[string]map[string]func(*Scenario){
 	"layout": {
 		"default": func(s *Scenario) { s.Layout.Length = 500 },
 		"long":    func(s *Scenario) { s.Layout.Length = 1000 },
+		"small":   func(s *Scenario) { s.Layout.Sensors, s.Layout.Length, s.Mobility.Roam = 30, 100, 80 },
 	},
 	"storm": {
 		"frames":     func(s *Scenario) { s.Radio.Loss, s.Radio.ReportLoss = 0.12, 0 },
@@ -61,6 +63,8 @@ func parsePair(flag, pair string) (setting, error) {
 }
 
 func (s setting) resizes() bool { return slices.Equal(s.path, []string{"layout", "subregions"}) }
+
+func (s setting) stretches() bool { return slices.Equal(s.path, []string{"lasts"}) }
 
 // fail says where the error comes from.
 func (s setting) fail(err error) error {
@@ -92,6 +96,16 @@ func (s setting) apply(sc *Scenario) error {
 			return err
 		}
 		if err := sc.Resize(n); err != nil {
+			return s.fail(err)
+		}
+		return nil
+	}
+	if s.stretches() {
+		var length time.Duration
+		if err := s.decode(reflect.ValueOf(&length).Elem()); err != nil {
+			return err
+		}
+		if err := sc.Last(length); err != nil {
 			return s.fail(err)
 		}
 		return nil

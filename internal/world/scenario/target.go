@@ -28,11 +28,11 @@ const (
 )
 
 // Target is what a fault strikes. As text it reads "storage 43", or
-// "storage 5-14" for a run of neighbouring storage nodes.
+// "storage 5-14" for a run of neighbouring storage nodes or subregions.
 type Target struct {
 	Role  Role
 	Index int
-	// More is how many storage nodes after Index belong to the run.
+	// More is how many after Index belong to the run.
 	More int
 }
 
@@ -52,8 +52,8 @@ func ParseTarget(text string) (Target, error) {
 		return t, nil
 	}
 	end, err := strconv.Atoi(strings.TrimSpace(last))
-	if t.Role != Storage || err != nil || end < index {
-		return Target{}, fmt.Errorf("%q is not a run: only storage takes one, from its first node to its last, as in storage 5-14", text)
+	if t.Role != Storage && t.Role != Subregion || err != nil || end < index {
+		return Target{}, fmt.Errorf("%q is not a run: only storage and subregion take one, from the first to the last, as in storage 5-14", text)
 	}
 	t.More = end - index
 	return t, nil

@@ -1,10 +1,12 @@
 package values
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/field"
 )
 
@@ -45,6 +47,30 @@ type Surge struct {
 	// Speed, in metres a second, makes a front that travels up from the
 	// lowest subregion. At 0 all places rise together.
 	Speed float64 `yaml:"speed,omitempty"`
+	// Crosses, in place of Speed, is how long the front takes over all the subregions, whatever their length.
+	Crosses time.Duration `yaml:"crosses,omitempty"`
+}
+
+// front returns where the surge begins, in metres along the levee, and its speed.
+func (s *Surge) front(plan *roster.Plan) (origin, speed float64) {
+	where := s.Subregions.In(plan.Subregions())
+	origin, speed = float64(where[0])*plan.Length, s.Speed
+	if s.Crosses > 0 {
+		speed = (float64(where[len(where)-1]+1)*plan.Length - origin) / s.Crosses.Seconds()
+	}
+	return origin, speed
+}
+
+// In returns when the water reaches one of its subregions, and when it has left all of that.
+func (s *Surge) In(plan *roster.Plan, subregion int) (from, until time.Duration) {
+	origin, speed := s.front(plan)
+	reaches := func(border int) time.Duration {
+		if speed == 0 {
+			return s.At
+		}
+		return s.At + time.Duration(min((float64(border)*plan.Length-origin)/speed, roster.Lifetime.Seconds())*float64(time.Second))
+	}
+	return reaches(subregion), reaches(subregion+1) + cmp.Or(s.For, roster.Lifetime) + s.Rise
 }
 
 // DefaultConfig returns calm weather: 1% of pressure readings are above 80 kPa.
@@ -60,7 +86,7 @@ func (c *Config) Check(subregions int) error {
 			return fmt.Errorf("mean %v and spread %v: a sensor measures up to %v, and a spread is not negative", n.Mean, n.Spread, maxSize)
 		}
 	}
-	for _, s := range c.surges() {
+	for _, s := range c.Surges() {
 		if err := s.check(subregions); err != nil {
 			return err
 		}
@@ -77,6 +103,8 @@ func (s *Surge) check(subregions int) error {
 	switch {
 	case s.At < 0 || s.For < 0 || s.Rise < 0 || !(s.Speed >= 0):
 		return errors.New("at, for, rise and speed cannot be negative")
+	case s.Crosses < 0 || s.Crosses > 0 && s.Speed > 0:
+		return errors.New("crosses takes the place of speed, and cannot be negative")
 	case !(s.Share > 0 && s.Share < 1):
 		return fmt.Errorf("share %v: use a number between 0 and 1, such as 0.1 for 10%% of pressure readings", s.Share)
 	case !(s.Above >= -maxSize && s.Above <= maxSize):
@@ -85,7 +113,8 @@ func (s *Surge) check(subregions int) error {
 	return s.Subregions.Check(subregions)
 }
 
-func (c *Config) surges() []*Surge {
+// Surges returns the seepage and the floods.
+func (c *Config) Surges() []*Surge {
 	var all []*Surge
 	for _, list := range [][]Surge{c.Seepage, c.Floods} {
 		for i := range list {
@@ -98,7 +127,7 @@ func (c *Config) surges() []*Surge {
 // Places returns every place that the settings name, for moving them.
 func (c *Config) Places() []*field.Subregions {
 	var places []*field.Subregions
-	for _, s := range c.surges() {
+	for _, s := range c.Surges() {
 		places = append(places, &s.Subregions)
 	}
 	for i := range c.Replays {

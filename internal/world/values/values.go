@@ -39,6 +39,7 @@ type ground struct {
 // swell is a Surge in one subregion.
 type swell struct {
 	*Surge
+	speed float64
 	// crest is how far it lifts pressure, and origin where its front starts.
 	crest, origin float64
 }
@@ -63,7 +64,7 @@ func New(c Config, seed uint64, plan *roster.Plan) (*Source, error) {
 			s.ground[sub].tapes[r.Kind()] = t
 		}
 	}
-	s.addSurges(c.surges())
+	s.addSurges(c.Surges())
 	return s, nil
 }
 
@@ -75,8 +76,8 @@ func (s *Source) GivePast(length time.Duration, floods []*Surge) {
 
 func (s *Source) addSurges(surges []*Surge) {
 	for _, surge := range surges {
-		where := surge.Subregions.In(s.plan.Subregions())
-		for _, sub := range where {
+		origin, speed := surge.front(s.plan)
+		for _, sub := range surge.Subregions.In(s.plan.Subregions()) {
 			g := &s.ground[sub]
 			exceeded := s.normal[roster.Pressure].Mean - s.normal[roster.Pressure].Spread*quantile(surge.Share)
 			if t := g.tapes[roster.Pressure]; t != nil && surge.At >= 0 {
@@ -84,7 +85,7 @@ func (s *Source) addSurges(surges []*Surge) {
 			}
 			// Values are rounded to tenths, so "above 80" begins at 80.05.
 			crest := cmp.Or(surge.Above, 80) + 0.05 - exceeded
-			if w := (swell{Surge: surge, crest: crest, origin: float64(where[0]) * s.plan.Length}); surge.At < 0 {
+			if w := (swell{Surge: surge, crest: crest, origin: origin, speed: speed}); surge.At < 0 {
 				g.bygone = append(g.bygone, w)
 			} else {
 				g.swells = append(g.swells, w)
@@ -138,8 +139,8 @@ func (s *Source) Measure(id roster.SensorID, x float64, t roster.Time) (roster.V
 // level returns how far the surge has risen, from 0 to 1.
 func (w *swell) level(x float64, elapsed time.Duration) float64 {
 	t := (elapsed - w.At).Seconds()
-	if w.Speed > 0 {
-		t -= (x - w.origin) / w.Speed
+	if w.speed > 0 {
+		t -= (x - w.origin) / w.speed
 	}
 	return level(t, w.Rise, w.For)
 }

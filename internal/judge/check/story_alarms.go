@@ -1,0 +1,134 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+)
+
+// Flood is one of a story's floods in one subregion.
+type Flood struct {
+	Subregion int `json:"subregion"`
+	// The water is there From one time Until another.
+	From  Took `json:"from_ms"`
+	Until Took `json:"until_ms"`
+	// Met is when the true readings first met a rule, and Alarmed when an operator first saw an alarm. Zero is never.
+	Met     Took `json:"met_ms"`
+	Alarmed Took `json:"alarmed_ms"`
+}
+
+func floodsOf(t *Told) (all []Flood) {
+	for _, surge := range t.Scenario.Values.Floods {
+		for _, s := range surge.Subregions.In(t.Plan.Subregions()) {
+			from, until := surge.In(t.Plan, s)
+			all = append(all, Flood{Subregion: s, From: Took(from), Until: Took(min(until, t.Scenario.Lasts))})
+		}
+	}
+	return all
+}
+
+func (c *chronicle) observe(o *loadgen.Observation, d *dangers) {
+	h, at := c.history, o.At.Stamp()
+	now := c.since(at)
+	for i := range c.floods {
+		f := &c.floods[i]
+		if now <= f.From || f.Alarmed != 0 {
+			continue
+		}
+		if f.Met == 0 && now <= f.Until && slices.ContainsFunc(d.rulesIn(f.Subregion), func(r *api.Rule) bool {
+			taken := h.taken(f.Subregion, r, interval{at - millis(time.Duration(r.Over)), at})
+			return r.Rise == nil && h.mustMeet(f.Subregion, r, taken, taken, (*reading).honest)
+		}) {
+			f.Met = now
+		}
+		if slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return c.tellsOf(&a, f, now) }) {
+			f.Alarmed = now
+		}
+	}
+	for i := range o.Alarms {
+		if a := &o.Alarms[i]; a.Raised > c.during.from {
+			c.asks.see(a, now)
+		}
+	}
+}
+
+// tellsOf reports whether an alarm stands where a flood is, or says that there was danger in its time.
+func (c *chronicle) tellsOf(a *api.Alarm, f *Flood, now Took) bool {
+	if a.Kind != api.Danger || !slices.Contains(a.Affected, f.Subregion) {
+		return false
+	}
+	where, _ := standing(a)
+	return now <= f.Until && slices.Contains(where, f.Subregion) || a.During != nil && c.since(a.During.From) <= f.Until && f.From <= c.since(a.During.To)
+}
+
+// Ask is one time that an alarm wanted an operator, who had acknowledged all before it.
+type Ask struct {
+	At    Took          `json:"at_ms"`
+	Alarm string        `json:"alarm"`
+	Kind  api.AlarmKind `json:"kind"`
+	Place string        `json:"place"`
+	For   News          `json:"for"`
+	// Reason is in the alarm's own words.
+	Reason string `json:"reason"`
+}
+
+// News is what an Ask had to tell.
+type News string
+
+// The sorts of News.
+const (
+	NewPlace   News = "place"
+	NewLevel   News = "level"
+	NewSize    News = "size"
+	Reminder   News = "reminder"
+	Backlog    News = "backlog"
+	NothingNew News = "nothing new"
+)
+
+type asks struct {
+	all []Ask
+	// last has each alarm as it was when it last asked, by id.
+	last map[string]*api.Alarm
+}
+
+func (k *asks) see(a *api.Alarm, now Took) {
+	was := k.last[a.ID]
+	for _, id := range a.Includes {
+		if other := k.last[id]; other != nil && (was == nil || other.Raised > was.Raised) {
+			was = other
+		}
+	}
+	if a.Acknowledged != nil || was != nil && a.Raised <= was.Raised {
+		return
+	}
+	k.last[a.ID] = new(*a)
+	k.all = append(k.all, Ask{At: now, Alarm: a.ID, Kind: a.Kind, Place: a.Place(), For: newsOf(a, was), Reason: cmp.Or(a.Why, a.Reason)})
+}
+
+// newsOf compares an alarm with what was last shown of it. Within a subregion, only a danger's own words tell what is new.
+func newsOf(a, was *api.Alarm) News {
+	says := func(words ...string) bool {
+		return slices.ContainsFunc(words, func(w string) bool { return strings.Contains(a.Why, w) })
+	}
+	switch {
+	case a.Late && (was == nil || !was.Late):
+		return Backlog
+	case was == nil || adds(a.Subregions, was.Subregions) || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes) || says("is new"):
+		return NewPlace
+	case says("reminder"):
+		return Reminder
+	case says("graver") || a.Level == api.LevelAction && was.Level != a.Level || adds(a.Proven, was.Proven) || adds(a.Suspects, was.Suspects):
+		return NewLevel
+	case says("grown", "nothing like that") || a.Kind == api.Silence && a.Reason != was.Reason:
+		return NewSize
+	}
+	return NothingNew
+}
+
+func adds[T comparable](now, before []T) bool {
+	return slices.ContainsFunc(now, func(x T) bool { return !slices.Contains(before, x) })
+}

@@ -1,0 +1,145 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/truth"
+)
+
+// RollCall is what queries for every reading of a Story returned after its end.
+type RollCall struct {
+	Taken    int `json:"taken"`
+	Returned int `json:"returned"`
+	// Drowned is those that dead sensors took with them, and Captured those that captured ones kept. Neither had a receipt.
+	Drowned  int `json:"drowned"`
+	Captured int `json:"captured"`
+	// Missing is all the rest, and Examples has the first few of them.
+	Missing  int      `json:"missing"`
+	Examples []string `json:"examples,omitempty"`
+	// Wrong is the rows that an honest sensor did not produce, or that came twice.
+	Wrong       int `json:"wrong"`
+	DeadSensors int `json:"dead_sensors"`
+}
+
+// roll has every reading of a story, by sensor and in order of time.
+type roll struct {
+	sensors map[int][]entry
+	// asked counts the queries of the roll call, and wrong its false rows.
+	asked, wrong int
+}
+
+type entry struct {
+	time, acknowledged api.Time
+	// surfaced is how long it took to, if it is timed.
+	surfaced                time.Duration
+	value                   float32
+	subregion               int32
+	timed, linked, returned bool
+}
+
+func (r *roll) search(sensor int, t api.Time) (int, bool) {
+	return slices.BinarySearchFunc(r.sensors[sensor], t, func(e entry, t api.Time) int { return cmp.Compare(e.time, t) })
+}
+
+// entry returns that of a reading of the story, or nil.
+func (c *chronicle) entry(sensor int, t api.Time) *entry {
+	if c.holds(t) {
+		if i, found := c.roll.search(sensor, t); found {
+			return &c.roll.sensors[sensor][i]
+		}
+	}
+	return nil
+}
+
+func (c *chronicle) record(e *truth.Event) {
+	switch {
+	case !c.holds(e.Time):
+	case e.Event == truth.Produced:
+		if i, found := c.roll.search(e.Sensor, e.Time); !found {
+			c.roll.sensors[e.Sensor] = slices.Insert(c.roll.sensors[e.Sensor], i, entry{time: e.Time, value: float32(e.Value), subregion: int32(e.Subregion)})
+		}
+	case e.Event == truth.Acknowledged:
+		if known := c.entry(e.Sensor, e.Time); known != nil {
+			earliest(&known.acknowledged, e.At)
+		}
+	}
+}
+
+// called ticks off the rows of one query of the roll call. One that failed returns nothing.
+func (c *chronicle) called(x *loadgen.Exchange) {
+	if c.roll.asked++; x.Answer == nil {
+		return
+	}
+	for _, row := range x.Answer.Readings {
+		if e := c.entry(row.Sensor, row.Time); e != nil && !e.returned && e.value == float32(row.Value) && int(e.subregion) == row.Subregion {
+			e.returned = true
+		} else if c.history.sensor(row.Sensor).captured == 0 {
+			c.roll.wrong++
+		}
+	}
+}
+
+func (c *chronicle) rollCall() *RollCall {
+	h := c.history
+	if c.roll.asked < len(loadgen.RollCallOf(len(h.subregions), 0, c.told.Scenario.Lasts)) {
+		return nil
+	}
+	call := &RollCall{Wrong: c.roll.wrong}
+	for _, id := range slices.Sorted(maps.Keys(c.roll.sensors)) {
+		dead := slices.ContainsFunc(h.open[message.NameOf(message.Sensor, id)], func(f *fault) bool { return f.what == truth.Dead })
+		call.DeadSensors += count(dead)
+		for _, e := range c.roll.sensors[id] {
+			switch call.Taken++; {
+			case e.returned:
+				call.Returned++
+			case e.acknowledged == 0 && dead:
+				call.Drowned++
+			case e.acknowledged == 0 && h.sensor(id).captured != 0:
+				call.Captured++
+			default:
+				if call.Missing++; call.Missing <= examplesPerRule {
+					call.Examples = append(call.Examples, fmt.Sprintf("sensor %d's %v at %v in subregion %d (receipt: %t)", id, e.value, e.time, e.subregion, e.acknowledged != 0))
+				}
+			}
+		}
+	}
+	return call
+}
+
+// sumReadings fills in the backlog and the times to surface.
+func (c *chronicle) sumReadings(s *Story) {
+	var change [storySteps + 1]int
+	minutes := map[api.Time][]time.Duration{}
+	for _, entries := range c.roll.sensors {
+		for _, e := range entries {
+			if due, until := e.time+millis(c.told.Plan.Lag), cmp.Or(e.acknowledged, forever); due < until {
+				change[c.stepAt(due)]++
+				change[c.stepAt(until)]--
+			}
+			if step, n := &s.Steps[c.stepAt(e.time)], (e.time-c.during.from)/minute; e.timed && e.linked {
+				step.Linked.Add(e.surfaced)
+				minutes[n] = append(minutes[n], e.surfaced)
+			} else if e.timed {
+				step.Unlinked.Add(e.surfaced)
+			}
+		}
+	}
+	waiting := 0
+	for i := range s.Steps {
+		waiting += change[i]
+		s.Steps[i].Waiting = waiting
+	}
+	for _, n := range slices.Sorted(maps.Keys(minutes)) {
+		slices.Sort(minutes[n])
+		if p99 := Took(Quantile(minutes[n], 0.99)); p99 > s.WorstMinute {
+			s.WorstMinute, s.WorstMinuteAt = p99, Took(time.Duration(n)*time.Minute)
+		}
+	}
+}
