@@ -21,6 +21,14 @@ var palette = []color.RGBA{
 
 // draw writes the chart as SVG. Its lines differ in dashes and markers as well as colour.
 func draw(c study.Chart, path string) error {
+	p, err := plotOf(c)
+	if err != nil {
+		return err
+	}
+	return p.Save(20*vg.Centimeter, 12*vg.Centimeter, path)
+}
+
+func plotOf(c study.Chart) (*plot.Plot, error) {
 	p := plot.New()
 	p.Title.Text = c.Title
 	p.Legend.Top, p.Legend.Left = !c.LegendBottom, c.LegendLeft
@@ -34,12 +42,12 @@ func draw(c study.Chart, path string) error {
 	p.Add(grid)
 	for i, s := range c.Series {
 		if err := addSeries(p, c, i); err != nil {
-			return fmt.Errorf("series %q: %w", s.Name, err)
+			return nil, fmt.Errorf("series %q: %w", s.Name, err)
 		}
 	}
 	setAxis(&p.X, c.X)
 	setAxis(&p.Y, c.Y)
-	return p.Save(20*vg.Centimeter, 12*vg.Centimeter, path)
+	return p, nil
 }
 
 func addSeries(p *plot.Plot, c study.Chart, i int) error {
@@ -65,7 +73,9 @@ func addSeries(p *plot.Plot, c study.Chart, i int) error {
 		p.Legend.Add(s.Name, line, marks)
 	} else {
 		p.Add(line)
-		p.Legend.Add(s.Name, line)
+		if s.Name != "" {
+			p.Legend.Add(s.Name, line)
+		}
 	}
 	return nil
 }

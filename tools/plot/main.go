@@ -1,7 +1,9 @@
 // Command plot draws the charts that "levee study --plots DIR" saves. Each
-// NAME.json becomes NAME.svg, beside it or in the directory that -o names.
+// NAME.json becomes NAME.svg, beside it or in the directory that -o names. It also
+// draws the timeline of a story, from what "levee sim" or "bench" prints with --json.
 //
 //	go run ./tools/plot -o journal/charts charts/*.json
+//	go run ./tools/plot -o docs hurricane.json
 package main
 
 import (
@@ -35,9 +37,16 @@ func drawFile(path, dir string) error {
 	if err != nil {
 		return err
 	}
-	var chart study.Chart
-	if err := json.Unmarshal(text, &chart); err != nil {
+	var saved struct {
+		study.Chart
+		run
+	}
+	if err := json.Unmarshal(text, &saved); err != nil {
 		return err
 	}
-	return draw(chart, filepath.Join(dir, strings.TrimSuffix(filepath.Base(path), ".json")+".svg"))
+	path = filepath.Join(dir, strings.TrimSuffix(filepath.Base(path), ".json")+".svg")
+	if saved.Scenario != "" {
+		return saved.drawStory(path)
+	}
+	return draw(saved.Chart, path)
 }

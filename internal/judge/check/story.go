@@ -32,8 +32,10 @@ type Story struct {
 
 // StoryEvent is something that the scenario does.
 type StoryEvent struct {
-	At   Took   `json:"at_ms"`
-	Text string `json:"text"`
+	At     Took   `json:"at_ms"`
+	Until  Took   `json:"until_ms"`
+	Begins string `json:"begins"`
+	Ends   string `json:"ends,omitempty"`
 }
 
 // Step is a hundredth of a Story.
@@ -98,7 +100,7 @@ func (c *chronicle) sum() *Story {
 	sc := c.told.Scenario
 	s := &Story{Lasts: Took(sc.Lasts), Steps: make([]Step, storySteps), RollCall: c.rollCall(), Asks: append([]Ask{}, c.asks.all...)}
 	for _, e := range sc.Happenings() {
-		s.Events = append(s.Events, StoryEvent{Took(e.At), e.Text})
+		s.Events = append(s.Events, StoryEvent{Took(e.At), Took(e.Until), e.Begins, e.Ends})
 	}
 	for i := range s.Steps {
 		step, middle := &s.Steps[i], c.steps[i].At+s.Lasts/storySteps/2

@@ -42,8 +42,8 @@ func (r *Result) Outcomes() string {
 func (s *Story) table() string {
 	var b strings.Builder
 	out := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(out, "\tunder\tnodes\tparts\tparts\tquery\tsurface p99\twith\treadings\t\tcontrol\t\n")
-	fmt.Fprint(out, "from\twater\tout\tcomplete\tunavailable\tp99\twith a link\tnone\twaiting\tasks\tMB\t\n")
+	fmt.Fprint(out, "\tunder\tnodes\tparts\tparts\tquery\tsurface p99\twith\tawaiting\t\tcontrol\t\n")
+	fmt.Fprint(out, "from\twater\tout\tcomplete\tunavailable\tp99\twith a link\tnone\treceipts\tasks\tMB\t\n")
 	p99 := func(s *Spread) string {
 		if s.Count() == 0 {
 			return "-"
@@ -67,7 +67,10 @@ func (s *Story) table() string {
 		}
 		for _, e := range s.Events {
 			if within(e.At) && e.At < s.Lasts {
-				events = append(events, " "+e.Text)
+				events = append(events, " "+e.Begins)
+			}
+			if within(e.Until) && e.Until < s.Lasts && e.Ends != "" {
+				events = append(events, " "+e.Ends)
 			}
 		}
 		fmt.Fprintf(out, "%s\t%d\t%d\t%.0f%%\t%.0f%%\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", clockTime(steps[0].At), all.Flooded, all.NodesOut,

@@ -72,28 +72,33 @@ func (s *Scenario) stretch(by float64) {
 
 // Happening is one of a scenario's events, in words.
 type Happening struct {
-	At   time.Duration
-	Text string
+	At, Until time.Duration
+	// Ends is empty if nothing ends it.
+	Begins, Ends string
 }
 
-// Happenings returns the floods, attacks, faults, repairs and crowds, in order.
+// Happenings returns the floods, attacks, faults and crowds, in order.
 func (s *Scenario) Happenings() (all []Happening) {
 	add := func(at, lasts time.Duration, begins, ends string) {
-		if all = append(all, Happening{at, begins}); lasts > 0 {
-			all = append(all, Happening{at + lasts, ends})
+		if lasts == 0 {
+			lasts, ends = max(0, s.Lasts-at), ""
 		}
+		all = append(all, Happening{at, at + lasts, begins, ends})
 	}
 	for _, f := range s.Values.Floods {
 		where := api.Subregions(f.Subregions.In(s.Layout.Subregions))
-		add(f.At, f.For, fmt.Sprintf("a flood enters %v", where), fmt.Sprintf("the flood begins to leave %v", where))
+		add(f.At, f.For, fmt.Sprintf("flood in %v", where), fmt.Sprintf("the flood begins to leave %v", where))
 	}
 	for _, a := range s.Attackers {
 		attack := fmt.Sprintf("attack %q in %v", a.Kind, api.Subregions(a.Subregions.In(s.Layout.Subregions)))
 		add(a.At, a.For, attack, attack+" ends")
 	}
 	for _, f := range s.Faults {
-		repair, _ := f.Repair()
-		add(f.At, f.For, f.inWords(), repair.inWords())
+		if repair, lasting := f.Repair(); lasting {
+			add(f.At, f.For, f.inWords(), repair.inWords())
+		} else {
+			all = append(all, Happening{At: f.At, Until: f.At, Begins: f.inWords()})
+		}
 	}
 	for _, c := range s.Queries.Crowds {
 		add(c.At, c.For, fmt.Sprintf("a crowd asks %g times as much", c.Times), "the crowd leaves")
@@ -110,7 +115,10 @@ func (f Fault) inWords() string {
 		words[Kill], words[Restart] = "dead", "rebooted"
 	}
 	if f.Who.Role == Subregion {
-		who = fmt.Sprintf("%.3g%% of the sensors of %v", 100*cmp.Or(f.Share, 1), api.Subregions(api.Span(f.Who.Index, f.Who.Last())))
+		who = fmt.Sprint("sensors in ", api.Span(f.Who.Index, f.Who.Last()))
+	}
+	if f.Share > 0 {
+		who = fmt.Sprintf("%.3g%% of %s", 100*f.Share, who)
 	}
 	return who + " " + cmp.Or(words[f.What], string(f.What))
 }
