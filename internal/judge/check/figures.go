@@ -261,7 +261,7 @@ func (m *figures) asksStarvedNode(x *loadgen.Exchange) bool {
 // settle adds a reading whose fate is known to the guards and to time to surface.
 func (m *figures) settle(result *Result, r *reading) {
 	s := int(r.subregion)
-	if !r.produced || r.time < m.since || !m.history.scope.Contains(s) || r.sensor.captured != 0 {
+	if !r.produced || r.time < max(m.since, m.history.bygone.present) || !m.history.scope.Contains(s) || r.sensor.captured != 0 {
 		return
 	}
 	if due := r.time + millis(cmp.Or(m.history.options.Lag, usualLag)); due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {

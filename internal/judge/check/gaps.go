@@ -33,11 +33,11 @@ func (j *judge) gap(p *part, g *api.Gap) {
 			j.broke(noFalseWithheld, p, "%v", gapText{g})
 		}
 	}
+	s := j.history.sensor(g.Sensor)
+	s.gap = j.stamp // a death is remembered for longer than the readings
 	if !j.knows(g.Sensor, g.To) {
 		return
 	}
-	s := j.history.sensor(g.Sensor)
-	s.gap = j.stamp
 	j.notHasty(p, s, g)
 	if g.Band != nil {
 		j.banded(p, s, g.From, g.Band)

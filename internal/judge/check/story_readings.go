@@ -17,7 +17,8 @@ import (
 type RollCall struct {
 	Taken    int `json:"taken"`
 	Returned int `json:"returned"`
-	// Drowned is those that dead sensors took with them, and Captured those that captured ones kept. Neither had a receipt.
+	// Drowned is those that dead sensors took with them, and Captured those that captured ones kept. They had no
+	// receipt, and their answers say that they are or may be missing.
 	Drowned  int `json:"drowned"`
 	Captured int `json:"captured"`
 	// Missing is all the rest, and Examples has the first few of them.
@@ -42,6 +43,8 @@ type entry struct {
 	value                   float32
 	subregion               int32
 	timed, linked, returned bool
+	// admitted says that the roll call had it as a gap, or did not vouch for its subregion.
+	admitted bool
 }
 
 func (r *roll) search(sensor int, t api.Time) (int, bool) {
@@ -84,6 +87,21 @@ func (c *chronicle) called(x *loadgen.Exchange) {
 			c.roll.wrong++
 		}
 	}
+	s := int32(x.Query.Subregions[0])
+	admit := func(sensor int, from, to api.Time) {
+		entries := c.roll.sensors[sensor]
+		for i, _ := c.roll.search(sensor, from); i < len(entries) && entries[i].time <= to; i++ {
+			entries[i].admitted = entries[i].admitted || entries[i].subregion == s
+		}
+	}
+	for _, g := range x.Answer.Gaps {
+		admit(g.Sensor, g.From, g.To)
+	}
+	if x.Answer.Label == api.Unavailable {
+		for sensor := range c.roll.sensors {
+			admit(sensor, x.Query.From+1, x.Query.To)
+		}
+	}
 }
 
 func (c *chronicle) rollCall() *RollCall {
@@ -99,9 +117,9 @@ func (c *chronicle) rollCall() *RollCall {
 			switch call.Taken++; {
 			case e.returned:
 				call.Returned++
-			case e.acknowledged == 0 && dead:
+			case e.acknowledged == 0 && e.admitted && dead:
 				call.Drowned++
-			case e.acknowledged == 0 && h.sensor(id).captured != 0:
+			case e.acknowledged == 0 && e.admitted && h.sensor(id).captured != 0:
 				call.Captured++
 			default:
 				if call.Missing++; call.Missing <= examplesPerRule {
