@@ -437,3 +437,9 @@ Each change was read by a model tester that had not written it, unless the row s
 | The webhook's known issue became a test of the list of open alarms | Looser, since nothing failed if the list was never sent. Two tests were added |
 | Logger tests that demanded dropped rows demand a refusal | As strict. So are the console's, but that nothing checks a followed sensor's rate |
 | The guard on two witnesses counts only healthy parts | Narrower on purpose, like the other guards |
+
+## A rewriter on a lossy link
+
+`TestANodeThatRewritesItsLogStaysSuspectThroughRestarts` demanded `suspect` of 36 answers on `storm-cellular`, and began to fail at `da4edc7e`. That change only moved the dice: over 40 seeds, 2 of 480 answers were `unavailable` before it, and 1 after.
+The rewriter claims batches that it does not push, so each must be fetched, and lost packets had held one fetch past the deadline. `unavailable` is then the right label.
+The test now demands `suspect` of 180 answers on the same link without loss. A second keeps the old link, seeds and times, and allows one `unavailable` in a run. Both pass on 20 seeds.
