@@ -139,6 +139,38 @@ paths:
         "409": {$ref: "#/components/responses/Proof"}
         "503": {$ref: "#/components/responses/StrandedProof"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/export/readings:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: exportReadings
+      summary: One signed piece of an export, with the readings, gaps and labels of one answer
+      description: >-
+        Both `from` and `to` are required. Over 6,000,000 readings or 200,000 gaps get 400 with the type `urn:levee:too-many`.
+        A window that the watermark has yet to pass gets 409 with the type `urn:levee:too-soon`.
+      parameters:
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+      responses:
+        "200":
+          description: Three Parquet files, and `piece.json` with their hashes and the Authority's signature.
+          content: {application/zip: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/export/records:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: exportRecords
+      summary: The signed piece of an export that has its alarms and operator log. Both `from` and `to` are required
+      parameters:
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+      responses:
+        "200":
+          description: Two Parquet files, and `piece.json` with their hashes and the Authority's signature.
+          content: {application/zip: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/evidence:
     parameters: [{$ref: "#/components/parameters/era"}]
     get:

@@ -53,6 +53,7 @@ func rootCommand() *cobra.Command {
 		revisionsCommand,
 		noteCommand,
 		reportCommand,
+		exportCommand,
 		verifyCommand,
 		loadCommand,
 		checkCommand,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/keys"
@@ -23,7 +24,8 @@ func verifyCommand() *cobra.Command {
 		Use:   "verify FILE|DIR...",
 		Short: "Check saved answers offline",
 		Long: `Check answers that 'levee query --proof FILE' saved. A directory stands for its
-.json files. No cluster need be running.
+.json files, or for the export in it, whose every byte is checked against the
+Authority's signatures. No cluster need be running.
 
 With public.json, this checks the Authority's signature, that the file still says
 what was signed, and each withheld gap against the storage node's own signatures.
@@ -73,7 +75,10 @@ func savedAnswers(args []string, keyFile string) (paths []string, _ error) {
 	for _, arg := range args {
 		if info, err := os.Stat(arg); err != nil {
 			return nil, err
-		} else if !info.IsDir() {
+		} else if filepath.Base(arg) == api.ManifestFile {
+			paths = append(paths, filepath.Dir(arg))
+			continue
+		} else if !info.IsDir() || isExport(arg) {
 			paths = append(paths, arg)
 			continue
 		}
@@ -106,6 +111,9 @@ type verification struct {
 
 // check verifies one file, and prints the outcome.
 func (v *verification) check(path string) error {
+	if isExport(path) {
+		return v.checkExport(path)
+	}
 	var outcome struct {
 		File     string `json:"file,omitempty"`
 		Verified bool   `json:"verified"`

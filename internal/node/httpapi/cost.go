@@ -48,12 +48,9 @@ func (s *Server) expect(c *call, q *query.Query) (time.Duration, error) {
 	return cost, s.admit(c, cost)
 }
 
-// tooManyProblem is the Type of tooMany's problems, by which the process that took a query knows another shard's.
-const tooManyProblem = "urn:levee:too-many"
-
 func tooMany(limit int) error {
 	p := problem(http.StatusBadRequest, "the answer would have to keep more than %d gaps and readings in memory: ask for a narrower range of values, a shorter window or fewer subregions", limit)
-	p.Type = tooManyProblem
+	p.Type = api.TooManyProblem
 	return p
 }
 

@@ -25,13 +25,11 @@ const (
 	longReaderGrace = 10 * time.Minute
 )
 
-// piece is the text of a slice's rows up to a time.
+// piece is the text of some rows.
 type piece struct {
-	query.Slice
-	reached roster.Time
-	rows    int
-	buf     *[]byte
-	text    []byte
+	rows int
+	buf  *[]byte
+	text []byte
 }
 
 // beginPieces returns how many helpers a call may have once it is counted in s.sending. It charges
@@ -73,7 +71,7 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	if err != nil {
 		return err
 	}
-	if err := s.sendRows(c, helpers, out, rows); err != nil {
+	if err := eachRows(s, c, helpers, rows, textOf(out), writeTo(out)); err != nil {
 		out.CutOff(err)
 		return err
 	}
@@ -99,17 +97,13 @@ func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer)
 		if left = left[len(rows):]; len(rows) == 0 {
 			return nil
 		}
-		return func(helper *call) (p piece, err error) {
-			if err = helper.permit.Work(helper.Context()); err == nil {
-				p = piece{rows: len(rows), buf: takeBuffer(pieceText)}
-				p.text, err = out.AppendRows(*p.buf, rows)
+		return func(helper *call) (piece, error) {
+			if err := helper.permit.Work(helper.Context()); err != nil {
+				return piece{}, err
 			}
-			return p, err
+			return textOf(out)(rows)
 		}
-	}, func(p piece) error {
-		defer returnBuffer(p.buf)
-		return out.Write(p.text, p.rows)
-	})
+	}, writeTo(out))
 	if err != nil {
 		out.CutOff(err)
 		return err
@@ -117,26 +111,53 @@ func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer)
 	return out.End()
 }
 
-func (s *Server) sendRows(c *call, helpers int, out *export.Long, rows *query.Rows) error {
-	return inOrder(s, c, helpers, func() job[piece] {
+// textOf returns the function that makes a piece of some rows, and writeTo the one that sends it.
+func textOf(out *export.Long) func([]api.Reading) (piece, error) {
+	return func(rows []api.Reading) (p piece, err error) {
+		p = piece{rows: len(rows), buf: takeBuffer(pieceText)}
+		p.text, err = out.AppendRows(*p.buf, rows)
+		return p, err
+	}
+}
+
+func writeTo(out *export.Long) func(piece) error {
+	return func(p piece) error {
+		defer returnBuffer(p.buf)
+		return out.Write(p.text, p.rows)
+	}
+}
+
+// sliceRead is what has been made of a slice's rows up to a time.
+type sliceRead[T any] struct {
+	query.Slice
+	reached roster.Time
+	rows    int
+	made    T
+}
+
+// eachRows reads the rows on several cores. convert is called on those, and must not keep its rows. use gets the results in order.
+func eachRows[T any](s *Server, c *call, helpers int, rows *query.Rows, convert func([]api.Reading) (T, error), use func(T) error) error {
+	return inOrder(s, c, helpers, func() job[sliceRead[T]] {
 		slice, more := rows.Next()
 		if !more {
 			return nil
 		}
-		return func(helper *call) (piece, error) { return s.makePiece(helper, out, slice) }
-	}, func(p piece) error {
-		if err := cmp.Or(p.Count(p.rows, p.reached), s.checkAgain(c)); err != nil {
+		return func(helper *call) (sliceRead[T], error) { return readSlice(s, helper, slice, convert) }
+	}, func(r sliceRead[T]) error {
+		if err := r.Count(r.rows, r.reached); err != nil {
 			return err
 		}
-		err := out.Write(p.text, p.rows)
-		if returnBuffer(p.buf); err != nil || p.reached == p.To {
+		if err := s.checkAgain(c); err != nil {
 			return err
 		}
-		return s.sendRows(c, helpers, out, rows.Rest(p.Slice, p.reached))
+		if err := use(r.made); err != nil || r.reached == r.To {
+			return err
+		}
+		return eachRows(s, c, helpers, rows.Rest(r.Slice, r.reached), convert, use)
 	})
 }
 
-func (s *Server) makePiece(c *call, out *export.Long, slice query.Slice) (p piece, err error) {
+func readSlice[T any](s *Server, c *call, slice query.Slice, convert func([]api.Reading) (T, error)) (r sliceRead[T], err error) {
 	found := slice.EmptyAnswer()
 	if !slice.Empty() {
 		found, err = shardRows.on(s, c, s.Plan.ShardOf(slice.Subregions[0]), writePatience, slice.Query)
@@ -145,14 +166,14 @@ func (s *Server) makePiece(c *call, out *export.Long, slice query.Slice) (p piec
 		err = c.permit.Work(c.Context())
 	}
 	if err != nil {
-		return p, err
+		return r, err
 	}
 	defer pieceAnswers.Put(found)
-	p = piece{Slice: slice, reached: query.Instant(found.To), buf: takeBuffer(pieceText)}
-	rows := slice.Keep(found.Readings, p.reached)
-	p.text, err = out.AppendRows(*p.buf, rows)
-	p.rows = len(rows)
-	return p, err
+	r = sliceRead[T]{Slice: slice, reached: query.Instant(found.To)}
+	rows := slice.Keep(found.Readings, r.reached)
+	r.made, err = convert(rows)
+	r.rows = len(rows)
+	return r, err
 }
 
 // pieceAnswers are kept apart from the others, whose clients would be charged for their room.

@@ -20,6 +20,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
+func init() { openapi3filter.RegisterBodyDecoder("application/zip", openapi3filter.FileBodyDecoder) }
+
 func specification(t *testing.T) *openapi3.T {
 	t.Helper()
 	spec := must(openapi3.NewLoader().LoadFromData([]byte(api.OpenAPI)))
@@ -65,6 +67,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 GET /v1/revisions", `403 POST /v1/revisions/add {"revisions":[]}`, "200 GET /v1/actions",
 		`200 POST /v1/import {"batches":["AA=="]}`, `409 POST /v1/import {"practice":true}`,
 		"200 GET /v1/alarms?limit=0&id=" + cheatAlarm, "400 GET /v1/alarms?limit=1&before=x", "200 GET /v1/actions?limit=1&only=actions", "400 GET /v1/actions?limit=1&before=x",
+		"200 GET /v1/export/readings?kind=pressure&" + twoMinutes.String(), "200 GET /v1/export/records?" + twoMinutes.String(), "400 GET /v1/export/records",
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
 		words := strings.Fields(request)

@@ -126,7 +126,7 @@ func (s *Server) readings(c *call) error {
 	}
 	a, err := s.answerSharing(c, q.resolved, shared, s.longFrom)
 	if err != nil {
-		if p := asProblem(err); p != nil && p.Type == tooManyProblem {
+		if p := asProblem(err); p != nil && p.Type == api.TooManyProblem {
 			if shared != nil {
 				shared.Reset()
 			}

@@ -69,6 +69,8 @@ var routes = []route{
 	{"GET", "/v1/overview", viewer, true, (*Server).overview},
 	{"GET", "/v1/series", viewer, true, (*Server).series},
 	{"GET", "/v1/proof", viewer, true, (*Server).proof},
+	{"GET", "/v1/export/readings", viewer, true, (*Server).exportReadings},
+	{"GET", "/v1/export/records", viewer, true, (*Server).exportRecords},
 	{"GET", "/v1/evidence", viewer, true, (*Server).evidence},
 	{"GET", "/v1/status", viewer, true, (*Server).status},
 	{"GET", "/v1/alarms", viewer, true, (*Server).alarms},

@@ -1,0 +1,58 @@
+package api
+
+// ManifestFile is the name of an export's Manifest in its directory, and PieceFile that of an ExportPiece in its archive.
+const ManifestFile, PieceFile = "manifest.json", "piece.json"
+
+// These are Types of Problem.
+const (
+	// TooManyProblem says that the request would succeed for a shorter window.
+	TooManyProblem = "urn:levee:too-many"
+	// TooSoonProblem says that the watermark has yet to pass the end of an export's window.
+	TooSoonProblem = "urn:levee:too-soon"
+)
+
+// Manifest lists an export of the window From < time <= To. The Authority has signed each piece, and all else follows from those.
+type Manifest struct {
+	Version int    `json:"version"`
+	Network string `json:"network"`
+	From    Time   `json:"from"`
+	To      Time   `json:"to"`
+	// Subregions is as in a URL.
+	Subregions string `json:"subregions"`
+	// Label is the worst of the pieces'. It speaks for the whole window.
+	Label Label `json:"label"`
+	// Unreachable is the subregions whose alarms or actions may be lacking.
+	Unreachable []int `json:"unreachable,omitempty"`
+	// Rows counts those of each table: readings, gaps, labels, alarms and actions.
+	Rows map[string]int `json:"rows"`
+	// Pieces begins with the one that has the alarms and the operator log.
+	Pieces []ExportPiece `json:"pieces"`
+}
+
+// ExportPiece is the Authority's word on some Parquet files. It is a stored format.
+type ExportPiece struct {
+	// Kind is that of the readings. It is empty for the alarms and the operator log.
+	Kind       string `json:"kind,omitempty"`
+	From       Time   `json:"from"`
+	To         Time   `json:"to"`
+	Subregions string `json:"subregions"`
+	// Label is the worst of the subregions that had begun by To, and empty if none had. Watermark is never before To.
+	Label     Label `json:"label,omitempty"`
+	Watermark Time  `json:"watermark,omitempty"`
+	Coverage
+	Files   []ExportFile `json:"files"`
+	Network string       `json:"network"`
+	Issued  Time         `json:"issued"`
+	// Authority is the signer's public key, to tell a wrong key from a forgery.
+	Authority []byte `json:"authority"`
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// ExportFile is a share of one table.
+type ExportFile struct {
+	Name   string `json:"name"`
+	Table  string `json:"table"`
+	Rows   int    `json:"rows"`
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
