@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -132,9 +133,7 @@ func CheckFiles(dir string, pieces []api.ExportPiece) []error {
 	for i, p := range pieces {
 		group.Go(func() error {
 			for _, f := range p.Files {
-				if faults[i] = checkFile(dir, f); faults[i] != nil {
-					break
-				}
+				faults[i] = cmp.Or(faults[i], checkFile(dir, f))
 			}
 			return nil
 		})
