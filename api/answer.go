@@ -109,6 +109,8 @@ type Answer struct {
 	Counted []Counted `json:"-"`
 	// Tallies are likewise only for control processes, in order of subregion.
 	Tallies []Tally `json:"-"`
+	// Latest is too: what each shard has found of its sensors' newest readings, packed.
+	Latest [][]byte `json:"-"`
 }
 
 // Tally sums up the rows that a part has counted instead of listing them.

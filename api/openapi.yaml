@@ -115,6 +115,32 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
         "503": {$ref: "#/components/responses/StrandedSeries"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/latest:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: latest
+      summary: Each sensor's newest reading, highest first, or the worst places and their trends
+      description: >-
+        The label, watermark, parts and gaps are those of `/v1/readings` for all values in the window. That is by default the two minutes,
+        or four periods if longer, up to `to`. It must be at least a period and the lag.
+      parameters:
+        - $ref: "#/components/parameters/kind"
+        - {name: top, in: query, description: Keep so many of each list. The default is all., schema: {type: integer, minimum: 1}}
+        - {name: by, in: query, schema: {type: string, enum: [sensor, place], default: sensor}}
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/sensors"
+        - $ref: "#/components/parameters/km"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: gaps, in: query, description: "`count` leaves `gaps` and `pending` empty.", schema: {type: string, enum: [all, count], default: all}}
+        - $ref: "#/components/parameters/require"
+        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+      responses:
+        "200": {$ref: "#/components/responses/Latest"}
+        "409": {$ref: "#/components/responses/Latest"}
+        "503": {$ref: "#/components/responses/StrandedLatest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/proof:
     parameters: [{$ref: "#/components/parameters/era"}]
     get:
@@ -662,6 +688,17 @@ components:
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
         Levee-Load: {$ref: "#/components/headers/Load"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+    Latest:
+      description: The newest readings. The status is 409 if the label is not complete and `require=complete` was given.
+      headers:
+        Levee-Label: {$ref: "#/components/headers/Label"}
+        Levee-Watermark: {$ref: "#/components/headers/Watermark"}
+        Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+        Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+        Levee-Load: {$ref: "#/components/headers/Load"}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Latest"}}
+        text/csv: {schema: {type: string}}
     Proof:
       description: The proof. The status is 409 if the answer is not complete and `require=complete` was given.
       headers:
@@ -693,6 +730,13 @@ components:
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         application/json: {schema: {$ref: "#/components/schemas/Overview"}}
+    StrandedLatest:
+      description: *stranded
+      headers: *strandedHeaders
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        application/json: {schema: {$ref: "#/components/schemas/Latest"}}
+        text/csv: {schema: {type: string}}
     StrandedSeries:
       description: *stranded
       headers: *strandedHeaders
@@ -895,6 +939,83 @@ components:
             highest: {type: number, nullable: true}
             lowest: {type: number, nullable: true}
             newest: {type: string, format: date-time, nullable: true}
+    Latest:
+      type: object
+      required: [label, watermark, from, to, started, query, network, totals, limits, census, subregions, places, gaps, pending, silent, sensors]
+      properties:
+        label: {$ref: "#/components/schemas/Label"}
+        watermark: {$ref: "#/components/schemas/Time"}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        started: {$ref: "#/components/schemas/Time"}
+        query: {$ref: "#/components/schemas/Question"}
+        network: {type: string, description: The id of the network that answered.}
+        totals: {$ref: "#/components/schemas/Totals"}
+        limits: {$ref: "#/components/schemas/Limits"}
+        census: {$ref: "#/components/schemas/Census"}
+        subregions: {type: array, items: {$ref: "#/components/schemas/LatestPart"}}
+        places:
+          type: array
+          description: With `by=place`, worst first. `top` keeps so many, and so many again in which most sensors are silent or none reports.
+          items: {$ref: "#/components/schemas/Place"}
+        gaps: {type: array, items: {$ref: "#/components/schemas/Gap"}}
+        pending: {type: array, items: {$ref: "#/components/schemas/Pending"}}
+        silent: {type: array, description: "The silent sensors, in the order of `sensors`.", items: {$ref: "#/components/schemas/LastReading"}}
+        sensors: {type: array, description: "Without `by=place`, the reporting sensors, highest first. A band ranks by its upper edge.", items: {$ref: "#/components/schemas/LastReading"}}
+    Census:
+      type: object
+      description: Counts sensors, listed or not, each where it was last heard. Those of a shard that did not answer are lacking.
+      required: [reporting, over, silent, retired, revoked]
+      properties:
+        reporting: {type: integer}
+        over: {type: integer, description: Reporting sensors whose newest value or band is beyond an alarm limit.}
+        silent: {type: integer}
+        retired: {type: integer}
+        revoked: {type: integer}
+    LatestPart:
+      allOf:
+        - $ref: "#/components/schemas/Part"
+        - type: object
+          required: [gaps, census]
+          properties:
+            gaps: {type: integer}
+            census: {$ref: "#/components/schemas/Census"}
+    LastReading:
+      type: object
+      description: The newest that is known of a sensor, by when it was taken. It may be from before the window.
+      required: [sensor, subregion, state, time, age_seconds, value]
+      properties:
+        sensor: {type: integer}
+        subregion: {type: integer, description: "Where it was taken, or the sensor's home."}
+        state: {type: string, enum: [reporting, silent], description: "Silent if nothing is known of the last slot that it owed by the watermark, nor of a later one."}
+        unheard: {type: boolean, description: "It is silent, but may well work, since its subregion is unavailable."}
+        time: {type: string, format: date-time, nullable: true, description: Null if it was never heard.}
+        age_seconds: {type: number, nullable: true, description: From `time` to the reply's `to`.}
+        value: {type: number, nullable: true, description: "Null if the reading has expired, or was only witnessed."}
+        band: {$ref: "#/components/schemas/Band"}
+        km: {type: number, description: Where the sensor was last known to be.}
+        delivered:
+          type: object
+          description: With a `band`, the last reading that did arrive, unless over 32 were witnessed since.
+          required: [time, value]
+          properties:
+            time: {$ref: "#/components/schemas/Time"}
+            value: {type: number}
+    Place:
+      type: object
+      description: A subregion, or a length of one whose readings differ markedly from the rest. A band counts as its middle.
+      required: [km, subregion, label, census, mean, highest, silent_mean, direction]
+      properties:
+        km: {type: object, required: [from, to], properties: {from: {type: number}, to: {type: number}}}
+        subregion: {type: integer}
+        stretches: {type: array, items: {type: string}}
+        label: {$ref: "#/components/schemas/Label"}
+        census: {$ref: "#/components/schemas/Census"}
+        mean: {type: number, nullable: true, description: Of the reporting sensors' newest readings.}
+        highest: {type: number, nullable: true}
+        silent_mean: {type: number, nullable: true, description: Of the silent sensors' last readings.}
+        direction: {type: string, enum: [rising, falling, steady, unclear], description: That of the `rate`. It is unclear if there is none.}
+        rate: {$ref: "#/components/schemas/Rate"}
     Proof:
       allOf:
         - $ref: "#/components/schemas/Answer"

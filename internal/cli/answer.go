@@ -33,12 +33,7 @@ func printAnswer(out io.Writer, format, kind string, a *api.Answer) error {
 
 // printHead prints all that comes before an answer's readings, and returns their table.
 func printHead(w *bufio.Writer, kind string, a *api.Answer, readings int) *table {
-	fmt.Fprintf(w, "label      %s: %s\n", plain(string(a.Label)), meanings[a.Label])
-	fmt.Fprintf(w, "watermark  %v\n", a.Watermark)
-	fmt.Fprintf(w, "window     %v < time <= %v\n", a.From, a.To)
-	if caveat := a.Caveat(); caveat != "" {
-		fmt.Fprintf(w, "           %s\n", caveat)
-	}
+	printLabel(w, a)
 	printAccount(w, kind, a)
 
 	t := newTable(w, "SUBREGION", "LABEL", "REASON")
@@ -50,6 +45,21 @@ func printHead(w *bufio.Writer, kind string, a *api.Answer, readings int) *table
 			t.row(p.Subregion, p.Label, p.Reason)
 		}
 	}
+	t = addGaps(w, t, kind, a)
+	return nextSection(w, t, count(readings, "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE", "KM")
+}
+
+func printLabel(w io.Writer, a *api.Answer) {
+	fmt.Fprintf(w, "label      %s: %s\n", plain(string(a.Label)), meanings[a.Label])
+	fmt.Fprintf(w, "watermark  %v\n", a.Watermark)
+	fmt.Fprintf(w, "window     %v < time <= %v\n", a.From, a.To)
+	if caveat := a.Caveat(); caveat != "" {
+		fmt.Fprintf(w, "           %s\n", caveat)
+	}
+}
+
+// addGaps follows a table with the gaps and pending entries, and returns the last table.
+func addGaps(w *bufio.Writer, t *table, kind string, a *api.Answer) *table {
 	t = nextSection(w, t, count(len(a.Gaps), "gap"), "TIME", "SUBREGION", "SENSOR", "LAST KM", "BAND", "WITNESSES", "CAUSE", "REASON")
 	for _, g := range a.Gaps {
 		t.row(gapTime(g), g.Subregion, g.Sensor, kmText(g.KM), bandText(g.Band, kind), g.Witnesses, gapCause(g, kind), g.Reason)
@@ -60,7 +70,7 @@ func printHead(w *bufio.Writer, kind string, a *api.Answer, readings int) *table
 	for _, p := range a.Pending {
 		t.row(p.Time, p.Subregion, p.Sensor, bandText(&p.Band, kind), kmText(p.KM))
 	}
-	return nextSection(w, t, count(readings, "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE", "KM")
+	return t
 }
 
 // rowAdder's result writes each value's and position's text once, since there are few different ones.

@@ -37,6 +37,7 @@ func rootCommand() *cobra.Command {
 		faultCommand,
 		runCommand,
 		queryCommand,
+		latestCommand,
 		seriesCommand,
 		statusCommand,
 		alarmsCommand,

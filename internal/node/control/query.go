@@ -129,6 +129,9 @@ func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, be
 	if m.Count > 0 {
 		a.Tallies = append(a.Tallies, api.Tally{Subregion: s, Readings: m.Count, Lowest: m.Lowest.Float(), Highest: m.Highest.Float(), Newest: m.Newest})
 	}
+	if err == nil && t.query.Latest != nil && i == len(t.parts)-1 {
+		return t.node.ledger.AppendLatest(a, t.query, between) // once for all the parts, since sensors cross between them
+	}
 	return err
 }
 

@@ -73,6 +73,7 @@ type arrowHead struct {
 	head
 	Counted []api.Counted `json:"counted,omitempty"`
 	Tallies []api.Tally   `json:"tallies,omitempty"`
+	Latest  [][]byte      `json:"latest,omitempty"`
 	cutOff
 }
 
@@ -107,7 +108,7 @@ func (t *table) begin(out *pieces, a *api.Answer) *table {
 
 // addHead adds all that comes before the readings.
 func (t *table) addHead(a *api.Answer, partLabels map[int]api.Label) {
-	t.add(entry{kind: answerRow, label: a.Label, detail: arrowHead{head: head{Answer: a}, Counted: a.Counted, Tallies: a.Tallies}})
+	t.add(entry{kind: answerRow, label: a.Label, detail: arrowHead{head: head{Answer: a}, Counted: a.Counted, Tallies: a.Tallies, Latest: a.Latest}})
 	t.add(entry{kind: watermarkRow, label: a.Label, time: &a.Watermark})
 	for i := range a.Subregions {
 		p := &a.Subregions[i]

@@ -89,7 +89,7 @@ func readBatch(columns []arrow.Array, a *api.Answer) (ended bool, err error) {
 		case answerRow:
 			h := arrowHead{head: head{Answer: a}}
 			err = json.Unmarshal([]byte(detail.Value(i)), &h)
-			if a.Counted, a.Tallies = h.Counted, h.Tallies; h.Why != "" {
+			if a.Counted, a.Tallies, a.Latest = h.Counted, h.Tallies, h.Latest; h.Why != "" {
 				err = errors.New("it is cut off: " + h.Why)
 			}
 		case subregionRow:

@@ -26,6 +26,7 @@ const (
 	partCost       = 2 * time.Microsecond
 	recentHourCost = 15 * time.Microsecond
 	oldHourCost    = 200 * time.Microsecond
+	latestCost     = 40 * time.Microsecond
 )
 
 // window returns how much of the query's window can hold readings, and how much of that is no longer in memory.
@@ -39,6 +40,9 @@ func (s *Server) window(q *query.Query) (all, old time.Duration) {
 func (s *Server) costOf(q *query.Query) time.Duration {
 	all, old := s.window(q)
 	each := partCost + time.Duration((all-old).Hours()*float64(recentHourCost)+old.Hours()*float64(oldHourCost))
+	if q.Latest != nil {
+		each += latestCost
+	}
 	return queryCost + each*time.Duration(len(q.Subregions))
 }
 

@@ -61,6 +61,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/settings", "200 GET /v1/webhook/secret", "501 GET /v1/backup",
 		"501 POST /v1/backup/pieces {}", `400 POST /v1/backup/pieces {"known":"AA=="}`,
 		"200 GET /v1/series?kind=pressure&subregions=0,pump+house&last=1h&step=1m&above=85", "400 GET /v1/series?kind=pressure&last=1h&step=soon",
+		"200 GET /v1/latest?kind=pressure", "200 GET /v1/latest?kind=pressure&by=place&top=3&gaps=count", "409 GET /v1/latest?kind=pressure&format=csv&require=complete",
 		"200 GET /v1/rules", `200 POST /v1/rules/apply {"rules":[{"above":85,"subregions":"1"}]}`, "200 GET /v1/rules",
 		`200 POST /v1/notes {"comment":"boil"}`, "200 GET /v1/actions?last=1h", "200 GET /v1/alarms?last=1h", "200 GET /v1/report?last=1h",
 		`200 POST /v1/tokens/add {"name":"dana","role":"viewer"}`, "200 GET /v1/tokens", "200 POST /v1/tokens/dana/revoke",
@@ -112,6 +113,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
 		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.More{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
+		api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
 		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},
 	} {

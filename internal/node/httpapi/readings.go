@@ -167,9 +167,13 @@ func (c *call) writeInPieces(status int, format string, a *api.Answer) error {
 	if err := hold(c, footprint(a)); err != nil {
 		return err
 	}
+	return c.writePieces(status, format, func(buf []byte, flush export.Flush) ([]byte, error) { return export.Formats[format](buf, a, flush) })
+}
+
+func (c *call) writePieces(status int, format string, write func([]byte, export.Flush) ([]byte, error)) error {
 	buf := takeBuffer(2 * export.Piece)
 	defer returnBuffer(buf)
-	last, err := export.Formats[format](*buf, a, func(piece []byte) error {
+	last, err := write(*buf, func(piece []byte) error {
 		if c.status == 0 {
 			c.begin(status, export.ContentTypes[format])
 		}

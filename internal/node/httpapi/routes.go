@@ -68,6 +68,7 @@ var routes = []route{
 	{"GET", "/v1/readings/stream", viewer, true, (*Server).stream},
 	{"GET", "/v1/overview", viewer, true, (*Server).overview},
 	{"GET", "/v1/series", viewer, true, (*Server).series},
+	{"GET", "/v1/latest", viewer, true, (*Server).latestReadings},
 	{"GET", "/v1/proof", viewer, true, (*Server).proof},
 	{"GET", "/v1/export/readings", viewer, true, (*Server).exportReadings},
 	{"GET", "/v1/export/records", viewer, true, (*Server).exportRecords},

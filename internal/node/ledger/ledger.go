@@ -121,6 +121,8 @@ type subregionState struct {
 	// indexOf maps a member's number to its position in its kind's index.
 	indexOf []int32
 	orders  map[roster.SensorID]*orderBook
+	// lastWords has, for each member, a last reading that had to be fetched from the disk. Readers set it, and reindex clears it.
+	lastWords []lastWord
 	// dirty is set if saved differs from the last checkpoint.
 	dirty bool
 	// unsavedChunks are those that may differ from the disk's.

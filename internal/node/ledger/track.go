@@ -188,7 +188,7 @@ func (d *subregionState) recomputeHeard() {
 func (l *Ledger) indexMembers(home int) {
 	sub, members := l.subregion(home), l.plan.Members(home)
 	sub.Tracks = append(sub.Tracks, make([]track, max(0, len(members)-len(sub.Tracks)))...)
-	sub.orders = map[roster.SensorID]*orderBook{}
+	sub.orders, sub.lastWords = map[roster.SensorID]*orderBook{}, make([]lastWord, len(members))
 	for member, id := range members {
 		list := &sub.index[l.plan.Kind(id)]
 		sub.indexOf = append(sub.indexOf, int32(len(*list)))
@@ -202,6 +202,7 @@ func (l *Ledger) indexMembers(home int) {
 func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
 	w, t := &sub.index[l.plan.Kind(id)][sub.indexOf[member]], sub.Tracks[member]
 	l.endViews(id)
+	sub.lastWords[member] = lastWord{}
 	open := run{First: 0, Last: roster.MaxPeriods - 1}
 	w.lastSilent = math.MinInt64
 	if len(t) > 0 {

@@ -42,4 +42,5 @@ func Append(whole, more *api.Answer) {
 	whole.Readings = append(whole.Readings, more.Readings...)
 	whole.Counted = append(whole.Counted, more.Counted...)
 	whole.Tallies = append(whole.Tallies, more.Tallies...)
+	whole.Latest = append(whole.Latest, more.Latest...)
 }

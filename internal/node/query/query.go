@@ -26,6 +26,8 @@ type Query struct {
 	AllGaps bool
 	// CountUpTo, unless it is zero, has the rows up to that time counted in the answer's Tallies, and not listed.
 	CountUpTo roster.Time `json:",omitempty"`
+	// Latest, if set, has each shard add its sensors' newest readings to the answer's Latest. It goes with CountUpTo.
+	Latest *Latest `json:",omitempty"`
 	// Started is when the network began. A window may begin sooner, and the answer says so.
 	Started roster.Time
 	// Bordering are the subregions whose parts must name the slots that they count, since another shard's may count them too.
@@ -37,6 +39,12 @@ type Query struct {
 	Unchecked roster.Time `json:",omitempty"`
 	// Sent is the time by that clock, checked or not, at which the query went to another shard. Otherwise it is zero.
 	Sent roster.Time `json:",omitempty"`
+}
+
+// Latest says which of the newest readings are wanted, as an api.LatestQuery does.
+type Latest struct {
+	Top     int
+	ByPlace bool
 }
 
 // DatedWrongly reports whether a process whose checked clock reads now must refuse the query. It must

@@ -46,12 +46,20 @@ func (l *Latest) Add(f Fit) {
 }
 
 // Rate returns nil if no window has a rate.
-func (l *Latest) Rate() (found *api.Rate) {
-	var window Fit
+func (l *Latest) Rate() *api.Rate {
+	var sofar Fit
+	return l.choose(func(i int) (newer, older, both Fit) {
+		newer = sofar
+		sofar.Add(l.parts[i])
+		return newer, l.parts[i], sofar
+	})
+}
+
+// choose takes the windows in turn from widen, each with the one before it and what it adds to that.
+func (l *Latest) choose(widen func(i int) (newer, older, both Fit)) (found *api.Rate) {
 	var newest *api.Rate
-	for _, older := range l.parts {
-		newer := window
-		window.Add(older)
+	for i := range windows {
+		newer, older, window := widen(i)
 		r := window.Rate()
 		if r == nil || !window.Covers(l.least) {
 			continue
@@ -73,5 +81,5 @@ const bend = 9.2
 // bends reports whether two lines fit some readings markedly better than one. This is Chow's test.
 func bends(newer, older, both *Fit) bool {
 	apart := newer.residue() + older.residue()
-	return both.residue()-apart > bend*max(rounding, apart/float64(both.count-4))
+	return both.residue()-apart > bend*max(rounding, apart/(both.freedom()-2))
 }

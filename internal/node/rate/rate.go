@@ -28,6 +28,8 @@ type Fit struct {
 	first, last roster.Time
 	// The means of the times, in minutes, and of the values, and the sums of products about those means.
 	t, v, tt, tv, vv float64
+	// levels is how many more than one were fitted. Only a Panel sets it, in a fit that it adds nothing to.
+	levels int
 }
 
 // Of returns the fit of one reading.
@@ -64,7 +66,10 @@ func (f *Fit) Add(o Fit) {
 // Count returns how many readings there are.
 func (f *Fit) Count() int { return f.count }
 
-func (f *Fit) sloped() bool { return f.count >= 3 && f.tt > 0 }
+// freedom is how many readings are left to show the scatter.
+func (f *Fit) freedom() float64 { return float64(f.count - f.levels - 2) }
+
+func (f *Fit) sloped() bool { return f.freedom() > 0 && f.tt > 0 }
 
 // Covers reports whether the readings are spread over about half of a window, or more.
 func (f *Fit) Covers(window time.Duration) bool {
@@ -77,7 +82,7 @@ func (f *Fit) Slope() (perMinute, standardError float64) {
 	if !f.sloped() {
 		return 0, 0
 	}
-	return f.tv / f.tt, math.Sqrt(max(rounding, f.residue()/float64(f.count-2)) / f.tt)
+	return f.tv / f.tt, math.Sqrt(max(rounding, f.residue()/f.freedom()) / f.tt)
 }
 
 // residue is the sum of the squares that the line leaves unexplained.
@@ -90,11 +95,11 @@ func (f *Fit) residue() float64 {
 
 // Rate returns nil if the readings are too few.
 func (f *Fit) Rate() *api.Rate {
-	if f.count < fewest || !f.sloped() {
+	if f.count-f.levels < fewest || !f.sloped() {
 		return nil
 	}
 	slope, standardError := f.Slope()
-	margin := standardError * studentErrors(float64(f.count-2))
+	margin := standardError * studentErrors(f.freedom())
 	scale := math.Pow10(api.RateDecimals(margin))
 	r := &api.Rate{PerMinute: math.Round(slope*scale)/scale + 0, From: f.first.Stamp(), To: f.last.Stamp(), Readings: f.count}
 	setMargin(r, margin)

@@ -1,0 +1,178 @@
+package export
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"strconv"
+
+	gojson "github.com/goccy/go-json"
+
+	"example.com/levee/api"
+)
+
+// LatestFormats are like Formats, for the newest readings.
+var LatestFormats = map[string]func(buf []byte, l *api.Latest, flush Flush) ([]byte, error){"json": latestJSON, "csv": latestCSV}
+
+// ReadLatestJSON is to a Latest what ReadJSON is to an answer.
+func ReadLatestJSON(text []byte, l *api.Latest) error { return gojson.Unmarshal(text, l) }
+
+// latestJSON gives the same bytes as encoding/json, and a newline.
+func latestJSON(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
+	p := &pieces{buf: buf, flush: flush}
+	p.text("{")
+	p.contents(struct {
+		*api.Latest
+		Gaps    *struct{} `json:"gaps,omitempty"`
+		Pending *struct{} `json:"pending,omitempty"`
+		Silent  *struct{} `json:"silent,omitempty"`
+		Sensors *struct{} `json:"sensors,omitempty"`
+	}{Latest: l})
+	writeList(p, "gaps", l.Gaps, p.appendGap)
+	writeList(p, "pending", l.Pending, p.appendPending)
+	writeList(p, "silent", l.Silent, p.appendLastReading)
+	writeList(p, "sensors", l.Sensors, p.appendLastReading)
+	p.text("}\n")
+	return p.buf, p.err
+}
+
+// writeList adds a field, which is not the first, to the object that is being written.
+func writeList[T any](p *pieces, name string, items []T, appendItem func([]byte, *T) []byte) {
+	p.text(`,"` + name + `":[`)
+	for i := 0; i < len(items) && p.pass(); i++ {
+		p.buf = append(appendItem(p.buf, &items[i]), ',')
+	}
+	p.endList()
+	p.text("]")
+}
+
+func (o *objects) appendLastReading(buf []byte, r *api.LastReading) []byte {
+	buf = appendString(append(appendPlace(buf, r.Sensor, r.Subregion), `,"state":`...), r.State)
+	if r.Unheard {
+		buf = append(buf, `,"unheard":true`...)
+	}
+	if r.Time == nil {
+		buf = append(buf, `,"time":null`...)
+	} else {
+		buf = append(o.appendTime(append(buf, `,"time":"`...), *r.Time), '"')
+	}
+	buf = o.appendFloat(append(buf, `,"age_seconds":`...), r.AgeSeconds)
+	if buf = o.appendFloat(append(buf, `,"value":`...), r.Value); r.Band != nil {
+		buf = o.appendBand(buf, r.Band)
+	}
+	if buf = o.appendOptional(buf, `,"km":`, r.KM); r.Delivered != nil {
+		buf = o.appendTime(append(buf, `,"delivered":{"time":"`...), r.Delivered.Time)
+		buf = append(o.appendFloat(append(buf, `","value":`...), &r.Delivered.Value), '}')
+	}
+	return append(buf, '}')
+}
+
+// latestCSV is laid out as an answer's CSV is. A silent sensor's old reading is in last_value, so no sum over value takes it in.
+func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
+	out := &pieces{buf: buf, flush: flush}
+	w := newNamedCSV(out, "record", "label", "subregion", "sensor", "time", "age_seconds", "value", "km", "band_above", "band_max", "last_value", "last_value_time",
+		"km_from", "km_to", "mean", "highest", "silent_mean", "direction", "per_minute", "margin", "reporting", "over", "silent", "retired", "revoked",
+		"from", "to", "cause", "reason", "watermark", "kind", "unit", "network", "asked_sensors", "asked_km")
+	labels := map[int]api.Label{}
+	begin := func(record string, subregion int) {
+		w.cells[0], w.cells[1], w.cells[2] = record, string(labels[subregion]), strconv.Itoa(subregion)
+	}
+	census := func(c api.Census) {
+		w.set("reporting", strconv.Itoa(c.Reporting), strconv.Itoa(c.Over), strconv.Itoa(c.Silent), strconv.Itoa(c.Retired), strconv.Itoa(c.Revoked))
+	}
+	whereAndBand := func(km *float64, band *api.Band) {
+		band = cmp.Or(band, &api.Band{})
+		w.set("km", number(km), number(band[0]), number(band[1]))
+	}
+	w.set("record", "answer", string(l.Label))
+	w.set("from", l.From.String(), l.To.String(), "", l.Answer().Caveat(), l.Watermark.String(), l.Query.Kind, l.Query.Unit, l.Network, l.Query.Sensors, l.Query.KM)
+	census(l.Census)
+	w.endLine()
+	for _, p := range l.Subregions {
+		labels[p.Subregion] = p.Label
+		begin("subregion", p.Subregion)
+		w.set("reason", inert(p.Reason))
+		census(p.Census)
+		w.endLine()
+	}
+	for _, p := range l.Places {
+		begin("place", p.Subregion)
+		w.set("km_from", number(&p.KM.From), number(&p.KM.To), number(p.Mean), number(p.Highest), number(p.SilentMean), string(p.Direction))
+		if p.Rate != nil {
+			w.set("per_minute", number(&p.Rate.PerMinute), number(&p.Rate.Margin))
+			w.set("from", p.Rate.From.String(), p.Rate.To.String())
+		}
+		census(p.Census)
+		w.endLine()
+	}
+	for _, list := range [][]api.LastReading{l.Sensors, l.Silent} {
+		for i := range list {
+			r := &list[i]
+			begin(r.State, r.Subregion)
+			setLastReading(w, r)
+			whereAndBand(r.KM, r.Band)
+			w.endLine()
+		}
+	}
+	for _, g := range l.Gaps {
+		begin("gap", g.Subregion)
+		w.set("sensor", strconv.Itoa(g.Sensor))
+		w.set("from", g.From.String(), g.To.String(), string(g.Cause), inert(g.Reason))
+		whereAndBand(g.KM, g.Band)
+		w.endLine()
+	}
+	for _, p := range l.Pending {
+		begin("pending", p.Subregion)
+		w.set("sensor", strconv.Itoa(p.Sensor), p.Time.String())
+		whereAndBand(p.KM, &p.Band)
+		w.endLine()
+	}
+	w.set("record", "end", string(l.Label))
+	w.set("reason", fmt.Sprintf("%d places, %d reporting, %d silent, %d gaps, %d pending", len(l.Places), len(l.Sensors), len(l.Silent), len(l.Gaps), len(l.Pending)))
+	w.endLine()
+	w.Flush()
+	return out.buf, out.err
+}
+
+func setLastReading(w *namedCSV, r *api.LastReading) {
+	w.set("sensor", strconv.Itoa(r.Sensor))
+	if r.Time == nil {
+		return
+	}
+	taken := r.Time.String()
+	w.set("time", taken, number(r.AgeSeconds))
+	switch {
+	case r.Delivered != nil:
+		w.set("last_value", number(&r.Delivered.Value), r.Delivered.Time.String())
+	case r.Value == nil:
+	case r.State == api.SensorSilent:
+		w.set("last_value", number(r.Value), taken)
+	default:
+		w.set("value", number(r.Value))
+	}
+}
+
+// namedCSV writes lines in which most cells are empty.
+type namedCSV struct {
+	*csv.Writer
+	columns map[string]int
+	cells   []string
+}
+
+func newNamedCSV(out *pieces, header ...string) *namedCSV {
+	w := &namedCSV{csv.NewWriter(out), map[string]int{}, header}
+	w.UseCRLF = true
+	for i, name := range header {
+		w.columns[name] = i
+	}
+	w.endLine()
+	return w
+}
+
+// set fills in a column, and those that follow it.
+func (w *namedCSV) set(column string, cells ...string) { copy(w.cells[w.columns[column]:], cells) }
+
+func (w *namedCSV) endLine() {
+	_ = w.Write(w.cells) // the pieces keep the error
+	clear(w.cells)
+}

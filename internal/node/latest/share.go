@@ -1,0 +1,98 @@
+package latest
+
+import (
+	"slices"
+	"sort"
+
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Share is what one shard has found.
+type Share struct {
+	// Places covers its subregions, in order. They have counted every sensor but those of the Border.
+	Places []Place
+	// Listed are those of the counted sensors that the reply may list.
+	Listed readings
+	// Border are the sensors that another shard follows too, wherever they are. Two shards may
+	// differ on that for a moment, so neither can say whose they are.
+	Border readings
+}
+
+// NewShare takes the newest reading of every sensor that can be in the subregions of a query, which are one shard's. The places have no rates yet.
+func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
+	sh, scale := new(Share), &plan.Scales[q.Kind]
+	first := q.Subregions[0]
+	var spots [][Spots]tally
+	if q.Latest.ByPlace {
+		spots = make([][Spots]tally, q.Subregions[len(q.Subregions)-1]-first+1)
+	}
+	inner := readings(all[:0])
+	for _, r := range all {
+		asked := covers(plan, q, &r)
+		// Silent sensors count here, so that a boil stays a place once it has drowned them.
+		if values, known := r.values(scale); q.Latest.ByPlace && asked && known && r.Placed && r.State <= Silent {
+			spots[int(r.Subregion)-first][SpotOf(r.cell())].add(middle(values))
+		}
+		if t := plan.Territory(r.Sensor); plan.ShardOf(t.First) != plan.ShardOf(t.Last) {
+			sh.Border = append(sh.Border, r)
+		} else if asked {
+			inner = append(inner, r)
+		}
+	}
+	for _, s := range q.Subregions {
+		if q.Latest.ByPlace {
+			sh.Places = divide(sh.Places, wholeOf(plan, q, s), &spots[s-first])
+		} else {
+			sh.Places = append(sh.Places, wholeOf(plan, q, s))
+		}
+	}
+	sh.count(inner, scale)
+	switch top := q.Latest.Top; {
+	case q.Latest.ByPlace:
+	case top == 0:
+		sh.Listed = inner
+	default:
+		sh.Listed = append(inner.highest(scale, Reporting, top), inner.highest(scale, Silent, top)...)
+	}
+	return sh
+}
+
+// count adds each sensor to the place of its subregion that is nearest to it.
+func (sh *Share) count(all readings, scale *roster.Scale) {
+	first := sh.Places[0].Subregion
+	lastOf := make([]int, sh.Places[len(sh.Places)-1].Subregion-first+1)
+	for i := range sh.Places {
+		lastOf[sh.Places[i].Subregion-first] = i
+	}
+	for i := range all {
+		r := &all[i]
+		at := lastOf[int(r.Subregion)-first]
+		for at > 0 && sh.Places[at-1].Subregion == int(r.Subregion) && r.cell() < sh.Places[at].First {
+			at--
+		}
+		sh.Places[at].count(r, scale)
+	}
+}
+
+// wholeOf returns as much of one of its subregions as a query covers.
+func wholeOf(plan *roster.Plan, q *query.Query, s int) Place {
+	p := Place{Subregion: s, Last: cells - 1}
+	if km := q.Filter.KM; km != nil {
+		p.First = uint8(sort.Search(cells, func(x int) bool { return plan.KM(s, uint8(x)) >= km.From }))
+		p.Last = uint8(sort.Search(cells, func(x int) bool { return plan.KM(s, uint8(x)) > km.To }) - 1)
+	}
+	return p
+}
+
+// covers reports whether a sensor's newest reading can have been taken where a query asks.
+func covers(plan *roster.Plan, q *query.Query, r *Reading) bool {
+	if _, asked := slices.BinarySearch(q.Subregions, int(r.Subregion)); !asked || q.Filter.KM == nil || !r.Placed {
+		return asked
+	}
+	km, moved := plan.KM(int(r.PlacedIn), r.X), 0.0
+	if r.Witnessed {
+		moved = plan.TopSpeed * plan.Period.Seconds() * float64(r.Heard-r.Delivered) / 1000
+	}
+	return q.Filter.KM.From <= km+moved && km-moved <= q.Filter.KM.To
+}
