@@ -8,11 +8,8 @@ import (
 )
 
 const (
-	// cells is how many positions a subregion has.
-	cells = 256
-	// Spots is how many equal lengths a subregion is divided into. A place is a run of them.
-	Spots     = 32
-	spotCells = cells / Spots
+	// Cells is how many positions a subregion has.
+	Cells = 256
 
 	// A length is a place of its own if it and the rest each have fewestApart sensors, and their
 	// means are leastStep and standsOut standard errors apart. See journal/latest.md.
@@ -20,9 +17,6 @@ const (
 	leastStep   = 10
 	standsOut   = 5
 )
-
-// SpotOf returns the spot that has a position.
-func SpotOf(x uint8) int { return int(x) / spotCells }
 
 // Place is the cells First to Last of a subregion.
 type Place struct {
@@ -37,16 +31,16 @@ type Place struct {
 
 // tally sums up some values.
 type tally struct {
-	_                   struct{} `cbor:",toarray"`
-	Count, Sum, Squares int64
-	Highest             roster.Value
+	_          struct{} `cbor:",toarray"`
+	Count, Sum int64
+	Highest    roster.Value
 }
 
 func (t *tally) add(v roster.Value) {
 	if t.Count == 0 || v > t.Highest {
 		t.Highest = v
 	}
-	t.Count, t.Sum, t.Squares = t.Count+1, t.Sum+int64(v), t.Squares+int64(v)*int64(v)
+	t.Count, t.Sum = t.Count+1, t.Sum+int64(v)
 }
 
 func (t *tally) mean() *float64 {
@@ -80,37 +74,50 @@ func (p *Place) count(r *Reading, scale *roster.Scale) {
 	}
 }
 
-// divide appends a place, or its pieces if some length of it stands out. A whole subregion's mean would hide a boil.
-func divide(places []Place, p Place, spots *[Spots]tally) []Place {
-	first, last := SpotOf(p.First), SpotOf(p.Last)
-	from, to := standingOut(spots[first : last+1])
+// sample is a sensor's newest value and its cell, which samples sort by.
+type sample uint32
+
+func sampleOf(cell uint8, v roster.Value) sample { return sample(cell)<<16 | sample(uint16(v)) }
+
+func (s sample) cell() uint8    { return uint8(s >> 16) }
+func (s sample) value() float64 { return float64(roster.Value(s)) }
+
+// divide appends a place, or its pieces if some length of it stands out. A whole subregion's mean would hide a boil. The samples are sorted.
+func divide(places []Place, p Place, samples []sample) []Place {
+	from, to := standingOut(samples)
 	if from == to {
 		return append(places, p)
 	}
-	for _, piece := range [][2]int{{first, first + from}, {first + from, first + to}, {first + to, last + 1}} {
-		if piece[0] < piece[1] {
-			places = divide(places, Place{Subregion: p.Subregion, First: max(p.First, uint8(piece[0]*spotCells)), Last: min(p.Last, uint8(piece[1]*spotCells-1))}, spots)
-		}
+	// The length ends at its outermost sensors. Any dry ground in it would drown its rate in scatter.
+	inner := p
+	if from > 0 {
+		inner.First = samples[from].cell()
+		places = divide(places, Place{Subregion: p.Subregion, First: p.First, Last: inner.First - 1}, samples[:from])
 	}
-	return places
+	if to == len(samples) {
+		return divide(places, inner, samples[from:])
+	}
+	inner.Last = samples[to-1].cell()
+	return divide(divide(places, inner, samples[from:to]), Place{Subregion: p.Subregion, First: inner.Last + 1, Last: p.Last}, samples[to:])
 }
 
-// standingOut returns the run spots[from:to] that differs most from the others, or an empty one if chance could explain that.
-func standingOut(spots []tally) (from, to int) {
-	var count, sum, squares float64
-	for _, s := range spots {
-		count, sum, squares = count+float64(s.Count), sum+float64(s.Sum), squares+float64(s.Squares)
+// standingOut returns the run samples[from:to] that differs most from the others, or an empty one if chance could explain that.
+func standingOut(samples []sample) (from, to int) {
+	var sum, squares float64
+	for _, s := range samples {
+		sum, squares = sum+s.value(), squares+s.value()*s.value()
 	}
+	count, step := float64(len(samples)), float64(roster.ValueOf(leastStep))
+	mean := sum / count
+	mayCut := func(i int) bool { return i == 0 || i == len(samples) || samples[i-1].cell() != samples[i].cell() }
 	// explained is how much of the sum of squares goes, once the run has a mean of its own.
 	var explained float64
-	mean := sum / count
-	for i := range spots {
+	for i := range samples {
 		var n, excess float64
-		for j := i; j < len(spots) && spots[i].Count > 0; j++ {
-			n, excess = n+float64(spots[j].Count), excess+float64(spots[j].Sum)-mean*float64(spots[j].Count)
-			weight := n * (count - n) / count
-			if excess*excess > explained*weight && min(n, count-n) >= fewestApart && math.Abs(excess) >= weight*float64(roster.ValueOf(leastStep)) {
-				from, to, explained = i, j+1, excess*excess/weight
+		for j, s := range samples[i:] {
+			n, excess = n+1, excess+(s.value()-mean)
+			if pairs := n * (count - n); excess*excess*count > explained*pairs && min(n, count-n) >= fewestApart && math.Abs(excess)*count >= pairs*step && mayCut(i) && mayCut(i+j+1) {
+				from, to, explained = i, i+j+1, excess*excess*count/pairs
 			}
 		}
 	}

@@ -67,11 +67,11 @@ func middle(values roster.Range) roster.Value {
 func (r *Reading) cell() uint8 {
 	switch {
 	case !r.Placed:
-		return cells / 2
+		return Cells / 2
 	case r.PlacedIn < r.Subregion:
 		return 0
 	case r.PlacedIn > r.Subregion:
-		return cells - 1
+		return Cells - 1
 	}
 	return r.X
 }

@@ -23,16 +23,14 @@ type Share struct {
 func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 	sh, scale := new(Share), &plan.Scales[q.Kind]
 	first := q.Subregions[0]
-	var spots [][Spots]tally
-	if q.Latest.ByPlace {
-		spots = make([][Spots]tally, q.Subregions[len(q.Subregions)-1]-first+1)
-	}
+	samples := make([][]sample, q.Subregions[len(q.Subregions)-1]-first+1)
 	inner := readings(all[:0])
 	for _, r := range all {
 		asked := covers(plan, q, &r)
 		// Silent sensors count here, so that a boil stays a place once it has drowned them.
 		if values, known := r.values(scale); q.Latest.ByPlace && asked && known && r.Placed && r.State <= Silent {
-			spots[int(r.Subregion)-first][SpotOf(r.cell())].add(middle(values))
+			here := &samples[int(r.Subregion)-first]
+			*here = append(*here, sampleOf(r.cell(), middle(values)))
 		}
 		if t := plan.Territory(r.Sensor); plan.ShardOf(t.First) != plan.ShardOf(t.Last) {
 			sh.Border = append(sh.Border, r)
@@ -41,11 +39,8 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 		}
 	}
 	for _, s := range q.Subregions {
-		if q.Latest.ByPlace {
-			sh.Places = divide(sh.Places, wholeOf(plan, q, s), &spots[s-first])
-		} else {
-			sh.Places = append(sh.Places, wholeOf(plan, q, s))
-		}
+		slices.Sort(samples[s-first])
+		sh.Places = divide(sh.Places, wholeOf(plan, q, s), samples[s-first])
 	}
 	sh.count(inner, scale)
 	switch top := q.Latest.Top; {
@@ -77,10 +72,10 @@ func (sh *Share) count(all readings, scale *roster.Scale) {
 
 // wholeOf returns as much of one of its subregions as a query covers.
 func wholeOf(plan *roster.Plan, q *query.Query, s int) Place {
-	p := Place{Subregion: s, Last: cells - 1}
+	p := Place{Subregion: s, Last: Cells - 1}
 	if km := q.Filter.KM; km != nil {
-		p.First = uint8(sort.Search(cells, func(x int) bool { return plan.KM(s, uint8(x)) >= km.From }))
-		p.Last = uint8(sort.Search(cells, func(x int) bool { return plan.KM(s, uint8(x)) > km.To }) - 1)
+		p.First = uint8(sort.Search(Cells, func(x int) bool { return plan.KM(s, uint8(x)) >= km.From }))
+		p.Last = uint8(sort.Search(Cells, func(x int) bool { return plan.KM(s, uint8(x)) > km.To }) - 1)
 	}
 	return p
 }

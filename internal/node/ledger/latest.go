@@ -32,7 +32,7 @@ func (l *Ledger) AppendLatest(a *api.Answer, q query.Query, between func() error
 	}
 	// Going by homes finds each sensor once, even if it crosses a border between two turns at the lock.
 	all := make([]latest.Reading, 0, sensors)
-	f := lastFinder{Ledger: l, q: &q, carried: map[roster.SensorID]report.Claim{}, fetched: map[[2]int]*page{}}
+	f := lastFinder{Ledger: l, q: &q, fetched: map[[2]int]*page{}}
 	for _, home := range homes {
 		all = f.appendHome(all, home)
 		if err := between(); err != nil {
@@ -49,12 +49,12 @@ func (l *Ledger) AppendLatest(a *api.Answer, q query.Query, between func() error
 	return nil
 }
 
-// lastFinder finds the newest readings of one home's sensors at a time. Its maps are good only for one turn at the lock.
+// lastFinder finds the newest readings of one home's sensors at a time. What it holds is good only for one turn at the lock.
 type lastFinder struct {
 	*Ledger
 	q *query.Query
-	// carried has each sensor's newest digest in the window that came along the levee.
-	carried map[roster.SensorID]report.Claim
+	// carried has each member's newest digest that came along the levee, or nil.
+	carried []*report.Digest
 	// fetched has the pages that are not in memory, by subregion and period.
 	fetched map[[2]int]*page
 }
@@ -73,7 +73,7 @@ func (f *lastFinder) appendHome(all []latest.Reading, home int) []latest.Reading
 		}
 		due := f.plan.LastDue(w.id, f.q.To)
 		r := f.newestLogged(home, w, due)
-		if c, found := f.carried[w.id]; found && c.Period >= r.Heard {
+		if c := f.carried[w.member]; c != nil && c.Period >= r.Heard {
 			f.takeBand(&r, c.Period, c.Subregion, c.Band)
 		}
 		switch slot := (roster.Slot{Sensor: w.id, Period: owed}); {
@@ -98,15 +98,23 @@ func (l *Ledger) revokedBy(id roster.SensorID, t roster.Time) bool {
 	return len(l.revoked) > 0 && l.lockedOut(roster.Slot{Sensor: id, Period: l.plan.LastDue(id, t) + 1})
 }
 
+// findCarried looks back for as long as Recent, whatever the window. A digest may take minutes to be carried, and its sensor may drown after it.
 func (f *lastFinder) findCarried(home int) {
-	clear(f.carried)
+	f.carried = append(f.carried[:0], make([]*report.Digest, len(f.subregion(home).Tracks))...)
+	periods := run{max(f.floor, f.firstRecent(f.q.To)), f.plan.PeriodAt(f.q.To)}
 	for s := range f.plan.Around(home).All {
-		f.eachCarried(s, f.q.Kind, f.q.From, f.q.To, func(d report.Digest, _ roster.Time) {
-			known, found := f.carried[d.Sensor]
-			if h, _ := f.plan.Home(d.Sensor); h == home && (!found || d.Period > known.Period || d.Period == known.Period && d.Band > known.Band) {
-				f.carried[d.Sensor] = d.Claim
+		for period, digests := range f.carriedIn(s, periods) {
+			for i := range digests {
+				d := &digests[i]
+				from, member := f.plan.Home(d.Sensor)
+				if from != home || period == periods.Last && f.plan.TimeOf(d.Slot) > f.q.To || f.Revoked(d.Sensor) {
+					continue
+				}
+				if known := f.carried[member]; known == nil || d.Period > known.Period || d.Period == known.Period && d.Band > known.Band {
+					f.carried[member] = d
+				}
 			}
-		})
+		}
 	}
 }
 

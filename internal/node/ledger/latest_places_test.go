@@ -178,12 +178,13 @@ func BenchmarkLatest(b *testing.B) {
 }
 
 // BenchmarkBoils prints how often a boil of 30 m is a place of its own, and its direction then, by how long it has risen at 35 kPa a minute.
+// The last has long stood at only 30 kPa, so it is found when its readings happen to be high.
 func BenchmarkBoils(b *testing.B) {
-	for _, minutes := range []float64{0, 1, 1.5, 2, 3} {
+	for _, minutes := range []float64{0, 1, 1.5, 2, 3, 60} {
 		found := map[api.Direction]float64{}
 		for seed := range b.N {
 			l, plan := walked(200, uint64(100+seed), func(_ roster.SensorID, metres, minute float64) float64 {
-				return 50 + when(math.Abs(metres-200-3*float64(seed)) < 15, 35*max(0, minute+minutes))
+				return 50 + when(math.Abs(metres-200-3*float64(seed)) < 15, min(35*max(0, minute+minutes), 30+when(minutes < 60, 1000)))
 			})
 			for _, p := range placesOf(b, l, plan, 0) {
 				found[p.Direction] += when(p.KM.To-p.KM.From < 0.1, 0.5/float64(b.N))

@@ -17,11 +17,21 @@ type placeRater struct {
 	from, to roster.Time
 	// panels has one for each place, and numbered how many sensors each has.
 	panels   []rate.Panel
-	numbered [latest.Spots]int32
-	placeOf  [latest.Spots]uint32
-	// numbers has each sensor's in a place's panel, or -1 if it is revoked. The key is sensor*Spots + place.
+	numbered [latest.Cells]int32
+	placeOf  [latest.Cells]uint8
+	// mixed are the cells in which two places meet. One dry reading from there would hide a boil's rise.
+	mixed [latest.Cells]bool
+	// numbers has each sensor's in a place's panel, from 1, or 0 if it is revoked. The key is sensor*Cells + place.
 	numbers map[uint32]int32
+	// recent has some of those at hand. Looking each row up in the map took a third of the time.
+	recent [1024]struct {
+		key    uint32
+		number int32
+	}
 }
+
+// spotCells make a spot of ground, over which the pressure is taken to be even. By default that is 16 m.
+const spotCells = 8
 
 // ratePlaces sets the rate of some places, which are in order.
 func (l *Ledger) ratePlaces(places []latest.Place, q *query.Query, between func() error) error {
@@ -45,19 +55,17 @@ func (l *Ledger) ratePlaces(places []latest.Place, q *query.Query, between func(
 func (pr *placeRater) rate(places []latest.Place) {
 	clear(pr.numbers)
 	clear(pr.numbered[:])
+	clear(pr.recent[:])
 	pr.panels = slices.Grow(pr.panels[:0], len(places))[:len(places)]
 	for i := range places {
 		pr.panels[i].Reset(pr.to, pr.plan.Period)
-		for spot := latest.SpotOf(places[i].First); spot <= latest.SpotOf(places[i].Last); spot++ {
-			pr.placeOf[spot] = uint32(i)
+		for x := int(places[i].First); x <= int(places[i].Last); x++ {
+			pr.placeOf[x], pr.mixed[x] = uint8(i), i > 0 && x == int(places[i].First) || i < len(places)-1 && x == int(places[i].Last)
 		}
 	}
 	pr.readAll(source{places[0].Subregion, pr.q.Kind})
 	for i := range places {
 		places[i].Rate = pr.panels[i].Rate()
-		if places[i].Rate != nil && len(places) > 1 {
-			rate.AllowForChoice(places[i].Rate)
-		}
 	}
 }
 
@@ -79,19 +87,22 @@ func (pr *placeRater) addRows(where source, period roster.Period, rs rows) {
 	}
 	began := start.Stamp()
 	for _, r := range narrow(&pr.q.Filter, pr.plan, where.subregion, rs) {
-		spot, id := latest.SpotOf(r.x()), r.key().sensor()
-		place := pr.placeOf[spot]
-		key := uint32(id)*latest.Spots + place
-		number, known := pr.numbers[key]
-		if !known {
-			if number = -1; !pr.revokedBy(id, pr.q.To) {
-				number = pr.numbered[place]
-				pr.numbered[place]++
-			}
-			pr.numbers[key] = number
-		}
-		if number >= 0 {
-			pr.panels[place].Add(spot, int(number), began+api.Time(r.key().millis()), r.value())
+		place := pr.placeOf[r.x()]
+		if number := pr.number(r.key().sensor(), place); number > 0 && !pr.mixed[r.x()] {
+			pr.panels[place].Add(int(r.x()/spotCells), int(number-1), began+api.Time(r.key().millis()), r.value())
 		}
 	}
+}
+
+func (pr *placeRater) number(id roster.SensorID, place uint8) int32 {
+	key, recent := uint32(id)*latest.Cells+uint32(place), &pr.recent[int(id/roster.Kinds)%len(pr.recent)]
+	if recent.key == key && recent.number > 0 {
+		return recent.number
+	}
+	if pr.numbers[key] == 0 && !pr.revokedBy(id, pr.q.To) {
+		pr.numbered[place]++
+		pr.numbers[key] = pr.numbered[place]
+	}
+	recent.key, recent.number = key, pr.numbers[key]
+	return recent.number
 }

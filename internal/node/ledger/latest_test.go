@@ -151,11 +151,12 @@ func TestALifeOfOneSensorInTheLatestReadings(t *testing.T) {
 	a.carry(reading(id, 6, 3, 1010))
 	is(7, "{1 1 0 0 0} reporting up to 105 in period 6 after 50")
 	is(8, "{0 0 1 0 0} silent up to 105 in period 6 after 50")
+	is(120, "{0 0 1 0 0} silent up to 105 in period 6 after 50")
 
 	a.Checkpoint(a.plan.PeriodStart(week))
-	is(week, "{0 0 1 0 0} silent up to 105 in period 6 after 50")
+	is(week, "{0 0 1 0 0} silent up to 95 in period 5 after 50")
 	a.enter(reading(id, 4, 2, 600))
-	is(week, "{0 0 1 0 0} silent up to 105 in period 6 after 60")
+	is(week, "{0 0 1 0 0} silent up to 95 in period 5 after 60")
 	a.enter(reading(id, 6, 3, 1010))
 	is(week, "{0 0 1 0 0} silent up to 101 in period 6")
 	a.Checkpoint(a.plan.PeriodStart(week))
@@ -185,12 +186,12 @@ func TestASensorThatCrossesBetweenShardsIsListedOnceWhicheverHearsFirst(t *testi
 		var shards [2]*ledger.Ledger
 		for i := range shards {
 			shards[i], _ = ledger.Open(plan.Start, plan, disk.NewMemory(), keys.Authority{}, roster.Span{First: 4 * i, Last: 4*i + 3})
-			shards[i].Enter([]ledger.Verified{reading(id, 0, 3, 900)})
+			shards[i].Enter([]ledger.Verified{reading(id, 2, 3, 900)})
 		}
 		for _, i := range told {
-			shards[i].Enter([]ledger.Verified{reading(id, 1, 4, 850)})
+			shards[i].Enter([]ledger.Verified{reading(id, 3, 4, 850)})
 		}
-		q := latestAt(plan, plan.TimeOf(roster.Slot{Sensor: id, Period: 1}), api.Span(0, 7), query.Latest{Top: 5})
+		q := latestAt(plan, plan.TimeOf(roster.Slot{Sensor: id, Period: 3}), api.Span(0, 7), query.Latest{Top: 5})
 		l := latestOf(t, plan, q, shards[:]...)
 		if len(l.Sensors) != 1 || *l.Sensors[0].Value != 85 || l.Census != (api.Census{Reporting: 1, Over: 1, Silent: 7}) || l.Subregions[4].Census.Reporting != 1 {
 			t.Errorf("with shards %v told: %+v of %+v", told, l.Sensors, l.Census)
