@@ -32,11 +32,12 @@ func Merge(plan *roster.Plan, q *query.Query, a *api.Answer) (*api.Latest, error
 		p := &whole.Places[i]
 		m.Census.Add(p.Census)
 		m.part(p.Subregion).Census.Add(p.Census)
-		if q.Latest.ByPlace {
-			m.Places = append(m.Places, m.place(p))
+	}
+	if q.Latest.ByPlace {
+		for _, p := range worst(whole.Places, q.Latest.Top) {
+			m.Places = append(m.Places, m.place(&p))
 		}
 	}
-	m.Places = worst(m.Places, q.Latest.Top)
 	m.Sensors, m.Silent = m.list(whole.Listed.highest(scale, Reporting, q.Latest.Top)), m.list(whole.Listed.highest(scale, Silent, q.Latest.Top))
 	return m.Latest, nil
 }
@@ -102,30 +103,6 @@ func (m merger) place(p *Place) api.Place {
 		place.Direction = p.Rate.Direction
 	}
 	return place
-}
-
-// level is what places are ranked by. One does not get better by losing its sensors.
-func level(p *api.Place) float64 {
-	level := math.Inf(-1)
-	if p.Mean != nil {
-		level = *p.Mean
-	}
-	if p.SilentMean != nil && p.Census.Blind() {
-		level = max(level, *p.SilentMean)
-	}
-	return level
-}
-
-// worst sorts the places. Unless top is 0 it keeps so many, and so many again that are blind.
-func worst(places []api.Place, top int) []api.Place {
-	slices.SortFunc(places, func(a, b api.Place) int {
-		return cmp.Or(cmp.Compare(level(&b), level(&a)), cmp.Compare(a.KM.From, b.KM.From))
-	})
-	kept := map[bool]int{}
-	return slices.DeleteFunc(places, func(p api.Place) bool {
-		kept[p.Census.Blind()]++
-		return top > 0 && kept[p.Census.Blind()] > top
-	})
 }
 
 func (m merger) list(all readings) []api.LastReading {

@@ -1,7 +1,9 @@
 package latest
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -48,6 +50,30 @@ func (t *tally) mean() *float64 {
 		return nil
 	}
 	return new(roster.Value(math.Round(float64(t.Sum) / float64(t.Count))).Float())
+}
+
+// level is what places are ranked by. One does not get better by losing its sensors.
+func (p *Place) level() float64 {
+	level := math.Inf(-1)
+	if mean := p.Reporting.mean(); mean != nil {
+		level = *mean
+	}
+	if mean := p.Silent.mean(); mean != nil && p.Census.Blind() {
+		level = max(level, *mean)
+	}
+	return level
+}
+
+// worst sorts the places. Unless top is 0 it keeps so many, and so many again that are blind.
+func worst(places []Place, top int) []Place {
+	slices.SortFunc(places, func(a, b Place) int {
+		return cmp.Or(cmp.Compare(b.level(), a.level()), a.Subregion-b.Subregion, cmp.Compare(a.First, b.First))
+	})
+	kept := map[bool]int{}
+	return slices.DeleteFunc(places, func(p Place) bool {
+		kept[p.Census.Blind()]++
+		return top > 0 && kept[p.Census.Blind()] > top
+	})
 }
 
 // count adds a sensor to the place.

@@ -32,7 +32,7 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 			here := &samples[int(r.Subregion)-first]
 			*here = append(*here, sampleOf(r.cell(), middle(values)))
 		}
-		if t := plan.Territory(r.Sensor); plan.ShardOf(t.First) != plan.ShardOf(t.Last) {
+		if spansShards(plan, plan.Territory(r.Sensor)) {
 			sh.Border = append(sh.Border, r)
 		} else if asked {
 			inner = append(inner, r)
@@ -51,6 +51,24 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 		sh.Listed = append(inner.highest(scale, Reporting, top), inner.highest(scale, Silent, top)...)
 	}
 	return sh
+}
+
+// Contenders returns the subregions with a place that can be among the top of the whole levee. Rates are most of the work, and the others need none.
+func (sh *Share) Contenders(plan *roster.Plan, top int) map[int]bool {
+	subregions := map[int]bool{}
+	// Near another shard, a place's level is not known until the border's sensors have been counted.
+	settled := slices.DeleteFunc(slices.Clone(sh.Places), func(p Place) bool {
+		subregions[p.Subregion] = spansShards(plan, plan.Widen(plan.Around(p.Subregion), plan.Reach))
+		return subregions[p.Subregion]
+	})
+	for _, p := range worst(settled, top) {
+		subregions[p.Subregion] = true
+	}
+	return subregions
+}
+
+func spansShards(plan *roster.Plan, span roster.Span) bool {
+	return plan.ShardOf(span.First) != plan.ShardOf(span.Last)
 }
 
 // count adds each sensor to the place of its subregion that is nearest to it.

@@ -41,7 +41,7 @@ func (l *Ledger) AppendLatest(a *api.Answer, q query.Query, between func() error
 	}
 	share := latest.NewShare(l.plan, &q, all)
 	if q.Latest.ByPlace {
-		if err := l.ratePlaces(share.Places, &q, between); err != nil {
+		if err := l.ratePlaces(share, &q, between); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"example.com/levee/api"
@@ -94,6 +95,13 @@ func TestAPlacesTrendIsThatOfTheWaterAndNotOfItsSensors(t *testing.T) {
 		if 10*right < 7*all {
 			t.Errorf("%s: only the places of %d sensors in %d are %s", g.name, right, all, g.is)
 		}
+	}
+}
+
+func TestTheTopPlacesAreTheFirstOfAllWithTheSameRates(t *testing.T) {
+	l, plan := walked(8, 1, grounds[1].ground)
+	if top, all := placesOf(t, l, plan, 3), placesOf(t, l, plan, 0); !reflect.DeepEqual(top, all[:3]) || *all[0].Mean <= *all[7].Mean {
+		t.Errorf("the top is %+v of %+v", top, all)
 	}
 }
 

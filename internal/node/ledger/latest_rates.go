@@ -19,11 +19,9 @@ type placeRater struct {
 	panels   []rate.Panel
 	numbered [latest.Cells]int32
 	placeOf  [latest.Cells]uint8
-	// mixed are the cells in which two places meet. One dry reading from there would hide a boil's rise.
-	mixed [latest.Cells]bool
 	// numbers has each sensor's in a place's panel, from 1, or 0 if it is revoked. The key is sensor*Cells + place.
 	numbers map[uint32]int32
-	// recent has some of those at hand. Looking each row up in the map took a third of the time.
+	// recent has some of those at hand. Most rows then need no look in the map.
 	recent [1024]struct {
 		key    uint32
 		number int32
@@ -33,8 +31,9 @@ type placeRater struct {
 // spotCells make a spot of ground, over which the pressure is taken to be even. By default that is 16 m.
 const spotCells = 8
 
-// ratePlaces sets the rate of some places, which are in order.
-func (l *Ledger) ratePlaces(places []latest.Place, q *query.Query, between func() error) error {
+// ratePlaces sets the rate of those of a share's places that may be listed.
+func (l *Ledger) ratePlaces(share *latest.Share, q *query.Query, between func() error) error {
+	places, wanted := share.Places, share.Contenders(l.plan, q.Latest.Top)
 	end := min(q.To, q.Watermark)
 	longest := rate.Until(end, l.plan.Period)
 	pr := placeRater{Ledger: l, q: q, from: longest.From(), to: end, numbers: map[uint32]int32{}}
@@ -43,7 +42,9 @@ func (l *Ledger) ratePlaces(places []latest.Place, q *query.Query, between func(
 		for n < len(places) && places[n].Subregion == places[0].Subregion {
 			n++
 		}
-		pr.rate(places[:n])
+		if wanted[places[0].Subregion] {
+			pr.rate(places[:n])
+		}
 		if err := between(); err != nil {
 			return err
 		}
@@ -60,7 +61,7 @@ func (pr *placeRater) rate(places []latest.Place) {
 	for i := range places {
 		pr.panels[i].Reset(pr.to, pr.plan.Period)
 		for x := int(places[i].First); x <= int(places[i].Last); x++ {
-			pr.placeOf[x], pr.mixed[x] = uint8(i), i > 0 && x == int(places[i].First) || i < len(places)-1 && x == int(places[i].Last)
+			pr.placeOf[x] = uint8(i)
 		}
 	}
 	pr.readAll(source{places[0].Subregion, pr.q.Kind})
@@ -88,7 +89,7 @@ func (pr *placeRater) addRows(where source, period roster.Period, rs rows) {
 	began := start.Stamp()
 	for _, r := range narrow(&pr.q.Filter, pr.plan, where.subregion, rs) {
 		place := pr.placeOf[r.x()]
-		if number := pr.number(r.key().sensor(), place); number > 0 && !pr.mixed[r.x()] {
+		if number := pr.number(r.key().sensor(), place); number > 0 {
 			pr.panels[place].Add(int(r.x()/spotCells), int(number-1), began+api.Time(r.key().millis()), r.value())
 		}
 	}
