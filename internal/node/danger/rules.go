@@ -1,8 +1,3 @@
-// Package danger judges a subregion's readings by the Authority's rules. It
-// keeps no state: the control center asks it about each subregion every second.
-//
-// A rule is met only by readings that are known, and has ceased only if it
-// would not be met whatever the missing readings were. In between, nothing changes.
 package danger
 
 import (

@@ -1,15 +1,3 @@
-// Package ledger accounts for every slot that the roster owes. It checks each report's tags once, and
-// then knows each slot as delivered, witnessed only or silent.
-//
-// A page has what is known of one subregion in one period: rows for the readings that were delivered,
-// and notes for those that are missing or were withheld. A track lists the periods in which one sensor
-// was heard. Where the logs have been sealed, segments stand in for pages: see history.
-//
-// Invariants:
-//   - Silence is the default. A slot leaves it only on authentic evidence, so losing evidence can cost
-//     an answer its `complete` but never earn it one.
-//   - The ledger can be rebuilt from the logs and segments, in any order, any number of times.
-//   - Tracks and pages are saved in one write, and a page that should exist and does not is damage.
 package ledger
 
 import (

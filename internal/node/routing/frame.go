@@ -1,8 +1,3 @@
-// Package routing carries reports to storage nodes over several radio hops, and
-// receipts back. It holds the formats of frames, a sensor's Router and a
-// storage node's Gateway. Nothing on the air is trusted here: reports and
-// receipts are authenticated end to end, and the mesh only bounds the harm
-// that a false frame can do.
 package routing
 
 import "errors"

@@ -1,7 +1,3 @@
-// Package sensor is the protocol that every sensor runs. Each period it takes
-// a reading, broadcasts its digest, and sends it to storage together
-// with the digests that it has witnessed. It keeps the reading in flash, and sends it
-// again by other ways, until a receipt comes back.
 package sensor
 
 import (

@@ -1,13 +1,3 @@
-// Package storage is a storage node: primary for its own subregion and backup
-// for its neighbours. It is a state machine that reads no clock and does no
-// I/O but through its Disk.
-//
-// Its only peers are control processes, which it trusts. They carry its batches
-// to its backups and their shares back, and ration what a neighbour can make it store.
-//
-// A node needs no recovery mode. Each start writes a chain of its own, so it
-// can take readings at once while it copies back what it lacks; the control
-// center keeps the subregion unavailable until that is done.
 package storage
 
 import (

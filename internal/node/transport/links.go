@@ -1,12 +1,3 @@
-// Package transport connects processes over mutual TLS. A peer is whoever its
-// certificate names. There are four kinds of connection:
-//
-//   - A storage node dials each of its control processes for a session, which
-//     carries packets. Those may be lost or overtaken, but none comes twice.
-//   - Two control processes exchange frames, in order and with none skipped:
-//     whatever loses a frame also ends the connection.
-//   - A Stream is for a protocol with its own framing.
-//   - A Bulk carries one large transfer between two control processes.
 package transport
 
 import (

@@ -1,4 +1,3 @@
-// Package disk is the ordered key-value store under storage and control nodes.
 package disk
 
 // Disk keeps writes in order: after a power cut, some prefix of them survives

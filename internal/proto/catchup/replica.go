@@ -1,7 +1,3 @@
-// Package catchup copies a signed log, with all its branches, from whichever
-// peers hold more of it. Pushes make copying quick; this pull makes it certain.
-// Storage nodes and the control center both catch up this way.
-// Gossip does the same for revisions.
 package catchup
 
 import (

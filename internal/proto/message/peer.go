@@ -1,7 +1,3 @@
-// Package message is the messages between storage nodes and control processes, and
-// among control processes. Storage nodes never talk to each other. Links are
-// authenticated, and package link says which messages keep their order. Any may
-// be lost when a link breaks, and nothing here relies on one arriving.
 package message
 
 import (

@@ -1,6 +1,3 @@
-// Package report is what sensors say: reports, the digests that neighbours
-// witness, and the receipts that come back. A report's bytes go unchanged
-// from the sensor into the storage log, so this is a stored format too.
 package report
 
 import (

@@ -1,5 +1,3 @@
-// Package roles puts together each process of a cluster. It gives a daemon its
-// keys and files, and the simulator's part: the radio, attackers and faults.
 package roles
 
 import (

@@ -1,9 +1,3 @@
-// Package attack is the simulator's captured nodes. Each wraps an honest node
-// from outside, with that node's keys and no others, so product code has no
-// branch for being captured.
-//
-// The attacked event is recorded when a reading is dropped, hidden or altered.
-// A digest that a captured witness leaves out is not such an event.
 package attack
 
 import (

@@ -1,5 +1,3 @@
-// Package audit holds what storage nodes sign against their own logs. It has each primary sign for its rows,
-// challenges the holders about witnessed readings that are missing, and files the proofs of cheating.
 package audit
 
 import (

@@ -1,8 +1,3 @@
-// Package catalog is a control process's account of segments: which exist, which
-// it has read, and which storage nodes hold them. It offers each new segment to
-// all its holders, fetches those that the process lacks, newest first, and
-// checks and repairs the copies of the nodes that it leads.
-// It is a state machine that reads no clock.
 package catalog
 
 import (

@@ -1,7 +1,3 @@
-// Package clock keeps time for a control process whose wall clock may be wrong,
-// by any amount and in either direction. It holds that clock against three
-// others: the storage nodes', which come with every reply to a probe, the other
-// control processes', and the sensors', which date their reports. The file rule.go weighs them.
 package clock
 
 import (

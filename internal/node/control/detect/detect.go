@@ -1,10 +1,3 @@
-// Package detect finds the misbehaviour that no signature proves: nodes that
-// lose alarming readings on purpose, and sensors that spoil witness records.
-//
-// Four tests ask whether something is wrong, and blame then asks who. They read
-// nothing but authentic reports. Evidence is dated by the readings' own times, and
-// only readings of the last two minutes become evidence, so a control process that
-// replays old logs draws no conclusions from them. What it had drawn is on its disk.
 package detect
 
 import (

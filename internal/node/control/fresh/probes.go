@@ -1,9 +1,3 @@
-// Package fresh holds the rule on which promise 4 and `complete` rest: a query
-// may rely on a storage node only through a reply to a probe that was sent after
-// the query arrived, and only once the ledger has read all that the reply named.
-//
-// It goes by the order of events alone. Times are kept for the caller's timeouts,
-// and no amount of time makes anything fresh.
 package fresh
 
 import (

@@ -1,5 +1,3 @@
-// Package history looks after a control process's old readings. It seals them into segments, deletes the originals
-// once those are safe, and signs the horizons by which both expire. Package catalog keeps the segments' copies.
 package history
 
 import (

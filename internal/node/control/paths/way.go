@@ -1,8 +1,3 @@
-// Package paths judges a control process's ways to storage: through each of its peers, and by its own links.
-//
-// Two questions are kept apart. Whether a peer delivers late, each process sees for itself, and it then
-// turns to its own links at once. Whose fault that is takes a comparison of those links, and the
-// replica that loses it stands back. Neither decides a label: a reply is fresh whoever carried it.
 package paths
 
 import (

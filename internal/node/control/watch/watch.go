@@ -1,8 +1,3 @@
-// Package watch raises and ends a control process's alarms: about floods, about sensors that
-// have fallen silent, and about the health of storage nodes, other control processes, disks and clocks.
-//
-// What stands is in the subregions' office logs, so replicas and restarts carry on each other's alarms.
-// The process calls each Watch method once a heartbeat, for each subregion if it takes one.
 package watch
 
 import (

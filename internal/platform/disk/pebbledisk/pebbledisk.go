@@ -1,5 +1,3 @@
-// Package pebbledisk is a disk.Disk on Pebble, sized so that hundreds fit one
-// machine. It never serves a store with a hole: see numbering.go and inspect.go.
 package pebbledisk
 
 import (

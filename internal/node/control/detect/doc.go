@@ -1,0 +1,35 @@
+// Package detect finds the misbehaviour that no signature proves: nodes that
+// lose alarming readings on purpose, and sensors that spoil witness records.
+//
+// Four tests ask whether something is wrong, and blame then asks who. They read
+// nothing but authentic reports. Evidence is dated by the readings' own times, and
+// only readings of the last two minutes become evidence, so a control process that
+// replays old logs draws no conclusions from them. What it had drawn is on its disk.
+//
+// # Leeway and limits
+//
+// Water raises pressure and loss together, so alarming readings are given some leeway. Where they lie in a patch, as
+// in a boil, the comparison and the relay test hold them against the ordinary readings of the same spots, each a
+// 32nd of the subregion. Those are few, so an attack there takes up to 60% more drops to find at the median, and at
+// times far more.
+//
+// A primary that does not adopt a reading within 20 s is named. More evidence is needed while its link may be
+// behind: after trouble, in a flood, and for five minutes after a reading was left behind. Alarming readings do not
+// prolong that once it lacks more of them than it logs.
+//
+// To name culprits, the detector weighs all the sets of nodes that could explain the losses. What arrived acquits
+// those who carried it, and a likely culprit clears the bystanders on its paths. A note counts only if other notes
+// lead to it from the origin.
+//
+// Losses just before or during a storage node's restart or trouble are no evidence. A node that fails for a moment
+// ten times in ten minutes therefore has a node-down alarm, which says that it may be doing so on purpose. Each
+// restart counts, and other trouble once in 10 s. Fewer moments raise it too, if far more alarming readings than
+// ordinary ones are lost around them. The alarm closes two minutes after the last time.
+//
+// # The bound on false alarms
+//
+// The comparison and the relay test are like gamblers. Each stakes a little on a hypothesis, multiplies its stake by
+// the likelihood ratio of what happens, and raises the alarm if it comes to hold 1. If no bet is better than fair
+// against honest luck, Ville's inequality says that the false alarms are on average no more than the stakes. All
+// stakes come from an allowance of one a day for 200 subregions or more, and less in proportion for fewer.
+package detect

@@ -1,0 +1,37 @@
+// Package danger judges a subregion's readings by the Authority's rules. It
+// keeps no state: the control center asks it about each subregion every second.
+//
+// A rule is met only by readings that are known, and has ceased only if it
+// would not be met whatever the missing readings were. In between, nothing changes.
+//
+// # What an ask covers
+//
+// An ask covers the readings that are:
+//
+//   - of the same measure and direction (above, below or rising), under rules up to its own level;
+//   - in the 25 m strips where it showed the danger, and those that were stirring right beside them, for as long as
+//     that goes on there. A strip's spell ends 30 s after it and its neighbours last had two readings beyond the
+//     limit in 2 minutes, or in the rule's window if that is longer. A calm, an outage, a stop and a restore end it
+//     alike;
+//   - less than remind after it, which is 30 minutes by default. When one subregion reminds, so do those that are
+//     half way there.
+//
+// A reading with no place is covered only by an ask about the whole subregion and the same rule, so a danger may ask
+// once more as an outage begins.
+//
+// While an alarm stands, a single reading asks too if it is half as far again as the limit, and:
+//
+//   - no ask of its spell has shown a value within a half of it; or
+//   - it is one of the four highest sensors, and half as high again as the one that had that rank; or
+//   - its own sensor has risen by half, far below the peak. So captured sensors that claim huge values hide no
+//     growth. Sensors that walk into a boil rise just so, so this asks about one size only every 30 minutes.
+//
+// # Borders and added subregions
+//
+// A length across a border counts for the side that has most of its readings beyond the limit. If that side's rules
+// might pass it over, it counts for the other side too. Readings just across count towards the peak and growth,
+// unless their side has such an alarm itself.
+//
+// Added subregions get the rules whose pattern takes them in. A scenario's list that runs to the levee's end in
+// equal steps, such as 0,2,4 of six, is such a pattern.
+package danger
