@@ -1,5 +1,3 @@
-// Package salvage brings the readings on a lost network's disks into the restored one. They are written
-// to a file, which needs no key. A control process then sifts out those that prove themselves.
 package salvage
 
 import (

@@ -1,8 +1,3 @@
-// Package backup saves a running network in a folder, and makes a network from one.
-//
-// A control process keeps every log of its shard, so one replica's store for
-// each shard, with the plan and the keys, is the whole network. A store is saved
-// in pieces. Those that the last backup has too are not fetched, but linked to.
 package backup
 
 import (

@@ -1,5 +1,3 @@
-// Package deploy is a network as its operators keep it on disk: the plan, the certificate
-// authority and every process's keys, which machine runs what, and moves between machines.
 package deploy
 
 import (

@@ -1,9 +1,3 @@
-// Package revision is how a running network changes. A revision is one signed,
-// numbered change. Every node keeps all of them in a Book and passes them on,
-// and what is in force follows from the set alone, in whatever order it came.
-//
-// So only an amendment of the plan needs agreement: see Claim. Any two others that are made
-// at once may share a number: both count, and each kind of change says how two of its kind combine.
 package revision
 
 import (

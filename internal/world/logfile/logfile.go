@@ -1,6 +1,3 @@
-// Package logfile reads one column of a data logger's file as a time series:
-// CSV or TSV, Campbell TOA5, or USGS RDB. It takes files as people save them,
-// and where one could mean two things it stops and names the setting that decides.
 package logfile
 
 import (

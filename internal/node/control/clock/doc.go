@@ -60,4 +60,17 @@
 //     may be up to 2 s ahead of it for 3 s.
 //   - If most storage nodes are wrong in one direction, a control process that starts stands aside for about a
 //     period, until the sensors overrule them.
+//
+// # While the clock is wrong
+//
+// A process whose clock is slow or fast refuses queries. It still raises danger alarms, and other shards still get
+// its alarms and readings, in unavailable parts, and take acknowledgements for it. Put the clock right, by a step or
+// by slewing, and it returns by itself. If all the servers were over 10 s fast together, the control processes
+// restart themselves in turn once they are put right. unchecked means that it has no verdict: it has just started,
+// its clock has jumped, or the other clocks are split. A machine that was suspended with its clock counts as slow.
+//
+// While storage is out, the replicas check each other, so acknowledgements and other changes go on. If both have
+// restarted and their clocks differ, or one has crept away, neither can tell which is right. Both then refuse
+// changes until a storage node answers, except for acknowledgements and notes. Put the wrong clock right and restart
+// that process alone, or restore one node's link.
 package clock

@@ -1,6 +1,3 @@
-// Package office keeps a control process's records: alarms, operators' actions, orders and revocations.
-// It writes them to the subregions' office logs, says when each is on enough disks to be confirmed,
-// and withdraws those that turn out to have come from an ended token or a lost network.
 package office
 
 import (

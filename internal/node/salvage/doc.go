@@ -1,0 +1,11 @@
+// Package salvage brings the readings on a lost network's disks into the restored one. They are written
+// to a file, which needs no key. A control process then sifts out those that prove themselves.
+//
+// # Why a genuine reading goes to the CSV file
+//
+//   - Its sensor was added after the backup: The restored network gives that id out again.
+//   - Its sensor is revoked, and its batch does not lead by hashes to the revocation: The sensor may have made it up
+//     afterwards.
+//   - It is older than the retention, or dated in the future: The network keeps no such reading.
+//   - The network has another version of its slot: Two networks may have run at once.
+package salvage

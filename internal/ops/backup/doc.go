@@ -1,0 +1,12 @@
+// Package backup saves a running network in a folder, and makes a network from one.
+//
+// A control process keeps every log of its shard, so one replica's store for
+// each shard, with the plan and the keys, is the whole network. A store is saved
+// in pieces. Those that the last backup has too are not fetched, but linked to.
+//
+// # What a backup may lack
+//
+// If subregions were unavailable or still being read, some readings may be gaps after a restore. A replica gets 8 s
+// to catch up, and then the next is tried. If two control processes were out, not ready or on new disks, the latest
+// actions and revisions may be missing.
+package backup

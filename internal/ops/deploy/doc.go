@@ -1,0 +1,37 @@
+// Package deploy is a network as its operators keep it on disk: the plan, the certificate
+// authority and every process's keys, which machine runs what, and moves between machines.
+//
+// # Moving processes between machines
+//
+// A moved control process has a minute to be reached by each of its nodes, and a moved storage node as long to reach
+// each replica of its shard. A link that was missing before the change is not waited for. Each subregion that was up
+// before must be up again within 30 s of having its copies, and before more is moved, unless its own node or sensors
+// have yet to move. Otherwise the command names the node, keeps the old stores and exits with status 3: the new
+// machine may not reach the radio or the other machines. Repair that, or apply the earlier list. If the cause lies
+// elsewhere, such as sensors that have drowned meanwhile, --ignore-down goes on. That loses no reading. Copying has
+// no time limit, but a copy that is lacking because its node is down ends the command after a minute, with status 3
+// and that node's name. Repair the node, or switch its machine off. The machines remember which subregions were up,
+// so the same holds if the command is given again from another copy of the directory.
+//
+// If the old machine does not answer, the process starts empty and copies its data back. That is refused if the node
+// is in fact up or a neighbour's machine is silent too, since its store may have the only copy of a reading. In a
+// restored network it is also refused if all of a shard's replicas are silent and their restored shares are gone.
+// --force goes on regardless, and whatever only that store has is lost. It does not skip the wait above.
+//
+// The command exits with status 3 if a machine did not answer. Status 3 also means that another operator's grow has
+// meanwhile put a process on a machine that is to go: keep that running, and apply again.
+//
+// A control or radio process that moves in takes the machine's lowest free port, so leave a few spare ones open.
+//
+// # A growth that breaks off
+//
+// If the command breaks off, the added sensors may stay off, and their slots show as gaps. Give it again: all but
+// the last few seconds of that time then count as before they began, and answers next door count them as retired for
+// it.
+//
+// # Calls to a machine behind NAT
+//
+// A storage machine keeps one idle connection to a control machine, through which it is called. Each call has its
+// own TLS from end to end, so the control machine cannot read the keys that pass through it. After a change of
+// address, the machine can be called again within about 35 s.
+package deploy
