@@ -32,7 +32,7 @@ func (n Note) Action(at Time, what, subject string) Action {
 
 // Repeats reports whether two actions are tries of one request.
 func (a Action) Repeats(earlier Action) bool {
-	a.At, a.Revision = earlier.At, earlier.Revision
+	a.At, a.Revision, a.Kept = earlier.At, earlier.Revision, earlier.Kept
 	return a.RequestID != "" && a == earlier
 }
 
@@ -55,7 +55,7 @@ func WithoutRepeats(log []Action) []Action {
 		if _, begun := bySubject[a.Subject]; !begun {
 			bySubject[a.Subject] = run{a.What, map[Action]bool{}}
 		}
-		a.At, a.Revision = 0, 0
+		a.At, a.Revision, a.Kept = 0, 0, ""
 		repeat := bySubject[a.Subject].requests[a]
 		bySubject[a.Subject].requests[a] = true
 		return repeat

@@ -427,6 +427,31 @@ paths:
           description: The actions, oldest first.
           content: {application/json: {schema: {$ref: "#/components/schemas/Actions"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/kept:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: kept
+      summary: What there is of the answers that were kept with some actions
+      parameters:
+        - {name: ids, in: query, required: true, explode: false, description: Each action's `kept`., schema: {type: array, minItems: 1, maxItems: 200, items: {type: string}}}
+      responses:
+        "200":
+          description: One for each id, in their order. It has `Levee-Degraded` if a control process that may have more did not answer.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeptList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/kept/{id}:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: keptAnswer
+      summary: The signed answer that was kept with an action, for `levee verify`
+      description: It waits while the answer is being taken. The status is 404 if none is kept, and 503 if a control process that is out may have it.
+      parameters:
+        - {name: id, in: path, required: true, description: The action's `kept`., schema: {type: string}}
+      responses:
+        "200":
+          description: If `kept.state` is `whole`, this has every field of an Answer too.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeptAnswer"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/notes:
     parameters: [{$ref: "#/components/parameters/era"}]
     post:
@@ -445,6 +470,7 @@ paths:
                 comment: {type: string, maxLength: 1000}
                 request_id: {$ref: "#/components/schemas/RequestID"}
                 subregions: {type: string, description: What it is about; by default the whole levee., example: "3,Pump house"}
+                keep: {type: string, description: "A condition. Its signed answer, for that place and the last 10 minutes, is kept with the note.", example: pressure > 80}
       responses:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1136,7 +1162,44 @@ components:
         comment: {type: string}
         request_id: {$ref: "#/components/schemas/RequestID"}
         revision: {type: integer, description: "Its number, if it changed the network's keys, tokens or machines."}
+        kept: {type: string, description: "The id of the answer that was to be kept with it: see `/v1/kept`."}
         pending: {type: boolean, description: "In the operator log: it is in force but unconfirmed, and may be lost with one disk."}
+    EntryCounts:
+      type: object
+      required: [readings, gaps, pending]
+      properties: {readings: {type: integer}, gaps: {type: integer}, pending: {type: integer}}
+    Kept:
+      type: object
+      required: [id, state]
+      properties:
+        id: {type: string}
+        state:
+          type: string
+          enum: [whole, cut, summary, taking, failed, missing]
+          description: "`cut` lacks what `left_out` counts, and `summary` lacks every entry. `failed` had no answer in time. Nothing is known of one that is `missing`."
+        reason: {type: string, description: Why it has failed or is missing.}
+        query: {type: string, description: The parameters of `/v1/readings` that ask the same again.}
+        taken: {$ref: "#/components/schemas/Time"}
+        control: {type: integer, description: The process that took the answer.}
+        stand_in: {type: boolean, description: "That is not the one that took the action, which gave no answer."}
+        label: {$ref: "#/components/schemas/Label"}
+        watermark: {$ref: "#/components/schemas/Time"}
+        had: {$ref: "#/components/schemas/EntryCounts"}
+        left_out: {$ref: "#/components/schemas/EntryCounts"}
+    KeptList:
+      type: object
+      required: [kept]
+      properties:
+        kept: {type: array, items: {$ref: "#/components/schemas/Kept"}}
+    KeptAnswer:
+      type: object
+      required: [action, kept, proof]
+      additionalProperties: true
+      properties:
+        action: {$ref: "#/components/schemas/Action"}
+        kept: {$ref: "#/components/schemas/Kept"}
+        excerpt: {allOf: [{$ref: "#/components/schemas/Answer"}], description: "An answer that was cut. Its labels and counts are the whole one's, but its lists are short."}
+        proof: {type: object, description: The signature.}
     Reach:
       type: object
       properties:

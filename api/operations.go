@@ -43,6 +43,8 @@ type Action struct {
 	Revision uint64 `json:"revision,omitempty"`
 	// RequestID is that of its Note.
 	RequestID string `json:"request_id,omitempty"`
+	// Kept is the id of the answer that was to be kept with it, if any.
+	Kept string `json:"kept,omitempty"`
 	// Pending is set in the operator log while the action is in force but unconfirmed. It may then be lost with one disk.
 	Pending bool `json:"pending,omitempty"`
 }

@@ -76,4 +76,6 @@ type PlacedNote struct {
 	Note
 	// Subregions is what it is about: numbers, ranges and names of stretches, or empty for the whole levee.
 	Subregions string `json:"subregions,omitempty"`
+	// Keep is a condition such as "pressure > 80". The answer to it, about that place and the last ten minutes, is kept with the note.
+	Keep string `json:"keep,omitempty"`
 }

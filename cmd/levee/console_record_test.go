@@ -26,6 +26,21 @@ func savedProofVerifies(p page, r running) {
 	levee(p.T, 0, "verify", file, "--dir", r.dir)
 }
 
+func noteKeepsAnAnswer(p page, r running) {
+	p.click("#handover [aria-label^=Note]")
+	p.enter("#act-comment", "Evacuation ordered")
+	p.enter("#act-keep", "pressure > 80")
+	p.click("#act-confirm")
+	p.see("#notes", "Evacuation ordered", "Known then: ")
+	file := filepath.Join(p.TempDir(), "kept.json")
+	if err := os.WriteFile(file, []byte(p.download("#notes .kept button", "*Z-*.json")), 0o600); err != nil {
+		p.Fatal(err)
+	}
+	if said := levee(p.T, 0, "verify", file, "--dir", r.dir); !strings.Contains(said, "Evacuation ordered") {
+		p.Error(said)
+	}
+}
+
 // logged returns the operator log's entries with a comment.
 func (r running) logged(comment string) (found []api.Action) {
 	r.Helper()

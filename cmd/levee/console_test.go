@@ -30,7 +30,7 @@ func TestConsole(t *testing.T) {
 		timesAreReadAsMeant, liveRowsStandStillButAreNotStuck, mapShowsTheField, cancelledActionStaysCancelled, operatorActs, handover, errorsAreInThePagesWords} {
 		step(p)
 	}
-	for _, step := range []func(page, running){followedSensorIsSeenToFall, savedProofVerifies, noteOutlastsEscapeALostReplyAndRoutine, sevenTabsAreLive, namedTokenIsNotAskedForAName} {
+	for _, step := range []func(page, running){followedSensorIsSeenToFall, savedProofVerifies, noteKeepsAnAnswer, noteOutlastsEscapeALostReplyAndRoutine, sevenTabsAreLive, namedTokenIsNotAskedForAName} {
 		step(p, r)
 	}
 	if other := p.eval(`performance.getEntriesByType('resource').filter(e => !e.name.startsWith(location.origin)).map(e => e.name)`); other != "" {

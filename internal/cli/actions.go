@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -12,30 +15,51 @@ import (
 
 func actionsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "actions",
-		Short:   "Show the operator log: notes, and who acknowledged, cleared, retired, enrolled or changed what",
-		Example: "  levee actions\n  levee actions --last 12h",
+		Use:   "actions",
+		Short: "Show the operator log: notes, and who acknowledged, cleared, retired, enrolled or changed what",
+		Long: `Show the operator log, and what was known at each acknowledgement, clear, and note with --keep.
+
+Exit status: 0; 3 if --save lacks an answer that the log names; 1 if the list is short, or on an error.`,
+		Example: "  levee actions\n  levee actions --last 12h\n  levee actions --last 12h --save inquiry",
 		Args:    cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(cmd)
 	var flags windowFlags
 	flags.add(cmd, "all")
 	page := pageFlags(cmd, "of the newest")
+	dir := cmd.Flags().String("save", "", "write the listed actions' signed answers into this `directory`, for 'levee verify'")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
+		if cmd.Flags().Changed("save") && *dir == "" {
+			return usagef("--save is empty: name a directory")
+		}
 		window, err := flags.window()
 		if err != nil {
 			return err
 		}
-		log, err := c.FindActions(cmd.Context(), api.ActionQuery{Window: window, Page: page(window, *asJSON)})
+		log, err := c.FindActions(cmd.Context(), api.ActionQuery{Window: window, Page: page(window, *asJSON || *dir != "")})
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return errors.Join(printJSON(cmd, log), partial(log.Coverage))
+		var saved string
+		var lacking error
+		kept, err := describeKept(cmd.Context(), c, log.Actions)
+		if err == nil && *dir != "" {
+			if err = kept.save(cmd.Context(), c, log.Actions, *dir); err == nil {
+				saved, lacking = kept.outcome(*dir)
+			}
 		}
-		err = printActions(cmd, false, log.Actions)
-		printMore(cmd.OutOrStdout(), log.More)
-		return errors.Join(err, partial(log.Coverage))
+		if *asJSON {
+			err = errors.Join(err, printJSON(cmd, struct {
+				*api.Actions
+				Kept keptAnswers `json:"kept,omitempty"`
+			}{log, kept}))
+		} else {
+			err = errors.Join(err, printLog(cmd.OutOrStdout(), log.Actions, kept))
+			if printMore(cmd.OutOrStdout(), log.More); saved != "" {
+				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", saved)
+			}
+		}
+		return cmp.Or(errors.Join(err, partial(log.Coverage)), lacking)
 	})
 	return cmd
 }
@@ -60,12 +84,23 @@ func printActions(cmd *cobra.Command, asJSON bool, actions []api.Action) error {
 	if asJSON {
 		return printJSON(cmd, api.Actions{Actions: actions})
 	}
-	t := newTable(cmd.OutOrStdout(), "AT", "ACTION", "SUBJECT", "BY", "COMMENT")
+	return printLog(cmd.OutOrStdout(), actions, nil)
+}
+
+func printLog(out io.Writer, actions []api.Action, kept keptAnswers) error {
+	t := newTable(out, "AT", "ACTION", "SUBJECT", "BY", "COMMENT")
+	if len(kept) > 0 {
+		t.header = append(t.header, "KEPT ANSWER")
+	}
 	for _, a := range actions {
 		if a.Pending {
 			a.What += " (pending)"
 		}
-		t.row(a.At, a.What, a.Subject, a.By, a.Comment)
+		cells := []any{a.At, a.What, a.Subject, a.By, a.Comment}
+		if k, has := kept[a.Kept]; has {
+			cells = append(cells, k)
+		}
+		t.row(cells...)
 	}
 	return t.flush()
 }

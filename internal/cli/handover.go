@@ -14,7 +14,7 @@ func noteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "note TEXT",
 		Short:   "Add a note to the operator log, for the next shift and the report",
-		Example: "  levee note 'river gauge at 4.2 m'\n  levee note 'boil at km 6.23 ringed with sandbags' --subregions 'Pump house'",
+		Example: "  levee note 'river gauge at 4.2 m'\n  levee note 'boil at km 6.23 ringed with sandbags' --subregions 'Pump house'\n  levee note 'evacuation ordered' --subregions 40-55 --keep 'pressure > 80'",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	var note api.PlacedNote
@@ -22,8 +22,12 @@ func noteCommand() *cobra.Command {
 	byFlag(cmd, &note.By)
 	requestIDFlag(cmd, &note.Note)
 	subregions.add(cmd, "what it is about")
+	cmd.Flags().StringVar(&note.Keep, "keep", "", "keep with it the signed answer to this `condition`, for its place and the last 10 minutes")
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, args []string, c *client.Client) error {
+		if cmd.Flags().Changed("keep") && note.Keep == "" {
+			return usagef("--keep is empty: give a condition such as 'pressure > 80'")
+		}
 		note.Comment, note.Subregions = strings.Join(args, " "), subregions.String()
 		done, err := c.Note(cmd.Context(), note)
 		if err != nil {

@@ -23,14 +23,15 @@ func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE|DIR...",
 		Short: "Check saved answers offline",
-		Long: `Check answers that 'levee query --proof FILE' saved. A directory stands for its
-.json files, or for the export in it, whose every byte is checked against the
-Authority's signatures. No cluster need be running.
+		Long: `Check answers that 'levee query --proof FILE' or 'levee actions --save DIR' saved.
+A directory stands for its .json files, or for the export in it, whose every byte is
+checked against the Authority's signatures. No cluster need be running.
 
 With public.json, this checks the Authority's signature, that the file still says
 what was signed, and each withheld gap against the storage node's own signatures.
 With authority.json, the Authority's secret, it also works out the rows, gaps and
 label again from the sensors' own reports. --dir uses the secret if it is there.
+An answer that was kept with an action has the Authority's signature alone.
 
 Exit status: 0 if every proof holds, whatever its label; 1 if not.`,
 		Example: `  levee verify answer.json
@@ -63,6 +64,9 @@ Exit status: 0 if every proof holds, whatever its label; 1 if not.`,
 		}
 		if v.several && !v.asJSON {
 			fmt.Fprintf(cmd.OutOrStdout(), "%d of %s verified\n", len(paths)-len(failures), count(len(paths), "file"))
+			if v.short > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "%d of them NOT WHOLE: cut to fit, or only a summary\n", v.short)
+			}
 		}
 		return errors.Join(failures...)
 	}
@@ -107,6 +111,8 @@ type verification struct {
 	secret *keys.Authority
 	// several has each outcome name its file.
 	asJSON, several bool
+	// short counts the kept answers that were printed as not whole.
+	short int
 }
 
 // check verifies one file, and prints the outcome.
@@ -119,9 +125,12 @@ func (v *verification) check(path string) error {
 		Verified bool   `json:"verified"`
 		Reason   string `json:"reason,omitempty"`
 		*proof.Verdict
+		*proof.KeptVerdict
 	}
 	text, err := readUpTo(path, proof.MaxSize)
-	if err == nil {
+	if err == nil && proof.IsKept(text) {
+		outcome.KeptVerdict, err = verifyKept(path, text, v.public)
+	} else if err == nil {
 		outcome.Verdict, err = proof.Verify(text, v.public, v.secret)
 	}
 	if outcome.Verified = err == nil; err != nil {
@@ -140,7 +149,14 @@ func (v *verification) check(path string) error {
 		fmt.Fprintf(out, "file        %s\n", plain(path))
 		defer fmt.Fprintln(out)
 	}
-	printProven(out, outcome.Verdict)
+	if outcome.KeptVerdict != nil {
+		printKept(out, outcome.KeptVerdict)
+		if outcome.Kept.State != api.KeptWhole {
+			v.short++
+		}
+	} else {
+		printProven(out, outcome.Verdict)
+	}
 	return nil
 }
 

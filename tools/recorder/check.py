@@ -9,7 +9,7 @@ import json
 import os
 import sys
 
-from judging import actions, alarms, commands, console, danger, doctor, isolation, queries, readiness, recovery, streams, watches, webhook
+from judging import actions, alarms, commands, console, danger, decisions, doctor, isolation, queries, readiness, recovery, streams, watches, webhook
 from judging.record import Record, load
 
 # Later rules use what earlier ones have noted in the record.
@@ -31,6 +31,7 @@ RULES = [
     console.console,
     actions.actions,
     actions.tokens,
+    decisions.kept,
     danger.danger,
     danger.carried,
     alarms.kept,

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/node/oplog"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -217,6 +218,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 				return err
 			}
 		}
+		s.keep(&action, kept.About(s.Plan, members, action.At))
 		failures := make(chan error, len(members))
 		for _, e := range members {
 			go func() {

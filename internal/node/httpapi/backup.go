@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -61,9 +62,13 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 	defer s.backingUp.Unlock()
 
 	s.Node.BeginBackup(s.Now())
+	keeping, cancel := context.WithTimeout(c.Context(), backupPatience/2)
+	defer cancel()
+	var answers sync.WaitGroup
+	answers.Go(func() { s.keeper.CatchUp(keeping) })
 	unreached := s.revisionSync.withAll(c.Context())
 	pending, err := s.catchUpForBackup(c.Context())
-	if err != nil {
+	if answers.Wait(); err != nil {
 		return err
 	}
 	unsure := slices.Sorted(slices.Values(append(pending.Unsure(), pending.Unlevel()...)))

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -26,9 +28,9 @@ func (s *Server) note(c *call) error {
 		return problem(http.StatusBadRequest, "the note is empty: put its text in comment")
 	}
 	subject, shard := "the levee", s.shard
+	var subregions api.Subregions
 	if note.Subregions != "" {
-		subregions, err := s.parseSubregions(note.Subregions)
-		if err != nil {
+		if subregions, err = s.parseSubregions(note.Subregions); err != nil {
 			return err
 		}
 		subject, shard = subregions.Named(s.Plan.Stretches.Holding(subregions...)), s.Plan.ShardOf(subregions[0])
@@ -36,6 +38,17 @@ func (s *Server) note(c *call) error {
 	action, err := c.newAction(taken, note.Note, api.VerbNote, subject)
 	if err != nil {
 		return err
+	}
+	if note.Keep != "" {
+		q, err := api.ParseCondition(note.Keep)
+		q.Subregions = subregions
+		if q = kept.Until(q, action.At); err == nil {
+			_, err = query.Resolve(s.Plan, q, taken, taken)
+		}
+		if err != nil {
+			return problem(http.StatusBadRequest, "keep: %v. The note was not added", err)
+		}
+		s.keep(&action, q)
 	}
 	if _, err := shardNote.on(s, c, shard, s.peers.patience+confirmPatience, action); err != nil {
 		return err

@@ -38,6 +38,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 	everything := alarming(0, 7)
 	everything.AllGaps, everything.Min, everything.Below, everything.Max = true, new(0.0), new(99.0), new(98.0)
 	q := "?" + everything.Values().Encode()
+	kept := must(w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "go"}, Keep: "pressure > 80"})).Kept
 	unseen := map[string]bool{}
 	for path, item := range spec.Paths.Map() {
 		for method := range item.Operations() {
@@ -69,6 +70,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		`200 POST /v1/import {"batches":["AA=="]}`, `409 POST /v1/import {"practice":true}`,
 		"200 GET /v1/alarms?limit=0&id=" + cheatAlarm, "400 GET /v1/alarms?limit=1&before=x", "200 GET /v1/actions?limit=1&only=actions", "400 GET /v1/actions?limit=1&before=x",
 		"200 GET /v1/export/readings?kind=pressure&" + twoMinutes.String(), "200 GET /v1/export/records?" + twoMinutes.String(), "400 GET /v1/export/records",
+		`200 POST /v1/notes {"comment":"go","keep":"moisture"}`, "200 GET /v1/kept/" + kept, "200 GET /v1/kept?ids=" + kept + "," + unknownKept, "404 GET /v1/kept/" + unknownKept,
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
 		words := strings.Fields(request)
@@ -114,6 +116,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.More{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
 		api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
+		api.Kept{}, api.KeptList{}, api.EntryCounts{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
 		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},
 	} {

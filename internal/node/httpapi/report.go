@@ -31,6 +31,7 @@ func (s *Server) report(c *call) error {
 	shift := handover.Shift{Plan: s.Plan, Window: window, Written: now, Subregions: subregions,
 		Alarms: s.alarmsAround(c, subregions, window), Actions: s.actionsIn(c, subregions, window), Rules: s.Node.Rules(),
 		Watches: s.watchesOver(c, subregions)}
+	shift.Kept = s.keptWith(c, shift.Actions.Actions)
 	q := api.Query{Kind: roster.Pressure.String(), Subregions: subregions, From: window.From, To: window.To}
 	shift.Series, err = s.seriesOf(c, api.SeriesQuery{Query: q})
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/node/httpapi/webhook"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/keys"
@@ -121,6 +122,7 @@ type Server struct {
 	// life is a random id of this start of the process.
 	life    uint64
 	records *records
+	keeper  *keeper.Keeper
 	// granting is held while a token is added.
 	granting sync.Mutex
 	// backingUp is held while a copy of the store exists.
@@ -156,6 +158,7 @@ func New(o Options) (*Server, error) {
 	s.peers.failures = s.metrics.shardFailures
 	s.mux = s.newMux()
 	s.records = s.newRecords()
+	s.keeper = s.newKeeper()
 	s.webhook, err = s.newWebhook()
 	return s, err
 }
@@ -217,6 +220,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	background.Go(func() { s.watchCertificates(ctx) })
 	background.Go(func() { s.runErrands(ctx) })
 	background.Go(func() { s.attend(ctx) })
+	background.Go(func() { s.keeper.Run(ctx) })
+	defer s.keeper.Close(s.Plan.Deadline)
 	background.Go(func() { s.watchClaims(ctx) })
 	background.Go(func() {
 		<-ctx.Done()

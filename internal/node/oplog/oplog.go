@@ -78,6 +78,18 @@ func (l *Log) Remove(shard int, a *api.Action) {
 	}
 }
 
+// FirstTry returns the first entry of the request that an action repeats, or nil.
+func (l *Log) FirstTry(a api.Action) *api.Action {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, a.At = range slices.Sorted(slices.Values(l.tries[a.RequestID])) {
+		if e, found := l.entries[whole].Get(&entry{Action: &a}); found {
+			return e.Action
+		}
+	}
+	return nil
+}
+
 // Query selects the actions of some shards, and every note: that is kept by one shard, whichever others it is about.
 type Query struct {
 	Shards func(shard int) bool

@@ -35,7 +35,7 @@ func (c census) matches(s *Attestation) error {
 	if err != nil {
 		return err
 	}
-	signed, err := checkText(text)
+	signed, err := checkText(text, 0)
 	if err != nil {
 		return err
 	}

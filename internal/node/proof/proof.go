@@ -121,29 +121,22 @@ func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Attestation,
 	return s, nil
 }
 
+var errOtherKey = errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
+
 // open returns the statement that the Authority signed, if the file shows its answer.
 // Every file takes this one path, so nothing that a JSON reader would see can escape the checks.
 func open(text []byte, authority ed25519.PublicKey) (*Attestation, error) {
-	fields, err := checkText(text)
-	if err != nil {
-		return nil, fmt.Errorf("the file is not a whole proof: %w", err)
-	}
 	var f file
-	// A field that a reader would see and this check would skip is refused.
-	d := json.NewDecoder(bytes.NewReader(text))
-	d.DisallowUnknownFields()
-	err = d.Decode(&f)
+	fields, err := decodeStrictly(text, 0, &f)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("the file is not a whole proof: %.200w", err)
-	case len(bytes.TrimSpace(text[d.InputOffset():])) > 0:
-		return nil, errors.New("the file has more text after the proof")
+		return nil, err
 	case len(f.Proof.Signed) == 0:
 		return nil, errors.New("the file has no signature: save an answer with `levee query --proof FILE`")
 	case f.Proof.Version < 1 || f.Proof.Version > version:
 		return nil, fmt.Errorf("the proof has format %d, and this program reads 1 to %d", f.Proof.Version, version)
 	case !bytes.Equal(f.Proof.Authority, authority):
-		return nil, errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
+		return nil, errOtherKey
 	}
 	s, err := openSigned(f.Proof.Signed, authority)
 	switch {

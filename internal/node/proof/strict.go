@@ -22,9 +22,27 @@ const maxDepth = 4
 // finerThanMilliseconds matches a time with digits that decoding would drop.
 var finerThanMilliseconds = regexp.MustCompile(`^\d+-\d+-\d+T[\d:]+[.,]\d{3}0*[1-9]`)
 
+// decodeStrictly reads all of a text into v, and counts its fields. Its outermost value is at a given depth.
+func decodeStrictly(text []byte, depth int, v any) (census, error) {
+	fields, err := checkText(text, depth)
+	if err != nil {
+		return nil, fmt.Errorf("the file is not a whole proof: %w", err)
+	}
+	// A field that a reader would see and this check would skip is refused.
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.DisallowUnknownFields()
+	switch err := d.Decode(v); {
+	case err != nil:
+		return nil, fmt.Errorf("the file is not a whole proof: %.200w", err)
+	case len(bytes.TrimSpace(text[d.InputOffset():])) > 0:
+		return nil, errors.New("the file has more text after the proof")
+	}
+	return fields, nil
+}
+
 // checkText refuses what a reader would see in a file and decoding would pass
 // over, and what would cost the decoder too much. It counts the file's fields too.
-func checkText(text []byte) (census, error) {
+func checkText(text []byte, depth int) (census, error) {
 	switch {
 	case len(text) > MaxSize:
 		return nil, ErrTooLarge
@@ -34,7 +52,7 @@ func checkText(text []byte) (census, error) {
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.UseNumber()
 	c := census{}
-	return c, c.checkValue(d, place{}, 0)
+	return c, c.checkValue(d, place{}, depth)
 }
 
 // checkValue reads the value of a field, or of an item in a list.
@@ -55,7 +73,7 @@ func (c census) checkValue(d *json.Decoder, at place, depth int) error {
 	case json.Delim('['):
 		err = c.checkItems(d, at, depth+1)
 	default:
-		if text, _ := token.(string); finerThanMilliseconds.MatchString(text) {
+		if text, _ := token.(string); finerThanMilliseconds.MatchString(text) && (at.of != "action" || at.field == "at") { // the rest of an action is its operator's words
 			return fmt.Errorf("the time %.40q was changed: a proof's are whole milliseconds", text)
 		}
 		return nil

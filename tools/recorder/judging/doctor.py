@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from common import INF, Json, millis, stamp
-from judging import actions, alarms, commands, console, danger, isolation, queries, recovery, streams, watches, webhook
+from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, recovery, streams, watches, webhook
 from judging.record import LOST_TIME, Record
 from judging.truth import within
 
@@ -469,6 +469,24 @@ def a_list_hides_a_dead_shard(c: Record) -> Spoiled:
         if "?" not in e["path"] and isolation.dead_shards(c, e["s"], e["r"]):
             return [edited(e, dict(body, unreachable=[]))]
     return None
+
+
+def kept_answer_is(name: str, promise: str | tuple[str, ...], change: Callable[[Json], Json], after_the_true_one: bool = False) -> None:
+    def spoil(c: Record) -> Spoiled:
+        for e in c.of("kept"):
+            if e.get("status") == 200 and (file := json.loads(e["body"])).get("label") == "complete" and file["readings"]:
+                return [e] * after_the_true_one + [dict(e, body=json.dumps(file | change(file)))]
+        return None
+
+    spoil.__name__ = "a_kept_answer_is_" + name
+    doctor(promise, decisions.kept)(spoil)
+
+
+kept_answer_is("swapped", "P271", lambda f: {"action": f["action"] | {"subject": "another"}})
+kept_answer_is("late", "P271", lambda f: {"kept": f["kept"] | {"taken": stamp(millis(f["kept"]["taken"]) + 60000)}})
+kept_answer_is("renewed", "P272", lambda f: {"readings": f["readings"][1:]}, after_the_true_one=True)
+kept_answer_is("cut_unsaid", "P274", lambda f: {"readings": f["readings"][1:]})
+kept_answer_is("untrue", "P2", lambda f: {"readings": [row | {"value": row["value"] + 1} for row in f["readings"]]})
 
 
 def unnoticed(c: Record, scenario: str) -> list[str]:

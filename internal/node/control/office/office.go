@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
@@ -105,6 +106,9 @@ func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
 	}
 	if owned {
 		o.withdrawer.note(sub, in, r)
+	}
+	if r.Kept != nil {
+		kept.Store{Disk: o.disk}.Put(kept.Record{Head: r.Kept})
 	}
 	if r.BackedUp != nil && owned { // another shard may have been restored from an older store
 		o.restoration.noteBackup(*r.BackedUp)

@@ -23,12 +23,14 @@ type Record struct {
 	Proof   *Proof          `cbor:"4,keyasint,omitempty"`
 	Order   *ledger.Order   `cbor:"5,keyasint,omitempty"`
 	// Asker is set if the action must be withdrawn should its token turn out to have been ended.
-	Asker    *asker         `cbor:"6,keyasint,omitempty"`
-	Saved    *saved         `cbor:"7,keyasint,omitempty"`
-	TrueDate *trueDate      `cbor:"9,keyasint,omitempty"`
-	Resumed  *eraDate       `cbor:"10,keyasint,omitempty"`
-	BackedUp *eraDate       `cbor:"11,keyasint,omitempty"`
-	Segment  *catalog.Entry `cbor:"20,keyasint,omitempty"`
+	Asker    *asker    `cbor:"6,keyasint,omitempty"`
+	Saved    *saved    `cbor:"7,keyasint,omitempty"`
+	TrueDate *trueDate `cbor:"9,keyasint,omitempty"`
+	Resumed  *eraDate  `cbor:"10,keyasint,omitempty"`
+	BackedUp *eraDate  `cbor:"11,keyasint,omitempty"`
+	// Kept is the signed head of a kept answer.
+	Kept    codec.Signed   `cbor:"12,keyasint,omitempty"`
+	Segment *catalog.Entry `cbor:"20,keyasint,omitempty"`
 }
 
 // Proof is signed evidence against a primary: a statement with the batches

@@ -29,6 +29,8 @@ type Shift struct {
 	Actions *api.Actions
 	Rules   *api.Rules
 	Watches []Watch
+	// Kept describes the actions' answers, by id.
+	Kept map[string]api.Kept
 }
 
 //go:embed report.html

@@ -4,6 +4,7 @@ import { get, poll } from './api.js';
 import { byId, fill, html, update } from './dom.js';
 import { download, stamp } from './download.js';
 import { count, coverage, dated, doubtOf, none, number } from './format.js';
+import { describeKept, keptLine, known } from './kept.js';
 import { status } from './link.js';
 import { actionButton, showFailure } from './operator.js';
 
@@ -33,7 +34,8 @@ function runsOf(actions) {
 const entry = ([a, ...more]) => html('p', { class: 'entry', 'data-key': `${a.at} ${a.subject}`, title: more.length > 0 && [a, ...more].map((b) => b.subject).join(', ') },
   html('small', {}, dated(a.at)), ' ', html('bdi', {}, a.by), ` ${verbs[a.what] ?? a.what} ${more.length ? count(more.length + 1, 'sensor') : a.subject} `,
   html('q', {}, html('bdi', { class: 'words' }, a.comment)),
-  [a, ...more].some((b) => b.pending) && html('small', { title: 'It is on one disk only, so far.' }, ' (pending)'));
+  [a, ...more].some((b) => b.pending) && html('small', { title: 'It is on one disk only, so far.' }, ' (pending)'),
+  keptLine(a));
 
 /** The newest first. @param {string} id @param {string} title @param {Action[][]} runs @param {Paged} page */
 function listOf(id, title, runs, { more }) {
@@ -55,12 +57,15 @@ export function watchLog() {
   poll(10000, async () => {
     const [notes, others] = await Promise.all([newestOf('notes', shown + folded), newestOf('actions', actionsAsked)]);
     const leastSure = doubtOf(notes) ? notes : others;
-    update(byId('log'), [notes, others], () => [
+    const ids = [notes, others].flatMap((list) => list.actions.flatMap((a) => a.kept ?? []).slice(-shown - folded));
+    const show = () => update(byId('log'), [notes, others, ids.map((id) => known.get(id))], () => [
       coverage(leastSure),
       notes.actions.length + others.actions.length === 0 && none(leastSure, 'No operator has acted.'),
       // Notes are for the next person, so no routine action may push them out of sight.
       listOf('notes', 'Notes', runsOf(notes.actions), notes),
       listOf('actions', 'Actions', runsOf(others.actions), others),
     ]);
+    show();
+    await describeKept(ids, show);
   }, showFailure('log'));
 }

@@ -33,7 +33,9 @@
  * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, query: Question, totals: {silent: number}, subregions: Part[],
  *   gaps: Gap[], pending: Pending[], readings: Reading[]}} Answer
  */
-/** @typedef {{at: string, what: string, subject: string, by: string, comment: string, pending?: boolean}} Action */
+/** @typedef {{at: string, what: string, subject: string, by: string, comment: string, kept?: string, pending?: boolean}} Action */
+/** @typedef {{readings: number, gaps: number, pending: number}} EntryCounts */
+/** @typedef {{id: string, state: string, reason?: string, query?: string, label?: Label, had?: EntryCounts, left_out?: EntryCounts}} Kept */
 /**
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
  *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,

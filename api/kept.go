@@ -1,0 +1,105 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+)
+
+// KeptState says what there is of the answer that goes with an action.
+type KeptState string
+
+// The states. The first three have a signed file.
+const (
+	KeptWhole KeptState = "whole"
+	// KeptCut lacks some entries, since it had to fit the bound on its size.
+	KeptCut KeptState = "cut"
+	// KeptSummary is the label and counts alone, as storage holds them. No control process that answered has the entries.
+	KeptSummary KeptState = "summary"
+	// KeptTaking lasts for some seconds after the action at most.
+	KeptTaking KeptState = "taking"
+	// KeptFailed means that no answer could be had in time.
+	KeptFailed KeptState = "failed"
+	// KeptMissing means that no control process that answered knows anything of it.
+	KeptMissing KeptState = "missing"
+)
+
+// Signed reports whether there is a file.
+func (s KeptState) Signed() bool { return s.HasEntries() || s == KeptSummary }
+
+// HasEntries reports whether all that was kept is there.
+func (s KeptState) HasEntries() bool { return s == KeptWhole || s == KeptCut }
+
+// MaxKeptIDs is how many one request may ask about.
+const MaxKeptIDs = 200
+
+// Kept describes the answer that was kept with an action.
+type Kept struct {
+	// ID is the action's Kept.
+	ID    string    `json:"id"`
+	State KeptState `json:"state"`
+	// Reason says why it has failed or is missing.
+	Reason string `json:"reason,omitempty"`
+	// Query is the question in its URL form.
+	Query string `json:"query,omitempty"`
+	// Taken is when Control had the answer, or gave up.
+	Taken   Time `json:"taken,omitempty"`
+	Control *int `json:"control,omitempty"`
+	// StandIn says that the process which took the action gave no answer, so this is the one that another had at that time.
+	StandIn bool `json:"stand_in,omitempty"`
+	// Label, Watermark and Had are those of the whole answer. LeftOut is what was cut from it.
+	Label     Label        `json:"label,omitempty"`
+	Watermark Time         `json:"watermark,omitempty"`
+	Had       *EntryCounts `json:"had,omitempty"`
+	LeftOut   *EntryCounts `json:"left_out,omitempty"`
+}
+
+// EntryCounts counts an answer's entries.
+type EntryCounts struct {
+	Readings int `json:"readings"`
+	Gaps     int `json:"gaps"`
+	Pending  int `json:"pending"`
+}
+
+func (c EntryCounts) String() string {
+	count := func(n int, plural string) string {
+		if n == 1 {
+			plural = strings.TrimSuffix(plural, "s")
+		}
+		return fmt.Sprint(n, " ", plural)
+	}
+	text := count(c.Readings, "readings") + ", " + count(c.Gaps, "gaps")
+	if c.Pending > 0 {
+		text += ", " + count(c.Pending, "pending")
+	}
+	return text
+}
+
+// String is as in "unavailable, 20 readings, 3 gaps".
+func (k Kept) String() string {
+	switch k.State {
+	case KeptWhole:
+		return fmt.Sprintf("%s, %v", k.Label, k.Had)
+	case KeptCut:
+		return fmt.Sprintf("CUT to fit: was %s, %v; lacks %v", k.Label, k.Had, k.LeftOut)
+	case KeptSummary:
+		return fmt.Sprintf("SUMMARY ONLY: was %s, %v", k.Label, k.Had)
+	case KeptTaking:
+		return "being taken"
+	}
+	return "NOT KEPT: " + k.Reason
+}
+
+// KeptList is the reply of /v1/kept, in the order of the ids.
+type KeptList struct {
+	Kept []Kept `json:"kept"`
+}
+
+// KeptIDs returns the Kept of those actions that have one.
+func KeptIDs(actions []Action) (ids []string) {
+	for _, a := range actions {
+		if a.Kept != "" {
+			ids = append(ids, a.Kept)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,48 @@
+// @ts-check
+// The answers that are kept with actions.
+import { get } from './api.js';
+import { byId, html } from './dom.js';
+import { download } from './download.js';
+import { count } from './format.js';
+
+/** @import {Action, EntryCounts, Kept} from './types.js' */
+
+/** The most ids in one request. */
+const idsAsked = 200;
+
+/** @type {Map<string, Kept>} */
+export const known = new Map();
+
+/** Asks about those that may yet change. A failure only leaves them undescribed, since the log matters more. @param {string[]} ids @param {() => void} show */
+export async function describeKept(ids, show, again = true) {
+  const open = ids.filter((id) => !['whole', 'cut'].includes(known.get(id)?.state ?? ''));
+  while (open.length > 0) {
+    /** @type {{kept: Kept[]}} */
+    const list = await get('v1/kept', { ids: open.splice(-idsAsked).join() }).catch(() => ({ kept: [] }));
+    for (const k of list.kept) known.set(k.id, k);
+  }
+  show();
+  const taking = ids.filter((id) => known.get(id)?.state === 'taking');
+  if (!again || taking.length === 0) return;
+  await new Promise((resolve) => setTimeout(resolve, 1000));
+  await describeKept(taking, show, false);
+}
+
+/** @param {EntryCounts} c */
+const entries = (c) => `${count(c.readings, 'reading')}, ${count(c.gaps, 'gap')}${c.pending ? `, ${c.pending} pending` : ''}`;
+
+/** @param {Kept} k */
+function inWords(k) {
+  if (!k.had) return k.state === 'taking' ? 'The answer is being taken.' : `No answer is kept: ${k.reason}.`;
+  const lack = k.state === 'summary' ? ' Only this summary is at hand.' : k.left_out ? ` Cut to fit: the file lacks ${entries(k.left_out)}.` : '';
+  return `Known then: ${k.label}, ${entries(k.had)}.${lack} `;
+}
+
+/** What was known at an action, if an answer was to be kept. @param {Action} a */
+export function keptLine({ kept: id }) {
+  if (!id) return false;
+  const k = known.get(id);
+  const save = () => download(`v1/kept/${id}`, `${id}.json`, byId('report-progress'));
+  return html('small', { class: 'kept', title: k?.query ?? false }, k ? inWords(k) : 'Its kept answer has yet to be looked up.',
+    !!k?.had && html('button', { 'aria-label': `Save the signed answer ${id}`, 'data-key': id, onclick: save }, 'Save'));
+}

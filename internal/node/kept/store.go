@@ -1,0 +1,142 @@
+package kept
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"maps"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
+)
+
+// Store is the kept answers on a control process's disk. It has nothing in memory, and never deletes.
+// Only Put needs the lock under which the disk is written.
+type Store struct{ Disk disk.Disk }
+
+// The first two tables are by id, so they grow at their ends and a backup need add only those.
+const (
+	entryTable = "Ve/"
+	bodyTable  = "Vb/"
+	// digestTable has, after a length and a prefix of ids, the XOR of the digests of all the entries with that prefix.
+	digestTable = "Vd/"
+)
+
+// prefixLengths are those of an id's year, month, day, hour and minute.
+var prefixLengths = []int{4, 6, 8, 11, 13}
+
+// entry is a byte that says whether the store has the body, and then the signed head. It is a stored format.
+type entry []byte
+
+func (e entry) kept() api.Kept { return openHead(codec.Signed(e[1:]), e[0] == 1).Kept }
+
+func (e entry) digest() []byte {
+	sum := sha256.Sum256(e)
+	return sum[:16]
+}
+
+func digestKey(length int, prefix string) []byte {
+	return append(append([]byte(digestTable), byte(length)), prefix...)
+}
+
+func (s Store) entry(id string) entry { return s.Disk.Get([]byte(entryTable + id)) }
+
+// Put stores a checked record, and reports whether it was better than what the store had.
+func (s Store) Put(r Record) bool {
+	id, fresh := r.Open().Kept.ID, append(entry{byte(min(len(r.Body), 1))}, r.Head...)
+	old := s.entry(id)
+	if !fresh.beats(old) {
+		return false
+	}
+	changes := []disk.Change{{Key: []byte(entryTable + id), Value: fresh}}
+	if len(r.Body) > 0 {
+		changes = append(changes, disk.Change{Key: []byte(bodyTable + id), Value: r.Body})
+	}
+	difference := fresh.digest()
+	if old != nil {
+		subtle.XORBytes(difference, difference, old.digest())
+	}
+	for _, length := range prefixLengths {
+		key, sum := digestKey(length, id[:length]), slices.Clone(difference)
+		subtle.XORBytes(sum, sum, s.Disk.Get(key))
+		changes = append(changes, disk.Change{Key: key, Value: sum})
+	}
+	s.Disk.Write(changes...)
+	return true
+}
+
+// Describe returns what the store has under an id. If that is nothing, the state is missing.
+func (s Store) Describe(id string) api.Kept {
+	if e := s.entry(id); e != nil {
+		return e.kept()
+	}
+	return api.Kept{ID: id, State: api.KeptMissing}
+}
+
+// Get returns the record of an id.
+func (s Store) Get(id string) (r Record, found bool) {
+	e := s.entry(id)
+	if e == nil {
+		return r, false
+	}
+	if r.Head = codec.Signed(e[1:]); e[0] == 1 {
+		if r.Body = s.Disk.Get([]byte(bodyTable + id)); !bytes.Equal(e, s.entry(id)) {
+			return s.Get(id) // a better one came between the two reads
+		}
+	}
+	return r, true
+}
+
+// Digests has one for each of some prefixes or ids.
+type Digests map[string][]byte
+
+// Under returns the digests one level below a prefix. Below "" are the years, and below a minute its ids.
+func (s Store) Under(prefix string) Digests {
+	from, level := []byte(entryTable+prefix), slices.IndexFunc(prefixLengths, func(n int) bool { return n > len(prefix) })
+	if level >= 0 {
+		from = digestKey(prefixLengths[level], prefix)
+	}
+	found := Digests{}
+	s.Disk.Scan(from, disk.End(from), func(key, value []byte) bool {
+		if level < 0 {
+			value = entry(value).digest()
+		}
+		found[string(key[len(from)-len(prefix):])] = slices.Clone(value)
+		return true
+	})
+	return found
+}
+
+// Compare calls fetch with the ids for which another store has something else than this one, the newest first.
+// under gives that store's Under of several prefixes together. The work follows the differences, and not the stores' age.
+func (s Store) Compare(under func(prefixes []string) (Digests, error), fetch func(ids []string) error) error {
+	const atOnce = 32
+	var descend func(prefixes []string) error
+	descend = func(prefixes []string) error {
+		theirs, err := under(prefixes)
+		if err != nil {
+			return err
+		}
+		for _, prefix := range prefixes {
+			for name, digest := range s.Under(prefix) {
+				if bytes.Equal(theirs[name], digest) {
+					delete(theirs, name)
+				}
+			}
+		}
+		next, names := descend, slices.Sorted(maps.Keys(theirs))
+		if len(prefixes[0]) >= slices.Max(prefixLengths) {
+			next = fetch
+		}
+		slices.Reverse(names)
+		for some := range slices.Chunk(names, atOnce) {
+			if err := next(some); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return descend([]string{""})
+}
