@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/httpapi"
 	"example.com/levee/internal/node/httpapi/console"
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -43,7 +44,7 @@ type Control struct {
 	// inboxes has one for each peer that is a storage node, and does not change.
 	inboxes map[message.Addr]*inbox
 	disk    *pebbledisk.Disk
-	timer   *Timer[roster.Time]
+	timer   *bell.Timer[roster.Time]
 	lag     *lagMeter
 	// released counts the queries that have their replies, and wait for a core.
 	released atomic.Int64
@@ -55,8 +56,12 @@ const enoughReleased = 32
 // OpenControl opens the store and reads it. The caller then calls API and Start.
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
 	d := &Control{process: o.Process, authority: o.Authority, now: clock.KeepGoing(o.Now, steadyNow), opened: make(chan struct{}), started: make(chan struct{})}
-	d.timer = NewTimer(d.now, d.tick)
-	d.board = newSwitchboard(d.peers())
+	if d.timer, err = bell.New(ctx, d.now, d.tick); err != nil {
+		return nil, err
+	}
+	if d.board, err = newSwitchboard(ctx, d.peers()); err != nil {
+		return nil, err
+	}
 	d.inboxes = map[message.Addr]*inbox{}
 	for _, peer := range d.peers() {
 		if peer.Role == message.Storage {
@@ -194,7 +199,15 @@ func (d *Control) AwaitReady(ctx context.Context) {
 // followUp must come after each call into the node, or run of them.
 func (d *Control) followUp() {
 	flush(d.board.takeSending())
-	d.timer.Set(d.node.Due())
+	d.setTimer()
+}
+
+// setTimer keeps the heartbeat of an overloaded process on time, or its peers would take it for dead.
+func (d *Control) setTimer() {
+	if d.timer.Set(d.node.Due()); d.lag.overload() > 1 {
+		d.timer.Hurry()
+		d.board.timer.Hurry()
+	}
 }
 
 // drained is followUp for the goroutine that reads every node's replies. Sending a
@@ -205,7 +218,7 @@ func (d *Control) drained() {
 		go flush(sending)
 	}
 	flush(heard)
-	d.timer.Set(d.node.Due())
+	d.setTimer()
 }
 
 func (d *Control) grace() time.Duration { return d.lag.grace(d.links.Behind()) }
@@ -214,7 +227,7 @@ func (d *Control) swamped() bool { return d.released.Load() > enoughReleased }
 
 func (d *Control) countReleased(change int) {
 	if d.released.Add(int64(change)) == enoughReleased && change < 0 {
-		d.timer.Set(d.node.Due())
+		d.setTimer()
 	}
 }
 

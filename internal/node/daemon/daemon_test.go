@@ -25,10 +25,10 @@ import (
 // quietRadio has no sensor in range.
 type quietRadio struct{}
 
-func (r quietRadio) Port() transceiver.Port                       { return r }
-func (quietRadio) Transmit(transceiver.Frame)                     {}
-func (quietRadio) WakeAt(roster.Time)                             {}
-func (quietRadio) Run(ctx context.Context, _ transceiver.Station) { <-ctx.Done() }
+func (r quietRadio) Port() transceiver.Port                             { return r }
+func (quietRadio) Transmit(transceiver.Frame)                           {}
+func (quietRadio) WakeAt(roster.Time)                                   {}
+func (quietRadio) Run(ctx context.Context, _ transceiver.Station) error { <-ctx.Done(); return nil }
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -2,10 +2,10 @@ package daemon
 
 import (
 	"context"
-	"io"
-	"os"
 	"sync/atomic"
 	"time"
+
+	"example.com/levee/internal/platform/bell"
 )
 
 const (
@@ -23,11 +23,12 @@ const (
 )
 
 // lagMeter finds out how long an overloaded process takes to read what has
-// reached it. It sends itself a byte, which waits its turn as a storage node's
-// reply would. A late timer would not show this: timers go first.
+// reached it. It sets a bell, whose ring waits its turn as a storage node's
+// reply would. One of the runtime's timers would not show this: those go first.
 type lagMeter struct {
 	origin time.Time
-	// due is when the byte that has yet to be read was to be sent, counted from origin.
+	timer  *bell.Timer[time.Duration]
+	// due is when the next ring should come, counted from origin.
 	due atomic.Int64
 	// worst is the longest that recent ones took.
 	worst atomic.Int64
@@ -35,30 +36,31 @@ type lagMeter struct {
 	samples chan time.Duration
 }
 
-// newLagMeter sends bytes until ctx ends. handle stands for what a reply must wait for once it is read.
+// newLagMeter measures until ctx ends. handle stands for what a reply must wait for once it is read.
 func newLagMeter(ctx context.Context, handle func()) (*lagMeter, error) {
-	r, w, err := os.Pipe()
+	m := &lagMeter{origin: time.Now(), samples: make(chan time.Duration, 1)}
+	var err error
+	m.timer, err = bell.New(ctx, func() time.Duration { return time.Since(m.origin) }, func() {
+		handle()
+		select {
+		case m.samples <- m.overdue():
+		default:
+		}
+		worst := min(m.lag(), mostGrace/graceFactor*2) // a pause is soon forgotten
+		m.worst.Store(int64(worst - worst/fading))
+		m.mark()
+	})
 	if err != nil {
 		return nil, err
 	}
-	m := &lagMeter{origin: time.Now(), samples: make(chan time.Duration, 1)}
-	go func() {
-		defer func() { _, _ = w.Close(), r.Close() }()
-		for mark := make([]byte, 1); ctx.Err() == nil; {
-			m.due.Store(int64(time.Since(m.origin) + markEvery))
-			// Another goroutine writes, so that this one waits in the poller.
-			time.AfterFunc(markEvery, func() { _, _ = w.Write([]byte{0}) })
-			_, _ = io.ReadFull(r, mark) // both ends are open
-			handle()
-			select {
-			case m.samples <- m.overdue():
-			default:
-			}
-			worst := min(m.lag(), mostGrace/graceFactor*2) // a pause is soon forgotten
-			m.worst.Store(int64(worst - worst/fading))
-		}
-	}()
+	m.mark()
 	return m, nil
+}
+
+func (m *lagMeter) mark() {
+	due := time.Since(m.origin) + markEvery
+	m.due.Store(int64(due))
+	m.timer.Set(due)
 }
 
 func (m *lagMeter) overdue() time.Duration {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -10,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/link"
@@ -23,7 +25,7 @@ import (
 type Radio interface {
 	Port() transceiver.Port
 	// Run drives the station until ctx ends, and holds the Storage's lock during each call.
-	Run(ctx context.Context, station transceiver.Station)
+	Run(ctx context.Context, station transceiver.Station) error
 }
 
 // StorageOptions is what a storage daemon needs.
@@ -43,8 +45,8 @@ type StorageOptions struct {
 type Storage struct {
 	radio     Radio
 	disk      *pebbledisk.Disk
-	siteTimer *Timer[roster.Time]
-	endTimer  *Timer[steady.Time]
+	siteTimer *bell.Timer[roster.Time]
+	endTimer  *bell.Timer[steady.Time]
 
 	mu   sync.Mutex
 	site *storage.Site
@@ -63,7 +65,12 @@ var tuneForMany = sync.OnceFunc(func() {
 func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	tuneForMany()
 	d := &Storage{conns: map[message.Addr]*transport.Conn{}}
-	d.siteTimer, d.endTimer = NewTimer(Now, d.tick), NewTimer(steadyNow, d.tick)
+	var siteErr, endErr error
+	d.siteTimer, siteErr = bell.New(ctx, Now, d.tick)
+	d.endTimer, endErr = bell.New(ctx, steadyNow, d.tick)
+	if err := errors.Join(siteErr, endErr); err != nil {
+		return nil, err
+	}
 	d.end = link.NewEnd(link.Options{
 		Dials:    true,
 		Transmit: func(to message.Addr, packet []byte) { d.conns[to].SendPacket(packet) },
@@ -107,10 +114,7 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 }
 
 // Run keeps the node on the air until ctx ends.
-func (d *Storage) Run(ctx context.Context) error {
-	d.radio.Run(ctx, d.site)
-	return nil
-}
+func (d *Storage) Run(ctx context.Context) error { return d.radio.Run(ctx, d.site) }
 
 // Snapshot copies the store into a new folder.
 func (d *Storage) Snapshot(dir string) error { return d.disk.Snapshot(dir) }
@@ -121,8 +125,8 @@ func (d *Storage) Lock() { d.mu.Lock() }
 // Unlock ends it, and sends what may go.
 func (d *Storage) Unlock() {
 	d.end.Flush(steadyNow())
-	d.endTimer.Set(d.end.Due())
-	d.siteTimer.Set(d.site.Due())
+	d.endTimer.Move(d.end.Due())
+	d.siteTimer.Move(d.site.Due())
 	d.mu.Unlock()
 }
 

@@ -1,9 +1,12 @@
 package daemon
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
@@ -16,6 +19,11 @@ import (
 type switchboard struct {
 	// lines does not change.
 	lines map[message.Addr]*line
+	// timer serves all the lines to storage nodes, and dues has each one's time, in the order of timed.
+	// Nearly all those times are called off by a packet, so a timer for each would mostly ring in vain.
+	timer *bell.Timer[steady.Time]
+	timed []*line
+	dues  []atomic.Int64
 
 	// mu guards these and each line's queue. No other lock is taken under it.
 	mu sync.Mutex
@@ -32,19 +40,19 @@ type line struct {
 	mu sync.Mutex
 	// conn is nil between connections.
 	conn *transport.Conn
-	// end and timer are nil for a control process, whose connection is reliable by itself.
-	end   *link.End
-	timer *Timer[steady.Time]
+	// end and due are nil for a control process, whose connection is reliable by itself.
+	end *link.End
+	due *atomic.Int64
 	// spare takes turns with queued.
 	spare []*message.Message
 }
 
-func newSwitchboard(peers []message.Addr) *switchboard {
-	b := &switchboard{lines: make(map[message.Addr]*line, len(peers))}
+func newSwitchboard(ctx context.Context, peers []message.Addr) (b *switchboard, err error) {
+	b = &switchboard{lines: make(map[message.Addr]*line, len(peers)), dues: make([]atomic.Int64, len(peers))}
 	for _, peer := range peers {
 		l := &line{board: b, peer: peer}
 		if peer.Role == message.Storage {
-			l.timer = NewTimer(steadyNow, l.flush)
+			l.due, b.timed = &b.dues[len(b.timed)], append(b.timed, l)
 			l.end = link.NewEnd(link.Options{
 				Transmit: func(_ message.Addr, packet []byte) { l.conn.SendPacket(packet) },
 				Drop:     func(message.Addr) { l.conn.Close() },
@@ -52,7 +60,27 @@ func newSwitchboard(peers []message.Addr) *switchboard {
 		}
 		b.lines[peer] = l
 	}
-	return b
+	b.timer, err = bell.New(ctx, steadyNow, b.flushDue)
+	return b, err
+}
+
+func (b *switchboard) flushDue() {
+	now, next := steadyNow(), steady.Never
+	for i, l := range b.timed {
+		if due := steady.Time(b.dues[i].Load()); due <= now {
+			l.flush()
+		} else {
+			next = min(next, due)
+		}
+	}
+	b.timer.Set(next)
+}
+
+// setDue needs l.mu. It notes the time before it sets the timer, so a ring in between cannot lose it.
+func (l *line) setDue() {
+	due := l.end.Due()
+	l.due.Store(int64(due))
+	l.board.timer.Set(due)
 }
 
 func (b *switchboard) has(peer message.Addr) bool { return b.lines[peer] != nil }
@@ -103,14 +131,13 @@ func (l *line) flush() {
 	messages := l.takeQueued()
 	defer clear(messages)
 	switch {
-	case l.conn == nil:
-	case l.end != nil:
+	case l.end != nil: // which has no session between connections
 		for _, m := range messages {
 			l.end.Send(l.peer, m)
 		}
 		l.end.Flush(steadyNow())
-		l.timer.Set(l.end.Due())
-	case len(messages) > 0:
+		l.setDue()
+	case l.conn != nil && len(messages) > 0:
 		frames := make([][]byte, len(messages))
 		for i, m := range messages {
 			frames[i] = message.Encode(m)
@@ -134,7 +161,7 @@ func (l *line) up(c *transport.Conn) {
 	clear(l.takeQueued())
 	if l.conn = c; l.end != nil {
 		l.end.Up(steadyNow(), l.peer)
-		l.timer.Set(l.end.Due())
+		l.setDue()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
@@ -105,7 +106,9 @@ func (p *sensorsProcess) add(ctx context.Context, d *deploy.Directory, k deploy.
 	wereOn := p.takeHalted()
 	radios.Resume(wereOn)
 	h := &sensorsHost{plan: d.Plan, radios: radios, sensors: world.Sensors(ids, own, world.ChipsIn(p.chips), radios)}
-	h.timer = daemon.NewTimer(daemon.Now, func() { h.change(func(roster.Time) {}) })
+	if h.timer, err = bell.New(ctx, daemon.Now, func() { h.change(func(roster.Time) {}) }); err != nil {
+		return err
+	}
 	h.change(func(now roster.Time) {
 		for _, f := range given {
 			h.sensors.Schedule(f)
@@ -119,7 +122,11 @@ func (p *sensorsProcess) add(ctx context.Context, d *deploy.Directory, k deploy.
 		p.running[id] = true
 	}
 	p.hosts = append(p.hosts, h)
-	go radios.Run(ctx, h.sensors)
+	go func() {
+		if err := radios.Run(ctx, h.sensors); err != nil {
+			p.Abort(err)
+		}
+	}()
 	return nil
 }
 
@@ -136,7 +143,7 @@ type sensorsHost struct {
 	plan    *roster.Plan
 	radios  *radiohost.Sensors
 	sensors *simulated.Sensors
-	timer   *daemon.Timer[roster.Time]
+	timer   *bell.Timer[roster.Time]
 }
 
 // change calls do while no sensor runs, and then does the faults that are due.

@@ -11,6 +11,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -42,6 +43,7 @@ type radio struct {
 	RadioOptions
 	sync.Mutex
 	medium *radiosim.Medium
+	timer  *bell.Timer[roster.Time]
 	lag    *hdrhistogram.Histogram
 	// hosts says which caller each attached station is behind.
 	hosts      map[transceiver.Addr]*caller
@@ -60,6 +62,10 @@ func RunRadio(ctx context.Context, o RadioOptions) error {
 	if err != nil {
 		return err
 	}
+	if r.timer, err = bell.New(ctx, clock, r.advance); err != nil {
+		return err
+	}
+	r.advance()
 	for _, n := range r.neighbours {
 		running.Go(func() { o.Dial.keep(ctx, n.zone, o.Log, func(conn net.Conn) error { return r.inform(n, conn) }) })
 	}
@@ -72,16 +78,8 @@ func RunRadio(ctx context.Context, o RadioOptions) error {
 			running.Go(func() { o.Log.Debug("caller left", "error", use(ctx, conn, r.serve)) })
 		}
 	})
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			r.advance()
-		}
-	}
+	<-ctx.Done()
+	return nil
 }
 
 func newRadio(o RadioOptions) (*radio, error) {
@@ -107,7 +105,9 @@ func (r *radio) runOut(_ roster.Time, id roster.SensorID) {
 func (r *radio) advance() {
 	r.Lock()
 	defer r.Unlock()
-	r.medium.Run(clock())
+	now := clock()
+	r.timer.Set((now/roster.Time(tick) + 1) * roster.Time(tick))
+	r.medium.Run(now)
 	for _, c := range r.waiting {
 		c.flush()
 		c.waits = false

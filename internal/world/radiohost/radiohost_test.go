@@ -128,8 +128,7 @@ func runSensors(ctx context.Context, o SensorsOptions, build func(roster.SensorI
 		addr := transceiver.OfSensor(id)
 		sensors.Attach(clock(), addr, build(id, sensors.Port(addr)))
 	}
-	sensors.Run(ctx, nil)
-	return nil
+	return sensors.Run(ctx, nil)
 }
 
 // pinger keeps one unicast under way, and so stalls if an outcome is ever lost.
@@ -270,7 +269,7 @@ func TestGatewayOutlastsCutsAndWrongClocks(t *testing.T) {
 	x, _ := l.Plan.StorageAt(1)
 	sensor := l.nearest(1, x)
 	storage := &pinger{t: t, port: gateway.Port(), self: transceiver.OfStorage(1), target: sensor}
-	l.start(func(ctx context.Context) error { gateway.Run(ctx, storage); return nil })
+	l.start(func(ctx context.Context) error { return gateway.Run(ctx, storage) })
 	hearers, _ := l.sensors(storage.self, sensor)
 	for _, wrong := range []time.Duration{0, time.Hour, -time.Hour} {
 		skew.Store(int64(wrong))

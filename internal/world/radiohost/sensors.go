@@ -65,9 +65,9 @@ type SensorEvents interface {
 }
 
 // Run keeps the sensors on the air until ctx ends. It calls the crew, if there is one, as Do would.
-func (s *Sensors) Run(ctx context.Context, events SensorEvents) {
+func (s *Sensors) Run(ctx context.Context, events SensorEvents) error {
 	s.host.events = events
-	s.host.run(ctx, s.options.Dial, s.zone, s.options.Log, func() {})
+	return s.host.run(ctx, s.options.Dial, s.zone, s.options.Log, func() {})
 }
 
 // Do calls change between two calls on the sensors.
@@ -168,10 +168,10 @@ func (g *Gateway) SetCut(cut radiosim.Cut) {
 
 // Run keeps the station on the air until ctx ends. It wakes the station at the
 // start and after each connection.
-func (g *Gateway) Run(ctx context.Context, station transceiver.Station) {
+func (g *Gateway) Run(ctx context.Context, station transceiver.Station) error {
 	o, h := g.options, g.host
 	o.Lock.Lock()
 	h.ports[0].station = station
 	o.Lock.Unlock()
-	h.run(ctx, o.Dial, o.ZoneOf(o.Subregion), o.Log, func() { station.Wake(h.now) })
+	return h.run(ctx, o.Dial, o.ZoneOf(o.Subregion), o.Log, func() { station.Wake(h.now) })
 }

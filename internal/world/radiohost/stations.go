@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/agenda"
@@ -41,9 +42,10 @@ type stations struct {
 	now      roster.Time
 	alarms   *agenda.Alarms
 	failures agenda.Queue[failure]
-	// timer is set for armed. Both are unset while the stations are not running.
-	timer *time.Timer
-	armed roster.Time
+	// timer is nil while the stations are not running.
+	timer *bell.Timer[roster.Time]
+	// heardAt is when the radio's last packet came.
+	heardAt roster.Time
 	// handling is set during a batch of calls, after which one write sends their frames.
 	handling bool
 }
@@ -97,7 +99,9 @@ func (p *port) Transmit(f transceiver.Frame) {
 	case unicast:
 		h.failures.Add(h.time().Add(giveUp), failure{p, p.station, f})
 	}
-	h.settle()
+	if !h.handling && h.timer != nil {
+		h.timer.Set(0) // so that a run of frames goes in one write
+	}
 }
 
 // WakeAt implements transceiver.Port.
@@ -115,7 +119,7 @@ func (h *stations) time() roster.Time {
 	before := h.now
 	h.now = h.clock()
 	if h.now < before {
-		h.armed = roster.Never
+		h.heardAt = 0
 		for i := range h.ports {
 			if h.ports[i].station != nil {
 				h.alarms.Set(i, h.now)
@@ -137,10 +141,11 @@ func (h *stations) settle() {
 	}
 	h.out.flush()
 	// Timers run a tick late, so that most go with a batch that comes anyway.
-	if due := min(h.alarms.Due(), h.failures.Due()); due < h.armed {
-		h.armed = due
-		h.timer.Reset(min(due.Sub(h.clock()), time.Hour) + tick)
+	due := min(h.alarms.Due(), h.failures.Due())
+	if due != roster.Never {
+		due = max(due, h.heardAt.Add(tick/2)).Add(tick)
 	}
+	h.timer.Move(due)
 }
 
 // batch calls do, and then the stations whose timers are due.
@@ -166,9 +171,6 @@ func (h *stations) batch(do func() error) error {
 		}
 	}
 	h.lag.report(now, &h.out)
-	if h.armed <= now {
-		h.armed = roster.Never
-	}
 	h.handling = false
 	h.settle()
 	return err
@@ -176,12 +178,13 @@ func (h *stations) batch(do func() error) error {
 
 // run powers the stations on and keeps them on the air until ctx ends. It
 // calls connected in the batch that attaches them.
-func (h *stations) run(ctx context.Context, dial Dial, zone int, log *slog.Logger, connected func()) {
+func (h *stations) run(ctx context.Context, dial Dial, zone int, log *slog.Logger, connected func()) error {
+	timer, err := bell.New(ctx, h.clock, func() { _ = h.batch(func() error { return nil }) })
+	if err != nil {
+		return err
+	}
 	h.lock.Lock()
-	h.armed, h.timer = roster.Never, time.AfterFunc(time.Hour, func() {
-		_ = h.batch(func() error { h.armed = roster.Never; return nil })
-	})
-	if h.events != nil {
+	if h.timer = timer; h.events != nil {
 		h.settle() // sensors that were halted go on at once
 	}
 	h.lock.Unlock()
@@ -209,8 +212,8 @@ func (h *stations) run(ctx context.Context, dial Dial, zone int, log *slog.Logge
 
 	h.lock.Lock()
 	defer h.lock.Unlock()
-	h.timer.Stop()
 	h.timer = nil
+	return nil
 }
 
 func (h *stations) connect(conn net.Conn) {
@@ -234,7 +237,10 @@ func (p *port) attach() {
 
 func (h *stations) serve(conn net.Conn) error {
 	err := receive(conn, func(packet []byte) error {
-		return h.batch(func() error { return decode(packet, h.obey) })
+		return h.batch(func() error {
+			h.heardAt = h.now
+			return decode(packet, h.obey)
+		})
 	})
 	return h.batch(func() error {
 		h.out = outbox{}
