@@ -210,12 +210,17 @@ func (d *Control) setTimer() {
 	}
 }
 
+// fewLines are sent to in less time than it takes to wake a thread. A batch goes to so many.
+const fewLines = 3
+
 // drained is followUp for the goroutine that reads every node's replies. Sending a
-// probe takes longer than reading its reply, so it leaves that to another.
+// probe takes longer than reading its reply, so it leaves a burst of them to another.
 func (d *Control) drained() {
 	heard := d.board.takeHeard()
-	if sending := d.board.takeSending(); len(sending) > 0 {
+	if sending := d.board.takeSending(); len(sending) > fewLines {
 		go flush(sending)
+	} else {
+		flush(sending)
 	}
 	flush(heard)
 	d.setTimer()

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/storage"
@@ -24,6 +25,8 @@ import (
 // Radio is a storage node's transceiver.
 type Radio interface {
 	Port() transceiver.Port
+	// Held is for storage.Options.
+	Held() time.Duration
 	// Run drives the station until ctx ends, and holds the Storage's lock during each call.
 	Run(ctx context.Context, station transceiver.Station) error
 }
@@ -88,7 +91,7 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	d.Lock()
 	d.site, err = storage.OpenSite(Now(), storage.Options{
 		Plan: o.Plan, Index: o.Index, Keys: o.Keys, Public: o.Public, Revisions: o.Revisions,
-		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end,
+		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end, Held: d.radio.Held,
 	}, d.radio.Port(), o.Open)
 	if err != nil {
 		return nil, err // still locked, so that the disk calls no site

@@ -180,7 +180,7 @@ func (n *Node) flushBy(h *report.Header) steady.Time {
 	case h.Attempt > 0:
 		return n.now.Add(roster.ResendWait)
 	}
-	return n.now.Add(roster.BatchWait)
+	return n.now.Add(roster.BatchWait - n.held())
 }
 
 func (n *Node) intakeDue() steady.Time {

@@ -35,6 +35,8 @@ type Options struct {
 	// Hail has the gateway send a frame for a sensor to acknowledge; see Reached.
 	// Without it, any report that the node hears passes for contact.
 	Hail func()
+	// Held, if set, returns how long the radio kept what the gateway is now passing on.
+	Held func() time.Duration
 }
 
 // Node is one storage node. The host serialises calls.
@@ -172,9 +174,16 @@ func (n *Node) takeTime(told roster.Time) {
 // Just after the node has been held up, it may have waited all that time.
 func (n *Node) arrival() steady.Time {
 	if n.now < n.backlogUntil {
-		return n.backlogDated
+		return n.backlogDated.Add(-n.held())
 	}
-	return n.now
+	return n.now.Add(-n.held())
+}
+
+func (n *Node) held() time.Duration {
+	if n.Held == nil {
+		return 0
+	}
+	return n.Held()
 }
 
 // Due returns when Tick must next be called.

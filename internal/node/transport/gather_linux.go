@@ -98,7 +98,7 @@ func (g *gatherer) run(found func(sockets int), drained func()) {
 	var ready int
 	poll := func(fd uintptr) (done bool) {
 		var err error
-		ready, err = unix.EpollWait(int(fd), events, 0)
+		ready, err = readyNow(fd, events)
 		found(ready)
 		return ready > 0 || err != nil
 	}

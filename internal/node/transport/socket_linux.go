@@ -53,7 +53,7 @@ func addressOf(a netip.AddrPort) address {
 	return raw
 }
 
-// readNow and writeNow skip the runtime's bookkeeping for calls that may
+// readNow, writeNow and readyNow skip the runtime's bookkeeping for calls that may
 // block, which these cannot. That bookkeeping wakes the monitor thread of an
 // idle process, and costs more than the rest of a probe.
 func readNow(fd uintptr, b []byte) (int, error) {
@@ -63,6 +63,10 @@ func readNow(fd uintptr, b []byte) (int, error) {
 func writeNow(fd uintptr, b []byte, to address) (int, error) {
 	return outcome(syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)),
 		unix.MSG_NOSIGNAL, uintptr(unsafe.Pointer(unsafe.SliceData(to))), uintptr(len(to))))
+}
+
+func readyNow(poller uintptr, events []unix.EpollEvent) (int, error) {
+	return outcome(syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, poller, uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0))
 }
 
 func outcome(n, _ uintptr, errno syscall.Errno) (int, error) {

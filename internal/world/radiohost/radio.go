@@ -50,6 +50,8 @@ type radio struct {
 	neighbours map[int]*neighbour
 	// waiting is the callers with something in their outbox.
 	waiting []*caller
+	// holding is the gateways with frames that wait.
+	holding []*gatewayPost
 	spares  spares
 }
 
@@ -106,8 +108,9 @@ func (r *radio) advance() {
 	r.Lock()
 	defer r.Unlock()
 	now := clock()
-	r.timer.Set((now/roster.Time(tick) + 1) * roster.Time(tick))
+	r.timer.Set(now.Add(tick))
 	r.medium.Run(now)
+	r.release(now)
 	for _, c := range r.waiting {
 		c.flush()
 		c.waits = false
@@ -224,7 +227,11 @@ func (r *radio) attach(now roster.Time, c *caller, rec *record) {
 		_ = earlier.conn.Close()
 	}
 	r.hosts[rec.station], c.stations = c, append(c.stations, rec.station)
-	r.medium.Attach(now, rec.station, remote{c, rec.station})
+	var station transceiver.Station = remote{c, rec.station}
+	if c.peer.Role == message.Storage {
+		station = &gatewayPost{remote: remote{c, rec.station}}
+	}
+	r.medium.Attach(now, rec.station, station)
 }
 
 func (c *caller) send(rec *record) {
@@ -258,7 +265,11 @@ func (s remote) Hear(now roster.Time, f transceiver.Frame) {
 }
 
 func (s remote) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
-	s.send(&record{kind: sent, station: s.addr, at: now, frame: f, number: bit(1, acknowledged) | uint32(f.Airtime.Microseconds())<<1})
+	s.send(new(sentRecord(now, s.addr, f, acknowledged)))
+}
+
+func sentRecord(now roster.Time, by transceiver.Addr, f transceiver.Frame, acknowledged bool) record {
+	return record{kind: sent, station: by, at: now, frame: f, number: bit(1, acknowledged) | uint32(f.Airtime.Microseconds())<<1}
 }
 
 func sameFrame(a, b transceiver.Frame) bool {

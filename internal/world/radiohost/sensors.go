@@ -157,6 +157,9 @@ func NewGateway(o GatewayOptions) *Gateway {
 // Port returns the station's radio.
 func (g *Gateway) Port() transceiver.Port { return &g.host.ports[0] }
 
+// Held returns how long the frame or outcome that the station is being given has waited in the radio.
+func (g *Gateway) Held() time.Duration { return g.host.held }
+
 // SetCut cuts the station from the air until the next call, even if the radio
 // process restarts meanwhile.
 func (g *Gateway) SetCut(cut radiosim.Cut) {

@@ -46,6 +46,8 @@ type stations struct {
 	timer *bell.Timer[roster.Time]
 	// heardAt is when the radio's last packet came.
 	heardAt roster.Time
+	// held is how long the radio has held the record that a gateway is being given.
+	held time.Duration
 	// handling is set during a batch of calls, after which one write sends their frames.
 	handling bool
 }
@@ -264,6 +266,10 @@ func (h *stations) obey(rec *record) error {
 	case rec.kind == flat:
 		h.events.RunOut(h.now, roster.SensorID(rec.station))
 		return nil
+	}
+	if h.lag == nil {
+		h.held = time.Duration(rec.at)
+		defer func() { h.held = 0 }()
 	}
 	late := h.now.Sub(rec.at)
 	h.lag.add(late)

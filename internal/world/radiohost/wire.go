@@ -22,7 +22,7 @@ const (
 	transmit                 // station, frame, at
 	lagged                   // number events were handled at nanoseconds late
 
-	// From a radio to a host of stations.
+	// From a radio to a host of stations. For a gateway, at is how long the record has been held.
 	hear // hearers, frame, at
 	sent // station, frame, at; number is its airtime in microseconds, then a bit for acknowledged
 	flat // station, whose battery has run out
