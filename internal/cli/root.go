@@ -72,6 +72,16 @@ func rootCommand() *cobra.Command {
 	return root
 }
 
+// rootFor leaves the other commands out of a cluster's processes, which would each keep 200 kB of them.
+func rootFor(args []string) *cobra.Command {
+	if len(args) == 0 || args[0] != "run" {
+		return rootCommand()
+	}
+	root := &cobra.Command{Use: "levee", SilenceErrors: true, SilenceUsage: true}
+	root.AddCommand(runCommand())
+	return root
+}
+
 // Exit statuses that all commands share.
 const (
 	statusError = 1
@@ -107,7 +117,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	root := rootCommand()
+	root := rootFor(args)
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -5,18 +5,18 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"net/http"
-	"regexp"
 	"slices"
 	"unicode/utf8"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/lazy"
 	"example.com/levee/internal/proto/revision"
 )
 
 const maxTokens = 10_000
 
 // tokenName leaves the length out: a counted repeat of these classes takes 2.5 MB to compile, in every process.
-var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@ -]*$`)
+var tokenName = lazy.Regexp(`^[\pL\pN][\pL\pN._@ -]*$`)
 
 func describe(g revision.Grant) api.Token {
 	t := api.Token{Name: g.Name, Role: api.RoleViewer, Duty: g.Duty, Added: &g.Added.At, By: g.Added.By}
@@ -45,7 +45,7 @@ func checkTokenName(name string) error {
 	switch {
 	case name == revision.OperatorToken || name == revision.ViewerToken:
 		return problem(http.StatusBadRequest, "%s is a built-in token: replace it with 'levee tokens rotate %[1]s'", name)
-	case utf8.RuneCountInString(name) > 64 || !tokenName.MatchString(name):
+	case utf8.RuneCountInString(name) > 64 || !tokenName().MatchString(name):
 		return problem(http.StatusBadRequest, "%.80q cannot name a token: use up to 64 letters, digits, spaces and . _ @ -, beginning with a letter or digit", name)
 	}
 	return nil

@@ -117,22 +117,25 @@ func (c *cache) pair(receipts Secret, id roster.SensorID) Secret {
 
 // Sensor returns a sensor's keys.
 func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
-	k := Sensor{Own: a.own(id), cache: a.cache}
 	if a.cache != nil {
-		// Most of them are never needed, and a map for each sensor is much of a simulation's memory.
-		k.derive = func(n int) (key Secret) {
-			if slices.Contains(acknowledgers(plan, id), n) {
-				key = a.cache.pair(a.receipts(n), id)
-			}
-			return key
-		}
-		return k
+		return a.Sparse(plan, id)
 	}
-	k.Receipt, k.Stamps = map[int]Secret{}, a.stampKeys(id)
+	k := Sensor{Own: a.own(id), Receipt: map[int]Secret{}, Stamps: a.stampKeys(id)}
 	for _, n := range acknowledgers(plan, id) {
 		k.Receipt[n] = a.cache.pair(a.receipts(n), id)
 	}
 	return k
+}
+
+// Sparse is Sensor with each key for receipts derived when it is needed. Most never are, and a map
+// for each sensor is much of a simulation's memory. Without a cache it has no keys for stamps.
+func (a Authority) Sparse(plan *roster.Plan, id roster.SensorID) Sensor {
+	return Sensor{Own: a.own(id), cache: a.cache, derive: func(n int) (key Secret) {
+		if slices.Contains(acknowledgers(plan, id), n) {
+			key = a.cache.pair(a.receipts(n), id)
+		}
+		return key
+	}}
 }
 
 // acknowledgers returns the storage nodes that hold the subregions within a sensor's reach.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/levee/internal/platform/lazy"
 )
 
 // The decimal marks.
@@ -22,12 +24,12 @@ var (
 	// Loggers and spreadsheets write these words and codes for no measurement.
 	missingWords = []string{"nan", "na", "n/a", "#n/a", "null", "none", "-", "--", "---", "inf", "-inf", "+inf"}
 	// A positive code may also be a measurement, as 999.9 hPa is: see dropCodes.
-	missingCode = regexp.MustCompile(`^-?(9{3,}(\.9+)?|[67]999)$`)
+	missingCode = lazy.Regexp(`^-?(9{3,}(\.9+)?|[67]999)$`)
 
 	signs   = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'")
-	numbers = map[string]*regexp.Regexp{
-		point: regexp.MustCompile(`^[+-]?(\d+|[1-9]\d{0,2}([, ']\d{3})+)?(\.\d*)?([eE][+-]?\d+)?$`),
-		comma: regexp.MustCompile(`^[+-]?(\d+|[1-9]\d{0,2}([. ']\d{3})+)?(,\d*)?([eE][+-]?\d+)?$`),
+	numbers = map[string]func() *regexp.Regexp{
+		point: lazy.Regexp(`^[+-]?(\d+|[1-9]\d{0,2}([, ']\d{3})+)?(\.\d*)?([eE][+-]?\d+)?$`),
+		comma: lazy.Regexp(`^[+-]?(\d+|[1-9]\d{0,2}([. ']\d{3})+)?(,\d*)?([eE][+-]?\d+)?$`),
 	}
 	plain = map[string]*strings.Replacer{
 		point: strings.NewReplacer(",", "", " ", "", "'", ""),
@@ -43,7 +45,7 @@ func startsNumber(cell string) bool {
 func parseNumber(cell, mark string) (float64, bool) {
 	cell = signs.Replace(cell)
 	x, err := strconv.ParseFloat(plain[mark].Replace(cell), 64)
-	return x, err == nil && numbers[mark].MatchString(cell)
+	return x, err == nil && numbers[mark]().MatchString(cell)
 }
 
 // readNumbers returns each row's value as a number, or NaN where it is missing.
@@ -79,7 +81,7 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 	return values, nil
 }
 
-func likeCode(x float64) bool { return missingCode.MatchString(strconv.FormatFloat(x, 'f', -1, 64)) }
+func likeCode(x float64) bool { return missingCode().MatchString(strconv.FormatFloat(x, 'f', -1, 64)) }
 
 // dropCodes makes each value that is like a code missing, unless the measurement in a row before or after it is within a tenth of it.
 // A file's only row stays, since nothing speaks against it.

@@ -3,19 +3,20 @@ package logfile
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/levee/internal/platform/lazy"
 )
 
 var (
 	// unitLine and zoneLine match lines such as "UNIT: m", "#ts_unitsymbol;m" and "Time zone = UTC+1".
-	unitLine = regexp.MustCompile(`(?i)^[^:=,]*(?:\b|_)(?:units?(?:symbol|name)?|eenheid|einheit)\s*[:=,][\s,]*(.+)`)
-	zoneLine = regexp.MustCompile(`(?i)^[^:=,]*(?:time[ _]?zone|tijdzone|zeitzone)\s*[:=,][\s,]*(.+)`)
+	unitLine = lazy.Regexp(`(?i)^[^:=,]*(?:\b|_)(?:units?(?:symbol|name)?|eenheid|einheit)\s*[:=,][\s,]*(.+)`)
+	zoneLine = lazy.Regexp(`(?i)^[^:=,]*(?:time[ _]?zone|tijdzone|zeitzone)\s*[:=,][\s,]*(.+)`)
 	// zoneSentence matches "All times are in CET", but not the time of an export.
-	zoneSentence = regexp.MustCompile(`(?i)\btime(?: ?stamp)?s?(?: (?:are|is|given|recorded|reported|shown|in))+ (.+)`)
+	zoneSentence = lazy.Regexp(`(?i)\btime(?: ?stamp)?s?(?: (?:are|is|given|recorded|reported|shown|in))+ (.+)`)
 	// noZone matches what a line of zoneLine's says if it leaves the zone to the scenario.
-	noZone   = regexp.MustCompile(`(?i)^(?:(?:local|logger|station|site)\b.*|lst|none|unknown|n/?a|-*)$`)
+	noZone   = lazy.Regexp(`(?i)^(?:(?:local|logger|station|site)\b.*|lst|none|unknown|n/?a|-*)$`)
 	keyMarks = strings.NewReplacer(":", " ", "=", " ")
 )
 
@@ -40,10 +41,10 @@ func (p *preamble) add(r *record) {
 // inform gives a header the zone, and holds the unit against the Spec, unless the table has its own.
 func (p preamble) inform(h *header, spec *Spec) error {
 	for _, r := range p {
-		if m := zoneLine.FindStringSubmatch(r.text); m != nil {
+		if m := zoneLine().FindStringSubmatch(r.text); m != nil {
 			// A zone that is not understood is kept too, so that the file is refused.
-			h.zone = cmp.Or(h.zone, zoneIn(m[1]), noZone.ReplaceAllString(m[1], ""))
-		} else if m := zoneSentence.FindStringSubmatch(r.text); m != nil {
+			h.zone = cmp.Or(h.zone, zoneIn(m[1]), noZone().ReplaceAllString(m[1], ""))
+		} else if m := zoneSentence().FindStringSubmatch(r.text); m != nil {
 			h.zone = cmp.Or(h.zone, zoneIn(m[1]))
 		}
 	}
@@ -95,7 +96,7 @@ func (p preamble) amend(h *header, spec *Spec) (*header, error) {
 
 // statesUnit reports whether it is a line of units, or gives one after the column's name: "p in psi", "p (psi)".
 func (r remark) statesUnit(h *header) bool {
-	if unitLine.MatchString(r.text) {
+	if unitLine().MatchString(r.text) {
 		return true
 	}
 	if h.at[valueCell] >= len(h.names) {
@@ -127,7 +128,7 @@ func (p preamble) about(h *header, spec *Spec) preamble {
 				}
 			}
 		}
-		switch m := unitLine.FindStringSubmatch(r.text); {
+		switch m := unitLine().FindStringSubmatch(r.text); {
 		case m == nil:
 		case subject == h.at[valueCell]:
 			own = append(own, remark{line: r.line, text: m[1]})

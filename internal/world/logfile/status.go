@@ -1,20 +1,23 @@
 package logfile
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/levee/internal/platform/lazy"
 )
 
+const failureCodeForm = `(?i)^e\d*$`
+
 var (
-	nameWord = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\d+`)
+	nameWord = lazy.Regexp(`\p{Lu}?\p{Ll}+|\p{Lu}+|\d+`)
 	// statusWords name a column of status. plainWords may stand beside them, and name no instrument.
 	statusWords = []string{"status", "state", "flag", "flags", "err", "error", "errors", "fault", "quality", "qc"}
 	plainWords  = []string{"code", "data", "sensor", "probe", "logger", "device", "instrument", "unit", "system", "reading", "measurement", "meas", "value", "message", "msg", "text"}
 	// failureCode says as much as a failureWord in a column of status. Elsewhere it may be a name or a direction.
-	failureCode = regexp.MustCompile(`(?i)^e\d*$`)
-	failureWord = regexp.MustCompile(failureCode.String() + `|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
-	wellWord    = regexp.MustCompile(`(?i)^(ok(ay)?|good|valid|normal|no[ _-]?(err(or)?s?|faults?|failures?))$`)
+	failureCode = lazy.Regexp(failureCodeForm)
+	failureWord = lazy.Regexp(failureCodeForm + `|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
+	wellWord    = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|no[ _-]?(err(or)?s?|faults?|failures?))$`)
 )
 
 // status is what a row says of how this instrument fared.
@@ -39,7 +42,7 @@ type complaint struct {
 }
 
 func tellsOfFailure(cell string) bool {
-	return !wellWord.MatchString(cell) && failureWord.MatchString(strings.ReplaceAll(cell, "_", " "))
+	return !wellWord().MatchString(cell) && failureWord().MatchString(strings.ReplaceAll(cell, "_", " "))
 }
 
 // statusColumns finds those that are named as a status, and after no other instrument: "status" or "level_flag", but not "rain_flag".
@@ -47,9 +50,9 @@ func statusColumns(names []string, value int) (columns uint64) {
 	if value >= len(names) {
 		return 0
 	}
-	allowed := slices.Concat(statusWords, plainWords, nameWord.FindAllString(names[value], -1))
+	allowed := slices.Concat(statusWords, plainWords, nameWord().FindAllString(names[value], -1))
 	for i, name := range names {
-		words := nameWord.FindAllString(name, -1)
+		words := nameWord().FindAllString(name, -1)
 		other := slices.ContainsFunc(words, func(word string) bool { return index(allowed, word) < 0 })
 		if i != value && !other && index(words, statusWords...) >= 0 {
 			columns |= 1 << (i % 64)
@@ -70,7 +73,7 @@ func (h *header) statusOf(cells []string) (s status) {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
 		case h.statusAt&bit != 0:
 			said, s.failed = append(said, cell), s.failed || empty && tellsOfFailure(cell)
-			well = well || wellWord.MatchString(cell)
+			well = well || wellWord().MatchString(cell)
 		case startsNumber(cell):
 			s.numbers |= bit
 		case empty && tellsOfFailure(cell):
@@ -85,7 +88,7 @@ func (h *header) statusOf(cells []string) (s status) {
 }
 
 func (h *header) isOthersStatus(i int) bool {
-	return i < len(h.names) && h.statusAt&(1<<(i%64)) == 0 && index(nameWord.FindAllString(h.names[i], -1), statusWords...) >= 0
+	return i < len(h.names) && h.statusAt&(1<<(i%64)) == 0 && index(nameWord().FindAllString(h.names[i], -1), statusWords...) >= 0
 }
 
 // voidFailedZeros makes a gap of a 0 beside a failure that no other measurement has: a logger writes that for nothing.
@@ -105,7 +108,7 @@ func voidFailedZeros(rows []row, spec *Spec) {
 	}
 	// A code that stands in every row is a name.
 	voids := func(c complaint) bool {
-		return !usual[c] && (c.own || count[c] < len(rows) || !failureCode.MatchString(c.text))
+		return !usual[c] && (c.own || count[c] < len(rows) || !failureCode().MatchString(c.text))
 	}
 	for i := range rows {
 		if r := &rows[i]; zero(r.cells[valueCell]) && slices.ContainsFunc(r.status.failures, voids) {
@@ -122,5 +125,5 @@ func mayBeCode(cell string, spec *Spec) bool {
 		}
 		return number
 	}
-	return missingCode.MatchString(plain(cell)) || slices.ContainsFunc(spec.Missing, func(code string) bool { return plain(code) == plain(cell) })
+	return missingCode().MatchString(plain(cell)) || slices.ContainsFunc(spec.Missing, func(code string) bool { return plain(code) == plain(cell) })
 }

@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/levee/internal/platform/lazy"
 )
 
 // The cells of a row that matter.
@@ -24,8 +25,8 @@ const maxRows = 4 << 20
 var (
 	lineEnds = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 	// padding after a closing quotation mark would keep the cell open.
-	padding  = regexp.MustCompile(`" +([\t;,|\n])`)
-	rdbWidth = regexp.MustCompile(`^\d*[dns]$`)
+	padding  = lazy.Regexp(`" +([\t;,|\n])`)
+	rdbWidth = lazy.Regexp(`^\d*[dns]$`)
 )
 
 type row struct {
@@ -72,7 +73,7 @@ type section struct {
 }
 
 func readTable(text string, spec *Spec) (*table, error) {
-	text = padding.ReplaceAllString(lineEnds.Replace(text), `"$1`)
+	text = padding().ReplaceAllString(lineEnds.Replace(text), `"$1`)
 	f, err := findForm(text, spec)
 	if err != nil {
 		return nil, err
@@ -134,7 +135,7 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 		return strings.Contains(cell, "\n") && strings.Count(cell, string(t.delimiter)) >= min(h.named, r.width)-1
 	}):
 		return errors.New("a quotation mark opens here and swallows the rows below: close or remove it")
-	case rdbWidth.MatchString(stamp) && rdbWidth.MatchString(value):
+	case rdbWidth().MatchString(stamp) && rdbWidth().MatchString(value):
 		t.rdb = true
 		return nil
 	case len(r.cells) == 1 && !startsNumber(r.cells[0]):
@@ -190,7 +191,7 @@ func (t *table) passOver(s *section, r *record, spec *Spec) error {
 	t.above.add(r)
 	switch {
 	case r.comment || s.apart:
-	case s.other != 0 && !slices.ContainsFunc(r.cells, func(cell string) bool { return !rdbWidth.MatchString(cell) }):
+	case s.other != 0 && !slices.ContainsFunc(r.cells, func(cell string) bool { return !rdbWidth().MatchString(cell) }):
 		s.apart = true // RDB has a table for each site
 	case !looksLikeData(r):
 		s.unread = 0

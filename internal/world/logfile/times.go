@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"example.com/levee/internal/platform/lazy"
 )
 
 // The orders of a date such as 01/02/03.
@@ -21,7 +22,7 @@ const (
 
 var (
 	// stampParts splits off a clock, AM or PM, and a zone, from the date.
-	stampParts = regexp.MustCompile(`(?i)^(.+?)(?:(?:,?\s+|T)(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?\s*([AP]M)?\s*(\S*))?$`)
+	stampParts = lazy.Regexp(`(?i)^(.+?)(?:(?:,?\s+|T)(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?\s*([AP]M)?\s*(\S*))?$`)
 	dateMarks  = strings.NewReplacer("/", "-", ".", "-", ", ", "-", " ", "-")
 
 	plainDates = []string{"2006-1-2", "2-Jan-2006", "2-January-2006", "Jan-2-2006", "January-2-2006", "20060102"}
@@ -30,7 +31,7 @@ var (
 	// Spreadsheets write 14-Mar-24, so that is day first unless the Spec says year first.
 	spreadsheetDates = []string{"2-Jan-06"}
 	// dateStart is how any date or time of day begins, and no column's name.
-	dateStart = regexp.MustCompile(`^(\d+[-/.]\d+[-/.]\d|\d+:\d\d|\d{8}\b|\d+[-/ ]\pL{3,9}[-/ ]\d|\pL{3,9}[-/ ]\d\d?,?[-/ ]\d{4})`)
+	dateStart = lazy.Regexp(`^(\d+[-/.]\d+[-/.]\d|\d+:\d\d|\d{8}\b|\d+[-/ ]\pL{3,9}[-/ ]\d|\pL{3,9}[-/ ]\d\d?,?[-/ ]\d{4})`)
 )
 
 // whole reads digits that a pattern has matched; none are 0.
@@ -46,7 +47,7 @@ type stamp struct {
 }
 
 func stampOf(text string) (stamp, error) {
-	m := stampParts.FindStringSubmatch(strings.Join(strings.Fields(text), " "))
+	m := stampParts().FindStringSubmatch(strings.Join(strings.Fields(text), " "))
 	if m == nil {
 		return stamp{}, errors.New("the row has a value and no time")
 	}
@@ -75,7 +76,7 @@ func (s *stamp) day(layouts []string) (time.Time, bool) {
 }
 
 // isDate reports whether a cell is meant as a date or a time, and not as words.
-func isDate(cell string) bool { return dateStart.MatchString(cell) }
+func isDate(cell string) bool { return dateStart().MatchString(cell) }
 
 // dateOrder returns the one order in which the dates can be read. Orders that
 // agree on every date count as one.

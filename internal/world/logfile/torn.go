@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"strings"
 	"time"
+
+	"example.com/levee/internal/platform/lazy"
 )
 
 // unseen is a difference, in kPa or percent, that is far finer than a sensor's tenths.
@@ -86,11 +87,11 @@ func checkStamps(rows []row, times []time.Time) error {
 	return nil
 }
 
-var digitRun = regexp.MustCompile(`\d+`)
+var digitRun = lazy.Regexp(`\d+`)
 
 // endsEarly reports whether a time has fewer numbers than a whole one, or ends in fewer digits.
 func endsEarly(stamp, whole string) bool {
-	has, wants := digitRun.FindAllString(stamp, -1), digitRun.FindAllString(whole, -1)
+	has, wants := digitRun().FindAllString(stamp, -1), digitRun().FindAllString(whole, -1)
 	return len(has) < len(wants) || len(has) == len(wants) && len(has) > 0 && len(has[len(has)-1]) < len(wants[len(has)-1])
 }
 
@@ -116,7 +117,7 @@ type shape struct {
 
 // note passes over codes, which have a shape of their own.
 func (s *shape) note(cell string) {
-	if missingCode.MatchString(strings.Replace(cell, ",", ".", 1)) {
+	if missingCode().MatchString(strings.Replace(cell, ",", ".", 1)) {
 		return
 	}
 	s.decimals, s.latest = max(s.decimals, decimals(cell)), cell

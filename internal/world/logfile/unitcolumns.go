@@ -5,15 +5,17 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/levee/internal/platform/lazy"
 )
 
 const unitWord = `(?:units?(?:[ _]?(?:of[ _]?measure(?:ment)?|name|code|symbol))?|uom|eenheid|einheit)`
 
 var (
 	// unitNames match the name of a column of units, with what they are the units of: "Level unit", "unit_level", "LevelUnit".
-	unitNames = []*regexp.Regexp{
-		regexp.MustCompile(`(?i)^(.*?)` + unitWord + `[)\]]?$`),
-		regexp.MustCompile(`(?i)^` + unitWord + `(?:[ _](?:of|for)[ _])?(.*)$`),
+	unitNames = []func() *regexp.Regexp{
+		lazy.Regexp(`(?i)^(.*?)` + unitWord + `[)\]]?$`),
+		lazy.Regexp(`(?i)^` + unitWord + `(?:[ _](?:of|for)[ _])?(.*)$`),
 	}
 	// unitSubjects stand for the value's column in any table.
 	unitSubjects = []string{"value", "result", "measure", "measurement", "parameter", "ResultMeasure"}
@@ -33,7 +35,7 @@ func (h *header) unitColumns(names []string) []int {
 	var general []int
 	for i, name := range names {
 		for _, pattern := range unitNames {
-			m := pattern.FindStringSubmatch(name)
+			m := pattern().FindStringSubmatch(name)
 			if m == nil || i == value {
 				continue
 			}

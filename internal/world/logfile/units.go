@@ -2,12 +2,12 @@ package logfile
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
+	"example.com/levee/internal/platform/lazy"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -46,18 +46,18 @@ var units = []unit{
 
 // afterLength is what may follow a length and leave its size alone: what the
 // column is of, as in "ft H2O", or what it is measured from, as in "cm t.o.v. NAP".
-var afterLength = regexp.MustCompile(`(?i) ?(h2o|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|(?-i:NN|A?OD)|ngf|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
+var afterLength = lazy.Regexp(`(?i) ?(h2o|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|(?-i:NN|A?OD)|ngf|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
 
 // reference says after a pressure's unit that it is gauge, absolute or differential: "barg", "psia", "kPa(g)", "bar abs.".
-var reference = regexp.MustCompile(`(?i)^(.*(?:pa|bar|psi|psf)) ?[(\[-]?(g|a|d|gauge|abs\.?|absolute)[)\]]?$`)
+var reference = lazy.Regexp(`(?i)^(.*(?:pa|bar|psi|psf)) ?[(\[-]?(g|a|d|gauge|abs\.?|absolute)[)\]]?$`)
 
 // absolute matches the ways in which a heading says so: "Abs. Pres", "AbsPres", "P_abs", "Pabs", "kPa (a)".
-var absolute = regexp.MustCompile(`(?:^|[^\pL])(?i:p?abs)(?:$|[^\p{Ll}]|(?i:olu|pres))|\p{Ll}Abs(?:$|[^\p{Ll}]|olu)|(?i:(?:pa|bar|psi) ?[(\[]a[)\]])`)
+var absolute = lazy.Regexp(`(?:^|[^\pL])(?i:p?abs)(?:$|[^\p{Ll}]|(?i:olu|pres))|\p{Ll}Abs(?:$|[^\p{Ll}]|olu)|(?i:(?:pa|bar|psi) ?[(\[]a[)\]])`)
 
 // lookUp finds a unit however its name is spaced, raised or lowered: "mm Hg", "m³/m³", "ft H₂O", "Meters".
 func lookUp(name string) (unit, bool) {
 	name = norm.NFKC.String(name)
-	for _, bare := range []string{name, afterLength.ReplaceAllString(name, ""), reference.ReplaceAllString(name, "$1")} {
+	for _, bare := range []string{name, afterLength().ReplaceAllString(name, ""), reference().ReplaceAllString(name, "$1")} {
 		bare = strings.ReplaceAll(strings.TrimSuffix(bare, "."), " ", "")
 		for _, u := range units {
 			if slices.ContainsFunc(u.names, func(n string) bool {
@@ -101,8 +101,8 @@ func (m mention) contradicts(spec *Spec) bool {
 
 // check refuses a column whose unit contradicts the Spec. The text is where the file says so.
 func (m mention) check(text string, spec *Spec) error {
-	from := reference.FindStringSubmatch(m.written)
-	withAir := spec.Kind() == roster.Pressure && (absolute.MatchString(text) || from != nil && strings.EqualFold(from[2][:1], "a"))
+	from := reference().FindStringSubmatch(m.written)
+	withAir := spec.Kind() == roster.Pressure && (absolute().MatchString(text) || from != nil && strings.EqualFold(from[2][:1], "a"))
 	switch {
 	case spec.Scale != 0: // a scaled column is in the file's unit no longer
 	case m.contradicts(spec):

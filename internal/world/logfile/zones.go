@@ -2,11 +2,12 @@ package logfile
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 	_ "time/tzdata" // named zones must work on machines that have no zone files
+
+	"example.com/levee/internal/platform/lazy"
 )
 
 var (
@@ -28,15 +29,15 @@ var (
 		"pacific": {"-8", "-7", "America/Los_Angeles"}, "central european": {"+1", "+2", "Europe/Berlin"}, "w. europe": {"+1", "+2", "Europe/Berlin"},
 		"british": {"+0", "+1", "Europe/London"}, "greenwich mean": {"+0", "+0", "UTC"}, "coordinated universal": {"+0", "+0", "UTC"},
 	}
-	zoneInWords = regexp.MustCompile(`(?is)^(.*?)(?: (standard|daylight|summer)(?: savings?)?)?(?: time)?\.?$`)
-	offsetForm  = regexp.MustCompile(`^(?i:UTC|GMT)? ?([+-]) ?(\d\d?)(?::?([0-5]\d)(?::00)?|[.,](\d\d?))?$`)
+	zoneInWords = lazy.Regexp(`(?is)^(.*?)(?: (standard|daylight|summer)(?: savings?)?)?(?: time)?\.?$`)
+	offsetForm  = lazy.Regexp(`^(?i:UTC|GMT)? ?([+-]) ?(\d\d?)(?::?([0-5]\d)(?::00)?|[.,](\d\d?))?$`)
 	// pointMinutes reads what follows an offset's decimal mark. Zones go by quarters of an hour, so 5.5 and 5.30 can only be one.
 	pointMinutes = map[string]int{"": 0, "0": 0, "00": 0, "25": 15, "5": 30, "50": 30, "30": 30, "75": 45, "45": 45}
 
-	offsetInText = regexp.MustCompile(`(?i:UTC|GMT) ?[+-] ?\d+([:.,]\d+)*`)
+	offsetInText = lazy.Regexp(`(?i:UTC|GMT) ?[+-] ?\d+([:.,]\d+)*`)
 	// posixInText matches the names whose sign is the opposite of their offset's: Etc/GMT-1 is UTC+1.
-	posixInText = regexp.MustCompile(`(?i:Etc/GMT)[+-]\d+`)
-	nameInText  = regexp.MustCompile(`[A-Z]\w+(/[A-Z][\w+-]+)+`)
+	posixInText = lazy.Regexp(`(?i:Etc/GMT)[+-]\d+`)
+	nameInText  = lazy.Regexp(`[A-Z]\w+(/[A-Z][\w+-]+)+`)
 	dashes      = strings.NewReplacer("\u2212", "-", "\u2013", "-")
 )
 
@@ -44,7 +45,7 @@ func zoneOf(name string) (*time.Location, error) {
 	if hours, ok := zoneCodes[name]; ok {
 		return time.FixedZone(name, hours*3600), nil
 	}
-	if m := offsetForm.FindStringSubmatch(name); m != nil && whole(m[2]) <= 14 {
+	if m := offsetForm().FindStringSubmatch(name); m != nil && whole(m[2]) <= 14 {
 		if minutes, ok := pointMinutes[m[4]]; ok {
 			return time.FixedZone(name, whole(m[1]+"1")*(whole(m[2])*3600+(whole(m[3])+minutes)*60)), nil
 		}
@@ -61,13 +62,13 @@ func zoneOf(name string) (*time.Location, error) {
 // even if zoneOf cannot read it, so that the file is refused and not taken for UTC.
 func zoneIn(heading string) string {
 	heading = dashes.Replace(strings.Join(strings.Fields(heading), " "))
-	if name := posixInText.FindString(heading); name != "" {
+	if name := posixInText().FindString(heading); name != "" {
 		return "Etc/" + strings.ToUpper(name[len("Etc/"):])
 	}
-	if offset := offsetInText.FindString(heading); offset != "" {
+	if offset := offsetInText().FindString(heading); offset != "" {
 		return offset
 	}
-	for _, word := range slices.Backward(slices.Concat(words(heading), nameInText.FindAllString(heading, -1))) {
+	for _, word := range slices.Backward(slices.Concat(words(heading), nameInText().FindAllString(heading, -1))) {
 		if strings.EqualFold(word, "UTC") || strings.EqualFold(word, "GMT") {
 			return strings.ToUpper(word)
 		}
@@ -76,7 +77,7 @@ func zoneIn(heading string) string {
 		}
 	}
 	for _, phrase := range phrases(heading) {
-		if m := zoneInWords.FindStringSubmatch(phrase); meaningsOf(phrase) != nil || m[2] != "" && !noZone.MatchString(phrase) {
+		if m := zoneInWords().FindStringSubmatch(phrase); meaningsOf(phrase) != nil || m[2] != "" && !noZone().MatchString(phrase) {
 			return phrase
 		}
 	}
@@ -85,7 +86,7 @@ func zoneIn(heading string) string {
 
 // meaningsOf returns the zones that a doubtful code or a name in words may stand for, or nil if it is neither.
 func meaningsOf(zone string) []string {
-	m := zoneInWords.FindStringSubmatch(strings.ToLower(zone))
+	m := zoneInWords().FindStringSubmatch(strings.ToLower(zone))
 	switch region, known := regions[m[1]]; {
 	case !known:
 		return doubtfulCodes[zone]

@@ -149,7 +149,7 @@ func (t *tap) sent(now roster.Time, a *antenna, stub routing.Stub) {
 func (t *tap) genuine(h heardReport, tag keys.Tag) bool {
 	pairs := t.pairs.At(h.slot.Sensor)
 	if *pairs == nil {
-		*pairs = new(keys.NewPairs(t.authority.Sensor(t.plan, h.slot.Sensor)))
+		*pairs = new(keys.NewPairs(t.authority.Sparse(t.plan, h.slot.Sensor)))
 	}
 	return (*pairs).Joint(tag, h.subregion, t.plan.Backups(h.subregion), h.members.Share)
 }

@@ -2,21 +2,21 @@ package watch
 
 import (
 	"fmt"
-	"regexp"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/platform/lazy"
 	"example.com/levee/internal/proto/message"
 )
 
 // plainVersion keeps a captured node's text out of terminals and metric labels.
-var plainVersion = regexp.MustCompile(`^[\w.+()-]{1,64}$`)
+var plainVersion = lazy.Regexp(`^[\w.+()-]{1,64}$`)
 
 // TakeVitals notes those of this process, or of a storage node that it answers for.
 func (w *Watcher) TakeVitals(from message.Addr, v api.Vitals) {
-	if !plainVersion.MatchString(v.Version) {
+	if !plainVersion().MatchString(v.Version) {
 		v.Version = "unknown"
 	}
 	if from == message.ControlAddr(w.index) || from.Role == message.Storage && w.layout.Owned.Contains(from.Index) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -36,19 +37,21 @@ type Shift struct {
 //go:embed report.html
 var pageText string
 
-var page = template.Must(template.New("report").Funcs(template.FuncMap{
-	"dated": func(t api.Time) string { return t.UTC().Format("Mon 2 Jan 2006, 15:04:05") },
-	"add":   func(a, b float64) float64 { return a + b },
-	"km": func(km *float64) string {
-		if km == nil {
-			return "unknown"
-		}
-		return fmt.Sprintf("%.3f", *km)
-	},
-}).Parse(pageText))
+var page = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("report").Funcs(template.FuncMap{
+		"dated": func(t api.Time) string { return t.UTC().Format("Mon 2 Jan 2006, 15:04:05") },
+		"add":   func(a, b float64) float64 { return a + b },
+		"km": func(km *float64) string {
+			if km == nil {
+				return "unknown"
+			}
+			return fmt.Sprintf("%.3f", *km)
+		},
+	}).Parse(pageText))
+})
 
 // Write writes the page.
-func (s *Shift) Write(w io.Writer) error { return page.Execute(w, s) }
+func (s *Shift) Write(w io.Writer) error { return page().Execute(w, s) }
 
 // Clock gives a time as briefly as the report's times allow.
 func (s *Shift) Clock(t api.Time) string {
