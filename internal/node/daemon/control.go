@@ -117,7 +117,7 @@ func (d *Control) Start(ctx context.Context) {
 	d.links.Start(slices.DeleteFunc(d.peers(), d.accept)...)
 	self := message.Addr{Role: message.Control, Index: d.process.Index}
 	go d.indexOldHistory(ctx)
-	go d.process.watchVitals(ctx, d.disk, func(v api.Vitals) {
+	go d.process.watchVitals(ctx, vitalsEvery, d.disk, func(v api.Vitals) {
 		d.node.TakeVitals(d.now(), self, v)
 		d.followUp()
 	})

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,7 +56,8 @@ type Storage struct {
 	site *storage.Site
 	end  *link.End
 	// conns has each session of end.
-	conns map[message.Addr]*transport.Conn
+	conns   []*transport.Conn
+	decoder message.Decoder
 }
 
 // tuneForMany suits a machine that holds hundreds of storage processes.
@@ -67,7 +69,7 @@ var tuneForMany = sync.OnceFunc(func() {
 // StartStorage opens the store and starts the links. The caller then calls Run.
 func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	tuneForMany()
-	d := &Storage{conns: map[message.Addr]*transport.Conn{}}
+	d := new(Storage)
 	var siteErr, endErr error
 	d.siteTimer, siteErr = bell.New(ctx, Now, d.tick)
 	d.endTimer, endErr = bell.New(ctx, steadyNow, d.tick)
@@ -76,8 +78,8 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	}
 	d.end = link.NewEnd(link.Options{
 		Dials:    true,
-		Transmit: func(to message.Addr, packet []byte) { d.conns[to].SendPacket(packet) },
-		Drop:     func(peer message.Addr) { d.conns[peer].Close() },
+		Transmit: func(to message.Addr, packet []byte) { d.connTo(to).SendPacket(packet) },
+		Drop:     func(peer message.Addr) { d.connTo(peer).Close() },
 	})
 	links, err := o.Links(transport.Handler{Up: d.up, Receive: d.receive, Down: d.down})
 	if err != nil {
@@ -91,14 +93,14 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	d.Lock()
 	d.site, err = storage.OpenSite(Now(), storage.Options{
 		Plan: o.Plan, Index: o.Index, Keys: o.Keys, Public: o.Public, Revisions: o.Revisions,
-		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end, Held: d.radio.Held,
+		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end, OutKeepsNothing: true, Held: d.radio.Held,
 	}, d.radio.Port(), o.Open)
 	if err != nil {
 		return nil, err // still locked, so that the disk calls no site
 	}
 	d.Unlock()
 
-	go o.watchVitals(ctx, d.disk, func(v api.Vitals) {
+	go o.watchVitals(ctx, nodeVitalsEvery, d.disk, func(v api.Vitals) {
 		v.BackhaulSent, v.BackhaulReceived = links.Traffic()
 		_, missing := os.Stat(o.SalvageFile)
 		v.SalvageFile = missing == nil
@@ -147,10 +149,14 @@ func (d *Storage) synced(ticket uint64) {
 	d.site.Synced(Now(), ticket)
 }
 
+func (d *Storage) connTo(peer message.Addr) *transport.Conn {
+	return d.conns[slices.IndexFunc(d.conns, func(c *transport.Conn) bool { return c.Peer == peer })]
+}
+
 func (d *Storage) up(c *transport.Conn) {
 	d.Lock()
 	defer d.Unlock()
-	d.conns[c.Peer] = c
+	d.conns = append(d.conns, c)
 	d.end.Up(steadyNow(), c.Peer)
 	d.site.Connected(Now(), c.Peer)
 }
@@ -159,8 +165,10 @@ func (d *Storage) up(c *transport.Conn) {
 func (d *Storage) receive(c *transport.Conn, packet []byte) {
 	d.Lock()
 	defer d.Unlock()
-	for _, m := range d.end.Receive(steadyNow(), c.Peer, packet) {
-		d.site.Receive(Now(), c.Peer, m)
+	for _, frame := range d.end.Frames(steadyNow(), c.Peer, packet) {
+		if m, err := d.decoder.DecodeFrom(c.Peer.Role, frame); err == nil {
+			d.site.Receive(Now(), c.Peer, m)
+		}
 	}
 }
 
@@ -168,6 +176,6 @@ func (d *Storage) down(c *transport.Conn) {
 	d.Lock()
 	defer d.Unlock()
 	d.end.Down(c.Peer)
-	delete(d.conns, c.Peer)
+	d.conns = slices.DeleteFunc(d.conns, func(other *transport.Conn) bool { return other == c })
 	d.site.Disconnected(Now(), c.Peer)
 }

@@ -10,7 +10,8 @@ import (
 	"example.com/levee/internal/platform/release"
 )
 
-const vitalsEvery = 2 * time.Second
+// A storage node looks less often, since each look costs it as much as three probes.
+const vitalsEvery, nodeVitalsEvery = 2 * time.Second, 5 * time.Second
 
 func (p Process) vitals(disk *pebbledisk.Disk) api.Vitals {
 	v := api.Vitals{Version: release.Version(), DamagedStores: len(disk.SetAside())}
@@ -22,13 +23,13 @@ func (p Process) vitals(disk *pebbledisk.Disk) api.Vitals {
 }
 
 // watchVitals reports the process's vitals at once, and then until ctx ends.
-func (p Process) watchVitals(ctx context.Context, disk *pebbledisk.Disk, report func(api.Vitals)) {
+func (p Process) watchVitals(ctx context.Context, every time.Duration, disk *pebbledisk.Disk, report func(api.Vitals)) {
 	for {
 		report(p.vitals(disk))
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(vitalsEvery):
+		case <-time.After(every):
 		}
 	}
 }

@@ -12,11 +12,15 @@ func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 		n.takeTime(p.Now)
 	}
 	n.holdings.probed(n.now, p.Version)
-	status := &message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
+	if n.reply == nil || !n.OutKeepsNothing {
+		n.reply = &message.Message{Status: new(message.Status)}
+	}
+	status := n.reply.Status
+	*status = message.Status{Serial: p.Serial, Version: n.holdings.version, Trouble: n.trouble(), Now: n.hostNow}
 	if status.Holdings, status.Whole = n.holdings.since(p.Version, n.describe); status.Whole {
 		status.Incarnation, status.Chain = n.Incarnation, n.chain
 	}
-	n.Out.Send(from, &message.Message{Status: status})
+	n.Out.Send(from, n.reply)
 	if !p.Standby {
 		n.probedBy(from)
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	Incarnation signedlog.Incarnation
 	Disk        disk.Disk
 	Out         message.Sender
+	// OutKeepsNothing says that Out is done with a message when Send returns.
+	OutKeepsNothing bool
 	// Air hands receipts to the node's gateway.
 	Air func(now roster.Time, receipts []report.Receipt)
 	// Hail has the gateway send a frame for a sensor to acknowledge; see Reached.
@@ -70,6 +72,8 @@ type Node struct {
 	holdings holdings
 	leaders  []leader
 	upkeep   upkeep
+	// reply is that to the last probe.
+	reply *message.Message
 
 	// syncs is the ticket of the last Sync begun, and synced that of the last finished. synced
 	// <= syncs, and unsynced has one entry for each ticket in between.

@@ -96,11 +96,12 @@ func (g *gatherer) change(op int, s *session) (fd int32, _ error) {
 func (g *gatherer) run(found func(sockets int), drained func()) {
 	events, buffer := make([]unix.EpollEvent, gatherAtOnce), make([]byte, maxSealed)
 	var ready int
+	var busy streak
 	poll := func(fd uintptr) (done bool) {
 		var err error
 		ready, err = readyNow(fd, events)
 		found(ready)
-		return ready > 0 || err != nil
+		return busy.note(ready > 0) || err != nil
 	}
 	for g.raw.Read(poll) == nil {
 		for _, event := range events[:max(ready, 0)] {

@@ -18,13 +18,29 @@ type reader struct {
 	err     error
 	attempt func(fd uintptr) (done bool)
 	once    func(fd uintptr)
+	streak  streak
+}
+
+// streak counts the reads since a goroutine last had to wait. With the runtime's monitor
+// thread asleep, a peer that kept one socket full would keep the process from all else.
+type streak int
+
+const longStreak = 16
+
+func (s *streak) note(found bool) bool {
+	if *s++; !found {
+		*s = 0
+	} else if *s%longStreak == 0 {
+		wakeMonitor()
+	}
+	return found
 }
 
 func newReader(raw syscall.RawConn) *reader {
 	r := &reader{raw: raw}
 	r.attempt = func(fd uintptr) bool {
 		r.n, r.err = readNow(fd, r.into)
-		return !errors.Is(r.err, syscall.EAGAIN)
+		return r.streak.note(r.err == nil) || !errors.Is(r.err, syscall.EAGAIN)
 	}
 	r.once = func(fd uintptr) { r.n, r.err = readNow(fd, r.into) }
 	return r

@@ -57,7 +57,7 @@ func addressOf(a netip.AddrPort) address {
 // block, which these cannot. That bookkeeping wakes the monitor thread of an
 // idle process, and costs more than the rest of a probe.
 func readNow(fd uintptr, b []byte) (int, error) {
-	return outcome(syscall.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))))
+	return outcome(syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), 0, 0, 0))
 }
 
 func writeNow(fd uintptr, b []byte, to address) (int, error) {
@@ -68,6 +68,9 @@ func writeNow(fd uintptr, b []byte, to address) (int, error) {
 func readyNow(poller uintptr, events []unix.EpollEvent) (int, error) {
 	return outcome(syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, poller, uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0))
 }
+
+// wakeMonitor makes a call with that bookkeeping.
+func wakeMonitor() { _, _ = outcome(syscall.Syscall(unix.SYS_GETPID, 0, 0, 0)) }
 
 func outcome(n, _ uintptr, errno syscall.Errno) (int, error) {
 	if errno != 0 {

@@ -24,6 +24,8 @@ func addressOf(a netip.AddrPort) address {
 	return sockaddr(a)
 }
 
+func wakeMonitor() {}
+
 func readNow(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
 
 func writeNow(fd uintptr, b []byte, to address) (int, error) {

@@ -30,6 +30,8 @@ type End struct {
 	// heard is when the latest packet came, from anyone.
 	heard  steady.Time
 	packet []byte
+	// Nearly every packet is a probe or its reply. With lone and a session's firstSign, those take no new memory.
+	lone [1][]byte
 }
 
 // NewEnd returns an End with no sessions.
@@ -61,9 +63,12 @@ func (e *End) Send(to message.Addr, m *message.Message) {
 	if s == nil {
 		return
 	}
-	frame := message.Encode(m)
 	class, subregion := m.Class()
-	if class == message.Life && len(frame) <= maxSign {
+	var frame []byte
+	if class == message.Life && len(s.signs) == 0 {
+		frame = s.firstSign[:0]
+	}
+	if frame = message.Append(frame, m); class == message.Life && len(frame) <= maxSign {
 		s.signs = append(s.signs, frame)
 		return
 	}
@@ -80,7 +85,7 @@ func (e *End) Receive(now steady.Time, from message.Addr, encoded []byte) (messa
 	return messages
 }
 
-// Frames is Receive without the decoding. A frame no longer than a packet may point into this one.
+// Frames is Receive without the decoding. The list is valid until the next call, and a frame no longer than a packet may point into this one.
 func (e *End) Frames(now steady.Time, from message.Addr, encoded []byte) (frames [][]byte) {
 	s := e.session(from)
 	if s == nil {
@@ -99,10 +104,13 @@ func (e *End) Frames(now steady.Time, from message.Addr, encoded []byte) (frames
 		frames, ok = s.in.add(p.chunks)
 		s.broken = s.broken || !ok
 	}
-	if p.sign != nil {
-		frames = append(frames, p.sign)
+	if p.sign == nil {
+		return frames
 	}
-	return frames
+	if frames == nil {
+		frames = e.lone[:0]
+	}
+	return append(frames, p.sign)
 }
 
 // Flush transmits all that may go now. It must follow each Send or Receive, or run of them.
@@ -233,11 +241,12 @@ type session struct {
 	// broken is set once the peer has sent what no honest one would.
 	broken bool
 
-	signs    [][]byte
-	out      queues
-	sent     sent
-	received received
-	in       assembly
+	signs     [][]byte
+	firstSign [32]byte
+	out       queues
+	sent      sent
+	received  received
+	in        assembly
 	// window is the End's, unless the peer is much farther than another.
 	window *window
 }

@@ -3,6 +3,7 @@ package message
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/codec"
@@ -48,29 +49,34 @@ var (
 )
 
 // Encode returns a message's frame.
-func Encode(m *Message) []byte {
+func Encode(m *Message) []byte { return Append(nil, m) }
+
+// Append adds a message's frame to a buffer.
+func Append(frame []byte, m *Message) []byte {
 	const usualSize = 32
 	switch {
 	case m.Probe != nil:
-		return m.Probe.appendFrame(make([]byte, 0, usualSize))
+		return m.Probe.appendFrame(slices.Grow(frame, usualSize))
 	case m.Status != nil:
-		return m.Status.appendFrame(make([]byte, 0, usualSize))
+		return m.Status.appendFrame(slices.Grow(frame, usualSize))
 	case m.Relay != nil:
-		return append(binary.AppendVarint(append(make([]byte, 0, usualSize), leadRelay), int64(m.Relay.Node)), Encode(m.Relay.Message)...)
+		return Append(binary.AppendVarint(append(slices.Grow(frame, usualSize), leadRelay), int64(m.Relay.Node)), m.Relay.Message)
 	case m.Asks != nil:
-		frame := append(make([]byte, 0, usualSize*len(m.Asks)), leadAsks)
+		frame = append(slices.Grow(frame, usualSize*len(m.Asks)), leadAsks)
 		for i := range m.Asks {
 			frame = appendEntry(frame, m.Asks[i].Node, m.Asks[i].appendFrame)
 		}
 		return frame
 	case m.Replies != nil:
-		frame := append(make([]byte, 0, usualSize*len(m.Replies)), leadReplies)
+		frame = append(slices.Grow(frame, usualSize*len(m.Replies)), leadReplies)
 		for i := range m.Replies {
 			frame = appendEntry(frame, m.Replies[i].Node, m.Replies[i].appendFrame)
 		}
 		return frame
+	case len(frame) == 0:
+		return codec.Encode(m)
 	}
-	return codec.Encode(m)
+	return append(frame, codec.Encode(m)...)
 }
 
 func appendEntry(frame []byte, node int, appendInner func([]byte) []byte) []byte {
@@ -202,6 +208,22 @@ func entries[T any](r *reader, kind byte, read func(node int, lead byte) T) []T 
 		}
 	}
 	return all
+}
+
+// Decoder is DecodeFrom for a receiver that is done with each probe before it decodes the next. A probe then takes no new memory.
+type Decoder struct {
+	probe   Probe
+	message Message
+}
+
+// DecodeFrom reads an untrusted frame from a process of some role.
+func (d *Decoder) DecodeFrom(sender Role, frame []byte) (*Message, error) {
+	if sender != Control || len(frame) == 0 || frame[0]&maskLead != leadProbe {
+		return DecodeFrom(sender, frame)
+	}
+	r := reader{rest: frame[1:]}
+	d.probe, d.message.Probe = r.probe(frame[0]), &d.probe
+	return &d.message, r.err
 }
 
 // Decode reads an untrusted frame.

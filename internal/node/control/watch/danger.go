@@ -218,7 +218,7 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 // judge holds a rule that is in force against the present. One that has an alarm already is tried for what that leaves uncovered only if due.
 func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, due bool) {
 	met, st := o.metNow(l, r), o.standsAs(l.subregion, r)
-	if st == nil {
+	if st == nil && len(o.calmSince) > 0 {
 		delete(o.calmSince, standingRule{l.subregion, causeOf(r)})
 	}
 	// Growth rests on readings that are known, so it needs no clear view.
