@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/lab/campaign"
-	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/platform/pages"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -72,7 +72,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 			fmt.Fprint(cmd.ErrOrStderr(), o)
 			meter.Add(1)
 		}
-		sim.PreferHugePages()
+		pages.ForSimulations()
 		report, err := campaign.Run(cmd.Context(), options)
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/internal/platform/pages"
 	"example.com/levee/internal/platform/progress"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
@@ -84,7 +85,7 @@ It exits with status 1 if a promise is broken.`,
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		}
 		if float64(subregions*seeds)*options.For.Minutes() >= longRun {
-			sim.PreferHugePages()
+			pages.ForSimulations()
 		}
 		began, total := time.Now(), float64(len(scenarios)*seeds)*options.For.Seconds()
 		meter := newMeter(cmd.ErrOrStderr(), total)

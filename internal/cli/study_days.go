@@ -9,7 +9,7 @@ import (
 
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/lab/study"
-	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/platform/pages"
 )
 
 func studyDaysCommand() *cobra.Command {
@@ -63,7 +63,7 @@ The cases are:
 				}
 			}
 		}
-		sim.PreferHugePages()
+		pages.ForSimulations()
 		return runStudy(cmd, runs, *workers, *asJSON)
 	}
 	return cmd

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/lab/study"
-	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/platform/pages"
 )
 
 // maxStudySeeds bounds --seeds.
@@ -69,7 +69,7 @@ func (f *jobFlags) run(cmd *cobra.Command, jobs []study.Job, saved []string, sum
 	}
 	if len(saved) == 0 {
 		meter := newMeter(cmd.ErrOrStderr(), float64(len(jobs)))
-		sim.PreferHugePages()
+		pages.ForSimulations()
 		err = study.RunMasking(cmd.Context(), jobs, f.workers, func(o study.Outcome) error {
 			meter.Add(1)
 			return take(o)

@@ -74,6 +74,22 @@ func TestACutFromTheRadioShowsInEitherDirection(t *testing.T) {
 	}
 }
 
+func TestWhatTheRadioHasHeldMovesNoDeadline(t *testing.T) {
+	const held = 200 * time.Millisecond
+	r := newRig(t)
+	r.hail = func() {}
+	r.restart()
+	r.node.Held = func() time.Duration { return held }
+	r.well()
+	if took := r.until(message.RadioQuiet, func() { r.node.Hear(r.now, nil) }); took != roster.ContactLimit-held {
+		t.Errorf("a cut shows %v after the node was given the last link ack", took)
+	}
+	r.node.Hear(r.now, r.seal(r.reading(self, 0)))
+	if early, due := r.wait(roster.BatchWait-2*held), r.wait(held); len(early) != 0 || len(due) != 1 {
+		t.Errorf("%d batches went early, and %d by the report's time", len(early), len(due))
+	}
+}
+
 func TestWhatWaitedWhileTheNodeWasHeldUpShowsNoContact(t *testing.T) {
 	r := newRig(t)
 	r.hail = func() {}

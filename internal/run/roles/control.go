@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/daemon"
 	"example.com/levee/internal/node/httpapi"
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/pages"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
@@ -17,6 +18,7 @@ import (
 )
 
 func runControl(ctx context.Context, p *cluster.Process) error {
+	pages.ForSensors(sensorsIn(p.Plan, p.Plan.Followed(p.Self.Index)))
 	d, err := daemon.OpenControl(ctx, daemon.ControlOptions{
 		Process: forDaemon(p), Authority: *p.Keys.Authority,
 		Now: func() roster.Time {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/pages"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/radiohost"
@@ -26,6 +27,7 @@ func openWorld(p *cluster.Process, d *deploy.Directory) (*simulated.World, error
 }
 
 func runRadio(ctx context.Context, p *cluster.Process) error {
+	pages.ForSensors(sensorsIn(p.Plan, p.Radios().Span(p.Self.Index)))
 	world, err := openWorld(p, p.Directory)
 	if err != nil {
 		return err

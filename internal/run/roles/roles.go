@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/daemon"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
 )
 
@@ -35,6 +36,13 @@ func forDaemon(p *cluster.Process) daemon.Process {
 		MachineOf: p.HostOf,
 		OpenDisk:  func(synced func(ticket uint64)) (*pebbledisk.Disk, error) { return openDisk(p, synced) },
 	}
+}
+
+func sensorsIn(plan *roster.Plan, subregions roster.Span) (count int) {
+	for s := range subregions.All {
+		count += plan.Sensors[s]
+	}
+	return count
 }
 
 // controlQueue is how far a control process's disk may fall behind before the process waits for it.

@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/bell"
+	"example.com/levee/internal/platform/pages"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
@@ -23,6 +24,7 @@ import (
 )
 
 func runSensors(ctx context.Context, p *cluster.Process) error {
+	pages.ForSensors(len(p.Keys.Sensors))
 	links, err := p.Links(transport.Handler{})
 	if err != nil {
 		return err
