@@ -27,6 +27,27 @@ func (m *Missed) Join(o *Missed) *Missed {
 	return &Missed{slices.Compact(subregions), min(m.From, o.From), max(m.To, o.To)}
 }
 
+// SpanOf returns the least that covers some entries, or nil.
+func SpanOf(e Entries) (m *Missed) {
+	cover := func(subregion int, taken Time) {
+		if m == nil || !slices.Contains(m.Subregions, subregion) {
+			m = m.Join(&Missed{[]int{subregion}, taken - 1, taken})
+		}
+		m.From, m.To = min(m.From, taken-1), max(m.To, taken)
+	}
+	for _, r := range e.Readings {
+		cover(r.Subregion, r.Time)
+	}
+	for _, p := range e.Pending {
+		cover(p.Subregion, p.Time)
+	}
+	for _, g := range e.Gaps {
+		cover(g.Subregion, g.From)
+		cover(g.Subregion, g.To)
+	}
+	return m
+}
+
 // Lapses follows a stream's events, across breaks too, and notices when the window has
 // passed over a time for which no label vouched. The zero value has seen no event.
 type Lapses struct {
@@ -47,7 +68,7 @@ type vouched struct {
 
 // Note takes the next event. It adds to a label's Missed, once for each lapse, as soon as the part is available again.
 // It returns the spans that the window has passed ahead of the watermark while labels kept coming. A slot
-// that is silent there was never listed as a gap, so they are for Unfilled.
+// that is silent there was never listed as a gap.
 func (c *Lapses) Note(e Event) (unseen []Gap) {
 	if e.Answer != nil {
 		c.begin(e.Answer)
@@ -102,83 +123,4 @@ func (c *Lapses) begin(a *Answer) {
 		c.parts = append(c.parts, part)
 	}
 	c.present = len(a.Subregions)
-}
-
-// Unfilled remembers, by subregion, the span of the gaps that a stream's reader has not been told to query.
-// Their readings may arrive during a break, once the window has passed them. The zero value has none.
-type Unfilled struct {
-	from, to map[int]Time
-}
-
-// Note takes gaps that the reader has been sent, or spans in which it could not be sent any.
-func (u *Unfilled) Note(gaps ...Gap) {
-	for _, g := range gaps {
-		if u.from == nil {
-			u.from, u.to = map[int]Time{}, map[int]Time{}
-		}
-		if from, noted := u.from[g.Subregion]; !noted || g.From < from {
-			u.from[g.Subregion] = g.From
-		}
-		u.to[g.Subregion] = max(u.to[g.Subregion], g.From, g.To)
-	}
-}
-
-// Take returns what to query of a subregion after a break, or nil. The window now begins at start.
-func (u *Unfilled) Take(subregion int, start Time) *Missed {
-	from, noted := u.from[subregion]
-	if !noted || from > start {
-		return nil
-	}
-	if u.to[subregion] > start { // gaps that are still in the window wait for the next break
-		u.from[subregion] = start + 1
-	} else {
-		delete(u.from, subregion)
-	}
-	return &Missed{Subregions: []int{subregion}, From: from - 1, To: start}
-}
-
-// Excused remembers, by subregion, since when a stream has had slots of retired sensors. They are no gaps, yet such a sensor
-// may bring their readings in any break. No count shows whether it has, since another may have been retired
-// meanwhile. So every break leaves them all in doubt. The zero value has none.
-type Excused struct{ parts map[int]excusing }
-
-// excusing says whether a part has had a Retired count, and where the last window began in which it was available before that.
-type excusing struct {
-	counted bool
-	since   Time
-}
-
-// Note takes the parts of a window that begins at start, and the Retired counts of any that are not listed.
-func (x *Excused) Note(start Time, listed []Part, unlisted map[int]int) {
-	if x.parts == nil {
-		x.parts = map[int]excusing{}
-	}
-	var unavailable []int
-	for _, p := range listed {
-		was, noted := x.parts[p.Subregion]
-		if !noted {
-			was.since = start
-		}
-		x.parts[p.Subregion] = excusing{was.counted || p.Retired > 0, was.since}
-		if p.Label == Unavailable {
-			unavailable = append(unavailable, p.Subregion)
-		}
-	}
-	for s, was := range x.parts {
-		switch {
-		case was.counted:
-		case unlisted[s] > 0:
-			x.parts[s] = excusing{true, was.since}
-		case !slices.Contains(unavailable, s):
-			x.parts[s] = excusing{false, start}
-		}
-	}
-}
-
-// InDoubt returns what to query of a subregion after a break, or nil. The window now begins at start.
-func (x *Excused) InDoubt(subregion int, start Time) *Missed {
-	if p := x.parts[subregion]; p.counted && p.since < start {
-		return &Missed{Subregions: []int{subregion}, From: p.since, To: start}
-	}
-	return nil
 }

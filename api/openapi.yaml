@@ -57,9 +57,10 @@ paths:
         - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/gaps"
         - {name: parts, in: query, description: "`all` has each label list every part, and the totals.", schema: {type: string, enum: [all]}}
+        - {name: Last-Event-ID, in: header, description: "The `id` of the last label of an earlier stream, from any replica. What has been missed since comes under `late`, or is named in `missed`.", schema: {type: string, maxLength: 512}}
       responses:
         "200":
-          description: The events, each with one line of JSON as its data.
+          description: The events, each with one line of JSON as its data. A label also has an `id`.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/overview:
@@ -840,7 +841,7 @@ components:
           required: [gone]
           properties:
             gone: {$ref: "#/components/schemas/Entries"}
-            late: {allOf: [{$ref: "#/components/schemas/Entries"}], description: "Readings, and as `pending` their bands, that arrived after the window had passed them. They are no part of the answer, and one may come twice."}
+            late: {allOf: [{$ref: "#/components/schemas/Entries"}], description: "Readings, and as `pending` their bands, that arrived after the window had passed them. After a break, also what the window passed meanwhile, with its other `gaps`. They are no part of the answer, and one may come twice."}
     Labeling:
       description: A stream's events so far add up to an answer that keeps every promise for a query sent at `asked`.
       type: object
@@ -856,6 +857,7 @@ components:
         totals: {$ref: "#/components/schemas/Totals"}
         degraded: {type: boolean, description: "This control process has lost most of its storage nodes, so another may know better."}
         doubts: {type: integer, description: "With `degraded`, as the header `Levee-Doubts`: 8 if the process only lacks a shard that another replica may reach, 16 if it is cut off, 32 more if no storage node and no replica answers it, and 64 more if it hears no other process. Of two degraded streams, follow the one with the lower number."}
+        resuming: {type: boolean, description: More of what the reader missed in its break is still to come.}
         missed:
           description: Readings of these subregions and times may have left the window unsent. Ask `/v1/readings` for them.
           type: object

@@ -17,11 +17,16 @@ const FirstAnswerPatience = time.Minute
 // StreamContentType is that of server-sent events.
 const StreamContentType = "text/event-stream"
 
+// LastEventIDHeader carries StreamQuery.LastEventID.
+const LastEventIDHeader = "Last-Event-ID"
+
 // StreamQuery is a standing query. Its window is always the Last stretch of the clock.
 type StreamQuery struct {
 	Query
 	// AllParts has each label list every part, with its counts, and the totals.
 	AllParts bool
+	// LastEventID, if set, is the ID of the last label of an earlier stream. What has been missed since is sent as Late.
+	LastEventID string
 }
 
 // Values returns the query as URL parameters.
@@ -102,7 +107,8 @@ type Change struct {
 	Entries
 	Gone Entries `json:"gone"`
 	// Late has the readings, and as Pending the bands, that arrived after the window had passed
-	// them. They are no part of the answer, and one may come twice.
+	// them. After a break it also has what the window passed meanwhile, with the other Gaps.
+	// They are no part of the answer, and one may come twice.
 	Late *Entries `json:"late,omitempty"`
 }
 
@@ -128,4 +134,8 @@ type Labeling struct {
 	Doubts Doubts `json:"doubts,omitempty"`
 	// Missed, if set, is what the reader must query, since the stream cannot vouch for having sent it.
 	Missed *Missed `json:"missed,omitempty"`
+	// Resuming says that more of what the reader missed in its break is still to come.
+	Resuming bool `json:"resuming,omitempty"`
+	// ID is that of the event. Any replica takes it as a LastEventID.
+	ID string `json:"-"`
 }

@@ -150,6 +150,7 @@ type request struct {
 	method, path, accept string
 	body                 []byte
 	stream, action       bool
+	lastEventID          string
 	// unread, if set, has the body of a long answer left to be read until this ends.
 	unread context.Context
 }
@@ -307,6 +308,9 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	req.Header.Set(api.ProgressHeader, "1")
 	if c.era != 0 {
 		req.Header.Set(api.EraHeader, strconv.Itoa(c.era))
+	}
+	if r.lastEventID != "" {
+		req.Header.Set(api.LastEventIDHeader, r.lastEventID)
 	}
 	if r.accept != "" {
 		req.Header.Set("Accept", r.accept)

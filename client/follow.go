@@ -55,7 +55,7 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	// A first answer may be slow by nature, so each failure gives the next longer.
 	quiet := time.AfterFunc(min(giveUpAfter, api.LabelPatience+time.Duration(f.failures-1)*time.Second), func() { cancel(errQuiet) })
 	defer quiet.Stop()
-	body, err := f.client.openStream(ctx, s.base, f.path)
+	body, err := f.client.openStream(ctx, s.base, f.path, f.id)
 	if err != nil {
 		return err
 	}
@@ -79,8 +79,8 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	defer opening.Stop()
 	lines := bufio.NewReader(watchedReader{body, quiet, patience})
 	lag := lateness{began: time.Now()}
-	// While it looks for a better server than a degraded one, the first answer waits for its label.
-	comparing, held := f.leftServer != nil && time.Since(f.leftDegraded) < degradedStay, (*api.Answer)(nil)
+	// While it looks for a better server than a degraded one, the first events wait for their label.
+	comparing, held := f.leftServer != nil && time.Since(f.leftDegraded) < degradedStay, []api.Event(nil)
 	for {
 		e, err := readEvent(lines)
 		if err != nil {
@@ -95,18 +95,24 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 		if opening.Stop() {
 			unlabelled.Reset(giveUpAfter + 2*time.Since(lag.began)) // a slow first answer leaves more to catch up on
 		}
+		if e.Answer != nil && f.id == "" && f.broken {
+			f.missStart(e.Answer)
+		}
 		switch {
-		case comparing && e.Answer != nil:
-			held = e.Answer
+		case comparing && e.Label == nil:
+			held = append(held, e)
 			continue
-		case comparing && e.Label != nil && e.Label.Doubts > f.leftDoubts:
+		case comparing && e.Label.Doubts > f.leftDoubts:
 			f.failures = 0
 			return whyLeave(e.Label)
-		case held != nil && !f.hand(ctx, arrival{event: api.Event{Answer: held}}):
-			return context.Cause(ctx)
+		}
+		for _, earlier := range held {
+			if !f.hand(ctx, arrival{event: earlier}) {
+				return context.Cause(ctx)
+			}
 		}
 		if comparing, held = false, nil; e.Label != nil {
-			f.failures, f.missed = 0, f.missed.Join(e.Label.Missed)
+			f.failures, f.missed, f.id = 0, f.missed.Join(e.Label.Missed), e.Label.ID
 			switch late := lag.of(e.Label); {
 			case late > mostLate+lag.backlog && lag.backlog > mostLate: // behind from the start, and losing ground
 				return errTooLarge
@@ -171,8 +177,8 @@ func (l *lateness) of(label *api.Labeling) time.Duration {
 	return age - l.promptest
 }
 
-func (c *Client) openStream(ctx context.Context, base, path string) (io.ReadCloser, error) {
-	resp, err := c.send(ctx, base, request{method: http.MethodGet, path: path, stream: true})
+func (c *Client) openStream(ctx context.Context, base, path, id string) (io.ReadCloser, error) {
+	resp, err := c.send(ctx, base, request{method: http.MethodGet, path: path, stream: true, lastEventID: id})
 	if err != nil {
 		return nil, err
 	}
@@ -207,6 +213,14 @@ func readEvent(lines *bufio.Reader) (e api.Event, err error) {
 		}
 		field, value, _ := bytes.Cut(bytes.TrimSpace(line), []byte(":"))
 		switch string(field) {
+		case "":
+			if e.Label != nil {
+				return e, nil
+			}
+		case "id": // Levee's follows a label's data
+			if e.Label != nil {
+				e.Label.ID = string(bytes.TrimSpace(value))
+			}
 		case "event":
 			name = string(bytes.TrimSpace(value))
 		case "data": // Levee's is always one line
@@ -216,7 +230,9 @@ func readEvent(lines *bufio.Reader) (e api.Event, err error) {
 			case api.ChangeEvent:
 				return e, Decode(value, &e.Change)
 			case api.LabelEvent:
-				return e, Decode(value, &e.Label)
+				if err := Decode(value, &e.Label); err != nil {
+					return e, err
+				}
 			}
 		}
 	}

@@ -27,8 +27,8 @@ type Update struct {
 // after each event. An alarming reading comes the moment that the control
 // center has it; after each label, the answer keeps all five promises.
 //
-// What arrives too late for the window is in a change's Late. If the window has passed over
-// an outage or a break, a label's Missed says what to query.
+// What arrives too late for the window, or passes it during a break, is in a change's Late,
+// at least once. Where the server cannot vouch for that, a label's Missed says what to query.
 //
 // With ErrNoLabel the answer and all its parts become unavailable, and the
 // stream goes on. Any other error is the last, and comes with an empty Update.
@@ -59,25 +59,28 @@ func (c *Client) Stream(ctx context.Context, q api.StreamQuery) iter.Seq2[Update
 // Events is Stream for a caller that adds the events up for itself. When a
 // server dies, hangs or loses its storage nodes, it moves to the next.
 func (c *Client) Events(ctx context.Context, q api.StreamQuery) iter.Seq2[api.Event, error] {
-	return c.events(ctx, q.Subregions, "/v1/readings/stream?"+q.Values().Encode())
+	return c.events(ctx, q.Subregions, "/v1/readings/stream?"+q.Values().Encode(), q.LastEventID)
 }
 
 // EventsAt is to Events what Do is to Query: it takes a path with its parameters.
 func (c *Client) EventsAt(ctx context.Context, path string) iter.Seq2[api.Event, error] {
-	return c.events(ctx, nil, path)
+	return c.events(ctx, nil, path, "")
 }
 
-func (c *Client) events(ctx context.Context, subregions []int, path string) iter.Seq2[api.Event, error] {
+// EventsAfter is EventsAt for a stream that goes on after the label with an ID.
+func (c *Client) EventsAfter(ctx context.Context, path, id string) iter.Seq2[api.Event, error] {
+	return c.events(ctx, nil, path, id)
+}
+
+func (c *Client) events(ctx context.Context, subregions []int, path, id string) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		f := &follower{client: c, subregions: subregions, path: path, arrivals: make(chan arrival)}
+		f := &follower{client: c, subregions: subregions, path: path, id: id, began: time.Now(), arrivals: make(chan arrival)}
 		go f.run(ctx)
 		expiry := time.NewTimer(api.LabelPatience)
 		defer expiry.Stop()
 		var trouble error // the latest since the last label
-		var vigil Vigil
-		began := time.Now()
 		for more := true; more; {
 			select {
 			case <-ctx.Done():
@@ -87,14 +90,12 @@ func (c *Client) events(ctx context.Context, subregions []int, path string) iter
 			case a := <-f.arrivals:
 				switch {
 				case a.err == nil:
-					vigil.Note(a.event) // a server knows nothing of the breaks
 					more = yield(a.event, nil)
 				case final(a.err):
 					yield(api.Event{}, a.err)
 					return
 				default:
 					trouble = a.err
-					vigil.Failed(began)
 				}
 				// Counting from here, the caller's own time is not taken for the server's.
 				// An answer bears a label too, and its connection may break before the next event.
@@ -135,6 +136,22 @@ type follower struct {
 	leftDoubts api.Doubts
 	// missed is from the labels that were passed over.
 	missed *api.Missed
+	// id is that of the latest label.
+	id string
+	// began is when it first tried, and broken says that a try has ended since.
+	began  time.Time
+	broken bool
+}
+
+// missStart takes an answer that comes after a break, with no id to resume from. The window has been moving since the first try.
+func (f *follower) missStart(a *api.Answer) {
+	m := &api.Missed{From: max(a.From-api.Time(time.Since(f.began).Milliseconds())-1, a.Started-1), To: a.From}
+	for _, p := range a.Subregions {
+		m.Subregions = append(m.Subregions, p.Subregion)
+	}
+	if m.From < m.To {
+		f.missed = f.missed.Join(m)
+	}
 }
 
 // retryPause, and up to as much again, passes once every server has failed in
@@ -155,6 +172,7 @@ func (f *follower) run(ctx context.Context) {
 			}
 			f.failures++
 			err := f.follow(ctx, s)
+			f.broken = true
 			answered = answered || f.failures == 0 || refused(err)
 			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
 				return

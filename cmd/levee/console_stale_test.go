@@ -30,13 +30,9 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"a wrong token is no lost server", wrongTokenIsNoLostServer},
 		{"the foot of the page stays still", footStaysStill},
 		{"two files are saved at once", twoFilesAreSavedAtOnce},
-		{"a break is missed from the oldest gap", breakIsMissedFromTheOldestGap},
-		{"a gap outlasts a break", gapOutlastsABreak},
-		{"a retired sensor is back after a break", retiredSensorIsBackAfterABreak},
+		{"a stream resumes, and tells only of what it never showed", streamResumesFromItsLastLabel},
 		{"retired sensors leave their place out of sight", retiredSensorsLeaveTheirPlaceOutOfSight},
 		{"a stream that begins in a break has missed it", streamThatBeginsInABreakHasMissedIt},
-		{"what passed ahead of the watermark is missed after a break", unseenSlotIsMissedAfterABreak},
-		{"a subregion that began in a break is missed", addedSubregionIsMissed},
 		{"a late label is not believed", lateLabelIsNotBelieved},
 		{"labels that stay late begin a new stream", labelsThatStayLateBeginANewStream},
 		{"a followed sensor's state is dated", followedSensorIsDated},
@@ -138,77 +134,31 @@ func twoFilesAreSavedAtOnce(p page, _ running) {
 	p.see("#export-progress", "Saved levee-proof-", "Saved levee-pressure-")
 }
 
-// breakIsMissedFromTheOldestGap has a break that is too short to show in the labels. Times are seconds after the start.
-func breakIsMissedFromTheOldestGap(p page, _ running) {
+// streamResumesFromItsLastLabel has a first stream that breaks off within a label. Times are seconds after the start.
+func streamResumesFromItsLastLabel(p page, _ running) {
 	got := p.await(`
-		const {Standing} = await import('./stream.js'), told = [];
+		const {Standing} = await import('./stream.js'), told = [], end = new AbortController(), real = fetch;
 		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
-		const standing = new Standing(new URLSearchParams(), (m) => told.push([m.subregions, Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
-		const label = (s, second = 'complete') => ({from: at(s - 10), to: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'complete'}, {subregion: 2, label: second}]});
-		const answer = (s, second) => ({...label(s, second), started: at(0), gaps: []});
-		standing.take('answer', answer(30));
-		standing.take('change', {gaps: [{subregion: 2, from: at(26)}, {subregion: 2, from: at(25)}, {subregion: 1, from: at(28)}]});
-		for (let s = 31; s <= 36; s++) standing.take('label', label(s));
-		told.push('break');
-		standing.take('answer', answer(37, 'unavailable'));
-		told.push('available');
-		standing.take('label', label(38));
-		standing.take('label', label(39));
-		// An added subregion is unavailable at first, and has missed nothing.
-		const grown = (data, label) => ({...data, subregions: [...data.subregions, {subregion: 3, label}]});
-		standing.take('answer', grown({...answer(39), from: at(27)}, 'unavailable'));
-		for (let s = 40; s <= 43; s++) standing.take('label', grown({...label(s), from: at(s - 13)}, s < 43 ? 'unavailable' : 'complete'));
+		const head = (s) => ({label: 'complete', started: at(0), from: at(s - 10), to: at(s), asked: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'complete'}]});
+		const event = (name, data, id) => 'event: ' + name + '\ndata: ' + JSON.stringify(data) + (id ? '\nid: ' + id : '') + '\n\n';
+		const row = (s) => ({subregion: 1, sensor: 7, time: at(s), value: 90}), gap = (from, to) => ({subregion: 1, sensor: 9, from: at(from), to: at(to)});
+		const late = (entries) => event('change', {late: entries});
+		const streams = [
+			event('answer', {...head(30), readings: [row(25)], gaps: [gap(21, 27)]}) + event('label', head(30), 'first') + event('label', head(31), 'cut').slice(0, -1),
+			event('answer', head(90)) + late({readings: [row(25)], gaps: [gap(21, 27)]}) + late({readings: [row(40)]}) + late({gaps: [gap(50, 60)]}) +
+				event('label', {...head(90), missed: {subregions: [1], from: at(5), to: at(6)}}, 'second'),
+		];
+		navigator.locks.request = (name, options, use) => use({});
+		fetch = (url, init) => {
+			if (!url.includes('made=up')) return real(url, init);
+			told.push(init.headers['Last-Event-ID'] ?? 'none');
+			if (streams.length === 0) end.abort();
+			return Promise.resolve(new Response(streams.shift()));
+		};
+		await new Standing(new URLSearchParams('made=up'), (m) => told.push([Date.parse(m.from) - start, Date.parse(m.to) - start].join(' '))).follow(end.signal, () => {}, () => {});
 		return told;`)
-	if got != "break,available,2 24999 28000" {
-		p.Errorf("missed: %s", got)
-	}
-}
-
-// gapOutlastsABreak has a gap that is still in the window after one break, and has left it by the next.
-func gapOutlastsABreak(p page, _ running) {
-	got := p.await(`
-		const {Standing} = await import('./stream.js'), told = [];
-		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
-		const standing = new Standing(new URLSearchParams(), (m) => told.push([Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
-		const label = (s) => ({from: at(s - 10), to: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'gaps-explained'}]});
-		const answer = (s, ...gaps) => ({...label(s), started: at(0), gaps: gaps.map((g) => ({subregion: 1, from: at(g), to: at(g)}))});
-		standing.take('answer', answer(30, 21, 24));
-		standing.take('answer', answer(32, 24));
-		for (let s = 33; s <= 36; s++) standing.take('label', label(s));
-		standing.take('answer', answer(37));
-		standing.take('answer', answer(38));
-		return told;`)
-	if got != "20999 22000,20999 27000" {
-		p.Errorf("missed: %s", got)
-	}
-}
-
-// retiredSensorIsBackAfterABreak has it come back in a break in which another is retired, and that one in the next.
-func retiredSensorIsBackAfterABreak(p page, _ running) {
-	got := p.await(`
-		const {Standing} = await import('./stream.js'), told = [];
-		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
-		const standing = new Standing(new URLSearchParams(), (m) => told.push([Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
-		const answer = (s, retired) => ({from: at(s - 10), to: at(s), watermark: at(s - 2), subregions: [{subregion: 1, label: 'complete', retired}], started: at(0), gaps: []});
-		for (const [s, retired] of [[30, 1], [31, 1], [32, 0]]) standing.take('answer', answer(s, retired));
-		return told;`)
-	if got != "20000 21000,20000 22000" {
-		p.Errorf("missed: %s", got)
-	}
-}
-
-// addedSubregionIsMissed has subregion 1 begin early in a break, and subregion 2 within the window that follows it.
-func addedSubregionIsMissed(p page, _ running) {
-	got := p.await(`
-		const {Standing} = await import('./stream.js'), told = [];
-		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
-		const standing = new Standing(new URLSearchParams(), (m) => told.push([m.subregions.join('+'), Date.parse(m.from) - start, Date.parse(m.to) - start].join(' ')));
-		const answer = (s, ...parts) => ({from: at(s - 10), to: at(s), watermark: at(s - 2), started: at(0), gaps: [], subregions: parts.map((p, subregion) => ({subregion, label: 'complete', ...p}))});
-		standing.take('answer', answer(30, {}));
-		standing.take('answer', answer(90, {}, {}, {started: at(85)}));
-		return told.at(-1);`)
-	if got != "0+1 28000 80000" {
-		p.Errorf("missed: %s", got)
+	if got != "none,first,39999 40000,39999 60000,5000 60000,second" {
+		p.Errorf("the ids sent and the times missed: %s", got)
 	}
 }
 
@@ -393,24 +343,8 @@ func streamThatBeginsInABreakHasMissedIt(p page, _ running) {
 		window.fetch = (url, ...rest) => (String(url).includes('last=77s') ? Promise.resolve(new Response('')) : real(url, ...rest));
 		await standing.follow(end.signal, () => {}, () => end.abort());
 		window.fetch = real;
-		standing.lapses.began -= 60000;
+		standing.unshown.began -= 60000;
 		standing.take('answer', {from: at(900), to: at(930), watermark: at(925), subregions: [{subregion: 1, label: 'complete'}], started: at(0), gaps: []});
-		return told;`)
-	if got != "true,true" {
-		p.Errorf("missed: %s", got)
-	}
-}
-
-func unseenSlotIsMissedAfterABreak(p page, _ running) {
-	got := p.await(`
-		const {Lapses} = await import('./missed.js'), told = [];
-		const start = Date.UTC(2030, 0), at = (s) => new Date(start + 1000 * s).toISOString();
-		const lapses = new Lapses((m) => told.push(m.from <= at(100), m.to === at(183)));
-		for (let s = 70; s < 220; s++) {
-			const answer = {from: at(s - 17), to: at(s), watermark: at(s >= 105 && s <= 118 ? 100 : s - 5), subregions: [{subregion: 1, label: 'complete'}], started: at(0), gaps: []};
-			if (s === 70 || s === 200) lapses.noteAnswer(answer);
-			else lapses.noteLabel(answer);
-		}
 		return told;`)
 	if got != "true,true" {
 		p.Errorf("missed: %s", got)

@@ -83,11 +83,11 @@ func (n *missedNotices) flush(stderr io.Writer) {
 // does not move or is very large, it is asked again and again.
 func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[client.Update, error] {
 	return func(yield func(client.Update, error) bool) {
-		var vigil client.Vigil
+		var window polledWindow
 		began := time.Now()
 		pass := func(u client.Update, err error) bool {
 			if err != nil {
-				vigil.Failed(began)
+				window.Failed(began)
 			}
 			return yield(u, err)
 		}
@@ -95,12 +95,12 @@ func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[cl
 			if p := refusal(err); p != nil && p.Status == http.StatusBadRequest {
 				break
 			}
-			if vigil.Note(u.Event); !pass(u, err) {
+			if window.Streamed(u.Event); !pass(u, err) {
 				return
 			}
 		}
 		for tick := time.Tick(f.every); ctx.Err() == nil; {
-			if !f.poll(ctx, c, &vigil, pass) {
+			if !f.poll(ctx, c, &window, pass) {
 				return
 			}
 			select {
@@ -112,7 +112,7 @@ func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[cl
 }
 
 // poll asks once. If that takes as long as a stream's label lasts, it says so meanwhile.
-func (f *queryFlags) poll(ctx context.Context, c *client.Client, vigil *client.Vigil, yield func(client.Update, error) bool) (more bool) {
+func (f *queryFlags) poll(ctx context.Context, c *client.Client, window *polledWindow, yield func(client.Update, error) bool) (more bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -137,7 +137,7 @@ func (f *queryFlags) poll(ctx context.Context, c *client.Client, vigil *client.V
 	}
 	var label api.Labeling
 	if moves := f.query.Last != 0 && f.query.To == 0; moves {
-		label.Missed = vigil.Polled(a)
+		label.Missed = window.Polled(a)
 	}
 	return yield(client.Update{Answer: a, Event: api.Event{Answer: a}}, nil) && yield(client.Update{Answer: a, Event: api.Event{Label: &label}}, nil)
 }

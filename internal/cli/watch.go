@@ -65,7 +65,7 @@ func (w *watcher) update(a *api.Answer) error {
 	}
 	for _, g := range a.Gaps {
 		if g.Band == nil && isNewSilence(g) || g.Band != nil && isNew(api.Gap{Sensor: g.Sensor, Subregion: g.Subregion, From: g.From, Cause: g.Cause, Recovered: g.Recovered}) {
-			fmt.Fprintf(out, "gap      %s  subregion %d  sensor %d  %s  %s: %s\n", gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, w.kind), plain(gapCause(g, w.kind)), plain(g.Reason))
+			printGap(out, w.kind, g)
 		}
 	}
 	w.printNew(out, a.Pending, a.Readings, isNew)
@@ -105,8 +105,15 @@ func (w *watcher) printNew(out io.Writer, pending []api.Pending, readings []api.
 	}
 }
 
-// printLate prints what arrived after the window had passed it.
+func printGap(out io.Writer, kind string, g api.Gap) {
+	fmt.Fprintf(out, "gap      %s  subregion %d  sensor %d  %s  %s: %s\n", gapTime(g), g.Subregion, g.Sensor, bandText(g.Band, kind), plain(gapCause(g, kind)), plain(g.Reason))
+}
+
+// printLate prints what the window has passed already.
 func printLate(out io.Writer, kind string, late *api.Entries) {
+	for _, g := range late.Gaps {
+		printGap(out, kind, g)
+	}
 	for _, p := range late.Pending {
 		fmt.Fprintf(out, "late     %v  subregion %d  sensor %d  %s\n", p.Time, p.Subregion, p.Sensor, bandText(&p.Band, kind))
 	}

@@ -9,7 +9,7 @@ import json
 import os
 import sys
 
-from judging import actions, alarms, commands, console, danger, decisions, doctor, isolation, queries, readiness, recovery, streams, watches, webhook
+from judging import actions, alarms, commands, console, danger, decisions, doctor, isolation, queries, readiness, recovery, resuming, streams, watches, webhook
 from judging.record import Record, load
 
 # Later rules use what earlier ones have noted in the record.
@@ -27,6 +27,7 @@ RULES = [
     streams.streams,
     streams.pace,
     streams.fresh,
+    resuming.resuming,
     watches.watches,
     console.console,
     actions.actions,

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 
+	"example.com/levee/internal/node/arrivals"
 	"example.com/levee/internal/platform/disk"
 )
 
@@ -14,7 +15,7 @@ import (
 var copiedMark = []byte("copied")
 
 // ownMarks begin the keys that tell what one process has done or seen. All others follow from the logs, or are true of the network.
-var ownMarks = []string{"Attended/", "Backup began", "Ending/", "Met", "Pending/", "Revoking/", "Saved revisions", "Webhook/"}
+var ownMarks = []string{arrivals.Prefix, "Attended/", "Backup began", "Ending/", "Met", "Pending/", "Revoking/", "Saved revisions", "Webhook/"}
 
 // MayBeCopied reports whether an empty replica would gain by a copy of the process's disk. It takes no lock.
 func (n *Node) MayBeCopied() bool { return n.Ready() }

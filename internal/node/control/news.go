@@ -2,8 +2,12 @@ package control
 
 import (
 	"example.com/levee/api"
+	"example.com/levee/internal/node/arrivals"
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/node/resume"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Listen has tell called with the news of the owned subregions, as each batch
@@ -19,9 +23,39 @@ func (n *Node) Listen(tell func([]query.News)) {
 // it says nothing of what may be missing.
 func (n *Node) Known(q query.Query) api.Entries {
 	q.Watermark = q.From
+	return n.KnownWithGaps(q)
+}
+
+// KnownWithGaps is Known, but what is missing up to the query's watermark is a gap.
+func (n *Node) KnownWithGaps(q query.Query) api.Entries {
 	var a api.Answer
 	for _, s := range q.Subregions {
 		n.ledger.AppendPart(&a, q, s, ledger.Standing{})
 	}
-	return api.Entries{Pending: a.Pending, Readings: a.Readings}
+	return api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings}
+}
+
+// Arrivals returns the record of when the news came. It takes no lock.
+func (n *Node) Arrivals() *arrivals.Log { return n.ledger.Arrivals() }
+
+// Level says how far the process has told its news, and what other replicas may know besides. It takes no lock.
+func (n *Node) Level() resume.Level { return n.level.Level() }
+
+func (n *Node) dateArrivals() {
+	if n.clock.Verdict() != clock.InStep {
+		return
+	}
+	now, replicas, behind := n.clock.Steady(), []resume.Replica(nil), []roster.Span(nil)
+	for _, p := range n.peers.all {
+		if n.peers.isReplica(p) {
+			prompt := now.Sub(p.heardAt) < heartbeat && now.Sub(p.backAt) > 2*heartbeat && !p.way.Late
+			replicas = append(replicas, resume.Replica{Control: p.addr.Index, InTouch: prompt && n.Ready() && !n.Rejoining()})
+		}
+	}
+	for _, sub := range n.layout.subregions {
+		if h := sub.holders[0]; !h.node.down && h.data.FarAhead() {
+			behind = append(behind, n.Plan.LogsOf(roster.Span{First: sub.index, Last: sub.index}))
+		}
+	}
+	n.level.Review(n.Arrivals().Date(n.clock.Date()), n.layout.owned, replicas, behind)
 }

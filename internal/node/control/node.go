@@ -25,6 +25,7 @@ import (
 	"example.com/levee/internal/node/control/watch"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/resume"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/keys"
@@ -105,6 +106,7 @@ type Node struct {
 	reader   reader
 	carried  *carried.Receiver
 	savings  *local.Savings
+	level    resume.Gauge
 
 	// Passing them on.
 	replicator replicator

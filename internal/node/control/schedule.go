@@ -140,6 +140,7 @@ func (n *Node) everyHeartbeat() {
 	}
 	n.clock.Review(n.Plan, n.ledger)
 	n.clock.publish()
+	n.dateArrivals()
 	n.watcher.WatchClock()
 	n.watchOverrun()
 	n.history.WatchAgreement()

@@ -20,7 +20,7 @@ func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
 		h.Set("Access-Control-Expose-Headers", api.LabelHeader+", "+api.DegradedHeader+", "+api.DoubtsHeader)
 		return false
 	}
-	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+api.LastEventIDHeader)
 	h.Set("Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 	return true

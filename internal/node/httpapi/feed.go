@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/node/resume"
 )
 
 const (
@@ -38,6 +40,8 @@ type feed struct {
 	// ended is closed once err is set.
 	ended chan struct{}
 	err   error
+	// labelledFrom has the sources of the latest label.
+	labelledFrom atomic.Pointer[resume.Sources]
 
 	// These fields are guarded by the lock of feeds.
 	readers int
@@ -48,6 +52,12 @@ type feed struct {
 	events query.Feed
 	memory *admit.Permit
 	posted time.Time
+	// tracker gives each label's position. level is the process's when the feed last read its news, and relayed has the other shards'.
+	tracker resume.Tracker
+	level   resume.Level
+	relayed map[int]resume.Position
+	// untold goes with the next label.
+	untold bool
 	// rounds are those under way, and answers takes them as they end.
 	rounds  int
 	answers chan round
@@ -64,9 +74,10 @@ type feed struct {
 // round is one evaluation of the feed's query.
 type round struct {
 	query.Round
-	answer *api.Answer
-	permit *admit.Permit
-	err    error
+	sources resume.Sources
+	answer  *api.Answer
+	permit  *admit.Permit
+	err     error
 }
 
 // joined is readers whose first answer must be that of a round begun since
@@ -80,6 +91,7 @@ func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, 
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, creator: creator, woken: make(chan struct{}, 1), ended: make(chan struct{}),
 		events: query.Feed{AllParts: q.AllParts}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
+		tracker: resume.Tracker{Plan: fs.server.Plan, Control: fs.server.Index}, relayed: map[int]resume.Position{},
 	}
 }
 
@@ -102,14 +114,19 @@ func (f *feed) run() {
 }
 
 func (f *feed) serve(ctx context.Context) (err error) {
-	relayed := f.followOtherShards(ctx)
+	relayed, shards := f.followOtherShards(ctx)
 	due := time.NewTimer(0)
 	defer due.Stop()
+	awaitsRelays := func() bool { return f.query.LastEventID != "" && f.begun.IsZero() && len(f.relayed) < shards }
+	if awaitsRelays() {
+		due.Reset(relayWait)
+	}
 	for err == nil {
 		select {
 		case <-f.ended:
 			return nil
 		case <-due.C:
+			_, err = f.readNews()
 			f.begin(ctx)
 			due.Reset(query.AskEvery)
 		case r := <-f.answers:
@@ -117,12 +134,13 @@ func (f *feed) serve(ctx context.Context) (err error) {
 			err = f.finish(r)
 			f.cost = f.feeds.server.costOf(&f.resolved) + time.Since(began)
 		case news := <-relayed:
-			f.events.Resume(news.resumed)
-			err = cmp.Or(f.post(f.events.HearLate(news.late), nil), f.post(f.events.Hear(news.Entries), nil))
+			if err = f.hearRelayed(news); f.begun.IsZero() && !awaitsRelays() {
+				due.Reset(0)
+			}
 		case <-f.woken:
 			var joining bool
 			joining, err = f.readNews()
-			if joining {
+			if joining && !awaitsRelays() {
 				due.Reset(time.Until(f.begun.Add(f.joinSpacing())))
 			}
 		}
@@ -133,6 +151,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 // readNews passes on what this shard's ledger has learnt, and reports whether readers wait to join.
 func (f *feed) readNews() (joining bool, err error) {
 	s := f.feeds.server
+	f.level = s.Node.Level()
 	now := s.Now()
 	f.feeds.mu.Lock()
 	q, late := f.unread.Take(f.resolved, now)
@@ -166,7 +185,7 @@ func (f *feed) begin(ctx context.Context) {
 		return
 	}
 	f.rounds++
-	r := round{Round: f.events.Begin()}
+	r := round{Round: f.events.Begin(), sources: f.sources(f.level)}
 	f.feeds.mu.Lock()
 	if len(f.joining) > 0 {
 		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
@@ -187,7 +206,7 @@ func (f *feed) begin(ctx context.Context) {
 // showLife sends a keepAlive, once the state machine has shown that it runs. If that is stuck, the readers move on.
 func (f *feed) showLife() {
 	f.feeds.server.Node.AwaitTurn()
-	f.publish(keepAlive)
+	f.publish(keepAlive, nil)
 }
 
 // ask answers the query as a request of the creator's would be answered.
@@ -246,10 +265,13 @@ func (f *feed) finish(r round) error {
 	if label.Degraded = f.feeds.server.degraded(r.answer); label.Degraded {
 		label.Doubts = f.feeds.server.streamDoubts(r.answer)
 	}
-	if err := f.post(change, label); err != nil {
+	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, r.answer).Text(), untold: f.untold && label.Missed != nil}
+	f.untold = false
+	f.labelledFrom.Store(new(r.sources))
+	if err := f.post(change, &marked); err != nil {
 		return err
 	}
-	return f.open(r.Round, label)
+	return f.open(r.Round, marked)
 }
 
 // checkFresh refuses an answer that was held up, so that a label has most of its life left when it is sent.
@@ -268,32 +290,53 @@ func (f *feed) checkFresh(a *api.Answer) error {
 	return nil
 }
 
-func (f *feed) open(confirmed query.Round, label *api.Labeling) error {
+func (f *feed) open(confirmed query.Round, label feedLabel) error {
 	if len(f.waiting) == 0 || f.waiting[0].first > confirmed {
 		return nil
 	}
 	f.events.Joined()
-	text, err := encode(api.Event{Answer: f.events.Standing()}, api.Event{Label: label})
+	o, err := f.newOpening(label)
 	for ; err == nil && len(f.waiting) > 0 && f.waiting[0].first <= confirmed; f.waiting = f.waiting[1:] {
 		for _, r := range f.waiting[0].readers {
-			r.opening <- opening{text, f.feedChunks.tail}
+			r.opening <- o
 		}
 	}
 	return err
 }
 
+func (f *feed) newOpening(label feedLabel) (o *opening, err error) {
+	s, a := f.feeds.server, f.events.Standing()
+	label.at = 0
+	o = &opening{from: max(a.From, a.Started-1), started: a.Started - 1, missed: map[string][]owed{},
+		label: &feedChunk{label: &label, made: f.posted, next: f.feedChunks.tail}}
+	o.label.ready.Store(true)
+	for _, p := range a.Subregions {
+		if shard := s.Plan.ShardOf(p.Subregion); query.Unanswered(p) && !slices.Contains(o.unanswered, shard) {
+			o.unanswered = append(o.unanswered, shard)
+		}
+	}
+	if o.answer, err = encode(api.Event{Answer: a}); err == nil {
+		o.label.text, err = encode(api.Event{Label: label.Labeling})
+	}
+	return o, err
+}
+
 // post publishes a change and a label, either of which may be nil.
-func (f *feed) post(change *api.Change, label *api.Labeling) error {
-	text, err := encode(api.Event{Change: change}, api.Event{Label: label})
+func (f *feed) post(change *api.Change, label *feedLabel) error {
+	text, err := encode(api.Event{Change: change})
+	if err == nil && label != nil {
+		label.at = len(text)
+		text, err = export.Event(text, api.Event{Label: label.Labeling})
+	}
 	if err == nil && len(text) > 0 {
-		f.publish(text)
+		f.publish(text, label)
 	}
 	return err
 }
 
-func (f *feed) publish(text []byte) {
+func (f *feed) publish(text []byte, label *feedLabel) {
 	f.posted = time.Now()
-	f.feedChunks.add(text, f.posted)
+	f.feedChunks.add(text, label, f.posted)
 }
 
 // encode returns the text of the events that are not empty.

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/levee/internal/node/resume"
 )
 
 // mostBehind is how long after an event was made a reader must have taken it.
@@ -15,6 +17,8 @@ type feedChunk struct {
 	// ready is set once the rest is. next is nil if the feed has ended.
 	ready atomic.Bool
 	text  []byte
+	// label is set if the text ends with one, which still lacks its id.
+	label *feedLabel
 	made  time.Time
 	next  *feedChunk
 }
@@ -37,10 +41,10 @@ func newFeedChunks() *feedChunks {
 	return &feedChunks{tail: new(feedChunk), added: sync.NewCond(new(sync.Mutex))}
 }
 
-func (ps *feedChunks) add(text []byte, now time.Time) {
+func (ps *feedChunks) add(text []byte, label *feedLabel, now time.Time) {
 	p := ps.tail
 	ps.tail = new(feedChunk)
-	p.text, p.made, p.next = text, now, ps.tail
+	p.text, p.label, p.made, p.next = text, label, now, ps.tail
 	ps.release(p)
 }
 
@@ -68,14 +72,17 @@ func (ps *feedChunks) await(p *feedChunk) {
 
 // deliver writes every chunk from p on, until the feed ends, the token is
 // revoked, or the reader has gone or fallen behind. It never leaves one out.
-func (ps *feedChunks) deliver(conn outlet, p *feedChunk, allowed func() bool) {
+func (ps *feedChunks) deliver(conn outlet, p *feedChunk, to *place, allowed func() bool) {
 	for p != nil {
 		ps.await(p)
 		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
 			return
 		}
 		var err error
-		if p, err = writeReady(conn, p); err != nil {
+		if p, err = writeReady(conn, p, to); err != nil || p == nil {
+			return
+		}
+		if to.writeOwed(conn, func(written int) bool { return written == 0 || !p.isReady() }) != nil {
 			return
 		}
 	}
@@ -86,18 +93,26 @@ var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
 // writeReady writes a chunk, and returns the next that it has not written.
 // Small ones that are waiting go in the same write, since that is nearly all
 // of the cost: the busier the server, the less it spends on each event.
-func writeReady(conn outlet, p *feedChunk) (*feedChunk, error) {
-	text, next := p.text, p.next
-	if next.isReady() {
-		room := gathered.Get().(*[16 << 10]byte)
-		defer gathered.Put(room)
-		if len(text) < len(room) {
-			text = append(room[:0], text...)
+func writeReady(conn outlet, p *feedChunk, to *place) (_ *feedChunk, err error) {
+	room := gathered.Get().(*[16 << 10]byte)
+	defer gathered.Put(room)
+	text := room[:0]
+	fits := func(p *feedChunk) bool {
+		if p.label != nil {
+			return len(text)+len(p.text)+resume.LongestID <= len(room)
 		}
-		for ; next.isReady() && len(text)+len(next.text) <= len(room); next = next.next {
-			text = append(text, next.text...)
-		}
+		return len(text)+len(p.text) <= len(room)
 	}
-	_, err := conn.Write(text)
-	return next, err
+	for first := true; err == nil && (first || p.isReady() && fits(p)); first, p = false, p.next {
+		if fits(p) {
+			text = append(text, to.shared(p)...)
+		} else if _, err = conn.Write(to.shared(p)); err != nil {
+			return nil, err
+		}
+		text, err = to.appendOwn(text, p)
+	}
+	if err == nil && len(text) > 0 {
+		_, err = conn.Write(text)
+	}
+	return p, err
 }

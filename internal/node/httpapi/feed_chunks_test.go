@@ -16,7 +16,7 @@ func readerOf(ps *feedChunks) net.Conn {
 	near, far := net.Pipe()
 	first := ps.tail
 	go func() {
-		ps.deliver(near, first, func() bool { return true })
+		ps.deliver(near, first, new(place), func() bool { return true })
 		near.Close()
 	}()
 	return far
@@ -28,10 +28,10 @@ func TestAReaderGetsEveryEventUntilItFallsBehind(t *testing.T) {
 	var want string
 	for i, size := range []int{1, 1, 9000, 9000, 1, 40_000, 1, 1} {
 		text := strings.Repeat(string(rune('a'+i)), size)
-		ps.add([]byte(text), time.Now())
+		ps.add([]byte(text), nil, time.Now())
 		want += text
 	}
-	ps.add(make([]byte, 40_000), time.Now().Add(-mostBehind))
+	ps.add(make([]byte, 40_000), nil, time.Now().Add(-mostBehind))
 	if got := string(must(io.ReadAll(conn))); got != want {
 		t.Errorf("it was sent %d bytes, not the %d before the late event", len(got), len(want))
 	}
@@ -52,7 +52,7 @@ func TestEveryReaderIsWokenWhileOneIsStuck(t *testing.T) {
 			readers.Go(func() { must(io.ReadFull(conn, make([]byte, burst))) })
 		}
 		for range burst {
-			ps.add([]byte{1}, time.Now())
+			ps.add([]byte{1}, nil, time.Now())
 			runtime.Gosched()
 		}
 		readers.Wait()
@@ -83,12 +83,12 @@ func TestWaitingChunksShareAWriteAndAreLeftAsTheyWere(t *testing.T) {
 	ps := newFeedChunks()
 	first, shared := ps.tail, make([]byte, 1, 9)
 	for _, text := range [][]byte{shared, {1}, make([]byte, 16<<10-2), {1}} {
-		ps.add(text, time.Now())
+		ps.add(text, nil, time.Now())
 	}
 	ps.end()
 	open, closed := new(writes), &writes{closed: net.ErrClosed}
 	for _, conn := range []*writes{open, closed} {
-		ps.deliver(conn, first, func() bool { return true })
+		ps.deliver(conn, first, new(place), func() bool { return true })
 	}
 	if !slices.Equal(open.sizes, []int{16 << 10, 1}) || shared[:2][1] != 0 || closed.sizes != nil {
 		t.Errorf("the writes are of %v, and %v with no deadline; the first chunk is %v", open.sizes, closed.sizes, shared[:2])

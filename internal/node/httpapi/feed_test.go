@@ -70,7 +70,7 @@ func readersWaitForARoundBegunAfterThem(t *testing.T, w *world) {
 	f := newIdleFeed(w.servers[0], standing(0, 0))
 	rounds, readers := []query.Round{f.events.Begin()}, []*reader{}
 	for range 3 {
-		r := &reader{opening: make(chan opening, 1)}
+		r := &reader{opening: make(chan *opening, 1)}
 		rounds, readers = append(rounds, f.events.Begin()), append(readers, r)
 		f.waiting = append(f.waiting, joined{[]*reader{r}, rounds[len(rounds)-1]})
 	}
@@ -110,9 +110,9 @@ func onlyOverloadLeavesAFeedRunning(t *testing.T, w *world) {
 	if err := f.finish(round{Round: f.events.Begin(), answer: a}); err == nil || f.told() != "" {
 		t.Errorf("a change is left out: %v", err)
 	}
-	r := &reader{opening: make(chan opening, 1)}
+	r := &reader{opening: make(chan *opening, 1)}
 	f.waiting = []joined{{readers: []*reader{r}}}
-	if f.open(1, new(api.Labeling)) == nil || len(r.opening) > 0 {
+	if f.open(1, feedLabel{Labeling: new(api.Labeling)}) == nil || len(r.opening) > 0 {
 		t.Error("a reader is given half an answer")
 	}
 	f = newIdleFeed(s, standing(0, 0))

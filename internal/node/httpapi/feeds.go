@@ -26,8 +26,8 @@ const (
 // of the same query share its probes, its answers and the text of its events.
 type feeds struct {
 	server *Server
-	// gate shares out the feeds' memory.
-	gate *admit.Gate
+	// gate shares out the feeds' memory, and resent that for what readers missed in a break.
+	gate, resent *admit.Gate
 
 	mu      sync.Mutex
 	byQuery map[feedName]*feed
@@ -48,6 +48,8 @@ func newFeeds(s *Server, mostStreams int) *feeds {
 	limits.Seats, limits.Bytes = mostFeeds, feedBytes
 	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
 		places: streamSeats{limit: mostStreams, byClient: map[admit.Client]int{}}}
+	limits.Bytes = resentBytes
+	fs.resent = admit.New(limits)
 	s.Node.Listen(func(news []query.News) { fs.hear(s.Now(), news) })
 	return fs
 }
@@ -60,6 +62,10 @@ func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
 	}
 	if fs.server.costOf(&resolved) > mostRoundCost {
 		return nil, problem(http.StatusBadRequest, "a stream's query is asked twice a second, and this one is too large for that: ask for a shorter window or fewer subregions")
+	}
+	place, err := fs.server.newPlace(q)
+	if err != nil {
+		return nil, err
 	}
 	q.Subregions = resolved.Subregions
 	name := feedName{q.Values().Encode(), c.duty}
@@ -76,7 +82,7 @@ func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
 			return nil, err
 		}
 	}
-	r := &reader{feed: f, client: c.client, opening: make(chan opening, 1)}
+	r := &reader{feed: f, client: c.client, place: place, opening: make(chan *opening, 1)}
 	f.readers++
 	f.joining = append(f.joining, r)
 	f.wake()

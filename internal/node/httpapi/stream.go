@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -36,6 +37,7 @@ func (s *Server) stream(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
+	q.LastEventID = c.Request.Header.Get(api.LastEventIDHeader)
 	existing := s.Plan.SubregionsAt(s.Now())
 	r, err := s.feeds.join(c, q)
 	if err != nil {
@@ -53,7 +55,7 @@ func (s *Server) stream(c *call) error {
 	}
 	s.keepOpen(c, conn, func() {
 		defer r.leave()
-		r.feed.feedChunks.deliver(conn, next, allowed)
+		r.feed.feedChunks.deliver(conn, next, &r.place, allowed)
 	})
 	return nil
 }
@@ -62,20 +64,29 @@ func (s *Server) stream(c *call) error {
 type reader struct {
 	feed   *feed
 	client admit.Client
+	place  place
 	// opening gets the first events.
-	opening chan opening
+	opening chan *opening
 }
 
-// opening is a whole answer and its label, and where the feed's events go on from there.
+// opening is a whole answer and its label, from which the feed's events go on. Readers who join together share one.
 type opening struct {
-	text []byte
-	next *feedChunk
+	answer []byte
+	label  *feedChunk
+	// The answer has what was taken after from. Nothing was taken until after started.
+	from, started api.Time
+	// unanswered are the shards that it lacks.
+	unanswered []int
+
+	mu sync.Mutex
+	// missed has what its readers are owed, by their ids.
+	missed map[string][]owed
 }
 
 // begin sends the headers and the first answer and, if that was slow, the events that
 // queued behind it. It returns no outlet if the stream ends there.
 func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error) {
-	var o opening
+	var o *opening
 	select {
 	case o = <-r.opening:
 	case <-r.feed.ended:
@@ -83,7 +94,7 @@ func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error)
 	case <-c.Context().Done():
 		return nil, nil, c.Context().Err()
 	}
-	if err := c.permit.Hold(int64(len(o.text))); err != nil {
+	if err := c.permit.Hold(int64(len(o.answer))); err != nil {
 		return nil, nil, err
 	}
 	if c.Method == http.MethodHead {
@@ -94,15 +105,21 @@ func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error)
 	if err != nil {
 		return nil, nil, err
 	}
+	r.place.open(r.feed, o)
+	next := o.label
 	write := func() error {
-		_, err := conn.Write(o.text)
-		for err == nil && o.next.isReady() && time.Since(o.next.made) > caughtUp && allowed() {
-			o.next, err = writeReady(conn, o.next)
+		_, err := conn.Write(o.answer)
+		if err == nil && len(r.place.owed) > 0 {
+			r.place.await()
+			err = r.place.writeOwed(conn, func(written int) bool { return written < bytesBeforeLabel })
+		}
+		for err == nil && (next == o.label || next.isReady() && time.Since(next.made) > caughtUp && allowed()) {
+			next, err = writeReady(conn, next, &r.place)
 		}
 		return err
 	}
 	if c.whileRead(conn.SetWriteDeadline, time.Now().Add(longestOpening), write) != nil {
-		o.next = nil // the reader has gone, and there is nobody to tell
+		next = nil // the reader has gone, and there is nobody to tell
 	}
-	return conn, o.next, nil
+	return conn, next, nil
 }

@@ -142,6 +142,9 @@ func TestStreamEventsFitTheirSchemas(t *testing.T) {
 		}
 		var data any
 		text, blank := strings.TrimPrefix(must(lines.ReadString('\n')), "data: "), must(lines.ReadString('\n'))
+		if name == api.LabelEvent && strings.HasPrefix(blank, "id: ") {
+			blank = must(lines.ReadString('\n'))
+		}
 		if err := errors.Join(json.Unmarshal([]byte(text), &data), schemas[schemaOf[name]].Value.VisitJSON(data)); err != nil || blank != "\n" {
 			t.Fatalf("%s, ended by %q: %.600v", name, blank, err)
 		}

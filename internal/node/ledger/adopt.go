@@ -115,7 +115,7 @@ func (w *writer) addedRun(s int, rs segment.Readings) {
 	if unheard {
 		sub.Tracks[member].hearRun(first, last, func(f fix) { l.hear(id, f) })
 	}
-	for i, scale := 0, l.plan.Scale(id); i < len(rs) && (!unheard || l.listener.tell != nil); i++ {
+	for i, scale := 0, l.plan.Scale(id); i < len(rs) && (!unheard || l.listener.listens()); i++ {
 		r := &rs[i]
 		c := report.Claim{Slot: r.Slot, Band: scale.Band(r.Value), Subregion: s}
 		if w.noteNews(c, &report.Header{X: r.X, Value: r.Value}); !unheard {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/arrivals"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -157,6 +158,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	if err := l.loadKept(); err != nil {
 		return nil, err
 	}
+	l.listener.arrivals = arrivals.Open(plan, d, owned)
 	l.history = openHistory(plan, d, l.paged, l.floor)
 	for s := range l.paged.All {
 		sub := l.subregion(s)
@@ -244,7 +246,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 		l.Stage(s)
 		l.staged = l.saveChunks(l.saveCarried(l.staged, s), s)
 	}
-	l.disk.Write(append(l.staged, changes...)...)
+	l.listener.arrivals.SaveWith(append(l.staged, changes...))
 	l.staged, l.dirtyPages = nil, 0
 
 	l.mu.Lock()

@@ -36,7 +36,8 @@ type Feed struct {
 	// missed goes with the next label.
 	missed *api.Missed
 	lapses api.Lapses
-	breaks breaks
+	// unshown has where the window began when a reader first joined without a part.
+	unshown map[int]api.Time
 }
 
 type news struct {
@@ -99,8 +100,8 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	f.standing, change.Late = next, late
 	label := f.label(a.To)
 	f.lapses.Note(api.Event{Answer: &next})
-	f.breaks.gaps.Note(f.lapses.Note(api.Event{Label: label})...)
-	label.Missed, f.missed = label.Missed.Join(f.missed).Join(f.breaks.missed(r, &next)), nil
+	f.lapses.Note(api.Event{Label: label})
+	label.Missed, f.missed = label.Missed.Join(f.missed).Join(f.passedUnshown(&next)), nil
 	return unlessEmpty(change), label
 }
 

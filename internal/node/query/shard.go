@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -38,8 +39,13 @@ func (s ShardSplit) Merge(whole, reply *api.Answer, detail string) {
 	}
 }
 
+const noShard = "no control process of shard "
+
+// Unanswered reports whether a part is that of a shard which did not answer.
+func Unanswered(p api.Part) bool { return strings.HasPrefix(p.Reason, noShard) }
+
 func (s ShardSplit) unanswered(detail string) string {
-	reason := fmt.Sprintf("no control process of shard %d answered", s.Shard)
+	reason := fmt.Sprintf(noShard+"%d answered", s.Shard)
 	if detail != "" {
 		reason += ": " + detail
 	}

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from common import INF, Json, millis, stamp
-from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, recovery, streams, watches, webhook
+from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, recovery, resuming, streams, watches, webhook
 from judging.record import LOST_TIME, Record
 from judging.truth import within
 
@@ -487,6 +487,13 @@ kept_answer_is("late", "P271", lambda f: {"kept": f["kept"] | {"taken": stamp(mi
 kept_answer_is("renewed", "P272", lambda f: {"readings": f["readings"][1:]}, after_the_true_one=True)
 kept_answer_is("cut_unsaid", "P274", lambda f: {"readings": f["readings"][1:]})
 kept_answer_is("untrue", "P2", lambda f: {"readings": [row | {"value": row["value"] + 1} for row in f["readings"]]})
+
+
+@doctor("P281", resuming.resuming)
+def a_resumed_stream_sends_nothing_late(c: Record) -> Spoiled:
+    if not c.counts.get("late readings of resumed streams, new") or c.said["may-miss"]:
+        return None
+    return c.of("resume") + [dict(e, body=json.dumps(dict(json.loads(e["body"]), late={}))) for e in c.of("event")]
 
 
 def unnoticed(c: Record, scenario: str) -> list[str]:

@@ -1,7 +1,7 @@
 // @ts-check
 // A standing query: its events, added up to an answer.
 import { aborted, get, maxJSON, messageOf, Problem, send, tooLarge, untilMoved } from './api.js';
-import { Lapses } from './missed.js';
+import { Unshown } from './missed.js';
 
 /** @import {Missed} from './missed.js' */
 /** @import {Answer, Gap, Label, Pending, Reading} from './types.js' */
@@ -67,10 +67,10 @@ const keys = {
 
 const lists = /** @type {(keyof typeof keys)[]} */ (Object.keys(keys));
 
-/** Yields each server-sent event's name and data. @param {Response} response @returns {AsyncGenerator<[string, any]>} */
+/** Yields each server-sent event's name, data and id. @param {Response} response @returns {AsyncGenerator<[string, any, string]>} */
 async function* eventsOf(response) {
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  let [partial, name] = ['', ''];
+  let [partial, name, data, id] = ['', '', '', ''];
   for (let piece; (piece = (await reader?.read())?.value);) {
     const lines = piece.split('\n');
     lines[0] = partial + lines[0];
@@ -78,7 +78,12 @@ async function* eventsOf(response) {
     if (partial.length > maxJSON) throw tooLarge();
     for (const line of lines) {
       if (line.startsWith('event:')) name = line.slice(6).trim();
-      else if (line.startsWith('data:')) yield [name, JSON.parse(line.slice(5))];
+      else if (line.startsWith('data:')) data = line.slice(5);
+      else if (line.startsWith('id:')) id = line.slice(3).trim();
+      else if (!line && data) {
+        yield [name, JSON.parse(data), id];
+        data = '';
+      }
     }
   }
 }
@@ -134,7 +139,7 @@ async function takeSeat(signal) {
 /** A tab without a seat rests for so many milliseconds between its queries. */
 const pollPause = 1000;
 
-/** One query's answer, kept up to date. It outlasts any one stream, so that a label lapses and a break is noticed whatever ended that. */
+/** One query's answer, kept up to date. It outlasts any one stream, so that a label lapses and the next one resumes, whatever ended that. */
 export class Standing {
   /**
    * @param {URLSearchParams} query @param {(all: Missed) => void} missed is told whenever more has left the window unseen
@@ -142,13 +147,15 @@ export class Standing {
    */
   constructor(query, missed, shown) {
     this.query = query;
-    this.lapses = new Lapses(missed);
+    this.unshown = new Unshown(missed);
+    /** That of the latest label. */
+    this.id = '';
     this.sum = shown;
   }
 
   /** Asks once for the whole answer. @param {AbortSignal} signal */
-  async ask(signal, timeout = 60000) {
-    const answer = await get('v1/readings', this.query, timeout);
+  async ask(signal) {
+    const answer = await get('v1/readings', this.query, 60000);
     signal.throwIfAborted();
     this.take('answer', answer);
     return answer;
@@ -158,19 +165,19 @@ export class Standing {
   take(name, data) {
     if (name === 'answer') {
       this.sum = new Sum(data);
-      this.lapses.noteAnswer(data);
+      this.unshown.noteAnswer(data, this.id !== '');
     } else if (name === 'change') {
       this.sum?.add(data);
-      this.lapses.noteChange(data);
+      this.unshown.noteChange(data);
     } else if (name === 'label' && this.sum) {
       this.sum.heading = { ...this.sum.heading, ...data };
-      this.lapses.noteLabel(this.sum.heading, data.missed);
+      this.unshown.noteLabel(data);
     }
   }
 
   /**
    * Follows the query until the signal ends it, across breaks and replicas. It throws only if the query is refused.
-   * A tab that gets no seat asks for the whole answer again and again instead.
+   * A tab that gets no seat hangs up once it has caught up, and resumes a little later.
    * @param {AbortSignal} signal @param {(answer: () => Answer) => void} changed
    * @param {(why: string) => void} delayed is told of each failure before the first answer
    */
@@ -191,14 +198,15 @@ export class Standing {
     };
     vouchFor(labelPatience);
 
-    /** @param {AbortSignal} end @param {(patience: number) => void} expect gives the next label so long */
-    const read = async (end, expect) => {
-      expect(60000); // the first answer may be large
-      const response = await send(`v1/readings/stream?${this.query}&parts=all`, { signal: end });
+    /** @param {AbortSignal} end @param {(patience: number) => void} expect gives the next label so long @param {boolean} seated */
+    const read = async (end, expect, seated) => {
+      expect(seated ? 60000 : 10000); // the first answer may be large
+      const response = await send(`v1/readings/stream?${this.query}&parts=all`, { signal: end, headers: this.id ? { 'Last-Event-ID': this.id } : {} });
       const lateness = new Lateness();
-      for await (const [name, data] of eventsOf(response)) {
+      for await (const [name, data, id] of eventsOf(response)) {
         end.throwIfAborted();
         this.take(name, data);
+        if (name === 'label') this.id = id;
         if (name !== 'change') {
           const late = lateness.of(data.asked);
           if (late > mostLate + lateness.backlog || lateness.stuck(late)) throw new Problem(0, behind);
@@ -206,6 +214,7 @@ export class Standing {
           for (const wait of [expect, vouchFor]) wait(labelPatience);
         }
         tell();
+        if (!seated && name === 'label' && !data.resuming) return;
       }
       throw new Problem(0, 'The stream has ended.');
     };
@@ -215,22 +224,17 @@ export class Standing {
       const end = AbortSignal.any([signal, attempt.signal, untilMoved()]);
       let [timer, pause] = [0, 500];
       try {
-        if (await takeSeat(end)) {
-          await read(end, (patience) => {
-            clearTimeout(timer);
-            timer = setTimeout(() => attempt.abort(new Problem(0, noLabel(patience))), patience);
-          });
-        } else {
-          const began = performance.now();
-          await this.ask(signal, 10000);
-          pause = pollPause;
-          vouchFor(pause + labelPatience + performance.now() - began); // the next may take as long as this one
-          tell();
-        }
+        const [seated, began] = [await takeSeat(end), performance.now()];
+        await read(end, (patience) => {
+          clearTimeout(timer);
+          timer = setTimeout(() => attempt.abort(new Problem(0, noLabel(patience))), patience);
+        }, seated);
+        pause = pollPause;
+        vouchFor(pause + labelPatience + performance.now() - began); // the next may take as long as this one
       } catch (error) {
         if (signal.aborted) return;
         if (error instanceof Problem && error.final) throw error;
-        this.lapses.failed = true;
+        this.unshown.broken = true;
         (this.sum ? lapse : delayed)(messageOf(end.reason ?? error));
       } finally {
         clearTimeout(timer);

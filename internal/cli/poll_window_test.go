@@ -1,4 +1,4 @@
-package client
+package cli
 
 import (
 	"reflect"
@@ -13,7 +13,7 @@ func TestASlotThatTheWindowPassedAheadOfTheWatermarkIsMissedAfterABreak(t *testi
 		17 * second: {Subregions: []int{0}, From: silent - 1, To: 183 * second},
 		30 * second: nil, // this window would have listed a gap
 	} {
-		var v Vigil
+		var v polledWindow
 		var got *api.Missed
 		for at := 70 * second; at < 220*second; at += second {
 			watermark := at - 5*second

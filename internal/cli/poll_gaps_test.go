@@ -1,4 +1,4 @@
-package client
+package cli
 
 import (
 	"reflect"
@@ -9,7 +9,7 @@ import (
 )
 
 func TestAGapThatLeftTheWindowIsQueriedAgainAfterABreak(t *testing.T) {
-	var b breaks
+	var b pollGaps
 	begin := func() { b.note(api.Event{Answer: &api.Answer{Subregions: []api.Part{{Subregion: 1}, {Subregion: 2}}}}) }
 	label := func(from api.Time, parts ...api.Part) *api.Missed {
 		l := &api.Labeling{From: from, Subregions: parts}
@@ -35,7 +35,7 @@ func TestAGapThatLeftTheWindowIsQueriedAgainAfterABreak(t *testing.T) {
 }
 
 func TestAGapInTheWindowAtOneBreakIsQueriedAgainAfterTheNext(t *testing.T) {
-	var b breaks
+	var b pollGaps
 	resume := func(from api.Time, gaps ...api.Gap) *api.Missed {
 		b.note(api.Event{Answer: &api.Answer{Subregions: []api.Part{{Subregion: 2}}, Gaps: gaps}})
 		l := &api.Labeling{From: from}
@@ -57,7 +57,7 @@ func TestAGapInTheWindowAtOneBreakIsQueriedAgainAfterTheNext(t *testing.T) {
 // A count that stays, or rises, can hide one sensor's return behind another's retirement. One that is 0 can be that
 // of a sensor which has been enrolled, or has no slot in a short window.
 func TestExcusedSlotsAreQueriedAgainAfterEveryBreakWhateverTheCount(t *testing.T) {
-	var b breaks
+	var b pollGaps
 	label := func(from api.Time, retired int, parts ...api.Part) *api.Missed {
 		l := &api.Labeling{From: from, Subregions: parts, Retired: map[int]int{2: retired}}
 		b.note(api.Event{Label: l})
@@ -85,7 +85,7 @@ func TestExcusedSlotsAreQueriedAgainAfterEveryBreakWhateverTheCount(t *testing.T
 }
 
 func TestARetiredSensorsReturnInABreakIsNotHiddenByAnotherRetirement(t *testing.T) {
-	var b breaks
+	var b pollGaps
 	for from, want := range []*api.Missed{nil, {Subregions: []int{2}, From: 0, To: 1}} {
 		b.note(api.Event{Answer: &api.Answer{From: api.Time(from), Subregions: []api.Part{{Subregion: 2, Retired: 1}}}})
 		l := &api.Labeling{From: api.Time(from), Retired: map[int]int{2: 1}}
@@ -96,7 +96,7 @@ func TestARetiredSensorsReturnInABreakIsNotHiddenByAnotherRetirement(t *testing.
 }
 
 func TestHoweverShortABreakIsWhatTheWindowHasPassedUnvouchedIsMissed(t *testing.T) {
-	var v Vigil
+	var v polledWindow
 	poll := func(to api.Time) *api.Missed {
 		return v.Polled(&api.Answer{From: to - 3000, Watermark: to - 2500, To: to, Subregions: []api.Part{{Subregion: 2}}})
 	}
@@ -109,10 +109,10 @@ func TestHoweverShortABreakIsWhatTheWindowHasPassedUnvouchedIsMissed(t *testing.
 }
 
 func TestAStreamThatBeginsInABreakHasMissedItsStart(t *testing.T) {
-	first := func(v Vigil, started api.Time) *api.Missed {
+	first := func(v polledWindow, started api.Time) *api.Missed {
 		return v.Polled(&api.Answer{Started: started, From: 900_000, Watermark: 925_000, To: 930_000, Subregions: []api.Part{{Subregion: 2}}})
 	}
-	var v Vigil
+	var v polledWindow
 	if m := first(v, 0); m != nil {
 		t.Errorf("with no failure it has missed %+v", m)
 	}

@@ -1,0 +1,35 @@
+package query
+
+import "example.com/levee/api"
+
+// Joined says that readers have been given the standing answer as their first. They lack the news that
+// came while it was made, and the rows of a shard that did not answer. The window may pass both before an answer has them.
+func (f *Feed) Joined() {
+	for i := range f.recent {
+		n := &f.recent[i]
+		if n.joined = true; n.missed != nil && n.missed.To > f.standing.From {
+			f.missed = f.missed.Join(n.missed)
+		}
+	}
+	for _, p := range f.standing.Subregions {
+		if _, noted := f.unshown[p.Subregion]; !noted && p.Label == api.Unavailable && p.Expected == 0 {
+			if f.unshown == nil {
+				f.unshown = map[int]api.Time{}
+			}
+			f.unshown[p.Subregion] = f.standing.From
+		}
+	}
+}
+
+// passedUnshown returns what the window has passed of the parts that some reader's first answer lacked, once an answer has them.
+func (f *Feed) passedUnshown(a *api.Answer) (all *api.Missed) {
+	for i := 0; i < len(a.Subregions) && len(f.unshown) > 0; i++ {
+		p := &a.Subregions[i]
+		if from, noted := f.unshown[p.Subregion]; noted && p.Label != api.Unavailable {
+			if delete(f.unshown, p.Subregion); from < a.From {
+				all = all.Join(&api.Missed{Subregions: []int{p.Subregion}, From: from, To: a.From})
+			}
+		}
+	}
+	return all
+}

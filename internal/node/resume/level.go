@@ -1,0 +1,67 @@
+package resume
+
+import (
+	"sync/atomic"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// settling is how many reviews in a row must find a replica in touch, before this one counts on having had its news.
+const settling = 5
+
+// Level is how one process stands with the other replicas of its shard. It never changes.
+type Level struct {
+	// At is the latest date of its arrivals, or 0.
+	At api.Time
+	// Apart has the replicas that are out of touch, each since when. They may know of what it does not.
+	Apart []Hold
+	// Behind has the subregions of which a backlog that it has yet to read may tell.
+	Behind []roster.Span
+}
+
+// Gauge keeps a process's Level. Only Level may overlap another call.
+type Gauge struct {
+	replicas map[int]contact
+	level    atomic.Pointer[Level]
+}
+
+type contact struct {
+	reviews int
+	at      api.Time
+}
+
+// Replica is another of the shard. It is InTouch if its words come promptly, and this process has caught up.
+type Replica struct {
+	Control int
+	InTouch bool
+}
+
+// Review must follow each dating of the arrivals, about once a second.
+func (g *Gauge) Review(dated roster.Time, owned roster.Span, replicas []Replica, behind []roster.Span) {
+	if g.replicas == nil {
+		g.replicas = map[int]contact{}
+	}
+	l := &Level{At: dated.Stamp(), Behind: behind}
+	for _, r := range replicas {
+		c := g.replicas[r.Control]
+		if c.reviews++; !r.InTouch {
+			c.reviews = 0
+		}
+		if c.reviews >= settling {
+			c.at = l.At
+		} else {
+			l.Apart = append(l.Apart, Hold{First: owned.First, Last: owned.Last, At: c.at, For: Only, Control: r.Control})
+		}
+		g.replicas[r.Control] = c
+	}
+	g.level.Store(l)
+}
+
+// Level returns that of the latest review.
+func (g *Gauge) Level() Level {
+	if l := g.level.Load(); l != nil {
+		return *l
+	}
+	return Level{}
+}
