@@ -13,12 +13,14 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/httpapi/bulletin"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
 
 const (
-	// A process asks its shard's other replicas, the next shard's and any that is silent how they are once a second, and the rest more rarely.
+	// A process asks its shard's other replicas, the next shard's and any that is silent how they are once a second, and the rest
+	// more rarely, or in a wide network hardly at all: see restFromAsking.
 	askReplicaEvery = time.Second
 	askOtherEvery   = 3 * time.Second
 	// askSuspectEvery holds while an alarm may be about to fall due.
@@ -48,11 +50,14 @@ type controlStates struct {
 	// downAt is when each last stopped answering, or being ready, and reaches has what each last said in unreachedHeader.
 	downAt  map[int]time.Time
 	reaches map[int]reach
+	// failedAt is when a call to each shard last got no reply.
+	failedAt map[int]time.Time
+	board    *bulletin.Board
 }
 
 func newControlStates(controls int) *controlStates {
 	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{},
-		kept: map[int]bool{}, exchanged: map[int]bool{}}
+		kept: map[int]bool{}, exchanged: map[int]bool{}, failedAt: map[int]time.Time{}, board: bulletin.New(controls)}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
@@ -65,23 +70,43 @@ func (w *controlStates) all() []api.Control {
 	return slices.Clone(w.states)
 }
 
+func (w *controlStates) isUp(index int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.states[index].State == api.ControlUp
+}
+
+func (w *controlStates) noteFailure(shard int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failedAt[shard] = time.Now()
+}
+
+func (w *controlStates) failedSince(shard int, t time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.failedAt[shard].After(t)
+}
+
 // ask finds out one process's state, and reports whether it answered at all.
 func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	state := api.Control{Control: index, State: api.ControlUp}
 	reply, err := c.Do(ctx, http.MethodGet, "/readyz", nil)
+	var ready http.Header
 	if p := asProblem(err); p != nil {
 		state.State, state.Reason = api.ControlNotReady, p.Detail
 	} else if err != nil {
 		state = unanswered(index)
 	} else {
 		troubles, _ := strconv.ParseUint(reply.Header.Get(troublesHeader), 10, 32) // with none there are none
-		state.Troubles = api.Troubles(troubles)
+		state.Troubles, ready = api.Troubles(troubles), reply.Header
 		w.noteReady(index, reply.Header, time.Now())
 		w.noteReach(index, reply.Header.Get(unreachedHeader), time.Now())
 	}
 	w.note(state, time.Now())
+	w.board.See(index, markOf(state, ready), time.Now())
 	return state.State != api.ControlIsDown
 }
 
@@ -153,6 +178,7 @@ func (s *Server) watchControls(ctx context.Context) {
 	for shard := range s.Plan.Shards() {
 		watchers.Go(func() { s.followRecords(ctx, shard) })
 	}
+	watchers.Go(func() { s.followBulletin(ctx) })
 	watchers.Wait()
 	s.peers.clients().close()
 }
@@ -170,8 +196,10 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 			s.Node.MissedControl(s.Now(), index)
 		}
 	}
+	near := shard == s.shard || shard == (s.shard+1)%s.Plan.Shards()
 	var shared *revision.State
 	for answeredAt := time.Now(); ctx.Err() == nil; {
+		askedAt := time.Now()
 		answers := s.awaitControl(ctx, index, answeredAt, func() { tell(false) })
 		if tell(answers); answers {
 			if answeredAt = time.Now(); shared != s.Node.Revisions.State() {
@@ -182,12 +210,15 @@ func (s *Server) watchControl(ctx context.Context, index int) {
 		switch {
 		case !answers && time.Since(answeredAt) < 2*control.ControlDownAfter:
 			every = askSuspectEvery
-		case !answers, shard == s.shard, shard == (s.shard+1)%s.Plan.Shards():
+		case !answers, near, s.peers.states.board.IsHub(time.Now()):
 			every = askReplicaEvery
 		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(every):
+		}
+		if !near && (shared != nil || !answers) {
+			s.restFromAsking(ctx, index, answers, askedAt)
 		}
 		if answers && time.Since(answeredAt) > askOtherEvery {
 			answeredAt = time.Now().Add(-askOtherEvery) // it has not been asked meanwhile
@@ -205,6 +236,7 @@ func (s *Server) awaitControl(ctx context.Context, index int, answeredAt time.Ti
 			return answered
 		case <-time.After(max(askSuspectEvery, control.ControlDownAfter-time.Since(answeredAt))):
 			s.peers.states.note(unanswered(index), time.Now())
+			s.peers.states.board.See(index, markOf(unanswered(index), nil), time.Now())
 			overdue()
 		}
 	}

@@ -32,20 +32,31 @@ func (s *Server) unready() error {
 }
 
 func (s *Server) readiness(c *call) error {
+	if err := s.describeReadiness(c.header()); err != nil {
+		return err
+	}
+	return c.text("text/plain", "ready\n")
+}
+
+// describeReadiness sets the headers that other control processes read, or says why this one is not ready.
+func (s *Server) describeReadiness(h http.Header) error {
 	if err := s.unready(); err != nil {
 		return err
 	}
-	c.header().Set(startHeader, s.peers.states.ownStart)
+	h.Set(startHeader, s.peers.states.ownStart)
+	if s.Plan.Shards() >= wideFrom {
+		h.Set(recordsHeader, s.recordsMark())
+	}
 	if shards := s.peers.states.unreached(s.Plan); shards != "" {
-		c.header().Set(unreachedHeader, shards)
+		h.Set(unreachedHeader, shards)
 	}
 	if troubles := s.ownVitals().Troubles; troubles != 0 {
-		c.header().Set(troublesHeader, strconv.Itoa(int(troubles)))
+		h.Set(troublesHeader, strconv.Itoa(int(troubles)))
 	}
 	if s.Node.MayHaveLostRevisions() {
-		c.header().Set(refilledHeader, "true")
+		h.Set(refilledHeader, "true")
 	}
-	return c.text("text/plain", "ready\n")
+	return nil
 }
 
 // health caches for 20 ms whether fewer than half of the shard's storage nodes are up, and of which subregions a peer may have more.

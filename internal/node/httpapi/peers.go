@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -179,6 +180,9 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 	reply, err := other.post(ctx, path, body)
 	if err != nil {
 		p.failures.Inc()
+		if patience >= p.patience && asProblem(err) == nil && !errors.Is(err, context.Canceled) {
+			p.states.noteFailure(shard)
+		}
 		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)
 		return err
 	}

@@ -112,6 +112,7 @@ var privateRoutes = []route{
 	shardNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
+	{"POST", bulletinPath, operator, false, (*Server).postBulletin},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
 	{"POST", revision.ProposePath, operator, false, (*Server).takeProposal},

@@ -123,6 +123,8 @@ type Server struct {
 	life    uint64
 	records *records
 	keeper  *keeper.Keeper
+	// alarmed is what alarmedControls returned at the last bulletin.
+	alarmed atomic.Pointer[[]string]
 	// granting is held while a token is added.
 	granting sync.Mutex
 	// backingUp is held while a copy of the store exists.

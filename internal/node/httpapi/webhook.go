@@ -22,10 +22,14 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Told: notices.told, Whole: notices.whole, Partial: notices.partial,
 		Era: int(s.Node.Revisions.State().Era), Restores: s.restores, Began: func() api.Time { return notices.began }, Record: record, Words: record, Log: s.Log, Now: s.trueTime,
-		// A record reaches the other replica by way of a storage node.
-		Hold:  alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline,
+		Hold:  s.webhookHold(),
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
 	})
+}
+
+// webhookHold allows for a record to reach the other replica by way of a storage node.
+func (s *Server) webhookHold() time.Duration {
+	return alarm.Gather + 500*time.Millisecond + 2*s.Plan.Deadline
 }
 
 func (s *Server) restores() (all []webhook.Restore) {
@@ -65,6 +69,9 @@ type incidentNotices struct {
 	// began is as in webhook.Options, and is known once the process has been ready since started.
 	began   api.Time
 	started time.Time
+	// stirred is when the process last had a new entry, of which it has so many, or an incident of its own last changed.
+	stirred time.Time
+	entries int
 	// turn is how far the index has been read. past has closed incidents that may have yet to be told, the newest last.
 	turn int
 	past []*alarm.Listed
@@ -92,6 +99,9 @@ func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 	standing := func(e alarm.Episode) bool { return slices.ContainsFunc(e.IDs(), s.webhook.Owes) }
 	news, turn := s.alarmIndex().Since(st.turn)
 	for _, l := range news {
+		if slices.ContainsFunc(l.Incident, own) {
+			st.stirred = time.Now()
+		}
 		switch ours := l.Incident.Closed() >= since && slices.ContainsFunc(l.Incident, own); {
 		case ours && l.Open() || slices.ContainsFunc(l.Incident, standing):
 			st.telling = append(st.telling, l)
@@ -156,15 +166,20 @@ func (st *incidentNotices) partial(a *api.Alarm) bool {
 	return slices.ContainsFunc(s.severed(), func(shard int) bool { return st.silent[shard] })
 }
 
-// refresh asks the other shards for their news.
+// refresh asks the other shards for their news. Unless a notice may be about to go, the bulletin will do for the far ones.
 func (st *incidentNotices) refresh(ctx context.Context) {
 	s := st.server
 	st.heard[s.shard] = true
 	if own, _ := s.Node.Entries(); len(own) == 0 {
 		return
+	} else if len(own) != st.entries {
+		st.entries, st.stirred = len(own), time.Now()
 	}
 	var others sync.WaitGroup
-	for shard := range s.records.mirrors {
+	for shard, m := range s.records.mirrors {
+		if far := max(shard-s.shard, s.shard-shard) > 1; far && m.current.Load() && time.Since(st.stirred) > 2*s.webhookHold() && !st.silent[shard] {
+			continue
+		}
 		// A shard out of reach must not hold up this one's alarms.
 		others.Go(func() {
 			_, err := s.readShard(ctx, shardNews, admit.Client{Name: "webhook", Duty: true}, shard)
