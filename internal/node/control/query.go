@@ -68,6 +68,11 @@ func (n *Node) begin(now roster.Time, t *PendingQuery) *PendingQuery {
 	return t
 }
 
+// For returns the ready query with other terms. Those must be about the same subregions, and have arrived before it began.
+func (t *PendingQuery) For(q query.Query) *PendingQuery {
+	return &PendingQuery{node: t.node, query: q, arrived: t.arrived, parts: t.parts}
+}
+
 // Queued reports whether Begin left the node as it was, with nothing to send and the same Due.
 func (t *PendingQuery) Queued() bool { return t.queued }
 

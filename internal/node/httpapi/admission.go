@@ -45,8 +45,12 @@ func (c *call) clientOf(path string) admit.Client {
 
 // onBehalfOf returns the parameters by which another shard knows a call's client.
 func onBehalfOf(who admit.Client) string {
-	const longest = 500 // a User-Agent may fill the headers, and must not make this call too long
-	return url.Values{"client": {who.Name[:min(len(who.Name), longest)]}, "duty": {strconv.FormatBool(who.Duty)}}.Encode()
+	return url.Values{"client": {shortName(who)}, "duty": {strconv.FormatBool(who.Duty)}}.Encode()
+}
+
+func shortName(who admit.Client) string {
+	const longest = 500 // a User-Agent may fill the headers, and must not make a call too long
+	return who.Name[:min(len(who.Name), longest)]
 }
 
 // awaiting counts the queries that wait for storage nodes or for a core.

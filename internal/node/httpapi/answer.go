@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"iter"
 	"net/http"
 	"slices"
 	"sync"
@@ -41,17 +42,26 @@ var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c
 		return nil, err
 	}
 	defer c.permit.Rest()
-	a, err := s.gather(c, q.Query, nil, min(q.MaxEntries, maxEntries))
+	pending, err := s.await(c, q.Query)
+	if err != nil {
+		return nil, err
+	}
+	return s.share(c, pending, q)
+}}
+
+// share is gatherParts for another process, and sets the headers by which that chooses between replicas.
+func (s *Server) share(c *call, pending *control.PendingQuery, q shardQuery) (*api.Answer, error) {
+	a, err := s.gatherParts(c, pending, q.Query, nil, min(q.MaxEntries, maxEntries))
 	if err != nil {
 		return nil, err
 	}
 	if c.clockTrouble != nil && slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable }) {
 		return nil, c.clockTrouble // it has been put right since, but nothing has checked the query's dates
 	}
-	c.header().Set(api.LabelHeader, string(a.Label))
+	c.header().Set(api.LabelHeader, string(a.Label.Worse(api.Label(c.header().Get(api.LabelHeader)))))
 	s.markDegraded(c, a)
 	return a, nil
-}}
+}
 
 // slowestSplit is how many times its expected cost another shard may take, as for a flood.
 const slowestSplit = 100
@@ -68,25 +78,47 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, lim
 	if err != nil {
 		return nil, err
 	}
-	s.date(c, &q)
 	if s.ownsAll(q.Subregions) {
+		s.date(c, &q)
 		return s.gather(c, q, shared, limit)
 	}
-	return query.Settle(s.Plan, q, func(q query.Query) (*api.Answer, error) { return s.answerAcross(c, q, cost, limit) })
+	dated := false
+	return query.Settle(s.Plan, q, func(again query.Query) (*api.Answer, error) {
+		if q.Sparing = again.Sparing; !dated {
+			if dated = true; s.mayBatch(&q, cost) {
+				return s.answerBatched(c, &q, limit)
+			}
+			s.date(c, &q)
+		}
+		return s.answerAcross(c, q, cost, limit)
+	})
 }
 
 // answerAcross merges the answers of the query's shards.
 func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration, limit int) (*api.Answer, error) {
 	shares := shardAnswer.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) shardQuery {
-		// A reply is read before it can be charged to the client, so each has a size limit of
-		// its own.
-		return shardQuery{s.partOf(q, subregions), min(limit, 4*maxEntries*len(subregions)/len(q.Subregions))}
+		return s.shareOf(q, subregions, limit)
 	})
 	if err := c.permit.Work(c.Context()); err != nil {
 		return nil, err
 	}
-	a := emptyAnswer(&q)
-	for _, sh := range shares {
+	return s.mergeAll(c, &q, 0, limit, slices.Values(shares))
+}
+
+// shareOf is partOf with a size limit of its own, since a reply is read before it can be charged to the client.
+func (s *Server) shareOf(q query.Query, subregions []int, limit int) shardQuery {
+	share := shardQuery{s.partOf(q, subregions), min(limit, 4*maxEntries*len(subregions)/len(q.Subregions))}
+	first, _ := slices.BinarySearch(q.Bordering, subregions[0])
+	end, _ := slices.BinarySearch(q.Bordering, subregions[len(subregions)-1]+1)
+	share.Bordering = q.Bordering[first:end]
+	return share
+}
+
+// mergeAll joins the shards' answers, which have at least so many rows. The caller holds a core.
+func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.Seq[splitCall[*api.Answer]]) (*api.Answer, error) {
+	a := emptyAnswer(q)
+	a.Readings = slices.Grow(a.Readings, rows)
+	for sh := range shares {
 		if err := s.merge(a, sh); err != nil {
 			return nil, err
 		}
@@ -164,6 +196,11 @@ func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int)
 	if err != nil {
 		return nil, err
 	}
+	return s.gatherParts(c, pending, q, shared, limit)
+}
+
+// gatherParts is gather for a query that is ready, and has a core.
+func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Query, shared *excerpt.List, limit int) (*api.Answer, error) {
 	if s.costOf(&q) >= longCost {
 		return s.gatherLong(c, pending, q, limit)
 	}

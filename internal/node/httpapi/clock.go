@@ -15,7 +15,7 @@ import (
 var servedOnWrongClock = map[string]bool{
 	"/v1/status": true, "/v1/alarms": true, "/v1/actions": true,
 	shardPrefix + "records": true, shardPrefix + "news": true, shardPrefix + "alarm-action": true,
-	shardPrefix + "answer": true, shardPrefix + "trends": true,
+	shardPrefix + "answer": true, shardPrefix + "answers": true, shardPrefix + "trends": true,
 }
 
 // refuseOnWrongClock refuses a request that a wrong clock could spoil, so that the

@@ -16,6 +16,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -189,9 +190,16 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 	if marked, ok := out.(markedReply); ok {
 		out, *marked.degraded = marked.out, reply.Header.Get(api.DegradedHeader) != ""
 	}
-	if a, ok := out.(**api.Answer); ok {
-		*a = new(api.Answer)
-		return reply.Answer(*a)
+	return decodeReply(reply, out)
+}
+
+func decodeReply(reply *client.Reply, out any) error {
+	switch out := out.(type) {
+	case **api.Answer:
+		*out = new(api.Answer)
+		return reply.Answer(*out)
+	case binaryReply:
+		return codec.DecodeOwn(reply.Body, out)
 	}
 	return client.Decode(reply.Body, out)
 }
@@ -206,7 +214,7 @@ func (p *peers) askProcess(ctx context.Context, index int, path string, in, out 
 	if err != nil {
 		return err
 	}
-	return client.Decode(reply.Body, out)
+	return decodeReply(reply, out)
 }
 
 // check finds out one process's state, and reports whether it answered at all.

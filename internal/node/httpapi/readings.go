@@ -33,6 +33,13 @@ type asked struct {
 	resolved query.Query
 }
 
+// sliding returns the query for a caller that takes the window from the answer.
+func (q *asked) sliding() query.Query {
+	resolved := q.resolved
+	resolved.Sliding = q.Last != 0
+	return resolved
+}
+
 func (s *Server) parseQuery(params url.Values) (q asked, err error) {
 	if err := s.resolveStretches(params); err != nil {
 		return q, err
@@ -124,7 +131,7 @@ func (s *Server) readings(c *call) error {
 			excerptLists.Put(shared)
 		}()
 	}
-	a, err := s.answerSharing(c, q.resolved, shared, s.longFrom)
+	a, err := s.answerSharing(c, q.sliding(), shared, s.longFrom)
 	if err != nil {
 		if p := asProblem(err); p != nil && p.Type == api.TooManyProblem {
 			if shared != nil {
@@ -198,7 +205,7 @@ func (s *Server) overview(c *call) error {
 		return err
 	}
 	q.resolved.CountUpTo = q.resolved.To
-	a, err := s.answer(c, q.resolved)
+	a, err := s.answer(c, q.sliding())
 	if err != nil {
 		return err
 	}

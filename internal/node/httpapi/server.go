@@ -123,6 +123,7 @@ type Server struct {
 	life    uint64
 	records *records
 	keeper  *keeper.Keeper
+	batches batches
 	// alarmed is what alarmedControls returned at the last bulletin.
 	alarmed atomic.Pointer[[]string]
 	// granting is held while a token is added.
@@ -143,6 +144,8 @@ func New(o Options) (*Server, error) {
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
 	s.life, s.longFrom, s.pieceRows = rand.Uint64(), longFrom, pieceRows
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
+	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
+	s.batches.lanes.Run = s.runBatch
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {

@@ -49,9 +49,12 @@ func (op shardCall[In, Out]) route() route {
 		if err != nil {
 			return err
 		}
-		if a, ok := any(out).(*api.Answer); ok {
+		switch out := any(out).(type) {
+		case *api.Answer:
 			markRoundTrip(c, s.Node.RoundTrip())
-			return c.writeParts(a)
+			return c.writeParts(out)
+		case binaryReply:
+			return c.writeBinary(out)
 		}
 		return c.writeJSON(c.shareStatus(), out)
 	}}

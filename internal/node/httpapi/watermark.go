@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/query"
@@ -25,9 +26,26 @@ func (s *Server) date(c *call, q *query.Query) {
 	q.Unchecked = s.Node.Unchecked(s.Now())
 }
 
+// dateBatch is date for some queries whose shards have made their offers.
+func (s *Server) dateBatch(queries []batched, offers []splitCall[[]roster.Time]) {
+	now := s.Now()
+	unchecked := s.Node.Unchecked(now)
+	silent := slices.ContainsFunc(offers, func(sh splitCall[[]roster.Time]) bool { return sh.err != nil || len(sh.out) != len(queries) })
+	for i := range queries {
+		q := &queries[i]
+		if q.Unchecked = unchecked; silent {
+			continue
+		}
+		q.Watermark = query.Instant(now.Stamp())
+		for _, sh := range offers {
+			q.Watermark = min(q.Watermark, sh.out[i])
+		}
+	}
+}
+
 // partOf returns what one shard is asked of a query, at the moment when it is sent.
 func (s *Server) partOf(q query.Query, subregions []int) query.Query {
-	if q.Subregions = subregions; !s.ownsAll(subregions) {
+	if q.Subregions, q.Sliding = subregions, false; !s.ownsAll(subregions) {
 		q.Sent = s.Now()
 	}
 	return q

@@ -22,6 +22,8 @@ type Query struct {
 	Subregions          []int
 	Filter              Filter
 	From, To, Watermark roster.Time
+	// Sliding says that a window of the same length which ends a little later would do as well.
+	Sliding bool `json:",omitempty"`
 	// AllGaps also lists missing readings whose band proves them out of range.
 	AllGaps bool
 	// CountUpTo, unless it is zero, has the rows up to that time counted in the answer's Tallies, and not listed.
@@ -45,6 +47,14 @@ type Query struct {
 type Latest struct {
 	Top     int
 	ByPlace bool
+}
+
+// EndAt moves the window, and keeps its length.
+func (q *Query) EndAt(to roster.Time) {
+	if q.CountUpTo != 0 {
+		q.CountUpTo += to - q.To
+	}
+	q.From, q.To = q.From+to-q.To, to
 }
 
 // DatedWrongly reports whether a process whose checked clock reads now must refuse the query. It must

@@ -1,0 +1,219 @@
+package export
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"example.com/levee/api"
+)
+
+// The packed form carries an answer's label and lists between control processes of one release. It is never stored.
+// It has none of Arrow's fixed cost, and takes a quarter of its bytes.
+
+// finest is the parts of a km to which places are usually rounded.
+const finest = 10_000
+
+// AppendPacked appends the packed form of an answer.
+func AppendPacked(buf []byte, a *api.Answer) []byte {
+	p := packer{buf: buf}
+	p.answer(a)
+	return p.buf
+}
+
+// ReadPacked replaces the label and the lists of a, and reuses their room.
+func ReadPacked(packed []byte, a *api.Answer) error {
+	p := packer{buf: packed, reads: true}
+	if p.answer(a); p.broken || len(p.buf) > 0 {
+		return errors.New("the reply is not a packed answer")
+	}
+	return nil
+}
+
+// PackedRows returns how many readings a packed answer has.
+func PackedRows(packed []byte) int { return (&packer{buf: packed, reads: true}).length(0) }
+
+// packer appends to buf, or reads from it. Both take the same walk, so they cannot disagree.
+type packer struct {
+	buf           []byte
+	reads, broken bool
+	// texts are those that have been given in full.
+	texts []string
+}
+
+func (p *packer) answer(a *api.Answer) {
+	packList(p, &a.Readings, func(r, last *api.Reading) {
+		packStep(p, &r.Sensor, last.Sensor)
+		packStep(p, &r.Subregion, last.Subregion)
+		packStep(p, &r.Time, last.Time)
+		p.decimal(&r.Value, 10)
+		p.decimal(&r.KM, finest)
+	})
+	packText(p, &a.Label)
+	packList(p, &a.Subregions, func(part, last *api.Part) {
+		packStep(p, &part.Subregion, last.Subregion)
+		packStep(p, &part.Started, last.Started)
+		packText(p, &part.Label)
+		packText(p, &part.Reason)
+		for _, count := range [...]*int{&part.Expected, &part.Delivered, &part.WitnessedOnly, &part.Silent, &part.OutOfRange, &part.Retired} {
+			packStep(p, count, 0)
+		}
+	})
+	packList(p, &a.Gaps, p.gap)
+	packList(p, &a.Pending, func(e, last *api.Pending) {
+		packStep(p, &e.Sensor, last.Sensor)
+		packStep(p, &e.Subregion, last.Subregion)
+		packStep(p, &e.Time, last.Time)
+		p.optional(&e.Band[0], &e.Band[1], &e.KM)
+	})
+	packList(p, &a.Counted, func(c, last *api.Counted) {
+		packStep(p, &c.Sensor, last.Sensor)
+		packStep(p, &c.From, last.From)
+		packStep(p, &c.To, c.From)
+		p.flags(&c.Missing, &c.OutOfRange, &c.Heard)
+	})
+	packList(p, &a.Tallies, func(t, last *api.Tally) {
+		packStep(p, &t.Subregion, last.Subregion)
+		packStep(p, &t.Readings, 0)
+		packStep(p, &t.Newest, last.Newest)
+		p.decimal(&t.Lowest, 10)
+		p.decimal(&t.Highest, 10)
+	})
+}
+
+func (p *packer) gap(g, last *api.Gap) {
+	packStep(p, &g.Sensor, last.Sensor)
+	packStep(p, &g.Subregion, last.Subregion)
+	packStep(p, &g.From, last.From)
+	packStep(p, &g.To, g.From)
+	packStep(p, &g.Witnesses, 0)
+	packText(p, &g.Cause)
+	packText(p, &g.Reason)
+	p.optional(&g.KM, &g.Value)
+	banded := g.Band != nil
+	if p.flags(&banded, &g.Recovered, &g.OutOfRange); banded {
+		if p.reads {
+			g.Band = new(api.Band)
+		}
+		p.optional(&g.Band[0], &g.Band[1])
+	}
+}
+
+// number writes n, or reads a number instead. It returns either.
+func (p *packer) number(n int64) int64 {
+	if !p.reads {
+		p.buf = binary.AppendVarint(p.buf, n)
+		return n
+	}
+	n, size := binary.Varint(p.buf)
+	if size <= 0 {
+		p.broken = true
+		return 0
+	}
+	p.buf = p.buf[size:]
+	return n
+}
+
+// length is number for a count of things that take a byte or more each.
+func (p *packer) length(n int) int {
+	if n = int(p.number(int64(n))); p.reads && (n < 0 || n > len(p.buf)) {
+		p.broken = true
+		return 0
+	}
+	return n
+}
+
+// packStep packs a number by its distance from another.
+func packStep[T ~int | ~int64](p *packer, n *T, from T) {
+	if step := p.number(int64(*n - from)); p.reads {
+		*n = from + T(step)
+	}
+}
+
+func packList[T any](p *packer, list *[]T, each func(item, last *T)) {
+	if n := p.length(len(*list)); p.reads {
+		*list = slices.Grow((*list)[:0], n)[:n]
+		clear(*list)
+	}
+	var last *T
+	for i := range *list {
+		if i == 0 {
+			last = new(T)
+		}
+		each(&(*list)[i], last)
+		last = &(*list)[i]
+	}
+}
+
+// bytes returns what it has written, or a part of buf.
+func (p *packer) bytes(b []byte) []byte {
+	if n := p.length(len(b)); p.reads {
+		b, p.buf = p.buf[:n:n], p.buf[n:]
+	} else {
+		p.buf = append(p.buf, b...)
+	}
+	return b
+}
+
+// packText gives a text by its place among the earlier ones, if it has one.
+func packText[T ~string](p *packer, text *T) {
+	const mostTexts = 64 // so that searching them stays cheap
+	found := string(*text)
+	switch i := p.number(int64(slices.Index(p.texts, found))); {
+	case i < 0:
+		if found = string(p.bytes([]byte(found))); len(p.texts) < mostTexts {
+			p.texts = append(p.texts, found)
+		}
+	case i < int64(len(p.texts)):
+		found = p.texts[i]
+	default:
+		p.broken = true
+	}
+	if p.reads {
+		*text = T(found)
+	}
+}
+
+// decimal keeps every bit of any number, and is short for a whole number of parts of a unit.
+func (p *packer) decimal(x *float64, parts float64) {
+	const inexact = -1
+	whole := int64(*x*parts + 0.5)
+	if math.Float64bits(float64(whole)/parts) != math.Float64bits(*x) {
+		whole = inexact
+	}
+	whole = p.number(whole)
+	found := float64(whole) / parts
+	if whole == inexact {
+		found = math.Float64frombits(uint64(p.number(int64(math.Float64bits(*x)))))
+	}
+	if p.reads {
+		*x = found
+	}
+}
+
+func (p *packer) optional(numbers ...**float64) {
+	for _, x := range numbers {
+		given := *x != nil
+		if p.flags(&given); given {
+			if p.reads {
+				*x = new(float64)
+			}
+			p.decimal(*x, finest)
+		}
+	}
+}
+
+func (p *packer) flags(flags ...*bool) {
+	var bits int64
+	for i, set := range flags {
+		if *set {
+			bits |= 1 << i
+		}
+	}
+	if bits = p.number(bits); p.reads {
+		for i, set := range flags {
+			*set = bits&(1<<i) != 0
+		}
+	}
+}

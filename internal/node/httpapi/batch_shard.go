@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+)
+
+// This is a shard's side of the queries that another process has gathered: see batch.go.
+
+const (
+	// In a batch of several, an answer may have mostInCompany entries, and all of them about batchBytes. So none holds the others up for long.
+	mostInCompany = 30_000
+	batchBytes    = 4 << 20
+)
+
+// batch is queries about the same subregions, for clients of one priority.
+type batch struct {
+	// Subregions is the text of an api.Subregions. The queries come without them.
+	Subregions string
+	Queries    []batched
+}
+
+type batched struct {
+	shardQuery
+	// Client is whose share it counts against.
+	Client string
+}
+
+// open gives each query its subregions.
+func (b *batch) open() error {
+	subregions, err := api.ParseSubregions(b.Subregions)
+	if err != nil || len(subregions) == 0 || len(b.Queries) == 0 {
+		return problem(http.StatusBadRequest, "a batch needs subregions and queries")
+	}
+	for i := range b.Queries {
+		b.Queries[i].Subregions = subregions
+	}
+	return nil
+}
+
+// shardWatermarks offers a query that it must refuse the watermark which that has already.
+var shardWatermarks = shardCall[batch, []roster.Time]{"watermarks", func(s *Server, c *call, b batch) (offers []roster.Time, err error) {
+	if err := b.open(); err != nil {
+		return nil, err
+	}
+	for _, q := range b.Queries {
+		offer, _ := shardWatermark.run(s, c, q.Query)
+		offers = append(offers, max(offer, q.Watermark))
+	}
+	return offers, nil
+}}
+
+// packedAnswers has one for each query of a batch, in the form of export.AppendPacked. It has none for a query that is to be sent alone.
+type packedAnswers [][]byte
+
+func (packedAnswers) binary() {}
+
+// binaryReply is sent as CBOR, and is too dense to be worth compressing.
+type binaryReply interface{ binary() }
+
+func (c *call) writeBinary(reply binaryReply) error {
+	body := codec.Encode(reply)
+	if err := c.permit.Hold(2 * int64(len(body))); err != nil {
+		return err
+	}
+	c.gzip = nil
+	return c.writeWhole(c.shareStatus(), "application/cbor", body)
+}
+
+// shardAnswers admits each query as if it had come alone. One round of probes then serves them all.
+var shardAnswers = shardCall[batch, packedAnswers]{"answers", func(s *Server, c *call, b batch) (packedAnswers, error) {
+	if err := cmp.Or(b.open(), s.awaitTurn(c)); err != nil {
+		return nil, err
+	}
+	calls, failures := make([]*call, len(b.Queries)), make([]error, len(b.Queries))
+	for i := range b.Queries {
+		calls[i], failures[i] = s.admitBatched(*c, &b.Queries[i])
+	}
+	var pending *control.PendingQuery
+	packed, bytes := make(packedAnswers, len(b.Queries)), 0
+	for i, q := range b.Queries {
+		if calls[i] == nil {
+			continue
+		}
+		if len(b.Queries) > 1 {
+			q.MaxEntries = min(q.MaxEntries, mostInCompany)
+		}
+		if pending == nil {
+			pending, failures[i] = s.await(calls[i], q.Query)
+		}
+		if failures[i] == nil && bytes < batchBytes {
+			packed[i], failures[i] = s.packShare(calls[i], pending.For(q.Query), q.shardQuery)
+			bytes += len(packed[i])
+		}
+		calls[i].leave()
+	}
+	if len(b.Queries) == 1 {
+		return packed, failures[0]
+	}
+	return packed, c.Context().Err()
+}}
+
+// admitBatched returns a call of the query's own client, which the caller must leave.
+func (s *Server) admitBatched(c call, q *batched) (_ *call, err error) {
+	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
+		return nil, err
+	}
+	c.client = admit.Client{Name: shardPrefix + shardAnswer.name + " " + q.Client, Duty: c.client.Duty}
+	if c.permit, err = s.gate.Enter(c.client); err != nil {
+		return nil, err
+	}
+	if err := c.permit.Expect(s.costOf(&q.Query)); err != nil {
+		c.leave()
+		return nil, err
+	}
+	return &c, nil
+}
+
+func (s *Server) packShare(c *call, pending *control.PendingQuery, q shardQuery) ([]byte, error) {
+	if err := c.permit.Work(c.Context()); err != nil {
+		return nil, err
+	}
+	a, err := s.share(c, pending, q)
+	if err != nil {
+		return nil, err
+	}
+	defer recycle(a)
+	const entryBytes = 12
+	room := takeBuffer(export.Piece + entryBytes*len(a.Readings))
+	defer returnBuffer(room)
+	return slices.Clone(export.AppendPacked(*room, a)), nil
+}
