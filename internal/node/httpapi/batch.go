@@ -50,6 +50,8 @@ type rider struct {
 type outcome struct {
 	query  query.Query
 	shares []splitCall[[]byte]
+	// degraded is set if a shard has marked its reply so.
+	degraded bool
 }
 
 type batches struct {
@@ -198,10 +200,10 @@ func (s *Server) askShards(ctx context.Context, way lane, queries []batched) []o
 	for i := range queries {
 		patience = max(patience, s.peers.patience+slowestSplit*min(mostBatchedCost, s.costOf(&queries[i].Query)))
 	}
-	replies := shardAnswers.across(s, c, subregions, patience, batchFor)
+	replies, degraded := shardAnswers.acrossNoting(s, c, subregions, patience, batchFor)
 	outcomes := make([]outcome, len(queries))
 	for i, q := range queries {
-		outcomes[i] = outcome{q.Query, make([]splitCall[[]byte], len(replies))}
+		outcomes[i] = outcome{q.Query, make([]splitCall[[]byte], len(replies)), degraded != nil || c.header().Get(api.DegradedHeader) != ""}
 		for j, sh := range replies {
 			share := &outcomes[i].shares[j]
 			if share.ShardSplit, share.err = sh.ShardSplit, sh.err; sh.err == nil && len(sh.out) == len(queries) {
@@ -212,7 +214,15 @@ func (s *Server) askShards(ctx context.Context, way lane, queries []batched) []o
 	return outcomes
 }
 
+// headerKeeper discards all of a response but its header.
+type headerKeeper struct {
+	discardWriter
+	header http.Header
+}
+
+func (k headerKeeper) Header() http.Header { return k.header }
+
 // errand returns a call for work that is done on behalf of some that have been admitted. It has no permit.
 func errand(ctx context.Context, who admit.Client) *call {
-	return &call{ResponseWriter: discardWriter{}, Request: new(http.Request).WithContext(ctx), client: who, admitted: true}
+	return &call{ResponseWriter: headerKeeper{header: http.Header{}}, Request: new(http.Request).WithContext(ctx), client: who, admitted: true}
 }

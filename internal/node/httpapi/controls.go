@@ -76,6 +76,12 @@ func (w *controlStates) isUp(index int) bool {
 	return w.states[index].State == api.ControlUp
 }
 
+func (w *controlStates) allDown(controls []int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !slices.ContainsFunc(controls, func(index int) bool { return w.states[index].State != api.ControlIsDown })
+}
+
 func (w *controlStates) noteFailure(shard int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

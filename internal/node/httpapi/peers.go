@@ -42,6 +42,9 @@ type peers struct {
 	failures  prometheus.Counter
 	log       *slog.Logger
 
+	// hubsRoundTrip stands for those of the shards while the hub asks them.
+	hubsRoundTrip atomic.Int64
+
 	// mu is held while current is replaced.
 	mu      sync.Mutex
 	current atomic.Pointer[clients]
@@ -224,6 +227,7 @@ func (p *peers) check(ctx context.Context, index int) bool {
 
 // roundTrip returns the longest that another shard has said it has to a storage node.
 func (p *peers) roundTrip() (longest time.Duration) {
+	longest = time.Duration(p.hubsRoundTrip.Load())
 	for _, other := range p.clients().byShard {
 		if other != nil {
 			longest = max(longest, other.client.RoundTrip())
