@@ -72,8 +72,8 @@ func setSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set KEY=VALUE...",
 		Short: "Change retention, seal_after, remind, layout.stretches or the webhook",
-		Long: `Set needs the directory that has operator.json. The control processes restart in
-turn. Shortening the retention says what it will delete, and asks first.
+		Long: `Set needs the directory that has operator.json. No process restarts.
+Shortening the retention says what it will delete, and asks first.
 
 The webhook is a URL, or none. If it is a secret, give webhook=- and set LEVEE_WEBHOOK,
 since any user can list a command line.

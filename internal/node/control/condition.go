@@ -93,7 +93,7 @@ func (a *assessor) undecided(sub *subregion) roster.Time {
 // keptFor is how long readings are sure to be kept. A horizon spares a period
 // more than the retention, so a query about the whole retention has a moment to be answered.
 func (a *assessor) keptFor() time.Duration {
-	return a.plan.Retention + max(0, a.plan.Period/2-clock.Tolerance)
+	return a.plan.InForce().Retention + max(0, a.plan.Period/2-clock.Tolerance)
 }
 
 // settle releases the queries for which every holder has replied, or need not

@@ -31,7 +31,7 @@ func (n *Node) Unshared(now roster.Time) (subregions []int) {
 // LeavesWith reports whether both this process and another are being removed. It needs no lock.
 func (n *Node) LeavesWith(other int) bool {
 	state := n.gossip.Book().State()
-	replicas := state.Plan(n.Plan).Replicas
+	replicas := state.Plan(n.Plan.InForce()).Replicas
 	if _, claim := state.OpenClaim(); claim != nil {
 		replicas = min(replicas, claim.Replicas)
 	}

@@ -51,7 +51,7 @@ func (in *intake) doubts(node *storageNode, signed codec.Signed) bool {
 		case other.node.replied != 0 && s.bearsOut(own.Merge(theirs)):
 			agreeing++
 		case other.node.down:
-		case rank == 0 || theirs.Time > in.clock.Date().Add(-in.plan.Retention):
+		case rank == 0 || theirs.Time > in.clock.Date().Add(-in.plan.InForce().Retention):
 			return true
 		}
 	}

@@ -133,6 +133,9 @@ type Node struct {
 
 // Open starts a new incarnation on whatever the disk holds.
 func Open(now roster.Time, o Options) (*Node, error) {
+	if o.Revisions != nil {
+		o.Plan = o.Plan.Following(o.Revisions.Amendments)
+	}
 	plan := o.Plan
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	if o.Go == nil {

@@ -12,7 +12,7 @@ import (
 
 // Provable refuses a window whose evidence has expired, or soon will.
 func Provable(plan *roster.Plan, q *query.Query, now roster.Time) error {
-	if oldest := now.Add(2*plan.Period - plan.Retention); max(q.From, plan.Start) < oldest {
+	if oldest := now.Add(2*plan.Period - plan.InForce().Retention); max(q.From, plan.Start) < oldest {
 		return fmt.Errorf("the reports up to %v have expired or are about to, so nothing about them can be proven: ask for a later window", oldest)
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 	"example.com/levee/internal/proto/steady"
 )
 
-// A process has one plan for life. When an amendment replaces that, its host reopens it.
+// A process has one plan for life, but for its settings. When an amendment replaces that, its host reopens it.
 // Replicas go in turn, by rank, so that one always answers.
 //
 // It may go on reading logs while it waits, because no added sensor is given its keys until
@@ -50,7 +50,14 @@ type reopening struct {
 	leaving, saved bool
 }
 
-func (r *reopening) latest() *roster.Plan { return r.gossip.Book().State().Plan(r.plan) }
+// latest returns the process's own plan if no more than its settings have changed.
+func (r *reopening) latest() *roster.Plan {
+	state, inForce := r.gossip.Book().State(), r.plan.InForce() // in this order, since the revisions may grow in between
+	if next := state.Plan(inForce); next != inForce {
+		return next
+	}
+	return r.plan
+}
 
 func (r *reopening) mayRead() bool {
 	r.upToDate = r.upToDate || r.gossip.Current() && r.latest() == r.plan

@@ -121,7 +121,10 @@ func (d *Control) Start(ctx context.Context) {
 		d.node.TakeVitals(d.now(), self, v)
 		d.followUp()
 	})
-	d.process.followPlan(ctx, func(*roster.Plan) {
+	d.process.followPlan(ctx, func(next *roster.Plan) {
+		if d.process.Plan.Becomes(next) {
+			return
+		}
 		for !d.node.MustReopen(d.now()) {
 			time.Sleep(100 * time.Millisecond)
 		}

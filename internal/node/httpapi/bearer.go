@@ -51,7 +51,7 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 		return bearer{role: operator, duty: true, by: &revision.Bearer{Name: revision.OperatorToken, Generation: state.Rotated[revision.OperatorToken].Generation}}
 	case builtIn(revision.ViewerToken, s.viewerHash):
 		return bearer{role: viewer}
-	case s.peerTokens.good(s.Plan, state, token):
+	case s.peerTokens.good(s.Plan.InForce(), state, token):
 		return bearer{role: operator, duty: true}
 	}
 	permit, genuine := s.peerTokens.open(token)

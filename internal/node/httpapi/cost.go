@@ -32,7 +32,7 @@ const (
 // window returns how much of the query's window can hold readings, and how much of that is no longer in memory.
 func (s *Server) window(q *query.Query) (all, old time.Duration) {
 	now := s.Now()
-	from, to := max(q.From, s.Plan.Start, now.Add(-s.Plan.Retention)), min(q.To, now)
+	from, to := max(q.From, s.Plan.Start, now.Add(-s.Plan.InForce().Retention)), min(q.To, now)
 	return max(0, to.Sub(from)), max(0, min(to, now.Add(-ledger.Recent)).Sub(from))
 }
 

@@ -54,7 +54,7 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 		for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
 			gauge(labelDesc, map[bool]float64{true: 1}[step.Label == label], s, string(label))
 		}
-		for _, name := range c.s.Plan.Stretches.Holding(s) {
+		for _, name := range c.s.Plan.InForce().Stretches.Holding(s) {
 			gauge(stretchDesc, 1, s, name)
 		}
 		// A process that is catching up may not have read an alarm yet, and 0 would end it for a reader.

@@ -10,7 +10,7 @@ import (
 
 // parseSubregions reads numbers, ranges and names of stretches, all of which must exist.
 func (s *Server) parseSubregions(text string) (subregions api.Subregions, err error) {
-	if subregions, err = s.Plan.Stretches.Parse(text); err == nil {
+	if subregions, err = s.Plan.InForce().Stretches.Parse(text); err == nil {
 		subregions, err = query.Subregions(s.Plan, subregions)
 	}
 	if err != nil {
@@ -22,10 +22,10 @@ func (s *Server) parseSubregions(text string) (subregions api.Subregions, err er
 // resolveStretches puts numbers in the place of any names in a query's subregions.
 func (s *Server) resolveStretches(params url.Values) error {
 	given := params["subregions"]
-	if len(given) != 1 || len(s.Plan.Stretches) == 0 {
+	if len(given) != 1 || len(s.Plan.InForce().Stretches) == 0 {
 		return nil
 	}
-	subregions, err := s.Plan.Stretches.Parse(given[0])
+	subregions, err := s.Plan.InForce().Stretches.Parse(given[0])
 	if err != nil {
 		return badRequest(fmt.Errorf("subregions=%s: %w", given[0], err))
 	}

@@ -87,7 +87,7 @@ func (s *Server) proof(c *call) error {
 	}
 	s.date(c, &q.resolved)
 	statement := proof.Attestation{
-		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.Config,
+		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.InForce().Config,
 	}
 	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) query.Query {
 		return s.partOf(q.resolved, subregions)

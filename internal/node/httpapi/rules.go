@@ -31,7 +31,7 @@ func (s *Server) applyRules(c *call) error {
 	if change.Rules == nil {
 		return problem(http.StatusBadRequest, "rules is missing: give the whole list, or [] for the default rules")
 	}
-	book, err := danger.NewBook(s.Plan, change.Rules)
+	book, err := danger.NewBook(s.Plan.InForce(), change.Rules)
 	if err == nil {
 		err = cmp.Or(book.CheckNames(s.Plan), book.CheckLengths(s.Plan))
 	}

@@ -38,7 +38,7 @@ func (s *Server) status(c *call) error {
 		Control: s.Index, Vitals: s.ownVitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
 		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: nodes, Controls: s.controlStates(),
-		Stretches: append(api.Stretches{}, plan.Stretches...),
+		Stretches: append(api.Stretches{}, plan.InForce().Stretches...),
 	}
 	status.Unlinked, status.Linkless = s.Node.Unlinked()
 	if s.webhook.Active() {

@@ -100,7 +100,7 @@ func (s *Server) watchClaims(ctx context.Context) {
 func (s *Server) lapseClaim(ctx context.Context) {
 	book := s.Node.Revisions
 	claim, from := book.State().Undecided()
-	if from == 0 || len(book.State().Amendments) != s.Plan.Edition() {
+	if from == 0 || len(book.State().Amendments) != s.Plan.InForce().Edition() {
 		return
 	}
 	if now, err := s.checkedNow(); err != nil || s.Plan.PeriodStart(from).Sub(now) > leastNotice/2 || len(s.revisionSync.withAll(ctx)) > 0 {

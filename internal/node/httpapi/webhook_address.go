@@ -15,8 +15,6 @@ import (
 // process is given becomes a revision, so every other has it, and so has any that replaces one.
 type webhookAddress struct {
 	server *Server
-	// fixed is an amendment's, or webhook.None for a muted run. Nothing else then counts.
-	fixed string
 	// own is what this process was given, now or earlier.
 	own string
 	// ordered is set while own is an operator's order that the network has yet to take.
@@ -27,14 +25,21 @@ func (s *Server) newWebhookAddress() (_ *webhookAddress, err error) {
 	record := s.Node.Deliveries()
 	a := &webhookAddress{server: s, own: record.Address(s.Webhook)}
 	a.ordered.Store(s.WebhookOrder != "" && s.WebhookOrder != record.Obeyed() && !s.Node.Revisions.State().HasWebhook(s.WebhookOrder))
-	if sealed := s.Plan.Webhook(); s.Muted {
-		a.fixed = webhook.None
-	} else if sealed != nil {
-		if a.fixed, err = s.Authority.OpenWebhook(sealed); err != nil {
+	if sealed := s.Plan.InForce().Webhook(); !s.Muted && sealed != nil {
+		if _, err = s.Authority.OpenWebhook(sealed); err != nil {
 			return nil, fmt.Errorf("the webhook in the revisions: %w", err)
 		}
 	}
 	return a, nil
+}
+
+// fixed returns an amendment's address, or webhook.None for a muted run, or "". Nothing else counts beside one.
+func (a *webhookAddress) fixed() string {
+	if a.server.Muted {
+		return webhook.None
+	}
+	address, _ := a.server.Authority.OpenWebhook(a.server.Plan.InForce().Webhook()) // with none there is none
+	return address
 }
 
 // networks returns the address in the revisions, or "" if they have none.
@@ -45,8 +50,9 @@ func (a *webhookAddress) networks() string {
 
 // current returns the URL, or "" if nothing is to be posted.
 func (a *webhookAddress) current() string {
-	address := cmp.Or(a.fixed, a.networks(), a.own)
-	if a.fixed == "" && a.ordered.Load() {
+	fixed := a.fixed()
+	address := cmp.Or(fixed, a.networks(), a.own)
+	if fixed == "" && a.ordered.Load() {
 		address = a.own
 	}
 	if address == webhook.None {
@@ -59,7 +65,7 @@ func (a *webhookAddress) current() string {
 // It first hears from a storage node, so that the revision comes after all earlier ones.
 func (a *webhookAddress) share(ctx context.Context) {
 	s := a.server
-	if a.fixed != "" || !a.ordered.Load() && (a.own == "" || a.own == webhook.None || a.networks() != "") {
+	if a.fixed() != "" || !a.ordered.Load() && (a.own == "" || a.own == webhook.None || a.networks() != "") {
 		return
 	}
 	for level := s.Node.Poll(s.Now()); !s.Node.Ready() || !level(s.Now()); {

@@ -79,6 +79,9 @@ func (s *State) Plan(held *roster.Plan) *roster.Plan {
 	return held.Under(s.Amendments)
 }
 
+// Amendments returns those in force.
+func (b *Book) Amendments() []roster.Amendment { return b.State().Amendments }
+
 // Turn says where an amendment belongs.
 type Turn struct {
 	Claim ID

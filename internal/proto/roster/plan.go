@@ -115,6 +115,7 @@ type Plan struct {
 	// origin is the plan before amendments, or nil if that is this one.
 	origin     *Plan
 	amendments []Amendment
+	following  *following
 	// grown spares each of a process's sensors a plan of its own.
 	grown *atomic.Pointer[Plan]
 }

@@ -177,7 +177,7 @@ func (p *Process) Reopen(next *roster.Plan) {
 	layout := p.Layout
 	layout.Plan = next
 	cause := "the plan has been amended"
-	if next.Edition() == p.Plan.Edition() {
+	if next.Edition() == p.Plan.Edition() || p.Plan.Becomes(next) {
 		cause = "it starts again"
 	}
 	p.Log.Info(cause, "edition", next.Edition())

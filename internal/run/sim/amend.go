@@ -184,6 +184,8 @@ func (p *process) followPlan() {
 	h, isControl := p.host.(*controlHost)
 	switch {
 	case next == p.plan:
+	case isControl && p.plan.Becomes(next):
+		p.plan = next
 	case isControl && !h.control.MustReopen(h.time()):
 		p.later(reopenEvery, p.life, func() { p.do(p.followPlan) })
 	case isControl || storage.MustReopen(p.addr.Index, p.plan, next):

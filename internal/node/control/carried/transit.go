@@ -81,7 +81,7 @@ func (t transit) between(s int, from, until roster.Period, about int) (some []re
 }
 
 func (t transit) expire(agreed roster.Time) {
-	if floor := t.plan.PeriodAt(agreed.Add(-min(transitKept, t.plan.Retention))); floor > 0 && t.plan.Shards() > 1 {
+	if floor := t.plan.PeriodAt(agreed.Add(-min(transitKept, t.plan.InForce().Retention))); floor > 0 && t.plan.Shards() > 1 {
 		for s := range t.plan.Subregions() {
 			disk.Clear(t.disk, transitKey(s, 0), transitKey(s, floor))
 		}

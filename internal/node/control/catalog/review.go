@@ -30,7 +30,7 @@ func (c *Catalog) review(now steady.Time, l *link) {
 		}
 		l.askAgain(now)
 		// Tend is called only once a second, so up to a second of missed reviews is made up.
-		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.SealAfter/min(count, mostReviewed), steady.Stall)))
+		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.InForce().SealAfter/min(count, mostReviewed), steady.Stall)))
 		if l.ownReviewed = next.item; l.led() {
 			l.reviewed = next.item
 		}

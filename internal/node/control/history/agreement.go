@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -26,6 +27,8 @@ type agreement struct {
 	// the same for proposed since proposedAt, unless that is 0.
 	confirmed, proposed roster.Time
 	proposedAt          steady.Time
+	// retention is the one that was in force when they were asked.
+	retention time.Duration
 	// outageAt is when an outage was last wide enough to take the agreement away, or 0.
 	outageAt steady.Time
 }
@@ -41,7 +44,7 @@ const expiryCause = "expiry"
 
 // agreed returns the time by which readings may be deleted under the process's plan, or 0.
 func (x *expirer) agreed() roster.Time {
-	if !x.host.PlanIsLatest() {
+	if !x.host.PlanIsLatest() || x.agreement.retention != x.plan.InForce().Retention {
 		return 0
 	}
 	return x.agreement.time
@@ -50,10 +53,13 @@ func (x *expirer) agreed() roster.Time {
 // watchAgreement must be called once a heartbeat.
 func (x *expirer) watchAgreement() {
 	a := &x.agreement
+	if retention := x.plan.InForce().Retention; retention != a.retention {
+		a.retention, a.confirmed, a.proposed = retention, 0, 0
+	}
 	if a.time = 0; x.wideOutage() {
 		a.outageAt = x.clock.Steady()
 	}
-	if x.clock.Now().Add(-min(x.plan.Retention, x.plan.SealAfter)) <= x.plan.Start || !x.process.Ready() {
+	if x.clock.Now().Add(-min(x.plan.InForce().Retention, x.plan.InForce().SealAfter)) <= x.plan.Start || !x.process.Ready() {
 		return // nothing is due to be deleted
 	}
 	if x.clock.Steady().Sub(a.soughtAt) >= x.plan.Period/3 {
@@ -69,7 +75,7 @@ func (x *expirer) watchAgreement() {
 			x.warnOfKeeping("storage nodes have not confirmed that the settings are the latest")
 		}
 	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
-	case inStep && x.process.Settled() && x.process.Age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.Retention:
+	case inStep && x.process.Settled() && x.process.Age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.InForce().Retention:
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
 		x.warnOfKeeping("sensors have not lately confirmed the time")
 	}
@@ -102,7 +108,7 @@ func (x *expirer) warnOfKeeping(why string) {
 func (x *expirer) confirm(t roster.Time) roster.Time {
 	a := &x.agreement
 	asGood := func() bool {
-		return a.confirmed != 0 && x.plan.PeriodAt(t.Add(-x.plan.Retention)) <= x.plan.PeriodAt(a.confirmed.Add(-x.plan.Retention))
+		return a.confirmed != 0 && x.plan.PeriodAt(t.Add(-a.retention)) <= x.plan.PeriodAt(a.confirmed.Add(-a.retention))
 	}
 	if a.proposed == 0 && !asGood() {
 		a.proposed, a.proposedAt = t, x.clock.Steady()

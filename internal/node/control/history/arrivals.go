@@ -40,7 +40,7 @@ func (x *expirer) noteArrivals(sub *view.Subregion) {
 	now, all := x.clock.Now(), x.states.Of(sub).arrivals
 	// Half of the record spans the time for which an honest report can hold up its batch.
 	lead := x.plan.PeriodStart(x.ledger.Ceiling(now)).Sub(now)
-	every := (lead + min(x.plan.SealAfter, x.plan.Retention)) / (maxArrivals / 2)
+	every := (lead + min(x.plan.InForce().SealAfter, x.plan.InForce().Retention)) / (maxArrivals / 2)
 	if !x.clock.Seconded() || len(all) > 0 && x.clock.Steady().Sub(all[len(all)-1].at) < every {
 		return
 	}

@@ -65,7 +65,7 @@ func (x *expirer) expire(sub *view.Subregion, agreed roster.Time) {
 	if x.ripened(sub) {
 		state.ripe, state.ripening, state.ripenedAt = state.ripening, sub.Data.Vector(), x.clock.Steady()
 	}
-	period := x.plan.PeriodAt(agreed.Add(-x.plan.Retention)) - 1
+	period := x.plan.PeriodAt(agreed.Add(-max(x.agreement.retention, x.plan.InForce().Retention))) - 1
 	if period <= 0 || period == state.expired || !x.process.Ready() {
 		return
 	}
@@ -101,7 +101,7 @@ func (x *expirer) expire(sub *view.Subregion, agreed roster.Time) {
 func (x *expirer) ripened(sub *view.Subregion) bool {
 	held := x.clock.Steady().Sub(x.states.Of(sub).ripenedAt)
 	behind := func(h view.Holder) bool { return !h.IsCopy() }
-	return held >= ripeAfter && (held >= min(ripeWithoutCopies, x.plan.Retention/2) || !slices.ContainsFunc(sub.Holders, behind))
+	return held >= ripeAfter && (held >= min(ripeWithoutCopies, x.plan.InForce().Retention/2) || !slices.ContainsFunc(sub.Holders, behind))
 }
 
 // stillNeeded reports whether a batch has an authentic report from the periods first to last.

@@ -185,7 +185,7 @@ func (hist *History) Tend(sub *view.Subregion) {
 	}
 	hist.watchLost(sub)
 	hist.settle(sub)
-	if !hist.layout.Owned.Contains(sub.Index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.SealAfter {
+	if !hist.layout.Owned.Contains(sub.Index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.InForce().SealAfter {
 		return
 	}
 	hist.watchSealing(sub)
@@ -208,9 +208,9 @@ func (hist *History) watchSealing(sub *view.Subregion) {
 	if hist.outageStopsSealing(sub) { // also one that is too wide for the process to be settled
 		state.deletedAt = hist.clock.Steady()
 	}
-	patience := stalledAges * hist.plan.SealAfter
+	patience := stalledAges * hist.plan.InForce().SealAfter
 	switch {
-	case !hist.process.Settled() || patience >= hist.plan.Retention:
+	case !hist.process.Settled() || patience >= hist.plan.InForce().Retention:
 	case hist.clock.Date().Sub(from) < patience:
 		hist.office.End(sub, api.Disk, sealingCause)
 	case hist.clock.Steady().Sub(state.deletedAt) >= patience:
@@ -250,7 +250,7 @@ func (hist *History) adopt(e catalog.Entry) {
 func (hist *History) expiring(id segment.ID) bool {
 	_, until := id.Times(hist.plan)
 	horizon, _ := hist.layout.Subregion(id.Subregion).Data.Horizon() // the retention may have been shorter
-	return hist.clock.Verdict() != clock.InStep || until <= horizon.Time || until <= hist.clock.Date().Add(clock.Tolerance-hist.plan.Retention)
+	return hist.clock.Verdict() != clock.InStep || until <= horizon.Time || until <= hist.clock.Date().Add(clock.Tolerance-hist.plan.InForce().Retention)
 }
 
 // SealedBy returns when the last segment was made that stands in for deleted
@@ -333,7 +333,7 @@ func (hist *History) watchCopies(index int) {
 func (hist *History) Unseen(sub *view.Subregion) func(roster.Period) bool {
 	from, until := hist.catalog.Unread(roster.Span{First: sub.Index, Last: sub.Index}, roster.Never)
 	horizon, _ := sub.Data.Horizon()
-	expired := max(horizon.Time, hist.clock.Date().Add(-hist.plan.Retention))
+	expired := max(horizon.Time, hist.clock.Date().Add(-hist.plan.InForce().Retention))
 	lost := hist.catalog.Lost(sub.Index)
 	return func(p roster.Period) bool {
 		start := hist.plan.PeriodStart(p)

@@ -18,7 +18,7 @@ func (hist *History) Import(seg *segment.Segment, reply *api.Imported) {
 		return
 	}
 	horizon, _ := sub.Data.Horizon()
-	fresh, contradicted, expired := hist.ledger.Lacks(seg, hist.plan.PeriodAt(max(horizon.Time, hist.clock.Date().Add(-hist.plan.Retention))))
+	fresh, contradicted, expired := hist.ledger.Lacks(seg, hist.plan.PeriodAt(max(horizon.Time, hist.clock.Date().Add(-hist.plan.InForce().Retention))))
 	for _, r := range contradicted {
 		reply.Left = append(reply.Left, salvage.Left(hist.plan, sub.Index, r, "the network has another version of it"))
 	}

@@ -114,7 +114,7 @@ func (s *sealer) step(owned []*view.Subregion, agreed roster.Time) (aside func()
 	}
 	s.judgingDuty.begin(agreed)
 	// Later replicas wait, and so mostly find nothing left to do.
-	wait := s.plan.SealAfter + time.Duration(s.rank)*max(2*ripeAfter, s.plan.SealAfter/8)
+	wait := s.plan.InForce().SealAfter + time.Duration(s.rank)*max(2*ripeAfter, s.plan.InForce().SealAfter/8)
 	due := segment.IntervalAt(s.plan, 0, max(0, s.plan.PeriodAt(agreed.Add(-wait)))).First
 	budget := sealingBytes
 	for range owned {
@@ -175,7 +175,7 @@ func (s *sealer) advance(sub *view.Subregion, budget int) (cost int) {
 	case s.delete(sub, d):
 		state.deletion = nil
 		if !d.full() {
-			state.deleteAt, state.pause = now.Add(state.pause), min(2*state.pause, s.plan.SealAfter/16)
+			state.deleteAt, state.pause = now.Add(state.pause), min(2*state.pause, s.plan.InForce().SealAfter/16)
 		}
 	}
 	return 0

@@ -84,7 +84,7 @@ func (q *judgingDuty) listed(s int, in segment.Interval) bool {
 
 // mayHaveGrownSinceDue reports whether late readings may have come since an interval could first be sealed.
 func (q *judgingDuty) mayHaveGrownSinceDue(in segment.Interval) bool {
-	due := q.clock.Date().Sub(q.plan.PeriodStart(in.Last+1)) - q.plan.SealAfter
+	due := q.clock.Date().Sub(q.plan.PeriodStart(in.Last+1)) - q.plan.InForce().SealAfter
 	return min(q.clock.Steady().Sub(q.process.Began()), q.clock.Now().Sub(q.watcher.BacklogAt(in.Subregion))) < due+ripeAfter
 }
 

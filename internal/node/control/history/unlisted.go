@@ -31,7 +31,7 @@ type unlistedLoss struct {
 func (hist *History) pastMissing(sub *view.Subregion) (from roster.Time, missing bool) {
 	plan := hist.plan
 	horizon, _ := sub.Data.Horizon()
-	from = max(plan.StartOf(sub.Index), horizon.Time, plan.PeriodStart(hist.ledger.Floor()), hist.clock.Date().Add(clock.Tolerance-plan.Retention))
+	from = max(plan.StartOf(sub.Index), horizon.Time, plan.PeriodStart(hist.ledger.Floor()), hist.clock.Date().Add(clock.Tolerance-plan.InForce().Retention))
 	first := plan.PeriodAt(from) + 1
 	last := plan.PeriodAt(plan.PeriodStart(first).Add(blankFor) - 1)
 	for period := first; period <= last; period++ {

@@ -160,7 +160,7 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 		sub.Alarms.Order(r.Event)
 		current, lostCount := o.host.Numbering(sub)
 		sub.Alarms.Number(r.Event, current, lostCount)
-		r.Event.Stretches = o.plan.Stretches.Holding(sub.Index)
+		r.Event.Stretches = o.plan.InForce().Stretches.Holding(sub.Index)
 		o.placeSuspects(sub.Index, r.Event)
 	}
 	b := sub.Office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})

@@ -193,7 +193,7 @@ func (s *Shift) grid(classOf func(*api.Step) string) *Chart {
 		if row >= textHeight || i%int(5*math.Ceil(textHeight/row/5)) == 0 {
 			c.Rows = append(c.Rows, Tick{top + row/2, fmt.Sprint(trend.Subregion)})
 		}
-		for _, name := range s.Plan.Stretches.Holding(trend.Subregion) {
+		for _, name := range s.Plan.InForce().Stretches.Holding(trend.Subregion) {
 			if !named[name] && top >= lastName+textHeight {
 				c.Names, named[name], lastName = append(c.Names, Tick{top + row/2, name}), true, top
 			}

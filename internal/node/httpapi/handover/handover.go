@@ -64,7 +64,7 @@ func (s *Shift) Clock(t api.Time) string {
 
 // Place names some subregions and their stretches.
 func (s *Shift) Place(subregions api.Subregions) string {
-	return subregions.Named(s.Plan.Stretches.Holding(subregions...))
+	return subregions.Named(s.Plan.InForce().Stretches.Holding(subregions...))
 }
 
 // PlaceOf is Place for one.
