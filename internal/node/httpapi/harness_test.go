@@ -187,8 +187,15 @@ func (w *world) disk(synced func(pending uint64)) disk.Disk {
 // newWorld returns a network that has run for a while. adjust may change each server's options.
 func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world {
 	t.Helper()
+	return newWorldOf(t, 2, age, adjust...)
+}
+
+// newWorldOf divides the four control processes among so many shards.
+func newWorldOf(t testing.TB, shards int, age time.Duration, adjust ...func(*Options)) *world {
+	t.Helper()
 	config := roster.DefaultConfig(start, subregions)
-	config.Sensors, config.ShardSize, config.Deadline = slices.Repeat([]int{40}, subregions), subregions/2, 2*time.Second
+	config.Sensors, config.ShardSize, config.Deadline = slices.Repeat([]int{40}, subregions), subregions/shards, 2*time.Second
+	config.Replicas = 4 / shards
 	// Half of the readings are above 80 kPa, which is usual here.
 	config.Danger = []api.Rule{{Name: "high", Threshold: api.Threshold{Above: new(100.0)}}}
 	config.Stretches = api.Stretches{{Name: "Pump house", Subregions: api.Span(3, 4)}}

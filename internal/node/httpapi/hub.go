@@ -94,7 +94,9 @@ func (s *Server) alarmedControls() (names []string) {
 	for _, l := range s.records.alarms.Open() {
 		for i := range l.Incident {
 			if e := &l.Incident[i]; e.Kind == api.ControlDown && e.Open() && s.Plan.ShardOf(e.Subregion) == s.shard {
-				names = append(names, e.Events[0].Process)
+				for _, f := range e.Standing {
+					names = append(names, f.Process)
+				}
 			}
 		}
 	}

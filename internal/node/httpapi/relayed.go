@@ -131,6 +131,15 @@ func (s *Server) presentDoubts() []int {
 // collectRecords asks every other shard for its news, since an incident or a note may reach any distance.
 // It returns the subregions whose shards did not answer, or may lack some records.
 func (s *Server) collectRecords(ctx context.Context, who admit.Client) (unreachable []int) {
+	all := api.Span(0, s.Plan.Subregions()-1)
+	unreachable, err := together(ctx, s, &s.lists.records, who, all, func(c *call) []int { return s.askForRecords(c.Context(), c.client) })
+	if err != nil {
+		return all
+	}
+	return slices.Clone(unreachable)
+}
+
+func (s *Server) askForRecords(ctx context.Context, who admit.Client) (unreachable []int) {
 	shards := query.Split(s.Plan, api.Span(0, s.Plan.Subregions()-1))
 	lacking := make([][]int, len(shards))
 	var asking sync.WaitGroup

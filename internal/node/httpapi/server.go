@@ -124,6 +124,7 @@ type Server struct {
 	records *records
 	keeper  *keeper.Keeper
 	batches batches
+	lists   sharedLists
 	// alarmed is what alarmedControls returned at the last bulletin.
 	alarmed atomic.Pointer[[]string]
 	// granting is held while a token is added.
@@ -146,7 +147,7 @@ func New(o Options) (*Server, error) {
 	s.life, s.longFrom, s.pieceRows = rand.Uint64(), longFrom, pieceRows
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
-	s.batches.lanes.Run = s.runBatch
+	s.batches.lanes.Run, s.lists.records.Run, s.lists.nodes.Run = s.runBatch, askOnce[[]int], askOnce[nodeList]
 	s.peers = newPeers(&s.Options)
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {

@@ -1,0 +1,43 @@
+package export
+
+import (
+	"encoding/json"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"example.com/levee/api"
+)
+
+// Every field is drawn by reflection, so this fails for one that is added to an answer and not packed.
+func TestAPackedAnswerLosesNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, got := rapid.Make[api.Answer]().Draw(t, "answer"), rapid.Make[api.Answer]().Draw(t, "what the room held")
+		a.Readings = append(a.Readings, api.Reading{Value: float64(rapid.IntRange(-5, 2000).Draw(t, "tenths")) / 10, KM: 12.345}, api.Reading{Value: math.Copysign(0, -1)})
+		got.Watermark, got.From, got.To, got.Started, got.Heading = a.Watermark, a.From, a.To, a.Started, a.Heading
+		packed := AppendPacked(nil, &a)
+		if err := ReadPacked(packed, &got); err != nil || allOf(&got) != allOf(&a) || PackedRows(packed) != len(a.Readings) {
+			t.Fatalf("got %s, %v\nnot %s", allOf(&got), err, allOf(&a))
+		}
+		if cut := packed[:rapid.IntRange(0, len(packed)-1).Draw(t, "cut")]; ReadPacked(cut, &got) == nil || ReadPacked(append(packed, 0), &got) == nil {
+			t.Fatal("a part of it, or more, passes for the whole")
+		}
+		_ = ReadPacked(rapid.SliceOf(rapid.Byte()).Draw(t, "junk"), &got)
+	})
+}
+
+// allOf also shows the fields that an answer's JSON leaves out. A list that is nil is as one that is empty.
+func allOf(a *api.Answer) string {
+	var fields []any
+	for _, field := range reflect.ValueOf(a).Elem().Fields() {
+		fields = append(fields, field.Interface())
+	}
+	text, err := json.Marshal(fields)
+	if err != nil {
+		panic(err)
+	}
+	return strings.NewReplacer("[]", "null", `""`, "null").Replace(string(text))
+}

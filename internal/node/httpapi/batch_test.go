@@ -1,0 +1,299 @@
+package httpapi
+
+import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// tapped is a world in which the calls between control processes are counted, and their replies can be held up.
+type tapped struct {
+	*world
+	mu sync.Mutex
+	// served counts the replies that have been made.
+	served map[endpoint]int
+	held   map[endpoint]chan struct{}
+}
+
+// endpoint is a path at a control process.
+type endpoint struct {
+	control int
+	path    string
+}
+
+func answersAt(control int) endpoint { return endpoint{control, shardPrefix + shardAnswers.name} }
+
+// newTapped has each batch wait for the one before it, however long that takes.
+func newTapped(t *testing.T, shards int) *tapped {
+	w := &tapped{served: map[endpoint]int{}, held: map[endpoint]chan struct{}{}}
+	var urls []string
+	for control := range 4 {
+		web := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { w.serve(control, rw, r) }))
+		t.Cleanup(web.Close)
+		urls = append(urls, web.URL)
+	}
+	w.world = newWorldOf(t, shards, settled, func(o *Options) { o.Controls = urls })
+	for _, s := range w.servers {
+		s.batches.waitPerShard, s.batches.longestWait, s.peers.patience = time.Hour, time.Hour, time.Minute
+	}
+	return w
+}
+
+func (w *tapped) serve(control int, rw http.ResponseWriter, r *http.Request) {
+	if w.killed[control].Load() {
+		panic(http.ErrAbortHandler)
+	}
+	reply, at := httptest.NewRecorder(), endpoint{control, r.URL.Path}
+	w.servers[control].ServeHTTP(reply, r)
+	w.mu.Lock()
+	w.served[at]++
+	held := w.held[at]
+	w.mu.Unlock()
+	if held != nil {
+		select {
+		case <-held:
+		case <-r.Context().Done():
+		}
+	}
+	maps.Copy(rw.Header(), reply.Header())
+	rw.WriteHeader(reply.Code)
+	_, _ = reply.Body.WriteTo(rw)
+}
+
+func (w *tapped) count(at endpoint) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.served[at]
+}
+
+func (w *tapped) hold(at endpoint) (release func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	held := make(chan struct{})
+	w.held[at], release = held, sync.OnceFunc(func() { close(held) })
+	w.Cleanup(release)
+	return release
+}
+
+// begin sends a query, and returns what waits for its answer.
+func (w *tapped) begin(c *client.Client, q api.Query) func() *api.Answer {
+	answer := sync.OnceValues(func() (*api.Answer, error) { return c.Query(w.Context(), q) })
+	go answer() //nolint:errcheck // the caller gets it
+	return func() *api.Answer { return must(answer()) }
+}
+
+func (w *tapped) awaitRiders(control, riders int) {
+	w.eventually("the queries wait", func() bool { return w.servers[control].batches.lanes.Waiting() >= riders })
+}
+
+// meet has every process ask every other how it is.
+func (w *tapped) meet() {
+	for _, s := range w.servers {
+		for _, other := range s.peers.others() {
+			w.eventually("it is up", func() bool { return s.peers.check(w.Context(), other) && s.peers.states.isUp(other) })
+		}
+	}
+}
+
+func TestNoQueryTakesAReplyWhoseProbeWasSentBeforeItArrived(t *testing.T) {
+	t.Parallel()
+	for name, at := range map[string][]int{"at one process": {0, 0, 0}, "by way of the hub": {0, 1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTapped(t, 4)
+			w.meet()
+			q, release := api.Query{Kind: "pressure", Above: new(80.0), Last: time.Minute}, w.hold(answersAt(2))
+			first := w.begin(w.client(0), q)
+			w.eventually("the shard has probed", func() bool { return w.count(answersAt(2)) == 1 })
+			w.dead[5].Store(true)
+			var later []func() *api.Answer
+			for _, control := range at {
+				later = append(later, w.begin(w.client(control), q))
+			}
+			w.eventually("they wait, or have left the hub", func() bool {
+				return w.servers[0].batches.lanes.Waiting()+w.count(answersAt(2)) > len(at)
+			})
+			if release(); first().Subregions[5].Label != api.Complete {
+				t.Fatalf("before the node died: %+v", first().Subregions[5])
+			}
+			for _, answer := range later {
+				if parts := answer().Subregions; parts[5].Label != api.Unavailable || parts[0].Label != api.Complete {
+					t.Errorf("after it died: %+v", parts)
+				}
+			}
+		})
+	}
+}
+
+func TestQueriesThatWaitTogetherMakeOneRequestAndGetTheirOwnAnswers(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 4)
+	c, release := w.client(0), w.hold(answersAt(3))
+	first := w.begin(c, alarming(0, 7))
+	w.eventually("it has been sent", func() bool { return w.count(answersAt(3)) == 1 })
+	var queries []api.Query
+	var answers []func() *api.Answer
+	var asked []api.Time
+	for i := range 12 {
+		q := alarming(0, 7)
+		if q.Above, q.To = new(80+float64(i%2)), q.To-api.Time(i%3*7000); i >= 8 {
+			q.From, q.To, q.Last = 0, 0, time.Minute
+		}
+		queries, asked, answers = append(queries, q), append(asked, w.now().Stamp()), append(answers, w.begin(c, q))
+		w.awaitRiders(0, i+1)
+	}
+	release()
+	first()
+	for i, q := range queries {
+		a := answers[i]()
+		if q.Last != 0 && (a.To < asked[i] || a.To-a.From != 60_000) || q.Last == 0 && (a.To != q.To || !reflect.DeepEqual(a.Readings, w.produced(q))) {
+			t.Errorf("%v, asked at %v, has %d rows from %v to %v", q.Values(), asked[i], len(a.Readings), a.From, a.To)
+		}
+	}
+	if got := w.count(answersAt(3)); got != 2 {
+		t.Errorf("the shard had %d requests", got)
+	}
+}
+
+func TestASlowShardHoldsUpNeitherOtherSubregionsNorTheDutyEngineer(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 4)
+	w.hold(answersAt(3))
+	viewer := must(client.New(client.Config{Servers: []string{w.web[0].URL}, Token: viewerToken}))
+	w.begin(viewer, alarming(0, 7))
+	w.begin(viewer, alarming(0, 7))
+	w.awaitRiders(0, 1)
+	if q := alarming(0, 5); !reflect.DeepEqual(w.begin(viewer, q)().Readings, w.produced(q)) {
+		t.Error("the other shards' rows are wrong")
+	}
+	w.begin(w.client(0), alarming(0, 7))
+	w.eventually("the query on duty has passed the viewer's", func() bool { return w.count(answersAt(3)) == 2 })
+	w.awaitRiders(0, 1)
+}
+
+func TestAQueryThatAShardRefusesSpoilsNoOtherOfItsBatch(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 4)
+	s, release := w.servers[0], w.hold(answersAt(3))
+	q := must(s.resolve(alarming(0, 7)))
+	var asking sync.WaitGroup
+	for i, limit := range []int{maxEntries, 1, maxEntries} {
+		asking.Go(func() {
+			a, err := s.answerSharing(callWith(t.Context(), plenty), q, nil, limit)
+			if limit == 1 && statusOf(err) != http.StatusBadRequest || limit > 1 && (err != nil || !reflect.DeepEqual(a.Readings, w.produced(alarming(0, 7)))) {
+				t.Errorf("with room for %d entries: %v", limit, err)
+			}
+		})
+		w.eventually("the first has been sent", func() bool { return w.count(answersAt(3)) == 1 })
+		w.awaitRiders(0, i)
+	}
+	release()
+	asking.Wait()
+}
+
+func TestAProcessAsksTheShardsItselfIfItsHubFails(t *testing.T) {
+	t.Parallel()
+	w, q := newTapped(t, 4), alarming(0, 7)
+	w.meet()
+	delegate, s := endpoint{0, shardPrefix + shardDelegate.name}, w.servers[2]
+	whole := must(w.client(0).Query(t.Context(), q))
+	same := func(when string, from int) {
+		s.batches.failedAt.Store(nil)
+		if a := must(w.client(2).Query(t.Context(), q)); !slices.Equal(a.Subregions[from:], whole.Subregions[from:]) || from == 0 && (a.Totals != whole.Totals || !reflect.DeepEqual(a.Gaps, whole.Gaps) || !slices.Equal(a.Readings, whole.Readings)) {
+			t.Errorf("%s: %+v", when, a.Subregions)
+		}
+	}
+	if same("by way of the hub", 0); s.batches.failedAt.Load() == nil && w.count(delegate) != 1 {
+		t.Error("the hub was not asked")
+	}
+	release := w.hold(delegate)
+	same("while the hub hangs", 0)
+	release()
+	cut := *w.servers[0].peers.clients()
+	broken := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer broken.Close()
+	cut.byShard = append(cut.byShard[:3:3], &peerShard{client: must(client.New(client.Config{Servers: []string{broken.URL}})), patience: time.Minute})
+	w.servers[0].peers.current.Store(&cut)
+	same("while only the hub is cut off from a shard", 0)
+	w.killed[0].Store(true)
+	same("once the hub is dead", 2)
+}
+
+func TestListsThatWaitTogetherShareARoundThatBeginsAfterThem(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 4)
+	records := endpoint{3, shardPrefix + shardRecords.name}
+	release := w.hold(records)
+	var asking sync.WaitGroup
+	asking.Go(func() { must(w.client(0).Actions(t.Context())) })
+	w.eventually("the shard has replied", func() bool { return w.count(records) == 1 })
+	must(w.client(3).ActOnSensor(t.Context(), deadSensor, "retire", api.Note{By: "ann"}))
+	for range 5 {
+		asking.Go(func() {
+			if list := must(w.client(0).Actions(t.Context())); len(list.Actions) != 1 {
+				t.Errorf("a list that was asked for after the action has %+v", list)
+			}
+		})
+	}
+	w.eventually("they wait", func() bool { return w.servers[0].lists.records.Waiting() == 5 })
+	release()
+	if asking.Wait(); w.count(records) != 2 {
+		t.Errorf("the shard had %d requests", w.count(records))
+	}
+}
+
+func TestAProcessThatRestsStillHearsOfAFarShardsNewsAndDeath(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 4)
+	s := w.servers[1]
+	inBackground(t, w.servers[0].watchControls)
+	inBackground(t, s.watchControls)
+	w.eventually("it has stopped asking", s.records.mirrors[3].current.Load)
+	must(w.client(3).ActOnSensor(t.Context(), deadSensor, "retire", api.Note{By: "ann"}))
+	entries, _ := w.controls[3].Entries()
+	w.eventually("it has the news, though no list was asked for", func() bool {
+		had, _ := s.records.mirrors[3].Ask()
+		return had[w.servers[3].life] >= len(entries)
+	})
+	w.eventually("it has stopped again", s.records.mirrors[3].current.Load)
+	w.kill(2)
+	w.kill(3)
+	w.eventually("it has raised both alarms", func() bool { return len(s.alarmedControls()) == 2 })
+	w.killed[2].Store(false)
+	w.killed[3].Store(false)
+	w.eventually("it has closed both", func() bool { return len(s.alarmedControls()) == 0 })
+}
+
+func TestASettingIsTakenUpInPlace(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s, stretches := w.servers[0], api.Stretches{{Name: "Sluice", Subregions: api.Span(0, 1)}}
+	amendment := roster.Amendment{Edition: 1, Retention: time.Minute, Stretches: &stretches, Webhook: authority.SealWebhook("https://example.com/hook")}
+	if err := s.Node.Revisions.Revise(rootKey, nil, revision.Change{Amend: &amendment}); err != nil {
+		t.Fatal(err)
+	}
+	if got := must(w.client(0).Settings(t.Context())); got.Edition != 1 || got.Retention != api.Duration(time.Minute) || s.webhookAddress.current() != "https://example.com/hook" {
+		t.Errorf("the settings are %+v", got)
+	}
+	if reply, body := w.request(http.MethodGet, "/v1/readings?kind=pressure&last=40s&subregions=Sluice", operatorToken, ""); reply.Header.Get(api.LabelHeader) != string(api.Complete) {
+		t.Errorf("the new stretch gives %.300s", body)
+	}
+	if a := must(w.client(0).Query(t.Context(), alarming(0, 0))); a.Label != api.Unavailable {
+		t.Errorf("a window beyond the new retention is %s", a.Label)
+	}
+	for until := w.now().Add(time.Second / 2); w.now() < until; time.Sleep(time.Millisecond) {
+		if s.Node.MustReopen(w.now()) {
+			t.Fatal("it restarts")
+		}
+	}
+}
