@@ -80,6 +80,11 @@ func (p *packer) answer(a *api.Answer) {
 		p.decimal(&t.Lowest, 10)
 		p.decimal(&t.Highest, 10)
 	})
+	packList(p, &a.Latest, func(found, _ *[]byte) {
+		if b := p.bytes(*found); p.reads {
+			*found = slices.Clone(b)
+		}
+	})
 }
 
 func (p *packer) gap(g, last *api.Gap) {
