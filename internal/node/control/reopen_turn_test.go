@@ -16,7 +16,7 @@ func TestTheLastReplicaKeepsItsPlanUntilTheFirstIsBack(t *testing.T) {
 		b.startInEra(who, b.disks[who])
 	}
 	b.run(time.Minute)
-	amendment := roster.Amendment{Edition: 1, Retention: 2 * b.plan.Retention}
+	amendment := roster.Amendment{Edition: 1, Replicas: b.plan.Replicas}
 	if err := b.era.Revise(eraRoot, nil, revision.Change{Amend: &amendment}); err != nil {
 		t.Fatal(err)
 	}

@@ -128,7 +128,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 		case <-due.C:
 			_, err = f.readNews()
 			f.begin(ctx)
-			due.Reset(query.AskEvery)
+			due.Reset(f.untilNextRound())
 		case r := <-f.answers:
 			began := time.Now()
 			err = f.finish(r)
@@ -222,6 +222,7 @@ func (f *feed) ask(c *call, r *round) (err error) {
 	}
 	defer r.permit.Rest()
 	c.permit = r.permit
+	q.Sliding = f.query.Last != 0
 	r.answer, err = s.answer(c, q)
 	if err != nil {
 		return err

@@ -39,6 +39,7 @@ from drills import (
     turns,
     upgrade,
     upkeep,
+    width,
 )
 from drills.kit import DRILLS
 
@@ -79,4 +80,5 @@ __all__ = [
     "turns",
     "upgrade",
     "upkeep",
+    "width",
 ]
