@@ -21,9 +21,17 @@ type naming struct {
 	// conflicted and witnessed are of the present chunk: the slots with several versions, and those counted as missing.
 	conflicted []roster.Slot
 	witnessed  []witnessedSlot
-	// named is the result. latest has the index in it of each sensor's latest run of rows.
-	named  []api.Counted
-	latest map[roster.SensorID]int
+	// named is the result.
+	named []api.Counted
+	// open has the rows of the last period that was named, which come in the same order in the next. closed is scratch space.
+	open, closed []openRun
+}
+
+type openRun struct {
+	key slotKey
+	// named is the index of the sensor's latest run, or -1.
+	named    int
+	canCross bool
 }
 
 type witnessedSlot struct {
@@ -121,18 +129,26 @@ func (t *partBuilder) nameRows(period roster.Period) {
 	plan, s := t.ledger.plan, t.part.Subregion
 	rs, start := narrow(&t.Filter, plan, s, t.ledger.read(s, period).Rows[t.Kind]), plan.PeriodStart(period)
 	first := t.upTo(rs, start, t.From)
+	earlier, length := t.open, api.Time(plan.Period.Milliseconds())
+	t.open, t.closed = t.closed[:0], t.open
 	for _, r := range rs[first:max(first, t.upTo(rs, start, min(t.To, t.Watermark)))] {
-		id, at := r.key().sensor(), r.key().taken(start).Stamp()
-		if !t.mayCountTwice(roster.Slot{Sensor: id, Period: period}) {
-			continue
+		for len(earlier) > 0 && earlier[0].key < r.key() {
+			earlier = earlier[1:]
 		}
-		if i, ok := t.latest[id]; ok && at-t.named[i].To == api.Time(plan.Period.Milliseconds()) {
-			t.named[i].To = at
-			continue
+		slot, at := roster.Slot{Sensor: r.key().sensor(), Period: period}, api.Time(start.Millis()+r.key().millis())
+		o := openRun{key: r.key(), named: -1}
+		if len(earlier) > 0 && earlier[0].key == o.key {
+			o, earlier = earlier[0], earlier[1:]
+		} else {
+			o.canCross = t.canCross(slot.Sensor)
 		}
-		if t.latest == nil {
-			t.latest = map[roster.SensorID]int{}
+		switch wanted := t.crossing && o.canCross || len(t.conflicted) > 0 && t.mayCountTwice(slot); {
+		case !wanted:
+		case o.named >= 0 && at-t.named[o.named].To == length:
+			t.named[o.named].To = at
+		default:
+			o.named, t.named = len(t.named), append(t.named, api.Counted{Sensor: int(slot.Sensor), From: at, To: at})
 		}
-		t.latest[id], t.named = len(t.named), append(t.named, api.Counted{Sensor: int(id), From: at, To: at})
+		t.open = append(t.open, o)
 	}
 }

@@ -70,7 +70,7 @@ func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matche
 	t.matches = matches
 	defer func() {
 		*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
-			silent: t.silent[:0], excused: t.excused[:0], order: t.order[:0], naming: naming{witnessed: t.witnessed[:0]}}
+			silent: t.silent[:0], excused: t.excused[:0], order: t.order[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
 		partBuilders.Put(t)
 	}()
 	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s

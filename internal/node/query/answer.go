@@ -12,7 +12,7 @@ func (q *Query) EmptyAnswer() *api.Answer { return q.EmptyAnswerIn(new(api.Answe
 func (q *Query) EmptyAnswerIn(a *api.Answer) *api.Answer {
 	*a = api.Answer{
 		Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp(), Started: q.Started.Stamp(),
-		Subregions: emptied(a.Subregions), Gaps: emptied(a.Gaps), Pending: emptied(a.Pending), Readings: emptied(a.Readings),
+		Subregions: emptied(a.Subregions), Gaps: emptied(a.Gaps), Pending: emptied(a.Pending), Readings: emptied(a.Readings), Counted: a.Counted[:0],
 	}
 	return a
 }

@@ -7,7 +7,7 @@ import (
 
 // Conclude gives an answer that has all its parts its heading, and drops what only served for that.
 func Conclude(plan *roster.Plan, q api.Query, a *api.Answer) {
-	a.Heading, a.Counted = Heading(plan, q, a), nil
+	a.Heading, a.Counted = Heading(plan, q, a), a.Counted[:0]
 }
 
 // Heading returns the heading of an answer that has all its parts.
