@@ -119,6 +119,7 @@ func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.
 	a := emptyAnswer(q)
 	a.Readings = slices.Grow(a.Readings, rows)
 	for sh := range shares {
+		sh.err = s.excuseStraggler(sh.Shard, sh.err, q.Subregions)
 		if err := s.merge(a, sh); err != nil {
 			return nil, err
 		}
@@ -149,7 +150,7 @@ func (s *Server) merge(a *api.Answer, sh splitCall[*api.Answer]) error {
 
 // shardFailure returns what is known of why a shard failed, or an error if that fails
 // the request. A shard that is out of reach costs only its own subregions; one
-// that refuses the query refuses it for all, so that load never changes a label.
+// that refuses the query refuses it for all, so that load changes no label.
 func (s *Server) shardFailure(shard int, failure error) (detail string, err error) {
 	switch p := asProblem(failure); {
 	case shard == s.shard:

@@ -297,3 +297,20 @@ func TestASettingIsTakenUpInPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadedShardCostsOnlyItsOwnPartsWhileItIsOneOfAFew(t *testing.T) {
+	t.Parallel()
+	w := newWorldOf(t, 4, settled)
+	c := w.client(0)
+	w.servers[3].gate = gateOf(0, plenty)
+	if a := must(c.Query(t.Context(), alarming(0, 7))); a.Subregions[7].Label != api.Unavailable || !reflect.DeepEqual(a.Readings, w.produced(alarming(0, 5))) {
+		t.Errorf("with one of four: %+v", a.Subregions)
+	}
+	if _, err := c.Query(t.Context(), alarming(4, 7)); overloadIn(err) == nil {
+		t.Errorf("with one of two: %v", err)
+	}
+	w.servers[0].stragglers.refusedAt[2] = time.Now().Add(time.Hour)
+	if _, err := c.Query(t.Context(), alarming(0, 7)); overloadIn(err) == nil {
+		t.Errorf("with two of four: %v", err)
+	}
+}

@@ -159,7 +159,7 @@ func (s *Server) trendsOf(c *call, q query.Series) ([]api.Trend, error) {
 		part.Query = s.partOf(q.Query, subregions)
 		return part
 	}) {
-		detail, err := s.shardFailure(sh.Shard, sh.err)
+		detail, err := s.shardFailure(sh.Shard, s.excuseStraggler(sh.Shard, sh.err, q.Subregions))
 		if err != nil {
 			return nil, err
 		}

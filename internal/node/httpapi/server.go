@@ -5,7 +5,7 @@
 //   - All parts of an answer have one window and one watermark, which the process that took the request
 //     sets.
 //   - A shard that does not answer makes its own subregions unavailable, and no others.
-//   - Overload refuses a whole request. It never changes a label.
+//   - Overload refuses a whole request. It changes no label, unless a few of a wide query's shards have it alone.
 //   - A response that breaks off ends its connection, so a client cannot take a part for the whole.
 //   - A change is reported as done only once it is on two disks.
 package httpapi
@@ -120,11 +120,12 @@ type Server struct {
 	// Tests lower these constants.
 	longFrom, pieceRows int
 	// life is a random id of this start of the process.
-	life    uint64
-	records *records
-	keeper  *keeper.Keeper
-	batches batches
-	lists   sharedLists
+	life       uint64
+	records    *records
+	keeper     *keeper.Keeper
+	batches    batches
+	lists      sharedLists
+	stragglers stragglers
 	// alarmed is what alarmedControls returned at the last bulletin.
 	alarmed atomic.Pointer[[]string]
 	// granting is held while a token is added.
