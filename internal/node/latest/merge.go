@@ -94,7 +94,7 @@ func (m merger) place(p *Place) api.Place {
 	edge := func(cell int) float64 {
 		return math.Round((float64(p.Subregion)+float64(cell)/Cells)*m.plan.Length) / 1000
 	}
-	place := api.Place{KM: api.KMRange{From: edge(int(p.First)), To: edge(int(p.Last) + 1)}, Subregion: p.Subregion, Stretches: m.plan.Stretches.Holding(p.Subregion),
+	place := api.Place{KM: api.KMRange{From: edge(int(p.First)), To: edge(int(p.Last) + 1)}, Subregion: p.Subregion, Stretches: m.plan.InForce().Stretches.Holding(p.Subregion),
 		Label: m.part(p.Subregion).Label, Census: p.Census, Mean: p.Reporting.mean(), SilentMean: p.Silent.mean(), Direction: api.Unclear, Rate: p.Rate}
 	if place.Mean != nil {
 		place.Highest = new(p.Reporting.Highest.Float())

@@ -118,7 +118,7 @@ func (g *gatherer) read(s int, from, to roster.Time, wanted map[int][]arrivals.R
 	q := g.Query
 	q.Subregions, q.Bordering, q.AllGaps = []int{s}, nil, false
 	from = max(from, g.plan.StartOf(s).Add(-time.Millisecond))
-	expired := min(to, g.now.Add(-g.plan.Retention))
+	expired := min(to, g.now.Add(-g.plan.InForce().Retention))
 	g.miss(s, from, expired)
 	for q.From = max(from, expired); q.From < to; q.From = q.To {
 		if !g.proceed() {
