@@ -37,7 +37,12 @@ type lane struct {
 	duty       bool
 	// only, if set, is the shape of all its queries.
 	only string
+	// client is empty until a batch leaves, and is then whose share its requests count against.
+	client string
 }
+
+// severalClients stands for those of a batch, so that none is refused on another's account.
+const severalClients = "several clients"
 
 // rider is a query that waits for its batch.
 type rider struct {
@@ -155,7 +160,11 @@ func (s *Server) ride(c *call, r rider) (*outcome, error) {
 func (s *Server) runBatch(ctx context.Context, way lane, riders []rider) []*outcome {
 	var distinct []batched
 	places, latest := make([]int, len(riders)), map[string]int{}
+	way.client = riders[0].Client
 	for i, r := range riders {
+		if r.Client != way.client {
+			way.client = severalClients
+		}
 		at, found := latest[r.shape]
 		switch {
 		case !found || r.Watermark.Sub(distinct[at].Watermark).Abs() > sameMoment || r.To.Sub(distinct[at].To).Abs() > sameMoment:
@@ -185,7 +194,7 @@ func (s *Server) runBatch(ctx context.Context, way lane, riders []rider) []*outc
 
 // askShards dates some queries, and has each of their shards answer them.
 func (s *Server) askShards(ctx context.Context, way lane, queries []batched) []outcome {
-	c, subregions := errand(ctx, admit.Client{Name: queries[0].Client, Duty: way.duty}), queries[0].Subregions
+	c, subregions := errand(ctx, admit.Client{Name: way.client, Duty: way.duty}), queries[0].Subregions
 	queries = slices.Clone(queries)
 	batchFor := func(own []int) batch {
 		b := batch{api.Subregions(own).String(), slices.Clone(queries)}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -64,7 +65,7 @@ var shardDelegate = shardCall[batch, delegated]{"delegate", func(s *Server, c *c
 		}
 		riders = append(riders, newRider(q))
 	}
-	if err := errors.Join(s.unready(), s.awaitTurn(c)); err != nil {
+	if err := cmp.Or(s.unready(), s.awaitBatchTurn(c)); err != nil {
 		return reply, err
 	}
 	outcomes, err := s.batches.lanes.Join(c.Context(), lane{subregions: b.Subregions, duty: c.client.Duty}, s.mostWait(riders[0].Subregions), riders...)
@@ -144,7 +145,7 @@ func (s *Server) askHub(ctx context.Context, hub int, way lane, queries []batche
 		b.Queries[i].Subregions, b.Queries[i].Sent = nil, s.Now()
 	}
 	var reply delegated
-	if err := s.peers.askProcess(ctx, hub, shardDelegate.path(admit.Client{Name: queries[0].Client, Duty: way.duty}), b, &reply); err != nil {
+	if err := s.peers.askProcess(ctx, hub, shardDelegate.path(admit.Client{Name: way.client, Duty: way.duty}), b, &reply); err != nil {
 		return nil, err
 	} else if len(reply.Answers) != len(queries) {
 		return nil, errHubTrouble

@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
@@ -77,7 +79,7 @@ func (c *call) writeBinary(reply binaryReply) error {
 
 // shardAnswers admits each query as if it had come alone. One round of probes then serves them all.
 var shardAnswers = shardCall[batch, packedAnswers]{"answers", func(s *Server, c *call, b batch) (packedAnswers, error) {
-	if err := cmp.Or(b.open(), s.awaitTurn(c)); err != nil {
+	if err := cmp.Or(b.open(), s.awaitBatchTurn(c)); err != nil {
 		return nil, err
 	}
 	calls, failures := make([]*call, len(b.Queries)), make([]error, len(b.Queries))
@@ -107,6 +109,15 @@ var shardAnswers = shardCall[batch, packedAnswers]{"answers", func(s *Server, c 
 	}
 	return packed, c.Context().Err()
 }}
+
+// awaitBatchTurn is awaitTurn, but does not blame a client for the others in its batch.
+func (s *Server) awaitBatchTurn(c *call) error {
+	err := s.awaitTurn(c)
+	if errors.Is(err, admit.ErrBacklog) && strings.HasSuffix(c.client.Name, severalClients) {
+		return admit.ErrShort
+	}
+	return err
+}
 
 // admitBatched returns a call of the query's own client, which the caller must leave.
 func (s *Server) admitBatched(c call, q *batched) (_ *call, err error) {

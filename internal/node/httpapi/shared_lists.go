@@ -30,5 +30,5 @@ func together[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], wh
 }
 
 func askOnce[Out any](ctx context.Context, way lane, asks []func(*call) Out) []Out {
-	return slices.Repeat([]Out{asks[0](errand(ctx, admit.Client{Name: "lists", Duty: way.duty}))}, len(asks))
+	return slices.Repeat([]Out{asks[0](errand(ctx, admit.Client{Name: severalClients, Duty: way.duty}))}, len(asks))
 }
