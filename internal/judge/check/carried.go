@@ -36,7 +36,8 @@ func (j *judge) carried(p *part) {
 // wayOut reports whether a sound node is near in one direction, with nothing on the way but storage nodes that are out.
 func (h *history) wayOut(from, direction int, during interval) bool {
 	lately := interval{during.from - recovery, during.to}
-	for s := from; s >= 0 && s < h.existing(during.from) && (s-from)*direction <= carriedSurely; s += direction {
+	begun := max(h.existing(during.from), h.addedWith(from).Last+1) // by the first reading
+	for s := from; s >= 0 && s < begun && (s-from)*direction <= carriedSurely; s += direction {
 		here, sound := &h.subregions[s], true
 		for _, f := range here.faults {
 			if f.overlaps(lately) && (f.deafens || !slices.Contains(here.node, f)) {

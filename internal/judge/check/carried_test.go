@@ -18,10 +18,11 @@ func TestAlarmingReadingsMustComeOutOfAnOutage(t *testing.T) {
 		added  []Addition
 		broken bool
 	}{
-		"few are shown":    {shown: 5, broken: true},
-		"two thirds are":   {shown: 14, broken: true},
-		"most are shown":   {shown: 15},
-		"the radio is out": {also: func(w *world) { w.fault(truth.Kill, "radio 0", 3, start) }},
+		"few are shown":     {shown: 5, broken: true},
+		"two thirds are":    {shown: 14, broken: true},
+		"most are shown":    {shown: 15},
+		"the radio is out":  {also: func(w *world) { w.fault(truth.Kill, "radio 0", 3, start) }},
+		"it has just begun": {added: []Addition{{roster.Span{First: 3, Last: 7}, asked - 110*second}}, broken: true},
 		"the only sound node has yet to be added": {added: []Addition{{roster.Span{First: 4, Last: 9}, asked + minute}}, also: func(w *world) {
 			for n := range 3 {
 				w.storageFault(truth.PowerLoss, n, n, start)

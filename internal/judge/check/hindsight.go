@@ -114,7 +114,12 @@ func (h *history) surelyMet(s int, r *api.Rule, end api.Time, kept interval) boo
 
 // tellsOf reports whether an alarm has a subregion at a rule's level, or graver, in the window that ended at a time.
 func (h *history) tellsOf(a *api.Alarm, s int, r *api.Rule, end api.Time) bool {
-	near := interval{end - max(alarmTrail, millis(time.Duration(r.Over))) - clockError, end + alarmLead + clockError}
+	return h.showed(a, s, r.Level, interval{end - max(alarmTrail, millis(time.Duration(r.Over))), end + alarmLead})
+}
+
+// showed reports whether an alarm had a subregion at a level, or graver, at some moment of an interval.
+func (h *history) showed(a *api.Alarm, s int, level api.Level, during interval) bool {
+	near := interval{during.from - clockError, during.to + clockError}
 	if h.misdated() {
 		near = interval{-forever, forever}
 	}
@@ -123,7 +128,7 @@ func (h *history) tellsOf(a *api.Alarm, s int, r *api.Rule, end api.Time) bool {
 		if i+1 < len(a.History) {
 			held.to = a.History[i+1].At
 		}
-		if held.overlaps(near) && shows(stage, s, r.Level) {
+		if held.overlaps(near) && shows(stage, s, level) {
 			return true
 		}
 	}
@@ -177,7 +182,7 @@ func (j *judge) grewWhileShown(s int, end api.Time, listed []api.Alarm) bool {
 			return r.Above != nil && x.value >= *r.Above*1.5 || r.Below != nil && x.value <= *r.Below/2
 		}
 		stood := func(a api.Alarm) bool {
-			return a.Kind == api.Danger && a.Opened < end && j.history.tellsOf(&a, s, r, end)
+			return a.Kind == api.Danger && a.Opened < end && j.history.showed(&a, s, r.Level, interval{end, end})
 		}
 		return slices.ContainsFunc(j.history.taken(s, r, interval{end - millis(time.Duration(r.Over)), end}), far) && slices.ContainsFunc(listed, stood)
 	})

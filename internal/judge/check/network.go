@@ -38,6 +38,8 @@ type Network struct {
 	Reach int
 	// Sharded says that answers and observations merge those of several control processes.
 	Sharded bool
+	// Replicas is how many control processes a shard has, at the start or the end, whichever is fewer.
+	Replicas int
 	// SiteOf returns where a control process stands. It is nil unless there are several sites, and no change restarts them.
 	SiteOf func(control int) int
 
@@ -102,6 +104,7 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 		n.SiteOf = plan.Rank
 	}
 	first := plan.Origin()
+	n.Replicas = min(first.Replicas, plan.Replicas)
 	n.Owes = func(id int) bool { return id >= first.IDs() && id < plan.IDs() && !plan.Spare(roster.SensorID(id)) }
 	next := first.Subregions()
 	for _, g := range plan.Growth {

@@ -84,11 +84,19 @@ func (j *judge) blame(at api.Time, alarm *api.Alarm) {
 	j.breach(poorSiteIsNamed, at, "alarm %s, of %v: %s", alarm.ID, alarm.Raised, alarm.Reason)
 }
 
-// leftToPoorSite reports whether some shard may have had only a replica behind a poor link, for which the other shards then wait.
-func (h *history) leftToPoorSite(during interval) bool {
-	return h.options.Sharded && slices.ContainsFunc(h.controls, func(poor *fault) bool {
-		return poor.what == truth.Degrade && poor.overlaps(during) && slices.ContainsFunc(h.controls, func(f *fault) bool {
-			return f.what != truth.Degrade && f.unrecovered().overlaps(during)
-		})
+// leftToPoorSite reports whether a shard with one of some parts had no replica but behind a poor link, for which the other shards then wait.
+func (h *history) leftToPoorSite(parts []api.Part, during interval) bool {
+	return h.options.Sharded && slices.ContainsFunc(parts, func(p api.Part) bool {
+		struck, poor := map[int]bool{}, false
+		for _, f := range h.controls {
+			switch {
+			case f.control < 0 || h.options.Owns != nil && !h.options.Owns(f.control, p.Subregion):
+			case f.what == truth.Degrade && f.overlaps(during):
+				struck[f.control], poor = true, true
+			case f.what != truth.Degrade && f.unrecovered().overlaps(during):
+				struck[f.control] = true
+			}
+		}
+		return poor && len(struck) >= h.options.Replicas
 	})
 }

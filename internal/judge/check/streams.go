@@ -48,10 +48,11 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 func (j *judge) asked(e *loadgen.Streamed) roster.Time {
 	h, asked, received := j.history, e.Event.Label.Asked, e.Received.Stamp()
 	lately := interval{min(asked, received) - clockError, received}
-	troubled := h.leftToPoorSite(lately) || slices.ContainsFunc(h.controls, func(f *fault) bool {
+	troubled := slices.ContainsFunc(h.controls, func(f *fault) bool {
 		return f.overlaps(lately) && f.mayBeOf(e.Server)
 	})
-	if oldest := received - millis(api.LabelPatience+4*h.options.RoundTrip) - h.skew; !troubled && (asked < oldest || asked > received+h.skew+h.lead(e.Server, lately)) {
+	stale := asked < received-millis(api.LabelPatience+4*h.options.RoundTrip)-h.skew && !h.leftToPoorSite(j.sums[e.Name].Subregions, lately)
+	if !troubled && (stale || asked > received+h.skew+h.lead(e.Server, lately)) {
 		j.breach(labelsAreFresh, received, "stream %s has a label for %v", e.Name, asked)
 	}
 	if slices.ContainsFunc(h.controls, func(f *fault) bool { return f.what == truth.SkewClock && f.overlaps(lately) }) {

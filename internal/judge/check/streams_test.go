@@ -64,3 +64,26 @@ func TestAStreamIsHeldToThePromises(t *testing.T) {
 		}
 	}
 }
+
+func TestAPoorSiteExcusesAnOldLabelOnlyIfAShardOfTheStreamHasNoOtherReplica(t *testing.T) {
+	for name, tc := range map[string]struct {
+		replicas   int
+		poor, dead string
+		rule       Rule
+	}{
+		"its twin is dead":                   {2, "control 3", "control 2", allowed},
+		"another shard's replica is dead":    {2, "control 3", "control 4", labelsAreFresh},
+		"the poor one has died itself":       {2, "control 3", "control 3", labelsAreFresh},
+		"the stream does not need the shard": {2, "control 5", "control 4", labelsAreFresh},
+		"a third replica is sound":           {3, "control 4", "control 3", labelsAreFresh},
+	} {
+		w := newWorld()
+		w.fault(truth.Degrade, tc.poor, 0, start)
+		w.fault(truth.Kill, tc.dead, 0, start)
+		c := w.checker(Options{Network: Network{Sharded: true, Replicas: tc.replicas}, Owns: func(control, s int) bool { return control/tc.replicas == s }})
+		for _, e := range streamOf(w) {
+			c.Streamed(&loadgen.Streamed{Stream: loadgen.Stream{Query: w.Query}, Received: w.Received.Add(3 * time.Second), Event: e, Server: new(0)})
+		}
+		expectOnly(t, name, c.Result(), tc.rule)
+	}
+}
