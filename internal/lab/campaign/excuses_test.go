@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -116,5 +117,22 @@ changes: [{at: 53s, subregions: 6}, {at: 88s, subregions: 9}]
 queries: {rate: 0.5, watch: 0.5, max_window: 9m}`)
 	if len(o.Violations) > 0 {
 		t.Error(o)
+	}
+}
+
+func TestTheLastRefillEarnsTimeOnlyWhileALinkIsBusyWithIt(t *testing.T) {
+	const allowed = 20 * time.Second
+	for faults, want := range map[string]struct{ least, most time.Duration }{
+		"":                                     {0, 0},
+		"{at: 5m, what: kill, who: storage 4}": {0, allowed / 2},
+		"{at: 5m, what: wipe, who: storage 4, for: 1s}": {100 * time.Millisecond, allowed / 2},
+	} {
+		run, _ := quiet(t, "deployment: {backhaul: {round_trip: 50ms, mbits: 0.5}}\nfaults: ["+faults+"]")
+		if err := cmp.Or(run.RunUntil(t.Context(), 5*time.Minute), run.runRefilling(t.Context(), 6*time.Minute, new(allowed))); err != nil {
+			t.Fatal(err)
+		}
+		if got := run.When(0); got < want.least || got > want.most {
+			t.Errorf("with the faults [%s], the end is put off by %v", faults, got)
+		}
 	}
 }

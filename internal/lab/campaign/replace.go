@@ -14,6 +14,9 @@ import (
 // replacePause is the least time between the replaced disks of one log.
 const replacePause = 90 * time.Second
 
+// lookEvery is how often the operator looks at a recovery.
+const lookEvery = time.Second
+
 // replaceEveryDisk wipes each process once after the storm, with a recovery
 // between any two that hold the same log, and lengthens the run to match.
 func (d *dice) replaceEveryDisk() {
@@ -47,14 +50,9 @@ func isReplacement(sc *scenario.Scenario, step scenario.Fault) bool {
 // From the last fault, the network has no longer for that than it has at the end of a run, unless a link is too narrow.
 // Of refill, it gets only as much as some link has been busy meanwhile.
 func (t *trial) awaitRecovery(ctx context.Context, lastFault, refill time.Duration) error {
-	const lookEvery = time.Second
 	began, before, busy := t.Elapsed(), t.ofLinks(t.Fetched), t.ofLinks(t.Busy)
 	for t.unrecovered() != "" {
-		var earned time.Duration
-		for n := range busy {
-			earned = max(earned, min(refill, t.Busy(n)-busy[n]))
-		}
-		if late := t.Elapsed() - lastFault - earned - (end - stormUntil); late >= 0 && (late >= clearBefore || !t.linkFull(began, before)) {
+		if late := t.Elapsed() - lastFault - min(refill, t.busiestSince(busy)) - (end - stormUntil); late >= 0 && (late >= clearBefore || !t.linkFull(began, before)) {
 			t.breach(LabelsReturn, "the next disk cannot be replaced: %s", t.unrecovered())
 			return nil
 		}
@@ -64,6 +62,31 @@ func (t *trial) awaitRecovery(ctx context.Context, lastFault, refill time.Durati
 		}
 	}
 	return nil
+}
+
+// runRefilling runs until a time of the scenario. It puts that off by as long as some link is busy while
+// the network has yet to recover, and takes that from what is left of refill.
+func (t *trial) runRefilling(ctx context.Context, until time.Duration, refill *time.Duration) error {
+	for *refill > 0 && t.Elapsed() < t.When(until) {
+		busy := t.ofLinks(t.Busy)
+		if err := t.RunUntil(ctx, min(t.Elapsed()+lookEvery, t.When(until))); err != nil {
+			return err
+		}
+		if t.unrecovered() != "" {
+			earned := min(*refill, lookEvery, t.busiestSince(busy))
+			t.PutOff(earned)
+			*refill -= earned
+		}
+	}
+	return t.RunUntil(ctx, t.When(until))
+}
+
+// busiestSince returns the most that any link's busy time has grown.
+func (t *trial) busiestSince(before []time.Duration) (most time.Duration) {
+	for n := range before {
+		most = max(most, t.Busy(n)-before[n])
+	}
+	return most
 }
 
 // outageRefill returns how long the links take to bring a new disk what a long outage has added to the logs.

@@ -139,12 +139,11 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		t.checkStore(sc, step.Who)
 		t.Send(recent)
 	}
-	t.PutOff(refill)
-	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore-t.Plan.SealAfter)); err != nil {
+	if err := t.runRefilling(ctx, endOf(sc)-clearBefore-t.Plan.SealAfter, &refill); err != nil {
 		return err
 	}
 	t.noteLogs()
-	if err := t.RunUntil(ctx, t.When(endOf(sc)-clearBefore)); err != nil {
+	if err := t.runRefilling(ctx, endOf(sc)-clearBefore, &refill); err != nil {
 		return err
 	}
 	t.answerAlarms(true)
