@@ -47,6 +47,8 @@ type site struct {
 	stores  [2]string
 	history [2]map[string]string
 	dead    [2]atomic.Bool
+	// silent has the next dead replica that is asked keep its connection open.
+	silent atomic.Bool
 }
 
 func newSite(t *testing.T) *site {
@@ -58,6 +60,9 @@ func newSite(t *testing.T) *site {
 		control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if s.dead[shard].Load() {
 				_, _ = io.Copy(io.Discard, r.Body) // or the server waits for it before it hangs up
+				if s.silent.Swap(false) {
+					<-r.Context().Done()
+				}
 				panic(http.ErrAbortHandler)
 			} else if err := sendStore(w, r, s.stores[shard], nil); err != nil {
 				t.Error(err)
@@ -170,6 +175,7 @@ func TestADeadShardKeepsItsLastWholeStoreAndItsDate(t *testing.T) {
 	s.dead[1].Store(true)
 	s.seal(0, 200, 203, 1)
 	must(t, os.WriteFile(s.path("monday", "shard-1", ".DS_Store"), nil, 0o600)) // somebody has looked at it
+	s.silent.Store(true)
 	requireKept("tuesday", monday.Began)
 	must(t, os.RemoveAll(s.path("monday")))
 	requireKept("wednesday", monday.Began)

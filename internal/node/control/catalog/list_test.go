@@ -61,6 +61,24 @@ func TestALongPastMakesTheRoundNoDearer(t *testing.T) {
 	}
 }
 
+func TestTheRoundOfALongPastComesToEachCopyInProportion(t *testing.T) {
+	s := newSite(t)
+	s.Plan.SealAfter = 3 * time.Minute
+	s.addHours(2 * mostReviewed)
+	s.run(10 * time.Minute)
+	s.sent = nil
+	s.run(4*s.Plan.SealAfter + time.Second)
+	checked := map[segment.ID]bool{}
+	for _, q := range s.sent {
+		if q.node == 0 && q.Check != nil {
+			checked[q.Check.ID] = true
+		}
+	}
+	if len(checked) != 2*mostReviewed {
+		t.Errorf("it has checked %d copies of %d", len(checked), 2*mostReviewed)
+	}
+}
+
 // addHours gives the holders so many small segments, and the site their entries.
 func (s *site) addHours(hours int) {
 	for hour := range hours {
