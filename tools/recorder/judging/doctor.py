@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from common import INF, Json, millis, stamp
-from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, recovery, resuming, streams, watches, webhook
+from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, readiness, recovery, resuming, streams, watches, webhook
 from judging.record import LOST_TIME, Record
 from judging.truth import within
 
@@ -494,6 +494,11 @@ def a_resumed_stream_sends_nothing_late(c: Record) -> Spoiled:
     if not c.counts.get("late readings of resumed streams, new") or c.said["may-miss"]:
         return None
     return c.of("resume") + [dict(e, body=json.dumps(dict(json.loads(e["body"]), late={}))) for e in c.of("event")]
+
+
+@doctor("P41", readiness.readiness)
+def every_replica_stands_back(c: Record) -> Spoiled:
+    return [dict(e, status=503, body="short of CPU") for e in c.of("get") if e["path"] == "/readyz" and readiness.confined(c, e)]
 
 
 def unnoticed(c: Record, scenario: str) -> list[str]:

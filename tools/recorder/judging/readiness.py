@@ -3,7 +3,21 @@
 import bisect
 import json
 
+from common import Json
 from judging.record import Record
+
+
+def confined(rec: Record, e: Json) -> bool:
+    return any(x["since"] < e["r"] and e["s"] < x["s"] for x in rec.said["confined"])
+
+
+def stands_back(rec: Record, e: Json) -> bool:
+    """While a drill keeps it short of CPU a replica may say so, if another of its shard was ready at the nearest look. Otherwise a proxy has none left."""
+    if "short of CPU" not in e.get("body", "") or not confined(rec, e):
+        return False
+    twins = {c for n in range(rec.first_subregions) if e["c"] in rec.replicas(n) for c in rec.replicas(n)} - {e["c"]}
+    looks = ([x for x in rec.of("get") if x["path"] == "/readyz" and x["c"] == c] for c in twins)
+    return any(min(mine, key=lambda x: abs(x["r"] - e["r"])).get("status") == 200 for mine in looks if mine)
 
 
 def readiness(rec: Record) -> None:
@@ -19,7 +33,7 @@ def readiness(rec: Record) -> None:
                 rec.must("P41", "ready only while it answers", len(around) < 10 or not all(around), rec.at(e))
             elif (
                 e["s"] > rec.start + 30000
-                and not ("short of CPU" in e.get("body", "") and any(x["since"] < e["r"] and e["s"] < x["s"] for x in rec.said["confined"]))
+                and not stands_back(rec, e)
                 and not rec.changing(e["s"] - 15000, e["r"])
                 and not rec.any_touched(("control %d" % c, "storage"), e["s"] - 30000, e["r"] + 500)
             ):
