@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,8 +40,10 @@ func TestALossyLinkHidesARewriterForOneAnswerAtMost(t *testing.T) {
 	for seed := range 3 {
 		s, labels := tellOfRewriter(t, 1+seed, "storm-cellular"), []api.Label{api.Suspect, api.Unavailable}
 		for at := 4 * time.Minute; at < 5*time.Minute; at += 5 * time.Second {
-			if s.expect(at, struck, labels...).Label == api.Unavailable {
-				labels = labels[:1]
+			if part := s.expect(at, struck, labels...).Subregions[0]; part.Label == api.Unavailable {
+				if labels = labels[:1]; !strings.Contains(part.Reason, "has not handed over batches") {
+					t.Errorf("seed %d, at %v: %s", 1+seed, at, part.Reason)
+				}
 			}
 		}
 	}
