@@ -8,7 +8,9 @@ from recording.run import Run
 
 def alter(r: Run, n: int) -> None:
     r.fault(f"kill storage {n}")
-    r.say("altered", storage=n, segments=alter_segments(f"{r.dir}/storage/{n}/data"))
+    segments = alter_segments(f"{r.dir}/storage/{n}/data")
+    r.expect("drill", "a segment is altered", segments > 0, f"storage {n}")
+    r.say("altered", storage=n, segments=segments)
 
 
 @drill(scenario(subregions=8, flood="3-4", protocol="{seal_after: 1m}", deployment="{backhaul: cellular}"))

@@ -1,7 +1,11 @@
 """Alters the segments in a stopped store, as an intruder or a bad disk would."""
 
 import os
+import re
 import struct
+
+# A write of a segment: the key's length, its table, subregion, period and hash, and the value up to the byte that is altered.
+SEGMENT = re.compile(rb"\x01\x27S\x00.\x00{2}.{34}.{40}", re.DOTALL)
 
 
 def crc_of_byte(i: int) -> int:
@@ -35,9 +39,8 @@ def alter_segments(store: str) -> int:
                     at += 32768 - at % 32768
                     continue
                 start = at + (7 if kind < 5 else 11 if kind < 9 else 19)
-                frame = log.find(b"\x28\xb5\x2f\xfd", start, start + size - 16)  # Only segments hold Zstandard frames.
-                if frame >= 0:
-                    log[frame + 12] ^= 4
+                if write := SEGMENT.search(log, start, start + size):
+                    log[write.end() - 1] ^= 4
                     crc = crc32c(log[at + 6 : start + size])
                     struct.pack_into("<I", log, at, (((crc >> 15) | (crc << 17)) + 0xA282EAD8) & 0xFFFFFFFF)
                     altered += 1
