@@ -2,8 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -63,72 +61,97 @@ func splitValues(list string) (values []string) {
 // compared is one line of the comparison, with all its seeds.
 type compared struct {
 	Settings map[string]string `json:"settings"`
-	// BatteryDays is until the first sensor's runs out.
-	BatteryDays    float64             `json:"battery_days"`
-	Surface        *check.Spread       `json:"time_to_surface"`
-	Complete       float64             `json:"complete"`
-	Links          map[string]sim.Bill `json:"links"`
-	BrokenPromises int                 `json:"broken_promises"`
+	// The figures are of the runs that ended or, if none did, of those that were cut short. They are nil if none began.
+	*comparedFigures
+	BrokenPromises int           `json:"broken_promises"`
+	Runs           []comparedRun `json:"runs"`
+	// counted are the runs that the figures are of.
+	counted []comparedRun
 }
 
-func printComparison(cmd *cobra.Command, variants [][]string, results [][]*sim.Result, asJSON bool) (err error) {
+// comparedRun is all that sim --json gives of one seed, and its line of the comparison.
+type comparedRun struct {
+	Compared *comparedFigures `json:"compared"`
+	*sim.Result
+}
+
+type comparedFigures struct {
+	// BatteryDays is until the first sensor's runs out.
+	BatteryDays float64 `json:"battery_days"`
+	// RadioBytes is what an honest sensor sends and receives in a minute, on average, and BusiestBytes the most that one does.
+	RadioBytes      float64       `json:"radio_bytes_a_minute"`
+	BusiestBytes    float64       `json:"busiest_bytes_a_minute"`
+	Surface         *check.Spread `json:"time_to_surface"`
+	SurfaceAttacked *check.Spread `json:"time_to_surface_attacked"`
+	Complete        float64       `json:"complete"`
+	// Detected is the attacks, one for each subregion and kind, that led to an alarm or a suspect label. Detection is how long that took.
+	Detected    check.Ratio         `json:"detected"`
+	Detection   *check.Spread       `json:"time_to_detect"`
+	FalseAlarms int                 `json:"false_alarms"`
+	Links       map[string]sim.Bill `json:"links"`
+}
+
+func figuresOf(r *sim.Result) *comparedFigures {
+	f := &comparedFigures{BatteryDays: r.FirstDeathDays, BusiestBytes: 60 * float64(r.Busiest.Bytes) / max(1, r.Seconds),
+		Surface: &r.Surface.All, SurfaceAttacked: &r.Surface.Attacked, Detection: new(check.Spread), FalseAlarms: r.FalseAlarms, Links: map[string]sim.Bill{}}
+	maps.Copy(f.Links, r.Bills)
+	var bytes, seconds float64
+	for _, hop := range r.ByHop {
+		bytes, seconds = bytes+float64(hop.SentBytes+hop.ReceivedBytes), seconds+hop.SensorSeconds
+	}
+	answers := 0
+	for _, n := range r.Labels {
+		answers += n
+	}
+	f.RadioBytes, f.Complete = 60*bytes/max(1, seconds), float64(r.Labels[api.Complete])/float64(max(1, answers))
+	attack := func(began api.Time, noticed *api.Time) {
+		if f.Detected.Of++; noticed == nil {
+			f.Detection.Add(check.Infinite)
+			return
+		}
+		f.Detected.Count++
+		f.Detection.Add(noticed.UTC().Sub(began.UTC()))
+	}
+	for _, m := range r.Masking {
+		attack(m.FirstDrop, m.Alarm)
+	}
+	for _, liar := range r.Liars {
+		attack(liar.FirstLie, liar.Suspect)
+	}
+	return f
+}
+
+func lineOf(variant []string, results []*sim.Result) compared {
+	line := compared{Settings: map[string]string{}, Runs: []comparedRun{}}
+	for _, pair := range variant {
+		key, value, _ := strings.Cut(pair, "=")
+		line.Settings[key] = value
+	}
+	// Beside whole runs, one that was cut short would count as having missed its attacks.
+	someEnded := slices.ContainsFunc(results, func(r *sim.Result) bool { return !r.Interrupted })
+	var counted []*sim.Result
+	for _, r := range results {
+		run := comparedRun{figuresOf(r), r}
+		line.Runs, line.BrokenPromises = append(line.Runs, run), line.BrokenPromises+r.BrokenPromises
+		if !r.Interrupted || !someEnded {
+			line.counted, counted = append(line.counted, run), append(counted, r)
+		}
+	}
+	if counted != nil {
+		line.comparedFigures = figuresOf(sim.Merged(counted))
+	}
+	return line
+}
+
+func printComparison(cmd *cobra.Command, variants [][]string, results [][]*sim.Result, seeds int, asJSON bool) (err error) {
 	var lines []compared
-	broken := 0
 	for i, variant := range variants {
-		r := sim.Merged(results[i])
-		line := compared{Settings: map[string]string{}, BatteryDays: r.FirstDeathDays, Surface: &r.Surface.All, Links: map[string]sim.Bill{}, BrokenPromises: r.BrokenPromises}
-		for _, pair := range variant {
-			key, value, _ := strings.Cut(pair, "=")
-			line.Settings[key] = value
-		}
-		answers := 0
-		for _, n := range r.Labels {
-			answers += n
-		}
-		line.Complete = float64(r.Labels[api.Complete]) / float64(max(1, answers))
-		maps.Copy(line.Links, r.Bills)
-		lines, broken = append(lines, line), broken+r.BrokenPromises
+		lines = append(lines, lineOf(variant, results[i]))
 	}
 	if asJSON {
 		err = printJSON(cmd, lines)
 	} else {
-		err = printComparisonTable(cmd.OutOrStdout(), variants[0], lines)
+		err = printComparisonTable(cmd.OutOrStdout(), variants[0], lines, seeds)
 	}
-	if err == nil && broken > 0 {
-		err = fmt.Errorf("%d broken promises", broken)
-	}
-	return err
-}
-
-func printComparisonTable(out io.Writer, first []string, lines []compared) error {
-	var keys []string
-	var header []any
-	for _, pair := range first {
-		key, _, _ := strings.Cut(pair, "=")
-		keys, header = append(keys, key), append(header, strings.ToUpper(key))
-	}
-	t := newTable(out, append(header, "BATTERY", "SURFACE P50", "P99", "COMPLETE", "BROKEN", "GB A MONTH, EACH NODE")...)
-	for _, line := range lines {
-		var cells []any
-		for _, key := range keys {
-			cells = append(cells, line.Settings[key])
-		}
-		var bills []string
-		for _, kind := range slices.Sorted(maps.Keys(line.Links)) {
-			bills = append(bills, fmt.Sprintf("%.2f on %s", line.Links[kind].GBAMonth, kind))
-		}
-		surface := func(q float64) string {
-			switch took := line.Surface.Quantile(q); {
-			case line.Surface.Count() == 0:
-				return "-"
-			case took == check.Infinite:
-				return "never"
-			default:
-				return fmt.Sprintf("%.2f s", took.Seconds())
-			}
-		}
-		t.row(append(cells, fmt.Sprintf("%.0f days", line.BatteryDays), surface(0.5), surface(0.99), fmt.Sprintf("%.1f%%", 100*line.Complete),
-			line.BrokenPromises, cmp.Or(strings.Join(bills, "; "), "no backhaul"))...)
-	}
-	return t.flush()
+	return cmp.Or(err, failureIn(slices.Concat(results...)))
 }

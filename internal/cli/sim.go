@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -35,11 +38,12 @@ func simCommand() *cobra.Command {
 		Short: "Run a scenario in virtual time, check every answer and print the figures",
 		Long: `Sim runs the same sensor, storage and control code as a real cluster, on one
 core and in virtual time. The same scenario and seed give the same output.
-It exits with status 1 if a promise is broken.`,
+It exits with status 1 if a promise is broken, or if it is interrupted. It then
+still prints what has run.`,
 		Example: `  levee sim storm --subregions 10 --for 1h
   levee sim masking --subregions 10 --seeds 8 --json
   levee sim storm --subregions 10 --set witnesses=0
-  levee sim storm --subregions 6 --compare witnesses=4,8 --compare backhaul=cellular,satellite
+  levee sim masking --subregions 6 --seeds 4 --compare witnesses=0,4,8
   levee sim hurricane --subregions 9 --set layout=small --set rate=1 --for 12h
   levee sim peak --subregions 10 --record run && levee check run --warmup 1m`,
 		Args: cobra.MaximumNArgs(1),
@@ -96,15 +100,25 @@ It exits with status 1 if a promise is broken.`,
 		} else {
 			results, err = sim.SideBySide(cmd.Context(), scenarios, options, seeds, workers)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, context.Canceled) {
+			return err
+		}
+		simulated := 0.0
+		for i := range results {
+			results[i] = slices.DeleteFunc(results[i], func(r *sim.Result) bool { return r == nil })
+			for _, r := range results[i] {
+				simulated += r.Seconds
+			}
+		}
+		if err != nil && simulated == 0 {
 			return err
 		}
 		took := time.Since(began)
-		fmt.Fprintf(cmd.ErrOrStderr(), "took %v: %.1f times real time\n", took.Round(100*time.Millisecond), total/took.Seconds())
+		fmt.Fprintf(cmd.ErrOrStderr(), "took %v: %.1f times real time\n", took.Round(100*time.Millisecond), simulated/took.Seconds())
 		if compare != nil {
-			return printComparison(cmd, variants, results, *asJSON)
+			return cmp.Or(printComparison(cmd, variants, results, seeds, *asJSON), err)
 		}
-		return printSim(cmd, results[0], *asJSON)
+		return cmp.Or(printSim(cmd, results[0], *asJSON), err)
 	}
 	return cmd
 }
@@ -138,16 +152,25 @@ func printSim(cmd *cobra.Command, results []*sim.Result, asJSON bool) error {
 		}
 	} else {
 		for _, r := range all.Runs {
-			fmt.Fprintf(cmd.OutOrStdout(), "seed %d: %d broken promises, %d misbehaviour alarms; time to surface %v\n",
-				r.Seeds[0], r.BrokenPromises, r.MisbehaviourAlarms, &r.Surface.All)
+			fmt.Fprintf(cmd.OutOrStdout(), "seed %d%s: %d broken promises, %d misbehaviour alarms; time to surface %v\n",
+				r.Seeds[0], cutShort(r), r.BrokenPromises, r.MisbehaviourAlarms, &r.Surface.All)
 			if r.Story != nil {
 				fmt.Fprint(cmd.OutOrStdout(), r.Outcomes())
 			}
 		}
 		fmt.Fprint(cmd.OutOrStdout(), plainLines(all.String()))
 	}
-	if all.BrokenPromises > 0 {
-		return fmt.Errorf("%d broken promises", all.BrokenPromises)
+	return failureIn(results)
+}
+
+// failureIn returns what makes some runs fail, or nil.
+func failureIn(results []*sim.Result) error {
+	broken := 0
+	for _, r := range results {
+		broken += r.BrokenPromises
+	}
+	if broken > 0 {
+		return fmt.Errorf("%d broken promises", broken)
 	}
 	for _, r := range results {
 		if err := storyLoss(r.Story); err != nil {
@@ -155,6 +178,13 @@ func printSim(cmd *cobra.Command, results []*sim.Result, asJSON bool) error {
 		}
 	}
 	return nil
+}
+
+func cutShort(r *sim.Result) string {
+	if !r.Interrupted {
+		return ""
+	}
+	return fmt.Sprintf(", cut short at %.0f s", r.Seconds)
 }
 
 func newMeter(out io.Writer, total float64) *progress.Meter {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -20,6 +21,8 @@ type Result struct {
 	Scenario   string   `json:"scenario"`
 	Seeds      []uint64 `json:"seeds"`
 	Subregions int      `json:"subregions"`
+	// Interrupted says that a run was stopped before its time.
+	Interrupted bool `json:"interrupted,omitempty"`
 	*check.Result
 	radiosim.Figures
 	// Backhaul is left out if no storage node has one.
@@ -46,6 +49,9 @@ func (r *Result) String() string {
 	if len(r.Seeds) > 1 {
 		seeds = fmt.Sprintf("seeds %d to %d", r.Seeds[0], r.Seeds[len(r.Seeds)-1])
 	}
+	if r.Interrupted {
+		seeds += ", interrupted"
+	}
 	var b strings.Builder
 	b.WriteString(r.Details())
 	b.WriteString(check.Line("simulated", "%s, %d subregions, %s, %.0f s", r.Scenario, r.Subregions, seeds, r.Seconds))
@@ -67,7 +73,7 @@ func Merged(results []*Result) *Result {
 	verdicts := make([]*check.Result, len(results))
 	for i, r := range results {
 		verdicts[i] = r.Result
-		all.Seeds = append(all.Seeds, r.Seeds...)
+		all.Seeds, all.Interrupted = append(all.Seeds, r.Seeds...), all.Interrupted || r.Interrupted
 		all.Merge(r.Figures)
 		all.Backhaul.add(r.Backhaul, len(results))
 		for kind, bill := range r.Bills {
@@ -88,7 +94,8 @@ func Seeds(ctx context.Context, sc *scenario.Scenario, o Options, count, workers
 	return results[0], err
 }
 
-// SideBySide is Seeds for several scenarios, which share the goroutines.
+// SideBySide is Seeds for several scenarios, which share the goroutines. They take each seed in turn, so
+// what an interruption leaves can be compared. With an error, a run that failed or never began is nil.
 func SideBySide(ctx context.Context, scenarios []*scenario.Scenario, o Options, count, workers int) ([][]*Result, error) {
 	if workers == 0 {
 		workers = runtime.GOMAXPROCS(0)
@@ -96,16 +103,22 @@ func SideBySide(ctx context.Context, scenarios []*scenario.Scenario, o Options, 
 	results := make([][]*Result, len(scenarios))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
-	for n, sc := range scenarios {
+	for n := range scenarios {
 		results[n] = make([]*Result, count)
-		for i := range count {
-			seeded := *sc
-			seeded.Seed += uint64(i)
-			group.Go(func() (err error) {
-				results[n][i], err = Run(ctx, &seeded, o)
-				return err
-			})
+	}
+	for run := range count * len(scenarios) {
+		if err := ctx.Err(); err != nil {
+			return results, cmp.Or(group.Wait(), err)
 		}
+		n, i := run%len(scenarios), run/len(scenarios)
+		seeded := *scenarios[n]
+		seeded.Seed += uint64(i)
+		group.Go(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				results[n][i], err = Run(ctx, &seeded, o)
+			}
+			return err
+		})
 	}
 	return results, group.Wait()
 }

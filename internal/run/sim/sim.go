@@ -90,20 +90,22 @@ type Options struct {
 }
 
 // Run simulates a scenario. A broken promise is part of the Result; an error
-// means that the run could not go on.
+// means that the run could not go on. If ctx ended it, there is also a Result of what had run.
 func Run(ctx context.Context, sc *scenario.Scenario, o Options) (*Result, error) {
 	s, err := New(sc, o)
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
-	if err := s.RunUntil(ctx, cmp.Or(o.For, DefaultFor)); err != nil {
+	if err = s.RunUntil(ctx, cmp.Or(o.For, DefaultFor)); err == nil {
+		err = s.callRoll(ctx)
+	}
+	if err != nil && (!errors.Is(err, ctx.Err()) || s.Elapsed() <= o.Age) {
 		return nil, err
 	}
-	if err := s.callRoll(ctx); err != nil {
-		return nil, err
-	}
-	return s.Result(), nil
+	r := s.Result()
+	r.Interrupted = err != nil
+	return r, err
 }
 
 // Simulation is a run in progress. It is not safe for concurrent use, but any
