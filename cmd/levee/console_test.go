@@ -24,7 +24,7 @@ func TestConsole(t *testing.T) {
 	if got := p.eval("location.href"); got != address {
 		t.Errorf("the address to share is %s", got)
 	}
-	for _, step := range []func(page){dangerAndTrustAreApart, answerExplainsItself, plotFollowsASensor, rowsSortAndFilter, renewalsLeaveTheReaderAlone, formTakesWhatThePagePrints,
+	for _, step := range []func(page){dangerAndTrustAreApart, worstIsShownWithWhatIsSilent, answerExplainsItself, plotFollowsASensor, rowsSortAndFilter, renewalsLeaveTheReaderAlone, formTakesWhatThePagePrints,
 		formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, smallScreens,
 		worseDangerIsNamedFirst, lateAlarmSaysWhenItsDangerWas, readingsAreOfTheAlarmsPlace, filterIsForOneQuery, buttonsLeadToThePlace, wideAlarmOpensItsWorstSubregion, acknowledgeIsNearByKeyboard,
 		timesAreReadAsMeant, liveRowsStandStillButAreNotStuck, mapShowsTheField, cancelledActionStaysCancelled, operatorActs, handover, errorsAreInThePagesWords} {
@@ -42,6 +42,7 @@ func TestConsole(t *testing.T) {
 	r.fault("kill storage 7")
 	p.see(`.cell[data-subregion="7"]:has(.blind)`, "✕")
 	p.see("#alarms", "Node down in subregion 7")
+	p.see("#worst-places", "It could be worse in")
 	serversFail(p, r)
 
 	r.fault("kill radio 0")
@@ -98,6 +99,16 @@ func dangerAndTrustAreApart(p page) {
 	p.see("[data-kind=danger]", "Toe drain", "Peak ")
 	p.see("#trust", "suspect", "gaps-explained")
 	p.see("#freshness", "s to the watermark")
+}
+
+func worstIsShownWithWhatIsSilent(p page) {
+	p.see("#worst-places", "Toe drain", "kPa")
+	p.see("#worst-sensors .beyond", "kPa")
+	p.see("#worst-sensors p", "suspect", "reporting", "silent sensors")
+	p.click("#worst-places td button")
+	p.see("#verdict", "km ")
+	p.eval("history.back()")
+	p.see("#verdict", "above 80 kPa in subregion 1")
 }
 
 func answerExplainsItself(p page) {

@@ -8,6 +8,7 @@ import { watchLog } from './log.js';
 import { startQueries } from './query.js';
 import { watchMaintenance, watchSilent } from './sensors.js';
 import { watchSubregion } from './subregion.js';
+import { watchWorst } from './worst.js';
 
 /** @param {string} why */
 function askForToken(why) {
@@ -44,7 +45,7 @@ if (/[^!-~]/.test(token())) {
   await connect(askForToken);
   byId('sign-in').hidden = true;
   byId('console').hidden = false;
-  for (const start of [watchLevee, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
+  for (const start of [watchLevee, watchWorst, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
 } else {
   askForToken('');
 }

@@ -27,6 +27,16 @@
 /** @typedef {{kind: string, unit: string, km?: string, sensors?: string}} Question */
 /** @typedef {{direction: 'rising' | 'falling' | 'steady' | 'unclear', per_minute: number, margin: number, from: string, to: string}} Rate */
 /** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null}} Step */
+/** @typedef {{reporting: number, over: number, silent: number, retired: number, revoked: number}} Census */
+/** @typedef {{sensor: number, subregion: number, time: string | null, value: number | null, band?: Band, km?: number}} LastReading */
+/**
+ * @typedef {{km: {from: number, to: number}, subregion: number, stretches?: string[], label: Label, census: Census,
+ *   mean: number | null, silent_mean: number | null, direction: Rate['direction'], rate?: Rate}} Place
+ */
+/**
+ * @typedef {{label: Label, query: Question, limits: Limits, census: Census, subregions: (Part & {census: Census})[],
+ *   places: Place[], silent: LastReading[], sensors: LastReading[]}} Latest
+ */
 /** @typedef {{label: Label, from: string, to: string, query: Question, subregions: {subregion: number, started?: string, steps: Step[], rate?: Rate}[]}} Series */
 /** @typedef {{kind: string, value: number, low?: boolean, by_band?: boolean, sensor: number, subregion: number, time: string, km?: number}} Peak */
 /**
