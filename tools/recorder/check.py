@@ -9,13 +9,31 @@ import json
 import os
 import sys
 
-from judging import actions, alarms, commands, console, danger, decisions, doctor, isolation, queries, readiness, recovery, resuming, streams, watches, webhook
+from judging import (
+    actions,
+    alarms,
+    commands,
+    console,
+    danger,
+    decisions,
+    doctor,
+    isolation,
+    latest,
+    queries,
+    readiness,
+    recovery,
+    resuming,
+    streams,
+    watches,
+    webhook,
+)
 from judging.record import Record, load
 
 # Later rules use what earlier ones have noted in the record.
 RULES = [
     queries.answers,
     queries.availability,
+    latest.latest,
     isolation.failures,
     isolation.poor_sites,
     isolation.doubts,

@@ -40,6 +40,7 @@ from drills import (
     upgrade,
     upkeep,
     width,
+    worst,
 )
 from drills.kit import DRILLS
 
@@ -81,4 +82,5 @@ __all__ = [
     "upgrade",
     "upkeep",
     "width",
+    "worst",
 ]
