@@ -85,6 +85,8 @@ func addPlaces(w *bufio.Writer, previous *table, l *api.Latest) *table {
 		trend, silent := string(p.Direction), strconv.Itoa(p.Census.Silent)
 		if p.Rate.Clear() {
 			trend += " " + riseCell(p.Rate)
+		} else if p.Direction == api.Steady {
+			trend += fmt.Sprintf(" to within %.*f", api.RateDecimals(p.Rate.Margin), math.Abs(p.Rate.PerMinute)+p.Rate.Margin)
 		}
 		if p.SilentMean != nil && p.Census.Blind() {
 			silent += ", last at " + figure(p.SilentMean, 1, "")
