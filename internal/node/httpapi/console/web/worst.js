@@ -7,7 +7,7 @@ import { age } from './link.js';
 import { askAbout, followButton } from './navigate.js';
 import { table } from './table.js';
 
-/** @import {LastReading, Latest, Place} from './types.js' */
+/** @import {Census, LastReading, Latest, Place} from './types.js' */
 
 const rowsShown = 5;
 
@@ -18,7 +18,7 @@ function marked({ limits: { low, high } }, value, text) {
   return html('b', { class: value !== null && (value > (high ?? Infinity) || value < (low ?? -Infinity)) && 'beyond' }, text);
 }
 
-/** @param {Place} place */
+/** @param {{census: Census}} place */
 const isBlind = ({ census }) => census.reporting === 0 || census.silent > census.reporting;
 
 /** @param {Latest} latest @param {Place} place */
@@ -40,7 +40,7 @@ function meanOf(latest, place) {
 /** @param {Latest} latest */
 function placeTable(latest) {
   const shown = latest.places.slice(0, rowsShown);
-  const blind = latest.subregions.filter((s) => s.label === 'unavailable' || s.census.silent > s.census.reporting).map((s) => s.subregion);
+  const blind = latest.subregions.filter((s) => s.label === 'unavailable' || isBlind(s)).map((s) => s.subregion);
   return html('div', { id: 'worst-places' },
     table(shown, {
       km: (p) => placeButton(latest, p),
