@@ -46,7 +46,7 @@ and the last column names its [method](#methods).
 | Streams held on 4 cores | 10,000 | none | 10,000, with no break | met | B |
 | … time to surface with them, p99 | the same | | 0.73 s (0.84), against 0.76 s (0.83) without; 0.82 s (0.82) in the 10,000 themselves | met | B |
 | Alarms in a quiet night | 1 in 10 minutes | about 17 | none in 63 minutes | met | V |
-| Disk for a reading over a day old, all copies | 40 B | 376 B | 11.4 B (11.4); [12.4 B](../docs/planning.md#4-servers-and-disks) with three storage copies | met | H |
+| Disk for a reading over a day old, all copies | 40 B | 376 B | 11.4 B (11.4); [12.4 B](../docs/planning.md#5-servers-and-disks) with three storage copies | met | H |
 | `pressure > 100` in two subregions over 30 days, cold | 250 ms | refused | 50 ms (52) | met | H |
 | Control with an empty disk: recent windows; all 30 days | 10 s; 60 s | 637 s | 6.1 s (6.2); 17 s (17) | met | H |
 | Cores in `peak`, 300 queries a second | 2.5 | 2.58 (2.70) | 2.82 (2.86) | **missed**; met in `storm`, at 2.20 (2.42) | A, B |

@@ -4,7 +4,7 @@
 set -eu
 work=$(mktemp -d)
 go build -o "$work" ./cmd/levee ./bench/latest
-"$work/levee" up "$@" --dir "$work/network" --listen 127.0.0.1:0 --past 1h >/dev/null &
+"$work/levee" up "$@" --dir "$work/network" --listen 127.0.0.1:0 --past 20m >/dev/null &
 trap 'kill $!; wait; rm -rf "$work"' EXIT
 until "$work/levee" status --dir "$work/network" &>/dev/null; do
   kill -0 $!
