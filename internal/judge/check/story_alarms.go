@@ -81,13 +81,18 @@ type News string
 
 // The sorts of News.
 const (
-	NewPlace   News = "place"
-	NewLevel   News = "level"
-	NewSize    News = "size"
-	Reminder   News = "reminder"
-	Backlog    News = "backlog"
+	NewPlace News = "place"
+	NewLevel News = "level"
+	NewSize  News = "size"
+	Reminder News = "reminder"
+	Backlog  News = "backlog"
+	// Doubt is for readings with no place, which may or may not be from a new one.
+	Doubt      News = "doubt"
 	NothingNew News = "nothing new"
 )
+
+// oneNotice is how far apart two calls for attention are still one, as at the webhook.
+const oneNotice = 3 * second / 2
 
 type asks struct {
 	all []Ask
@@ -102,11 +107,14 @@ func (k *asks) see(a *api.Alarm, now Took) {
 			was = other
 		}
 	}
-	if a.Acknowledged != nil || was != nil && a.Raised <= was.Raised {
-		return
+	switch {
+	case was != nil && a.Raised == was.Raised: // a subregion that recovers is new if it returns
+		was.Subregions = slices.DeleteFunc(slices.Clone(was.Subregions), func(s int) bool { return !slices.Contains(a.Subregions, s) || a.Closed != nil })
+	case a.Acknowledged != nil, was != nil && a.Raised <= was.Raised+oneNotice:
+	default:
+		k.last[a.ID] = new(*a)
+		k.all = append(k.all, Ask{At: now, Alarm: a.ID, Kind: a.Kind, Place: a.Place(), For: newsOf(a, was), Reason: cmp.Or(a.Why, a.Reason)})
 	}
-	k.last[a.ID] = new(*a)
-	k.all = append(k.all, Ask{At: now, Alarm: a.ID, Kind: a.Kind, Place: a.Place(), For: newsOf(a, was), Reason: cmp.Or(a.Why, a.Reason)})
 }
 
 // newsOf compares an alarm with what was last shown of it. Within a subregion, only a danger's own words tell what is new.
@@ -115,10 +123,12 @@ func newsOf(a, was *api.Alarm) News {
 		return slices.ContainsFunc(words, func(w string) bool { return strings.Contains(a.Why, w) })
 	}
 	switch {
-	case a.Late && (was == nil || !was.Late):
+	case says("arrived late") || a.Late && (was == nil || !was.Late):
 		return Backlog
 	case was == nil || adds(a.Subregions, was.Subregions) || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes) || says("is new"):
 		return NewPlace
+	case says("no place"):
+		return Doubt
 	case says("reminder"):
 		return Reminder
 	case says("graver") || a.Level == api.LevelAction && was.Level != a.Level || adds(a.Proven, was.Proven) || adds(a.Suspects, was.Suspects):

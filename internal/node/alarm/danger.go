@@ -2,7 +2,9 @@ package alarm
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
@@ -165,6 +167,19 @@ func (in Incident) describeDanger(a *api.Alarm) {
 // why returns the reason for a danger's latest ask, or nothing if an earlier release made that.
 func (in Incident) why() string {
 	e := slices.MaxFunc(in, func(a, b Episode) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
+	switch why := e.why(); {
+	case why == "":
+		return ""
+	case e.Kind == LateDanger && slices.ContainsFunc(in, func(o Episode) bool { return o.Kind != LateDanger }):
+		return fmt.Sprintf("%s That was in subregion %d, by readings that arrived late.", why, e.Subregion)
+	case strings.Contains(why, "graver") && slices.ContainsFunc(in, func(o Episode) bool { return o.Subregion != e.Subregion }):
+		return fmt.Sprintf("%s That is in subregion %d.", why, e.Subregion) // the alarm as a whole may have been as grave before
+	default:
+		return why
+	}
+}
+
+func (e *Episode) why() string {
 	switch last := e.lastAsk(); {
 	case last.Shows != nil && (len(e.Asks) > 1 || !last.Shows[0].Reminder):
 		return last.Shows[max(0, slices.IndexFunc(last.Shows, func(a danger.Ask) bool { return !a.Reminder }))].Why

@@ -256,14 +256,19 @@ func (t *trial) rest(end roster.Time) []Reading {
 	})
 }
 
-// showedRule reports whether an ask was made by the trial's rule, or while that was met too.
+// showedRule reports whether an ask was made by the trial's rule or a wider one, or while that was met too.
 func (t *trial) showedRule(a *Ask) bool {
 	shown, known := t.metAt[a.At]
 	if !known && t.spells().known.Has(a.At) {
 		shown, _ = t.counts(t.window(a.At), a.At, 0, t.beside(a.At))
 		t.metAt[a.At] = shown
 	}
-	return shown || Same(a.Rule, t.Threshold)
+	return shown || Same(a.Rule, t.Threshold) || t.outspreadBy(a)
+}
+
+// outspreadBy reports whether an ask showed at least the share of the whole subregion that the trial's rule is for, beyond the same limit.
+func (t *trial) outspreadBy(a *Ask) bool {
+	return a.Limit == t.limit() && a.Rule.Within == 0 && t.Within == 0 && 0 < t.Share && t.Share <= a.Rule.Share
 }
 
 // FirstWhy is the Why of a danger that no ask has told of lately.

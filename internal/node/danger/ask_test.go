@@ -160,3 +160,31 @@ func TestABoilThatReachesAHigherLimitIsNotSaidToFollowACalm(t *testing.T) {
 		t.Errorf("%+v", asks)
 	}
 }
+
+// Inside an outage, a rule with a short window is met and unmet by chance throughout a flood.
+func TestAFloodWithNoPlacesAsksOnlyForARuleThatNeedsMoreOfIt(t *testing.T) {
+	var readings []danger.Reading
+	for s := 1; s <= 500; s++ {
+		h := danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 30), Value: exactly(50), Carried: true}
+		if s%4 == 0 || s > 400 && s%2 == 0 {
+			h.Value = exactly(85)
+		}
+		readings = append(readings, h)
+	}
+	c := caseOf(planOf(t, 60), readings)
+	c.Asks, _ = rule(t, api.Threshold{Above: new(80.0), Count: 20, Share: 0.2, Level: api.LevelAction}).Uncovered(c, 0, second(500))
+	brief := api.Duration(20 * time.Second)
+	for _, tc := range []struct {
+		api.Threshold
+		asks int
+	}{
+		{api.Threshold{Above: new(80.0), Count: 8, Share: 0.15, Over: brief}, 0},
+		{api.Threshold{Above: new(80.0), Count: 8, Share: 0.4, Over: brief}, 1},
+		{api.Threshold{Above: new(84.0), Count: 8, Share: 0.15, Over: brief}, 1},
+		{api.Threshold{Above: new(80.0), Count: 8, Over: brief}, 1},
+	} {
+		if asks, _ := rule(t, tc.Threshold).Uncovered(c, 0, second(500)); len(asks) != tc.asks {
+			t.Errorf("%v: %+v", tc.Threshold, asks)
+		}
+	}
+}
