@@ -21,7 +21,7 @@ faults:
   - {what: power-loss, who: storage 199, at: 9m}
   - {what: kill, who: subregion 160-163, share: 0.3, at: 10m}
   - {what: wipe, who: site 0, at: 12m, for: 30s}
-  - {what: restart, who: subregion 67-86, at: 15m}
+  - {what: restart, who: subregion 112-126, at: 15m}
 queries:
   crowds:
     - {at: 10m, for: 1m, times: 10}
