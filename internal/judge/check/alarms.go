@@ -20,6 +20,12 @@ type view struct {
 }
 
 func (j *judge) observe(o *loadgen.Observation) {
+	if o.Short { // only what it says can be judged, not what it lacks
+		for i := range o.Alarms {
+			j.alarm(interval{0, o.At.Stamp()}, &o.Alarms[i])
+		}
+		return
+	}
 	scope := o.Covers(len(j.history.subregions))
 	v := j.views[scope]
 	if v == nil {

@@ -98,7 +98,7 @@ func (c *Checker) Observe(o loadgen.Observation) {
 	c.judge.observe(&o)
 	c.figures.observe(&o)
 	if story := c.figures.story; story != nil {
-		story.observe(&o, &c.judge.dangers)
+		story.observe(&o)
 	}
 }
 

@@ -31,8 +31,8 @@ func floodsOf(t *Told) (all []Flood) {
 	return all
 }
 
-func (c *chronicle) observe(o *loadgen.Observation, d *dangers) {
-	h, at := c.history, o.At.Stamp()
+func (c *chronicle) observe(o *loadgen.Observation) {
+	h, at, d := c.history, o.At.Stamp(), dangers{rules: o.Rules}
 	now := c.since(at)
 	for i := range c.floods {
 		f := &c.floods[i]
@@ -86,6 +86,8 @@ const (
 	NewSize  News = "size"
 	Reminder News = "reminder"
 	Backlog  News = "backlog"
+	// Return is for a place that had been calm, perhaps only for a moment.
+	Return News = "return"
 	// Doubt is for readings with no place, which may or may not be from a new one.
 	Doubt      News = "doubt"
 	NothingNew News = "nothing new"
@@ -127,6 +129,8 @@ func newsOf(a, was *api.Alarm) News {
 		return Backlog
 	case was == nil || adds(a.Subregions, was.Subregions) || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes) || says("is new"):
 		return NewPlace
+	case says("met anew"):
+		return Return
 	case says("no place"):
 		return Doubt
 	case says("reminder"):

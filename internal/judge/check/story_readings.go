@@ -17,6 +17,9 @@ import (
 type RollCall struct {
 	Taken    int `json:"taken"`
 	Returned int `json:"returned"`
+	// Stragglers is those of them that had to be asked for again. The last came so long after the end.
+	Stragglers int  `json:"stragglers"`
+	LastCame   Took `json:"last_came_ms"`
 	// Drowned is those that dead sensors took with them, and Captured those that captured ones kept. They had no
 	// receipt, and their answers say that they are or may be missing.
 	Drowned  int `json:"drowned"`
@@ -32,17 +35,24 @@ type RollCall struct {
 // roll has every reading of a story, by sensor and in order of time.
 type roll struct {
 	sensors map[int][]entry
-	// asked counts the queries of the roll call, and wrong its false rows.
-	asked, wrong int
+	// asked has the queries of the roll call. answers counts those that they got, and wrong the false rows.
+	asked   map[string]bool
+	answers int32
+	wrong   int
+	// lastCame is when an answer last had a reading that none had before.
+	lastCame   api.Time
+	stragglers int
 }
 
 type entry struct {
 	time, acknowledged api.Time
 	// surfaced is how long it took to, if it is timed.
-	surfaced                time.Duration
-	value                   float32
-	subregion               int32
-	timed, linked, returned bool
+	surfaced  time.Duration
+	value     float32
+	subregion int32
+	// returnedBy is the number of the last answer that had it, or 0.
+	returnedBy    int32
+	timed, linked bool
 	// admitted says that the roll call had it as a gap, or did not vouch for its subregion.
 	admitted bool
 }
@@ -77,12 +87,18 @@ func (c *chronicle) record(e *truth.Event) {
 
 // called ticks off the rows of one query of the roll call. One that failed returns nothing.
 func (c *chronicle) called(x *loadgen.Exchange) {
-	if c.roll.asked++; x.Answer == nil {
+	key := x.Query.Values().Encode()
+	again := c.roll.asked[key]
+	if c.roll.asked[key] = true; x.Answer == nil {
 		return
 	}
+	c.roll.answers++
 	for _, row := range x.Answer.Readings {
-		if e := c.entry(row.Sensor, row.Time); e != nil && !e.returned && e.value == float32(row.Value) && int(e.subregion) == row.Subregion {
-			e.returned = true
+		if e := c.entry(row.Sensor, row.Time); e != nil && e.returnedBy != c.roll.answers && e.value == float32(row.Value) && int(e.subregion) == row.Subregion {
+			if e.returnedBy == 0 && again {
+				c.roll.lastCame, c.roll.stragglers = x.Received.Stamp(), c.roll.stragglers+1
+			}
+			e.returnedBy = c.roll.answers
 		} else if c.history.sensor(row.Sensor).captured == 0 {
 			c.roll.wrong++
 		}
@@ -106,16 +122,16 @@ func (c *chronicle) called(x *loadgen.Exchange) {
 
 func (c *chronicle) rollCall() *RollCall {
 	h := c.history
-	if c.roll.asked < len(loadgen.RollCallOf(len(h.subregions), 0, c.told.Scenario.Lasts)) {
+	if len(c.roll.asked) < len(loadgen.NewRoll(len(h.subregions), 0, c.told.Scenario.Lasts).Round()) {
 		return nil
 	}
-	call := &RollCall{Wrong: c.roll.wrong}
+	call := &RollCall{Wrong: c.roll.wrong, Stragglers: c.roll.stragglers, LastCame: Took(between(c.during.to, max(c.during.to, c.roll.lastCame)))}
 	for _, id := range slices.Sorted(maps.Keys(c.roll.sensors)) {
 		dead := slices.ContainsFunc(h.open[message.NameOf(message.Sensor, id)], func(f *fault) bool { return f.what == truth.Dead })
 		call.DeadSensors += count(dead)
 		for _, e := range c.roll.sensors[id] {
 			switch call.Taken++; {
-			case e.returned:
+			case e.returnedBy != 0:
 				call.Returned++
 			case e.acknowledged == 0 && e.admitted && dead:
 				call.Drowned++

@@ -76,6 +76,9 @@ func (s *Story) readings() Condition {
 		return Condition{"readings", Untested, "the run ended before they were all asked for"}
 	}
 	text := fmt.Sprintf("%d of %d returned in the end; %d went with %d dead sensors; %d missing", c.Returned, c.Taken, c.Drowned, c.DeadSensors, c.Missing)
+	if c.Stragglers > 0 {
+		text += fmt.Sprintf("; the last %d took up to %.0f minutes more", c.Stragglers, time.Duration(c.LastCame).Minutes())
+	}
 	if c.Captured > 0 {
 		text += fmt.Sprintf("; captured sensors kept %d", c.Captured)
 	}
@@ -120,7 +123,7 @@ func (s *Story) asked() Condition {
 	for _, a := range s.Asks {
 		counts[a.For]++
 	}
-	return condition("asks", counts[Doubt]+counts[NothingNew] == 0 && counts[Backlog] <= len(s.Floods),
-		"%d: %d for a new place, %d level, %d size, %d reminders, %d backlogs, %d in doubt, %d for nothing new",
-		len(s.Asks), counts[NewPlace], counts[NewLevel], counts[NewSize], counts[Reminder], counts[Backlog], counts[Doubt], counts[NothingNew])
+	return condition("asks", counts[Return]+counts[Doubt]+counts[NothingNew] == 0 && counts[Backlog] <= len(s.Floods),
+		"%d: %d for a new place, %d level, %d size, %d reminders, %d backlogs, %d returns, %d in doubt, %d for nothing new",
+		len(s.Asks), counts[NewPlace], counts[NewLevel], counts[NewSize], counts[Reminder], counts[Backlog], counts[Return], counts[Doubt], counts[NothingNew])
 }

@@ -42,7 +42,7 @@ func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- E
 					last = true
 				case <-time.After(observeEvery):
 				}
-				if o := look(context.WithoutCancel(ctx), c, subregions, span); o != nil {
+				if o := look(context.WithoutCancel(ctx), c, subregions, span); o != nil && (!o.Short || r.Roll != nil) {
 					o.Stretch = r.Scope
 					out <- Entry{Observation: o}
 				}
@@ -52,7 +52,7 @@ func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- E
 	return nil
 }
 
-// look returns nil unless the lists are whole. A control process may be down,
+// look returns nil unless it gets the lists. A control process may be down,
 // and the queries' errors tell of that.
 func look(ctx context.Context, c *client.Client, subregions []int, span roster.Span) *Observation {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -62,11 +62,11 @@ func look(ctx context.Context, c *client.Client, subregions []int, span roster.S
 		return nil
 	}
 	actions, err := c.Actions(ctx, subregions...)
-	if err != nil || len(actions.Unreachable) > 0 {
+	if err != nil {
 		return nil
 	}
 	alarms, err := c.Alarms(ctx, subregions...)
-	if err != nil || len(alarms.Unreachable) > 0 {
+	if err != nil {
 		return nil
 	}
 	rules, err := c.Rules(ctx)
@@ -75,6 +75,7 @@ func look(ctx context.Context, c *client.Client, subregions []int, span roster.S
 	}
 	return &Observation{
 		At: now(), Control: status.Control, Alarms: alarms.Alarms, Actions: actions.Actions, Rules: rules.Rules,
+		Short: len(actions.Unreachable)+len(alarms.Unreachable) > 0,
 		Nodes: slices.DeleteFunc(status.Nodes, func(n api.Node) bool { return !span.Contains(n.Subregion) }),
 	}
 }

@@ -50,6 +50,8 @@ type Headers struct {
 
 // Observation is what one control process showed an operator.
 type Observation struct {
+	// Short says that the lists were marked as perhaps lacking something. Only a story records those.
+	Short bool
 	// At is when the last of the replies arrived.
 	At      roster.Time
 	Control int

@@ -35,8 +35,8 @@ type Options struct {
 	Mix    scenario.Mix
 	Seed   uint64
 	For    time.Duration
-	// Last has queries to send once the time is up.
-	Last []Query
+	// Roll, if set, is called once the time is up.
+	Roll *Roll
 	// Scope, if set, keeps the queries to these subregions.
 	Scope *roster.Span
 	// Owned, if set, tells which subregions each of Config.Servers answers for.
@@ -124,7 +124,9 @@ func Run(ctx context.Context, o Options) error {
 	})
 	r.send(ctx, generator, pool, exchanges)
 	endStreams()
-	r.sendLast(ctx, pool, exchanges)
+	if o.Roll != nil {
+		r.callRoll(ctx, pool, exchanges)
+	}
 	close(sent)
 	close(exchanges)
 	return group.Wait()

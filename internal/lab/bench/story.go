@@ -16,7 +16,7 @@ import (
 // followStory fits the load to a story, which has begun without it: the crowds keep their place, and the roll call follows its end.
 func followStory(load *loadgen.Options, c *cluster.Cluster) {
 	gone, lasts := time.Since(c.Present().UTC()), c.Scenario().Lasts
-	load.Last = loadgen.RollCallOf(c.Plan().Subregions(), c.Present(), lasts)
+	load.Roll = loadgen.NewRoll(c.Plan().Subregions(), c.Present(), lasts)
 	load.Mix.Crowds = slices.DeleteFunc(slices.Clone(load.Mix.Crowds), func(c scenario.Crowd) bool { return c.For > 0 && c.At+c.For <= gone })
 	for i := range load.Mix.Crowds {
 		crowd := &load.Mix.Crowds[i]

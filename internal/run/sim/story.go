@@ -46,14 +46,23 @@ func (s *Simulation) callRoll(ctx context.Context) error {
 	if s.scenario.Lasts == 0 || s.Elapsed() < s.scenario.Lasts+scenario.Epilogue {
 		return nil
 	}
-	unanswered := 0
-	for _, q := range loadgen.RollCallOf(s.Plan.Subregions(), Start, s.scenario.Lasts) {
-		unanswered++
-		s.ask(q, func(*loadgen.Exchange) { unanswered-- })
-	}
-	for unanswered > 0 {
-		if err := s.RunUntil(ctx, s.Elapsed()+time.Millisecond); err != nil {
+	s.options.Progress = nil // nobody knows how long this takes
+	roll := loadgen.NewRoll(s.Plan.Subregions(), Start, s.scenario.Lasts)
+	for round, due := roll.Round(), s.Elapsed(); round != nil; round, due = roll.Round(), s.Elapsed()+loadgen.CallAgainAfter {
+		if err := s.RunUntil(ctx, due); err != nil {
 			return err
+		}
+		unanswered := len(round)
+		for _, q := range round {
+			s.ask(q, func(x *loadgen.Exchange) {
+				roll.Answered(x)
+				unanswered--
+			})
+		}
+		for unanswered > 0 {
+			if err := s.RunUntil(ctx, s.Elapsed()+time.Millisecond); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
