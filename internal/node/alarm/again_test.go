@@ -131,3 +131,15 @@ func TestAnEarlierReleasesDangerReplaysAsItWasAndCoversNothing(t *testing.T) {
 		t.Errorf("%+v", a)
 	}
 }
+
+func TestAGraverRuleInAWideAlarmNamesItsSubregion(t *testing.T) {
+	graver := asking(60, 2, api.LevelAction, 1, 100)
+	graver.Asks[0].Why = "It now meets a graver rule."
+	own := Episodes(3, []Event{asking(0, 1, api.LevelWarning, 1, 100), graver})
+	if a := Group(own)[0]; a.Why != graver.Asks[0].Why {
+		t.Errorf("alone, it says %q", a.Why)
+	}
+	if a := Group(append(own, Episodes(4, []Event{met(0, 4, "a", api.LevelAction, 100)})...))[0]; a.Why != "It now meets a graver rule. That is in subregion 3." {
+		t.Errorf("beside another, it says %q", a.Why)
+	}
+}

@@ -39,6 +39,8 @@ type Log struct {
 	// replica that sees otherwise may end it, and the two must not then raise and end it in
 	// turn.
 	said map[trouble]*reportedFinding
+	// causes has one copy of each, since the events of a long alarm repeat them thousands of times.
+	causes map[string]string
 }
 
 type trouble struct {
@@ -56,12 +58,16 @@ type reportedFinding struct {
 
 // NewLog returns an empty log.
 func NewLog(subregion int) *Log {
-	return &Log{subregion: subregion, moved: moves{}, withdrawn: map[api.Action]bool{}, staleFrom: roster.Never, said: map[trouble]*reportedFinding{}}
+	return &Log{subregion: subregion, moved: moves{}, withdrawn: map[api.Action]bool{}, staleFrom: roster.Never, said: map[trouble]*reportedFinding{}, causes: map[string]string{}}
 }
 
 // Add takes a recorded event, in any order. It returns the log's copy, which must not be changed.
 func (l *Log) Add(e Event) *Event {
 	const beginning = roster.Time(math.MinInt64 + 1)
+	e.Cause, e.Shown = l.shared(e.Cause), slices.Clone(e.Shown)
+	for i := range e.Shown {
+		e.Shown[i].Cause = l.shared(e.Shown[i].Cause)
+	}
 	l.events, l.staleFrom = append(l.events, &e), min(l.staleFrom, l.moved.of(e.At))
 	switch e.Step {
 	case Withdraw:
@@ -77,6 +83,13 @@ func (l *Log) Add(e Event) *Event {
 		l.round = max(l.round, e.Round)
 	}
 	return &e
+}
+
+func (l *Log) shared(cause string) string {
+	if _, known := l.causes[cause]; !known {
+		l.causes[cause] = cause
+	}
+	return l.causes[cause]
 }
 
 // Events returns them in the order in which they were added. The caller must not change them.
