@@ -19,7 +19,7 @@ import (
 // A recording is a zstd stream of gobs: a Header, then entries. Successive
 // answers repeat most of each other's rows, which is what makes it small.
 const (
-	recordingVersion = 1
+	recordingVersion = 2
 	compressWindow   = 8 << 20
 )
 
@@ -60,16 +60,18 @@ func (e *Entry) When() roster.Time {
 }
 
 // stored is an Entry in a form that gob keeps exactly. It would turn a pointer
-// to zero into nil, so bounds and bands travel as text.
+// to zero into nil, so bounds travel as text.
 type stored struct {
 	Class               Class
 	Query               string
 	Due, Sent, Received roster.Time
 	Error               string
 	Headers             *Headers
-	// Answer lacks the gaps and pending entries, which are in Banded as JSON.
-	Answer *api.Answer
-	Banded []byte
+	// Answer lacks the gaps and pending entries, which are beside it. Up to release 0.4.0 they were in Banded, as JSON.
+	Answer  *api.Answer
+	Gaps    []storedGap
+	Pending []storedPending
+	Banded  []byte
 	// Streamed is JSON.
 	Streamed []byte
 
@@ -96,10 +98,7 @@ func (e *Entry) store() (s *stored, err error) {
 	}
 	if x.Answer != nil {
 		s.Answer = new(*x.Answer)
-		s.Answer.Gaps, s.Answer.Pending = nil, nil
-		if len(x.Answer.Gaps)+len(x.Answer.Pending) > 0 {
-			s.Banded, err = json.Marshal(banded{x.Answer.Gaps, x.Answer.Pending})
-		}
+		s.takeGaps()
 	}
 	return s, err
 }
@@ -124,6 +123,8 @@ func (s *stored) entry() (Entry, error) {
 		var b banded
 		err = json.Unmarshal(s.Banded, &b)
 		x.Answer.Gaps, x.Answer.Pending = b.Gaps, b.Pending
+	} else if x.Answer != nil {
+		s.returnGaps()
 	}
 	return Entry{Exchange: x}, err
 }
@@ -185,8 +186,8 @@ func NewPlayback(in io.Reader) (*Playback, error) {
 	switch err := p.decoder.Decode(&p.Header); {
 	case err != nil:
 		return nil, fmt.Errorf("not a recording of levee load: %w", err)
-	case p.Header.Version != recordingVersion:
-		return nil, fmt.Errorf("a recording of version %d; this levee reads version %d", p.Header.Version, recordingVersion)
+	case p.Header.Version < 1 || p.Header.Version > recordingVersion:
+		return nil, fmt.Errorf("a recording of version %d; this levee reads up to version %d", p.Header.Version, recordingVersion)
 	case p.Header.Subregions < 1 || p.Header.Subregions > roster.MaxSubregions || p.Header.Period < time.Millisecond:
 		return nil, fmt.Errorf("a recording of %d subregions with a period of %v", p.Header.Subregions, p.Header.Period)
 	}

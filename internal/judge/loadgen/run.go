@@ -25,8 +25,8 @@ const (
 	mostInFlight = 8192
 	// clients is how many engineers the server sees.
 	clients = 16
-	// ratePerRecorder is the queries a second that one core can compress.
-	ratePerRecorder = 4000
+	// ratePerRecorder is the queries a second that one core can compress, in an outage.
+	ratePerRecorder = 400
 )
 
 // Options describe one run of the load.
@@ -171,7 +171,7 @@ func ask(ctx context.Context, c *client.Client, x *Exchange) {
 	x.Received = now()
 	answer := new(api.Answer)
 	if err == nil {
-		err = client.Decode(reply.Body, answer)
+		err = reply.Answer(answer)
 	}
 	if err != nil {
 		x.Error = err.Error()
