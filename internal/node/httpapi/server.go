@@ -1,13 +1,3 @@
-// Package httpapi is a control process's HTTP API. Any control process takes any request: it answers
-// for its own shard and asks a replica of each other shard concerned.
-//
-// Invariants:
-//   - All parts of an answer have one window and one watermark, which the process that took the request
-//     sets.
-//   - A shard that does not answer makes its own subregions unavailable, and no others.
-//   - Overload refuses a whole request. It changes no label, unless a few of a wide query's shards have it alone.
-//   - A response that breaks off ends its connection, so a client cannot take a part for the whole.
-//   - A change is reported as done only once it is on two disks.
 package httpapi
 
 import (

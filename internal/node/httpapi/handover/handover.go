@@ -1,5 +1,3 @@
-// Package handover writes the report of a shift: one HTML page, with no script
-// and nothing to load, that can be mailed, printed or filed.
 package handover
 
 import (

@@ -1,6 +1,3 @@
-// Package webhook delivers alarms' notices to a URL, each at least once, signed
-// as Standard Webhooks describes. It keeps no queue: it asks again and again for
-// every incident's story, and sends what it has no record of having delivered.
 package webhook
 
 import (

@@ -1,0 +1,57 @@
+// Package httpapi is a control process's HTTP API. Any control process takes any request: it answers
+// for its own shard and asks a replica of each other shard concerned.
+//
+// Invariants:
+//   - All parts of an answer have one window and one watermark, which the process that took the request
+//     sets.
+//   - A shard that does not answer makes its own subregions unavailable, and no others.
+//   - Overload refuses a whole request. It changes no label, unless a few of a wide query's shards have it alone.
+//   - A response that breaks off ends its connection, so a client cannot take a part for the whole.
+//   - A change is reported as done only once it is on two disks.
+//
+// # Repeated actions
+//
+// A repeat with the same request_id covers no more of an alarm than the first try did, and gets 409 if it would undo
+// later rules, a later order or a later change of a token, or retire a sensor that has been heard since. To add a
+// revoked secret again, give a new request_id. That takes a replica which has heard of the first try, so give shown
+// too.
+//
+// While 64 or more records wait at a process to be confirmed, the repeat of a retirement or enrolment that is among
+// them gets 503, for up to 30 s. The first try stays filed. Orders given one at a time cause too few for that.
+//
+// Actions count in the order in which the control center took them.
+//
+// # What a list may lack
+//
+// A list names what it may lack in unreachable. That includes subregions whose alarms and actions the process has
+// not compared with their holders, or with every replica, since it was last away. So a subregion is named while a
+// replica and one of its holders, or two replicas, are out of reach. It is also named while one of its holders is
+// out of reach, if a replica has started since that was last read. And it is named while one replica is out of
+// reach, if another has a new disk, or a copy of its files, and has not met it since. The operator log also names
+// two shards' subregions while a process of each is down, or one is down and the other has had a new or copied disk
+// since.
+//
+// # Degraded replies
+//
+// A replica that has lost its storage links answers through another. If it reaches neither, even if it still hears
+// them, it gives its unavailable answers the status 503, so that a proxy asks the next. The header Levee-Degraded
+// marks any reply for which another replica may know better. That includes one about a shard that the process cannot
+// reach, unless its other replicas cannot either. If Levee-Doubts is from 8 to 15, ask only those replicas, since
+// another shard's process may lack this one's subregions. Such an answer has the status 503 only while a ready
+// replica says that it reaches every shard of the answer that this process does, and more. Replicas that are cut
+// apart say so by way of their storage nodes. That begins about 7 s after the process finds the cut, and ends about
+// 3 s after the replica dies. While it holds for the whole levee, the process's status calls it not-ready, though
+// /readyz passes it. If every replica's list is so marked, keep the one whose Levee-Doubts is lowest, as the Go
+// client and the console do. A process that has just started or is cut off answers 503, not 401, to a token that it
+// has never heard of, unless another that has caught up does not know it either.
+//
+// # Compression
+//
+// Compression gets a quarter of the cores for clients 5 ms or more away, and a sixty-fourth for nearer ones, a proxy
+// among them. Beyond that, answers come plain.
+//
+// # Series
+//
+// A subregion that was added later has started: its earlier steps are unavailable, and do not count towards the
+// label of the whole.
+package httpapi
