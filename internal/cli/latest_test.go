@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"io"
 	"strings"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
 )
 
 func TestLatestArguments(t *testing.T) {
@@ -48,5 +50,29 @@ func TestTheLatestReadingsShowNoOldValueAsIfItWereNew(t *testing.T) {
 		if !strings.Contains(strings.Join(strings.Fields(text.String()), " "), want) || strings.Contains(text.String(), " \n") {
 			t.Errorf("%q is not in:\n%s", want, &text)
 		}
+	}
+}
+
+// BenchmarkLatestForms is what each form of the whole levee's 20,000 pressures adds to finding them.
+func BenchmarkLatestForms(b *testing.B) {
+	l := &api.Latest{Heading: api.Heading{Query: api.Question{Kind: "pressure"}}}
+	for i := range 20_000 {
+		age := i * 7919 % 30_000
+		l.Sensors = append(l.Sensors, api.LastReading{Sensor: 2*i + 1, Subregion: i / 100, State: api.SensorReporting, Time: new(api.Time(1_800_000_000_000 - age)),
+			AgeSeconds: new(float64(age) / 1000), Value: new(float64(900-i/30) / 10), KM: new(float64(5*i+1) / 1000)})
+	}
+	text, _ := export.LatestFormats["json"](nil, l, nil)
+	room := make([]byte, 0, 2*len(text))
+	for name, do := range map[string]func(){
+		"write JSON": func() { _, _ = export.LatestFormats["json"](room, l, nil) },
+		"write CSV":  func() { _, _ = export.LatestFormats["csv"](room, l, nil) },
+		"read JSON":  func() { _ = export.ReadLatestJSON(text, new(api.Latest)) },
+		"print":      func() { _ = printLatest(io.Discard, l) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				do()
+			}
+		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -107,12 +108,11 @@ func addLastReadings(t *table, l *api.Latest, list []api.LastReading) {
 	}
 	value := remembered(func(x float64) string { return valueText(x, kind) })
 	age := remembered(func(seconds float64) string { return api.Duration(time.Duration(seconds) * time.Second).String() })
+	const usualRow = 40
+	t.text = slices.Grow(t.text, usualRow*len(list))
 	for i := range list {
 		r := &list[i]
-		km, aged, reading, notes := "-", "-", "-", []string(nil)
-		if r.KM != nil {
-			km = strconv.FormatFloat(*r.KM, 'f', 3, 64)
-		}
+		aged, reading, notes := "-", "-", []string(nil)
 		if r.AgeSeconds != nil {
 			aged = age(math.Round(*r.AgeSeconds))
 		}
@@ -133,8 +133,8 @@ func addLastReadings(t *table, l *api.Latest, list []api.LastReading) {
 		if label := doubts[r.Subregion]; label != "" {
 			notes = append(notes, "the subregion is "+string(label))
 		}
-		t.begin()
-		for _, cell := range [...]string{strconv.Itoa(r.Sensor), strconv.Itoa(r.Subregion), km, aged, reading} {
+		beginLastReading(t, r)
+		for _, cell := range [...]string{aged, reading} {
 			t.text = append(t.text, cell...)
 			t.nextCell()
 		}
@@ -143,6 +143,20 @@ func addLastReadings(t *table, l *api.Latest, list []api.LastReading) {
 		}
 		t.endRow()
 	}
+}
+
+func beginLastReading(t *table, r *api.LastReading) {
+	t.begin()
+	for _, n := range [...]int{r.Sensor, r.Subregion} {
+		t.text = strconv.AppendInt(t.text, int64(n), 10)
+		t.nextCell()
+	}
+	if r.KM == nil {
+		t.text = append(t.text, '-')
+	} else {
+		t.text = strconv.AppendFloat(t.text, *r.KM, 'f', 3, 64)
+	}
+	t.nextCell()
 }
 
 func lastWord(r *api.LastReading, reading string) string {

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"strconv"
+	"strings"
 
 	gojson "github.com/goccy/go-json"
 
@@ -105,13 +106,11 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 		census(p.Census)
 		w.endLine()
 	}
+	w.Flush()
+	rest := strings.Repeat(",", len(w.cells)-1-w.columns["last_value_time"]) + "\r\n"
 	for _, list := range [][]api.LastReading{l.Sensors, l.Silent} {
-		for i := range list {
-			r := &list[i]
-			begin(r.State, r.Subregion)
-			setLastReading(w, r)
-			whereAndBand(r.KM, r.Band)
-			w.endLine()
+		for i := 0; i < len(list) && out.pass(); i++ {
+			out.buf = append(out.appendLastReadingCells(out.buf, &list[i], labels[list[i].Subregion]), rest...)
 		}
 	}
 	for _, g := range l.Gaps {
@@ -134,22 +133,24 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 	return out.buf, out.err
 }
 
-func setLastReading(w *namedCSV, r *api.LastReading) {
-	w.set("sensor", strconv.Itoa(r.Sensor))
-	if r.Time == nil {
-		return
+// appendLastReadingCells writes a line up to last_value_time. None of its cells needs quotes, so as in appendLines it spares the csv.Writer.
+func (o *objects) appendLastReadingCells(buf []byte, r *api.LastReading, label api.Label) []byte {
+	value, last, band := r.Value, r.Delivered, cmp.Or(r.Band, &api.Band{})
+	if value != nil && r.State == api.SensorSilent {
+		value, last = nil, &api.Sample{Time: *r.Time, Value: *r.Value}
 	}
-	taken := r.Time.String()
-	w.set("time", taken, number(r.AgeSeconds))
-	switch {
-	case r.Delivered != nil:
-		w.set("last_value", number(&r.Delivered.Value), r.Delivered.Time.String())
-	case r.Value == nil:
-	case r.State == api.SensorSilent:
-		w.set("last_value", number(r.Value), taken)
-	default:
-		w.set("value", number(r.Value))
+	buf = append(append(append(buf, r.State...), ','), label...)
+	buf = append(appendInt(append(appendInt(append(buf, ','), r.Subregion), ','), r.Sensor), ',')
+	if r.Time != nil {
+		buf = o.appendTime(buf, *r.Time)
 	}
+	for _, x := range [...]*float64{r.AgeSeconds, value, r.KM, band[0], band[1]} {
+		buf = appendCell(append(buf, ','), x)
+	}
+	if last == nil {
+		return append(buf, ",,"...)
+	}
+	return o.appendTime(append(appendNumber(append(buf, ','), last.Value), ','), last.Time)
 }
 
 // namedCSV writes lines in which most cells are empty.

@@ -56,6 +56,9 @@ func TestTheLatestReadingsInEachFormat(t *testing.T) {
 			if records[line[0]]++; line[6] != "" {
 				values++
 			}
+			if got := strings.Join(line[6:11], ","); line[0] == "silent" && got != ",3.251,,,76.8" || line[0] == "reporting" && line[3] == "45" && got != ",0.751,80,85,85" {
+				t.Errorf("the CSV has %q", line)
+			}
 		}
 		want := map[string]int{"answer": 1, "subregion": 8, "gap": len(l.Gaps), "end": 1, "place": 8}
 		if !q.ByPlace {

@@ -173,7 +173,7 @@ func shares(of map[api.Direction]float64) []float64 {
 func BenchmarkLatest(b *testing.B) {
 	for _, g := range []int{0, 1, 6} {
 		l, plan := walked(200, 1, grounds[g].ground)
-		for _, wanted := range []query.Latest{{}, {Top: 10}, {ByPlace: true}} {
+		for _, wanted := range []query.Latest{{}, {Top: 10}, {ByPlace: true}, {Top: 10, ByPlace: true}} {
 			b.Run(fmt.Sprintf("%s/%+v", grounds[g].name, wanted), func(b *testing.B) {
 				var text []byte
 				for b.Loop() {
