@@ -43,7 +43,10 @@ Exit status: 0; 3 if --save lacks an answer that the log names; 1 if the list is
 		var saved string
 		var lacking error
 		kept, err := describeKept(cmd.Context(), c, log.Actions)
-		if err == nil && *dir != "" {
+		if err != nil && *dir == "" {
+			cmd.PrintErrln("warning:", plainLines(err.Error()))
+			err = nil
+		} else if err == nil && *dir != "" {
 			if err = kept.save(cmd.Context(), c, log.Actions, *dir); err == nil {
 				saved, lacking = kept.outcome(*dir)
 			}

@@ -105,7 +105,7 @@ func (h keeperHost) Answer(ctx context.Context, question string, use func(*api.A
 	for _, counted := range [...]roster.Time{0, q.resolved.To.Add(-2 * s.Plan.Period), q.resolved.To} {
 		c.permit.Rest()
 		q.resolved.CountUpTo = counted
-		if a, err = s.answerSharing(c, q.resolved, nil, mostToCut); asProblem(err) == nil || asProblem(err).Type != api.TooManyProblem {
+		if a, err = s.answerSharing(c, q.resolved, nil, s.mostToCut); asProblem(err) == nil || asProblem(err).Type != api.TooManyProblem {
 			break
 		}
 	}

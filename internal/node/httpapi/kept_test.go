@@ -79,6 +79,29 @@ func TestTheSummaryOfAKeptAnswerGoesInAnOfficeLog(t *testing.T) {
 	}
 }
 
+func TestAKeptAnswerCountsTheRowsThatAreTooManyToList(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.servers[0].mostToCut, w.servers[2].mostToCut = 500, 100
+	for _, control := range []int{0, 2} {
+		note := must(w.client(control).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "evacuate"}, Keep: "pressure"}))
+		var file struct {
+			Kept    api.Kept
+			Excerpt api.Answer
+		}
+		if err := json.Unmarshal(must(w.client(control).KeptAnswer(t.Context(), note.Kept)), &file); err != nil {
+			t.Fatal(err)
+		}
+		upTo := func(to api.Time) int {
+			return len(w.produced(api.Query{Kind: "pressure", Subregions: api.Span(0, 7), To: to}))
+		}
+		if k, listed := file.Kept, len(file.Excerpt.Readings); k.State != api.KeptCut || k.Had.Readings < upTo(k.Watermark) || k.Had.Readings > upTo(note.At) ||
+			listed != k.Had.Readings-k.LeftOut.Readings || (listed > 0) != (control == 0) {
+			t.Errorf("control %d lists %d: %v", control, listed, k)
+		}
+	}
+}
+
 func TestBadRequestsAboutKeptAnswersAreRefused(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)

@@ -108,7 +108,7 @@ type Server struct {
 	// sending counts the answers that are being sent as they are made.
 	sending atomic.Int32
 	// Tests lower these constants.
-	longFrom, pieceRows int
+	longFrom, pieceRows, mostToCut int
 	// life is a random id of this start of the process.
 	life       uint64
 	records    *records
@@ -135,7 +135,7 @@ func New(o Options) (*Server, error) {
 	o.setDefaults()
 	o.Plan = o.Plan.Following(o.Node.Revisions.Amendments)
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
-	s.life, s.longFrom, s.pieceRows = rand.Uint64(), longFrom, pieceRows
+	s.life, s.longFrom, s.pieceRows, s.mostToCut = rand.Uint64(), longFrom, pieceRows, mostToCut
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
 	s.batches.lanes.Run, s.lists.records.Run, s.lists.nodes.Run = s.runBatch, askOnce[[]int], askOnce[nodeList]

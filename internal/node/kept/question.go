@@ -22,7 +22,10 @@ func Until(q api.Query, at api.Time) api.Query {
 // About returns the question for an action on an alarm. It covers wherever that has been, or the whole levee if it has no place.
 // A danger asks for the readings beyond the mildest limit of the rules that it met in its peak's measure. Any other alarm asks for alarming pressure.
 func About(plan *roster.Plan, in alarm.Incident, at api.Time) api.Query {
-	a := in.Alarm()
+	var a api.Alarm
+	if len(in) > 0 { // a repeat covers nothing if a slow clock dated its first try
+		a = in.Alarm()
+	}
 	q := Until(api.Query{Kind: roster.Pressure.String(), Subregions: a.Affected}, at)
 	if a.Kind != api.Danger {
 		q.Above = plan.Scales[roster.Pressure].Normal.Limits().High

@@ -43,6 +43,7 @@ func TestTheQuestionCoversWhatRaisedTheAlarm(t *testing.T) {
 		"late":      {danger(time.Hour, above(80)), api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, 62 * time.Minute},
 		"days late": {danger(72*time.Hour, above(80)), api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, longestWindow},
 		"a silence": {[]alarm.Event{{Finding: alarm.Finding{Kind: api.Silence}}}, api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, window},
+		"nothing":   {nil, api.Query{Kind: "pressure", Above: new(80.0)}, window},
 		"no place":  {[]alarm.Event{{Finding: alarm.Finding{Kind: api.Clock, Process: "control 1"}}}, api.Query{Kind: "pressure", Above: new(80.0)}, window},
 	} {
 		log := alarm.NewLog(3)

@@ -147,5 +147,8 @@ func worth(k api.Kept) (n int) {
 }
 
 func (e entry) beats(old entry) bool {
-	return old == nil || cmp.Or(cmp.Compare(worth(e.kept()), worth(old.kept())), bytes.Compare(old, e)) > 0
+	if old == nil || bytes.Equal(e[1:], old[1:]) { // as for each head that a start reads again
+		return old == nil || e[0] > old[0]
+	}
+	return cmp.Or(cmp.Compare(worth(e.kept()), worth(old.kept())), bytes.Compare(old, e)) > 0
 }

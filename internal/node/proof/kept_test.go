@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"maps"
+	"os"
 	"strings"
 	"testing"
 
@@ -55,5 +56,16 @@ func TestAKeptAnswerVerifiesOnlyAsItWasSigned(t *testing.T) {
 		if _, err := VerifyKept([]byte(text(f)), public); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q: %v", want, err)
 		}
+	}
+}
+
+func TestAKeptAnswerOfTheFirstFormatStillVerifies(t *testing.T) {
+	content, err := os.ReadFile("testdata/kept-1.json")
+	var f keptFile
+	if err != nil || json.Unmarshal(content, &f) != nil {
+		t.Fatal("cannot read the file: ", err)
+	}
+	if v, err := VerifyKept(content, f.Proof.Authority); err != nil || v.Kept.String() != "complete, 144 readings, 0 gaps" {
+		t.Errorf("%+v: %v", v, err)
 	}
 }

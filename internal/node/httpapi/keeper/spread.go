@@ -144,7 +144,7 @@ func (k *Keeper) fetch(ctx context.Context, peer int, ids []string) (taking []st
 }
 
 // pull fetches all that a peer has and this process lacks. It rests for twice as long as it works.
-func (k *Keeper) pull(ctx context.Context, peer int) {
+func (k *Keeper) pull(ctx context.Context, peer int) (done bool) {
 	err := k.store.Compare(func(prefixes []string) (kept.Digests, error) {
 		reply, err := k.ask(ctx, peer, Request{Under: prefixes})
 		return reply.Digests, err
@@ -159,15 +159,17 @@ func (k *Keeper) pull(ctx context.Context, peer int) {
 	if err != nil {
 		k.log.Debug("could not compare the kept answers", "with", peer, "error", err)
 	}
+	return err == nil
 }
 
 // Run compares the store with the others' until ctx ends: every other time with the fittest peer's, and between those with each in turn.
 func (k *Keeper) Run(ctx context.Context) {
+	rest := time.Second // until it has caught up with one
 	for round := 0; ctx.Err() == nil; round++ {
-		if peers, _ := k.host.Peers(); len(peers) > 0 {
-			k.pull(ctx, peers[round%2*(round/2+1)%len(peers)])
+		if peers, _ := k.host.Peers(); len(peers) > 0 && k.pull(ctx, peers[round%2*(round/2+1)%len(peers)]) {
+			rest = compareEvery
 		}
-		sleep(ctx, compareEvery)
+		sleep(ctx, rest)
 	}
 }
 
