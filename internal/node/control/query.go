@@ -87,14 +87,15 @@ func (t *PendingQuery) admit() {
 	n := t.node
 	t.awaiting = len(t.parts) + 1
 	t.round = n.probes.nextRound()
+	late := t.lateNode()
 	for i, s := range t.query.Subregions {
 		sub := n.layout.subregion(s)
 		if sub.waiting = append(sub.waiting, waiter{t, i}); sub.asked && len(sub.waiting) > 1 {
 			continue // it needs just what the one before it needs
 		}
-		sub.asked = true
+		sub.asked = late == nil
 		for _, h := range sub.holders {
-			n.probes.want(h.node)
+			n.probes.wantAfter(late, h.node)
 		}
 		n.assessor.settle(sub)
 	}
