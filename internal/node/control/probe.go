@@ -48,7 +48,6 @@ type prober struct {
 	// asks has those that wait to go to their leaders instead, and replies what waits to go to followers.
 	asks    heldAsks
 	replies heldReplies
-	putOff  putOff
 	// nextAt is no later than the time at which any other node's is due.
 	nextAt steady.Time
 
@@ -69,8 +68,6 @@ type probing struct {
 	// wholeAt is when to ask for all the holdings again, and timeAt when to tell the time.
 	wholeAt, timeAt steady.Time
 	queued          bool
-	// putOff is set while a probe waits for a late node, and holdsUp while others wait for this one.
-	putOff, holdsUp bool
 }
 
 // spacing is none on a link that answers within a timer's grain.
@@ -142,10 +139,7 @@ func (p *prober) nextRound() fresh.Round {
 }
 
 // want asks for a probe of the node, for this process. The caller then calls sendQueued.
-func (p *prober) want(node *storageNode) {
-	node.probing.putOff = false
-	p.ask(node, fresh.Ask{Who: self, Urgent: true})
-}
+func (p *prober) want(node *storageNode) { p.ask(node, fresh.Ask{Who: self, Urgent: true}) }
 
 func (p *prober) ask(node *storageNode, a fresh.Ask) {
 	if !node.down {
@@ -182,7 +176,6 @@ func (p *prober) sendQueued() {
 
 // sendDue sends all that has waited long enough: probes, asks and replies.
 func (p *prober) sendDue() {
-	p.wantPutOff()
 	now := p.clock.Steady()
 	for node := range p.asks.release(now) {
 		p.sendIfDue(node, now)
@@ -223,7 +216,7 @@ func (p *prober) sendBurst() {
 }
 
 func (p *prober) due() steady.Time {
-	due := min(p.nextAt, p.asks.due(), p.replies.due(), p.putOff.due())
+	due := min(p.nextAt, p.asks.due(), p.replies.due())
 	if len(p.queue) == 0 {
 		return due
 	}
@@ -320,7 +313,6 @@ func (p *prober) answered(node *storageNode, took, relayed time.Duration) (reviv
 	probing.trip = min(max(cmp.Or(relayed, probing.quickest.Value()), time.Microsecond), heartbeat)
 	p.deadline.watch(p.expected(node))
 	p.pace.answered(node.addr.Index)
-	p.waitEnded(node)
 	revived = node.down && took < probing.allowed()+p.deadline.length
 	if revived {
 		node.down = false
@@ -345,7 +337,6 @@ func (p *prober) overdue(node *storageNode) bool {
 func (p *prober) giveUp(node *storageNode) {
 	node.down = true
 	node.probing.GiveUp()
-	p.waitEnded(node)
 	p.countDown()
 	p.log.Warn("storage node is not answering", "node", node.addr.Index)
 }

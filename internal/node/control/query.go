@@ -87,15 +87,14 @@ func (t *PendingQuery) admit() {
 	n := t.node
 	t.awaiting = len(t.parts) + 1
 	t.round = n.probes.nextRound()
-	late := t.lateNode()
 	for i, s := range t.query.Subregions {
 		sub := n.layout.subregion(s)
 		if sub.waiting = append(sub.waiting, waiter{t, i}); sub.asked && len(sub.waiting) > 1 {
 			continue // it needs just what the one before it needs
 		}
-		sub.asked = late == nil
+		sub.asked = true
 		for _, h := range sub.holders {
-			n.probes.wantAfter(late, h.node)
+			n.probes.want(h.node)
 		}
 		n.assessor.settle(sub)
 	}
