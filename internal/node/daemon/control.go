@@ -246,6 +246,7 @@ func (d *Control) tick() {
 
 func (d *Control) setAside(work func()) {
 	go func() {
+		bell.LongWork()
 		work()
 		d.followUp()
 	}()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/link"
 	"example.com/levee/internal/proto/steady"
@@ -90,6 +91,7 @@ func (in *inbox) queue(frames [][]byte) bool {
 }
 
 func (in *inbox) work() {
+	bell.LongWork()
 	for {
 		in.handling.Lock()
 		frame, taken, more := in.take()

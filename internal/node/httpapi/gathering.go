@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"example.com/levee/internal/node/transport"
 )
 
 // net/http writes the first 4 KB of a response by themselves, and TLS each 16 KB after that. Every write
@@ -20,13 +22,14 @@ type gatheringListener struct{ net.Listener }
 func (l gatheringListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if plain, ok := conn.(*net.TCPConn); ok {
-		return &gatheringConn{TCPConn: plain}, err
+		return &gatheringConn{TCPConn: plain, quiet: transport.NewQuiet(plain)}, err
 	}
 	return conn, err
 }
 
 type gatheringConn struct {
 	*net.TCPConn
+	quiet *transport.Quiet
 	// mu is never held while a write waits, since TLS may write from another goroutine, as when it closes.
 	mu sync.Mutex
 	// held is nil unless writes are being gathered.
@@ -35,6 +38,8 @@ type gatheringConn struct {
 	deadline   time.Time
 	extensions int
 }
+
+func (c *gatheringConn) Read(p []byte) (int, error) { return c.quiet.Read(p) }
 
 func (c *gatheringConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
@@ -46,11 +51,8 @@ func (c *gatheringConn) Write(p []byte) (int, error) {
 	}
 	c.held = before[len(before):]
 	c.mu.Unlock()
-	if len(before) == 0 {
-		return c.TCPConn.Write(p)
-	}
-	written, err := (&net.Buffers{before, p}).WriteTo(c.TCPConn)
-	return max(0, int(written)-len(before)), err
+	written, err := c.quiet.WriteBoth(before, p)
+	return max(0, written-len(before)), err
 }
 
 // gather calls write, and then sends what that has written. After a failure the connection is closed.
@@ -62,7 +64,7 @@ func (c *gatheringConn) gather(write func() error) error {
 	c.mu.Unlock()
 	err := write()
 	for held := c.take(); len(held) > 0; held = c.take() {
-		if _, failed := c.TCPConn.Write(held); failed != nil {
+		if _, failed := c.quiet.WriteBoth(held, nil); failed != nil {
 			err, _ = failed, c.Close()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -178,6 +179,9 @@ func (s *Server) handler(r route) http.HandlerFunc {
 var noStore, noSniff = []string{"no-store"}, []string{"nosniff"}
 
 func (s *Server) dispatch(r route, c *call) (err error) {
+	if !strings.HasSuffix(r.path, "/readings") { // which goes by its cost
+		bell.LongWork()
+	}
 	if err := s.refuseOtherEra(c); err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"context"
 	"time"
+
+	"example.com/levee/internal/platform/bell"
 )
 
 // shed tells the shedder of the process's lag, until ctx ends.
@@ -24,6 +26,7 @@ func (s *Server) admit(c *call, cost time.Duration) error {
 		return err
 	}
 	if cost >= longCost {
+		bell.LongWork()
 		c.keepWaiting()
 	}
 	return c.permit.Expect(min(cost, longCost))

@@ -3,8 +3,11 @@ package transport
 import (
 	"cmp"
 	"errors"
+	"io"
 	"net/netip"
 	"syscall"
+
+	"example.com/levee/internal/platform/bell"
 )
 
 // reader and writer use a socket with no allocation for each call. Each serves
@@ -31,7 +34,7 @@ func (s *streak) note(found bool) bool {
 	if *s++; !found {
 		*s = 0
 	} else if *s%longStreak == 0 {
-		wakeMonitor()
+		bell.LongWork()
 	}
 	return found
 }
@@ -53,6 +56,17 @@ func (r *reader) read(b []byte) (int, error) {
 		return 0, err
 	}
 	return r.n, nil
+}
+
+func (r *reader) readStream(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	n, err := r.read(b)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
 }
 
 // poll does not wait, and returns 0 for any failure.

@@ -53,7 +53,7 @@ func addressOf(a netip.AddrPort) address {
 	return raw
 }
 
-// readNow, writeNow and readyNow skip the runtime's bookkeeping for calls that may
+// readNow and its like skip the runtime's bookkeeping for calls that may
 // block, which these cannot. That bookkeeping wakes the monitor thread of an
 // idle process, and costs more than the rest of a probe.
 func readNow(fd uintptr, b []byte) (int, error) {
@@ -69,8 +69,18 @@ func readyNow(poller uintptr, events []unix.EpollEvent) (int, error) {
 	return outcome(syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, poller, uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0))
 }
 
-// wakeMonitor makes a call with that bookkeeping.
-func wakeMonitor() { _, _ = outcome(syscall.Syscall(unix.SYS_GETPID, 0, 0, 0)) }
+// writeBothNow returns 0 for any failure.
+func writeBothNow(fd uintptr, parts *[2][]byte) int {
+	var vectors [len(parts)]unix.Iovec
+	for i, part := range parts {
+		vectors[i].Base = unsafe.SliceData(part)
+		vectors[i].SetLen(len(part))
+	}
+	header := unix.Msghdr{Iov: &vectors[0]}
+	header.SetIovlen(len(vectors))
+	n, _ := outcome(syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&header)), unix.MSG_NOSIGNAL))
+	return n
+}
 
 func outcome(n, _ uintptr, errno syscall.Errno) (int, error) {
 	if errno != 0 {

@@ -24,7 +24,8 @@ func addressOf(a netip.AddrPort) address {
 	return sockaddr(a)
 }
 
-func wakeMonitor() {}
+// writeBothNow leaves all to an ordinary write.
+func writeBothNow(uintptr, *[2][]byte) int { return 0 }
 
 func readNow(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -90,13 +89,7 @@ func (w *wire) waiting() int {
 	return len(w.backlog)
 }
 
-func (w *wire) Read(b []byte) (int, error) {
-	n, err := w.in.read(b)
-	if n == 0 && err == nil && len(b) > 0 {
-		return 0, io.EOF
-	}
-	return n, err
-}
+func (w *wire) Read(b []byte) (int, error) { return w.in.readStream(b) }
 
 // Write gives the kernel what it will take now, and queues the rest for drain. If the socket has
 // failed, drain finds that out.

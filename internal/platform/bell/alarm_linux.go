@@ -43,3 +43,6 @@ func (a *alarm) set(wait time.Duration) {
 	a.next.Value = unix.NsecToTimespec(max(1, wait.Nanoseconds())) // 0 would stop it
 	_ = a.raw.Control(a.apply)                                     // it fails once ctx has ended
 }
+
+// wakeMonitor makes the kind of system call for which the runtime does so.
+func wakeMonitor() { _, _, _ = syscall.Syscall(unix.SYS_GETPID, 0, 0, 0) }

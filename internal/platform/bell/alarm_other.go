@@ -15,3 +15,5 @@ func newAlarm(_ context.Context, ring func()) (*alarm, error) {
 }
 
 func (a *alarm) set(wait time.Duration) { a.timer.Reset(wait) }
+
+func wakeMonitor() {}

@@ -106,3 +106,7 @@ func (t *Timer[T]) Hurry() {
 		t.hurry.Reset(time.Until(t.ringsAt))
 	}
 }
+
+// LongWork must come before work that may keep a core for many milliseconds with no system call. It wakes the runtime's
+// monitor thread, which then shares the core out until the process is idle. No ring does that.
+func LongWork() { wakeMonitor() }
