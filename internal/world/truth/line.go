@@ -3,6 +3,7 @@ package truth
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
@@ -26,20 +27,36 @@ type line struct {
 	By        any          `json:"by,omitempty"`
 }
 
-func (e *Event) line() *line {
+// appendLine spells out the kinds that every reading has by itself, since reflection took a twentieth of a simulated field's time.
+func (e *Event) appendLine(b []byte) ([]byte, error) {
+	if e.Event != Produced && e.Event != Acknowledged && e.Event != Witnessed {
+		text, err := json.Marshal(e.rareLine())
+		return append(append(b, text...), '\n'), err
+	}
+	b = append(append(append(b, `{"event":"`...), e.Event...), `","sensor":`...)
+	b = e.Time.Append(append(strconv.AppendInt(b, int64(e.Sensor), 10), `,"time":"`...))
+	if e.Event == Produced {
+		b = append(append(append(b, `","kind":"`...), e.Kind...), `","value":`...)
+		b = strconv.AppendInt(append(strconv.AppendFloat(b, e.Value, 'f', -1, 64), `,"subregion":`...), int64(e.Subregion), 10)
+	} else {
+		b = append(e.At.Append(append(b, `","at":"`...)), '"')
+	}
+	switch {
+	case e.Event == Produced && e.KM != 0:
+		b = strconv.AppendFloat(append(b, `,"km":`...), e.KM, 'f', -1, 64)
+	case e.Event == Witnessed:
+		b = strconv.AppendInt(append(b, `,"by":`...), int64(e.Carrier), 10)
+	}
+	return append(b, "}\n"...), nil
+}
+
+func (e *Event) rareLine() *line {
 	l := &line{Event: e.Event}
 	switch e.Event {
-	case Produced:
-		l.Sensor, l.Time, l.Kind, l.Value, l.Subregion = &e.Sensor, e.Time, e.Kind, &e.Value, &e.Subregion
-		l.KM = e.KM
-	case Acknowledged:
-		l.Sensor, l.Time, l.At = &e.Sensor, e.Time, e.At
-	case Witnessed:
-		l.Sensor, l.Time, l.At, l.By = &e.Sensor, e.Time, e.At, e.Carrier
 	case Attacked:
-		l.Sensor, l.Time, l.At, l.By = &e.Sensor, e.Time, e.At, e.By
+		l.Sensor, l.Time, l.At, l.By = new(e.Sensor), e.Time, e.At, e.By
 	default:
-		l.What, l.Who, l.Subregion, l.At, l.Until = e.What, e.Who, &e.Subregion, e.At, e.Until
+		l.What, l.Who, l.Subregion, l.At, l.Until = e.What, e.Who, new(e.Subregion), e.At, e.Until
 		l.Seat = e.Seat
 	}
 	return l

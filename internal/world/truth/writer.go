@@ -2,7 +2,6 @@ package truth
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -20,8 +19,7 @@ const flushAfter = 250 * time.Millisecond
 type Writer struct {
 	mu      sync.Mutex
 	file    *os.File
-	waiting bytes.Buffer
-	encoder *json.Encoder
+	waiting []byte
 	armed   bool
 	err     error
 }
@@ -38,9 +36,7 @@ func Create(dir, name string) (*Writer, error) {
 	if err := dropTornLine(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	w := &Writer{file: file}
-	w.encoder = json.NewEncoder(&w.waiting)
-	return w, nil
+	return &Writer{file: file}, nil
 }
 
 // dropTornLine removes what a killed writer left of its last line.
@@ -67,7 +63,7 @@ func (w *Writer) Record(e Event) {
 	if w.err != nil {
 		return
 	}
-	w.err = w.encoder.Encode(e.line())
+	w.waiting, w.err = e.appendLine(w.waiting)
 	switch {
 	case e.Event != Acknowledged && e.Event != Witnessed:
 		w.flush()
@@ -83,8 +79,9 @@ func (w *Writer) Record(e Event) {
 }
 
 func (w *Writer) flush() {
-	if w.err == nil && w.waiting.Len() > 0 {
-		_, w.err = w.waiting.WriteTo(w.file)
+	if w.err == nil && len(w.waiting) > 0 {
+		_, w.err = w.file.Write(w.waiting)
+		w.waiting = w.waiting[:0]
 	}
 }
 
