@@ -19,7 +19,7 @@ const (
 	beats     = 10
 	// A beat of many nodes goes in steps of so many. Each node that it asks something costs
 	// both ends up to a millisecond, and a probe that follows waits for the same cores.
-	stepSize = 2
+	stepSize = 5
 
 	checkpointEvery = 30 * time.Second
 )
