@@ -20,7 +20,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/run/cluster"
 )
@@ -170,22 +169,34 @@ func TestAnUpgradeLosesNoReading(t *testing.T) {
 	f.requireRows(before)
 }
 
-// goBackToCopies follows the runbook. The copies are a whole network, with its program.
-func (f fleet) goBackToCopies() {
+// goBackToCopies follows the runbook, and returns the directories that it leaves behind.
+func (f fleet) goBackToCopies() (failed map[string]string) {
 	for _, host := range fleetHosts {
 		if status := f.ups[host].end(syscall.SIGTERM); status != 0 {
 			f.Errorf("%s stopped with status %d", host, status)
 		}
-		share := f.shares[host]
-		f.must(os.Rename(share, share+".failed"))
-		f.must(os.Rename(filepath.Join(share+".failed", deploy.FallbackDir), share))
-		f.must(os.Rename(filepath.Join(share, "levee"), filepath.Join(f.bin, host)))
+		f.must(os.Rename(filepath.Join(f.shares[host], deploy.FallbackDir, "levee"), filepath.Join(f.bin, host)))
 	}
+	authority, failed := f.dir, f.shares
+	copyOf := func(host string) string { return filepath.Join(failed[host], deploy.FallbackDir) }
+	f.dir, f.shares = filepath.Join(f.TempDir(), "restored"), map[string]string{}
+	for cause, args := range map[string][]string{
+		"'levee restore'":        {"up", "--host", "hq", "--dir", copyOf("hq")},
+		"lacks the CA's key":     {"restore", copyOf("hq"), "--dir", f.dir},
+		"sound store of control": {"restore", authority, copyOf("b"), "--dir", f.dir},
+		"is neither":             {"restore", authority, failed["hq"], "--dir", f.dir},
+	} {
+		if said := levee(f.T, 1, args...); !strings.Contains(said, cause) {
+			f.Errorf("%q says %q, want %q", args, said, cause)
+		}
+	}
+	levee(f.T, 0, "restore", authority, copyOf("a"), "--dir", f.dir)
 	f.start(fleetHosts...)
 	f.requireRelease("old")
+	return failed
 }
 
-func TestKnownIssueTheCopiesKnowNothingOfASpareEnrolledSinceTheUpgrade(t *testing.T) {
+func TestGoingBackToTheCopiesVouchesForNothingSinceTheUpgrade(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	levee(t, 0, "init", small, "--set", "protocol.period=5s", "--set", "layout.spares=1", "--dir", f.dir, "--start-in", "5s", "--hosts", f.list(fleetMachines...))
@@ -196,12 +207,17 @@ func TestKnownIssueTheCopiesKnowNothingOfASpareEnrolledSinceTheUpgrade(t *testin
 	levee(t, 0, "sensors", "enroll", "48", "--dir", f.dir)
 	f.reports(48, true)
 	spare.To = f.ask(spare).Readings[0].Time
-	f.goBackToCopies()
-	found := ""
-	if a := f.ask(spare); a.Label == api.Complete && len(a.Readings) == 0 {
-		found = "an answer is complete without a reading that the new release has shown"
+	levee(t, 0, "sensors", "revoke", "3", "--dir", f.dir)
+	failed := f.goBackToCopies()
+	if a := f.ask(spare); a.Label == api.Complete {
+		t.Errorf("an answer is complete with %d readings, though the copies cannot know of the sensor", len(a.Readings))
 	}
-	known.Issue(t, found)
+	for i, host := range []string{"a", "b", "c"} {
+		if said := levee(t, 0, "import", salvaged(t, failed[host]), "--yes", "--dir", f.dir); i == 0 && !strings.Contains(said, "sensor 3") {
+			t.Errorf("the revocation is not in: %s", said)
+		}
+	}
+	eventually(t, "the spare's reading", func() bool { return len(f.ask(spare).Readings) > 0 })
 }
 
 func TestAnUpgradeGoesOnWithoutAMachineThatIsOut(t *testing.T) {
@@ -330,6 +346,7 @@ func TestOneMachineIsUpgradedAndGoesBack(t *testing.T) {
 	f.ups["desk"] = f.begin("desk", "up", small, "--set", "protocol.period=5s", "--set", "layout.spares=1", "--dir", f.dir, "--listen", "127.0.0.1:0")
 	awaitReady(t, f.ups["desk"], f.dir)
 	f.running = open(t, f.dir)
+	backUp(t, f.dir)
 	levee(t, 0, "sensors", "enroll", "48", "--dir", f.dir)
 	f.reports(48, true)
 	before := f.awaitComplete()
@@ -341,4 +358,13 @@ func TestOneMachineIsUpgradedAndGoesBack(t *testing.T) {
 	f.install("broken", "storage", "desk")
 	f.upgrade(1, "The old program is answering again")
 	f.requireEveryReading(before)
+
+	// The copy is later than the backup whose date its stores bear.
+	f.ups["desk"].end(syscall.SIGTERM)
+	moved, restored := filepath.Join(t.TempDir(), "moved"), filepath.Join(t.TempDir(), "restored")
+	f.must(os.Rename(filepath.Join(f.dir, deploy.FallbackDir), moved))
+	levee(t, 1, "up", "--dir", moved, "--listen", "127.0.0.1:0")
+	levee(t, 0, "restore", moved, "--dir", restored)
+	_, r := up(t, restored)
+	r.requireRows(before)
 }

@@ -22,7 +22,7 @@ import (
 func restoreCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "restore FROM",
+		Use:   "restore FROM...",
 		Short: "Make a network again from a backup, in an empty directory",
 		Long: `Check the backup in FROM, and make its network in --dir, which must be empty.
 Stop what is left of the old network first. Slots since the backup become gaps,
@@ -31,10 +31,13 @@ If the command breaks off, give it again.
 
 If the storage machines still run, give --authority-only, and lose nothing.
 
+To go back from an upgrade, FROM is the machine's ` + deploy.FallbackDir + ` folder. On many
+machines, name the authority, and that folder of a control machine of each shard.
+
 Exit status: 0 restored, 3 restored but for shards that the backup lacks or has
 only from an earlier day, 1 error, 2 usage.`,
 		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	dirFlag(cmd, &dir)
 	// This keeps a rehearsal from paging anybody. It is off because a real restore must post its
@@ -45,7 +48,7 @@ only from an earlier day, 1 error, 2 usage.`,
 	authorityOnly := cmd.Flags().Bool("authority-only", false, "bring back only the directory from which the running network is managed")
 	cmd.MarkFlagsMutuallyExclusive("practice", "authority-only")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		b, err := backup.Open(args[0])
+		b, err := openBackup(args)
 		if err != nil {
 			return err
 		}
@@ -80,6 +83,13 @@ only from an earlier day, 1 error, 2 usage.`,
 		return nil
 	}
 	return cmd
+}
+
+func openBackup(paths []string) (*backup.Backup, error) {
+	if len(paths) > 1 || deploy.IsFallback(paths[0]) {
+		return backup.OpenCopies(paths...)
+	}
+	return backup.Open(paths[0])
 }
 
 func postsAlarms(d *deploy.Directory) bool {

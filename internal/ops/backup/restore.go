@@ -19,6 +19,8 @@ type Backup struct {
 	// Directory has the plan, and must not be changed.
 	Directory *deploy.Directory
 	path      string
+	// copies takes the place of path, for those of an upgrade.
+	copies *copies
 }
 
 // Open checks a backup.
@@ -36,7 +38,7 @@ func Open(path string) (*Backup, error) {
 			contents.Lacking = append(contents.Lacking, ownedBy(plan.Plan, shard)...)
 		}
 	}
-	return &Backup{contents, plan, path}, nil
+	return &Backup{Contents: contents, Directory: plan, path: path}, nil
 }
 
 // keptFor is the retention of a network whose backup is so old that most of its readings would expire at once.
@@ -53,9 +55,14 @@ func (b *Backup) Restore(ctx context.Context, path string, field deploy.FieldRea
 	if age := time.Since(oldest.UTC()); oldest != 0 && age > b.Directory.Plan.Retention/2 {
 		how.Retention = keptFor + (age + b.Directory.Plan.Retention).Round(keptFor)
 	}
+	if b.copies != nil {
+		how.Revisions, how.Undated = b.copies.revisions, true
+	}
 	how.Fill = func(shard int, dir string) error {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
+		} else if b.copies != nil {
+			return b.copies.fill(ctx, shard, dir)
 		}
 		names := b.storeFiles(shard)
 		if len(names) > 0 && filepath.Ext(names[0]) == pieceSuffix {

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/files"
 )
 
@@ -22,7 +24,34 @@ const (
 	nextFallback    = FallbackDir + ".new"
 	earlierFallback = FallbackDir + ".old"
 	programFile     = "levee"
+	// fallbackMarkFile tells a fallback from a directory that may run, wherever it is moved.
+	fallbackMarkFile = "only-for-restore"
 )
+
+// FallbackMark is what a restore needs to know of a fallback. It is a stored format.
+type FallbackMark struct {
+	At api.Time `json:"at"`
+	// CaughtUp lists the control processes whose stores a backup would have taken.
+	CaughtUp []int `json:"caught_up"`
+}
+
+// IsFallback reports whether a folder is one.
+func IsFallback(path string) bool { return exists(filepath.Join(path, fallbackMarkFile)) }
+
+// ReadFallbackMark needs the directory to be a fallback.
+func (d *Directory) ReadFallbackMark() (mark FallbackMark, err error) {
+	err = files.ReadJSON(d.File(fallbackMarkFile), &mark)
+	return mark, err
+}
+
+// RefuseFallback keeps one from running or giving orders.
+func RefuseFallback(path string) error {
+	if !IsFallback(path) {
+		return nil
+	}
+	return fmt.Errorf("%s is a copy from before an upgrade, and knows nothing of the sensors and orders since: "+
+		"make a network from it with 'levee restore', as under Going back in docs/runbooks.md", path)
+}
 
 // FallbackProgram returns the path of the program that ran before the last upgrade.
 func (d *Directory) FallbackProgram() string { return filepath.Join(d.Path, FallbackDir, programFile) }
@@ -60,7 +89,7 @@ func (d *Directory) fallbackFiles() (map[string][]fs.FileInfo, error) {
 }
 
 // PrepareFallback copies the program, and checks that the rest can follow. The stores may be running.
-func (d *Directory) PrepareFallback(program string) error {
+func (d *Directory) PrepareFallback(program string, caughtUp []int) error {
 	all, err := d.fallbackFiles()
 	if err := errors.Join(err, d.TidyFallback(), os.Mkdir(d.File(nextFallback), 0o700)); err != nil {
 		return err
@@ -94,7 +123,8 @@ func (d *Directory) PrepareFallback(program string) error {
 	if err := vfs.Copy(vfs.Default, program, copied); err != nil {
 		return err
 	}
-	return os.Chmod(copied, 0o700)
+	mark := filepath.Join(d.Path, nextFallback, fallbackMarkFile)
+	return errors.Join(os.Chmod(copied, 0o700), files.WriteJSON(mark, FallbackMark{api.TimeOf(time.Now()), caughtUp}), files.Sync(mark))
 }
 
 // KeepFallback finishes the one that was prepared, in place of any earlier one. No store may be running.

@@ -34,6 +34,10 @@ type Restoring struct {
 	Practice bool
 	// Retention replaces the plan's, unless it is 0.
 	Retention time.Duration
+	// Revisions are those that the stores' processes knew, if the plan may lack some.
+	Revisions []revision.Signed
+	// Undated says that the stores went on after any backup whose date they bear.
+	Undated bool
 }
 
 // Restore makes a network in an empty directory, from a plan that SavePlan wrote.
@@ -50,7 +54,7 @@ func (d *Directory) Restore(ctx context.Context, path string, how Restoring) (*D
 				if err := errors.Join(ctx.Err(), how.Fill(restored.Plan.Serves(index), store)); err != nil {
 					return err
 				}
-				if err := restored.restamp(store); err != nil {
+				if err := restored.restamp(store, how.Undated); err != nil {
 					return err
 				}
 			}
@@ -96,7 +100,10 @@ func (d *Directory) restorePlan(path string, finish func(*Directory) error) (_ *
 		}
 		err = errors.Join(err, left, held.Close())
 	}()
-	if err := d.copyPlan(".", path, func(name string) bool { return !strings.HasPrefix(name, ManifestFile) }); err != nil {
+	wanted := func(name string) bool {
+		return !strings.HasPrefix(name, ManifestFile) && name != fallbackMarkFile && (name != programFile || !IsFallback(d.Path))
+	}
+	if err := d.copyPlan(".", path, wanted); err != nil {
 		return nil, err
 	}
 	if err := finish(restored); err != nil {
@@ -110,6 +117,9 @@ func (d *Directory) beginEra(how Restoring) error {
 	r, err := d.OpenRoot()
 	if err != nil {
 		return err
+	}
+	if err := r.Learn(how.Revisions); err != nil {
+		return errors.Join(err, r.Close())
 	}
 	now := api.TimeOf(time.Now())
 	change := revision.NewRestore(r.State(), now)

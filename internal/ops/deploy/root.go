@@ -52,6 +52,8 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 	}
 	if d.inBackup() {
 		return nil, fmt.Errorf("%s %w", d.Path, ErrInBackup)
+	} else if err := RefuseFallback(d.Path); err != nil {
+		return nil, err
 	}
 	r.lock, err = os.OpenFile(d.File(rootLockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {

@@ -33,7 +33,7 @@ func TestTheFallbackLinksTablesAndCopiesTheRest(t *testing.T) {
 		a.must(files.Write(filepath.Join(share.DataDir(who), name), []byte(name)))
 	}
 	for range 3 { // each replaces the last
-		a.must(errors.Join(share.PrepareFallback(share.File(ManifestFile)), share.KeepFallback()))
+		a.must(errors.Join(share.PrepareFallback(share.File(ManifestFile), nil), share.KeepFallback()))
 	}
 	kept, err := Open(share.File(FallbackDir))
 	a.must(err)

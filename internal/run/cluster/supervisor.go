@@ -228,6 +228,9 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := deploy.RefuseFallback(o.Dir); err != nil {
+		return err
+	}
 	c.lock, err = deploy.Lock(o.Dir)
 	if err != nil {
 		return err

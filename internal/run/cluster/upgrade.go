@@ -16,6 +16,7 @@ import (
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/release"
+	"example.com/levee/internal/proto/message"
 )
 
 const (
@@ -146,7 +147,16 @@ func (c *Cluster) prepare(order deploy.UpgradeOrder) (*successor, error) {
 	if kept, _ := release.Sum(d.FallbackProgram()); kept == found.SHA256 {
 		return &successor{path: path}, nil // going back leaves the fallback as it is
 	}
-	return &successor{path, handover{Fallback: d.FallbackProgram()}}, d.PrepareFallback(runningProgram)
+	var caughtUp []int
+	for _, m := range c.members() {
+		if m.who.Role != message.Control {
+			continue
+		}
+		if ready, _ := m.state(); ready {
+			caughtUp = append(caughtUp, m.who.Index)
+		}
+	}
+	return &successor{path, handover{Fallback: d.FallbackProgram()}}, d.PrepareFallback(runningProgram, caughtUp)
 }
 
 // try gives a program this one's command line, as a trial.
