@@ -79,6 +79,7 @@ type sent struct {
 	loss float64
 	// overtakenAt is when the latest packet was sent that has been acknowledged.
 	overtakenAt steady.Time
+	launchedAt  steady.Time
 	// silences counts the timeouts since waitingSince, when an ack last brought news or the wait for one began.
 	silences     int
 	waitingSince steady.Time
@@ -118,7 +119,7 @@ func (s *sent) launch(now steady.Time, p *sentPacket, pressing bool) {
 		s.waitingSince = now
 	}
 	p.state, p.repeated, p.at, p.pressing = flying, p.at != 0, now, pressing
-	p.firstAt = cmp.Or(p.firstAt, now)
+	p.firstAt, s.launchedAt = cmp.Or(p.firstAt, now), now
 	s.flying += p.size()
 }
 
@@ -146,7 +147,11 @@ func (s *sent) takeAck(now steady.Time, a ack, w *window) {
 		}
 		// A packet that was repeated needlessly is timed too. If the link has become slower, all of them are.
 		if p.number == highest && !a.ofRepeat && a.wait < maxWait {
-			s.trip.add(min(now.Sub(p.firstAt)-a.wait, 2*s.trip.longest()+steady.Moment)) // a peer's pause must not pass for a slow link
+			took := now.Sub(p.firstAt) - a.wait
+			if s.trip.outdatedBy(took) {
+				s.trip, w.freeAt = roundTrip{}, min(w.freeAt, now)
+			}
+			s.trip.add(min(took, 2*s.trip.longest()+steady.Moment)) // a peer's pause must not pass for a slow link
 			s.delay.add(now, a.arrival-millis(p.firstAt), w.memory())
 		}
 		w.acked(p.size(), s.delay.queued(), p.pressing)

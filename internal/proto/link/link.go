@@ -202,6 +202,9 @@ func (e *End) flying(w *window) (bytes int) {
 // pingAt returns when to send an empty packet, whose acknowledgement shows that the session still works.
 func (e *End) pingAt(s *session) steady.Time {
 	switch {
+	case s.sent.trip.mean > steady.Lapse && len(s.sent.packets) < span && (len(s.sent.packets) > 0 || s.out.first() != nil):
+		// So long a round trip is a queue. If that has gone, and the packets with it, nothing else would show it for as long again.
+		return s.sent.launchedAt.Add(steady.Lapse)
 	case len(s.sent.packets) > 0:
 		return steady.Never
 	case e.Dials:

@@ -97,6 +97,11 @@ func (t *roundTrip) add(sample time.Duration) {
 	t.mean += (sample - t.mean) / 8
 }
 
+// outdatedBy reports whether a sample shows that a long queue has gone. The mean would take dozens of samples to follow, and sets their pace.
+func (t *roundTrip) outdatedBy(sample time.Duration) bool {
+	return t.mean > time.Second && t.mean > 4*sample
+}
+
 // longest returns how long a round trip seldom exceeds. Until one is known, it allows for a satellite.
 func (t *roundTrip) longest() time.Duration {
 	if t.mean == 0 {
