@@ -21,6 +21,10 @@ var socket = &net.Dialer{
 	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
 }
 
+// mostCalls bounds the connections to one server, streams apart. Further requests wait for one, and move on as from a quiet server.
+// Without it, one that hangs would get a new connection for every request, until the program had no files left.
+const mostCalls = 1024
+
 // proxyFor is replaced in tests, since net/http reads the environment once, and sends nothing on loopback to a proxy.
 var proxyFor = http.ProxyFromEnvironment
 
@@ -31,14 +35,14 @@ type connections struct {
 	pools map[string]*http.Transport
 }
 
-func (c *credentials) newConnections(a *access, readBuffer, writeBuffer int) connections {
+func (c *credentials) newConnections(a *access, most, readBuffer, writeBuffer int) connections {
 	all := connections{a.seats, map[string]*http.Transport{}}
 	for _, first := range append(slices.Collect(maps.Keys(a.seats)), "") {
 		checked := c.tls.Clone()
 		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
 		pool := &http.Transport{
 			DialContext: socket.DialContext, TLSClientConfig: checked, TLSHandshakeTimeout: giveUpAfter,
-			MaxIdleConnsPerHost: 1024, IdleConnTimeout: 30 * time.Second,
+			MaxConnsPerHost: most, MaxIdleConnsPerHost: mostCalls, IdleConnTimeout: 30 * time.Second,
 			DisableCompression: onLoopback(a.seats[first].address), ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer,
 			ExpectContinueTimeout: time.Hour, // a request is given up long before
 		}

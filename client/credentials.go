@@ -126,7 +126,7 @@ func seatsOf(first []string, now Config) map[string]seat {
 
 func (c *credentials) newAccess(token string, seats map[string]seat) *access {
 	a := &access{token: token, seats: seats}
-	a.calls, a.streams = &http.Client{Transport: c.newConnections(a, 64<<10, 4<<10)}, &http.Client{Transport: c.newConnections(a, 4<<10, 1<<10)}
+	a.calls, a.streams = &http.Client{Transport: c.newConnections(a, mostCalls, 64<<10, 4<<10)}, &http.Client{Transport: c.newConnections(a, 0, 4<<10, 1<<10)}
 	return a
 }
 
