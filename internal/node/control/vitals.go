@@ -22,6 +22,9 @@ func (n *Node) Vitals(who message.Addr) api.Vitals {
 	return v
 }
 
+// DiskStalled reports whether records wait for this process's own disk, and so are neither listed nor confirmed.
+func (n *Node) DiskStalled() bool { return n.watcher.DiskStalled() }
+
 // shareVitals tells a peer that has just connected what the nodes tell only now and then.
 func (n *Node) shareVitals(p *peer) {
 	for _, node := range n.layout.nodes {

@@ -165,6 +165,9 @@ func (s *Server) record(c *call, what string, act func(now roster.Time, confirme
 	case <-c.Context().Done():
 		return struct{}{}, c.Context().Err()
 	case <-time.After(confirmPatience):
+		if s.Node.DiskStalled() {
+			return struct{}{}, problem(http.StatusServiceUnavailable, "the disk of control %d is not taking writes, so ask another; the action may still take effect, and is safe to repeat", s.Index)
+		}
 		return struct{}{}, unconfirmed(what)
 	}
 }

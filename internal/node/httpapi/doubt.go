@@ -26,7 +26,7 @@ func (c *call) markDoubtful(why api.Doubts) {
 	}
 }
 
-// markIfBehind marks any reply without a label that comes from a process which is cut off or limping, may have just woken, or may have lost revisions.
+// markIfBehind marks any reply without a label that comes from a process which is cut off or limping, waits for its disk, may have just woken, or may have lost revisions.
 func (s *Server) markIfBehind(c *call, r route) {
 	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
 	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path)
@@ -35,6 +35,9 @@ func (s *Server) markIfBehind(c *call, r route) {
 	}
 	if !public && (!betweenShards || !slices.Contains(shardLists, name)) {
 		return
+	}
+	if s.Node.DiskStalled() {
+		c.markDoubtful(0)
 	}
 	switch {
 	case s.Node.MayBeBehind():

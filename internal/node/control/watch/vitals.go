@@ -27,6 +27,12 @@ func (w *Watcher) TakeVitals(from message.Addr, v api.Vitals) {
 // frozenAfter is how long this process's disk may take over one sync. Writes wait in memory meanwhile, so nothing else shows it.
 const frozenAfter = 30 * time.Second
 
+// stalledBeats is after how many heartbeats clients are told. That is before an action gives up waiting for the disk.
+const stalledBeats = 3
+
+// DiskStalled reports whether one sync of this process's disk has taken some seconds. It needs no lock.
+func (w *Watcher) DiskStalled() bool { return w.diskStalled.Load() }
+
 // WatchDisks must be called once a heartbeat.
 func (w *Watcher) WatchDisks() {
 	if ticket := w.office.AwaitedSync(); ticket == 0 || ticket != w.awaitedSync {
@@ -34,6 +40,7 @@ func (w *Watcher) WatchDisks() {
 	} else {
 		w.awaitedBeats++
 	}
+	w.diskStalled.Store(w.awaitedBeats >= stalledBeats)
 	w.watchDisk(w.layout.Keeper(), message.ControlAddr(w.index))
 	for _, sub := range w.layout.OwnedSubregions() {
 		if node := sub.Primary(); !node.Down() {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -75,6 +76,7 @@ type Watcher struct {
 	vitals map[message.Addr]api.Vitals
 	// awaitedSync is the office's, and has been for so many heartbeats. A pause of the process counts as one.
 	awaitedSync  uint64
+	diskStalled  atomic.Bool
 	awaitedBeats int
 	// controls are the other control processes that this one is told of, by index.
 	controls map[int]*controlHealth
