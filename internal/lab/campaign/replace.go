@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/world/scenario"
 )
@@ -101,7 +102,7 @@ func (t *trial) outageRefill(sc *scenario.Scenario, who scenario.Target) (longes
 	return longest
 }
 
-// timeOnLink returns how long a storage node's link takes to carry a long outage's share of the logs that it holds.
+// timeOnLink returns how long a storage node's link takes to carry a long outage's share of the logs and segments that it holds.
 func (t *trial) timeOnLink(sc *scenario.Scenario, n int) time.Duration {
 	outage, bytes := stormEnd(sc)-stormUntil, 0
 	if !slices.ContainsFunc(sc.Faults, func(f scenario.Fault) bool { return f.At < outage && f.For > outage/2 }) {
@@ -111,6 +112,12 @@ func (t *trial) timeOnLink(sc *scenario.Scenario, n int) time.Duration {
 		for _, log := range []signedlog.Log{{Subregion: s}, {Subregion: s, Office: true}} {
 			for b := range t.syncedLog(n, log).Since(nil) {
 				bytes += len(codec.Encode(b))
+			}
+		}
+		sealed := segment.Store{Disk: t.Disk(n)}
+		for span := segment.IntervalAt(t.Plan, s, 0); t.Plan.PeriodStart(span.Last) < t.Now(); span = segment.IntervalAt(t.Plan, s, span.Last+1) {
+			for _, id := range sealed.In(span) {
+				bytes += len(sealed.Get(id))
 			}
 		}
 	}
