@@ -141,12 +141,7 @@ func (t *trial) heights(end roster.Time) []Reading {
 // spell or window falls short of. A rise's spell is over long before its water has gone, so there any ask counts.
 func (t *trial) grown(end roster.Time) *Ask {
 	ask := &Ask{Rule: t.Threshold, Limit: t.limit()}
-	var high []Reading
-	for _, h := range t.heights(end) {
-		if grown(ask.size(ask.markFor(&h).Value), int(ask.Limit)) {
-			high = append(high, h)
-		}
-	}
+	high := t.farBeyond(ask, end)
 	if len(high) == 0 {
 		return nil
 	}
@@ -191,4 +186,27 @@ func (t *trial) grown(end roster.Time) *Ask {
 		return ask
 	}
 	return nil
+}
+
+// farBeyond returns the readings that can count as growth at some time.
+func (t *trial) farBeyond(ask *Ask, end roster.Time) (high []Reading) {
+	for _, h := range t.heights(end) {
+		if grown(ask.size(ask.markFor(&h).Value), int(ask.Limit)) {
+			high = append(high, h)
+		}
+	}
+	return high
+}
+
+// DateOfGrowth returns when the danger was that an ask about growth tells of. That is the ask's own time,
+// unless its window no longer has any such reading, since those are remembered for longer.
+func (r *Rule) DateOfGrowth(c Case, ask Ask) roster.Time {
+	var last roster.Time
+	for _, h := range r.try(c, Span{ask.At, ask.At}).farBeyond(&ask, ask.At) {
+		last = max(last, h.Taken)
+	}
+	if last == 0 || ask.At.Sub(last) < r.Window() {
+		return ask.At
+	}
+	return last
 }

@@ -167,7 +167,8 @@ func (o *dangerMonitor) tellFindings(k *look, t *trial) (putOff bool) {
 	for _, a := range t.asks {
 		then := k.evaluation
 		if then.present = a.At; !o.raiseUnmet(then, r, []danger.Ask{a}) {
-			o.tell(k.evaluation, e, r, &danger.Spell{First: a.At, Last: a.At, Worst: t.given.Heard(0, a.At.Add(-r.Window()), a.At)}, []danger.Ask{a}, false)
+			at := r.DateOfGrowth(t.given, a)
+			o.tell(k.evaluation, e, r, &danger.Spell{First: at, Last: at, Worst: t.given.Heard(0, at.Add(-r.Window()), at)}, []danger.Ask{a}, false)
 		}
 	}
 	return putOff
