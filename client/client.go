@@ -43,8 +43,8 @@ type Config struct {
 	// answers can seem to step back. Turn it on to exercise every replica. See journal/sparing-the-leader.md.
 	Spread bool `json:"-"`
 	// Patience is how long a server may send nothing before the next is asked as well. The default is just
-	// over the servers' 400 ms wait for a storage node. Across a backhaul, one and a half times RoundTrip
-	// is added.
+	// over the servers' 400 ms wait for a storage node. Across a backhaul, up to one and a half times
+	// RoundTrip is added.
 	//
 	// A query moves on sooner if its server has answered no other query meanwhile: after the quickest
 	// answer so far, plus two fifths of Patience.
@@ -77,6 +77,8 @@ type Client struct {
 	favourite   int
 	// quickest has, for each kind of query, the least time in which an answer has begun.
 	quickest sync.Map
+	// usualAnswer is the mean of those times, in nanoseconds.
+	usualAnswer atomic.Int64
 }
 
 // ReadConfig reads the cluster.json that `levee up` keeps in dir. A client

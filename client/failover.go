@@ -158,7 +158,7 @@ type request struct {
 // first returns the first whole reply of any of the servers.
 func (c *Client) first(ctx context.Context, servers []*server, patience time.Duration, req request) (*Reply, error) {
 	stallAfter, answers := c.stallAfter(req, patience), servers[0].answers.Load()
-	patient := func() time.Duration { return patience + c.RoundTrip()*3/2 } // a degraded reply may be the first to tell the round trip
+	patient := func() time.Duration { return c.patientFor(patience) } // a degraded reply may be the first to tell the round trip
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := race{waiting: servers, far: max(0, len(servers)-c.fleet.Load().near()), outcomes: make(chan outcome, len(servers)), progress: newProgress()}
