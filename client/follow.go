@@ -10,6 +10,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -26,6 +28,8 @@ const (
 	// mostLate the events have queued up somewhere, and a new answer is the way to catch up.
 	lateLabel = 1500 * time.Millisecond
 	mostLate  = 8 * time.Second
+	// The first label's own age counts too, beyond what a server may take for it: firstWait, and two round trips to storage.
+	firstWait = 400 * time.Millisecond
 	// Labels that are late alike, within lateAlike, from one lateSpell to the next may only be dated by a clock that has been set.
 	lateSpell, lateAlike = 2 * time.Second, 250 * time.Millisecond
 	// A server that sends no labels is left after unlabelledStay, and up to twice as much again.
@@ -55,7 +59,10 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	// A first answer may be slow by nature, so each failure gives the next longer.
 	quiet := time.AfterFunc(min(giveUpAfter, api.LabelPatience+time.Duration(f.failures-1)*time.Second), func() { cancel(errQuiet) })
 	defer quiet.Stop()
-	body, err := f.client.openStream(ctx, s.base, f.path, f.id)
+	var asked atomic.Pointer[time.Time]
+	asked.Store(new(time.Now()))
+	connected := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked.Store(new(time.Now())) }}
+	body, err := f.client.openStream(httptrace.WithClientTrace(ctx, connected), s.base, f.path, f.id)
 	if err != nil {
 		return err
 	}
@@ -79,6 +86,9 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 	defer opening.Stop()
 	lines := bufio.NewReader(watchedReader{body, quiet, patience})
 	lag := lateness{began: time.Now()}
+	if due := asked.Load().Add(firstWait + 2*f.client.RoundTrip()); due.Before(lag.began) {
+		lag.began = due
+	}
 	// While it looks for a better server than a degraded one, the first events wait for their label.
 	comparing, held := f.leftServer != nil && time.Since(f.leftDegraded) < degradedStay, []api.Event(nil)
 	for {
@@ -113,7 +123,8 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 		}
 		if comparing, held = false, nil; e.Label != nil {
 			f.failures, f.missed, f.id = 0, f.missed.Join(e.Label.Missed), e.Label.ID
-			switch late := lag.of(e.Label); {
+			late := lag.of(e.Label)
+			switch {
 			case late > mostLate+lag.backlog && lag.backlog > mostLate: // behind from the start, and losing ground
 				return errTooLarge
 			case late > mostLate+lag.backlog, lag.stuck(late):
@@ -122,9 +133,10 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 				continue
 			}
 			unlabelled.Reset(stay)
-			e.Label.Missed, f.missed = f.missed, nil
-		}
-		if !f.hand(ctx, arrival{event: e}) {
+			if !f.handLabel(ctx, e.Label, lateLabel-late) {
+				continue
+			}
+		} else if !f.hand(ctx, arrival{event: e}) {
 			return context.Cause(ctx)
 		}
 		if e.Label != nil && e.Label.Degraded && !alone && time.Since(f.leftDegraded) > degradedStay {
@@ -132,6 +144,17 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 			return whyLeave(e.Label)
 		}
 	}
+}
+
+// handLabel passes one over if the caller has not taken it in time, and keeps what it has missed for the next.
+func (f *follower) handLabel(ctx context.Context, label *api.Labeling, within time.Duration) (taken bool) {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	label.Missed = f.missed
+	if taken = f.hand(ctx, arrival{event: api.Event{Label: label}}); taken {
+		f.missed = nil
+	}
+	return taken
 }
 
 func whyLeave(degraded *api.Labeling) error {
@@ -143,7 +166,7 @@ func whyLeave(degraded *api.Labeling) error {
 
 // lateness tells how much later a connection's labels come than they could, whatever the server's clock says.
 type lateness struct {
-	// began is when the response did. The first label had been made by then, so the wait for it counts as late.
+	// began is when the response did, or should have. The first label had been made by then, so the wait for it counts as late.
 	began time.Time
 	// promptest has the difference between the two clocks in it.
 	promptest time.Duration
@@ -183,6 +206,7 @@ func (c *Client) openStream(ctx context.Context, base, path, id string) (io.Read
 		return nil, err
 	}
 	if resp.StatusCode == http.StatusOK {
+		c.noteRoundTrip(resp.Header)
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()

@@ -101,6 +101,7 @@ func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error)
 		c.begin(http.StatusOK, api.StreamContentType)
 		return nil, nil, nil
 	}
+	markRoundTrip(c, r.feed.feeds.server.Node.RoundTrip())
 	conn, err := c.openOutlet()
 	if err != nil {
 		return nil, nil, err
