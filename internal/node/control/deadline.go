@@ -18,6 +18,15 @@ type deadline struct {
 	// grace is Options.Grace, and may be nil. granted is what it returned at the last review.
 	grace   func() time.Duration
 	granted time.Duration
+	// slack is how much longer a process that is short of CPU waits before it adds to the work, by more probes or a second leader.
+	slack time.Duration
+}
+
+// beat must be called once a beat. The slack fades slowly, and the grace no faster, so that what was put off still has its time.
+func (d *deadline) beat() {
+	if d.grace != nil {
+		d.slack = max(min(d.grace()/4, heartbeat), d.slack*7/8)
+	}
 }
 
 // watch has the timer cover a wait that could have ended at the given time, unless that is Never.
@@ -40,7 +49,7 @@ func (d *deadline) review(now steady.Time) bool {
 	}
 	d.next, d.excused = steady.Never, false
 	if d.grace != nil {
-		d.granted = d.grace()
+		d.granted = max(d.grace(), 4*d.slack)
 	}
 	return true
 }

@@ -103,11 +103,19 @@ func (p *prober) expected(node *storageNode) steady.Time {
 
 // doubts reports whether a reply that a query needs is half the deadline late.
 func (p *prober) doubts(node *storageNode) bool {
-	return p.clock.Steady().Sub(p.expected(node)) >= p.deadline.length/2
+	return p.clock.Steady().Sub(p.expected(node)) >= p.deadline.length/2+p.deadline.slack
 }
 
-// dueAt returns when the node's next probe should go.
+// dueAt returns when the node's next probe should go. On a machine that is short of CPU a reply
+// is late, not lost, and more probes would make it later. So the tries are spread over the grace.
 func (p *prober) dueAt(node *storageNode) steady.Time {
+	if node.probing.Awaited() == 0 {
+		return p.usuallyDueAt(node)
+	}
+	return max(p.usuallyDueAt(node), node.probing.sentAt.Add(p.deadline.slack/2))
+}
+
+func (p *prober) usuallyDueAt(node *storageNode) steady.Time {
 	probing := &node.probing
 	spacing := probing.spacing()
 	repeat, lost, most := max(spacing, leastRepeat), probing.allowed()+p.deadline.length/2, probeBurst

@@ -91,6 +91,7 @@ func (n *Node) beginBeat() {
 	n.schedule.lastBeat, n.schedule.beatAt = n.clock.Now(), n.clock.Now().Add(heartbeat/beats)
 	n.schedule.beat++
 	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
+	n.links.deadline.beat()
 	n.step()
 	n.auditor.FailOverdue()
 	n.office.Confirm()
@@ -137,6 +138,9 @@ func (n *Node) everyHeartbeat() {
 		if node.down {
 			n.clock.Forget(i)
 		}
+	}
+	if n.links.deadline.slack >= heartbeat/4 {
+		n.clock.Starved()
 	}
 	n.clock.Review(n.Plan, n.ledger)
 	n.clock.publish()

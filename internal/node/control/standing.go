@@ -37,7 +37,7 @@ func (ps *peers) silenceLimit() time.Duration {
 	if ps.limping.Load() {
 		return steady.Stall
 	}
-	return silentAfter
+	return silentAfter + ps.probes.deadline.slack
 }
 
 func (p *peer) sound() bool { return p.last.Ready && !p.last.Links.Poor }

@@ -16,6 +16,8 @@ const (
 	overdueAfter = 15 * time.Second
 	// latePerInTime keeps a few captured sensors from vouching for a fast clock.
 	latePerInTime = 16
+	// mostStarved is how often in a round the process may have been short of CPU, for late reports still to count against its clock.
+	mostStarved = 5
 	// firstReportWithin is how long after a start of every server the first report may take.
 	firstReportWithin = 10 * time.Second
 )
@@ -32,7 +34,12 @@ type arrears struct {
 	contestedUntil roster.Time
 	// leads has, for each sensor with a live report in this round, the furthest that one was ahead of the wall clock.
 	leads map[roster.SensorID]time.Duration
+	// starved counts the reviews of this round at which the process was short of CPU.
+	starved int
 }
+
+// Starved may come before a Review, if the process is short of CPU. Live reports then wait in queues that it cannot see.
+func (k *Keeper) Starved() { k.arrears.starved++ }
 
 // afterJump begins again, with the wall clock so far from the time that was kept.
 func afterJump(wall roster.Time, leap time.Duration) arrears {
@@ -84,7 +91,8 @@ func (a *arrears) clears(sensorCount int) bool {
 // close ends a round. The clock is fast if most of the roster was heard, and hardly any of it in time.
 func (a *arrears) close(sensorCount int) (lead time.Duration, fast bool) {
 	defer clear(a.leads)
-	if 2*len(a.leads) <= sensorCount || a.clears(sensorCount) {
+	starved := a.starved > mostStarved
+	if a.starved = 0; starved || 2*len(a.leads) <= sensorCount || a.clears(sensorCount) {
 		return 0, false
 	}
 	leads := slices.Sorted(maps.Values(a.leads))

@@ -118,3 +118,24 @@ func TestOnlyAFreshReportVouchesForClocksThatAllStepBack(t *testing.T) {
 	s.Hear(1, s.time.Add(by))
 	s.run(1, InStep)
 }
+
+func TestReportsThatWaitForAStarvedMachineAreNotHeldAgainstItsClock(t *testing.T) {
+	s := newSite(t, 0)
+	s.live(40, 0, time.Second)
+	starve := func() (inStep int) {
+		for range 100 {
+			s.Starved()
+			inStep += s.live(1, 0, 20*time.Second)
+		}
+		return inStep
+	}
+	if inStep := starve(); inStep < 100 {
+		t.Errorf("it was in step for %d s", inStep)
+	}
+	if s.live(70, 0, 20*time.Second); s.Verdict() != Fast {
+		t.Errorf("with CPU to spare and reports as late, it is %v", s.Verdict())
+	}
+	if inStep := starve(); inStep > 0 {
+		t.Errorf("once found fast, it was in step for %d s", inStep)
+	}
+}

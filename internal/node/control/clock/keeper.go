@@ -262,6 +262,9 @@ type Sensors interface {
 func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 	if k.wall.Sub(k.sensors.began) >= plan.Period+timelyWithin {
 		began := k.sensors.began
+		if k.sensors.verdict == Fast {
+			k.arrears.starved = 0 // a shortage takes no verdict back
+		}
 		k.heard.forget(began)
 		k.sensors.close(k.wall, s.Roster())
 		k.witness.endRound(began, k.sensors.verdict)
