@@ -64,6 +64,8 @@ type sealState struct {
 	intervals []segment.Interval
 	// backlog is set if the round began with more than the usual to do.
 	backlog bool
+	// deletesFirst is set if the last round never came to its deletion. While late readings keep coming over a narrow link, none would.
+	deletesFirst bool
 	// deletion is nil between deletions. The next begins at deleteAt, and
 	// the pause after it grows, since it soon waits only for the next round.
 	deletion *deletion
@@ -146,6 +148,7 @@ func (s *sealer) spend(sub *view.Subregion, cost int) bool {
 
 func (s *sealer) beginRound(sub *view.Subregion, due roster.Period) {
 	state := s.states.Of(sub)
+	state.deletesFirst = len(state.intervals) > 0 && !state.deletesFirst
 	state.due, state.intervals, state.deleteAt, state.pause = due, s.ledger.Unsealed(sub.Index, due), 0, time.Second
 	state.backlog = sub.Data.FirstPeriod() < due-8*s.plan.IntervalPeriods()
 	if s.rank%2 == 1 {
@@ -159,7 +162,7 @@ func (s *sealer) advance(sub *view.Subregion, budget int) (cost int) {
 	switch d := state.deletion; {
 	case state.due == 0, len(state.intervals) == 0 && d == nil && now < state.deleteAt: // nothing to do
 	case s.catalog.Drafting(sub.Index) || !allCopies(sub): // it must wait
-	case len(state.intervals) > 0:
+	case len(state.intervals) > 0 && !state.deletesFirst:
 		interval := state.intervals[0]
 		state.intervals = state.intervals[1:]
 		s.signing = s.seal(interval)
@@ -173,7 +176,7 @@ func (s *sealer) advance(sub *view.Subregion, budget int) (cost int) {
 	case d.began.Rivalled():
 		state.deletion = nil // the rival may be among the batches, and has not been checked
 	case s.delete(sub, d):
-		state.deletion = nil
+		state.deletion, state.deletesFirst = nil, false
 		if !d.full() {
 			state.deleteAt, state.pause = now.Add(state.pause), min(2*state.pause, s.plan.InForce().SealAfter/16)
 		}

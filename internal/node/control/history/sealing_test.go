@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,23 @@ func TestASegmentMayBeGoneOnceItsRetentionIsOverOrTheClockIsInDoubt(t *testing.T
 		if step.set(step.now); r.history.expiring(id) != step.want {
 			t.Errorf("step %d: expiring is not %v", i, step.want)
 		}
+	}
+}
+
+func TestRoundsThatNeverEndStillComeToADeletion(t *testing.T) {
+	r := newRig(t)
+	state, deletions, sealed := r.sealer.states.Of(r.Sub), 0, 0
+	for due := range roster.Period(6) {
+		r.sealer.beginRound(r.Sub, due+1)
+		state.intervals = slices.Repeat([]segment.Interval{segment.IntervalAt(r.Plan, 2, 0)}, 100)
+		for range 10 {
+			if r.sealer.advance(r.Sub, sealingBytes); state.deletion != nil {
+				deletions++
+			}
+		}
+		sealed += 100 - len(state.intervals)
+	}
+	if deletions < 2 || sealed < 30 {
+		t.Errorf("%d steps went on deletions, and %d on sealing", deletions, sealed)
 	}
 }
