@@ -48,6 +48,9 @@ func (ps *peers) reviewPaths() {
 	var replicas []paths.Replica
 	for _, p := range ps.heardWithin(steady.Seldom) {
 		replicas = append(replicas, paths.Replica{OwnLinks: p.last.Links, Late: p.way.Late, Prompt: p.way.Prompt(now)})
+		if silence := now.Sub(p.heardAt); silence > heartbeat/2 && silence < steady.Lapse {
+			ps.gauge.Doubt(now) // a lossy link can hold up every word for seconds
+		}
 	}
 	wasPoor := ps.gauge.Poor
 	if ps.gauge.Review(now, replicas) {
@@ -107,6 +110,13 @@ func (h host) LimpsAt(index int) (site string) {
 
 // Limping reports whether all that reaches the process is late, while a replica is better off. Clients should ask that one.
 func (n *Node) Limping() bool { return n.peers.limping.Load() }
+
+// MayLimp reports whether a replica may have better links, though that need not be settled yet.
+func (n *Node) MayLimp() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.peers.heardWithin(steady.Stall), func(p *peer) bool { return p.sound() && n.peers.gauge.MayBeWorse(p.last.Links, n.RoundTrip()) })
+}
 
 // Led counts the storage nodes that the process deals with by its own links.
 func (n *Node) Led() (count int) {

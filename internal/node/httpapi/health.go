@@ -59,7 +59,7 @@ func (s *Server) describeReadiness(h http.Header) error {
 	return nil
 }
 
-// health caches for 20 ms whether fewer than half of the shard's storage nodes are up, and of which subregions a peer may have more.
+// health caches for 20 ms whether fewer than half of the shard's storage nodes are up or the links to them may be poor, and of which subregions a peer may have more.
 type health struct {
 	mu       sync.Mutex
 	checked  roster.Time
@@ -104,7 +104,7 @@ func (s *Server) lacksOwn(a *api.Answer) bool {
 				up++
 			}
 		}
-		h.checked, h.degraded, h.short = now, 2*up < len(nodes), s.Node.MayLackReadings()
+		h.checked, h.degraded, h.short = now, 2*up < len(nodes) || s.Node.MayLimp(), s.Node.MayLackReadings()
 	}
 	return h.degraded || slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return slices.Contains(h.short, p.Subregion) })
 }

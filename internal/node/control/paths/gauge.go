@@ -114,6 +114,15 @@ func (g *Gauge) Answered(now steady.Time, node int, serial uint32) bool {
 	return i >= 0
 }
 
+// MayBeWorse reports whether the process's links are worse than a replica's, or are well
+// beyond their usual round trip while that one's measurement has yet to come. It can take many seconds over a poor link.
+func (g *Gauge) MayBeWorse(than message.OwnLinks, usual time.Duration) bool {
+	if than.Samples == 0 {
+		than = message.OwnLinks{Wait: usual, Samples: g.Samples}
+	}
+	return Better(than, g.OwnLinks)
+}
+
 // Better reports whether one process's links beat another's by more than chance explains.
 func Better(a, b message.OwnLinks) bool {
 	samples := min(a.Samples, b.Samples)
