@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -31,8 +32,10 @@ func TestALabelThatIsHeldUpAtEitherEndIsPassedOver(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for e := range c.Events(t.Context(), api.StreamQuery{}) {
-				if e.Answer != nil {
+			for e, err := range c.Events(t.Context(), api.StreamQuery{}) {
+				if err != nil && !errors.Is(err, client.ErrNoLabel) {
+					t.Fatal(err)
+				} else if e.Answer != nil {
 					time.Sleep(held.caller)
 				} else if e.Label != nil {
 					if e.Label.Label == api.Complete {
