@@ -98,8 +98,9 @@ func (t *roundTrip) add(sample time.Duration) {
 }
 
 // outdatedBy reports whether a sample shows that a long queue has gone. The mean would take dozens of samples to follow, and sets their pace.
+// A shorter mean may be right: on a narrow link, small packets cross far sooner than full ones.
 func (t *roundTrip) outdatedBy(sample time.Duration) bool {
-	return t.mean > time.Second && t.mean > 4*sample
+	return t.mean > steady.Lapse && t.mean > 4*sample
 }
 
 // longest returns how long a round trip seldom exceeds. Until one is known, it allows for a satellite.
