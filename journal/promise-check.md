@@ -264,6 +264,43 @@ The five drills that were left open with seed 61207 passed, but none of their ca
 | P98 excepts a wide outage (347f6152) | **Looser.** In a shard of three, one dead node holds the `clock` alarm back for as long as it is dead, whatever else keeps the data |
 | Any deletion counts as sealing getting on (be315e42) | **Looser**, and P98 does not say so. If one chain of a log is stuck while another is deleted, no `disk` alarm opens. It did before |
 
+## With seed 63411
+
+A model that had written none of the code played all 116 drills at 599d3a69, 14 at a time on 7 cores, in 51 minutes: 1,419 faults, 490,334 answers and 343,562 stream labels. There was no wrong `complete`, lost reading or missed flood. 101 passed.
+
+Other work saturated the machine's one disk twice, for about three minutes and a minute and a half. A sync then took up to 1.6 s, and a restart up to 16 s. In the first spell the cores had no idle time either.
+
+| Drill | Promise | Cause |
+|---|---|---|
+| border-leaders, captured-growth, pages, short-of-cpu, starved-site, tower | P23, P31, P41, P103, P190 | Sound nodes missed deadlines in the first spell |
+| drowned, held-back, late, reminded | P41 | The same in the second |
+| sealing | P18 | Two queries timed out in the second, as a token was added. See below |
+| captured-growth, late-leaders | P18 | Eight 503 `overload`, each after a live shard had taken 1.5 to 3 s to answer another. Three came in the first spell. Five came before it, just after a tower's return, and why that shard was slow is not known |
+| The three `known-*` | P18, P27, P70, P128 | Known issues |
+
+To test that explanation, those twelve were played once more, with the same program and seed, on a quiet disk. All passed.
+
+**A new revision waits for the disk, under the lock.** With each `fsync` of one replica delayed by 2 s, its slowest of 25 queries took 14 ms, and 4 s once its twin had added a token. 0.4.0 does the same, and storage nodes take revisions by the same call.
+That breaks P171, and `levee fault slow` does not show it. It costs time only. It is left, because a revision is saved before it comes into force, and a save in the background would give that up.
+
+**`sealing` had stopped altering segments.** It looked for Zstandard frames and found none in the new encoding, so the rule for P36 was never applied. It now finds segments by their keys, and fails if there are none. In the second play it altered 16, and passed.
+
+### A second reading of eight changes
+
+| Change | Finding |
+|---|---|
+| A node that has yet to be added is no way out of an outage (3cd0c905) | Right, but it also excused a subregion that had itself just begun. Tightened |
+| One high reading may date a late alarm (81e59dc6) | The other alarm could be two minutes away, before or after. It must now show the subregion at that moment, and five cases must be refused |
+| More time for a refill after a long outage (57f777d2) | The last refill got all of it, even if stuck or over. It now earns only the time for which a link is busy while the network has yet to recover |
+| A poor site excuses a stream's old label (42166e42) | It did so beside any fault of any shard, and for a label in the future too. Now every replica of one of the stream's shards must be struck |
+| The backup tests' dead shard hangs up at once (5946e517) | No test then had one that falls silent. One has again |
+| A replica that is short of CPU may fail `/readyz` (99673c34) | All could at once. Now another of its shard must be ready |
+| A rewriter on a lossy link may be `unavailable` once (f9c072a3) | The old test noticed a rewriter that signs for other heads, and the new ones did not. That one answer must now be for a late fetch |
+| P36 has a longer round beyond 3,600 copies (5bdd5f31) | **Looser, and so is the product**, on purpose. The list has its first wording again, as has P99. A new test shows that the longer round reaches every copy |
+
+The tightened rules failed none of 600 campaign seeds from 63411000, nor of 60 from 63412000 with `--outage 1h`. Four of those fail with the old rules too.
+In 63411383 a false silence alarm opens as a long outage ends. In 63412018, 63412037 and 63412057, sealing is still behind on narrow links nine minutes after the outage.
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
@@ -288,6 +325,7 @@ These are its changes from 2a44dd6 to b567b781, besides the README's known issue
 
 Since then, a control process that hears only one storage node [needs no second one](bugs/x-lone-node-after-a-restart.md) before it trusts it.
 A silence beside an outage takes the `lag` too (P138), a named token may get 503 after two failures (P62), and the time between a backup and its restore is `unavailable` where it has no gap (P31, P78).
+With over 3,600 copies on a node the round of proofs grows, to 24 days at ten years (P36). Output of over a million readings is printed as it arrives (P99).
 
 ## What is still not checked
 
