@@ -86,6 +86,7 @@ type opening struct {
 // begin sends the headers and the first answer and, if that was slow, the events that
 // queued behind it. It returns no outlet if the stream ends there.
 func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error) {
+	c.permit.Vacate() // a crowd would otherwise leave no seat for the round that it waits for
 	var o *opening
 	select {
 	case o = <-r.opening:
@@ -111,6 +112,7 @@ func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error)
 	write := func() error {
 		_, err := conn.Write(o.answer)
 		if err == nil && len(r.place.owed) > 0 {
+			_ = c.permit.Hold(0) // it fails only if the next write will
 			r.place.await()
 			err = r.place.writeOwed(conn, func(written int) bool { return written < bytesBeforeLabel })
 		}

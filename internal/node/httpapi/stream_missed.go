@@ -140,8 +140,8 @@ func (f *feed) keep(m *missedShare, e api.Entries) {
 	const entryBytes = 100
 	memory, err := f.feeds.resent.Enter(f.creator.client)
 	if err == nil {
-		time.AfterFunc(time.Until(m.until), memory.Leave)
 		err = memory.Hold(entryBytes * int64(e.Len()+2*len(e.Gaps)))
+		time.AfterFunc(time.Until(m.until), memory.Leave)
 	}
 	add := func(late api.Entries) {
 		if err == nil {

@@ -193,3 +193,19 @@ func TestALabelKeepsTheOldIDUntilAllThatWasMissedIsSentOrNamed(t *testing.T) {
 		t.Errorf("afterwards: %s", text)
 	}
 }
+
+func TestReadersWhoWaitForARoundLeaveItASeat(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, func(o *Options) {
+		o.Limits = DefaultLimits()
+		o.Limits.Seats = 1
+	})
+	s, c := w.servers[0], callWith(t.Context(), plenty)
+	c.Method, c.permit = http.MethodHead, must(s.gate.Enter(c.client))
+	defer c.permit.Leave()
+	r := must(s.feeds.join(c, standing(0, 1)))
+	defer r.leave()
+	if _, _, err := r.begin(c, func() bool { return true }); err != nil {
+		t.Error(err)
+	}
+}

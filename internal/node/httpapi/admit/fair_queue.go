@@ -33,9 +33,10 @@ type fairQueue struct {
 // account is what one client has and has used.
 type account struct {
 	Client
-	seats int
-	bytes int64
-	cost  time.Duration
+	// requests also counts those that have vacated their seats.
+	seats, requests int
+	bytes           int64
+	cost            time.Duration
 	// used includes the expected cost of turns that have not ended.
 	used time.Duration
 
@@ -66,16 +67,24 @@ func (l *fairQueue) enter(who Client) (*account, error) {
 		return nil, ErrBusy
 	}
 	l.accounts[who.Name] = a
+	a.requests++
 	a.seats++
 	l.seats--
 	return a, nil
 }
 
-func (l *fairQueue) leave(a *account) {
-	l.seats++
-	a.seats--
-	if a.seats == 0 {
-		delete(l.accounts, a.Name)
+func (l *fairQueue) vacate(p *Permit) {
+	if !p.vacated {
+		p.vacated = true
+		l.seats++
+		p.account.seats--
+	}
+}
+
+func (l *fairQueue) leave(p *Permit) {
+	l.vacate(p)
+	if p.account.requests--; p.account.requests == 0 {
+		delete(l.accounts, p.account.Name)
 	}
 }
 

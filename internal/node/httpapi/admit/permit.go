@@ -18,7 +18,7 @@ type Permit struct {
 	cost, left time.Duration
 	bytes      int64
 
-	hasCore, worked bool
+	hasCore, worked, vacated bool
 	// yielded is set while it waits for a core that it gave up only for others' sake.
 	yielded bool
 	// since is when it was queued, got its core, or began to send.
@@ -173,6 +173,13 @@ func (p *Permit) cutOff() {
 	}
 }
 
+// Vacate gives up the request's seat for good. It is for one that waits for other requests, and is limited in some other way.
+func (p *Permit) Vacate() {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	p.lane.vacate(p)
+}
+
 // Leave returns all that the request holds.
 func (p *Permit) Leave() {
 	p.gate.mu.Lock()
@@ -181,5 +188,5 @@ func (p *Permit) Leave() {
 	p.gate.memory.set(p, 0)
 	p.lane.charge(p, 0)
 	p.gate.dispatch()
-	p.lane.leave(p.account)
+	p.lane.leave(p)
 }
