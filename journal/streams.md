@@ -90,7 +90,7 @@ Its window was 2 minutes. It said `unavailable`, then `complete`, and nothing ab
 | Hold the window open until a label has vouched for it | `last` would no longer mean what it says, and one dead sensor would hold it for ever |
 | Send late readings as they enter the ledger | Built. Now none of the 5,502 is lost. By itself it misses whatever a process reads while the client is away, or before it is ready |
 | Say which time no label vouched for | Built too. It follows from the labels alone, so a client can work it out across breaks. By itself it misses a stranded sensor's backlog, which no label warns of |
-| Resume from an event id | Replicas learn things in different orders, so an id means nothing to the next one |
+| Resume from an event id | Replicas learn things in different orders, so one counter means nothing to the next. [Built later](resuming.md), with a time for each replica |
 
 They are fields of `change` and `label`, not new events, since programs that take any event without an answer or a change for a label would have crashed.
 The ledger's news now carries the row, so a late one costs no reading of an old page for each feed.
