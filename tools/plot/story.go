@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"image/color"
 	"maps"
 	"os"
 	"slices"
@@ -41,6 +42,10 @@ func (r *run) drawStory(path string) error {
 		if err != nil {
 			return err
 		}
+		if c.LegendBottom {
+			p.Legend.YOffs = 6
+		}
+		p.X.Tick.Marker = r.ticks()
 		p.Legend.TextStyle.Font.Size = p.Y.Tick.Label.Font.Size
 		panels = append(panels, []*plot.Plot{p})
 	}
@@ -80,6 +85,14 @@ func (r *run) at(t check.Took) float64 {
 	return float64(min(t, r.Story.Lasts)) / float64(unit)
 }
 
+func (r *run) ticks() (ticks plot.ConstantTicks) {
+	for quarter := range check.Took(5) {
+		at := r.at(r.Story.Lasts / 4 * quarter)
+		ticks = append(ticks, plot.Tick{Value: at, Label: fmt.Sprintf("%.4g", at)})
+	}
+	return ticks
+}
+
 func (r *run) charts() []study.Chart {
 	s := r.Story
 	add := func(to *study.Series, t check.Took, y float64) { to.X, to.Y = append(to.X, r.at(t)), append(to.Y, y) }
@@ -116,11 +129,11 @@ func (r *run) charts() []study.Chart {
 		{Title: "Seconds until a client has an alarming reading, p99", Series: surface, Y: study.Axis{Log: true}},
 		{Title: "Thousands of readings that await their receipts", Series: waiting},
 		{Title: "Times that the operator has been asked", Series: asks},
-		{Title: "Megabytes that a process holds", Series: memory, X: study.Axis{Label: unit}},
+		{Title: "Megabytes that a process holds", Series: memory, LegendBottom: true, X: study.Axis{Label: unit}},
 	}
 }
 
-// addEvents gives each a bar, with its words before it.
+// addEvents gives each a bar, with its words on it.
 func (r *run) addEvents(p *plot.Plot) error {
 	var words plotter.XYLabels
 	for i, e := range r.Story.Events {
@@ -129,7 +142,7 @@ func (r *run) addEvents(p *plot.Plot) error {
 		if err != nil {
 			return err
 		}
-		bar.Color, bar.Width = palette[5], 8
+		bar.Color, bar.Width = color.RGBA{190, 222, 245, 255}, 10
 		p.Add(bar)
 		words.XYs, words.Labels = append(words.XYs, begins), append(words.Labels, e.Begins)
 	}
@@ -139,8 +152,9 @@ func (r *run) addEvents(p *plot.Plot) error {
 	}
 	for i := range labels.TextStyle {
 		labels.TextStyle[i] = p.Y.Tick.Label
+		labels.TextStyle[i].XAlign = canvas.XLeft
 	}
-	labels.Offset.X = -4
+	labels.Offset.X = 5
 	p.Add(labels)
 	p.Y.Min, p.Y.Max, p.Y.Tick.Marker = float64(-len(words.Labels)), 1, plot.ConstantTicks{}
 	return nil

@@ -118,6 +118,15 @@ func (n *Node) MayLimp() bool {
 	return slices.ContainsFunc(n.peers.heardWithin(steady.Stall), func(p *peer) bool { return p.sound() && n.peers.gauge.MayBeWorse(p.last.Links, n.RoundTrip()) })
 }
 
+// OthersLimp reports whether the process has replicas, and knows them all to be limping. However little
+// of its storage it reaches, a client then gains nothing by asking them.
+func (n *Node) OthersLimp() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	replicas := n.Plan.ReplicasOf(n.Plan.Serves(n.Index))
+	return len(replicas) > 1 && !slices.ContainsFunc(replicas, func(c int) bool { return c != n.Index && !n.peers.limps(c) })
+}
+
 // Led counts the storage nodes that the process deals with by its own links.
 func (n *Node) Led() (count int) {
 	n.mu.Lock()

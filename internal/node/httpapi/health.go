@@ -22,6 +22,7 @@ func (s *Server) unready() error {
 		return s.notReady()
 	case s.Node.Limping():
 		return problem(http.StatusServiceUnavailable, "control %d is behind a poor link or short of CPU, and a replica is not", s.Index)
+	case s.Node.Isolated() && !s.Node.Stranded() && s.Node.OthersLimp(): // it is still the best
 	case s.Node.Isolated():
 		return problem(http.StatusServiceUnavailable, "control %d cannot reach most of its storage nodes", s.Index)
 	case s.Node.Rejoining():
@@ -104,7 +105,7 @@ func (s *Server) lacksOwn(a *api.Answer) bool {
 				up++
 			}
 		}
-		h.checked, h.degraded, h.short = now, 2*up < len(nodes) || s.Node.MayLimp(), s.Node.MayLackReadings()
+		h.checked, h.degraded, h.short = now, 2*up < len(nodes) && (up == 0 || !s.Node.OthersLimp()) || s.Node.MayLimp(), s.Node.MayLackReadings()
 	}
 	return h.degraded || slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return slices.Contains(h.short, p.Subregion) })
 }

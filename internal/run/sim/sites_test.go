@@ -143,3 +143,18 @@ func TestASiteThatHasJustMendedDoesNotFollowOneThatFails(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsStayAtTheSoundSiteThoughMostStorageIsOut(t *testing.T) {
+	t.Parallel()
+	s := twoSites(t, "8", "{what: degrade, who: site 0, at: 30s, for: 60s, round_trip: 600ms}, {what: cut, who: storage 3-7, from: backhaul, at: 45s}")
+	poor, sound := s.controls[0], s.controls[1]
+	watchUntil(t, s, 55*time.Second, func() {})
+	watchUntil(t, s, 90*time.Second, func() {
+		if !sound.control.Isolated() || !sound.control.OthersLimp() || poor.control.OthersLimp() || s.streams[0].connection.entry != sound {
+			t.Fatalf("at %v, the sound site does not keep its clients", s.Elapsed())
+		}
+	})
+	if watchUntil(t, s, 110*time.Second, func() {}); sound.control.OthersLimp() {
+		t.Error("it still takes the other for poor after the repair")
+	}
+}

@@ -48,7 +48,7 @@ func (st *streamClient) tick() {
 		st.labelled = roster.Never
 		st.receive(loadgen.Streamed{Error: client.ErrNoLabel.Error()})
 	}
-	if c := st.connection; !c.alive() || c.opened && (c.entry.control.Isolated() || c.entry.control.Limping()) {
+	if c := st.connection; !c.alive() || c.opened && (c.entry.control.Isolated() && !c.entry.control.OthersLimp() || c.entry.control.Limping()) {
 		st.connect()
 	}
 	c := st.connection
