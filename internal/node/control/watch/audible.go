@@ -99,6 +99,8 @@ func (w *Watcher) WatchAudible(sub *view.Subregion) {
 	// Sensors resend for longer than downAfter, and a log that is soon read has lost nothing. While this process was held up, anything may have happened.
 	case e.outFor(now, view.DownAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > w.plan.Period:
 		e.regained = now
+	case w.clock.Date().Sub(e.lookedOn) > w.plan.Period: // the date had gone back by mistake, and regained with it
+		e.regained = now
 	case e.well:
 		date := w.clock.Date()
 		e.listen(min(e.lookedOn, date), date, brokenListening*(max(relayRecovery, 2*w.plan.Period)+w.plan.Lag))
