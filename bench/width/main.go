@@ -26,6 +26,7 @@ var (
 	dir     = flag.String("dir", "", "the network's directory")
 	clients = flag.Int("clients", 32, "how many queries are under way at a time")
 	length  = flag.Duration("for", 5*time.Second, "how long each load lasts")
+	settle  = flag.Duration("settle", 25*time.Second, "how long to leave the network first, since every process asks every other after a start")
 	only    = flag.String("only", "", "a pattern for the names of the loads to run")
 )
 
@@ -44,6 +45,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	time.Sleep(*settle)
 	var seen answers
 	one := n.controls[:1]
 	for _, load := range []struct {

@@ -114,10 +114,19 @@ def arrow(rec: Record, e: Json, q: Query) -> None:
     answer(rec, e, q, a)
 
 
+def leans_on_starved_shard(rec: Record, e: Json) -> bool:
+    """Whether every replica was slow in over a quarter of a query's shards."""
+    firsts = {n // rec.shard_size * rec.shard_size for n in Query(e["path"]).subregions or range(rec.first_subregions)}
+    starved = [n for n in firsts if all(rec.touched("control %d" % c, e["s"] - 10000, e["r"], ("slow",)) for c in rec.replicas(n))]
+    return 4 * len(starved) > len(firsts)
+
+
 def unanswered(rec: Record, e: Json) -> None:
     rec.must("P84", "a fair query is no server error", e.get("status") not in (500, 502), lambda: "%s: %s" % (rec.at(e), e["body"][:200]))
     if "has not been checked" in e.get("body", "") and rec.any_touched("storage", e["s"] - 5000, e["r"]):
         return  # It has started in an outage, and openapi.yaml (ClockStatus) says that it then answers no queries.
+    if "urn:levee:overload" in e.get("body", "") and leans_on_starved_shard(rec, e):
+        return
     if (
         e.get("status") not in (400, 404)
         and e["s"] > rec.start + 30000
