@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 
 	"example.com/levee/api"
@@ -25,7 +26,7 @@ func AppendPacked(buf []byte, a *api.Answer) []byte {
 // ReadPacked replaces the label and the lists of a, and reuses their room.
 func ReadPacked(packed []byte, a *api.Answer) error {
 	p := packer{buf: packed, reads: true}
-	if p.answer(a); p.broken || len(p.buf) > 0 {
+	if p.answer(a); p.broken || p.at < len(p.buf) {
 		return errors.New("the reply is not a packed answer")
 	}
 	return nil
@@ -38,6 +39,8 @@ func PackedRows(packed []byte) int { return (&packer{buf: packed, reads: true}).
 type packer struct {
 	buf           []byte
 	reads, broken bool
+	// at is how much has been read.
+	at int
 	// texts are those that have been given in full.
 	texts []string
 }
@@ -111,18 +114,23 @@ func (p *packer) number(n int64) int64 {
 		p.buf = binary.AppendVarint(p.buf, n)
 		return n
 	}
-	n, size := binary.Varint(p.buf)
-	if size <= 0 {
-		p.broken = true
-		return 0
+	if len(p.buf)-p.at >= 4 { // nearly all are shorter, and a loop over their bytes would often be mispredicted
+		word := binary.LittleEndian.Uint32(p.buf[p.at:])
+		if ends := ^word & 0x80808080; ends != 0 {
+			p.at += bits.TrailingZeros32(ends)/8 + 1
+			word &= ends ^ (ends - 1)
+			word = word&0x7f | word>>1&0x3f80 | word>>2&0x1fc000 | word>>3&0xfe00000
+			return int64(word>>1) ^ -int64(word&1)
+		}
 	}
-	p.buf = p.buf[size:]
+	n, size := binary.Varint(p.buf[p.at:])
+	p.at, p.broken = p.at+max(0, size), p.broken || size <= 0
 	return n
 }
 
 // length is number for a count of things that take a byte or more each.
 func (p *packer) length(n int) int {
-	if n = int(p.number(int64(n))); p.reads && (n < 0 || n > len(p.buf)) {
+	if n = int(p.number(int64(n))); p.reads && (n < 0 || n > len(p.buf)-p.at) {
 		p.broken = true
 		return 0
 	}
@@ -154,7 +162,7 @@ func packList[T any](p *packer, list *[]T, each func(item, last *T)) {
 // bytes returns what it has written, or a part of buf.
 func (p *packer) bytes(b []byte) []byte {
 	if n := p.length(len(b)); p.reads {
-		b, p.buf = p.buf[:n:n], p.buf[n:]
+		b, p.at = p.buf[p.at:p.at+n], p.at+n
 	} else {
 		p.buf = append(p.buf, b...)
 	}
@@ -210,15 +218,15 @@ func (p *packer) optional(numbers ...**float64) {
 }
 
 func (p *packer) flags(flags ...*bool) {
-	var bits int64
+	var all int64
 	for i, set := range flags {
 		if *set {
-			bits |= 1 << i
+			all |= 1 << i
 		}
 	}
-	if bits = p.number(bits); p.reads {
+	if all = p.number(all); p.reads {
 		for i, set := range flags {
-			*set = bits&(1<<i) != 0
+			*set = all&(1<<i) != 0
 		}
 	}
 }

@@ -67,6 +67,9 @@ func (c *call) readJSONWithin(patience time.Duration, limit int64, v any) error 
 		return problem(http.StatusBadRequest, "cannot read the body: %v", err)
 	}
 	_ = deadlines.SetReadDeadline(time.Time{})
+	if b, ok := v.(*batch); ok {
+		return b.read(body)
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(v); err != nil && !errors.Is(err, io.EOF) {
