@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// crowd is the fewest callers who are worth a pause.
+const crowd = 4
+
 // Lanes keeps those with different keys apart, so that they never wait for each other. It is safe for concurrent use.
 type Lanes[Key comparable, In, Out any] struct {
 	// Run does a convoy's work, and returns an Out for each In. Its context ends when all callers have left.
@@ -23,29 +26,33 @@ type lane[In, Out any] struct {
 	// forming is the only convoy that can be joined.
 	forming *convoy[In, Out]
 	running int
+	// pause is set for a moment after a convoy that had company. The next leaves when that is over, or it has so many callers.
+	pause    *time.Timer
+	expected int
 }
 
 type convoy[In, Out any] struct {
-	ins     []In
-	callers int
-	overdue *time.Timer
+	ins      []In
+	callers  int
+	mostWait time.Duration
+	overdue  *time.Timer
 	// cancel is set when it leaves, and outs before done is closed.
 	cancel context.CancelFunc
 	outs   []Out
 	done   chan struct{}
 }
 
-// Join returns the results for ins. Their convoy leaves once none is under way in the lane, or its first caller has waited for mostWait.
+// Join returns the results for ins. Their convoy leaves once the lane is free, or its first caller has waited for mostWait.
 func (ls *Lanes[Key, In, Out]) Join(ctx context.Context, key Key, mostWait time.Duration, ins ...In) ([]Out, error) {
 	ls.mu.Lock()
 	l := ls.lane(key)
 	if l.forming == nil {
-		l.forming = &convoy[In, Out]{done: make(chan struct{})}
+		l.forming = &convoy[In, Out]{mostWait: mostWait, done: make(chan struct{})}
 	}
 	c, first := l.forming, len(l.forming.ins)
 	c.ins = append(c.ins, ins...)
 	c.callers++
-	if l.running == 0 {
+	if l.running == 0 && c.callers >= l.expected {
 		ls.send(key, l)
 	} else if c.overdue == nil {
 		c.overdue = time.AfterFunc(mostWait, func() {
@@ -90,20 +97,48 @@ func (ls *Lanes[Key, In, Out]) send(key Key, l *lane[In, Out]) {
 		c.overdue.Stop()
 	}
 	l.running++
+	l.pause, l.expected = nil, 0
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancel = cancel
 	go func() {
 		defer cancel()
+		began := time.Now()
 		c.outs = ls.Run(ctx, key, c.ins)
 		ls.mu.Lock()
 		defer ls.mu.Unlock()
 		close(c.done)
-		if l.running--; l.running == 0 && l.forming != nil {
-			ls.send(key, l)
-		} else if l.running == 0 {
-			delete(ls.lanes, key)
+		if l.running--; l.running == 0 {
+			ls.awaitReturns(key, l, c.callers, min(c.mostWait, time.Since(began)/2))
 		}
 	}()
+}
+
+// awaitReturns gives the callers who have been served a moment to come again. Otherwise
+// a crowd splits into halves that take turns, and the work is done twice as often.
+func (ls *Lanes[Key, In, Out]) awaitReturns(key Key, l *lane[In, Out], served int, moment time.Duration) {
+	if l.expected = served; l.forming != nil {
+		l.expected += l.forming.callers
+	}
+	goOn := func() {
+		if l.forming != nil {
+			ls.send(key, l)
+		} else {
+			delete(ls.lanes, key)
+		}
+	}
+	if l.expected < crowd {
+		goOn()
+		return
+	}
+	var pause *time.Timer
+	pause = time.AfterFunc(moment, func() {
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		if l.pause == pause {
+			goOn()
+		}
+	})
+	l.pause = pause
 }
 
 // Waiting returns how many callers' convoys have yet to leave.
