@@ -276,8 +276,7 @@ func (c *call) send(piece []byte) error {
 }
 
 func (c *call) text(contentType, body string) error {
-	c.begin(http.StatusOK, contentType)
-	return c.send([]byte(body))
+	return c.writeWhole(http.StatusOK, contentType, []byte(body))
 }
 
 func (c *call) delegate(h http.HandlerFunc) error {
