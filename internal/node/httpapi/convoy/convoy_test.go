@@ -71,6 +71,29 @@ func TestWhenAConvoyLeaves(t *testing.T) {
 	})
 }
 
+func TestACrowdThatComesBackGoesAsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sizes []int
+		lanes := Lanes[int, int, int]{Run: func(_ context.Context, _ int, ins []int) []int {
+			sizes = append(sizes, len(ins))
+			time.Sleep(100 * time.Millisecond)
+			return ins
+		}}
+		var all sync.WaitGroup
+		for i := range 8 {
+			all.Go(func() {
+				for range 3 {
+					time.Sleep(time.Duration(i+1) * time.Millisecond)
+					_, _ = lanes.Join(t.Context(), 0, time.Hour, 0)
+				}
+			})
+		}
+		if all.Wait(); !slices.Equal(sizes, []int{1, 8, 8, 7}) {
+			t.Errorf("the convoys had %v callers", sizes)
+		}
+	})
+}
+
 func TestWorkEndsOnlyWithItsLastCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began, ended := time.Now(), make(chan time.Duration, 3)
