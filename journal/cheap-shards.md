@@ -1,0 +1,66 @@
+# Shards share their work
+
+## The problem
+
+With 200 small subregions in 25 shards, the 50 idle control processes took about 4 of 6 cores. Each asked every other for its health and every shard for its alarms: about 2,000 requests a second.
+A query about the whole levee made two requests to each shard, and shared none. Under 32 clients most were refused, and 50 streams got no label.
+
+## What was built
+
+- **A bulletin.** The first process of a site, its hub, asks everybody, and posts a mark for each. The others ask a far process only while its mark differs from what they last saw themselves. A mark is never believed, so every state and alarm still rests on a process's own asking. Twins and the next shard are asked as before.
+- **Batches.** Queries about the same subregions, of one priority, leave together after the last has arrived. Like ones are sent once. A shard charges each to its own client, and probes once for all. A large answer is sent back to go alone.
+- **Packed replies,** since Arrow has a fixed cost that eight small parts cannot repay.
+- **The hub gathers whole-levee queries** from its site, while their answers are small. A process whose hub is late, or reports any trouble that it has not seen itself, asks the shards. Wide streams keep in step by the clock, so their rounds meet there.
+- **Lists that wait together** share one round of the shards.
+
+| Not built | Why |
+|---|---|
+| Gossip between neighbours | A hop a second is too slow for an alarm that is due in 5 s |
+| A connection from each process to every other, on which changes are pushed | The connections still grow with the square, and a hung one says nothing |
+| One queue for each shard, whatever the subregions | A query would wait for another's slow storage node |
+| Reusing a recent watermark, to save the first request | It helps only identical queries at a high rate |
+
+## Figures
+
+`bench/width/run.sh`, on 6 cores of a busy virtual machine, one run each. Each step is on top of the one before. The machine's own pace varied by a third and more, so only the large steps mean anything.
+The first three rows were on a saturated disk beside other work, and the rest on tmpfs. Every answer was checked, and none was wrong.
+
+| Step | Idle cores | Answers a second, 32 clients at one process: identical | varied | Spread: identical | varied |
+|---|--:|--:|--:|--:|--:|
+| Before; most queries failed | 3.9 | 7 | 16 | 8 | 6 |
+| The bulletin; most still failed | 2.7 | 2 | 4 | 2 | 8 |
+| Batches, packed replies and the hub, not timed apart | | 84 | 50 | 43 | 42 |
+| Border slots named without a map, cheaper timers, and tmpfs | 2.4 | 440 | 376 | 305 | 253 |
+| Batches and replies read faster | 2.7 | 406 | 374 | 286 | 277 |
+| A pause for a crowd to come back | 2.4 | 518 | 297 | 273 | 304 |
+| Fewer wake-ups in every process, and the machine at its quietest | 2.3 | 658 | 583 | 390 | 331 |
+| … a batch may wait 100 ms and not 50 (not kept) | 2.8 | 446 | 374 | 280 | 280 |
+| A health check has a length | 2.5 | 510 | 511 | 362 | 362 |
+| … with 128 clients | | 1,169 | 611 | 584 | 502 |
+
+In the last run a stream at each of the 50 processes had all its labels, with a p99 of 554 ms between them.
+
+**The targets of 1 idle core and 1,000 answers a second are missed.** Calls between control processes are now under a tenth of an idle one's profile. A process costs 0.05 cores among 6 shards and among 25 alike, so the rest is fixed: its ticks, its storage links, and a word to each of five peers every 50 ms.
+That leaves queries about three cores. A round of 25 shards and 200 probes costs about 50 ms of CPU, whoever shares it, so 32 clients cannot get much over 600.
+
+| Tried on the fixed cost, 12 processes side by side | Cores |
+|---|--:|
+| As it is | 0.61, 0.62 |
+| Two threads a process; one | 0.61; 0.53 |
+| All words on one 50 ms grid | 0.55 |
+| A word every 200 ms, which would slow every failover | 0.48 |
+
+## A starved shard
+
+The drill `slow-shard` gives both replicas of one shard 5% of a core. They refused for overload, and by the rule that load changes no label, queries about the whole levee were refused too. A dead shard did less harm.
+A wide query loads all its shards alike, so if at most a quarter of them refuse, only their parts are now `unavailable`. A narrower query that needs the shard is still refused.
+
+## Wrong guesses
+
+- I expected probes and requests to be all of a query's cost. Naming the slots near a border was two thirds of a small shard's parts, and reading a batch's JSON then cost as much as they did.
+- A reply to `/readyz` had no length, so the client set aside a megabyte for each. I first took that garbage for the ledger's.
+
+## What still grows with the square
+
+A start, at which each process exchanges revisions with every other. A storm in which every shard has new alarms each second, since every process keeps them all. A cut that the hub does not share, during which a process asks everybody.
+And each process that serves a wide stream still keeps one open at every shard.
