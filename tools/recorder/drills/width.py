@@ -3,7 +3,7 @@
 import json
 import pathlib
 
-from common import Json, now
+from common import Json, now, stamp
 from drills.kit import drill, in_force, strike
 from recording.run import Run
 
@@ -94,5 +94,7 @@ def settings_in_place(r: Run) -> None:
     for n in list(r.ports):
         r.expect("P292", "a new stretch can be asked for at once", r.call(n, "/v1/readings?kind=pressure&last=40s&subregions=Sluice").get("status") == 200)
     r.at(240)
+    oldest = r.read(0, "/v1/readings", kind="pressure", **{"from": stamp(r.began), "to": stamp(r.began + 30000)})
+    r.expect("P292", "a longer retention keeps the oldest readings", oldest.get("readings") and oldest["label"] != "unavailable", oldest.get("subregions"))
     r.expect("P292", "no process restarts for a setting", processes(r) == before)
     r.finish()
