@@ -19,7 +19,7 @@ I wanted to know which wake-ups could go before tuning anything.
 With queries, Pebble's log and its syncs took 7% of a storage process, and all of the node's own logic 8%. The scheduler and its poller took 31%. So a plain append-only log in place of Pebble
 could save a twentieth at most, for a new stored format and new checks for a damaged disk. It was not built.
 
-## What was tried
+## The first attempt
 
 Four networks ran side by side for 24 s, on a machine that was busy with other work.
 
@@ -33,4 +33,62 @@ Four networks ran side by side for 24 s, on a machine that was busy with other w
 I had expected the timer files to save a fifth of storage, since the monitor thread had 12% and the poller woke twice for each timer. They saved 6 to 9%, and 3% of the whole, for more `unsafe`.
 I had also expected that a control process wastes most of its time in idle threads that spin, and that it should take more threads only under load. One thread saves a fifth of control, and made the p99 worse.
 
-Neither was kept. What is left is the probes: each is two wake-ups, at a rate so low that nothing is in a cache. The target of 1.5 cores needs fewer of them, and so a longer wait on a LAN.
+Neither was kept then. What is left is the probes: each is two wake-ups, at a rate so low that nothing is in a cache. The target of 1.5 cores needs fewer of them, and so a longer wait on a LAN.
+
+## The second attempt: many small things
+
+The target became 0.8 of release 0.4.0's cores. No function has a tenth of any process. A storage node's probe costs 60 to 70 µs at the usual rate and about 20 under load,
+since each process wakes with cold caches. So I went for wake-ups, and for the memory that each one touches.
+
+Two or three builds ran `peak` side by side on 3 cores, with 50 to 80 subregions, 1.5 queries a second for each, and stores on tmpfs unless a row says otherwise. CPU is from `schedstat` over 20 s.
+Each row is one run. Roles that a change leaves alone differed by up to 3%, so smaller gains are marked as taken from `perf`.
+
+| Change | Its own gain |
+|---|---|
+| Timers are timer files, and are put off once needless. Control has one for all its links. A gateway's receipts go in one write | Not run alone. With the next two: 11% of the whole, on a disk. So about 4% |
+| The simulated radio holds a gateway's ordinary frames for up to 200 ms | Storage 12%, radio 14% |
+| Control's reader polls with a raw call, and itself sends to up to three links | Control 2%, and 15% of its context switches |
+| A probe and its reply take no new memory, and storage looks at its vitals every 5 s. Measured with the smaller heap below | Storage 12% |
+| Huge pages for the heaps of control, radio and sensors | 9 to 11% of each, with the heap collapsed every 20 s. What is kept gives advice at the start, and had 77 to 90% of their memory in such pages |
+| A short query's reads and writes do not wake Go's monitor thread | Control 7%, and a third of its context switches |
+| A reading's truth is written without reflection | Radio and sensors about 4%, from `perf` |
+| A beat's steps take five nodes, not two | Control 5% |
+
+| 64 subregions: cores (context switches a second) | Storage | Control | Radio | Sensors | All |
+|---|---|---|---|---|---|
+| 0.4.0 | 0.240 (4,626) | 0.297 (6,226) | 0.106 (997) | 0.093 (1,469) | 0.736 |
+| `41c22e3b` | 0.174 (3,079) | 0.244 (3,287) | 0.086 (671) | 0.087 (826) | 0.590 |
+
+At full size on those 3 cores, load included, `41c22e3b` held every guard with 1.59 cores, and 0.44 for the load. 0.4.0 collapsed there, and missed five guards. Each ran once, on a busy host.
+
+With 60 storage nodes and control on one core, `bench/postgres -storage same` gave 1,929, 3,359 and 5,108 answers a second for 8, 32 and 256 clients, against 905, 2,451 and 4,198 before. Rounds differed by up to 1.7 times.
+In a crowd the duty engineer's p99 was 98 ms against 49 in three rounds, and with storage elsewhere 158 against 145 in eight, while the crowd got about three times the answers.
+
+### What had to be kept right
+
+- **When a node is due did not change.** The state machines' `Due` is what the simulator runs. Only the timer that serves it is new, and that still rings at least once a second, whatever the clock does.
+- **A held frame moves no deadline.** The radio says how long it held each. The node dates its contact and its batch from then, so a cut shows as soon as before. Alarming readings, resends, couriers, failures and a hail's ack are never held.
+  The watermark's median lag rose by 0.1 s at most.
+- **The runtime's timers go ahead of sockets, and a timer file does not.** A control process that lags therefore sets both, or its peers would take it for dead.
+- **Those timers also woke the monitor thread,** without which nothing is preempted. A reader that never has to wait, and any long work, now wakes it.
+
+### What lost
+
+| Tried | Gain | Why not |
+|---|---|---|
+| A query that waits for a late node puts off its other probes (`247add13`) | 4% of the whole | It helps only beside an overloaded node, and those queries' median rose from 46 ms to 49 and 54. I had expected 10% |
+| Control on one thread | Control 16% | The p99 went from 40 to 70 ms |
+| Huge pages for storage heaps | Storage 7% | 3 MB for each node |
+| Huge pages for the program's text | 2%, within the noise | The kernel had already given them |
+
+### Memory
+
+The program had grown by about 0.5 MB in each storage process and 9 MB in each radio. Every process compiled 30 patterns, a template and the tree of commands that it never used, and a radio kept all of each sensor's keys to check receipts.
+With 50 subregions, mending those took storage from 433 to 382 MB and the radio from 101 to 84. Huge pages give some back. With 64 subregions all processes have 959 MB, and 0.4.0's have 968.
+
+### What is left
+
+A storage node is still switched to about 45 times a second, 27 of them for probes. Without fewer probes or fewer processes the floor of 0.1 to 0.2 ms a reading is out of reach: storage and control take 0.87 ms in `peak`, queries included.
+
+An idle control process of a small shard takes 0.042 cores, and took 0.053. About half is the 100 signs of life that it sends and reads each second. Followers could send other shards fewer,
+but beyond 150 ms their echoes would count as late. I estimate that to save 14%, and left it.
