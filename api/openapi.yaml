@@ -1089,7 +1089,7 @@ components:
         disk_size_bytes: &diskSize {type: integer, description: Size of the file system that holds its store.}
         damaged_stores: &damagedStores {type: integer, description: "Damaged stores that it has set aside, and nobody has removed."}
         salvage_file: {type: boolean, description: "Absent, since only a storage node can have one."}
-        troubles: &troubles {type: array, items: {type: string, enum: [log, output, names, buffers, certificate, webhook]}, description: "The things outside the process that are failing it, if any. It runs on regardless."}
+        troubles: &troubles {type: array, items: {type: string, enum: [log, output, names, buffers, certificate, webhook, kept]}, description: "The things outside the process that are failing it, if any. It runs on regardless."}
         backhaul_sent_bytes: &noBackhaul {type: integer, description: "Absent, since a control process has no backhaul. Each of `nodes` has its own."}
         backhaul_received_bytes: *noBackhaul
         role: {type: string, enum: [operator, viewer]}

@@ -16,6 +16,7 @@ const (
 	TroubleBuffers
 	TroubleCertificate
 	TroubleWebhook
+	TroubleKept
 )
 
 type troubleText struct{ name, advice string }
@@ -27,6 +28,7 @@ var troubleWords = []troubleText{
 	{"buffers", "the system caps UDP buffers, so bursts are lost and sent again: set net.core.rmem_max to 1048576 or more, and restart"},
 	{"certificate", "a certificate needs renewing: see 'levee alarms'"},
 	{"webhook", "the last attempt to reach the webhook failed"},
+	{"kept", "kept answers are still being fetched: wipe no other control disk until that is over"},
 }
 
 // If returns t if it stands, and otherwise none.

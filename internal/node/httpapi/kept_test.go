@@ -121,3 +121,12 @@ func TestBadRequestsAboutKeptAnswersAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoteShowsWhichAnswersAreKept(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, certified)
+	w.keptAt(0, must(w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "evacuate"}, Keep: "pressure > 80"})))
+	if got, want := w.canvass(newBook()).Kept, (kept.Store{Disk: w.disks[0]}).Under(""); len(got) == 0 || !reflect.DeepEqual(kept.Digests(got), want) {
+		t.Errorf("it has %x, and the store %x", got, want)
+	}
+}

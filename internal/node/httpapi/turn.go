@@ -40,6 +40,7 @@ func (s *Server) vote(c *call) error {
 	if err != nil {
 		return err
 	}
+	vote.Kept = s.keeper.Digests()
 	vote.Revisions, _ = state.Beyond(canvass.Have, math.MaxInt)
 	return c.writeJSON(http.StatusOK, &vote)
 }

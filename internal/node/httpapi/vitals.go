@@ -12,6 +12,7 @@ import (
 func (s *Server) ownVitals() api.Vitals {
 	v := s.Node.Vitals(message.Addr{Role: message.Control, Index: s.Index})
 	v.Troubles |= api.TroubleCertificate.If(s.certificateDue.Load()) | api.TroubleWebhook.If(s.webhook.Active() && s.webhook.State().Failure != "")
+	v.Troubles |= api.TroubleKept.If(s.keeper.Behind())
 	return v
 }
 

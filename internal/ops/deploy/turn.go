@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -36,7 +37,7 @@ type quorum struct {
 	// Most storage nodes must agree, of every edition from the last settled one to this. They
 	// remember for control processes that have lost their disks.
 	edition int
-	// shared demands that the storage nodes have all that the control processes have.
+	// shared demands that the storage nodes have all that the control processes have, and that replicas have the same kept answers.
 	shared bool
 }
 
@@ -149,10 +150,19 @@ func (q quorum) checkStorage(voted votes, settled int) error {
 }
 
 func (q quorum) checkShared(voted votes) error {
+	if !q.shared {
+		return nil
+	}
+	lastOf := map[int]int{} // by shard
 	for _, control := range slices.Sorted(maps.Keys(voted)) {
-		if unshared := voted[control].Unshared; q.shared && len(unshared) > 0 {
+		if unshared := voted[control].Unshared; len(unshared) > 0 {
 			return fmt.Errorf("a replica may have the only copy of something: control %d does not see all copies of %s", control, api.Subregions(unshared).Named(nil))
 		}
+		shard := q.plan.Serves(control)
+		if twin, found := lastOf[shard]; found && !maps.EqualFunc(voted[twin].Kept, voted[control].Kept, bytes.Equal) {
+			return fmt.Errorf("a replica may have the only copy of a kept answer: control %d and %d have yet to exchange theirs", twin, control)
+		}
+		lastOf[shard] = control
 	}
 	return nil
 }

@@ -213,6 +213,8 @@ type Vote struct {
 	Storage []int
 	// Unshared is the subregions of which the process may have something that a holder lacks.
 	Unshared []int
+	// Kept has the digests of its kept answers, whose entries no storage node holds.
+	Kept map[string][]byte
 }
 
 // Proposal asks a control process to take an amendment. Life is that of its Vote,

@@ -45,26 +45,27 @@ func (k *Keeper) Describe(ctx context.Context, ids []string) (all []api.Kept, su
 	return all, sure
 }
 
+func (k *Keeper) lacks(id string) bool { return !k.store.Describe(id).State.HasEntries() }
+
 // seek asks all the others at once. It is sure if it has found everything, or all have answered.
 func (k *Keeper) seek(ctx context.Context, ids []string) (taking []string, sure bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers, sure := k.host.Peers()
-	lacks := func(id string) bool { return !k.store.Describe(id).State.HasEntries() }
 	var mu sync.Mutex
 	each(peers, func(peer int) {
 		if peer != peers[0] { // that one mostly has them all
 			sleep(ctx, pause/5)
 		}
-		busy, err := k.fetch(ctx, peer, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !lacks(id) }))
-		if !slices.ContainsFunc(ids, lacks) {
+		busy, err := k.fetch(ctx, peer, slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !k.lacks(id) }))
+		if !slices.ContainsFunc(ids, k.lacks) {
 			cancel()
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		taking, sure = append(taking, busy...), sure && err == nil
 	})
-	return taking, sure || !slices.ContainsFunc(ids, lacks)
+	return taking, sure || !slices.ContainsFunc(ids, k.lacks)
 }
 
 // Await is Describe for one id, but that it waits while that is being taken, and gives the others so long each time. The record is set if the state is signed.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -54,6 +55,8 @@ type Keeper struct {
 	// seats has room for mostAtOnce.
 	seats   chan struct{}
 	packing sync.Mutex
+	// lackingSince is when the comparison in progress first found an answer that the store lacks.
+	lackingSince atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// taking has a channel for each order in progress, which is closed once its outcome is stored.

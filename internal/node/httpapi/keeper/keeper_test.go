@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -215,4 +216,23 @@ func TestNoAnswerIsLostToOneFaultAtATime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAProcessIsBehindUntilItHasFetchedWhatItMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := network(t, 2)
+		d := all[0].kill()
+		for i := range 2000 {
+			all[1].act(i)
+		}
+		time.Sleep(kept.Within)
+		all[0].start(d)
+		back, twin := all[0].keeper.Load(), all[1].keeper.Load()
+		for _, behind := range []bool{true, false} {
+			time.Sleep(3 * time.Second)
+			if level := reflect.DeepEqual(back.Digests(), twin.Digests()); level == behind || back.Behind() != behind || twin.Behind() {
+				t.Errorf("level: %v; behind: %v, and its twin %v", level, back.Behind(), twin.Behind())
+			}
+		}
+	})
 }

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/kept"
@@ -145,11 +146,15 @@ func (k *Keeper) fetch(ctx context.Context, peer int, ids []string) (taking []st
 
 // pull fetches all that a peer has and this process lacks. It rests for twice as long as it works.
 func (k *Keeper) pull(ctx context.Context, peer int) (done bool) {
+	defer k.lackingSince.Store(nil)
 	err := k.store.Compare(func(prefixes []string) (kept.Digests, error) {
 		reply, err := k.ask(ctx, peer, Request{Under: prefixes})
 		return reply.Digests, err
 	}, func(ids []string) error {
 		began := time.Now()
+		if slices.ContainsFunc(ids, k.lacks) {
+			k.lackingSince.CompareAndSwap(nil, &began)
+		}
 		_, err := k.fetch(ctx, peer, ids)
 		if err == nil {
 			sleep(ctx, 2*time.Since(began))
@@ -161,6 +166,15 @@ func (k *Keeper) pull(ctx context.Context, peer int) (done bool) {
 	}
 	return err == nil
 }
+
+// Behind reports whether the process has been fetching answers for a while, so that another may have their only copy.
+func (k *Keeper) Behind() bool {
+	since := k.lackingSince.Load()
+	return since != nil && time.Since(*since) > time.Second
+}
+
+// Digests are the same for two processes only if they have the same answers.
+func (k *Keeper) Digests() kept.Digests { return k.store.Under("") }
 
 // Run compares the store with the others' until ctx ends: every other time with the fittest peer's, and between those with each in turn.
 func (k *Keeper) Run(ctx context.Context) {

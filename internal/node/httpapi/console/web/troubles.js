@@ -12,6 +12,7 @@ const meanings = {
   log: 'The log cannot be written',
   output: "Nothing takes the output of 'levee up'",
   buffers: 'The system caps UDP buffers',
+  kept: 'Kept answers are still being fetched',
 };
 
 /** @param {Status} status */
