@@ -57,6 +57,10 @@ func About(plan *roster.Plan, in alarm.Incident, at api.Time) api.Query {
 	if a.During != nil {
 		began = a.During.From
 	}
-	q.From = max(min(q.From, before(began, over)), before(at, longestWindow))
+	if a.Late && a.Peak != nil && a.Peak.Time <= before(at, longestWindow) && a.During.To < q.From {
+		// The last day would pass for a calm answer about this danger.
+		q.To = min(a.During.To, before(a.Peak.Time, -longestWindow/2))
+	}
+	q.From = max(min(q.From, before(began, over)), before(q.To, longestWindow))
 	return q
 }

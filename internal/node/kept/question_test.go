@@ -1,6 +1,7 @@
 package kept
 
 import (
+	"cmp"
 	"reflect"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func TestTheQuestionCoversWhatRaisedTheAlarm(t *testing.T) {
 	danger := func(ago time.Duration, rules ...api.Threshold) (events []alarm.Event) {
 		for _, rule := range rules {
 			e := alarm.Event{Finding: alarm.Finding{Kind: api.Danger, Cause: rule.String(), Extent: alarm.Extent{Level: 1}},
-				Measure: &alarm.Measure{Rule: &rule, Peak: &api.Peak{Kind: rule.Kind}}}
+				Measure: &alarm.Measure{Rule: &rule, Peak: &api.Peak{Kind: rule.Kind, Time: before(noon, ago*3/4)}}}
 			if ago > 0 {
 				e.Kind, e.During = alarm.LateDanger, alarm.Span{From: now.Add(-ago), To: now.Add(-ago / 2)}
 			}
@@ -41,17 +42,20 @@ func TestTheQuestionCoversWhatRaisedTheAlarm(t *testing.T) {
 			api.Query{Kind: "moisture", Below: new(5.0), Subregions: here}, time.Hour},
 		"a rise":    {danger(0, above(80), api.Threshold{Kind: "pressure", Rise: new(5.0)}), api.Query{Kind: "pressure", Subregions: here}, window},
 		"late":      {danger(time.Hour, above(80)), api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, 62 * time.Minute},
-		"days late": {danger(72*time.Hour, above(80)), api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, longestWindow},
-		"a silence": {[]alarm.Event{{Finding: alarm.Finding{Kind: api.Silence}}}, api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, window},
-		"nothing":   {nil, api.Query{Kind: "pressure", Above: new(80.0)}, window},
-		"no place":  {[]alarm.Event{{Finding: alarm.Finding{Kind: api.Clock, Process: "control 1"}}}, api.Query{Kind: "pressure", Above: new(80.0)}, window},
+		"days late": {danger(72*time.Hour, above(80)), api.Query{Kind: "pressure", Above: new(80.0), Subregions: here, To: before(noon, 42*time.Hour)}, 66 * time.Hour},
+		"over since yesterday": {danger(36*time.Hour, above(80)),
+			api.Query{Kind: "pressure", Above: new(80.0), Subregions: here, To: before(noon, 18*time.Hour)}, 36*time.Hour + 2*time.Minute},
+		"at its peak today": {danger(28*time.Hour, above(80)), api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, longestWindow},
+		"a silence":         {[]alarm.Event{{Finding: alarm.Finding{Kind: api.Silence}}}, api.Query{Kind: "pressure", Above: new(80.0), Subregions: here}, window},
+		"nothing":           {nil, api.Query{Kind: "pressure", Above: new(80.0)}, window},
+		"no place":          {[]alarm.Event{{Finding: alarm.Finding{Kind: api.Clock, Process: "control 1"}}}, api.Query{Kind: "pressure", Above: new(80.0)}, window},
 	} {
 		log := alarm.NewLog(3)
 		for _, e := range c.events {
 			e.At, e.Step = now, alarm.Raise
 			log.Add(e)
 		}
-		c.want.From, c.want.To = before(noon, c.back), noon
+		c.want.From, c.want.To = before(noon, c.back), cmp.Or(c.want.To, noon)
 		if got := About(plan, log.Episodes(), noon).Values(); !reflect.DeepEqual(got, c.want.Values()) {
 			t.Errorf("%s: %v, and not %v", name, got, c.want.Values())
 		}
