@@ -62,6 +62,10 @@ func TestSavedAnswersVerifyAndWhatIsLackingIsSaid(t *testing.T) {
 	save("complete, 1 reading, 0 gaps", "CUT to fit: was complete, 2 readings", "NOT KEPT: no time", "Saved 2 answers", "2 of 2 files verified", "1 of them NOT WHOLE")
 
 	whole, cut := log.Actions[0], log.Actions[1]
+	text, _ := proof.KeptText(records[whole.Kept], public)
+	if err := files.Write(filepath.Join(dir, keptFileName(whole)), append([]byte("\ufeff"), text...)); err != nil { // an editor has saved it
+		t.Fatal(err)
+	}
 	records[whole.Kept] = kept.Record{Head: records[whole.Kept].Head}
 	save("SUMMARY ONLY", "1 of them NOT WHOLE") // the summary has not replaced the last copy
 

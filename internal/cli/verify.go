@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -128,6 +129,9 @@ func (v *verification) check(path string) error {
 		*proof.KeptVerdict
 	}
 	text, err := readUpTo(path, proof.MaxSize)
+	if len(text) <= proof.MaxSize { // a longer one has been cut, and must stay too long
+		text = bytes.TrimPrefix(text, []byte("\ufeff")) // as some editors save it
+	}
 	if err == nil && proof.IsKept(text) {
 		outcome.KeptVerdict, err = verifyKept(path, text, v.public)
 	} else if err == nil {
