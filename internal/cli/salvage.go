@@ -22,8 +22,9 @@ func salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "salvage DIR --out FILE",
 		Short: "Read the stores of a machine that has outlived its network, for 'levee import'",
-		Long: `Write the readings and revisions of every store under DIR to the new file FILE.
-Stop 'levee up' there first. This needs no key, and changes nothing in DIR.
+		Long: `Write the readings and revisions of every store under DIR to the new file FILE,
+and a control store's kept answers into the directory FILE.kept.
+Stop 'levee up' there first. This needs only DIR, and changes nothing in it.
 
 Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 2 usage.`,
 		Example: "  levee salvage /var/lib/levee --out east-2.salvage",
@@ -44,10 +45,11 @@ Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 
 			return err
 		}
 		var damage error
+		keptDir, answers := *out+".kept", map[string]bool{}
 		err = salvage.Write(*out, first, func(w *salvage.Writer) error {
 			for _, store := range stores {
 				w.Batches, w.Segments = 0, 0
-				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store)); err != nil {
+				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store), salvageKept(store, keptDir, answers)); err != nil {
 					damage = errors.Join(damage, fmt.Errorf("%s could not all be read, so keep it, and salvage its neighbours too: %w", store, err))
 				}
 				cmd.Printf("%s: %d batches and %d segments\n", store, w.Batches, w.Segments)
@@ -61,6 +63,9 @@ Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 
 			return err
 		}
 		cmd.Printf("Wrote them and %d revisions. Give the file to the restored network with:\n  levee import %s --dir AUTHORITY\n", len(first.Revisions), *out)
+		if len(answers) > 0 {
+			cmd.Printf("Wrote %s into %s. Keep that for 'levee verify', since they are not imported.\n", count(len(answers), "kept answer"), keptDir)
+		}
 		if damage != nil {
 			return exitError{3, damage}
 		}

@@ -2,6 +2,7 @@ package kept
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"maps"
@@ -87,6 +88,20 @@ func (s Store) Get(id string) (r Record, found bool) {
 		}
 	}
 	return r, true
+}
+
+// Every gives each record with entries to take, unchecked, from a store that may be damaged. It goes on after a failure, and returns one.
+func Every(scan func(from, to []byte, visit func(key, value []byte) bool) error, take func(Record) error) (failure error) {
+	heads := map[string]codec.Signed{}
+	damage := scan([]byte(entryTable), disk.End([]byte(entryTable)), func(key, e []byte) bool {
+		heads[string(key[len(entryTable):])] = slices.Clone(e[1:])
+		return true
+	})
+	more := scan([]byte(bodyTable), disk.End([]byte(bodyTable)), func(key, body []byte) bool {
+		failure = cmp.Or(failure, take(Record{heads[string(key[len(bodyTable):])], slices.Clone(body)}))
+		return true
+	})
+	return cmp.Or(damage, more, failure)
 }
 
 // Digests has one for each of some prefixes or ids.

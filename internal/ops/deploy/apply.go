@@ -331,7 +331,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err != nil {
 		return err
 	}
-	c.tell(ctx, w, c.answering(hosts), settled)
+	c.tell(ctx, w, c.answering(hosts), c.spent(ctx, w, settled))
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}

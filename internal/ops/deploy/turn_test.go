@@ -40,8 +40,8 @@ func TestAQuorumOutlastsLostDisks(t *testing.T) {
 		"added nodes, before that":    {q.checkStorage(votes{0: {Storage: []int{4, 5, 6, 7, 8, 9}}}, 1), false},
 		"all copies":                  {q.checkShared(votes{0: {}, 1: {}}), true},
 		"a record on one replica":     {q.checkShared(votes{0: {}, 1: {Unshared: []int{3}}}), false},
-		"the same kept answers": {q.checkShared(votes{0: {Kept: map[string][]byte{"2027": {1}}}, 1: {Kept: map[string][]byte{"2027": {1}}}}), true},
-		"an answer on one replica": {q.checkShared(votes{0: {Kept: map[string][]byte{"2027": {1}}}, 1: {Kept: map[string][]byte{"2027": {2}}}}), false},
+		"the same kept answers":       {q.checkShared(votes{0: {Kept: map[string][]byte{"2027": {1}}}, 1: {Kept: map[string][]byte{"2027": {1}}}}), true},
+		"an answer on one replica":    {q.checkShared(votes{0: {Kept: map[string][]byte{"2027": {1}}}, 1: {Kept: map[string][]byte{"2027": {2}}}}), false},
 	} {
 		if (tc.err == nil) != tc.enough {
 			t.Errorf("%s: %v", name, tc.err)

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/files"
+)
+
+// salvageKept writes a store's kept answers into dir, as 'levee actions --save' would, and adds their ids to written.
+func salvageKept(store, dir string, written map[string]bool) error {
+	key := sync.OnceValues(func() (ed25519.PublicKey, error) { return deploy.AuthorityKeyIn(filepath.Join(store, "..")) })
+	err := pebbledisk.Read(store, func(scan pebbledisk.Scanner) error {
+		return kept.Every(scan, func(r kept.Record) error {
+			authority, err := key()
+			if err == nil {
+				err = r.Check(authority)
+			}
+			if err != nil {
+				return err
+			}
+			action := r.Open().Action
+			if written[action.Kept] {
+				return nil
+			}
+			text, err := proof.KeptText(r, authority)
+			if err := cmp.Or(err, os.MkdirAll(dir, 0o700)); err != nil {
+				return err
+			}
+			if err := files.Write(filepath.Join(dir, keptFileName(action)), text); err != nil {
+				return err
+			}
+			written[action.Kept] = true
+			return nil
+		})
+	})
+	if len(written) > 0 {
+		err = errors.Join(err, files.Sync(dir))
+	}
+	if err != nil {
+		return fmt.Errorf("its kept answers are not all written: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,13 @@
+# Three routine steps deleted the last copy of a kept answer
+
+**How it showed.** On real processes, by the runbooks, each with status 0:
+
+- Control 0 was down while 600 large answers were kept. `levee grow --replicas 1`, as soon as it was ready again, left only the summaries of 131.
+- A network's only control process was moved while notes came five a second. One of them kept only its summary.
+- After a restore, `salvage` and `import`, the runbook said to delete the old directory. It had the only copy of each answer since the backup.
+
+**Cause.** All three took it that storage, or the salvage file, has whatever a control store has. Kept answers are the first thing of which that is untrue. A first try at the removal, with 3,000 small answers, lost none: they were fetched before the process was ready.
+
+**Fix.** A vote on a change of the plan has the digests of its kept answers, and no replica is removed until those of each shard agree. `levee status` shows a process that is still fetching. A lone process's old folder stays while the log names an answer that the network lacks. `salvage` writes a control store's answers as files.
+
+**Tests.** `TestAQuorumOutlastsLostDisks`, `TestAVoteShowsWhichAnswersAreKept`, `TestAProcessIsBehindUntilItHasFetchedWhatItMissed` and `TestALoneControlProcessLeavesItsStoreToSalvageWhileAnAnswerIsLacking`.
