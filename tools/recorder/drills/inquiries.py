@@ -101,7 +101,10 @@ def old_decisions(r: Run) -> None:
     r.sleep(3)
     r.fault("rollback control 1", "restart control 1")
     r.whole()
-    r.at(240)
+    r.at(250)
+    then = json.loads(fetch(r, 0, next(a for a in with_answers(r, 0) if a["subject"] == "the levee"))["body"])
+    now = r.read(0, "/v1/readings?" + then["kept"]["query"])
+    r.expect("drill", "the readings of a kept answer have expired", then["readings"] and now.get("readings") == [], now.get("subregions"))
     r.fault("wipe control 0", "restart control 0")
     r.whole()
     r.operating = False
