@@ -19,6 +19,16 @@ def met(rec: Record, rule: Json, n: int, t: int, acked_by: float) -> bool:
     return beyond >= rule.get("count", 1) + 3 and beyond >= 1.15 * rule.get("share", 0) * everything
 
 
+def owed(rec: Record, rule: Json, n: int, sent: int) -> bool:
+    """Whether a list that was asked for once the drill had settled must show a danger: by the rule for the end, or that for 10 s."""
+    tick = sent // 2000 * 2000
+    return met(rec, rule, n, tick - 10000, tick - 8000) or any(met(rec, rule, n, t, rec.settled - 10000) for t in moments(rec))
+
+
+def moments(rec: Record) -> range:
+    return range(rec.start, int(min(rec.backup, rec.settled - 10000)), 10000)
+
+
 def danger(rec: Record) -> None:
     """A rule that is met has an alarm soon, and for as long as it is met."""
     rule_sets = [(e["s"], [r for r in body["rules"] if "within" not in r and "above" in r]) for e, body in rec.lists("/v1/rules")]
@@ -47,7 +57,7 @@ def danger(rec: Record) -> None:
             dangers[c][n] = truly and (now or dangers[c].get(n))
         if sent > rec.settled:
             for n in subregions:
-                gravest = max(standing(n, t, rec.settled - 10000) for t in range(rec.start, int(min(rec.backup, rec.settled - 10000)), 10000))
+                gravest = max(standing(n, t, rec.settled - 10000) for t in moments(rec))
                 got = max(
                     [level.get(h["level"], 0) for a in alarms if a["kind"] == "danger" and n in a["affected"] for h in a.get("history", []) + [a]], default=0
                 )

@@ -209,8 +209,11 @@ def a_flood_has_no_alarm(c: Record) -> Spoiled:
     )
     if max(flooded.values(), default=0) < 11:
         return None  # The default rules count 8, and the judge wants 3 to spare.
+    rules = [x for _, body in whole_lists(c, "/v1/rules")[-1:] for x in body["rules"] if "above" in x]
     for e, body in whole_lists(c, "/v1/alarms"):
         if e["s"] > c.settled and "?" not in e["path"] and c.backup - c.start > 120000 and any(a["kind"] == "danger" for a in body["alarms"]):
+            if min((x.get("count", 1) for x in rules), default=0) > 8 and not any(danger.owed(c, x, n, e["s"]) for x in rules for n in flooded):
+                return None  # This drill's own rules count more, and its flood has yet to meet them with the judge's margin.
             return [edited(e, dict(body, alarms=[a for a in body["alarms"] if a["kind"] != "danger"]))]
     return None
 
