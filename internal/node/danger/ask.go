@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"reflect"
 	"slices"
 	"time"
 
@@ -159,8 +158,13 @@ func SameClass(a, b api.Threshold) bool {
 	return a.Kind == b.Kind && (a.Above == nil) == (b.Above == nil) && (a.Below == nil) == (b.Below == nil)
 }
 
-// Same reports whether two rules have the same contents.
-func Same(a, b api.Threshold) bool { return reflect.DeepEqual(a, b) }
+// Same reports whether two rules have the same contents. It is asked of every record of an open alarm, many times a second.
+func Same(a, b api.Threshold) bool {
+	equal := func(x, y *float64) bool { return x == y || x != nil && y != nil && *x == *y }
+	limits := equal(a.Above, b.Above) && equal(a.Below, b.Below) && equal(a.Rise, b.Rise)
+	a.Above, a.Below, a.Rise = b.Above, b.Below, b.Rise
+	return limits && a == b
+}
 
 func asGrave(a, b api.Threshold) bool { return a.Level == b.Level || a.Level == api.LevelAction }
 

@@ -2,6 +2,7 @@ package danger_test
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -186,5 +187,28 @@ func TestAFloodWithNoPlacesAsksOnlyForARuleThatNeedsMoreOfIt(t *testing.T) {
 		if asks, _ := rule(t, tc.Threshold).Uncovered(c, 0, second(500)); len(asks) != tc.asks {
 			t.Errorf("%v: %+v", tc.Threshold, asks)
 		}
+	}
+}
+
+func TestRulesThatDifferInAnyFieldAreNotTheSame(t *testing.T) {
+	whole := func() api.Threshold {
+		return api.Threshold{Kind: "pressure", Level: api.LevelAction, Above: new(1.0), Below: new(2.0), Rise: new(0.0), Share: 0.5, Count: 3, Over: 4, Within: 5}
+	}
+	higher := whole()
+	if *higher.Above++; !danger.Same(whole(), whole()) || danger.Same(whole(), higher) {
+		t.Error("limits are not compared by value")
+	}
+	for i := range reflect.TypeFor[api.Threshold]().NumField() {
+		other := whole()
+		if reflect.ValueOf(&other).Elem().Field(i).SetZero(); danger.Same(whole(), other) {
+			t.Errorf("field %d makes no difference", i)
+		}
+	}
+}
+
+func BenchmarkSame(b *testing.B) {
+	x, y := api.Threshold{Kind: "pressure", Above: new(80.0), Count: 9}, api.Threshold{Kind: "pressure", Above: new(80.0), Count: 9}
+	for b.Loop() {
+		danger.Same(x, y)
 	}
 }
