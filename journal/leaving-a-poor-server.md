@@ -22,3 +22,9 @@ A query should pause for at most 1 s under any one control fault, and a stream f
 | Ask it if fewer bytes come in the first 180 ms than earlier answers brought in that time | Kept. If the slow answer wins anyway, the client expects less, so its own narrow link costs one repeat |
 
 When the two sites were narrowed in turn, 12 s apart, queries still took up to 5.9 s.
+
+**The allowance for the backhaul** made a query wait 580 ms for its first server, and the second then took up to 520 ms to take over. The client now waits only twice its usual answer, and at least 450 ms.
+With 300 queries a second and 23 s between faults, the slowest query took 0.68 to 0.88 s in four narrow faults, 0.72 to 0.97 s in four lossy ones, and 0.88 and 1.11 s in two distant ones.
+
+With 8 s between faults it is still up to 5.4 s. The imitated narrow link goes on holding the replicas' own connection for up to 10 s after it is mended, so that site still limps when the other fails.
+Counting a site as mended by its probes alone was not built: a link that drops its excess passes most probes, so the site would flap.

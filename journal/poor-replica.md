@@ -48,7 +48,7 @@ The narrow and the lossy run still broke the checker's rule, which counts second
 
 ## What is left
 
-- Beside a lossy site at full size, flooded subregions are still `unavailable` now and then until 8 s after the fault (10 parts in one run). The poor process knew its standing only after 9.5 s. The shared window was not the whole cause, and the rest is not traced.
+- For its first second or two, a poor site can give `unavailable` answers that bear no mark.
 - A site that has just mended can go on limping for 10 s if the other then turns poor.
 
 ## What later testing changed
@@ -59,3 +59,5 @@ The narrow and the lossy run still broke the checker's rule, which counts second
 | A lossy site narrowed the window that it shared with the sound one | A session that loses 8 in 100 more than another has its own | 422 of 500 batches of 6 KB in time | 500 |
 | A limping process that had been stranded gave `complete` answers the status 503 | Only `unavailable` ones get it | 98 breaches in one run of alternating faults | 0 in two |
 | The client held a limping server's whole answer while it waited for the other. And one short slow answer made it take any trickle for usual | It takes that answer, and forgets the usual pace slowly. These were not timed apart | Worst wait 4.2 s in that run | 1.7 s and 2.6 s |
+| A lossy site learnt its standing only from its replica's measurement, which took up to 9.5 s to come. Clients kept its `unavailable` answers | It marks those once its own probes are well beyond their usual round trip. A replica's silence starts the measurement too | About 10 breaches at full size | 0, though one run before this change had none either |
+| Behind a narrow site, nodes learnt a round trip of 30 s, and kept to it once the link was mended | Beyond 3 s, a session sends an empty packet every 3 s, and one quick sample replaces the mean. A threshold of 1 s wiped a true mean at 48 kbit/s | No records for 25 s, which I had put down to the empty replica | Within 5 s |

@@ -29,4 +29,23 @@ With 500 viewers asking one core for answers of 900 KB, the duty engineer's p99 
 ## Limits
 
 - The first burst meets no limit, since a shortage takes three samples to see. That is the likely cause of the collapses in the table.
-- After those the network did not recover, even with no queries. That was not tried again. Sensors resend, and the storage processes' share rose from 0.27 to 0.42 of the core. A higher priority for the control processes did not end it within a minute.
+- With the simulated field on the same core, a collapse can outlast its cause: see below.
+
+## After a collapse
+
+`levee up peak` ran on one core, on tmpfs, with 300 queries a second. Three busy loops took three quarters of that core for 30 s. Each row is one run on a loaded machine.
+
+| Subregions | The field's processes | Answers again, after the loops end | With `deadline.slack` |
+|---|---|---|---|
+| 80 | On that core, with other work too | 21 s | 6 s |
+| 100 | On that core | Not within 70 s | After 15 to 25 s, but it relapses for as long as it was watched, 90 s |
+| 130 | On other cores | Not within 50 s | 55 s |
+
+I guessed that probes kept the machine full: a late reply drew one every 20 ms for all of a grace of 4 s. Replicas that heard each other late also both led every node.
+The slack ends both. With 3,000 queries a second and no loops, it took the answers from 23 a second to 182. The two were not measured apart.
+
+But a profile of the collapse showed mostly real batches. Sensors that get no receipt resend, which took the simulated field from 0.35 of a core to 1.7. A real field costs the servers nothing.
+A starved machine's storage nodes can still raise `node-down` alarms, since they do not answer for over 4 s.
+
+Reports that wait for the CPU look like a fast clock. A round in which the process was short of CPU for over 5 s now gives no such verdict. That was found by reading: none of these runs refused a query for its clock.
+A backlog at the end of an outage can still give that verdict for about 3 s.

@@ -37,6 +37,7 @@ With `--seed 40213 --subregions 68` the three took 5.9, 5.0 and 5.6 s. There wer
 ## What it costs
 
 The simulated sensors lose their routes and the witness records that they held. With three upgrades in two and a half minutes, 96.3% of readings had two witnesses within a minute (94.5% with 68 subregions), which misses that guard's 98%.
+The truth log shows why: the readings of the last 2 s before each halt, and of the halt itself, have almost no witnesses, and those of 5 s earlier or later have theirs. That is about 4 s of readings for each upgrade, so one upgrade in ten minutes would cost 0.7%.
 15% of the answers were `gaps-explained`, and those gaps closed. Carrying a sensor's memory over would make all of it a stored format, for something that real sensors never go through.
 
 A supervisor that passes its trial and then crashes cannot go back by itself. The operator installs the old program, and starts it.

@@ -20,7 +20,7 @@ const [lateSpell, lateAlike] = [2000, 250];
 
 const behind = 'The link is too slow: what it brings is no longer the present.';
 
-/** Tells how much later a stream's labels come than they could, whatever the server's clock says. The Go client has the same rule. */
+/** Tells how much later a stream's labels come than they could, whatever the server's clock says. The Go client has much the same rule. */
 class Lateness {
   /** When the response began. The first label had been made by then, so the wait for it counts as late. */
   began = performance.now();
