@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/url"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
@@ -31,6 +32,21 @@ func (s *Server) resolveStretches(params url.Values) error {
 	}
 	params.Set("subregions", subregions.String())
 	return nil
+}
+
+// whileMeansTheSame returns a test, for one goroutine, of whether the stretches in a list of subregions are as they are now.
+func (s *Server) whileMeansTheSame(text string) func() bool {
+	checked := s.Plan.InForce()
+	was, _ := checked.Stretches.Parse(text) // the caller refuses a bad one
+	return func() bool {
+		if inForce := s.Plan.InForce(); inForce != checked {
+			if now, _ := inForce.Stretches.Parse(text); !slices.Equal(now, was) {
+				return false
+			}
+			checked = inForce
+		}
+		return true
+	}
 }
 
 // subregions reads the optional parameter of that name.

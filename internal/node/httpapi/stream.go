@@ -30,6 +30,7 @@ func (s *Server) stream(c *call) error {
 		params.Del("client")
 		params.Del("duty")
 	}
+	sameStretches := s.whileMeansTheSame(params.Get("subregions"))
 	if err := s.resolveStretches(params); err != nil {
 		return err
 	}
@@ -44,9 +45,10 @@ func (s *Server) stream(c *call) error {
 		return err
 	}
 	// One that names no subregions ends when more begin, so that its client asks again and gets those too.
+	// So does one whose stretch is redefined.
 	tokenIsGood := s.stillAllowed(c)
 	allowed := func() bool {
-		return tokenIsGood() && (len(q.Subregions) > 0 || s.Plan.SubregionsAt(s.Now()) == existing)
+		return tokenIsGood() && sameStretches() && (len(q.Subregions) > 0 || s.Plan.SubregionsAt(s.Now()) == existing)
 	}
 	conn, next, err := r.begin(c, allowed)
 	if conn == nil {

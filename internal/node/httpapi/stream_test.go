@@ -18,6 +18,7 @@ import (
 	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -255,4 +256,32 @@ func TestAReadingTooLateForTheWindowIsSentFromAnyShard(t *testing.T) {
 			t.Errorf("control %d sent %+v", control, late)
 		}
 	}
+}
+
+func TestAStreamOfAStretchBeginsAgainWhenThatIsRedefined(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	wider, labels, parts := api.Stretches{{Name: "Pump house", Subregions: api.Span(2, 4)}}, 0, 0
+	for e := range w.client(0).EventsAt(ctx, "/v1/readings/stream?kind=pressure&last=40s&subregions=Pump+house") {
+		if e.Answer != nil {
+			parts = len(e.Answer.Subregions)
+		}
+		if e.Label == nil {
+			continue
+		}
+		switch labels++; {
+		case labels == 1:
+			w.reviseAsRoot(revision.Change{Amend: &roster.Amendment{Edition: 1, Stretches: &wider}})
+		case parts == 3:
+			if e.Label.Missed == nil || !slices.Contains(e.Label.Missed.Subregions, 2) {
+				t.Errorf("it has missed %+v", e.Label.Missed)
+			}
+			return
+		case labels > 20:
+			t.Fatal("it still has the old subregions")
+		}
+	}
+	t.Error("the stream ended")
 }
