@@ -6,4 +6,4 @@
 
 **Fix.** The stream ends when its names come to mean other subregions. Its id is then another query's, so the next stream says what was missed.
 
-**Test.** `TestAStreamOfAStretchBeginsAgainWhenThatIsRedefined`.
+**Test.** `TestAStreamOfAStretchEndsWhenThatIsRedefined`.

@@ -258,30 +258,31 @@ func TestAReadingTooLateForTheWindowIsSentFromAnyShard(t *testing.T) {
 	}
 }
 
-func TestAStreamOfAStretchBeginsAgainWhenThatIsRedefined(t *testing.T) {
+func TestAStreamOfAStretchEndsWhenThatIsRedefined(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	wider, labels, parts := api.Stretches{{Name: "Pump house", Subregions: api.Span(2, 4)}}, 0, 0
-	for e := range w.client(0).EventsAt(ctx, "/v1/readings/stream?kind=pressure&last=40s&subregions=Pump+house") {
-		if e.Answer != nil {
-			parts = len(e.Answer.Subregions)
-		}
-		if e.Label == nil {
-			continue
-		}
-		switch labels++; {
-		case labels == 1:
-			w.reviseAsRoot(revision.Change{Amend: &roster.Amendment{Edition: 1, Stretches: &wider}})
-		case parts == 3:
-			if e.Label.Missed == nil || !slices.Contains(e.Label.Missed.Subregions, 2) {
-				t.Errorf("it has missed %+v", e.Label.Missed)
+	req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, w.web[0].URL+"/v1/readings/stream?kind=pressure&last=40s&subregions=Pump+house", nil))
+	req.Header.Set("Authorization", "Bearer "+viewerToken)
+	resp, err := w.web[0].Client().Do(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	lines := bufio.NewReader(resp.Body)
+	goesOnAfter := func(a roster.Amendment) bool {
+		w.reviseAsRoot(revision.Change{Amend: &a})
+		for changed := w.now().Stamp(); ; {
+			line, err := lines.ReadString('\n')
+			var l api.Labeling
+			if err != nil || json.Unmarshal([]byte(strings.TrimPrefix(line, "data: ")), &l) == nil && l.Asked > changed {
+				return err == nil
 			}
-			return
-		case labels > 20:
-			t.Fatal("it still has the old subregions")
 		}
 	}
-	t.Error("the stream ended")
+	if !goesOnAfter(roster.Amendment{Edition: 1, Remind: time.Hour}) {
+		t.Error("another setting has ended it")
+	}
+	if goesOnAfter(roster.Amendment{Edition: 2, Stretches: &api.Stretches{{Name: "Pump house", Subregions: api.Span(2, 4)}}}) {
+		t.Error("it goes on with the old subregions")
+	}
 }
