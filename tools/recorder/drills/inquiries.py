@@ -60,6 +60,7 @@ def decisions(r: Run) -> None:
     r.spawn(inquirer, r)
     r.at(75)
     r.fault("kill storage 3", "kill storage 4")
+    decide(r, 2, "2-5")  # before they are seen to be down
     r.sleep(8)
     for replica in range(4):
         decide(r, replica, "2-5")
