@@ -49,3 +49,21 @@ So the two queries do take CPU from the action where cores are short.
 
 - The proofs' check for times finer than a millisecond refused a file whose operator's comment began with such a time.
 - `levee actions` would have failed on a wrong clock, since its new request was refused where the log is served.
+
+## Tried by a model that had not written it
+
+All on two cores and tmpfs, beside other networks, so the figures are rough.
+
+| Trial | Result |
+|---|---|
+| Removing a replica, moving a lone one, and salvaging | [Each lost answers](bugs/last-copy-of-a-kept-answer.md) |
+| A late danger whose peak is over a day old (read in the code) | Its answer covered only the last day. It now covers the peak's |
+| Clocks off by 6 s to 40 days; twins wiped in turn; both moved; a store of 0.4.0 | None was lost. Old actions name no answer |
+| About 30 edited or swapped files | No false answer passed. A byte order mark was refused, and now passes. `verify` cannot notice that a file is gone from a directory |
+| A start with 3,000 answers, and with 20,000 | 0.3 s of CPU, and 0.4 to 0.65 s. Ready in about 2 s either way |
+| 16 idle control processes, with 1,800 answers | Comparing had none of the 98 samples in a profile of one. Each sends one request in 5 s, so it does not grow with the square |
+| 1,000 notes there | 23 ms of control CPU each in all, and 46 ms with an answer. Its copies do grow with the processes |
+| 500 notes in 2 s about a flood, on one shard | All kept. Of 500 about the whole levee's pressure, 8 were not |
+| 400 acknowledgements at once on the 16, whose cores were 90% busy before | Sent to one process, all were kept. By the Go client, 21 to 135 were, in four tries, and in one the client gave up on an action too |
+
+The last is left. A process that is short of CPU holds queries back so that readings come first, and these are queries. Exempting them could cost a flood's readings, since one may list 500,000 rows.

@@ -48,3 +48,18 @@ The machine had 32 cores and a load average of 35 to 50, so the times here are r
   subregions, against 0.15% in `storm`. At 2 subregions it sits just under 1%.
 - A bad `--listen` or `--webhook` value ends `up` with status 1 rather than 2. The message names the cause.
 - A broken promise is status 3 from `check` and `bench`, and 1 from `sim`. Each says so in its help.
+
+## A second trial, of the shortened manual
+
+Model-run, on two cores and tmpfs, by a model that had written neither the manual nor the product. It had read the code of kept answers.
+It followed the storm night, installed six machines as directories and loopback addresses, and then backed up, restored, salvaged and imported.
+It used 9 subregions for 60 and `cp -a` for `rsync`, and did not try systemd. In the console it pressed only **Readings**. Every command worked as written.
+
+| Found | Change |
+|---|---|
+| Before the end of `--start-in`, the installation's last step shows every storage node as `impaired` | The page says so |
+| After the import, the time since the backup was still `unavailable`, as only another page said | The step says that it is never `complete` |
+| "You can delete the old directory" destroyed the answers kept since the backup | [`salvage` writes them](bugs/last-copy-of-a-kept-answer.md) |
+| To get a backup's kept answers, one had to run a copy of every machine, at the real addresses | `salvage` reads them from a restored directory that has never run |
+| The storm night named neither *Where is it worst?* nor the command that saves what was known | It names both |
+| One paragraph on changing machines repeated the table above it | Deleted |
