@@ -152,7 +152,7 @@ func (s *sent) takeAck(now steady.Time, a ack, w *window) {
 				s.trip, w.freeAt = roundTrip{}, min(w.freeAt, now)
 			}
 			s.trip.add(min(took, 2*s.trip.longest()+steady.Moment)) // a peer's pause must not pass for a slow link
-			s.delay.add(now, a.arrival-millis(p.firstAt), w.memory())
+			s.delay.add(now, a.arrival-millis(p.firstAt), w.bytes == leastWindow)
 		}
 		w.acked(p.size(), s.delay.queued(), p.pressing)
 	}

@@ -41,15 +41,6 @@ func (w *window) acked(size int, queued time.Duration, pressing bool) {
 // drops its excess without queueing it, the window settles where a seventh are lost.
 func (w *window) lost(size int) { w.change(-size) }
 
-// memory returns how long the delay of an empty link is remembered. That outlasts most backlogs.
-// But a delay that stands while the window is at its least is no queue of this End's: the way has become longer.
-func (w *window) memory() time.Duration {
-	if w.bytes == leastWindow {
-		return steady.Lapse
-	}
-	return 2 * steady.Seldom
-}
-
 // pace lets a packet, or a millisecond's worth, go early, since timers are no finer.
 func (w *window) pace(now steady.Time, size int, trip time.Duration) {
 	timeFor := func(bytes int) time.Duration { return trip * time.Duration(bytes) / time.Duration(w.bytes) }
@@ -64,20 +55,36 @@ type delay struct {
 	empty  steady.Least
 	// jitter is the mean step from one sample to the next, as in RFC 3550. A queue changes slowly, so it adds little to that.
 	jitter time.Duration
+	// stillSince is when the delay last jumped.
+	stillSince steady.Time
 }
 
 // millis is a time as an ack gives it.
 func millis(t steady.Time) uint16 { return uint16(time.Duration(t).Milliseconds()) }
 
 // add takes a packet's arrival less its departure, which wraps round.
-func (d *delay) add(now steady.Time, took uint16, memory time.Duration) {
+func (d *delay) add(now steady.Time, took uint16, narrowest bool) {
 	sample := d.latest[0] + time.Duration(int16(took-millis(steady.Time(d.latest[0]))))*time.Millisecond
 	if !d.empty.Known() {
 		d.latest = [...]time.Duration{sample, sample, sample}
 	}
-	d.jitter += (min((sample-d.latest[0]).Abs(), mostJitter) - d.jitter) / 16
+	step := (sample - d.latest[0]).Abs()
+	if step > targetQueue {
+		d.stillSince = now
+	}
+	d.jitter += (min(step, mostJitter) - d.jitter) / 16
 	d.latest = [...]time.Duration{sample, d.latest[0], d.latest[1]}
-	d.empty.Add(now, sample, memory)
+	d.empty.Add(now, sample, d.memory(now, narrowest))
+}
+
+// memory returns how long the delay of an empty link is remembered. That outlasts most backlogs.
+// But a delay that stands still while the window is at its least is no queue of this End's: the way has become longer.
+// On a link so narrow that even the least window is a queue, the delay jumps with each packet's size and place.
+func (d *delay) memory(now steady.Time, narrowest bool) time.Duration {
+	if narrowest && now.Sub(d.stillSince) >= 2*steady.Lapse {
+		return steady.Lapse
+	}
+	return 2 * steady.Seldom
 }
 
 // queued leaves out what jitter explains: even the least of a few samples is later than the least of all by about that much.

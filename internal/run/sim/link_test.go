@@ -127,6 +127,16 @@ faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
 	if min(receipt, row) < 0 || max(receipt, row) > len(old)/2 {
 		t.Errorf("of %d old readings, %d cross before a fresh one gets its receipt, and %d before one is shown", len(old), receipt, row)
 	}
+	// The recovery lasts. So narrow a link still costs an answer now and then.
+	var asked, unavailable int
+	for at := repair + 4*time.Minute; at < repair+9*time.Minute; at += 5 * time.Second {
+		if asked++; s.ask(at, struck).Label == api.Unavailable {
+			unavailable++
+		}
+	}
+	if 20*unavailable > asked {
+		t.Errorf("%d of %d later answers are unavailable", unavailable, asked)
+	}
 }
 
 // After a power cut the nodes keep to their dead sessions for a while, and no control process can call them.
