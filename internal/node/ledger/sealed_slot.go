@@ -20,6 +20,8 @@ type openedInterval struct {
 	source
 	segment.Interval
 	*summary
+	// packed is kept, since to reach it in a segment takes parsing all its notes.
+	packed segment.Packed
 	// rows are those of sensor, if they are not nil.
 	sensor roster.SensorID
 	rows   []datedRow
@@ -116,20 +118,20 @@ func (l *Ledger) readKind(from source, period roster.Period) *page {
 }
 
 // find returns some sensors' rows of some periods, or nil if they cannot be read.
-func (o *openedInterval) find(h *history, wanted func(roster.SensorID) bool, periods run) (found []datedRow) {
+func (o *openedInterval) find(h *history, wanted func(roster.SensorID) bool, periods run) []datedRow {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	h.withReadings(o.source, o.Interval, o.summary, func(packed segment.Packed) {
-		b, all := &s.block, []datedRow{}
-		err := packed.Each(b, wanted, func() {
-			s.chosen = everyReading
-			all = appendChosen(all, h.plan, b, keepWithin(s.chosen[:b.Count], b.Periods(), int64(periods.First), int64(periods.Last)), o.First)
-		})
-		if err == nil {
-			found = byTime(all)
-		}
-	})
-	return found
+	if o.packed == nil {
+		h.withReadings(o.source, o.Interval, o.summary, func(packed segment.Packed) { o.packed = slices.Clone(packed) })
+	}
+	b, all := &s.block, []datedRow{}
+	if o.packed == nil || o.packed.Each(b, wanted, func() {
+		s.chosen = everyReading
+		all = appendChosen(all, h.plan, b, keepWithin(s.chosen[:b.Count], b.Periods(), int64(periods.First), int64(periods.Last)), o.First)
+	}) != nil {
+		return nil
+	}
+	return byTime(all)
 }
 
 func (o *openedInterval) page(plan *roster.Plan, period roster.Period, found []datedRow) *page {
