@@ -14,7 +14,7 @@ In a flood the basic query printed 3,661 lines. None said where the levee was wo
 
 ## The trend
 
-The [series' line](rates-of-rise.md) goes through all of a subregion's readings, so it falls when the sensors on wet ground drown. A place's rate gives each 16 m of ground its own level, or each sensor, whichever leaves the smaller margin.
+The [series' line](rates-of-rise.md) went through all of a subregion's readings, so it fell when the sensors on wet ground drowned. A place's rate gives each 16 m of ground its own level, or each sensor, whichever leaves the smaller margin.
 
 `go test ./internal/node/ledger -run xx -bench Trends -benchtime 5x` makes 1,000 subregions of each kind. Cells are the percent of reporting sensors in a place called rising, steady, falling and unclear.
 The last column has both the levels and the division into places. Only the levels are at work where the deepest sensors die, since nothing is divided there.
@@ -66,4 +66,7 @@ Sums kept for each page would spare most of that reading, and were not tried.
 
 ## What is left
 
-A minute into a small boil, 39% are a place of their own, and half of those are still called steady. After 90 s it is 90% and 5%.
+A minute into a small boil, 37% are a place of their own, and 90% after 90 s. The others are part of a subregion whose mean is steady.
+
+Half of those places were at first called steady, by a window of 4 to 16 minutes. Now the shortest window must itself rule out 10 a minute, which leaves 1 boil in 400.
+The price is that a place of under about 30 sensors is mostly `unclear`, however long it has stood still. No fewer are called rising.

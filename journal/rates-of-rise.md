@@ -62,6 +62,23 @@ The highest reading was often the seepage's, somewhere else, and a short length 
 
 The last is built: a false rise would stay in `fastest` for good, and `unclear` misleads nobody.
 
+## Sensors that drown
+
+One line through all readings falls when the high ones stop. [Places](latest.md) avoid that with a level for each spot or sensor, a `rate.Panel`. That needs the rows, and a month's steps have only totals.
+
+Totals do show how far the readings' mean time is from the middle of their window. Lost sensors that read `d` above the rest tilt the line by `d` times that offset, over the variance of the times. The margin now allows for a `d` of four deviations, beyond half a margin that calm needs.
+A series' own rate is then made again by a Panel, and an alarm's always is. A `rise` rule takes the Panel's slope if that is clear and greater, so it loses no alarm.
+
+| 30% of the sensors, 45 kPa higher, drowned 90 s ago | One line | Wider margin (steps) | Panel |
+|---|--:|--:|--:|
+| Still water called falling: a series | 98% | 0, all unclear | 0, and 99.5% steady |
+| The same in an alarm | 89% | | 0 |
+| A rise of 8 a minute called rising: a series | 34% | 0, all unclear | 100% |
+| It meets `rise: 5` | 0 | | 97% |
+
+These are `-bench Trends` in `ledger` with 400 subregions, and `TestSensorsThatDrownAreNoFall` with 100. Calm, floods, slow rises and ebbs are called as before, to within a point.
+A Panel for every step was not built: each would read up to 32 periods' rows again.
+
 ## What is left
 
 A minute into such a boil, 58% of tries still say steady, and 24% after 80 s. Four minutes after its crest 16% say rising, where 10% did. The rate is also only as new as the alarm's last record.

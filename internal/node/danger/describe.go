@@ -49,7 +49,7 @@ func (r *Rule) Stirring(readings []Reading) bool {
 		parts = 3
 	}
 	if r.Rise != nil {
-		slope, _ := fitOf(readings).Slope()
+		slope, _ := r.fitOf(readings).Slope()
 		return slope >= *r.Rise/float64(parts)
 	}
 	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.all()) })

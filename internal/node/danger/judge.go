@@ -107,7 +107,7 @@ const thinWindow, thinErrors = 0.75, 4
 // A silent slot is no calm one, so it does not thin a share.
 func (r *Rule) Met(readings []Reading) bool {
 	if r.Rise != nil {
-		fit := fitOf(readings)
+		fit := r.fitOf(readings)
 		slope, doubt := fit.Slope()
 		return r.judgeable(fit) && slope >= *r.Rise && (float64(fit.Count()) >= thinWindow*r.usual || slope >= thinErrors*doubt)
 	}
@@ -173,7 +173,7 @@ const riseBlindness = 0.05
 // against it, the rule must still not be met.
 func (r *Rule) Ceased(readings []Reading, silent int) bool {
 	if r.Rise != nil {
-		fit := fitOf(readings)
+		fit := r.fitOf(readings)
 		slope, _ := fit.Slope()
 		return r.judgeable(fit) && slope < *r.Rise/2 && float64(silent) <= riseBlindness*float64(len(readings))
 	}
@@ -186,10 +186,21 @@ func (r *Rule) Ceased(readings []Reading, silent int) bool {
 // judgeable reports whether there are enough readings, over about half the window or more.
 func (r *Rule) judgeable(fit *rate.Fit) bool { return fit.Count() >= r.Count && fit.Covers(r.Window()) }
 
-func fitOf(readings []Reading) *rate.Fit {
+// fitOf returns the line through a window's readings, unless sensors that have drowned hide a clear rise from that.
+func (r *Rule) fitOf(readings []Reading) *rate.Fit {
 	var fit rate.Fit
-	for _, reading := range logged(readings) { // carried ones are the high ones alone, and would fake a rise
+	var end roster.Time
+	readings = logged(readings) // carried ones are the high ones alone, and would fake a rise
+	for _, reading := range readings {
 		fit.Add(rate.Of(reading.Taken, middle(reading.Value)))
+		end = max(end, reading.Taken)
+	}
+	if fit.Uneven() {
+		levelled := panelOf(readings, end, r.Window()/rate.Periods).Newest()
+		slope, _ := fit.Slope()
+		if found := levelled.Rate(); found.Clear() && found.PerMinute > max(0, slope) && r.judgeable(&levelled) {
+			return &levelled
+		}
 	}
 	return &fit
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/rate"
@@ -20,11 +21,7 @@ func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...ap
 		return slices.DeleteFunc(slices.Clone(readings), func(h Reading) bool { return !km.Contains(plan.KM(s, h.X)) })
 	}
 	consider := func(km api.KMRange, counts func(*api.Rate) bool) {
-		latest := rate.Until(end, plan.Period)
-		for _, reading := range in(km, readings) {
-			latest.Add(rate.Of(reading.Taken, middle(reading.Value)))
-		}
-		if found := latest.Rate(); found != nil && counts(found) && (worst == nil || found.Beats(&worst.Rate)) {
+		if found := panelOf(in(km, readings), end, plan.Period).Rate(); found != nil && counts(found) && (worst == nil || found.Beats(&worst.Rate)) {
 			worst = &api.LocalRate{Rate: *found, Subregion: s, KM: km}
 		}
 	}
@@ -36,13 +33,25 @@ func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...ap
 			at := wettest(plan, s, recent, reach)
 			consider(api.KMRange{From: max(km.From, math.Round(1000*(at-reach))/1000), To: min(km.To, math.Round(1000*(at+reach))/1000)},
 				func(near *api.Rate) bool {
-					fast := near.PerMinute > max(api.SteadyWithin, near.Margin/2)
+					fast := rate.LikelyFast(near)
 					rate.AllowForChoice(near)
 					return fast
 				})
 		}
 	}
 	return worst
+}
+
+func panelOf(readings []Reading, end roster.Time, period time.Duration) *rate.Panel {
+	panel, numbers := new(rate.Panel), map[roster.SensorID]int{}
+	panel.Reset(end, period)
+	for _, h := range readings {
+		if _, known := numbers[h.Sensor]; !known {
+			numbers[h.Sensor] = len(numbers)
+		}
+		panel.Add(h.X, numbers[h.Sensor], h.Taken.Stamp(), roster.ValueOf(middle(h.Value)))
+	}
+	return panel
 }
 
 // wettest returns the km around which some readings are furthest above their mean, in sum. In a seepage, the highest single one may be anywhere.
@@ -78,7 +87,7 @@ func (r *Rule) fairSample(readings []Reading) (_ []Reading, end roster.Time) {
 
 // explainRise says what a rise is judged by. Its author may have set the threshold within the noise.
 func (r *Rule) explainRise(s int, readings []Reading) string {
-	fit := fitOf(readings)
+	fit := r.fitOf(readings)
 	slope, _ := fit.Slope()
 	text := fmt.Sprintf("Mean %s in subregion %d changed by %+.1f %s a minute over %v", r.Kind, s, slope, api.Units[r.Kind], r.Over)
 	if found := fit.Rate(); found != nil && !found.Clear() {

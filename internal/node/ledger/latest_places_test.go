@@ -144,23 +144,24 @@ func TestAPlaceWithNoFairSampleOfThePresentHasNoTrend(t *testing.T) {
 	}
 }
 
-// BenchmarkTrends prints the share of the reporting sensors that are in a place of each direction, beside that by a series' one line.
+// BenchmarkTrends prints the share of the reporting sensors that are in a place of each direction, beside that by a series.
 func BenchmarkTrends(b *testing.B) {
 	for _, g := range grounds {
-		byPlace, bySeries, places := map[api.Direction]float64{}, map[api.Direction]float64{}, 0
+		byPlace, bySeries, byStep, places := map[api.Direction]float64{}, map[api.Direction]float64{}, map[api.Direction]float64{}, 0
 		for seed := range b.N {
 			l, plan := walked(200, uint64(100+seed), g.ground)
 			q := latestAt(plan, plan.PeriodStart(walkedPeriods), api.Span(0, 199), query.Latest{ByPlace: true})
 			found := latestOf(b, plan, q, l)
-			q.From, q.To, places = plan.Start, q.Watermark, places+len(found.Places)
+			q.From, q.To, places = plan.Start, q.Watermark-1e6, places+len(found.Places)
 			for _, p := range found.Places {
-				trend, _ := l.Trend(q, query.Stepping{Periods: 100}, p.Subregion, ledger.Standing{Facts: availability.Sound()}, carryOn)
+				trend, _ := l.Trend(q, query.Stepping{Periods: 2}, p.Subregion, ledger.Standing{Facts: availability.Sound()}, carryOn)
 				share := 100 * float64(p.Census.Reporting) / float64(found.Census.Reporting*b.N)
 				byPlace[p.Direction] += share
 				bySeries[trend.Rate.Direction] += share
+				byStep[trend.Steps[len(trend.Steps)-1].Rate.Direction] += share
 			}
 		}
-		fmt.Printf("%s: %.3f places a subregion, %.1f; series %.1f\n", g.name, float64(places)/float64(200*b.N), shares(byPlace), shares(bySeries))
+		fmt.Printf("%s: %.3f places a subregion, %.1f; series %.1f; its last step %.1f\n", g.name, float64(places)/float64(200*b.N), shares(byPlace), shares(bySeries), shares(byStep))
 	}
 }
 
@@ -199,5 +200,20 @@ func BenchmarkBoils(b *testing.B) {
 			}
 		}
 		fmt.Printf("after %v minutes: %.1f\n", minutes, shares(found))
+	}
+}
+
+func TestAYoungBoilsOwnPlaceIsNotSteady(t *testing.T) {
+	l, plan := walked(40, 1, func(_ roster.SensorID, metres, minute float64) float64 {
+		return 50 + when(math.Abs(metres-200) < 15, 35*max(0, minute+1))
+	})
+	found := map[api.Direction]int{}
+	for _, p := range placesOf(t, l, plan, 0) {
+		if p.KM.To-p.KM.From < 0.1 {
+			found[p.Direction]++
+		}
+	}
+	if found[api.Steady]+found[api.Falling] > 0 || found[api.Unclear] == 0 {
+		t.Error(found)
 	}
 }

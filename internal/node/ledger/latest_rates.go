@@ -28,15 +28,16 @@ type placeRater struct {
 	}
 }
 
-// spotCells make a spot of ground, over which the pressure is taken to be even. By default that is 16 m.
-const spotCells = 8
+func (l *Ledger) raterFor(q *query.Query) *placeRater {
+	end := min(q.To, q.Watermark)
+	longest := rate.Until(end, l.plan.Period)
+	return &placeRater{Ledger: l, q: q, from: longest.From(), to: end, numbers: map[uint32]int32{}}
+}
 
 // ratePlaces sets the rate of those of a share's places that may be listed.
 func (l *Ledger) ratePlaces(share *latest.Share, q *query.Query, between func() error) error {
 	places, wanted := share.Places, share.Contenders(l.plan, q.Latest.Top)
-	end := min(q.To, q.Watermark)
-	longest := rate.Until(end, l.plan.Period)
-	pr := placeRater{Ledger: l, q: q, from: longest.From(), to: end, numbers: map[uint32]int32{}}
+	pr := l.raterFor(q)
 	for len(places) > 0 {
 		n := 1
 		for n < len(places) && places[n].Subregion == places[0].Subregion {
@@ -66,7 +67,7 @@ func (pr *placeRater) rate(places []latest.Place) {
 	}
 	pr.readAll(source{places[0].Subregion, pr.q.Kind})
 	for i := range places {
-		places[i].Rate = pr.panels[i].Rate()
+		places[i].Rate = pr.panels[i].PresentRate()
 	}
 }
 
@@ -90,7 +91,7 @@ func (pr *placeRater) addRows(where source, period roster.Period, rs rows) {
 	for _, r := range narrow(&pr.q.Filter, pr.plan, where.subregion, rs) {
 		place := pr.placeOf[r.x()]
 		if number := pr.number(r.key().sensor(), place); number > 0 {
-			pr.panels[place].Add(int(r.x()/spotCells), int(number-1), began+api.Time(r.key().millis()), r.value())
+			pr.panels[place].Add(r.x(), int(number-1), began+api.Time(r.key().millis()), r.value())
 		}
 	}
 }

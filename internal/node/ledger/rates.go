@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/latest"
 	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
 )
@@ -49,6 +51,18 @@ func (s source) fair(plan *roster.Plan, heard totals, over time.Duration) bool {
 func (tt *trendBuilder) addFit(period roster.Period, fit rate.Fit) {
 	tt.step(period).fit.Add(fit)
 	tt.latest.Add(fit)
+}
+
+// lastRate returns the rate at the end of the series. If sensors have come or gone, it reads the rows again to compare like with like.
+func (tt *trendBuilder) lastRate() *api.Rate {
+	if !tt.latest.Uneven() {
+		return tt.latest.Rate()
+	}
+	t := &tt.tally
+	pr, whole := t.ledger.raterFor(new(t.Query)), []latest.Place{{Subregion: t.part.Subregion, Last: latest.Cells - 1}}
+	pr.from = max(pr.from, t.From)
+	pr.rate(whole)
+	return cmp.Or(whole[0].Rate, tt.latest.Rate())
 }
 
 // rateUpTo returns the rate at the end of the last of some steps, or nil if it has no readings to speak for.

@@ -56,3 +56,26 @@ func TestAlarmingReadingsThatArriveFirstAreNoRise(t *testing.T) {
 		t.Errorf("the last step has %+v, and the trend %+v", last.Rate, trend.Rate)
 	}
 }
+
+func TestASeriesRateIsThatOfTheWaterAndNotOfItsSensors(t *testing.T) {
+	for _, g := range grounds[:len(grounds)-1] { // one line cannot see past a stuck sensor
+		l, plan := walked(8, 1, g.ground)
+		end, right := plan.PeriodStart(walkedPeriods)-1e6, 0
+		for s := range 8 {
+			q := query.Query{Kind: roster.Pressure, Values: roster.AllValues, From: plan.Start, To: end, Watermark: end}
+			trend, _ := l.Trend(q, query.Stepping{Periods: 1}, s, ledger.Standing{Facts: availability.Sound()}, carryOn)
+			if trend.Rate.Direction == g.is {
+				right++
+			}
+			steps := trend.Steps[walkedPeriods-3:]
+			for _, r := range []*api.Rate{trend.Rate, steps[0].Rate, steps[1].Rate, steps[2].Rate} {
+				if r.Clear() && r.Direction != g.is {
+					t.Errorf("%s: subregion %d has %+v", g.name, s, r)
+				}
+			}
+		}
+		if right < 7 {
+			t.Errorf("%s: only %d subregions of 8 are %s", g.name, right, g.is)
+		}
+	}
+}

@@ -177,7 +177,7 @@ func (tt *trendBuilder) trend() api.Trend {
 	t := &tt.tally
 	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.ledger.plan, t.From, t.To)}
 	trend.Started = query.StartedAfter(t.ledger.plan, trend.Subregion, t.From)
-	trend.Rate = tt.latest.Rate()
+	trend.Rate = tt.lastRate()
 	figures := make([][3]float64, len(tt.steps))
 	for i, found := range tt.steps {
 		step := &trend.Steps[i]

@@ -25,6 +25,8 @@ type Latest struct {
 	least time.Duration
 	// parts has the readings that each window adds to the one before.
 	parts [windows]Fit
+	// wary demands that the shortest window rules a new rise out by itself, and not just that it has no sign of one.
+	wary bool
 }
 
 // Until returns a Latest with no readings, for a network with the given reporting period.
@@ -55,9 +57,21 @@ func (l *Latest) Rate() *api.Rate {
 	})
 }
 
+// Uneven reports whether any window is.
+func (l *Latest) Uneven() bool {
+	var window Fit
+	for _, part := range l.parts {
+		if window.Add(part); window.Uneven() {
+			return true
+		}
+	}
+	return false
+}
+
 // choose takes the windows in turn from widen, each with the one before it and what it adds to that.
 func (l *Latest) choose(widen func(i int) (newer, older, both Fit)) (found *api.Rate) {
 	var newest *api.Rate
+	var mayHaveBegun bool
 	for i := range windows {
 		newer, older, window := widen(i)
 		r := window.Rate()
@@ -67,6 +81,12 @@ func (l *Latest) choose(widen func(i int) (newer, older, both Fit)) (found *api.
 		// One wild sensor widens the scatter until no bend shows, so the figures are compared too.
 		if newest = cmp.Or(newest, r); found != nil && (bends(&newer, &older, &window) || math.Abs(r.PerMinute-newest.PerMinute) > api.SteadyWithin) {
 			break
+		}
+		// A long calm does not rule out a rise that has just begun.
+		if r == newest {
+			mayHaveBegun = r.Direction == api.Unclear && (l.wary || window.Uneven() || LikelyFast(r))
+		} else if r.Direction == api.Steady && mayHaveBegun {
+			continue
 		}
 		if found = r; r.Clear() {
 			break

@@ -37,9 +37,15 @@ func (p *Panel) Reset(end roster.Time, period time.Duration) {
 	}
 }
 
-// Add takes in a reading of the time that a Latest would count. The caller numbers spots and sensors from 0.
-func (p *Panel) Add(spot, sensor int, taken api.Time, value roster.Value) {
-	millis, part := int64(taken)-p.from, 0
+// spotCells make a spot of ground, over which the pressure is taken to be even. By default that is 16 m.
+const spotCells = 8
+
+// Add takes in a reading from up to the end, unless it is too old to count. The caller numbers sensors from 0.
+func (p *Panel) Add(cell uint8, sensor int, taken api.Time, value roster.Value) {
+	spot, millis, part := int(cell/spotCells), int64(taken)-p.from, 0
+	if millis <= 0 {
+		return
+	}
 	for part < windows-1 && millis <= p.starts[part] {
 		part++
 	}
@@ -56,10 +62,7 @@ func (p *Panel) Add(spot, sensor int, taken api.Time, value roster.Value) {
 // Rate may be called once. It returns nil if no window has a rate, or the readings have stopped.
 func (p *Panel) Rate() *api.Rate {
 	r := p.latest.choose(func(i int) (newer, older, both Fit) {
-		groups, both := p.spots, p.widen(p.spots, i)
-		if bySensor := p.widen(p.sensors, i); p.doubt(&bySensor) < p.doubt(&both) {
-			groups, both = p.sensors, bySensor
-		}
+		groups, both := p.surer(i)
 		newer, older = levelled(groups, &both)
 		return newer, older, both
 	})
@@ -69,9 +72,30 @@ func (p *Panel) Rate() *api.Rate {
 	return r
 }
 
+// PresentRate is Rate for a reader who takes "steady" to mean the last minutes. With few sensors it is then mostly unclear.
+func (p *Panel) PresentRate() *api.Rate {
+	p.latest.wary = true
+	return p.Rate()
+}
+
+// Newest may be called once, in place of Rate. It returns the fit of the shortest window.
+func (p *Panel) Newest() Fit {
+	_, shared := p.surer(0)
+	return shared
+}
+
+// surer goes on to window i, and returns the spots or the sensors, with what they share.
+func (p *Panel) surer(i int) ([]group, Fit) {
+	bySpot, bySensor := p.widen(p.spots, i), p.widen(p.sensors, i)
+	if p.doubt(&bySensor) < p.doubt(&bySpot) {
+		return p.sensors, bySensor
+	}
+	return p.spots, bySpot
+}
+
 // widen takes the groups to window i, and returns what they share. One that has no reading in the shortest window says nothing of the present.
 func (p *Panel) widen(groups []group, i int) (shared Fit) {
-	shared.first, shared.levels = roster.Never, -1
+	shared.first, shared.levels, shared.levelled = roster.Never, -1, true
 	for j := range groups {
 		g := &groups[j]
 		if g.parts[0].count == 0 {

@@ -28,8 +28,9 @@ type Fit struct {
 	first, last roster.Time
 	// The means of the times, in minutes, and of the values, and the sums of products about those means.
 	t, v, tt, tv, vv float64
-	// levels is how many more than one were fitted. Only a Panel sets it, in a fit that it adds nothing to.
-	levels int
+	// levels is how many more than one were fitted. Only a Panel sets these, in a fit that it adds nothing to.
+	levels   int
+	levelled bool
 }
 
 // Of returns the fit of one reading.
@@ -93,18 +94,36 @@ func (f *Fit) residue() float64 {
 	return f.vv - f.tv*f.tv/f.tt
 }
 
+// usualLean comes of the sensors' turns to report, and of those that cross a border.
+const usualLean = 0.5
+
+// lean is how far the readings crowd towards one end of their time, as they do if sensors fall silent or come back.
+// Sensors that read four deviations above the rest would then tilt the line by so many margins. See journal/rates-of-rise.md.
+func (f *Fit) lean() float64 {
+	if f.levelled || !f.sloped() {
+		return 0
+	}
+	return math.Abs(f.t-time.Duration(f.first+(f.last-f.first)/2).Minutes()) * float64(f.count) / math.Sqrt(f.tt)
+}
+
+// Uneven reports whether so many sensors have come or gone that a Panel could tell much more.
+func (f *Fit) Uneven() bool { return f.lean() > 2*usualLean }
+
 // Rate returns nil if the readings are too few.
 func (f *Fit) Rate() *api.Rate {
 	if f.count-f.levels < fewest || !f.sloped() {
 		return nil
 	}
 	slope, standardError := f.Slope()
-	margin := standardError * studentErrors(f.freedom())
+	margin := standardError * studentErrors(f.freedom()) * max(1, 1+f.lean()-usualLean)
 	scale := math.Pow10(api.RateDecimals(margin))
 	r := &api.Rate{PerMinute: math.Round(slope*scale)/scale + 0, From: f.first.Stamp(), To: f.last.Stamp(), Readings: f.count}
 	setMargin(r, margin)
 	return r
 }
+
+// LikelyFast reports whether a rate is likely to be faster than steady, even if it is unclear.
+func LikelyFast(r *api.Rate) bool { return r.PerMinute > max(api.SteadyWithin, r.Margin/2) }
 
 // AllowForChoice widens the margin of a rate whose place was picked, among a few dozen, for its high readings.
 // Noise then passes it about as seldom as at a fixed place.
