@@ -89,6 +89,8 @@ type comparedFigures struct {
 	Detection   *check.Spread       `json:"time_to_detect"`
 	FalseAlarms int                 `json:"false_alarms"`
 	Links       map[string]sim.Bill `json:"links"`
+	// labels counts the answers after the warm-up, and how many are complete.
+	labels check.Ratio
 }
 
 func figuresOf(r *sim.Result) *comparedFigures {
@@ -99,11 +101,11 @@ func figuresOf(r *sim.Result) *comparedFigures {
 	for _, hop := range r.ByHop {
 		bytes, seconds = bytes+float64(hop.SentBytes+hop.ReceivedBytes), seconds+hop.SensorSeconds
 	}
-	answers := 0
+	f.labels.Count = r.Labels[api.Complete]
 	for _, n := range r.Labels {
-		answers += n
+		f.labels.Of += n
 	}
-	f.RadioBytes, f.Complete = 60*bytes/max(1, seconds), float64(r.Labels[api.Complete])/float64(max(1, answers))
+	f.RadioBytes, f.Complete = 60*bytes/max(1, seconds), float64(f.labels.Count)/float64(max(1, f.labels.Of))
 	attack := func(began api.Time, noticed *api.Time) {
 		if f.Detected.Of++; noticed == nil {
 			f.Detection.Add(check.Infinite)

@@ -27,11 +27,13 @@ var comparedColumns = []comparedColumn{
 	{"SURFACE P50", " s", 2, func(f *comparedFigures) float64 { return secondsAt(f.Surface, 0.5) }},
 	{"P99", " s", 2, func(f *comparedFigures) float64 { return secondsAt(f.Surface, 0.99) }},
 	{"ATTACKED", " s", 1, func(f *comparedFigures) float64 { return secondsAt(f.SurfaceAttacked, 0.99) }},
-	{"COMPLETE", "%", 1, func(f *comparedFigures) float64 { return 100 * f.Complete }},
-	{"DETECTED", "%", 0, func(f *comparedFigures) float64 { return 100 * float64(f.Detected.Count) / float64(f.Detected.Of) }},
+	{"COMPLETE", "%", 1, func(f *comparedFigures) float64 { return percentOrNaN(f.labels) }},
+	{"DETECTED", "%", 0, func(f *comparedFigures) float64 { return percentOrNaN(f.Detected) }},
 	{"AFTER", " s", 0, func(f *comparedFigures) float64 { return secondsAt(f.Detection, 0.5) }},
 	{"FALSE ALARMS", "", 0, func(f *comparedFigures) float64 { return float64(f.FalseAlarms) }},
 }
+
+func percentOrNaN(r check.Ratio) float64 { return 100 * float64(r.Count) / float64(r.Of) }
 
 func secondsAt(s *check.Spread, quantile float64) float64 {
 	switch took := s.Quantile(quantile); {

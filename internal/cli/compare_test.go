@@ -60,7 +60,7 @@ func TestAComparisonWeighsDetectionAgainstOverheadWithItsSpread(t *testing.T) {
 		}
 		return strings.Join(strings.Fields(out.String()), " ")
 	}
-	for _, want := range []string{"2.00 kB 12.0 kB - - - 0.0% 67% 40 s 3 0", "3 seeds 0 days 1.00-3.00 kB 4.0-12.0 kB - - - 0.0% 0-100% 20 s-never 0-2",
+	for _, want := range []string{"2.00 kB 12.0 kB - - - - 67% 40 s 3 0", "3 seeds 0 days 1.00-3.00 kB 4.0-12.0 kB - - - - 0-100% 20 s-never 0-2",
 		"100% 10 s 0 0", "Interrupted: witnesses=4: 1 of 3 seeds witnesses=8: not begun"} {
 		if !strings.Contains(printed(false), want) {
 			t.Errorf("%q is not in %q", want, printed(false))

@@ -33,3 +33,5 @@ func (s *Simulation) AlarmsOf(control int) []api.Alarm {
 func (s *Simulation) Copies(control int) (int, bool) {
 	return s.controls[control].copies, s.controls[control].copying != nil
 }
+
+var Begin = begin

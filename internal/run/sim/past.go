@@ -10,7 +10,7 @@ import (
 )
 
 // givePast fills the storage nodes' disks with the scenario's past, which ends at Start.
-func (s *Simulation) givePast() error {
+func (s *Simulation) givePast(ctx context.Context) error {
 	if s.scenario.Past.For == 0 {
 		return nil
 	}
@@ -26,7 +26,7 @@ func (s *Simulation) givePast() error {
 	for n, h := range s.storage[:s.signed.Subregions()] {
 		stores.Keys, stores.Disks = append(stores.Keys, s.root.Storage(stores.Authority, s.signed, n, h.credentials.rekeys)), append(stores.Disks, h.disk)
 	}
-	_, err = all.Write(context.Background(), stores, Start, func(float64) {})
+	_, err = all.Write(ctx, stores, Start, func(float64) {})
 	for _, h := range s.storage {
 		if err == nil && h.engine != nil {
 			err = h.engine.fill(h.disk)

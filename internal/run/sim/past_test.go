@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -67,5 +69,18 @@ func TestANetworkWithAPastAnswersForItAndGoesOnWithoutAGapOrAnAlarm(t *testing.T
 		if s.Checker().Exchange(&x); (s.Result().BrokenPromises == before) != (name == "nothing") {
 			t.Errorf("the checker misjudges %s in the past", name)
 		}
+	}
+}
+
+func TestAnInterruptEndsTheMakingOfAPast(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Load("calm", scenario.Overrides{Subregions: 2, Past: new(3 * time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := sim.Begin(ctx, sc, sim.Options{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("the past was made all the same: %v", err)
 	}
 }

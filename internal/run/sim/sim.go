@@ -92,7 +92,7 @@ type Options struct {
 // Run simulates a scenario. A broken promise is part of the Result; an error
 // means that the run could not go on. If ctx ended it, there is also a Result of what had run.
 func Run(ctx context.Context, sc *scenario.Scenario, o Options) (*Result, error) {
-	s, err := New(sc, o)
+	s, err := begin(ctx, sc, o)
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +148,11 @@ type Simulation struct {
 
 // New starts every process of a scenario, at time zero.
 func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
+	return begin(context.Background(), sc, o)
+}
+
+// begin is New, but gives up making a long past when ctx ends.
+func begin(ctx context.Context, sc *scenario.Scenario, o Options) (*Simulation, error) {
 	plan, err := sc.LastPlan(Start.Add(-sc.Past.Length()))
 	if err != nil {
 		return nil, err
@@ -187,7 +192,7 @@ func New(sc *scenario.Scenario, o Options) (*Simulation, error) {
 		return nil, err
 	}
 	s.placeProcesses()
-	if err := s.givePast(); err != nil {
+	if err := s.givePast(ctx); err != nil {
 		return nil, err
 	}
 	s.scheduleChanges()
