@@ -26,6 +26,8 @@ const (
 	piecesAtOnce                = 4
 	// piecePatience outlasts the restart of a control process.
 	piecePatience = time.Minute
+	// These are in milliseconds. Files are named by the second, and what is within expiresSoon of the retention may be gone when its turn comes.
+	shortestPiece, expiresSoon = 2_000, 60_000
 )
 
 // ExportRequest says what SaveExport is to save. With no Window, it goes on with the export that its directory has.
@@ -44,6 +46,11 @@ func (r ExportRequest) String() string { return r.AddTo(about(r.Subregions)).Enc
 // After an error, the same call goes on where it broke off. Called again after it has succeeded, it
 // fetches what was unavailable, and any file that is damaged.
 func (c *Client) SaveExport(ctx context.Context, dir string, r ExportRequest) (*api.Manifest, error) {
+	unlock, err := lockExport(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	out, err := openExport(dir, r)
 	if err != nil {
 		return nil, err
@@ -52,11 +59,16 @@ func (c *Client) SaveExport(ctx context.Context, dir string, r ExportRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	out.expired = status.Now - api.Time(time.Duration(settings.Retention).Milliseconds())
 	scope, err := out.scopeFor(r, status)
 	if err != nil {
 		return nil, err
 	}
-	if head, have := out.pieces[keyOf(scope)]; !have || head.wanting() {
+	if head, have := out.pieces[keyOf(scope)]; !have || out.wants(head) {
 		if err := c.savePiece(ctx, out, scope); err != nil {
 			return nil, err
 		}
@@ -110,6 +122,10 @@ func (e *exportDir) wanted(scope api.ExportPiece, status *api.Status) (wanted []
 			begins := e.beginnings(kind, some.String())
 			for p := (api.ExportPiece{Kind: kind, Subregions: some.String(), From: scope.From}); p.From < scope.To; p.From = p.To {
 				p.To = min(scope.To, p.From-p.From%step+step)
+				// A piece that reaches into expired time is unavailable as a whole, so that one ends soon after.
+				if edge := e.expired + expiresSoon; p.From+shortestPiece <= edge && edge+shortestPiece <= p.To {
+					p.To = edge
+				}
 				if next, _ := slices.BinarySearch(begins, p.From+1); next < len(begins) {
 					p.To = min(p.To, begins[next])
 				}
@@ -117,7 +133,7 @@ func (e *exportDir) wanted(scope api.ExportPiece, status *api.Status) (wanted []
 				if have {
 					p.To = saved.To
 				}
-				if !have || saved.wanting() {
+				if !have || e.wants(saved) {
 					wanted = append(wanted, p)
 				}
 			}
@@ -154,7 +170,6 @@ func (c *Client) savePiece(ctx context.Context, out *exportDir, scope api.Export
 
 // fetchPieces returns one piece, or several if one would be too large.
 func (c *Client) fetchPieces(ctx context.Context, scope api.ExportPiece) ([]fetchedPiece, error) {
-	const shortest = 2_000 // files are named by the second
 	pace := &backoff.ExponentialBackOff{InitialInterval: 200 * time.Millisecond, MaxInterval: time.Second, Multiplier: 2, RandomizationFactor: 0.2}
 	piece, err := backoff.Retry(ctx, func() (fetchedPiece, error) {
 		piece, err := c.fetchPiece(ctx, scope)
@@ -163,7 +178,7 @@ func (c *Client) fetchPieces(ctx context.Context, scope api.ExportPiece) ([]fetc
 		}
 		return piece, err
 	}, backoff.WithBackOff(pace), backoff.WithMaxElapsedTime(piecePatience))
-	if !ofType(err, api.TooManyProblem) || scope.To-scope.From < shortest {
+	if !ofType(err, api.TooManyProblem) || scope.To-scope.From < shortestPiece {
 		return []fetchedPiece{piece}, err
 	}
 	early, late := scope, scope

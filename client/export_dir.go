@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/gofrs/flock"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/export/manifest"
@@ -23,6 +26,8 @@ type exportDir struct {
 	// request is the one that began an unfinished export, or else the one at hand.
 	request    string
 	unfinished bool
+	// expired is the time up to which the network no longer has readings.
+	expired api.Time
 
 	mu     sync.Mutex
 	pieces map[pieceKey]savedPiece
@@ -47,9 +52,21 @@ type savedPiece struct {
 	damaged bool
 }
 
-// wanting reports whether it is worth asking for again.
-func (p savedPiece) wanting() bool {
-	return p.damaged || p.Label == api.Unavailable || len(p.Unreachable) > 0
+// wants reports whether a piece is worth asking for again. One that has begun to expire may have the last copy of some readings.
+func (e *exportDir) wants(p savedPiece) bool {
+	return p.damaged || p.Label == api.Unavailable && p.From >= e.expired || len(p.Unreachable) > 0
+}
+
+// lockExport takes dir for this export, until unlock is called or the process dies.
+func lockExport(dir string) (unlock func(), err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(dir, ".lock"))
+	if taken, err := lock.TryLock(); !taken {
+		return nil, cmp.Or(err, fmt.Errorf("another export is being written to %s: wait for it, or use another directory", dir))
+	}
+	return func() { _ = lock.Unlock() }, nil // it was not written to
 }
 
 func (e *exportDir) path(name string) string { return filepath.Join(e.dir, name) }
@@ -133,7 +150,7 @@ func (e *exportDir) save(fetched []fetchedPiece) error {
 		return err
 	}
 	for _, p := range fetched {
-		for _, f := range p.Files {
+		for _, f := range slices.Backward(p.Files) { // the first is last, so that enter takes no half-written piece for the last copy
 			data, err := fs.ReadFile(p.files, f.Name) // which refuses a name that leads out of dir
 			if err == nil {
 				err = files.Write(e.path(f.Name), data)
@@ -146,23 +163,29 @@ func (e *exportDir) save(fetched []fetchedPiece) error {
 	return nil
 }
 
-// enter adds pieces to the journal, unless they would replace a sound one that has more rows. Those may have expired since.
+// enter adds pieces to the journal, unless they would replace one that has more rows, or vouches for more. Its readings may have expired since.
 func (e *exportDir) enter(fetched []fetchedPiece) (entered bool, err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var lines bytes.Buffer
-	rows := 0
+	rows, unavailable := 0, false
 	for _, p := range fetched {
 		if head, have := e.pieces[pieceKey{}]; have && p.Network != head.Network {
 			return false, fmt.Errorf("%s has an export of network %s, and this is network %s: use another directory", e.dir, head.Network, p.Network)
 		}
-		rows += factsIn(p.ExportPiece)
+		rows, unavailable = rows+factsIn(p.ExportPiece), unavailable || p.Label == api.Unavailable
 		if err := json.NewEncoder(&lines).Encode(p.ExportPiece); err != nil {
 			return false, err
 		}
 	}
-	if old := e.pieces[keyOf(fetched[0].ExportPiece)]; !old.damaged && factsIn(old.ExportPiece) > rows {
-		return false, nil
+	if old := e.pieces[keyOf(fetched[0].ExportPiece)]; factsIn(old.ExportPiece) > rows || unavailable && old.Label != "" && old.Label != api.Unavailable {
+		if !old.damaged {
+			return false, nil
+		}
+		if _, err := os.Stat(e.path(old.Files[0].Name)); err == nil {
+			return false, fmt.Errorf("the piece from %v is damaged, but the network now gives only a worse one: try later, put back a copy of its files, or move %s away to take what there is",
+				old.From, e.path(old.Files[0].Name))
+		}
 	}
 	if err := e.beginJournal(); err != nil {
 		return false, err

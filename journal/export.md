@@ -32,3 +32,13 @@ Three days of 16 subregions, 27.2 million readings, with the network and the cli
 
 Encoding is 59% of the control process's CPU, and reading the store 20%. The columns `kind` and `label` cost no space but 14% of the CPU, since the library looks each string up.
 They stay, because a row that has lost its label in a filter is how a reader comes to trust too much. An export is not on the critical path, so it was not tuned further.
+
+## What trying it on several shards found
+
+| Found | Now |
+|---|---|
+| Mending a piece that lacked one file replaced its readings too, with nothing if they had expired | It refuses a worse piece, and does not ask again for one that has begun to expire |
+| One expired hour made a piece of up to a day `unavailable` | A piece ends a minute inside the retention |
+| Behind nginx 1.22 no export ended. It takes the first 102 for the reply, and then waits for the connection to close | The recipe drops `Levee-Progress`. Closing after every 102 would cost direct clients a handshake for each long query |
+| With a tenth of all readings lost, 7 million rows and 0.8 million gaps took 63 s on a busy machine, and starved shards into `unavailable`. To place each gap, a whole segment was parsed again | A lookup keeps the segment's readings: 7 to 13 s |
+| Two exports to one directory overwrote each other's files | The second is refused |

@@ -56,7 +56,8 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 		} else if err := printJSON(cmd, m); err != nil {
 			return err
 		}
-		if len(m.Unreachable) > 0 {
+		if len(m.Unreachable) > 0 || m.Label == api.Unavailable {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Unless it has expired, ask again later for what is unavailable: levee export --out %s\n", plain(out))
 			return labelStatus(api.Unavailable)
 		}
 		return labelStatus(m.Label)

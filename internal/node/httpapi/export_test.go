@@ -18,6 +18,8 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/export/manifest"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 var (
@@ -76,6 +78,7 @@ func TestAnExportHasEveryRowGapLabelAndNote(t *testing.T) {
 	}
 	viewer := must(client.New(client.Config{Servers: []string{w.web[2].URL}, Token: viewerToken, Patience: time.Minute}))
 	defer viewer.Close()
+	w.hurry.Store(int64(19 * time.Millisecond)) // the dead sensor holds the watermark back for 18 s
 	must(viewer.SaveExport(t.Context(), dir, client.ExportRequest{Window: api.Window{Last: time.Hour}}))
 	if m := w.checkExport(dir); m.Label != api.Suspect || m.Rows["alarms"] == 0 || m.Pieces[1].Watermark < m.To {
 		t.Errorf("the manifest is %+v", m)
@@ -193,5 +196,43 @@ func TestAnyChangeToAnExportIsNamed(t *testing.T) {
 	}
 	if _, err := manifest.Verify(original, make(ed25519.PublicKey, ed25519.PublicKeySize)); err == nil || !strings.Contains(err.Error(), "another key") {
 		t.Errorf("another network's key gives %v", err)
+	}
+}
+
+func TestASecondExportToOneDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
+	w, dir, first := newWorld(t, 4*time.Minute), t.TempDir(), twoMinutes
+	second := w.client(1)
+	first.Progress = func(float64) {
+		if _, err := second.SaveExport(t.Context(), dir, twoMinutes); err == nil || !strings.Contains(err.Error(), "another export is being written") {
+			t.Errorf("the second gives %v", err)
+		}
+	}
+	must(w.client(0).SaveExport(t.Context(), dir, first))
+	w.checkExport(dir)
+}
+
+func TestAnExportAtTheEdgeOfTheRetention(t *testing.T) {
+	t.Parallel()
+	w, early, late := newWorld(t, 4*time.Minute), t.TempDir(), t.TempDir()
+	old := must(w.client(0).SaveExport(t.Context(), early, twoMinutes)).Pieces[1]
+	amendment := roster.Amendment{Edition: 1, Retention: w.now().Sub(start) - 35*time.Second}
+	for _, s := range w.servers {
+		if err := s.Node.Revisions.Revise(rootKey, nil, revision.Change{Amend: &amendment}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m := must(w.client(0).SaveExport(t.Context(), late, client.ExportRequest{Window: api.Window{From: twoMinutes.From, To: start.Add(210 * time.Second).Stamp()}}))
+	if m.Label != api.Unavailable || m.Pieces[len(m.Pieces)-1].Label == api.Unavailable {
+		t.Errorf("what is still kept has no label of its own: %+v", m)
+	}
+	if err := os.Remove(filepath.Join(early, old.Files[2].Name)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := w.client(0).SaveExport(t.Context(), early, client.ExportRequest{}); err == nil || !strings.Contains(err.Error(), "now gives only") {
+		t.Errorf("mending what has expired gives %v", err)
+	}
+	if old.Files = old.Files[:2]; manifest.CheckFiles(early, []api.ExportPiece{old})[0] != nil {
+		t.Error("mending has overwritten the last copy of some readings")
 	}
 }

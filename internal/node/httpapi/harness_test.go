@@ -90,6 +90,8 @@ type world struct {
 
 	mu     sync.Mutex
 	events []func()
+	// hurry is added to each step of a running world.
+	hurry atomic.Int64
 }
 
 func (w *world) now() roster.Time { return roster.Time(w.clock.Load()) }
@@ -263,7 +265,7 @@ func (w *world) keepRunning() {
 	w.running.Store(true)
 	stepping.Go(func() {
 		for w.running.Load() {
-			w.step(time.Millisecond)
+			w.step(time.Millisecond + time.Duration(w.hurry.Load()))
 			time.Sleep(time.Millisecond)
 		}
 	})
