@@ -1,12 +1,15 @@
 package control
 
 import (
+	"runtime"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/knob"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -128,6 +131,14 @@ func (t *PendingQuery) standing(i int) ledger.Standing {
 func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, between func() error) error {
 	s := t.query.Subregions[i]
 	if t.query.CountUpTo == 0 {
+		if end := min(i+ledger.WarmParts, len(t.parts)); knob.On(1) && shared != nil && i%ledger.WarmParts == 0 {
+			var sum roster.Time
+			for _, p := range t.parts[i:end] {
+				sum += p.Facts.Expired + p.Overdue
+			}
+			runtime.KeepAlive(sum)
+			t.node.ledger.Warm(&t.query, t.query.Subregions[i:end])
+		}
 		return t.node.ledger.AppendLongPart(a, shared, t.query, s, t.standing(i), between)
 	}
 	m, err := t.node.ledger.CountPart(a, t.query, s, t.standing(i), between)

@@ -4,6 +4,7 @@
 package excerpt
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -21,6 +22,7 @@ type Excerpt struct {
 	// KeepsText is set once there is memory for the rows' text.
 	KeepsText atomic.Bool
 	written   sync.Once
+	hasText   atomic.Bool
 	// Row i is text[ends[i]:ends[i+1]].
 	text []byte
 	ends []int32
@@ -77,6 +79,7 @@ func (s Selection) AppendText(buf []byte, write func([]byte, api.Reading) []byte
 			s.text = write(s.text, s.Reading(r))
 			s.ends[i+1] = int32(len(s.text))
 		}
+		s.hasText.Store(true)
 	})
 	first := s.First
 	for i := first; i < s.End && s.Values != roster.AllValues; i++ {
@@ -102,6 +105,25 @@ type List struct {
 // Add appends a selection.
 func (l *List) Add(s Selection) {
 	l.selections, l.most, l.kept = append(l.selections, s), l.most+int(s.End-s.First), l.kept+len(s.Rows)
+}
+
+// Warm loads the beginnings of the selections' text in short loops, so that their misses of the processor's cache overlap.
+func (l *List) Warm() {
+	sum := 0
+	for _, s := range l.selections {
+		if s.hasText.Load() {
+			sum += int(s.ends[s.First] + s.ends[s.End])
+		}
+	}
+	for _, s := range l.selections {
+		if s.hasText.Load() {
+			text := s.text[s.ends[s.First]:s.ends[s.End]]
+			for i := 0; i < min(len(text), 1024); i += 64 {
+				sum += int(text[i])
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Selections returns them in order.

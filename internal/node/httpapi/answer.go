@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"example.com/levee/internal/platform/knob"
 	"iter"
 	"net/http"
 	"slices"
@@ -169,12 +170,25 @@ func (s *Server) shardFailure(shard int, failure error) (detail string, err erro
 // await returns once the query's storage nodes have replied or missed their
 // deadlines, and the request has a core.
 func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
-	ctx, ready := c.Context(), make(chan struct{})
+	ctx := c.Context()
 	begin := s.Node.Begin
 	if s.awaiting.enter(c.client) {
 		begin = s.Node.BeginHurried
 	}
 	defer s.awaiting.leave(c.client)
+	if knob.On(16) {
+		turn := c.permit.Later()
+		pending := begin(s.Now(), q, func() {
+			s.Released(1)
+			turn.Ready()
+		})
+		defer s.Released(-1)
+		if !pending.Queued() {
+			s.Wake()
+		}
+		return pending, turn.Wait(ctx)
+	}
+	ready := make(chan struct{})
 	pending := begin(s.Now(), q, func() {
 		s.Released(1)
 		close(ready)
@@ -208,11 +222,13 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 	// Take the answer's memory only now. Otherwise every waiting query would hold some.
 	a := emptyAnswer(&q)
 	var held int64
+	chunks := 0
 	check := func() error {
+		chunks++
 		if shared.Most() > mostShared || len(a.Readings)+shared.Most()+len(a.Gaps) > limit {
 			shared.MoveTo(a)
 		}
-		bytes, turnOver := footprint(a), c.permit.TurnOver()
+		bytes, turnOver := footprint(a), (!knob.On(4) || chunks%8 == 0) && c.permit.TurnOver()
 		if turnOver {
 			bytes += shared.Bytes()
 		}

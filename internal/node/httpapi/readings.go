@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"example.com/levee/internal/platform/knob"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -161,11 +162,15 @@ func (s *Server) readings(c *call) error {
 	}
 	buf := takeBuffer(size)
 	defer returnBuffer(buf)
+	if knob.On(2) {
+		shared.Warm()
+	}
 	text, err := sharing.Append(*buf, a, shared)
 	if err != nil {
 		return err
 	}
 	shared.Reset()
+	knob.Answered()
 	return c.writeWhole(status, export.ContentTypes[format], text)
 }
 

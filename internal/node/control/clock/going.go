@@ -1,7 +1,9 @@
 package clock
 
 import (
+	"example.com/levee/internal/platform/knob"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -31,12 +33,33 @@ func KeepGoing(wall func() roster.Time, monotonic func() steady.Time) func() ros
 	first, firstAt := wall(), monotonic()
 	// One small step back is how a clock is put right, so only a run of them counts.
 	standing, reversing := paced(first, firstAt, standSlack, 0), paced(first, firstAt, Tolerance, Tolerance)
+	// sound is the last reading that was checked, if nothing had to be added to it.
+	var sound atomic.Pointer[soundReading]
 	return func() roster.Time {
+		if last := sound.Load(); knob.On(8) && last != nil && monotonic().Sub(last.at) < checkEvery {
+			if now := wall(); last.wall <= now && now.Sub(last.wall) < checkEvery {
+				return now
+			}
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		now, at := wall(), monotonic()
-		return reversing(standing(now, at), at)
+		kept := reversing(standing(now, at), at)
+		if kept == now && knob.On(8) {
+			sound.Store(&soundReading{now, at})
+		} else {
+			sound.Store(nil)
+		}
+		return kept
 	}
+}
+
+// checkEvery is how far either clock may move before KeepGoing takes its lock again, which all cores would otherwise contend for.
+const checkEvery = time.Millisecond
+
+type soundReading struct {
+	wall roster.Time
+	at   steady.Time
 }
 
 // paced adds to a clock's readings what it loses after the last, beyond some slack. A step back of over stepBack sets it anew.

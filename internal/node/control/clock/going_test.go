@@ -40,6 +40,23 @@ func TestOnlyAClockThatAllButStandsIsMovedOn(t *testing.T) {
 	}
 }
 
+// A busy process reads it many times within checkEvery, and it can stop at any of those.
+func TestAClockThatIsReadOftenIsMovedOnToo(t *testing.T) {
+	const step, fault = checkEvery / 10, time.Second
+	for stop := time.Duration(0); stop < 2*checkEvery; stop += step {
+		var elapsed time.Duration
+		wall := func() roster.Time { return roster.Time(1.8e18).Add(min(elapsed, stop) + max(0, elapsed-stop-fault)) }
+		read := KeepGoing(wall, func() steady.Time { return steady.Start.Add(elapsed) })
+		for last := read(); elapsed < 3*fault; elapsed += step {
+			now := read()
+			if added := now.Sub(wall()); now < last || elapsed == stop+fault && (added-fault/2+standSlack).Abs() > checkEvery {
+				t.Fatalf("stopped at %v: after %v it has moved by %v, and %v is added", stop, elapsed, now.Sub(last), added)
+			}
+			last = now
+		}
+	}
+}
+
 func TestAClockThatRunsAgainStepsBackOnlyByAJump(t *testing.T) {
 	for stop := beat; stop < 20*time.Second; stop += beat {
 		var elapsed time.Duration

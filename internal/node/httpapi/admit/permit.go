@@ -53,12 +53,18 @@ func (p *Permit) turnCost() time.Duration { return min(p.left, turnLength) }
 func (p *Permit) Work(ctx context.Context) error { return p.work(ctx, false) }
 
 func (p *Permit) work(ctx context.Context, yield bool) error {
-	g := p.gate
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
 	if yield {
 		p.release()
 	}
+	p.awaitCore(ctx, yield)
+	return p.endWait(ctx)
+}
+
+// awaitCore needs the gate's lock, and lets go of it while it waits.
+func (p *Permit) awaitCore(ctx context.Context, yield bool) {
+	g := p.gate
 	if !p.hasCore && !p.cut {
 		p.since, p.turn, p.yielded = time.Now(), nil, yield
 		p.lane.push(p)
@@ -75,6 +81,10 @@ func (p *Permit) work(ctx context.Context, yield bool) error {
 		g.mu.Lock()
 		p.since = time.Now()
 	}
+}
+
+// endWait takes a request that has given up out of the queue. It fails unless the request may go on.
+func (p *Permit) endWait(ctx context.Context) error {
 	if p.arrival != nil {
 		p.lane.remove(p)
 	}

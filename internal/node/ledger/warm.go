@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"runtime"
+	"slices"
+
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Most of a part's time goes on loads that miss the processor's cache, each of which needs the one before it:
+// the shelf, then its excerpt, then a row. Warm takes each of those steps for many excerpts in one short
+// loop, so that their misses overlap. See journal/path-of-an-answer.md.
+
+// WarmParts is how many parts' excerpts stay in a core's cache until they are read.
+const WarmParts = 16
+
+// warmBlocks is how many of a window's last blocks are loaded.
+const warmBlocks = 3
+
+// Warm loads what the query's parts for some subregions are about to read. It changes nothing.
+func (l *Ledger) Warm(q *query.Query, subregions []int) {
+	if !q.Filter.IsZero() || q.Values.Min > q.Values.Max {
+		return
+	}
+	_, place := l.bandsOf(q)
+	last := max(0, l.lastPeriod(q)) / blockPeriods
+	first := max(0, l.plan.PeriodAt(q.From)/blockPeriods, last-warmBlocks+1)
+	excerpts, sum := make([]*blockExcerpt, 0, WarmParts*warmBlocks), 0
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range subregions {
+		for block := first; block <= last; block++ {
+			excerpts = append(excerpts, l.shelfOf(s, block*blockPeriods).places[place].Load())
+		}
+	}
+	excerpts = slices.DeleteFunc(excerpts, func(e *blockExcerpt) bool { return e == nil })
+	for _, s := range subregions {
+		if v := l.viewsOf(s, q.Kind).silent.Load(); v != nil {
+			sum += int(v.epoch) + len(v.excused)
+		}
+	}
+	for _, e := range excerpts {
+		sum += int(e.first) + len(e.Rows) + e.Subregion + int(e.before[blockPeriods])
+	}
+	for _, end := range [...]roster.Time{q.From, min(q.To, q.Watermark)} {
+		period := l.plan.PeriodAt(end)
+		share := float64(end.Sub(l.plan.PeriodStart(period))) / float64(l.plan.Period)
+		for _, e := range excerpts {
+			if i := period - e.first; 0 <= i && i < blockPeriods {
+				if rs, at := e.rows[i], int(share*float64(len(e.rows[i]))); 0 <= at && at < len(rs) {
+					sum += int(rs[max(0, at-4)] + rs[min(len(rs)-1, at+4)])
+				}
+			}
+		}
+	}
+	for _, e := range excerpts {
+		if n := len(e.Rows); n > 0 {
+			sum += int(e.Rows[n/2].Millis + e.Rows[n-1].Millis)
+		}
+	}
+	runtime.KeepAlive(sum)
+}
