@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/platform/knob"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -130,15 +129,10 @@ func (t *PendingQuery) standing(i int) ledger.Standing {
 // shared and between are as for the ledger's AppendLongPart.
 func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, between func() error) error {
 	s := t.query.Subregions[i]
+	if shared != nil && i%ledger.WarmParts == 0 {
+		t.warm(i, min(i+ledger.WarmParts, len(t.parts)))
+	}
 	if t.query.CountUpTo == 0 {
-		if end := min(i+ledger.WarmParts, len(t.parts)); knob.On(1) && shared != nil && i%ledger.WarmParts == 0 {
-			var sum roster.Time
-			for _, p := range t.parts[i:end] {
-				sum += p.Facts.Expired + p.Overdue
-			}
-			runtime.KeepAlive(sum)
-			t.node.ledger.Warm(&t.query, t.query.Subregions[i:end])
-		}
 		return t.node.ledger.AppendLongPart(a, shared, t.query, s, t.standing(i), between)
 	}
 	m, err := t.node.ledger.CountPart(a, t.query, s, t.standing(i), between)
@@ -149,6 +143,16 @@ func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, be
 		return t.node.ledger.AppendLatest(a, t.query, between) // once for all the parts, since sensors cross between them
 	}
 	return err
+}
+
+// warm is the ledger's Warm for some of the parts. It loads their standings too, which another core has written.
+func (t *PendingQuery) warm(first, end int) {
+	var sum roster.Time
+	for _, p := range t.parts[first:end] {
+		sum += p.Facts.Expired + p.Overdue
+	}
+	runtime.KeepAlive(sum)
+	t.node.ledger.Warm(&t.query, t.query.Subregions[first:end])
 }
 
 // AppendRows is the ledger's, for a query of one subregion. It vouches for nothing.

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"example.com/levee/internal/platform/knob"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -86,7 +85,6 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 		return nil, err
 	}
 	go limitMemory(ctx)
-	go knob.Run()
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,

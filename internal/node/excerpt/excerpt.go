@@ -22,7 +22,8 @@ type Excerpt struct {
 	// KeepsText is set once there is memory for the rows' text.
 	KeepsText atomic.Bool
 	written   sync.Once
-	hasText   atomic.Bool
+	// hasText is set once written has run.
+	hasText atomic.Bool
 	// Row i is text[ends[i]:ends[i+1]].
 	text []byte
 	ends []int32
@@ -109,6 +110,10 @@ func (l *List) Add(s Selection) {
 
 // Warm loads the beginnings of the selections' text in short loops, so that their misses of the processor's cache overlap.
 func (l *List) Warm() {
+	const line, most = 64, 1024 // beyond that, the processor reads ahead by itself
+	if !l.WantsText {
+		return
+	}
 	sum := 0
 	for _, s := range l.selections {
 		if s.hasText.Load() {
@@ -118,7 +123,7 @@ func (l *List) Warm() {
 	for _, s := range l.selections {
 		if s.hasText.Load() {
 			text := s.text[s.ends[s.First]:s.ends[s.End]]
-			for i := 0; i < min(len(text), 1024); i += 64 {
+			for i := 0; i < min(len(text), most); i += line {
 				sum += int(text[i])
 			}
 		}

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"example.com/levee/internal/platform/knob"
 	"iter"
 	"net/http"
 	"slices"
@@ -170,39 +169,23 @@ func (s *Server) shardFailure(shard int, failure error) (detail string, err erro
 // await returns once the query's storage nodes have replied or missed their
 // deadlines, and the request has a core.
 func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
-	ctx := c.Context()
-	begin := s.Node.Begin
+	begin, turn := s.Node.Begin, c.permit.Later()
 	if s.awaiting.enter(c.client) {
 		begin = s.Node.BeginHurried
 	}
 	defer s.awaiting.leave(c.client)
-	if knob.On(16) {
-		turn := c.permit.Later()
-		pending := begin(s.Now(), q, func() {
-			s.Released(1)
-			turn.Ready()
-		})
-		defer s.Released(-1)
-		if !pending.Queued() {
-			s.Wake()
-		}
-		return pending, turn.Wait(ctx)
-	}
-	ready := make(chan struct{})
 	pending := begin(s.Now(), q, func() {
 		s.Released(1)
-		close(ready)
+		turn.Ready()
 	})
 	defer s.Released(-1)
 	if !pending.Queued() {
 		s.Wake()
 	}
-	select {
-	case <-ready:
-		return pending, c.permit.Work(ctx)
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := turn.Wait(c.Context()); err != nil {
+		return nil, err
 	}
+	return pending, nil
 }
 
 // gather returns this shard's parts. Unless it fails, it returns holding a core.
@@ -222,13 +205,11 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 	// Take the answer's memory only now. Otherwise every waiting query would hold some.
 	a := emptyAnswer(&q)
 	var held int64
-	chunks := 0
 	check := func() error {
-		chunks++
 		if shared.Most() > mostShared || len(a.Readings)+shared.Most()+len(a.Gaps) > limit {
 			shared.MoveTo(a)
 		}
-		bytes, turnOver := footprint(a), (!knob.On(4) || chunks%8 == 0) && c.permit.TurnOver()
+		bytes, turnOver := footprint(a), c.permit.TurnOver()
 		if turnOver {
 			bytes += shared.Bytes()
 		}

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/node/transport"
@@ -23,9 +22,7 @@ type gatheringListener struct{ net.Listener }
 func (l gatheringListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if plain, ok := conn.(*net.TCPConn); ok {
-		c := &gatheringConn{TCPConn: plain, quiet: transport.NewQuiet(plain)}
-		c.quiet.BeforeWait = c.startWatch
-		return c, err
+		return &gatheringConn{TCPConn: plain, quiet: transport.NewQuiet(plain)}, err
 	}
 	return conn, err
 }
@@ -33,8 +30,6 @@ func (l gatheringListener) Accept() (net.Conn, error) {
 type gatheringConn struct {
 	*net.TCPConn
 	quiet *transport.Quiet
-	// watch is to be started if a write has to wait.
-	watch atomic.Pointer[writeWatch]
 	// mu is never held while a write waits, since TLS may write from another goroutine, as when it closes.
 	mu sync.Mutex
 	// held is nil unless writes are being gathered.

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"example.com/levee/internal/platform/knob"
 	"net/http"
 	"sync"
 	"time"
@@ -38,9 +37,6 @@ type writeWatch struct {
 func (w *writeWatch) start() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.over || w.timer != nil {
-		return
-	}
 	_ = w.setDeadline(time.Now().Add(writePatience + w.grace)) // a test's recorder has no deadline
 	w.timer = time.AfterFunc(progressEvery, w.look)
 }
@@ -62,21 +58,14 @@ func (w *writeWatch) look() {
 func (w *writeWatch) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.over = true; w.timer != nil {
-		w.timer.Stop()
-	}
+	w.over = true
+	w.timer.Stop()
 }
 
 // interrupt makes the write fail at once.
 func (w *writeWatch) interrupt() {
 	w.stop()
 	_ = w.setDeadline(time.Now())
-}
-
-func (c *gatheringConn) startWatch() {
-	if w := c.watch.Load(); w != nil {
-		w.start()
-	}
 }
 
 // whileRead gives up the call's core and calls write. The write fails once the client has stopped
@@ -86,12 +75,7 @@ func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, wr
 		transport.LimitUnsent(conn, mostUnsent) // HTTP/2 times each write to its connection as well
 	}
 	w := &writeWatch{setDeadline: setDeadline, taken: c.taken, latest: latest, grace: c.readerGrace}
-	if conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn); ok && knob.On(32) && !c.multiplexed() {
-		conn.watch.Store(w) // most writes never wait, and so need no timers
-		defer conn.watch.Store(nil)
-	} else {
-		w.start()
-	}
+	w.start()
 	defer w.stop()
 	restore := c.extendDeadline()
 	defer restore()

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"example.com/levee/internal/platform/knob"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -162,15 +161,12 @@ func (s *Server) readings(c *call) error {
 	}
 	buf := takeBuffer(size)
 	defer returnBuffer(buf)
-	if knob.On(2) {
-		shared.Warm()
-	}
+	shared.Warm()
 	text, err := sharing.Append(*buf, a, shared)
 	if err != nil {
 		return err
 	}
 	shared.Reset()
-	knob.Answered()
 	return c.writeWhole(status, export.ContentTypes[format], text)
 }
 

@@ -8,9 +8,6 @@ import (
 // Quiet uses a TCP connection without waking the runtime's monitor thread, which then
 // polls every 70 µs until the process is idle. It is safe for concurrent use.
 type Quiet struct {
-	// BeforeWait, if set, is called when the kernel has not taken all of a write at once. It may set the deadline.
-	BeforeWait func()
-
 	tcp *net.TCPConn
 
 	reading sync.Mutex
@@ -48,9 +45,6 @@ func (q *Quiet) WriteBoth(first, second []byte) (int, error) {
 	_ = q.in.raw.Write(q.offer)
 	if clear(q.parts[:]); q.taken == len(first)+len(second) {
 		return q.taken, nil
-	}
-	if q.BeforeWait != nil {
-		q.BeforeWait()
 	}
 	ofFirst := min(q.taken, len(first))
 	rest, err := (&net.Buffers{first[ofFirst:], second[q.taken-ofFirst:]}).WriteTo(q.tcp)

@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"example.com/levee/internal/platform/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +35,7 @@ func KeepGoing(wall func() roster.Time, monotonic func() steady.Time) func() ros
 	// sound is the last reading that was checked, if nothing had to be added to it.
 	var sound atomic.Pointer[soundReading]
 	return func() roster.Time {
-		if last := sound.Load(); knob.On(8) && last != nil && monotonic().Sub(last.at) < checkEvery {
+		if last := sound.Load(); last != nil && monotonic().Sub(last.at) < checkEvery {
 			if now := wall(); last.wall <= now && now.Sub(last.wall) < checkEvery {
 				return now
 			}
@@ -45,7 +44,7 @@ func KeepGoing(wall func() roster.Time, monotonic func() steady.Time) func() ros
 		defer mu.Unlock()
 		now, at := wall(), monotonic()
 		kept := reversing(standing(now, at), at)
-		if kept == now && knob.On(8) {
+		if kept == now {
 			sound.Store(&soundReading{now, at})
 		} else {
 			sound.Store(nil)
