@@ -45,7 +45,8 @@ type shelf struct {
 	mu sync.Mutex
 	// filled is set if any place may be.
 	filled bool
-	places [roster.Kinds * shelfPlaces]atomic.Pointer[blockExcerpt]
+	// The last places are for each kind's tally.
+	places [roster.Kinds * (shelfPlaces + 1)]atomic.Pointer[blockExcerpt]
 }
 
 // blockExcerpt is what a query needs of one kind in the periods of a block.
@@ -67,6 +68,8 @@ type blockExcerpt struct {
 	// The rest are the ledger's own, and may be read only under its lock.
 	rows  [blockPeriods]rows
 	pages [blockPeriods]*page
+	// tally sums up all the block's rows, if values is noValues.
+	tally Matches
 }
 
 func (e *blockExcerpt) bytes() int64 {
@@ -149,13 +152,17 @@ func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
 // long as they have excerpts. It returns the period after those.
 func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 	next = periods.First
-	// Counting most of the rows is quicker in the pages.
-	if t.matches != nil && t.Values.Overlaps(t.ledger.plan.Scales[t.Kind].Normal) || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
+	// Counting most of the rows, but not all, is quicker in the pages.
+	tallied := t.usesTallies()
+	if t.matches != nil && !tallied && t.Values.Overlaps(t.ledger.plan.Scales[t.Kind].Normal) || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
 		return next
 	}
 	plan := t.ledger.plan
 	newest := max(0, plan.PeriodAt(t.Watermark))/blockPeriods + 1
 	values, place := t.ledger.bandsOf(&t.Query)
+	if tallied {
+		values, place = noValues, int(roster.Kinds)*shelfPlaces+int(t.Kind)
+	}
 	for next <= periods.Last {
 		block := next / blockPeriods
 		first := block * blockPeriods
@@ -174,7 +181,11 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 		if t.shared != nil && t.shared.WantsText && !e.KeepsText.Load() && t.ledger.hasRoomFor(len(e.Rows)) {
 			t.ledger.keepText(sh, place, e)
 		}
-		t.readExcerpt(e, run{next, last})
+		if tallied {
+			t.readTally(e, run{next, last})
+		} else {
+			t.readExcerpt(e, run{next, last})
+		}
 		next = last + 1
 	}
 	return next
@@ -200,6 +211,9 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 			e.noted, e.notes = append(e.noted, uint8(i)), e.notes+len(p.Notes)
 		}
 		since := int64(i) * l.plan.Period.Milliseconds()
+		if values == noValues {
+			e.tally.Add(matchesOf(e.rows[i], int64(e.Began)+since, roster.AllValues))
+		}
 		for r := range matching(e.rows[i], values) {
 			found = append(found, excerpt.Row{Millis: int32(since + r.key().millis()), Sensor: int32(r.key().sensor()), Value: r.value(), X: r.x()})
 		}

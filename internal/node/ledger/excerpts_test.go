@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -109,6 +111,72 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 	l.Checkpoint(end)
 	if left := l.excerptBytes.Load(); left != 0 {
 		t.Errorf("%d bytes of excerpts outlive their use", left)
+	}
+}
+
+func TestTalliesChangeNoCount(t *testing.T) {
+	const periods = shelvedBlocks*blockPeriods + 20
+	r := rand.New(rand.NewPCG(1, 2))
+	l := filled(t, r, 2, 20, periods, 0.01)
+	end, tallied := l.plan.PeriodStart(periods), 0
+	near := func(block int) roster.Time {
+		offsets := []time.Duration{0, -time.Millisecond, time.Millisecond, -7 * time.Second, 7 * time.Second, 100 * time.Second}
+		return l.plan.PeriodStart(roster.Period(block * blockPeriods)).Add(offsets[r.IntN(len(offsets))])
+	}
+	for range 2000 {
+		late := reports(l.plan, r, roster.Slot{Sensor: roster.SensorID(r.IntN(40)), Period: roster.Period(r.IntN(periods))})
+		late.Value *= 2 // often a block's highest
+		switch r.IntN(30) {
+		case 0, 1:
+			l.Enter([]Verified{late})
+		case 2:
+			l.Withhold(&late.Header, signedlog.Head{})
+		case 3:
+			l.Checkpoint(end)
+		}
+		q := query.Query{Kind: roster.Kind(r.IntN(2)), Values: roster.AllValues, From: near(3 + r.IntN(7)), To: near(10 + r.IntN(5)), Watermark: near(10 + r.IntN(4))}
+		q.CountUpTo = []roster.Time{0, q.To, near(6 + r.IntN(8))}[r.IntN(3)]
+		s := r.IntN(2)
+		count := func() (a api.Answer, m Matches) {
+			m, _ = l.CountPart(&a, q, s, Standing{Facts: availability.Sound()}, func() error { return nil })
+			a.Readings = append([]api.Reading{}, a.Readings...)     // never nil
+			slices.SortFunc(a.Counted, func(x, y api.Counted) int { // they come in the order of the chunks
+				return cmp.Or(cmp.Compare(x.From, y.From), x.Sensor-y.Sensor, cmp.Compare(x.To, y.To), cmp.Compare(flag(x.Missing), flag(y.Missing)))
+			})
+			return a, m
+		}
+		with, counted := count()
+		if l.excerptBytes.Load() > 0 {
+			tallied++
+		}
+		q.Filter = query.Filter{Sensors: api.SensorSet{{0, 1000}}} // which leaves out no sensor, but has the pages read
+		if without, want := count(); counted != want || !reflect.DeepEqual(with, without) {
+			t.Fatalf("%+v: %+v and %+v with tallies, %+v and %+v without", q, counted, with.Subregions, want, without.Subregions)
+		}
+	}
+	if tallied < 1000 {
+		t.Errorf("only %d queries found tallies kept", tallied)
+	}
+}
+
+// BenchmarkOverviewOfAnHour counts every pressure reading of a full shard. Its cold case has no tallies to begin with.
+func BenchmarkOverviewOfAnHour(b *testing.B) {
+	const subregions, periods = 200, 128
+	l := filled(b, rand.New(rand.NewPCG(1, 2)), subregions, 200, periods, 0)
+	end := l.plan.PeriodStart(periods - 4)
+	q := query.Query{Values: roster.AllValues, From: end.Add(-time.Hour), To: end, Watermark: end, CountUpTo: end}
+	for _, name := range []string{"cold", "warm"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if name == "cold" {
+					l.dropUnusedExcerpts()
+					l.dropUnusedExcerpts()
+				}
+				for s := range subregions {
+					_, _ = l.CountPart(new(api.Answer), q, s, Standing{}, func() error { return nil })
+				}
+			}
+		})
 	}
 }
 

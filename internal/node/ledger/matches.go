@@ -51,19 +51,47 @@ func (t *partBuilder) countRows(rs rows, startMillis int64) (rest rows) {
 	for t.CountUpTo != 0 && end > 0 && startMillis+rs[end-1].key().millis() > t.CountUpTo.Millis() {
 		end--
 	}
+	t.matches.Add(matchesOf(rs[:end], startMillis, t.Values))
+	return rs[end:]
+}
+
+// matchesOf sums up those of a page's rows whose values are in range.
+func matchesOf(rs rows, startMillis int64, values roster.Range) (m Matches) {
 	var buffer matchBuffer
-	for some := range slices.Chunk(rs[:end], len(buffer)) {
-		found := buffer.filter(some, t.Values)
-		if len(found) == 0 || t.Values.Min > t.Values.Max {
+	for some := range slices.Chunk(rs, len(buffer)) {
+		found := buffer.filter(some, values)
+		if len(found) == 0 || values.Min > values.Max {
 			continue
 		}
 		lowest, highest := roster.MaxValue, roster.MinValue
 		for _, r := range found {
 			lowest, highest = min(lowest, r.value()), max(highest, r.value())
 		}
-		t.matches.Add(Matches{len(found), lowest, highest, api.Time(startMillis + found[len(found)-1].key().millis())})
+		m.Add(Matches{len(found), lowest, highest, api.Time(startMillis + found[len(found)-1].key().millis())})
 	}
-	return rs[end:]
+	return m
+}
+
+// noValues is the range of an excerpt that has a tally of the rows in their place.
+var noValues = roster.Range{Min: roster.MaxValue, Max: roster.MinValue}
+
+// usesTallies reports whether the part counts every row, in a window long enough to have a whole block.
+func (t *partBuilder) usesTallies() bool {
+	plan := t.ledger.plan
+	return t.matches != nil && t.Values == roster.AllValues && plan.PeriodAt(t.To)-plan.PeriodAt(t.From) >= 2*blockPeriods
+}
+
+// readTally is readExcerpt for such a part. It reads the pages of a block that is not to be counted whole.
+func (t *partBuilder) readTally(e *blockExcerpt, periods run) {
+	block := run{e.first, e.first + blockPeriods - 1}
+	if periods == block && t.coversAll(block) && (t.CountUpTo == 0 || e.tally.Newest <= t.CountUpTo.Stamp()) {
+		t.matches.Add(e.tally)
+		t.readExcerpt(e, periods)
+		return
+	}
+	for period := periods.First; period <= periods.Last; period++ {
+		t.readPage(e.pages[period-e.first], t.ledger.plan.PeriodStart(period))
+	}
 }
 
 // AppendRows appends only the rows of subregion s, in q.From < time <= reached. It stops short of q.To once it has about so many.
