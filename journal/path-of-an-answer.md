@@ -8,6 +8,18 @@ The benchmark could not show small gains. It asked a replica that might or might
 
 ## Where it stands
 
+Every ratio to PostgreSQL below is a miss. These are from a quiet 32-core AMD EPYC, with 4 cores for each system, 256 clients and PostgreSQL's best index.
+They were taken before [the last three changes](#the-last-three-changes), which save 5% of an answer's CPU.
+
+| Figure | Measured | Target |
+|---|--:|--:|
+| The example: 22,200 answers a second at 170 µs each, against PostgreSQL's 20,800 | **1.07** | 2.5 |
+| Its share of the roofline's 61,400 | **36%** | 65% |
+| Varied queries | **1.27** | 2 |
+| Storage on the same cores | **0.76** | 1.5 |
+
+## Every workload, against a poorer index
+
 This is `d6eb5239` on a quiet 32-core AMD EPYC, with 4 cores for each system. Unless a row says otherwise, 256 clients ask the leader, and storage is elsewhere. Figures are medians (ranges) of three rounds of one second. No answer failed its check.
 
 ```sh
@@ -53,17 +65,35 @@ In a later run Levee took 90 µs and that index 87. The ratio of their rates was
 
 ## What limits it
 
-CPU does. An answer costs 161 µs, and 2.5 times would need about 110. With 1,024 clients probes are four times rarer, and it still costs 149.
+CPU does. On 4 cores the roofline has 65 µs for an answer. To reach 65% of it Levee would have to take 100 µs, and for 2.5 times PostgreSQL 77.
+So that target leaves 12 µs for all that the roofline does not do. It does not use `net/http`: it takes each read for a request. Nor does it check a token, seal a probe, take a reading or build an answer.
 
-| Part of the profile, on a busy machine | Share |
-|---|--:|
-| `net/http`, its deadlines, and the socket's reads and writes | About 30% |
-| Probes | About 20% |
-| The parts | 13% |
-| JSON | 4% |
-| The watermark | 2%, from 4.5% |
+These are `perf` profiles of both on 4 cores of a busy machine, after the last changes. There were 200 subregions in `calm`, on tmpfs, and `wrk` asked the leader over 256 connections.
+Each sample counts in one row. Levee gave 23,600 answers a second.
 
-The last three take 8 µs in a loop and about 30 in the server. The time is on the first load of each object, so it seems to be misses of the processor's cache. Even if they were free, the ratio would be about 2.
+| µs for an answer | Levee | Roofline | Beyond it |
+|---|--:|--:|--:|
+| The kernel takes 31 KB, and wakes the client | 17 | 19 | -2 |
+| Sending probes | 13 | 9 | 4 |
+| Reading replies and readings, and the node's timers | 16 | 4 | 12 |
+| Reading a request: `net/http`'s parser, deadlines and background read | 19 | 4 | 15 |
+| The response's headers and deadlines | 10 | | 10 |
+| The token, the query's parameters, the clock, metrics | 11 | | 11 |
+| Waiting for probes, and the gate | 9 | 4 | 5 |
+| 16 parts, and the watermark | 21 | | 21 |
+| JSON | 6 | | 6 |
+| Allocating and collecting: about 40 objects, 5 KB | 9 | 1 | 8 |
+| **Work** | **131** | **41** | **90** |
+| Go's scheduler | 8 | 32 | |
+
+The roofline's echoes had too few cores here, so it gave only 17,700 a second, and its scheduler's time is that of idle threads. Levee's 4 µs of headers that are written inside the gate's `Send` are taken from an earlier profile.
+The machine's speed varies: without `perf`, two seconds before, Levee took 93 µs. Shares hold better than sums.
+
+Of the 90 µs, `net/http` with its headers is 25, building the answer 27, real probes and readings 16, checks and fairness 16, and memory 8.
+**A free answer would not meet either target, and nor would a free HTTP server.** They are a fifth of the CPU each. From about 160 µs on the quiet machine, both together would give about 100: 65% of the roofline, and 1.9 times PostgreSQL.
+
+Four cores show no one cost that one core hides. Spinning on locks is 1 to 2%, the collector 3%, and the scheduler 5%. The busiest function of Levee's own has 2%.
+The rest seems to be memory, since a request runs in several stints, each on whichever core is free. That is a guess: this machine has no counters for the cache.
 
 ## Each change's own gain
 
@@ -84,6 +114,34 @@ Without TLS all three medians were within 4%. Queries still get their rounds und
 | An overview of every row counts without listing: 10 minutes; `last=1h`, holding under half an hour | 17; 28 ms | 18; 28 |
 
 Those are single runs. The overview's change gained nothing that could be seen, and its time has not been traced further.
+
+## The last three changes
+
+Runs of a second cannot show a gain of 2% here. So the commit "Try six ways to a cheaper answer" has a process flip its switches 40 times a second, in random order, and count its own CPU under each setting.
+The load was that of the profiles above. Figures are the median of each round's ratio to no change, with its 95% interval, over 500 or 800 rounds.
+
+| Change | CPU for an answer | Kept |
+|---|---|---|
+| The guarded clock takes its lock once a millisecond, not at every reading | 0.985 (0.964-1.006) | Yes |
+| Whoever releases a query queues it for a core, so it wakes once | 0.988 (0.970-1.006) | Yes |
+| **Those two** | **0.968 (0.951-0.983)** | |
+| 16 parts' excerpts are loaded in short loops first, so that misses overlap | 0.992 (0.975-1.006) | Yes |
+| The same for their text | 1.005 (0.988-1.030); 0.981 in an earlier run | Yes |
+| **Both kinds of loading** | **0.982 (0.972-0.996)** | |
+| A write gets its deadline and timer only if it must wait | 0.999 (0.970-1.014); 0.989 (0.974-1.005) | No |
+| A turn's end is looked for at every eighth part | 0.989 (0.973-1.005) | No |
+| **All six** | **0.945 (0.930-0.956)** | |
+| The gate gives out all 4 cores, not 3 (250 rounds) | 0.995 (0.970-1.014) | No |
+
+No one change is shown to gain by itself, but both pairs are. We had guessed 5% for the loading, from where the profile's samples lay. Most of those only moved into the new loops.
+`sendmmsg` was not tried: each storage node has a socket of its own, and the roofline, which uses it, spends only 4 µs less on sending.
+
+A query is released under the process's lock, which must never wait for a crowd at the gate. So the gate's lock is only tried, and if it is taken the query queues by itself as before.
+
+## An overview of an hour
+
+It read 2.4 million rows, on one core. Now each block of 16 periods keeps a tally, as an excerpt without rows, and only the blocks at the window's ends are read.
+In `BenchmarkOverviewOfAnHour` on a busy machine, the ledger's share is 5 to 6 ms with tallies, and 26 to 30 when they must all be made. That is so for the first overview in a minute. One with bounds that touch the normal range still reads every row.
 
 ## What gained nothing
 
