@@ -141,7 +141,7 @@ A query is released under the process's lock, which must never wait for a crowd 
 ## An overview of an hour
 
 It read 2.4 million rows, on one core. Now each block of 16 periods keeps a tally, as an excerpt without rows, and only the blocks at the window's ends are read.
-In `BenchmarkOverviewOfAnHour` on a busy machine, the ledger's share is 5 to 6 ms with tallies, and 26 to 30 when they must all be made. That is so for the first overview in a minute. One with bounds that touch the normal range still reads every row.
+In `BenchmarkOverviewOfAnHour` on a busy machine, the ledger's share fell from 26 ms to 5, in two runs each. It is 21 when the tallies must all be made. That is so for the first overview in a minute. One with bounds that touch the normal range still reads every row.
 
 ## What gained nothing
 

@@ -166,11 +166,15 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 	for next <= periods.Last {
 		block := next / blockPeriods
 		first := block * blockPeriods
-		if block > newest || block <= newest-shelvedBlocks || first < t.ledger.floor {
+		if block > newest || block <= newest-shelvedBlocks || first < t.ledger.floor || tallied && next < t.ledger.firstRecent(t.Watermark) {
 			break
 		}
 		sh := t.ledger.shelfOf(t.part.Subregion, first)
 		e, last := sh.places[place].Load(), min(periods.Last, first+blockPeriods-1)
+		if tallied && (next > first || last < first+blockPeriods-1 || !t.countsAll(run{next, last})) {
+			next = t.readPages(run{next, last})
+			continue
+		}
 		if e == nil || e.first != first || e.last < last || e.values != values {
 			e = t.makeExcerpt(first, max(last, min(first+blockPeriods-1, plan.PeriodAt(t.Watermark))), values)
 			if e == nil {
@@ -182,10 +186,9 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 			t.ledger.keepText(sh, place, e)
 		}
 		if tallied {
-			t.readTally(e, run{next, last})
-		} else {
-			t.readExcerpt(e, run{next, last})
+			t.matches.Add(e.tally)
 		}
+		t.readExcerpt(e, run{next, last})
 		next = last + 1
 	}
 	return next

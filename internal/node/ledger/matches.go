@@ -81,17 +81,9 @@ func (t *partBuilder) usesTallies() bool {
 	return t.matches != nil && t.Values == roster.AllValues && plan.PeriodAt(t.To)-plan.PeriodAt(t.From) >= 2*blockPeriods
 }
 
-// readTally is readExcerpt for such a part. It reads the pages of a block that is not to be counted whole.
-func (t *partBuilder) readTally(e *blockExcerpt, periods run) {
-	block := run{e.first, e.first + blockPeriods - 1}
-	if periods == block && t.coversAll(block) && (t.CountUpTo == 0 || e.tally.Newest <= t.CountUpTo.Stamp()) {
-		t.matches.Add(e.tally)
-		t.readExcerpt(e, periods)
-		return
-	}
-	for period := periods.First; period <= periods.Last; period++ {
-		t.readPage(e.pages[period-e.first], t.ledger.plan.PeriodStart(period))
-	}
+// countsAll reports whether every row of some periods is in the window, and none is to be listed.
+func (t *partBuilder) countsAll(periods run) bool {
+	return t.coversAll(periods) && (t.CountUpTo == 0 || t.ledger.plan.PeriodStart(periods.Last+1) <= t.CountUpTo)
 }
 
 // AppendRows appends only the rows of subregion s, in q.From < time <= reached. It stops short of q.To once it has about so many.

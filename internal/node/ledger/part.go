@@ -141,9 +141,13 @@ func (t *partBuilder) readRows(periods run) (next roster.Period) {
 		next = t.readSealed(periods.First)
 	}
 	if next == periods.First {
-		next = t.ledger.readPages(t.ahead.source, periods, func(period roster.Period, p *page) { t.readPage(p, t.ledger.plan.PeriodStart(period)) })
+		next = t.readPages(periods)
 	}
 	return next
+}
+
+func (t *partBuilder) readPages(periods run) (next roster.Period) {
+	return t.ledger.readPages(t.ahead.source, periods, func(period roster.Period, p *page) { t.readPage(p, t.ledger.plan.PeriodStart(period)) })
 }
 
 // charge is reachable for the sensors that the query wants. The others' silences need not be placed.
