@@ -83,7 +83,9 @@ func TestATwinThatRestartsBetweenTwoAskingsIsNotLeftToWatch(t *testing.T) {
 			t.Fatal("a steady twin does not watch")
 		}
 	}
-	w.restart(3)
+	restarted := make(chan struct{})
+	w.later(func() { w.restart(3); close(restarted) })
+	<-restarted
 	w.eventually("it is ready", func() bool { return w.servers[3].unready() == nil })
 	since := time.Now()
 	if watcher.check(t.Context(), 3); watcher.states.outAt[3].Before(since) {
