@@ -27,17 +27,24 @@ The simulation's five all came within two more minutes. So it is now repeated un
 | "It now meets a graver rule", of an alarm that was at `action` already | It meant one subregion | It names that, and says when a backlog is the reason | |
 | Control memory ended 11% above its first half | Alarm records: 2.3 MB in 12 hours. An acknowledgement is recorded in every subregion of its alarm, and lists eight earlier asks | One copy of each cause | At most the 0.33 MB that those strings took |
 | On real processes, no alarm was seen after minute 12 | Once a site has been away beside a dead node, lists are marked until that node is back. The load threw marked lists away | A story records them, and judges what they say | |
-| In the crowd, the load fell 16 s behind and took 11 GB | An outage's answers have thousands of gaps. They went through `encoding/json` twice, once on a single goroutine | The client's fast reader, gob for gaps, and a recorder for each 400 queries a second | See below |
+| In the crowd, the load fell 16 s behind and took 11 GB | An outage's answers have thousands of gaps. They went through `encoding/json` twice, once on a single goroutine | The client's fast reader, gob for gaps, and a recorder for each 400 queries a second | Sent late by 0.5 s at p99, in a larger run. Not measured apart |
+| A flood of days slowed every look | Each compares its rule with every record of the open alarm, by reflection | A plain comparison. The walk remains | 582 to 10 ns each, which was a tenth of the run |
 | The checker missed dead sensors' gaps | It passed over gaps older than its truth, but remembered the deaths | It counts them | 103 false breaches in 12 hours |
 
 ## What still misses
 
-**Asks.** About one in ten is not for anything that is known to be new:
+**Asks.** Three runs of 12 hours asked 63, 67 and 68 times. Of those, 2, 2 and 10 were not for anything that is known to be new:
 
 - A *return*. Where water rises or falls slowly, a 25 m strip is calm for 30 s and then meets a rule again.
 - A *doubt*. Readings with no place meet a rule while some strip is not covered.
 
 Both are [the rule](asking-again.md) erring on its safe side. A longer calm, or letting part of a subregion cover all of it, would end them, and would hide a second boil for up to `remind`. I built neither.
+One subregion's backlog also asked two or three times in each run, within five minutes. I did not trace that.
+
+**A crowd that fills the cores.** An example answer about the outage costs a control process about 5 ms, two fifths of it for carried digests. With 30 subregions, the load and 200 queries a second on three cores,
+1,588 queries were refused, and within one span of ten seconds live nodes were taken for down. That made 0.22% of healthy parts `unavailable`. A profiler ran on those cores then too.
+
+**Disks beside a node that stays dead** grew 28 times as fast as a far one's, with `seal_after: 10m`. Probably its batches are [kept whole](bearing-days.md), but I did not confirm that.
 
 **Alarm records stay in memory for good.** Memory is level once the storm has passed, but a step higher for each storm. Recording an acknowledgement only where something waits should halve the step. It changes where confirmed records lie, so it was not tried.
 

@@ -115,7 +115,12 @@ func (k *asks) see(a *api.Alarm, now Took) {
 	case a.Acknowledged != nil, was != nil && a.Raised <= was.Raised+oneNotice:
 	default:
 		k.last[a.ID] = new(*a)
-		k.all = append(k.all, Ask{At: now, Alarm: a.ID, Kind: a.Kind, Place: a.Place(), For: newsOf(a, was), Reason: cmp.Or(a.Why, a.Reason)})
+		ask := Ask{At: now, Alarm: a.ID, Kind: a.Kind, Place: a.Place(), For: newsOf(a, was), Reason: cmp.Or(a.Why, a.Reason)}
+		// A backlog may ask once for each spell. Its reason names the subregion.
+		if slices.ContainsFunc(k.all, func(o Ask) bool { return o.For == Backlog && o.Alarm == ask.Alarm && o.Reason == ask.Reason }) {
+			ask.For = NothingNew
+		}
+		k.all = append(k.all, ask)
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *Story) asked() Condition {
 	for _, a := range s.Asks {
 		counts[a.For]++
 	}
-	return condition("asks", counts[Return]+counts[Doubt]+counts[NothingNew] == 0 && counts[Backlog] <= len(s.Floods),
+	return condition("asks", counts[Return]+counts[Doubt]+counts[NothingNew] == 0,
 		"%d: %d for a new place, %d level, %d size, %d reminders, %d backlogs, %d returns, %d in doubt, %d for nothing new",
 		len(s.Asks), counts[NewPlace], counts[NewLevel], counts[NewSize], counts[Reminder], counts[Backlog], counts[Return], counts[Doubt], counts[NothingNew])
 }
