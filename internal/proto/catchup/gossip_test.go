@@ -1,6 +1,9 @@
 package catchup
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	crand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,9 +12,11 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -356,4 +361,54 @@ func TestAControlProcessStandsInForASecondNodeOnlyAfterAWait(t *testing.T) {
 	if !currentAfter(1) {
 		t.Error("it goes on waiting")
 	}
+}
+
+// Its owner holds a lock that every query needs.
+func TestGossipWaitsForNoDiskAndConfirmsOnlyWhatIsSaved(t *testing.T) {
+	l := &line{nodes: make([]*Gossip, 3), now: steady.Time(time.Hour), dice: rand.New(rand.NewPCG(1, 0))}
+	for i := range l.nodes {
+		l.start(i)
+	}
+	slow := l.nodes[1]
+	var waiting []func()
+	slow.Go = func(work func()) { waiting = append(waiting, work) }
+	revise(t, l.nodes[0], "new")
+	made := l.nodes[0].Book().State()
+	if l.run(time.Minute); len(waiting) == 0 || len(waiting) > 2*mostAdding {
+		t.Fatalf("%d saves were set aside for two peers", len(waiting))
+	}
+	slow.Book().SaveBy(func(*revision.State) error {
+		l.run(time.Minute) // it never ends if a note waits for this save
+		if slow.Book().State().Len() > 0 || l.nodes[0].Keeps(addr(1), made) || slow.Current() && !slow.MayHaveMore(addr(0)) {
+			t.Error("the revision counts before it is saved")
+		}
+		return nil
+	})
+	waiting[0]()
+	if l.run(time.Second); !l.nodes[0].Keeps(addr(1), made) || slow.OutOfStep(addr(0)) || !slow.Current() {
+		t.Error("the saved revision was not confirmed")
+	}
+}
+
+func TestKnownIssueASettingWaitsForTheDiskUnderTheLock(t *testing.T) {
+	root, err := ecdsa.GenerateKey(elliptic.P256(), crand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &line{nodes: make([]*Gossip, 2), now: steady.Time(time.Hour), dice: rand.New(rand.NewPCG(1, 0))}
+	for i := range l.nodes {
+		l.start(i)
+		l.nodes[i].Book().Signers = revision.Signers{Root: &root.PublicKey}
+	}
+	found := ""
+	l.nodes[1].Go = func(func()) {}
+	l.nodes[1].Book().SaveBy(func(*revision.State) error {
+		found = "Take has waited for the disk"
+		return nil
+	})
+	if err := l.nodes[0].Book().Revise(root, nil, revision.Change{Amend: &roster.Amendment{Edition: 1, Retention: 1000 * time.Hour}}); err != nil {
+		t.Fatal(err)
+	}
+	l.run(time.Second)
+	known.Issue(t, found)
 }
