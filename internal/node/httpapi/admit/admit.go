@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/levee/internal/platform/bell"
 )
 
 // Refusal says why a request is turned away.
@@ -57,6 +59,8 @@ type Client struct {
 // Gate admits requests. It is safe for concurrent use.
 type Gate struct {
 	limits Limits
+	// longWork has the process look at its sockets and timers, though a request keeps every core.
+	longWork func()
 
 	mu         sync.Mutex
 	duty, rest fairQueue
@@ -69,7 +73,7 @@ const dutyPatience = 8
 
 // New returns a gate with everything free.
 func New(l Limits) *Gate {
-	return &Gate{limits: l, duty: newFairQueue(l.Seats, dutyPatience*l.Backlog), rest: newFairQueue(l.Seats, l.Backlog), memory: newMemory(l)}
+	return &Gate{limits: l, longWork: bell.LongWork, duty: newFairQueue(l.Seats, dutyPatience*l.Backlog), rest: newFairQueue(l.Seats, l.Backlog), memory: newMemory(l)}
 }
 
 // Enter admits a request or refuses it at once. Call Leave when it is done.

@@ -222,3 +222,17 @@ func TestTheSlowestDownloadGivesWay(t *testing.T) {
 		mustBeIdle(t, g)
 	})
 }
+
+// Nobody else can queue for the core until the process has read its sockets, so a turn that ends helps only with the monitor awake.
+func TestOnlyARequestThatTakesLongWakesTheMonitorAndDoesSoAtEachTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, woken := New(limits), 0
+		g.longWork = func() { woken++ }
+		if err := serve(t.Context(), g, Client{}, turnLength/2); err != nil || woken > 0 {
+			t.Errorf("a short request woke it %d times: %v", woken, err)
+		}
+		if err := serve(t.Context(), g, Client{}, 10*turnLength); err != nil || woken < 10 {
+			t.Errorf("ten turns woke it %d times: %v", woken, err)
+		}
+	})
+}

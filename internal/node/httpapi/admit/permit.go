@@ -16,7 +16,9 @@ type Permit struct {
 	account *account
 	// cost is how long it was expected to compute, and left how much of that it has yet to.
 	cost, left time.Duration
-	bytes      int64
+	// used is how long it has had a core.
+	used  time.Duration
+	bytes int64
 
 	hasCore, worked, vacated bool
 	// yielded is set while it waits for a core that it gave up only for others' sake.
@@ -117,7 +119,12 @@ func (p *Permit) rest() {
 func (p *Permit) release() {
 	if p.hasCore {
 		p.hasCore, p.worked = false, true
-		p.lane.settle(p, time.Since(p.since))
+		took := time.Since(p.since)
+		p.lane.settle(p, took)
+		// This is needed after every turn, since the monitor thread falls asleep while the request waits for a probe or a reader.
+		if p.used += took; p.used >= turnLength {
+			p.gate.longWork()
+		}
 	}
 }
 
