@@ -281,7 +281,8 @@ Other work saturated the machine's one disk twice, for about three minutes and a
 To test that explanation, those twelve were played once more, with the same program and seed, on a quiet disk. All passed.
 
 **A new revision waits for the disk, under the lock.** With each `fsync` of one replica delayed by 2 s, its slowest of 25 queries took 14 ms, and 4 s once its twin had added a token. 0.4.0 does the same, and storage nodes take revisions by the same call.
-That breaks P171, and `levee fault slow` does not show it. It costs time only. It is left, because a revision is saved before it comes into force, and a save in the background would give that up.
+That breaks P171, and `levee fault slow` does not show it. It costs time only. A control process now adds a peer's tokens and rules in the background, still saved before they come into force: its slowest query took 23 ms.
+Doing so for settings too made answers `unavailable` for a second, in two changes of six with 40 ms syncs, since no batch is read without them. So settings and revocations still wait under the lock, as a known issue.
 
 **`sealing` had stopped altering segments.** It looked for Zstandard frames and found none in the new encoding, so the rule for P36 was never applied. It now finds segments by their keys, and fails if there are none. In the second play it altered 16, and passed.
 

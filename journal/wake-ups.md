@@ -81,6 +81,20 @@ In a crowd the duty engineer's p99 was 98 ms against 49 in three rounds, and wit
 | Huge pages for storage heaps | Storage 7% | 3 MB for each node |
 | Huge pages for the program's text | 2%, within the noise | The kernel had already given them |
 
+### What it cost: a short query beside a large answer
+
+On one thread, a short query was sent 10 ms after one for 50 MB. Builds took turns, in three rounds of about 27 pairs, on tmpfs and a busy machine.
+
+| Build | The short query's median, ms | Its p90 |
+|---|---|---|
+| Before timer files (`599d3a69`), six rounds | 12 to 23 | 27 to 45 |
+| With them, six rounds | 19 to 26 | 55 to 79 |
+| … and the monitor thread woken after each turn (committed, then replaced) | 24 to 26 | 52 to 58 |
+| … and large writes made as usual too | 21 to 25 | 42 to 62 |
+| Kept: after each turn of 2 ms, a request that nobody queues behind waits for one pass of the poller | 10 to 13 | 16 to 23 |
+
+I had blamed the sleeping monitor. But even awake it polls only every 10 ms, and a query needs several polls. The large answer's own median was 168 to 178 ms, against 151 to 174 without the waits.
+
 ### Memory
 
 The program had grown by about 0.5 MB in each storage process and 9 MB in each radio. Every process compiled 30 patterns, a template and the tree of commands that it never used, and a radio kept all of each sensor's keys to check receipts.

@@ -46,6 +46,7 @@ type Control struct {
 	disk    *pebbledisk.Disk
 	timer   *bell.Timer[roster.Time]
 	lag     *lagMeter
+	makeWay func()
 	// released counts the queries that have their replies, and wait for a core.
 	released atomic.Int64
 }
@@ -57,6 +58,9 @@ const enoughReleased = 32
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
 	d := &Control{process: o.Process, authority: o.Authority, now: clock.KeepGoing(o.Now, steadyNow), opened: make(chan struct{}), started: make(chan struct{})}
 	if d.timer, err = bell.New(ctx, d.now, d.tick); err != nil {
+		return nil, err
+	}
+	if d.makeWay, err = bell.NewMakeWay(ctx); err != nil {
 		return nil, err
 	}
 	if d.board, err = newSwitchboard(ctx, d.peers()); err != nil {
@@ -105,7 +109,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 // other control processes are; API fills in what concerns the node.
 func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
-	o.Node, o.Authority = d.node, d.authority
+	o.Node, o.Authority, o.MakeWay = d.node, d.authority, d.makeWay
 	o.Wake, o.Released, o.Overload, o.Lags, o.Now = d.followUp, d.countReleased, d.lag.overload, d.lag.samples, d.now
 	o.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { console.Handler(o.ControlURLs()...).ServeHTTP(w, r) })
 	return httpapi.New(o)

@@ -71,6 +71,8 @@ type Options struct {
 	Overload func() float64
 	// Lags, if set, gives how long a message has just waited to be read, about 20 times a second.
 	Lags <-chan time.Duration
+	// MakeWay is that of Limits, and may be nil.
+	MakeWay func()
 	// Limits defaults to DefaultLimits.
 	Limits admit.Limits
 	Log    *slog.Logger
@@ -177,6 +179,7 @@ func (o *Options) setDefaults() {
 	if o.Limits.Cores == nil {
 		o.Limits = DefaultLimits()
 	}
+	o.Limits.MakeWay = o.MakeWay
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -110,3 +111,20 @@ func (t *Timer[T]) Hurry() {
 // LongWork must come before work that may keep a core for many milliseconds with no system call. It wakes the runtime's
 // monitor thread, which then shares the core out until the process is idle. No ring does that.
 func LongWork() { wakeMonitor() }
+
+// NewMakeWay returns a function for long work to call between its turns. That returns once the runtime has looked at its sockets
+// and timer files, or ctx has ended. While every core is busy it otherwise looks only every 10 to 20 ms, and Gosched does not make it.
+func NewMakeWay(ctx context.Context) (makeWay func(), err error) {
+	var next atomic.Value
+	next.Store(make(chan struct{}))
+	timer, err := New(ctx, func() int64 { return 0 }, func() { close(next.Swap(make(chan struct{})).(chan struct{})) })
+	return func() {
+		rung := next.Load().(chan struct{})
+		timer.Set(0)
+		select {
+		case <-rung:
+		case <-ctx.Done():
+		}
+		LongWork()
+	}, err
+}

@@ -1,6 +1,7 @@
 package bell
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -100,4 +101,29 @@ func TestARingComesThoughTheClockStandsOrWasSetBack(t *testing.T) {
 	rung := make(chan struct{})
 	newTimer(t, func() time.Duration { return 0 }, func() { close(rung) }).Set(24 * time.Hour)
 	await(t, rung)
+}
+
+func TestNobodyWhoMakesWayIsLeftWaiting(t *testing.T) {
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	makeWay, err := NewMakeWay(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var all sync.WaitGroup
+	for range 8 {
+		all.Go(func() {
+			for range 500 {
+				makeWay()
+			}
+		})
+	}
+	done := make(chan struct{})
+	go func() {
+		all.Wait()
+		end()
+		makeWay()
+		close(done)
+	}()
+	await(t, done)
 }

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"example.com/levee/internal/platform/bell"
 )
 
 // Refusal says why a request is turned away.
@@ -47,6 +45,8 @@ type Limits struct {
 	// Backlog is how long a request may have waited for a core before new ones
 	// are refused, and for its client to read before others may have its memory.
 	Backlog time.Duration
+	// MakeWay, if set, returns once the process has looked at its sockets.
+	MakeWay func()
 }
 
 // Client is whose share a request counts against.
@@ -59,8 +59,6 @@ type Client struct {
 // Gate admits requests. It is safe for concurrent use.
 type Gate struct {
 	limits Limits
-	// longWork has the process look at its sockets and timers, though a request keeps every core.
-	longWork func()
 
 	mu         sync.Mutex
 	duty, rest fairQueue
@@ -73,7 +71,7 @@ const dutyPatience = 8
 
 // New returns a gate with everything free.
 func New(l Limits) *Gate {
-	return &Gate{limits: l, longWork: bell.LongWork, duty: newFairQueue(l.Seats, dutyPatience*l.Backlog), rest: newFairQueue(l.Seats, l.Backlog), memory: newMemory(l)}
+	return &Gate{limits: l, duty: newFairQueue(l.Seats, dutyPatience*l.Backlog), rest: newFairQueue(l.Seats, l.Backlog), memory: newMemory(l)}
 }
 
 // Enter admits a request or refuses it at once. Call Leave when it is done.

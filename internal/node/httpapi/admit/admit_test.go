@@ -223,16 +223,19 @@ func TestTheSlowestDownloadGivesWay(t *testing.T) {
 	})
 }
 
-// Nobody else can queue for the core until the process has read its sockets, so a turn that ends helps only with the monitor awake.
-func TestOnlyARequestThatTakesLongWakesTheMonitorAndDoesSoAtEachTurn(t *testing.T) {
+// Nobody can queue for the core until the process has read its sockets.
+func TestALongRequestMakesWayForTheSocketsAfterEachTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, woken := New(limits), 0
-		g.longWork = func() { woken++ }
-		if err := serve(t.Context(), g, Client{}, turnLength/2); err != nil || woken > 0 {
-			t.Errorf("a short request woke it %d times: %v", woken, err)
+		g, served := New(limits), 0
+		g.limits.Cores = func() int { return 1 }
+		g.limits.MakeWay = func() { // a short request comes, finds the core free, and makes no way itself
+			if serve(t.Context(), g, Client{Name: "short"}, turnLength/2) == nil {
+				served++
+			}
 		}
-		if err := serve(t.Context(), g, Client{}, 10*turnLength); err != nil || woken < 10 {
-			t.Errorf("ten turns woke it %d times: %v", woken, err)
+		if err := serve(t.Context(), g, Client{}, 10*turnLength); err != nil || served != 10 {
+			t.Errorf("%d requests were served between ten turns: %v", served, err)
 		}
+		mustBeIdle(t, g)
 	})
 }

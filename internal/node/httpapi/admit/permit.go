@@ -16,9 +16,9 @@ type Permit struct {
 	account *account
 	// cost is how long it was expected to compute, and left how much of that it has yet to.
 	cost, left time.Duration
-	// used is how long it has had a core.
-	used  time.Duration
-	bytes int64
+	// unbroken is how long it has computed since it last made way for the sockets.
+	unbroken time.Duration
+	bytes    int64
 
 	hasCore, worked, vacated bool
 	// yielded is set while it waits for a core that it gave up only for others' sake.
@@ -67,6 +67,13 @@ func (p *Permit) work(ctx context.Context, yield bool) error {
 // awaitCore needs the gate's lock, and lets go of it while it waits.
 func (p *Permit) awaitCore(ctx context.Context, yield bool) {
 	g := p.gate
+	// With an empty queue it would get the core straight back, though a request or a reply may lie unread.
+	if p.unbroken >= turnLength && !p.hasCore && !g.duty.waiting() && !g.rest.waiting() && g.limits.MakeWay != nil {
+		p.unbroken = 0
+		g.mu.Unlock()
+		g.limits.MakeWay()
+		g.mu.Lock()
+	}
 	if !p.hasCore && !p.cut {
 		p.since, p.turn, p.yielded = time.Now(), nil, yield
 		p.lane.push(p)
@@ -121,10 +128,7 @@ func (p *Permit) release() {
 		p.hasCore, p.worked = false, true
 		took := time.Since(p.since)
 		p.lane.settle(p, took)
-		// This is needed after every turn, since the monitor thread falls asleep while the request waits for a probe or a reader.
-		if p.used += took; p.used >= turnLength {
-			p.gate.longWork()
-		}
+		p.unbroken += took
 	}
 }
 
