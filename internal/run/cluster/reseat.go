@@ -98,9 +98,9 @@ func (c *Cluster) retryPort(ctx context.Context, m *member) bool {
 	return err == nil
 }
 
-// hearsMore reports whether a process is a radio with more stations in earshot under the next plan.
+// hearsMore reports whether a process is a radio with more stations in range under the next plan.
 func hearsMore(who message.Addr, before deploy.Layout, next *roster.Plan) bool {
-	nearEnd := func() bool { return before.Served(who).Last+radiosim.Earshot(next) >= before.Plan.Subregions()-1 }
+	nearEnd := func() bool { return before.Served(who).Last+radiosim.RadioReach(next) >= before.Plan.Subregions()-1 }
 	return who.Role == message.Radio && (next.Spares > before.Plan.Spares || next.Subregions() > before.Plan.Subregions() && nearEnd())
 }
 

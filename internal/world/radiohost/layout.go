@@ -47,15 +47,15 @@ func (l Layout) covering(subregions roster.Span) roster.Span {
 	return roster.Span{First: l.ZoneOf(subregions.First), Last: l.ZoneOf(subregions.Last)}
 }
 
-// earshot returns the homes of all stations that can come in range of a zone's.
-func (l Layout) earshot(zone int) roster.Span {
-	return l.Plan.Widen(l.Span(zone), radiosim.Earshot(l.Plan))
+// audible returns the homes of all stations that can come in range of a zone's.
+func (l Layout) audible(zone int) roster.Span {
+	return l.Plan.Widen(l.Span(zone), radiosim.RadioReach(l.Plan))
 }
 
 // Neighbours returns the other zones whose stations can come in range of this one's.
 func (l Layout) Neighbours(zone int) []int {
 	var others []int
-	for s := range l.covering(l.earshot(zone)).All {
+	for s := range l.covering(l.audible(zone)).All {
 		if s != zone {
 			others = append(others, s)
 		}

@@ -13,8 +13,8 @@ import (
 type neighbour struct {
 	outbox
 	zone int
-	// earshot is the homes of the stations that it needs to know of.
-	earshot roster.Span
+	// audible is the homes of the stations that it needs to know of.
+	audible roster.Span
 	// informant is its connection to us, and onAir the stations published on that.
 	informant *caller
 	onAir     map[transceiver.Addr]bool
@@ -22,7 +22,7 @@ type neighbour struct {
 
 func (r *radio) concerns(n *neighbour, addr transceiver.Addr) bool {
 	home, exists := radiosim.Home(r.Plan, addr)
-	return exists && n.earshot.Contains(home)
+	return exists && n.audible.Contains(home)
 }
 
 // inform tells a neighbour of this zone's stations for as long as conn lasts.

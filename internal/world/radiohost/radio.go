@@ -90,7 +90,7 @@ func newRadio(o RadioOptions) (*radio, error) {
 	}
 	r := &radio{RadioOptions: o, lag: newLagHistogram(), hosts: map[transceiver.Addr]*caller{}, neighbours: map[int]*neighbour{}, spares: newSpares()}
 	for _, s := range o.Neighbours(o.Zone) {
-		r.neighbours[s] = &neighbour{zone: s, earshot: o.earshot(s)}
+		r.neighbours[s] = &neighbour{zone: s, audible: o.audible(s)}
 	}
 	var err error
 	o.Medium.Flat = r.runOut

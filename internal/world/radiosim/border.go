@@ -33,8 +33,8 @@ type Emission struct {
 	Delivered, Answered bool
 }
 
-// Earshot returns how many subregions apart the homes of two stations in range can be.
-func Earshot(plan *roster.Plan) int {
+// RadioReach returns how many subregions apart the homes of two stations in range can be.
+func RadioReach(plan *roster.Plan) int {
 	return 2*plan.Reach + int(min(math.Ceil(plan.Range/plan.Length), roster.MaxSubregions))
 }
 

@@ -90,7 +90,7 @@ func NewZone(now roster.Time, o Options, owned roster.Span, border Border) (*Med
 	}
 	plan := o.Field.Plan()
 	m := &Medium{
-		Options: o, plan: plan, schedule: transceiver.ScheduleOf(plan), owned: owned, known: plan.Widen(owned, Earshot(plan)), border: border,
+		Options: o, plan: plan, schedule: transceiver.ScheduleOf(plan), owned: owned, known: plan.Widen(owned, RadioReach(plan)), border: border,
 		now: now, backoffs: chance.From(o.Seed, "backoff").With(uint64(owned.First)), clocks: chance.From(o.Seed, "clocks"),
 	}
 	m.enrol()

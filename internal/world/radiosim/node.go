@@ -165,7 +165,7 @@ func (m *Medium) plug(n *node, s transceiver.Station) {
 func (n *node) WakeAt(t roster.Time) { n.medium.alarms.Set(int(n.index), max(t, n.medium.now)) }
 
 // SetCut cuts a station from the air until the next call. It ignores
-// stations that are out of this medium's earshot.
+// stations that are out of this medium's range.
 func (m *Medium) SetCut(addr transceiver.Addr, c Cut) {
 	if n := m.node(addr); n != nil {
 		n.imposed = c & Severed
