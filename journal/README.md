@@ -341,11 +341,18 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A cheat's subregion was "catching up" for good, and did not say why](bugs/withheld-log-called-catching-up.md) | Fixed |
 | [A healed replica was `unavailable` for 18 s, waiting for segments](bugs/segments-awaited-from-a-broken-link.md) | Fixed |
 | [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Open |
-| [The copies of an upgrade forget an enrolment](bugs/copies-forget-an-enrolment.md) | Open |
+| [The copies of an upgrade forget an enrolment](bugs/copies-forget-an-enrolment.md) | Fixed |
 | [A reading from another subregion stayed in flash for good](bugs/packs-starved-behind-busy-relays.md) | Fixed |
 | [A page that was changed after it was dropped](bugs/page-changed-after-it-was-dropped.md) | Fixed |
 | [An upgrade that was given again reported success on a blind levee](bugs/repeated-upgrade-reported-success.md) | Fixed |
 | [An empty control process listed half of the operator log](bugs/short-operator-log-after-a-refill.md) | Fixed |
+| [A restore left out a piece, and succeeded](bugs/restore-dropped-an-unlisted-piece.md) | Fixed |
+| [A second restore forgot the time that the first had lost](bugs/second-restore-forgot-lost-time.md) | Fixed |
+| [A flood was called falling as it drowned its sensors](bugs/falling-as-sensors-drown.md) | Fixed |
+| [The Go client believed a label that had been held up](bugs/held-up-label-believed.md) | Fixed |
+| [Three routine steps deleted the last copy of a kept answer](bugs/last-copy-of-a-kept-answer.md) | Fixed |
+| [A narrow link never recovered from an outage](bugs/narrow-link-never-recovers.md) | Fixed |
+| [A stream kept a stretch's old subregions](bugs/stream-of-a-redefined-stretch.md) | Fixed |
 
 ## The link and replication
 
@@ -401,6 +408,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [The path of an answer](path-of-an-answer.md)
 - [Shedding queries on a machine that is short of CPU](shedding.md)
 - [Sparing the leader](sparing-the-leader.md)
+- [Shards share their work](cheap-shards.md)
+- [Handing a storm on](export.md)
+- [Where is it worst, and is it rising?](latest.md)
+- [Streams that resume](resuming.md)
 
 ## The radio
 
@@ -450,6 +461,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A console that outlives its server, in any number of tabs](console-failover.md)
 - [A console that does not mislead](console-truth.md)
 - [Alarms are kept up to date, and come in pages](alarms-at-any-age.md)
+- [Keeping what was known](kept-answers.md)
 
 ## Operating a network
 
@@ -467,6 +479,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A backup is made of pieces, and shares them with the last](backups-by-pieces.md)
 - [What can go on when a control site and a storage node are both out](site-and-node.md)
 - [Upgrading every machine together](upgrade-together.md)
+- [Settings change without a restart](settings-in-place.md)
 
 ## Checking
 
@@ -491,6 +504,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Growing a running network](growth.md)
 - [A network with a past](a-network-with-a-past.md)
 - [4,000 seeds from 9800000](campaign-from-9800000.md)
+- [Riding out a hurricane](hurricane.md)
 
 ## Measurements and the code's shape
 

@@ -20,3 +20,8 @@ There are 18 pages, arranged by reader. The promises, and the argument for `comp
 The constants, rare cases and runs moved to [pages of the journal](README.md#runs-and-rules-that-are-too-detailed-for-the-manual) as they stood, so they will age as the rest of the journal does.
 
 Merging pages broke links in the README, the changelog and the journal. `internal/links_test.go` now follows every relative link and anchor in the repository's Markdown.
+
+## A second time
+
+The manual had grown back to 42,500 words. The pages that had moved to the journal had aged, as foreseen, so this time rare cases and constants went into each package's `doc.go`, where whoever changes the rule will see them.
+That took out 7,100 words, and the new features put about 1,500 back. The goal of 30,000 is missed. What is left is mostly tables of keys, faults and figures, which readers look things up in.

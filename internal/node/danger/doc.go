@@ -16,8 +16,8 @@
 //   - less than remind after it, which is 30 minutes by default. When one subregion reminds, so do those that are
 //     half way there.
 //
-// A reading with no place is covered only by an ask about the whole subregion and the same rule, so a danger may ask
-// once more as an outage begins.
+// A reading with no place is covered only by an ask about the whole subregion, under the same rule or one for a
+// larger share. So a danger may ask once more as an outage begins.
 //
 // While an alarm stands, a single reading asks too if it is half as far again as the limit, and:
 //

@@ -42,6 +42,10 @@
 //   - Revoking/ (a sensor): control only: that the process is revoking it, until the order is on another disk.
 //   - Settled/ (a subregion): control only: how far its office log has only entries of adopted segments. A start
 //     reads those later, and counts no copy until it has.
+//   - Ve/, Vb/, Vd/ (a kept answer's id; the same; a prefix of ids): control only: its signed head; its entries; a
+//     digest by which processes compare theirs.
+//   - Arrived/ (nothing; a subregion and a time): control only: since when it has the rest; the late readings that
+//     had come by then, kept for 7 days so that streams resume.
 //   - Attended/ (the start of a spell): control only: the end of that spell, in which the process was at work.
 //   - Judged under, Judges from, Webhook/: control only: the editions of the danger rules under which readings have
 //     been judged; the date from which it judges every segment; what the webhook has been told.
