@@ -22,7 +22,7 @@ type view struct {
 func (j *judge) observe(o *loadgen.Observation) {
 	if o.Short { // only what it says can be judged, not what it lacks
 		for i := range o.Alarms {
-			j.alarm(interval{0, o.At.Stamp()}, &o.Alarms[i])
+			j.alarm(o.At.Stamp(), &o.Alarms[i])
 		}
 		return
 	}
@@ -38,7 +38,8 @@ func (j *judge) observe(o *loadgen.Observation) {
 		if slices.ContainsFunc(v.behind, func(f *fault) bool { return j.history.keeps(f, &o.Alarms[i]) }) { // the alarm may be older than the look that missed it
 			looks.from = min(looks.from, o.Alarms[i].Raised)
 		}
-		j.alarm(looks, &o.Alarms[i])
+		j.alarm(at, &o.Alarms[i])
+		j.noteAlarmed(looks, &o.Alarms[i])
 	}
 	j.danger(o, scope)
 	j.silenceAlarms(o, scope)
@@ -54,20 +55,24 @@ func (h *history) keeps(f *fault, alarm *api.Alarm) bool {
 	return f.control < 0 || h.options.Owns == nil || slices.ContainsFunc(covered(alarm), func(s int) bool { return h.options.Owns(f.control, s) })
 }
 
-// alarm checks one that is listed at the end of an interval between two looks.
-func (j *judge) alarm(looks interval, alarm *api.Alarm) {
+// alarm checks one that is listed at some time.
+func (j *judge) alarm(at api.Time, alarm *api.Alarm) {
 	h := j.history
 	if !slices.ContainsFunc(covered(alarm), h.scope.Contains) {
 		return
 	}
-	j.accusation(looks.to, alarm)
-	j.blame(looks.to, alarm)
+	j.accusation(at, alarm)
+	j.blame(at, alarm)
 	for _, who := range alarm.Proven {
-		if !before(h.captured[message.Name(who)], looks.to+h.skew+1) && !j.framed[who] {
+		if !before(h.captured[message.Name(who)], at+h.skew+1) && !j.framed[who] {
 			j.framed[who] = true
-			j.breach(noFalseProof, looks.to, "alarm %s calls %s proven: %s", alarm.ID, who, alarm.Reason)
+			j.breach(noFalseProof, at, "alarm %s calls %s proven: %s", alarm.ID, who, alarm.Reason)
 		}
 	}
+}
+
+// noteAlarmed notes the two looks between which a misbehaviour alarm first covered each subregion.
+func (j *judge) noteAlarmed(looks interval, alarm *api.Alarm) {
 	for _, s := range alarm.Subregions {
 		if _, known := j.alarmed[s]; !known && alarm.Kind == api.Misbehaviour && alarm.Closed == nil {
 			j.alarmed[s] = looks

@@ -63,7 +63,9 @@ func (d *detection) part(p *part) {
 }
 
 func (d *detection) observe(o *loadgen.Observation) {
-	d.alarms[o.Covers(len(d.history.subregions))] = o.Alarms
+	if !o.Short {
+		d.alarms[o.Covers(len(d.history.subregions))] = o.Alarms
+	}
 	for _, alarm := range o.Alarms {
 		for _, s := range alarm.Subregions {
 			m := d.masking[s]

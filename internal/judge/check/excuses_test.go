@@ -252,3 +252,13 @@ func TestAnEnrolledSpareThatIsRevokedUnheardIsCounted(t *testing.T) {
 		expectOnly(t, fmt.Sprint(retired, " retired"), c.Result(), rule)
 	}
 }
+
+func TestAMarkedListTakesNoFalseAlarmOffTheCount(t *testing.T) {
+	w := newWorld()
+	w.observe(timeOf(20), []api.Alarm{{ID: "a", Kind: api.Misbehaviour, Subregions: []int{1}}})
+	w.observe(timeOf(21), nil)
+	w.observations[1].Short = true
+	if got := w.checker(Options{}).Result().FalseAlarms; got != 1 {
+		t.Errorf("%d false alarms", got)
+	}
+}

@@ -301,6 +301,13 @@ var plants = []struct {
 		w.observe(timeOf(20), nil)
 		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}}})
 	}},
+	{"an alarm that a marked list had first", alarmIsSuspect, func(w *world) {
+		w.capture("sensor 7", 1)
+		w.observe(timeOf(20), nil)
+		w.observe(timeOf(21), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}}})
+		w.observe(timeOf(22), []api.Alarm{{Kind: api.Misbehaviour, Subregions: []int{1}}})
+		w.observations[1].Short = true
+	}},
 	{"an alarm from before the window that a cut-off replica missed", allowed, func(w *world) {
 		w.capture("sensor 7", 1)
 		w.fault(truth.Cut, "control 0", 0, timeOf(19))

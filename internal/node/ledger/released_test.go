@@ -71,7 +71,12 @@ func TestHistoryThatWasSealedInColumnsGivesTheSameAnswers(t *testing.T) {
 	p.sealing.disk.Write(released.Disk...)
 	for range 3 {
 		p.sealing.restart()
-		p.same("the trends", query.Query{}, withMarginsOf(p.trends(), released.Trends), released.Trends)
+		trends := p.trends()
+		text, _ := json.Marshal(trends)
+		p.same("the trends", query.Query{}, withMarginsOf(trends, released.Trends), released.Trends)
+		if got := fmt.Sprintf("%.8x", sha256.Sum256(text)); got != "9f6a5f1d48a62be5" {
+			t.Fatalf("the rates that allow for sensors that come and go have changed, to %s", got)
+		}
 		p.compare(p.sealing)
 	}
 	for p.sealing.IndexOldHistory() {
