@@ -443,3 +443,28 @@ Each change was read by a model tester that had not written it, unless the row s
 `TestANodeThatRewritesItsLogStaysSuspectThroughRestarts` demanded `suspect` of 36 answers on `storm-cellular`, and began to fail at `da4edc7e`. That change only moved the dice: over 40 seeds, 2 of 480 answers were `unavailable` before it, and 1 after.
 The rewriter claims batches that it does not push, so each must be fetched, and lost packets had held one fetch past the deadline. `unavailable` is then the right label.
 The test now demands `suspect` of 180 answers on the same link without loss. A second keeps the old link, seeds and times, and allows one `unavailable` in a run. Both pass on 20 seeds.
+
+## Since `599d3a69`
+
+A model that wrote none of these changes read them. Nobody else has read its tightenings.
+
+| Change | Verdict |
+|---|---|
+| A released ledger's rates may have a wider margin | **Tightened.** Any wider margin and any direction passed, in 14 of 18 rates. In 13 only the margin has grown, at most to double, and one is now `unclear`. Today's answers are pinned exactly too |
+| The checker is given marked lists of alarms (`Observation.Short`) | **Tightened.** An alarm first seen in one was dated at time 0, which ended the rule that its parts are `suspect`. A last such list also took false alarms off the count. Only stories had such lists. Each has a test |
+| Three tests of the relay and five steps of the console went with the old recipe for breaks | **Tightened.** Gaps, repeated breaks and slots ahead of the watermark are in the tests of resuming. A retired sensor's reading and an added subregion were not. Both work, and each now has a test that fails with a planted bug. The relay itself is broken only once |
+| `timeOnLink` counts segments | Looser, and stands: the link must carry them. It raises only a cap, on time that is earned while a link is busy and the network has yet to recover |
+| The doctored flood waits for the drill's own rule (`69f59fb7`) | Narrower, and stands. No rule of the judge changed. It now shares `met` with the judge where every rule counts over 8, but other drills still test that apart |
+| Checker: growth while an alarm stands; a way out of a new subregion; a poor site's old labels | Stricter, except that a shard's only replica behind a poor link now excuses an old label. That is the case which the excuse was for |
+| Checker: a dead sensor's old gap counts; a past's readings are in no guard | Right. The gap was listed, and those readings were never sent |
+| The upgrade tests go back by restoring | Stricter. The same rows are demanded, and a known issue's wrong `complete` now fails |
+| `TestATwinThatRestartsBetweenTwoAskings…` | As strict. The restart moved to the world's goroutine, and still falls between the askings |
+| The kept answer of a danger that is days late | Stricter. It had pinned a day with none of the danger. Three exact windows replace one |
+| A comparison with no answers prints `-` for `0.0%` | As exact |
+
+### Gaps in a window that had been `complete`
+
+`retention` broke P75 once, on starved cores. A replica had just woken from a pause of five minutes, with its twin dead. It had read subregion 1's log, and in another answer of that second it called 2 `unavailable`, with its audit behind.
+It gave all 28 true rows of subregion 1, and 11 silent gaps. All 11 were readings taken in 2, by sensors that could have crossed since it last heard them. When next asked, 41 s later, it said `complete`.
+
+That is no wrong answer: a silence is charged wherever its sensor can have been, and `complete` would have been a guess. The recorder excuses the same when the neighbour's node is down. Its rule was left as it is, so the drill can fail so again.
