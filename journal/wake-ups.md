@@ -95,6 +95,21 @@ On one thread, a short query was sent 10 ms after one for 50 MB. Builds took tur
 
 I had blamed the sleeping monitor. But even awake it polls only every 10 ms, and a query needs several polls. The large answer's own median was 168 to 178 ms, against 151 to 174 without the waits.
 
+### What it cost: the duty engineer in a crowd
+
+`bench/postgres -workloads crowd -storage same -subregions 40` on one core. Each figure is the median of a run's eight rounds, which differed by up to nine times.
+
+| Build | Her p99, ms |
+|---|---|
+| `599d3a69`, whose measured replica led no node afterwards | 59, 120 |
+| With timer files | 189, 174 |
+| … and the shedder's `mostLag` at 15 ms, not 30 | 73 |
+
+The lag meter's mark used to wait twice, for a goroutine and then for the poller, and now waits once. That is probably why more of the crowd is let in.
+The lower limit is not in force: it has had one run, and nothing shows yet that it refuses no query in `peak` or the drills.
+
+In `calm` the healthy watermark's p99 was 5.5, 4.6 and 3.9 s over 50, 150 and 210 s, against 3.9 s each time before. I found no cause.
+
 ### Memory
 
 The program had grown by about 0.5 MB in each storage process and 9 MB in each radio. Every process compiled 30 patterns, a template and the tree of commands that it never used, and a radio kept all of each sensor's keys to check receipts.
