@@ -453,6 +453,9 @@ A model that wrote none of these changes read them. Nobody else has read its tig
 | A released ledger's rates may have a wider margin | **Tightened.** Any wider margin and any direction passed, in 14 of 18 rates. In 13 only the margin has grown, at most to double, and one is now `unclear`. Today's answers are pinned exactly too |
 | The checker is given marked lists of alarms (`Observation.Short`) | **Tightened.** An alarm first seen in one was dated at time 0, which ended the rule that its parts are `suspect`. A last such list also took false alarms off the count. Only stories had such lists. Each has a test |
 | Three tests of the relay and five steps of the console went with the old recipe for breaks | **Tightened.** Gaps, repeated breaks and slots ahead of the watermark are in the tests of resuming. A retired sensor's reading and an added subregion were not. Both work, and each now has a test that fails with a planted bug. The relay itself is broken only once |
+| A story's roll call is repeated until three minutes bring nothing | **Tightened.** The wait stands, since it is printed and a lost reading still fails. But a later answer covered for one that had hidden the reading. Each must now return it or admit its lack |
+| Asks within 1.5 s count once | **Tightened.** That stands, but a place that the second had added made the next ask pass for news |
+| A subregion that recovers and returns is a new place | **Tightened.** The manual has it ask again. A marked list no longer shows a recovery, and a danger that is "met anew" is a return, which is a miss. Other flapping still passes as news |
 | `timeOnLink` counts segments | Looser, and stands: the link must carry them. It raises only a cap, on time that is earned while a link is busy and the network has yet to recover |
 | The doctored flood waits for the drill's own rule (`69f59fb7`) | Narrower, and stands. No rule of the judge changed. It now shares `met` with the judge where every rule counts over 8, but other drills still test that apart |
 | Checker: growth while an alarm stands; a way out of a new subregion; a poor site's old labels | Stricter, except that a shard's only replica behind a poor link now excuses an old label. That is the case which the excuse was for |

@@ -79,7 +79,7 @@ func newChronicle(h *history) *chronicle {
 	}
 	began := t.Scenario.Present(t.Plan).Stamp()
 	c := &chronicle{history: h, told: t, during: interval{began, began + millis(t.Scenario.Lasts)}, steps: make([]Step, storySteps),
-		roll: roll{sensors: map[int][]entry{}, asked: map[string]bool{}}, floods: floodsOf(t), asks: asks{last: map[string]*api.Alarm{}}}
+		roll: roll{sensors: map[int][]entry{}, asked: map[string]bool{}}, floods: floodsOf(t), asks: asks{last: map[string]*lastAsk{}}}
 	for i := range c.steps {
 		c.steps[i] = Step{At: Took(t.Scenario.Lasts / storySteps * time.Duration(i)), Parts: map[api.Label]int{}}
 	}

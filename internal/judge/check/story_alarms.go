@@ -51,7 +51,7 @@ func (c *chronicle) observe(o *loadgen.Observation) {
 	}
 	for i := range o.Alarms {
 		if a := &o.Alarms[i]; a.Raised > c.during.from {
-			c.asks.see(a, now)
+			c.asks.see(a, now, !o.Short)
 		}
 	}
 }
@@ -99,10 +99,16 @@ const oneNotice = 3 * second / 2
 type asks struct {
 	all []Ask
 	// last has each alarm as it was when it last asked, by id.
-	last map[string]*api.Alarm
+	last map[string]*lastAsk
 }
 
-func (k *asks) see(a *api.Alarm, now Took) {
+type lastAsk struct {
+	api.Alarm
+	// counted is when it was raised for the last Ask.
+	counted api.Time
+}
+
+func (k *asks) see(a *api.Alarm, now Took, wholeList bool) {
 	was := k.last[a.ID]
 	for _, id := range a.Includes {
 		if other := k.last[id]; other != nil && (was == nil || other.Raised > was.Raised) {
@@ -110,11 +116,13 @@ func (k *asks) see(a *api.Alarm, now Took) {
 		}
 	}
 	switch {
-	case was != nil && a.Raised == was.Raised: // a subregion that recovers is new if it returns
+	case was != nil && a.Raised == was.Raised && wholeList: // a subregion that recovers is new if it returns
 		was.Subregions = slices.DeleteFunc(slices.Clone(was.Subregions), func(s int) bool { return !slices.Contains(a.Subregions, s) || a.Closed != nil })
-	case a.Acknowledged != nil, was != nil && a.Raised <= was.Raised+oneNotice:
+	case was != nil && was.Raised < a.Raised && a.Raised <= was.counted+oneNotice: // what it added is no news later
+		k.last[a.ID] = &lastAsk{*a, was.counted}
+	case a.Acknowledged != nil, was != nil && a.Raised <= was.Raised:
 	default:
-		k.last[a.ID] = new(*a)
+		k.last[a.ID] = &lastAsk{*a, a.Raised}
 		ask := Ask{At: now, Alarm: a.ID, Kind: a.Kind, Place: a.Place(), For: newsOf(a, was), Reason: cmp.Or(a.Why, a.Reason)}
 		// A backlog may ask once for each spell. Its reason names the subregion.
 		if slices.ContainsFunc(k.all, func(o Ask) bool { return o.For == Backlog && o.Alarm == ask.Alarm && o.Reason == ask.Reason }) {
@@ -125,14 +133,14 @@ func (k *asks) see(a *api.Alarm, now Took) {
 }
 
 // newsOf compares an alarm with what was last shown of it. Within a subregion, only a danger's own words tell what is new.
-func newsOf(a, was *api.Alarm) News {
+func newsOf(a *api.Alarm, was *lastAsk) News {
 	says := func(words ...string) bool {
 		return slices.ContainsFunc(words, func(w string) bool { return strings.Contains(a.Why, w) })
 	}
 	switch {
 	case says("arrived late") || a.Late && (was == nil || !was.Late):
 		return Backlog
-	case was == nil || adds(a.Subregions, was.Subregions) || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes) || says("is new"):
+	case was == nil || adds(a.Subregions, was.Subregions) && !says("met anew") || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes) || says("is new"):
 		return NewPlace
 	case says("met anew"):
 		return Return

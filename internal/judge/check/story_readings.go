@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -53,8 +54,9 @@ type entry struct {
 	// returnedBy is the number of the last answer that had it, or 0.
 	returnedBy    int32
 	timed, linked bool
-	// admitted says that the roll call had it as a gap, or did not vouch for its subregion.
-	admitted bool
+	// admitted says that its last answer had it as a gap, or did not vouch for its subregion.
+	// omitted says that some answer did neither, and lacked it.
+	admitted, omitted bool
 }
 
 func (r *roll) search(sensor int, t api.Time) (int, bool) {
@@ -104,18 +106,19 @@ func (c *chronicle) called(x *loadgen.Exchange) {
 		}
 	}
 	s := int32(x.Query.Subregions[0])
-	admit := func(sensor int, from, to api.Time) {
-		entries := c.roll.sensors[sensor]
-		for i, _ := c.roll.search(sensor, from); i < len(entries) && entries[i].time <= to; i++ {
-			entries[i].admitted = entries[i].admitted || entries[i].subregion == s
-		}
-	}
+	gaps := map[int][]api.Gap{}
 	for _, g := range x.Answer.Gaps {
-		admit(g.Sensor, g.From, g.To)
+		gaps[g.Sensor] = append(gaps[g.Sensor], g)
 	}
-	if x.Answer.Label == api.Unavailable {
-		for sensor := range c.roll.sensors {
-			admit(sensor, x.Query.From+1, x.Query.To)
+	for sensor, entries := range c.roll.sensors {
+		if c.told.Plan.Kind(roster.SensorID(sensor)).String() != x.Query.Kind {
+			continue
+		}
+		for i, _ := c.roll.search(sensor, x.Query.From+1); i < len(entries) && entries[i].time <= x.Query.To; i++ {
+			if e := &entries[i]; e.subregion == s && e.returnedBy != c.roll.answers {
+				e.admitted = x.Answer.Label == api.Unavailable || slices.ContainsFunc(gaps[sensor], func(g api.Gap) bool { return g.From <= e.time && e.time <= g.To })
+				e.omitted = e.omitted || !e.admitted
+			}
 		}
 	}
 }
@@ -131,11 +134,11 @@ func (c *chronicle) rollCall() *RollCall {
 		call.DeadSensors += count(dead)
 		for _, e := range c.roll.sensors[id] {
 			switch call.Taken++; {
-			case e.returnedBy != 0:
+			case e.returnedBy != 0 && !e.omitted:
 				call.Returned++
-			case e.acknowledged == 0 && e.admitted && dead:
+			case e.acknowledged == 0 && e.admitted && !e.omitted && dead:
 				call.Drowned++
-			case e.acknowledged == 0 && e.admitted && h.sensor(id).captured != 0:
+			case e.acknowledged == 0 && e.admitted && !e.omitted && h.sensor(id).captured != 0:
 				call.Captured++
 			default:
 				if call.Missing++; call.Missing <= examplesPerRule {
