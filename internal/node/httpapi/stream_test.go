@@ -67,7 +67,13 @@ func TestAStreamAddsUpToTheAnswerAcrossShards(t *testing.T) {
 	same := q.Query
 	same.Last, same.From, same.To = 0, sum.From, sum.Watermark
 	rows := slices.DeleteFunc(slices.Clone(sum.Readings), func(r api.Reading) bool { return r.Time > sum.Watermark })
-	if want := must(w.client(0).Query(t.Context(), same)); len(rows) == 0 || !reflect.DeepEqual(rows, want.Readings) || sum.Label != want.Label || sum.Totals.Delivered != want.Totals.Delivered {
+	// A query's watermark falls back to lag if a shard is slow to offer one, and its counts then cover less.
+	var want *api.Answer
+	w.eventually("an answer has the stream's watermark", func() bool {
+		want = must(w.client(0).Query(t.Context(), same))
+		return want.Watermark >= sum.Watermark || !reflect.DeepEqual(rows, want.Readings)
+	})
+	if len(rows) == 0 || !reflect.DeepEqual(rows, want.Readings) || sum.Label != want.Label || sum.Totals.Delivered != want.Totals.Delivered {
 		t.Errorf("the stream adds up to\n%+v\nbut the answer is\n%+v", sum, want)
 	}
 }
