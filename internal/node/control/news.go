@@ -3,7 +3,6 @@ package control
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/arrivals"
-	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/resume"
@@ -41,8 +40,9 @@ func (n *Node) Arrivals() *arrivals.Log { return n.ledger.Arrivals() }
 // Level says how far the process has told its news, and what other replicas may know besides. It takes no lock.
 func (n *Node) Level() resume.Level { return n.level.Level() }
 
+// dateArrivals waits for the sensors' word too, since all the servers may share a wrong time.
 func (n *Node) dateArrivals() {
-	if n.clock.Verdict() != clock.InStep {
+	if !n.clock.Confirmed() {
 		return
 	}
 	now, replicas, behind := n.clock.Steady(), []resume.Replica(nil), []roster.Span(nil)

@@ -72,6 +72,9 @@ func (p *place) open(f *feed, o *opening) {
 		all := f.resolved.Subregions
 		if id.Stream == p.Stream {
 			p.Floor, p.owed = id.Oldest(all[len(all)-1]+1), o.missedBy(f, *id)
+			if p.Floor > o.label.label.Asked { // it began by a clock that was fast
+				p.Floor = o.from
+			}
 		} else {
 			p.Floor = p.Origin
 			p.missAll(all, o.from)

@@ -209,3 +209,14 @@ func TestReadersWhoWaitForARoundLeaveItASeat(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAReaderThatBeganByAFastClockKeepsNoFutureDate(t *testing.T) {
+	t.Parallel()
+	w, q := newWorld(t, settled), shortWindow()
+	id := w.idAt(q, time.Hour)
+	id.Origin, id.Floor = id.At, id.At
+	label := must(w.resume(0, q, id.String())).label
+	if next := must(resume.Parse(label.ID)); next.Origin > label.Asked || next.Floor > label.Asked {
+		t.Errorf("at %v, its id begins at %v, and claims all until %v", label.Asked, next.Origin, next.Floor)
+	}
+}

@@ -30,3 +30,9 @@ func (w *witness) endRound(began roster.Time, found Verdict) {
 // Witnessed reports whether fresh reports have fitted the wall clock since it started, and since it last jumped far back.
 // Until then it can be InStep by the servers' word alone, and its present may be long past.
 func (k *Keeper) Witnessed() bool { return k.witness.holds && (k.arrears.confirmed || !k.arrears.back) }
+
+// Confirmed reports whether the wall clock is InStep, and reports have fitted it since it started, and since it last jumped far either way.
+// It is then no error that all the servers came to share while no sensor was heard.
+func (k *Keeper) Confirmed() bool {
+	return k.verdict == InStep && k.Witnessed() && (k.arrears.confirmed || k.arrears.leap == 0)
+}

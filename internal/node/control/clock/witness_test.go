@@ -52,3 +52,24 @@ func TestClocksThatStepBackTogetherNeedANewWitnessUntilTheyArePutRight(t *testin
 		}
 	}
 }
+
+func TestClocksThatStepAheadTogetherUnheardAreNotConfirmed(t *testing.T) {
+	s := newSite(t, 0)
+	if s.run(35, InStep); !s.Confirmed() {
+		t.Fatal("a right clock is not confirmed")
+	}
+	for _, by := range []time.Duration{time.Minute, 0} {
+		for range 20 {
+			s.own = by
+			if s.second(by, by, by); s.Confirmed() {
+				t.Fatalf("%v ahead, it is confirmed with no sensor heard", by)
+			}
+		}
+		if s.Verdict() != InStep {
+			t.Fatalf("%v ahead, the servers find it %v", by, s.Verdict())
+		}
+	}
+	if s.Hear(0, s.time); !s.Confirmed() {
+		t.Error("a fresh report does not confirm the clock once it is right")
+	}
+}
