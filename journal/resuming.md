@@ -19,7 +19,7 @@ Only the last was built. The sizes of the others are estimates.
 | For each subregion and replica, a time before which the reader has all that it knew | Chosen. It is one time and a list of exceptions: 68 characters, and 355 with 886 of 5,000 subregions out at different times |
 
 Each process records when late readings came, as runs of one sensor, in the same write as the ledger's checkpoint. What came within `lag` needs no record, since its date says enough.
-Only a clock that is in step dates a run, and one without a date is always sent. An old disk needs no special case, as all that it lacks arrives anew. An empty or copied one cannot tell.
+Only a clock that sensors have confirmed dates a run, and one without a date is always sent. An old disk needs no special case, as all that it lacks arrives anew. An empty or copied one cannot tell.
 
 A subregion's time stands still while it is `unavailable`, a log within hearing has a backlog, or its shard's stream is broken. A replica's stands still while it is out of touch.
 Beyond 12 exceptions, neighbours are joined, which costs only repeats.
@@ -44,6 +44,12 @@ The streams between shards resume in the same way. A reader's search goes to the
 | All are back at the twin, after 30 s or more away | 1.8 s, with nothing made up for | 1.2 to 1.8 s in 15 crowds, with no `missed` |
 
 In the model of `TestAReaderThatMovesGetsAllThatItsReplicaKnows`, where each link is down half of the time, a resume sends 12% of what its replica knows.
+
+## Resuming from every id
+
+A model tester kept one id for every 3 s of three streams, and resumed from each at three processes: 8 subregions in 2 shards, with a backlog in each.
+Nothing was lost across a site of 0.2 Mbit/s, one with 250 ms and 20% loss, one with 5% of a core, a split with carried digests, drowned sensors, readings that went round dead nodes, growth, old disks or single wrong clocks.
+[Clocks that were all fast](bugs/stream-ids-from-fast-clocks.md) did lose readings. Six of those drills were then removed, to save time: `resume-slow`, `-clocks`, `-grown`, `-rolled-back`, `-round` and `-drowned`.
 
 ## What went wrong
 

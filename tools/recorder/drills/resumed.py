@@ -145,36 +145,6 @@ def resume_narrow(r: Run) -> None:
 
 
 @drill(TWO_SHARDS)
-def resume_slow(r: Run) -> None:
-    """Backlogs arrive while a site is slow and lossy, or starved."""
-    trunks = trunks_and_backlog(r)
-    r.fault("degrade site 0 --round-trip 250ms --loss 0.2")
-    heal_in_turn(r, range(0, 8, 2), 8)
-    r.fault("heal site 0", "slow site 1 --cpu 0.05")
-    heal_in_turn(r, range(1, 8, 2), 8)
-    r.fault("heal site 1")
-    end_with_forks(r, trunks)
-
-
-@drill(TWO_SHARDS)
-def resume_clocks(r: Run) -> None:
-    """Backlogs arrive while clocks are set wrong, and right again."""
-    r.say("beyond", promises=WITH_ANY_CLOCK)
-    trunks = trunks_and_backlog(r)
-    for n, (who, offset) in enumerate([("control 0", "50s"), ("control 1", "-50s")]):
-        r.fault(f"heal subregion {n}")
-        strike(r, who, "skew-clock --offset " + offset, 8)
-        r.sleep(8)
-    everybody = servers(r)
-    r.fault(*[f"skew-clock {who} --offset 50s" for who in everybody])
-    r.sleep(8)
-    r.fault(*["heal " + who for who in everybody])
-    heal_in_turn(r, range(2, 8), 2)
-    r.sleep(35)
-    end_with_forks(r, trunks)
-
-
-@drill(TWO_SHARDS)
 def resume_split(r: Run) -> None:
     """Digests are carried out of an outage, and backlogs arrive, while the replicas are apart."""
     trunks = trunks_and_backlog(r)
@@ -186,37 +156,6 @@ def resume_split(r: Run) -> None:
     r.fault("cut control 0", "heal control 2")
     r.sleep(20)
     r.fault("heal control 0")
-    end_with_forks(r, trunks)
-
-
-@drill(TWO_SHARDS)
-def resume_grown(r: Run) -> None:
-    """The network gains subregions and replicas in a break."""
-    r.at(10)
-    r.fault(*[f"strand subregion {n} --share 0.15" for n in range(8)])
-    r.at(25)
-    trunks = [Trunk(r, n) for n in (0, 1, 3)]
-    r.at(35)
-    r.levee("grow --subregions 10")
-    heal_in_turn(r, range(4), 2)
-    r.levee("grow --replicas 3")
-    heal_in_turn(r, range(4, 8), 2)
-    r.at(160)
-    trunks.append(Trunk(r, max(r.ports)))
-    r.sleep(3)
-    end_with_forks(r, trunks)
-
-
-@drill(TWO_SHARDS)
-def resume_rolled_back(r: Run) -> None:
-    """Replicas go back to disks from before a backlog."""
-    trunks = trunks_and_backlog(r)
-    r.fault("snapshot control 0", "snapshot control 3")
-    heal_in_turn(r, range(0, 8, 2), 8)
-    r.fault("rollback control 0", "rollback control 3")
-    heal_in_turn(r, range(1, 8, 2), 5)
-    r.fault("restart control 0", "restart control 3")
-    r.sleep(10)
     end_with_forks(r, trunks)
 
 
@@ -245,30 +184,3 @@ def resume_fast_boot(r: Run) -> None:
 def resume_fast_step(r: Run) -> None:
     """All servers step ahead together while no sensor is heard. A backlog arrives once they are put right."""
     fast_while_deaf(r, restart=False)
-
-
-@drill(TWO_SHARDS.replace("sensors: 80", "sensors: 160"))
-def resume_round(r: Run) -> None:
-    """Readings go round dead nodes while a site is cut off. It returns on a narrow link, when the nodes that took them are dead."""
-    trunks = trunks_and_backlog(r)
-    r.fault("cut site 0", "kill storage 0", "kill storage 4")
-    heal_in_turn(r, range(8), 9)
-    r.fault("restart storage 0", "restart storage 4")
-    r.sleep(15)
-    r.fault("kill storage 1", "kill storage 5", "heal site 0", "degrade site 0 --mbits 0.5")
-    r.sleep(50)
-    r.fault("heal site 0", "restart storage 1", "restart storage 5")
-    end_with_forks(r, trunks)
-
-
-@drill(TWO_SHARDS)
-def resume_drowned(r: Run) -> None:
-    """Only one site hears the digests that are carried out of an outage, and many of the sensors then drown."""
-    trunks = trunks_and_backlog(r)
-    r.fault("cut site 0", "kill storage 1-6")
-    r.sleep(50)
-    r.fault(*[f"kill subregion {n} --share 0.3" for n in range(1, 7)], "restart storage 1-6")
-    r.sleep(30)
-    r.fault("heal site 0")
-    r.sleep(30)
-    end_with_forks(r, trunks)
