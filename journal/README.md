@@ -353,6 +353,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Three routine steps deleted the last copy of a kept answer](bugs/last-copy-of-a-kept-answer.md) | Fixed |
 | [A narrow link never recovered from an outage](bugs/narrow-link-never-recovers.md) | Fixed |
 | [A stream kept a stretch's old subregions](bugs/stream-of-a-redefined-stretch.md) | Fixed |
+| [A stream's id from fast clocks hid a backlog](bugs/stream-ids-from-fast-clocks.md) | Fixed, but for clocks that creep |
 
 ## The link and replication
 

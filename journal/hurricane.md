@@ -55,3 +55,7 @@ One subregion's backlog also asked two or three times in each run, within five m
 - I took the first real run's lack of a silence alarm, for 60 drowned sensors, for a missed breach. The load had stopped looking.
 - The simulator's memory does grow through an outage, but that is its disks.
 - At 12 subregions the last reboot overlapped the drowned sensors, and revived them. It now strikes the tower's other end.
+
+## The run of three days
+
+One run, on an early build, was stopped at about three quarters, having slowed down there. A sample had a third of its time in judging late readings, under `alarm.Log.stood`, which walks the open alarm's records. It gave no verdict.

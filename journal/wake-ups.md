@@ -121,3 +121,19 @@ A storage node is still switched to about 45 times a second, 27 of them for prob
 
 An idle control process of a small shard takes 0.042 cores, and took 0.053. About half is the 100 signs of life that it sends and reads each second. Followers could send other shards fewer,
 but beyond 150 ms their echoes would count as late. I estimate that to save 14%, and left it.
+
+## At full size
+
+`levee bench peak --seed 63301 --for 80s` on 12 cores, 0.4.0 and `69f59fb7` in turn. No promise broke, and every guard held. The host was short of CPU in three of the six runs.
+
+| Run | Cores | Memory, MB | Time to surface, p99 | Waited for the host |
+|---|--:|--:|--:|--:|
+| 0.4.0 | 2.33 | 2,926 | 0.75 s | 1 s |
+| New | 3.25 | 2,894 | 0.95 s | 523 s |
+| 0.4.0 | 3.52 | 2,924 | 0.84 s | 433 s |
+| New | 2.20 | 2,878 | 0.74 s | 125 s |
+| 0.4.0 | 2.18 | 2,919 | 0.74 s | 0 s |
+| New | 1.77 | 2,879 | 0.71 s | Not known apart |
+
+**400,000 sensors collapsed** on 32 cores, at 3,000 queries a second. We had guessed that ten times 1.8 cores would fit. The network took 25 cores and 41 GB, the simulator fell 7 s behind, and nine queries in ten got no answer.
+Two silence alarms were false, and no other promise broke. It was run once, just after the last run above, and the two together waited 148 s for the host. Where the collapse begins is not traced.
