@@ -507,6 +507,8 @@ def every_replica_stands_back(c: Record) -> Spoiled:
 def unnoticed(c: Record, scenario: str) -> list[str]:
     """Returns the names of the doctored records in which the checker found nothing."""
     first: dict[str, Json] = {}
+    for e, _ in c.lists("/v1/rules"):  # A degraded list of rules claims nothing, so a whole one comes first.
+        first.setdefault(e["path"], e)
     for e in c.of("get"):
         if e["path"] in ("/v1/status", "/v1/rules", "/v1/webhook/secret") and e.get("status") == 200:
             first.setdefault(e["path"], e)
