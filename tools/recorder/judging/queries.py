@@ -116,7 +116,9 @@ def arrow(rec: Record, e: Json, q: Query) -> None:
 
 def leans_on_starved_shard(rec: Record, e: Json) -> bool:
     """Whether every replica was slow in over a quarter of a query's shards."""
-    firsts = {n // rec.shard_size * rec.shard_size for n in Query(e["path"]).subregions or range(rec.first_subregions)}
+    q = Query(e["path"])
+    asked = [n for n in q.subregions or range(rec.first_subregions) if q.km is None or q.km[0] < (n + 1) * rec.length and n * rec.length <= q.km[1]]
+    firsts = {n // rec.shard_size * rec.shard_size for n in asked}
     starved = [n for n in firsts if all(rec.touched("control %d" % c, e["s"] - 10000, e["r"], ("slow",)) for c in rec.replicas(n))]
     return 4 * len(starved) > len(firsts)
 
