@@ -302,6 +302,34 @@ Doing so for settings too made answers `unavailable` for a second, in two change
 The tightened rules failed none of 600 campaign seeds from 63411000, nor of 60 from 63412000 with `--outage 1h`. Four of those fail with the old rules too.
 In 63411383 a false silence alarm opens as a long outage ends. In 63412018, 63412037 and 63412057, sealing is still behind on narrow links nine minutes after the outage.
 
+## With seed 63977
+
+A model that had written none of the code played all 125 drills at fba22b58, once, 38 at a time on 22 cores, in 23 minutes: 1,474 faults, 586,726 answers and 522,053 stream labels. The load reached 156, and the disk was quiet.
+They showed no wrong `complete`, lost reading or missed flood. Five failed:
+
+| Drill | Promise | Cause | Played again, unchanged |
+|---|---|---|---|
+| new-url | | The recorder's test of itself crashed. It kept only the first list of rules, which was degraded, 0.4 s after the start | Passed |
+| slow-shard | P18 | The rule was wrong. One query by `km`, wholly in the starved shard, got 429. The rule took it to need all four shards, though it accepts that refusal for the same place by subregion | Failed on the same query |
+| The three `known-*` | P18, P27, P70, P128 | Known issues | |
+
+Both faults of the recorder are mended, and another model read the changes. The same records then pass.
+
+One change to the product came later, for [stream ids from fast clocks](bugs/stream-ids-from-fast-clocks.md). None of the 125 drills had noticed that bug. These plays have the same seed:
+
+| Program | Drills | Outcome |
+|---|---|---|
+| 7c5340bd | The four new `resume-*`, and 14 others on streams and clocks | All pass. Of 1,532 resumes in the new ones, none lacked an entry or said `missed` |
+| fba22b58, before the fix | `resume-fast-boot`, `resume-fast-step` | They break P281, 88 and 89 times, so they do notice the bug |
+| 0.4.0, then 7c5340bd | `upgrade` | Passes |
+
+### A second reading of two changes
+
+| Change | Finding |
+|---|---|
+| A stream's sum is compared with an answer of the same watermark (731c9f02) | As strict about the stream. Every answer must have the same rows, and the first with that watermark the same label and count. The label of an answer with an earlier watermark is no longer compared |
+| Drills that resume from every id (3da4501f, 7c5340bd) | Sound, but they accept any `missed`, so a stream that always gave one would pass them. They go by what the replica knows, not by the truth |
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
