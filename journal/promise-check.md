@@ -364,3 +364,13 @@ With over 3,600 copies on a node the round of proofs grows, to 24 days at ten ye
 - P137, P142, P143 and P145 to P151 have no rule. P141 has one only for revoked tokens, and P144 only for open alarms after a wipe. No drill reads `levee series --csv`.
 - These parts of promises have none: readings that were sealed before they were judged (P108), what `grow` says of rules (P109), a minute of catching up (P110), a growth that broke off (P119), a removed replica's certificate (P120),
   a moved process that is not reached (P121), a copy's links and shares, and the lost network's directory (P122), a rebooted sensor's keys (P124), a live replica's word on settings (P126), ten minutes with no readings (P132), the console (P133), the status 1 (P136), and watches that poll or print JSON (P139).
+
+## The campaign from 63900000
+
+These failed at `fba22b58`, among the first thousand seeds. None is traced, and none had a wrong `complete`.
+
+| Seed | What failed |
+|---|---|
+| 63900273 | An `unavailable` part lacked an acknowledged reading, 11 minutes after every disk had been replaced over 256 kbit/s. The final check of all readings passed |
+| 63900788 | 143 of the last 786 slots had not arrived in time |
+| 63900970 | A healthy part was `unavailable` 15 s after the other site turned poor |
