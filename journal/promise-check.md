@@ -372,5 +372,5 @@ These failed at `fba22b58`, among the first thousand seeds. None is traced, and 
 | Seed | What failed |
 |---|---|
 | 63900273 | An `unavailable` part lacked an acknowledged reading, 11 minutes after every disk had been replaced over 256 kbit/s. The final check of all readings passed |
-| 63900788 | 143 of the last 786 slots had not arrived in time |
+| 63900788 | 143 of the last 786 slots had not arrived in time. With no fault at all, 9% of its readings are late, and its relays are at their budget |
 | 63900970 | A healthy part was `unavailable` 15 s after the other site turned poor |

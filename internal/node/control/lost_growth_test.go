@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -210,4 +211,24 @@ func TestTimeThatABackupLackedStaysLostAfterAnotherRestore(t *testing.T) {
 func addedTo(plan, grown *roster.Plan) roster.SensorID {
 	members := grown.Members(2)
 	return members[slices.IndexFunc(members, func(id roster.SensorID) bool { return !plan.Exists(id) && grown.Kind(id) == roster.Pressure })]
+}
+
+func TestABackupFromBeforeTheFirstReadingVouchesForNothingSince(t *testing.T) {
+	t.Parallel()
+	lost := newBench(t)
+	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+	lost.run(time.Minute)
+	to := lost.now.Add(-30 * time.Second)
+
+	b := lost.beginEra(plan, true)
+	b.restoreBut(message.Addr{}, backup)
+	spare := int(plan.Members(2)[perSubregion])
+	q, err := query.Resolve(plan, api.Query{Kind: plan.Kind(roster.SensorID(spare)).String(), Subregions: []int{2}, Sensors: api.SensorSet{{spare, spare}},
+		From: plan.Start.Stamp(), To: to.Stamp()}, b.now, b.now.Add(-plan.Lag))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if a := b.askAt(0, q); a.Label != api.Unavailable || !readButForLostSensors(a) {
+		t.Errorf("for a spare that the lost network may have enrolled, the part is %+v", a.Subregions[0])
+	}
 }

@@ -20,20 +20,21 @@ type saved struct {
 // eraKey holds the last era in which the store has been opened.
 var eraKey = []byte("Era")
 
-// EnterEra has the logs read. A store that has a ledger or anything else from before the era is the backup's.
+// EnterEra has the logs read. A store that was opened before the era is the backup's, even if it holds nothing.
 // It says in the logs how far that went, since a captured node may have kept later records of the lost network.
 func (o *Office) EnterEra(hasLedger bool, read func() error) error {
 	era, opened := o.book.State().MarkedEra, revision.Era(0)
-	if blob := o.disk.Get(eraKey); blob != nil {
+	blob := o.disk.Get(eraKey)
+	if blob != nil {
 		if err := codec.DecodeOwn(blob, &opened); err != nil {
 			return fmt.Errorf("the store's era is damaged; empty this directory to rebuild it from storage: %w", err)
 		}
 	}
-	if opened >= era {
+	if blob != nil && opened >= era {
 		return read()
 	}
 	used := func(sub *view.Subregion) bool { return len(sub.Data.Vector())+len(sub.Office.Vector()) > 0 }
-	restored := hasLedger || slices.ContainsFunc(o.layout.Subregions, used)
+	restored := era != 0 && (blob != nil || hasLedger || slices.ContainsFunc(o.layout.Subregions, used))
 	if restored {
 		for _, sub := range o.layout.OwnedSubregions() {
 			r := Record{Saved: &saved{era, sub.Office.Vector()}}
