@@ -354,7 +354,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A narrow link never recovered from an outage](bugs/narrow-link-never-recovers.md) | Fixed |
 | [A stream kept a stretch's old subregions](bugs/stream-of-a-redefined-stretch.md) | Fixed |
 | [A stream's id from fast clocks hid a backlog](bugs/stream-ids-from-fast-clocks.md) | Fixed, but for clocks that creep |
-| [A backup with nothing in it passed for a new disk](bugs/empty-backup-passed-for-a-new-disk.md) | Fixed |
+| [A backup with nothing in it passed for a new disk](bugs/empty-backup-passed-for-a-new-disk.md) | Fixed, but for earlier releases |
 
 ## The link and replication
 

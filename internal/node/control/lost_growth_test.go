@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -213,10 +214,13 @@ func addedTo(plan, grown *roster.Plan) roster.SensorID {
 	return members[slices.IndexFunc(members, func(id roster.SensorID) bool { return !plan.Exists(id) && grown.Kind(id) == roster.Pressure })]
 }
 
-func TestABackupFromBeforeTheFirstReadingVouchesForNothingSince(t *testing.T) {
-	t.Parallel()
+// afterAnEmptyBackup asks about a spare that the lost network may have enrolled, in the time until the restore.
+func afterAnEmptyBackup(t *testing.T, changes ...disk.Change) *api.Answer {
 	lost := newBench(t)
 	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
+	for _, change := range changes {
+		backup.Write(change)
+	}
 	lost.run(time.Minute)
 	to := lost.now.Add(-30 * time.Second)
 
@@ -228,7 +232,21 @@ func TestABackupFromBeforeTheFirstReadingVouchesForNothingSince(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if a := b.askAt(0, q); a.Label != api.Unavailable || !readButForLostSensors(a) {
-		t.Errorf("for a spare that the lost network may have enrolled, the part is %+v", a.Subregions[0])
+	return b.askAt(0, q)
+}
+
+func TestABackupFromBeforeTheFirstReadingVouchesForNothingSince(t *testing.T) {
+	t.Parallel()
+	if a := afterAnEmptyBackup(t); a.Label != api.Unavailable || !readButForLostSensors(a) {
+		t.Errorf("the part is %+v", a.Subregions[0])
 	}
+}
+
+func TestKnownIssueAnEarlierReleasesEmptyBackupPassesForANewDisk(t *testing.T) {
+	t.Parallel()
+	found := ""
+	if afterAnEmptyBackup(t, disk.Delete([]byte("Era"))).Label == api.Complete {
+		found = "the time until its restore is complete"
+	}
+	known.Issue(t, found)
 }
