@@ -1,6 +1,3 @@
-// Package client is the Go client of Levee's HTTP API. It takes several
-// control processes and moves between them, so that one dying or hanging
-// costs a short delay and no query. A reply is whole or an error.
 package client
 
 import (

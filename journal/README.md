@@ -524,6 +524,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 
 - [Background: the published work](background.md)
 - [The figures of the first releases, side by side](figures-0.2.0.md)
+- [Figures last measured with 0.4.0 or earlier](figures-0.4.0.md)
 - [Measuring query speed](query-figures.md)
 - [Measuring the link, outages, failover and growth](link-figures.md)
 - [The figures of a million sensors](million-figures.md)

@@ -4,11 +4,11 @@
 #
 #   bench/failover/run.sh LEVEE [nginx|haproxy] [PORT]
 #
-# The proxy runs the recipe in docs/operations.md. PORT and the next two must be free. It needs jq.
+# The proxy runs its recipe in examples/. PORT and the next two must be free. It needs jq.
 # BACKHAUL=cellular puts the storage nodes behind such links, and the two control sites 40 ms apart.
 set -euo pipefail
 levee=$(realpath "$1") proxy=${2:-nginx} port=${3:-17070}
-docs=$(dirname "$(realpath "$0")")/../../docs
+examples=$(dirname "$(realpath "$0")")/../../examples
 work=$(mktemp -d) && dir=$work/data
 trap 'kill $(jobs -p); wait; [ -n "${KEEP:-}" ] || rm -r "$work"' EXIT
 
@@ -19,8 +19,7 @@ trap 'kill $(jobs -p); wait; [ -n "${KEEP:-}" ] || rm -r "$work"' EXIT
 until "$levee" status --dir "$dir" >/dev/null 2>&1; do kill -0 $! && sleep 1; done
 
 read -r first second < <(jq -r '.control | map(ltrimstr("http://")) | join(" ")' "$dir/cluster.json")
-recipe=$(sed -n "/^\`\`\`$proxy/,/^\`\`\`\$/p" "$docs/operations.md" |
-	sed "/^\`/d; s/127.0.0.1:7070/$first/; s/127.0.0.1:7071/$second/; s/:8080/:$port/")
+recipe=$(sed "s/127.0.0.1:7070/$first/; s/127.0.0.1:7071/$second/; s/:8080/:$port/" "$examples/$proxy".*)
 if [ "$proxy" = nginx ]; then
 	chmod o+x "$work" # for the workers' temporary files
 	echo "daemon off; pid $work/pid; events { worker_connections 4096; }

@@ -1,6 +1,3 @@
-// Package check holds answers and alarms against what really happened. It is
-// written from the documented promises and shares no verdict logic with the
-// control center: it knows the truth log, the public API and nothing else.
 package check
 
 import (

@@ -1,6 +1,3 @@
-// Package campaign throws random mixes of faults and attackers at small
-// simulated networks. A seed passes if no promise is broken and the network
-// recovers in full once the faults stop. A seed fixes the scenario and its run.
 package campaign
 
 import (

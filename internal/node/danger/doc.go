@@ -34,4 +34,24 @@
 //
 // Added subregions get the rules whose pattern takes them in. A scenario's list that runs to the levee's end in
 // equal steps, such as 0,2,4 of six, is such a pattern.
+//
+// # When a rule ends
+//
+// Missing data never closes or lowers it. A rule ends when all of these have held for 30 s, or for a period if that
+// is longer:
+//
+//   - the readings that are known are under half its threshold;
+//   - it would not be met even if every silent slot, and every band that straddles the limit, were beyond the limit.
+//     For a rule with within, that includes the other side of a near border;
+//   - the subregion is available, at least a third of its usual readings arrive, and some come from the alarm's own
+//     place.
+//
+// # Rules that displace each other
+//
+// A list of rules is refused if a later rule of another level, kind or direction displaces one everywhere.
+//
+// # Carried readings
+//
+//   - Carried readings are a share of all the sensors in service, so retire dead ones. They undo no rule that the
+//     logged ones meet while the node works.
 package danger

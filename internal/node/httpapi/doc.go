@@ -54,4 +54,10 @@
 //
 // A subregion that was added later has started: its earlier steps are unavailable, and do not count towards the
 // label of the whole.
+//
+// # Alarms in a partition
+//
+//   - Control replicas share alarms directly and through storage. If a partition cuts both ways, an alarm that one
+//     raises shows at the other only after the heal. Another shard's process shows it once it has asked that
+//     replica, and from then on whichever it asks.
 package httpapi

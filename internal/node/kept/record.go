@@ -1,9 +1,3 @@
-// Package kept is the signed answer that goes with an operator's action: how it is asked, packed, stored and compared between disks.
-//
-// Invariants:
-//   - The signature covers the action, the time of taking and every entry, so no answer can pass for another action's.
-//   - A label is only ever copied from a query's answer.
-//   - What a store has depends only on the set of records that it was given.
 package kept
 
 import (

@@ -1,5 +1,3 @@
-// Package rate estimates how fast readings are rising. Rules, alarms, series and
-// metrics all take their rates from here. journal/rates-of-rise.md compares the alternatives.
 package rate
 
 import (

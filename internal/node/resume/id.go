@@ -1,8 +1,3 @@
-// Package resume lets a stream's reader go on at any replica after a break.
-//
-// Each replica knows when it came to know of each reading: see package arrivals. A label's id says, for every subregion
-// and every replica, a time such that the reader has been sent all which that replica knew before. Mostly one time does for all.
-// See journal/resuming.md.
 package resume
 
 import (

@@ -49,4 +49,43 @@
 //     network that an earlier release made has no stamps.
 //   - A control process fetches the carried digests that it missed from the others, which keep those of other shards
 //     for a day.
+//
+// # Resends
+//
+// A sensor keeps each reading until it has a receipt, which no relay can forge and the primary cannot make alone. It
+// never resends before the receipt could have come.
+//
+// An ordinary reading goes to the primary about every 2 s. At the third try its digest is broadcast again, which is
+// called a plea, and from the fourth it goes to a backup too. A backup's custody note stops the quick tries, since
+// the reading is then in answers. After 16 s the reading joins the sensor's backlog.
+//
+// # Packs
+//
+// Most of a hop's airtime goes on the wake-up, the headers and the receipt. So the backlog travels in packs: a
+// report, followed by older readings of the same sensor and subregion. Each such rider takes 13 bytes and has its
+// own tag. The storage node restores it to an ordinary report, so logs and proofs know no packs. A pack gets one
+// receipt, the XOR of its reports', which holds only if every one of them is on two disks, unchanged.
+//
+// Every report also lists the bands of up to four earlier readings that no node is known to hold. A band settles
+// every query that it lies outside, so a query with a threshold is complete sooner.
+//
+// # Crowded detours
+//
+// The relays beside a backup have room for half of another subregion's reports. A detour is crowded if it must take
+// more, as at an end of the levee or beside a second dead node, or if there is a flood. A sensor there gathers four
+// ordinary readings and sends them together, so they are rows within about two minutes. An alarming reading never
+// waits.
+//
+// # Alarming readings
+//
+// The origin hurries an alarming reading, since it alone knows whether a receipt has come.
+//
+//   - Lanes. Relays fall into three lanes by id. Each sending keeps to one lane where it can, so consecutive
+//     sendings share no relay.
+//   - Couriers. The origin sends its beacon again, as a unicast, to neighbours from the other lanes. They send the
+//     digest at once in a report of their own.
+//
+// Two couriers go with the first sending. Without a receipt the reading goes again after half a second, and to a
+// backup after one. In a flood, couriers would jam the air, so a sensor that hears many alarming digests asks for
+// one only when a sending has gone unanswered.
 package sensor

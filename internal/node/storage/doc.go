@@ -26,4 +26,30 @@
 // alarm and the detector count a loss of contact only once it has lasted. That takes the longest of 9 s, the time in
 // which nine reports are due, and 45 s × (12 / n − 1) up to ten minutes. With fewer than 4 in range, answers wait
 // for that long too.
+//
+// # Batches and receipts
+//
+// Each start of a node is an incarnation with a random id. Every batch goes to both backups, so losing one costs no
+// switch. A sensor's receipt is the primary's share XOR one backup's. Each share is an HMAC of the report's exact
+// bytes, made only after that node's sync.
+//
+// A node also logs any report that it hears for a neighbour, and gives the sensor a custody note. The primary finds
+// the report in its copy of that log, and adopts it.
+//
+// # Cut off from the control center
+//
+// A node that is cut off goes on logging, and answers with custody notes in place of receipts. Those rest on one
+// disk, so a sensor still sends the reading to a backup if one answers first. After the repair it begins a new
+// chain, so fresh batches are shown and acknowledged at once while the backlog follows. The subregion is available
+// again once the control center has read the backlog. While all of a subregion's holders are out, operators' actions
+// are confirmed on two replicas' disks instead, except for an enrolment.
+//
+// # Noticing a cut
+//
+// A cut of the backhaul shows at the next query. A node also calls itself impaired while both backups are down, or
+// have confirmed no batch for 8 s.
+//
+// A node that is cut from only its radio still answers probes, so it must report the cut itself. It sends empty
+// frames to sensors that it has heard lately, and only their link acknowledgements count as contact, which shows a
+// cut in either direction. After 2.5 s without contact, its subregion is unavailable.
 package storage

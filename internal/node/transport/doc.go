@@ -12,4 +12,10 @@
 //
 // The control process replies to wherever the newest datagram came from, so a change of address costs only the
 // packets that were on their way. Until the node has echoed a token from the new address, little is sent there.
+//
+// # Setting up a backhaul
+//
+// The node dials TCP, and both ends show their certificates in TLS 1.3. A certificate names one role and index, and
+// that is the only identity that a receiver trusts. Once a datagram has crossed both ways, the session moves to UDP,
+// sealed with keys from the handshake.
 package transport

@@ -34,4 +34,37 @@
 // A storage machine keeps one idle connection to a control machine, through which it is called. Each call has its
 // own TLS from end to end, so the control machine cannot read the keys that pass through it. After a change of
 // address, the machine can be called again within about 35 s.
+//
+// # Further files of the directory
+//
+//   - unchecked.json: Rotations and rekeys that were signed there, until the network has confirmed them.
+//
+//   - machine.json: In a share, the machine's own certificate.
+//
+// In cluster.json, a process that has died has null for its pid. control lists the URLs shard by shard, and once the
+// replicas have changed, control_numbers gives each one's number.
+//
+// # When an upgrade does not go through
+//
+//   - A machine lacks your very binary (on another platform, your version), cannot run it, or lacks space or hard
+//     links for the copy (status 1): The command names it, and changes nothing. It wants about 270 MB free, and a
+//     tenth of the stores' size.
+//   - A machine is out (status 3): The rest are upgraded. Two releases do not talk, so give the command again when
+//     it is back.
+//   - A machine does not answer, but its subregions are up, or no control machine of a shard answers (status 3):
+//     Nothing changes. --leave-behind goes on, and those subregions are unavailable until their machines follow.
+//   - A process of the new release fails to start (status 1): The machines go back to the old program, and lose
+//     nothing. Install that again. If the release has changed the stores' format, the levee stays blind until you go
+//     back.
+//   - The network is not answering after a minute (status 3): The command says what it waits for. Give it again to
+//     wait longer, or go back. If the upgrade is not the cause, add --ignore-down.
+//
+// The simulated sensors keep their flash and lose their memory. So a few readings of that moment come late, and some
+// have fewer witnesses. A machine that reboots starts whatever is installed, and keeps no copy. levee status names
+// the processes that are refused for their release.
+//
+// # A control machine that must stay
+//
+// While a storage machine is away, a control machine that is to go must keep running, since the storage machine may
+// know no other to dial. If all that it knows are lost, copy network.json* to it from authority/hosts/NAME.
 package deploy

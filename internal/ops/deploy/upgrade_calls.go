@@ -83,7 +83,7 @@ func (u *Upgrade) states(ctx context.Context, hosts []Host) (_ map[string]Machin
 	failures := u.each(hosts, func(i int, machine remote) error {
 		reply, err := machine.call(ctx, http.MethodGet, upgradePath, nil)
 		if err != nil && strings.HasSuffix(err.Error(), "404 page not found") {
-			return fmt.Errorf("%s runs 0.4.0 or earlier, which is upgraded by hand: see Upgrading in docs/runbooks.md", machine.name)
+			return fmt.Errorf("%s runs 0.4.0 or earlier, which is upgraded by hand: see Upgrading in CHANGELOG.md", machine.name)
 		} else if err != nil {
 			return err
 		}

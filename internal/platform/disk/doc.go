@@ -52,4 +52,12 @@
 //
 // From period 2²⁴ on, a report's header, a statement's rows and a sensor's track each have a wide form, which holds
 // the period's fourth byte.
+//
+// # Damaged stores
+//
+// A node serves a store only if it holds all of its writes up to some point. An older point is harmless, since the
+// node catches up as it does after a power cut. A hole is not: a storage node would sign for rows that it lacks, and
+// a control process would accuse or miscount.
+//
+// Numbered writes reveal a hole, and a slow scrub finds rot in what nobody reads.
 package disk

@@ -16,4 +16,10 @@
 // A cheat's debt outlasts it, even once the node is wiped, by up to a minute for each other control process that
 // follows its log. A restart forgives none of it. Its own subregion is unavailable on and off until then, and its
 // alarm closes up to two minutes later.
+//
+// # A backup that claims more than its primary
+//
+// A backup that claims more than its primary has shown may hold readings that the primary hides, so the subregion is
+// unavailable until those are read. The claim is dropped once the backup answers without them, or after 12 s without
+// a new batch, which a backup is allowed once an hour.
 package catchup

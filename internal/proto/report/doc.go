@@ -55,4 +55,10 @@
 //   - Witness block: About 23 for eight records as a bitmap, and 96 with their own tags.
 //   - Trail: first hops that failed, and notes for the detector: 1, then up to 2 for a hop and 5 for a note.
 //   - Tag: HMAC-SHA-256 of all this, cut to 64 bits: 8.
+//
+// # Witness records
+//
+// A digest is the sensor, period, band and subregion under the origin's tag. It names no witnesses. Instead it gives
+// a window of time, and every hearer whose own report is due within it carries the digest. The origin knows its
+// neighbours' schedules from the roster, and makes the window just long enough for witnesses of them.
 package report

@@ -60,4 +60,56 @@
 //
 // A change needs every control process and most storage nodes. The storage nodes remember it for control processes
 // that lose their disks.
+//
+// # A rotation or rekey that exits with 3
+//
+// A rotation or rekey is signed and printed, but exits with status 3, in two cases:
+//
+//   - A network of one machine is not running in that directory (Takes effect when it starts there): If it runs from
+//     a copy, give the command in that.
+//   - No storage node is in reach, and the network runs on many machines or in another directory (Is in force, but a
+//     control process that loses its disk may forget it): levee revisions publish, once a storage node is back.
+//
+// # What a revoked token can still do
+//
+// A part of the network that has missed a revocation, and still has two processes, goes on taking changes from that
+// token. When the parts meet, those changes are judged again:
+//
+//   - Added a token, or applied rules: That is void, and so is whatever the new token did.
+//   - Revoked a token or a sensor: That stays, since no lock-out is ever undone.
+//   - Acknowledged or cleared an alarm, or retired a sensor: That is withdrawn, unless it came within 5 s of the
+//     end. The alarm asks again, the sensor's slots are gaps, and the operator log has a withdraw entry.
+//   - Wrote a note, or enrolled a sensor: That stays, since it hides nothing.
+//
+// A void revision stays in the operator log; levee tokens list and levee rules show what is in force. What a token
+// did earlier stays, so after a theft revoke the tokens that it added too.
+//
+// # When a command succeeds
+//
+//   - A command succeeds once its revision is on a control process's disk and a storage node's. While storage is
+//     out, two control processes' will do, except for a rotation or rekey. It names any control process that it did
+//     not reach.
+//   - A control process that reaches no other process refuses every change with 503. If it has kept running it still
+//     answers queries, even for a token that has been revoked meanwhile.
+//   - If the power fails during a command, give it again. levee revisions publish sends on whatever the root has
+//     already signed.
+//
+// # A change of the plan that breaks off, or removes a replica
+//
+// If a command that adds subregions stops after its claim, a control process that is out of reach may have taken the
+// change. From its first period, the subregions that the added sensors could reach are then unavailable until that
+// process returns or is replaced. If no control process then has the change, it is void: the processes that had
+// taken it up go back to the plan before, and the command can be given again.
+//
+// Lowering the replicas also needs all copies of every subregion. One replica that is being removed may be out. Its
+// folder is then kept, since it may have something that no other disk has: add it again to bring that back, or
+// delete the folder. A removed replica's certificate opens nothing. Its machine still has the built-in tokens, so
+// rekey it if that may be in other hands.
+//
+// # A new disk beside a process that is gone
+//
+// A control process refuses named tokens until it has caught up. With a new disk it may also lack danger rules, so
+// look at levee rules, and apply them again if they are old. If the other process is gone for good, replace it, or
+// wipe and restart it. Whatever only the two lost disks had is then lost, so first repeat the revocations and rules
+// that were given while storage was out.
 package revision

@@ -1,8 +1,3 @@
-// Package segment is the stored form of settled history. A segment holds what
-// the control center has checked of one subregion over an interval of periods, in
-// two or three bytes a reading. The sensors' tags do not fit, so the Authority
-// signs it in their place. Segments are immutable, and those of one interval add up
-// by union, so whoever seals needs to agree with nobody.
 package segment
 
 import (

@@ -16,4 +16,18 @@
 // # Branches
 //
 // A log may have any number of chains and branches, because no message has to describe them all.
+//
+// # Why an honest node cannot be framed
+//
+// A storage node is proven a cheat only by its own Ed25519 signatures:
+//
+//   - a statement "as of this position, these are all the rows" that lacks an authentic row of a batch within that
+//     position, not deleted by a signed horizon;
+//   - a statement with a row that no such batch holds;
+//   - two different batches with the same number in one chain.
+//
+// An honest node signs a statement only while it holds the very batches named, and otherwise refuses. Each start
+// writes a new chain, so losing a disk never makes it sign one number twice. Slowness, refusal and silence give
+// unavailable, never suspect. A logged report with a bad tag is discarded and proves nothing, and nor does a batch
+// under a key that has been replaced. A backup's lies accuse nobody.
 package signedlog

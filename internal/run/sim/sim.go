@@ -1,7 +1,3 @@
-// Package sim runs a whole network in one goroutine and in virtual time: the
-// same sensor, storage and control code as the real cluster, with the radio,
-// links, disks, faults and clients simulated around it. Every answer goes to
-// the independent checker. The same scenario and seed give the same run.
 package sim
 
 import (

@@ -1,8 +1,3 @@
-// Package radiosim is the simulated IEEE 802.15.4 radios and the air between them:
-// it decides who hears each frame, loses some, and meters the time that each
-// radio is on. It does no I/O and reads no clock, and the same calls give the
-// same results. One Medium can carry the whole levee, or each of several can
-// carry a zone (see Border).
 package radiosim
 
 import (

@@ -1,6 +1,3 @@
-// Package scenario describes a run as data: the network, the weather, the
-// attackers, the faults and the queries. Only the simulator's side reads a
-// Scenario; honest nodes get the roster.Config made from it.
 package scenario
 
 import (

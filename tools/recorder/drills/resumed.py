@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import pathlib
-import re
 import subprocess
 import sys
 
@@ -37,9 +36,9 @@ def away(r: Run, some: list[Resumer], seconds: float, *faults: str) -> None:
 
 
 def manuals_reader(r: Run) -> "subprocess.Popen[bytes]":
-    (program,) = re.findall(r"```python\n(import http.*?)```", (pathlib.Path(__file__).parents[3] / "docs/api.md").read_text(), re.DOTALL)
+    program = pathlib.Path(__file__).parents[3] / "examples/follow.py"
     with open(pathlib.Path(r.folder, "followed.txt"), "w") as out:
-        command = [sys.executable, r.write("follow.py", program), r.token, *r.ports.values()]
+        command = [sys.executable, str(program), r.token, *r.ports.values()]
         return subprocess.Popen(command, stdout=out, stderr=subprocess.DEVNULL)
 
 

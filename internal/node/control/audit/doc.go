@@ -9,4 +9,15 @@
 //
 // The primary is audited in turn about all rows that are not yet sealed. Rows that come over an hour late wait for
 // that turn.
+//
+// # Inquiries
+//
+// Audits and challenges are one message: "as of this log position, give the rows in this window". The node signs the
+// question together with its answer. The control center keeps its own copy of the log, so it knows the one right
+// answer. It sends a digest of that, and a node whose rows match sends back only its signature. No query causes an
+// inquiry.
+//
+// The primary is audited every 3 s about its new rows, and in turn about all that are not yet sealed. All three
+// holders are challenged about witnessed readings that are still missing after 12 s, at most every 4 s for a
+// subregion.
 package audit

@@ -1,5 +1,3 @@
-// Package budget shares out a control process's one lock. A probe and its reply both need it, so every
-// answer waits for whoever has it. Lock measures that, and Queue keeps background work to short turns with rests between.
 package budget
 
 import (

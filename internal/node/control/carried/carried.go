@@ -1,5 +1,3 @@
-// Package carried takes the digests that sensors have carried along the levee, past a storage node that is out.
-// It enters them in the ledger, keeps them on the disk, and passes them on to the other control processes.
 package carried
 
 import (

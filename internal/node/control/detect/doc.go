@@ -32,4 +32,34 @@
 // the likelihood ratio of what happens, and raises the alarm if it comes to hold 1. If no bet is better than fair
 // against honest luck, Ville's inequality says that the false alarms are on average no more than the stakes. All
 // stakes come from an allowance of one a day for 200 subregions or more, and less in proportion for fewer.
+//
+// # The four tests
+//
+// The comparison finds any number of droppers. The logs show which first sendings were lost, and what they held. An
+// attacker can tell alarming readings from ordinary ones, and the weather cannot. So for each few seconds of each
+// quarter of a subregion, the test takes the number of losses as given, and asks whether too many of them were
+// alarming. That holds however heavy or bursty the loss is.
+//
+// The relay test finds a few droppers sooner. A sensor that hands on an alarming reading notes whose radio
+// acknowledged it, and the note rides in its next report. The test holds each relay's losses against the natural
+// loss at that time and place. No one sensor's word may supply more than 30% of an alarm, so a liar cannot easily
+// frame a neighbour.
+//
+// Refusal finds a primary that drops readings before acknowledging them. An unanswered reading goes to a
+// neighbouring node, and a healthy primary adopts it from there within seconds. One that has not done so after 20 s
+// is named.
+//
+// Spoils finds a sensor that puts false tags into its neighbours' witness records, by which records fail their check
+// and who is in them.
+//
+// # What goes unnoticed
+//
+// These attackers are found late or never, and their readings surface too:
+//
+//   - many relays that drop packets without regard to their values, which looks like weather;
+//   - one that drops only resends, or only one sensor's readings;
+//   - one that sees few alarming readings, since evidence comes only with drops;
+//   - one that says that it is shedding, or attacks where honest relays are;
+//   - a primary that refuses only a few readings while its link is behind, or that has both backups with it;
+//   - one that feigns a crash now and then, and drops all readings alike around it.
 package detect

@@ -33,4 +33,9 @@
 //     outage: One listing of the tips for each three changes, or write to a fork: 2 s, and 2 s more for each 1,024
 //     tips. It can be spent only on listing.
 //   - The log has grown by 96 KiB while one fetch waited, which is 20 s at most: 16 s, once.
+//
+// # The deadline
+//
+// A node is down once its reply is later than the deadline, its round trip and up to 200 ms for jitter. A captured
+// node can pass for a distant one, and make queries that include it wait about 3 s.
 package fresh

@@ -21,4 +21,15 @@
 //     bytes. No alarm.
 //   - The sound site then dies too: The poor one takes over within 10 s. If its round trip has only just grown,
 //     parts may be unavailable for about half a minute.
+//
+// # Leaders and followers
+//
+// One control process of its shard leads each node. Only the leader probes the node and audits it. The node sends
+// each batch to its leader, which passes it on to the other control processes and, by their leaders, to the two
+// backups. The backups' shares of the receipts come back the same way. So a further replica, or a neighbouring
+// shard, costs a node only a keep-alive.
+//
+// When a follower has a query, it asks the leader. The leader answers from a probe that it sends afterwards, and
+// passes on all that the node has claimed. The follower reads all of that before it answers. One message serves many
+// queries, and all followers share the leader's probes.
 package paths

@@ -1,9 +1,3 @@
-// Package admit shares a server's cores and memory between clients: those on
-// duty first, and fairly among the rest.
-//
-// A request holds a seat from start to end, a core only while it computes,
-// and memory for as long as it keeps an answer. It holds no core while it
-// waits for a storage node or for its client to read.
 package admit
 
 import (

@@ -1,5 +1,3 @@
-// Package console serves the control room's page. The page is static: all that
-// it shows comes from the HTTP API, under the user's own token.
 package console
 
 import (

@@ -26,4 +26,11 @@
 //
 // An event that the receiver objects to with 400, 409, 413 or 422 lets its alarm's later events pass after 2
 // minutes. It is then tried every 2 minutes, and once it is accepted the alarm's last event follows it again.
+//
+// # After a lost disk
+//
+// A lost disk, process or network may have announced an alarm that nobody else can close. So after a new disk, a
+// rekey, a removal or a restore, a replica posts a closed event with "open_alarms": {"as_of": TIME, "ids": […]}.
+// Close every alarm of that network whose raised is before as_of, and whose id is not listed. The event's own alarm
+// is only a stand-in. It waits until every control process is up and all records are in reach.
 package webhook

@@ -1,0 +1,25 @@
+// Package admit shares a server's cores and memory between clients: those on
+// duty first, and fairly among the rest.
+//
+// A request holds a seat from start to end, a core only while it computes,
+// and memory for as long as it keeps an answer. It holds no core while it
+// waits for a storage node or for its client to read.
+//
+// # What a client sees of overload
+//
+// Shares guard against mistakes, not attacks: the holder of a token can take several by varying its User-Agent.
+//
+// Load changes no label, but for one case: if at most a quarter of a query's shards are overloaded, only their parts
+// are unavailable. A refusal comes at once, with the type urn:levee:overload. A client that takes no byte of its
+// response for 10 s, or of a long answer for ten minutes, is disconnected, and sooner when memory is short. A client
+// that keeps asking before Retry-After is up may wait up to 8 s for each further refusal.
+//
+// A process that is short of CPU keeps it for the readings. Queries then wait or are refused, those on duty last,
+// while alarms, status and actions go on. levee_shedding is 1 until about 10 s after the load has gone.
+//
+// For each value of the header Levee-Load: in brackets, the process's state, and then what the Go client does.
+//
+//   - busy (has queries waiting for a core): shares its queries among the shard's replicas for a minute.
+//   - leading (probes storage for three or more busy replicas. It answers eight queries at a time, and gives 503 to
+//     more unless they are on duty. Open streams go on): also leaves that process out for a second.
+package admit

@@ -1,0 +1,20 @@
+// Package console serves the control room's page. The page is static: all that
+// it shows comes from the HTTP API, under the user's own token.
+//
+// # What the page does
+//
+// You can bookmark a query: the address holds the API's parameters, and live=on keeps the answer up to date, map=48
+// opens a subregion and follow=8101 follows a sensor. A live answer turns unavailable after 2 s without a label, or
+// a little longer in a tab that polls. After a break, a notice says which readings may have gone unseen.
+//
+// If its control process is dead, cut off or has a wrong clock, the page moves within about 2 s to another that the
+// browser can reach and trusts, even one added since it loaded. If all are unfit it uses the least unfit, a banner
+// says why, and lists that may be short or old say so. With none left, the signals turn to "Unknown". The browser
+// keeps the page, never its data, so a reload usually works meanwhile.
+//
+// # Changing the page
+//
+// It is JavaScript modules with no build step and no inline code. Strings only become text nodes. patch and update
+// keep the nodes in use, and parts reach each other through navigate.js. tsc checks the JSDoc types by
+// web/jsconfig.json, and go test ./cmd/levee -run TestConsole drives Chromium against a real cluster.
+package console
