@@ -57,7 +57,7 @@ func (j *judge) retained(p *part) {
 	for _, r := range p.wanted {
 		switch {
 		case r.row == j.stamp || r.time <= expired || h.ignored(r, p.flight) || !j.owed(r, p.flight.from):
-		case recovered && before(r.acknowledged, p.flight.from-recovery) && !h.mayBeLost(r, p.flight):
+		case recovered && before(r.acknowledged, p.flight.from-recovery) && !h.mayBeLost(r, p.flight) && !j.awaitsRefill(r, p):
 			j.broke(nothingExpires, p, "%v is missing", lazyText(r.describe))
 		case r.gap != j.stamp && r.time <= p.answer.Watermark && h.controlsHave(r, r.shown, p.flight):
 			j.broke(witnessedListed, p, "%v was shown at %v, and is now neither a row nor a gap", lazyText(r.describe), r.shown)

@@ -80,6 +80,8 @@ type storageHost struct {
 	opened *simulated.Storage
 	// keyedFor is the plan that its keys were made for.
 	keyedFor *roster.Plan
+	// sent is the bytes that its backhaul had carried up at the last look.
+	sent int
 }
 
 func (h *storageHost) open() (message.Node, error) {

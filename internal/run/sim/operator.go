@@ -28,6 +28,7 @@ const (
 
 func (s *Simulation) observe() {
 	s.look()
+	s.watchLinks()
 	s.watchReplicas()
 	s.installSpares()
 	s.after(observeEvery, s.observe)

@@ -43,6 +43,26 @@ func (s *Simulation) Busy(n int) time.Duration {
 	return 0
 }
 
+// watchLinks tells the checker of the links that have been sending for most of the time since the last look.
+func (s *Simulation) watchLinks() {
+	sending := make([]time.Duration, len(s.storage))
+	for n, h := range s.storage {
+		if h.backhaul != nil {
+			sent := int(h.backhaul.Bytes[backhaul.Up])
+			sending[n], h.sent = s.TimeToFetch(n, sent-h.sent), sent
+		}
+	}
+	for subregion := range s.signed.Subregions() {
+		var longest time.Duration
+		for _, n := range s.signed.Holders(subregion) {
+			longest = max(longest, sending[n])
+		}
+		if longest > observeEvery/2 {
+			s.checker.LinkFull(subregion, s.now.Stamp(), min(longest, observeEvery))
+		}
+	}
+}
+
 // TimeToFetch returns how long a storage node's backhaul takes to bring it so many bytes, or 0 if that has no limit.
 func (s *Simulation) TimeToFetch(n, bytes int) time.Duration {
 	line := s.storage[n].backhaul
