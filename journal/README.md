@@ -514,6 +514,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Measuring everything at one commit](measuring.md)
 - [Runs on many machines](machines.md)
 - [A million sensors again](million-again.md)
+- [A million sensors with the relayed link](million-third.md)
 - [Where the packages lie](layout.md)
 - [Where CI's time went](ci-time.md)
 - [One meaning for each word](vocabulary.md)
