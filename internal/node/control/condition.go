@@ -73,7 +73,7 @@ func (a *assessor) facts(sub *subregion) availability.Facts {
 	if floor := a.ledger.Floor(); floor > 0 { // the retention may have been shorter
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
-	return availability.Facts{Lost: a.office.LostTimes(sub.index), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: a.auditor.Audited(sub.view),
+	return availability.Facts{Lost: a.office.LostTimes(), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: a.auditor.Audited(sub.view),
 		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub), Keyless: a.revoker.KeylessUntil(sub.view), Withholding: sub.withholding()}
 }
 

@@ -177,3 +177,18 @@ func TestANodeThatKeptALostDiskBringsNoRetirementToAShardThatTheBackupLacks(t *t
 		t.Errorf("it is %+v, with %d withdrawals and the gaps %+v", a.Subregions, b.withdrawals(0), a.Gaps)
 	}
 }
+
+func TestANodeThatKeptALostDiskBringsNoActionToAnEarlierReleasesEmptyBackup(t *testing.T) {
+	t.Parallel()
+	backup := withoutEra(newBench(t).disks[center(0)].Copy(0))
+	lost := running(t)
+	lost.retireAsOperator(21)
+
+	b := lost.beginEra(lost.plan, true)
+	b.restoreBut(store(2), backup)
+	b.startInEra(store(2), b.disks[store(2)])
+	b.run(time.Minute)
+	if b.withdrawals(0) != 1 {
+		t.Errorf("the lost network's retirement stands: %+v", b.control(0).Actions())
+	}
+}

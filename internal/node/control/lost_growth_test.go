@@ -9,7 +9,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -215,12 +214,9 @@ func addedTo(plan, grown *roster.Plan) roster.SensorID {
 }
 
 // afterAnEmptyBackup asks about a spare that the lost network may have enrolled, in the time until the restore.
-func afterAnEmptyBackup(t *testing.T, changes ...disk.Change) *api.Answer {
+func afterAnEmptyBackup(t *testing.T, restored func(backup *disk.Memory) *disk.Memory) *api.Answer {
 	lost := newBench(t)
-	plan, backup := lost.plan, lost.disks[center(0)].Copy(0)
-	for _, change := range changes {
-		backup.Write(change)
-	}
+	plan, backup := lost.plan, restored(lost.disks[center(0)].Copy(0))
 	lost.run(time.Minute)
 	to := lost.now.Add(-30 * time.Second)
 
@@ -237,16 +233,19 @@ func afterAnEmptyBackup(t *testing.T, changes ...disk.Change) *api.Answer {
 
 func TestABackupFromBeforeTheFirstReadingVouchesForNothingSince(t *testing.T) {
 	t.Parallel()
-	if a := afterAnEmptyBackup(t); a.Label != api.Unavailable || !readButForLostSensors(a) {
-		t.Errorf("the part is %+v", a.Subregions[0])
+	for name, restored := range map[string]func(*disk.Memory) *disk.Memory{
+		"of this release":                func(d *disk.Memory) *disk.Memory { return d },
+		"of an earlier release":          withoutEra,
+		"lost before it was ever opened": func(*disk.Memory) *disk.Memory { return disk.NewMemory() },
+	} {
+		if a := afterAnEmptyBackup(t, restored); a.Label != api.Unavailable || !readButForLostSensors(a) {
+			t.Errorf("with a store %s, the part is %+v", name, a.Subregions[0])
+		}
 	}
 }
 
-func TestKnownIssueAnEarlierReleasesEmptyBackupPassesForANewDisk(t *testing.T) {
-	t.Parallel()
-	found := ""
-	if afterAnEmptyBackup(t, disk.Delete([]byte("Era"))).Label == api.Complete {
-		found = "the time until its restore is complete"
-	}
-	known.Issue(t, found)
+// withoutEra makes a store like those of 0.4.0 and earlier, which noted no era until a restore.
+func withoutEra(d *disk.Memory) *disk.Memory {
+	d.Write(disk.Delete([]byte("Era")))
+	return d
 }

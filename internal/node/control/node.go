@@ -147,6 +147,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	n := &Node{Options: o, layout: newLayout(plan, o.Index, o.Incarnation)}
 	n.mu.Clock = o.Monotonic
 	owned, followed, named := n.layout.owned, n.layout.followed, plan.FirstOwned(o.Index)
+	office.MarkNew(o.Disk, o.Revisions)
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", named.First, named.Last, plan.Start),
 		migrations(plan, followed)...)
 	if err != nil {
@@ -190,7 +191,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	n.clock.monotonic = o.Monotonic
 	n.revoker.Start()
 	n.clock.start(now, plan, n.ledger, &n.layout)
-	err = n.office.EnterEra(o.Disk.Get(cursorsKey) != nil, func() error {
+	err = n.office.EnterEra(func() error {
 		defer func() { n.clock.start(now, plan, n.ledger, &n.layout) }() // the replay may show that it is later
 		return n.reader.replay()
 	})

@@ -2,9 +2,7 @@ package office
 
 import (
 	"fmt"
-	"slices"
 
-	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
@@ -20,33 +18,33 @@ type saved struct {
 // eraKey holds the last era in which the store has been opened.
 var eraKey = []byte("Era")
 
+// MarkNew must be called before a store is claimed. Only a store that begins in this era is not a backup's.
+func MarkNew(d disk.Disk, book *revision.Book) {
+	if book != nil && d.Get(disk.OwnerKey) == nil {
+		d.Write(disk.Change{Key: eraKey, Value: codec.Encode(book.State().MarkedEra)})
+	}
+}
+
 // EnterEra has the logs read. A store that was opened before the era is the backup's, even if it holds nothing.
 // It says in the logs how far that went, since a captured node may have kept later records of the lost network.
-func (o *Office) EnterEra(hasLedger bool, read func() error) error {
+func (o *Office) EnterEra(read func() error) error {
 	era, opened := o.book.State().MarkedEra, revision.Era(0)
-	blob := o.disk.Get(eraKey)
-	if blob != nil {
+	if blob := o.disk.Get(eraKey); blob != nil {
 		if err := codec.DecodeOwn(blob, &opened); err != nil {
 			return fmt.Errorf("the store's era is damaged; empty this directory to rebuild it from storage: %w", err)
 		}
 	}
-	if blob != nil && opened >= era {
+	if opened >= era {
 		return read()
 	}
-	used := func(sub *view.Subregion) bool { return len(sub.Data.Vector())+len(sub.Office.Vector()) > 0 }
-	restored := era != 0 && (blob != nil || hasLedger || slices.ContainsFunc(o.layout.Subregions, used))
-	if restored {
-		for _, sub := range o.layout.OwnedSubregions() {
-			r := Record{Saved: &saved{era, sub.Office.Vector()}}
-			sub.Office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
-		}
+	for _, sub := range o.layout.OwnedSubregions() {
+		r := Record{Saved: &saved{era, sub.Office.Vector()}}
+		sub.Office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
 	}
 	if err := read(); err != nil {
 		return err
 	}
-	if restored {
-		o.dateBackup(era)
-	}
+	o.dateBackup(era)
 	o.disk.Write(disk.Change{Key: eraKey, Value: codec.Encode(era)})
 	return nil
 }

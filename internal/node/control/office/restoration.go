@@ -57,19 +57,15 @@ func (o *Office) RestoredBefore(t roster.Time) roster.Time {
 
 // LostTimes returns the times between each backup and its restore. An import can fill every slot of those that the plan owes, and nothing
 // may know of sensors that were added or enrolled meanwhile. A backup that no record or operator has dated may be of any time.
-func (o *Office) LostTimes(subregion int) (all []availability.Span) {
+func (o *Office) LostTimes() (all []availability.Span) {
 	r, plan, state := &o.restoration, o.plan, o.book.State()
 	for _, restore := range state.Restores() {
 		era := restore.Era
-		from, dated := r.backedUp[era]
-		if !dated && restore.Marked && !state.BackupLacks(era, plan, subregion) {
-			continue
-		}
 		until := r.resumed[era]
 		if until == 0 && era == state.MarkedEra {
 			until = r.started
 		}
-		all = append(all, availability.Span{From: cmp.Or(from, state.BackupDate(era), plan.Start), Until: cmp.Or(until, dateOf(era))})
+		all = append(all, availability.Span{From: cmp.Or(r.backedUp[era], state.BackupDate(era), plan.Start), Until: cmp.Or(until, dateOf(era))})
 	}
 	return all
 }
