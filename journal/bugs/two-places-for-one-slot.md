@@ -2,8 +2,13 @@
 
 **How it showed.** In the drill `contradict`, seed 61207, a captured sensor gave km 0.590 and km 0.500 for one slot. It took its next reading across the border, and for 2 s a stream called that part `complete` without it. A model that played the drills found it.
 
-**Cause.** A track keeps one place for a slot, and chooses the western one so that the order of arrival does not matter. That is as in 0.4.0.
+**Cause.** A track kept one place for a slot, and chose the western one so that the order of arrival did not matter. That is as in 0.4.0.
 
-**Open.** Two places could count as only the subregion, but tracks, segments and old proofs would all need that rule. The sensor gains nothing that one false place would not give it, which no protocol prevents.
+**Fix.** A slot with two versions places its sensor nowhere. The silence after it is charged to the sensor's whole reach, and it narrows no other silence, before or beyond a digest. That takes one spare bit of a stored fix.
+A proof lists such slots, which can only add gaps. Older proofs list none, and verify as they did.
 
-**Test.** `TestKnownIssueASensorThatGivesTwoPlacesIsSoughtOnlyFromOne`.
+Seeking from every place given was not taken. A page keeps only 32 versions, so a replica that reads segments would know fewer places than its twin.
+
+**Limit.** A store from 0.4.0 lacks the bit for the slots that were disputed before its upgrade, so their answers stay as they were until that replica is refilled.
+
+**Tests.** `TestASensorThatGivesTwoPlacesIsSoughtFromBoth`, `TestTheSilenceAfterTwoPlacesIsAGapAndProvable`.

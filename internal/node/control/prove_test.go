@@ -330,3 +330,22 @@ func TestAProofHoldsWhenOnlyAReportDatedAheadEndsASilence(t *testing.T) {
 		t.Errorf("gaps: %+v", a.Gaps)
 	}
 }
+
+// Sensor 11 reports one slot from both ends of subregion 1, and falls silent. The window lacks that slot.
+func TestTheSilenceAfterTwoPlacesIsAGapAndProvable(t *testing.T) {
+	b := running(t, oneReplica)
+	far := b.skip(11)
+	far.X, far.Value = 0, ordinary
+	b.hear(1, far)
+	b.mute[11] = true
+	b.run(3 * b.plan.Period)
+	near := *far
+	near.X = 255
+	b.hear(1, &near)
+	from, to := b.plan.TimeOf(far.Slot).Add(b.plan.Period), b.now
+	b.run(b.plan.Lag)
+	a, section := b.proven(from, to)
+	if len(a.Gaps) != 1 || a.Gaps[0].Sensor != 11 || !slices.Equal(section.Disputed, []roster.Slot{far.Slot}) {
+		t.Errorf("gaps %+v, disputed %v", a.Gaps, section.Disputed)
+	}
+}

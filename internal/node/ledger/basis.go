@@ -28,6 +28,9 @@ type Section struct {
 	Sightings []Sighting `cbor:",omitempty"`
 	// Kept are the expired fixes from before a silent sensor's last digest.
 	Kept []Sighting `cbor:",omitempty"`
+	// Disputed are the slots beside a silence that have two versions. They can only add gaps.
+	// Releases up to 0.4.0 listed none, and went by the western version.
+	Disputed []roster.Slot `cbor:",omitempty"`
 	// BeyondFrom is the ledger's. A proof that lacks it went by a silence's two ends alone.
 	BeyondFrom *roster.Period `cbor:",omitempty"`
 	// Carried are the digests that came along the levee, and are in no log.

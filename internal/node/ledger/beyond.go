@@ -99,11 +99,12 @@ func (l *Ledger) fixesIn(slots *slotReader, id roster.SensorID, period roster.Pe
 		if p == nil {
 			p = l.read(s, period)
 		}
+		disputed := slices.Contains(p.Conflicts, id)
 		if rs := p.Rows[l.plan.Kind(id)].at(at); len(rs) > 0 {
-			return []fix{{Period: period, Subregion: uint16(s), X: rs[0].x(), Exact: true}}
+			return []fix{{Period: period, Subregion: uint16(s), X: rs[0].x(), Exact: true, Disputed: disputed}}
 		}
 		if first, last := p.notesAt(at); first < last {
-			fixes = append(fixes, fix{Period: period, Subregion: uint16(s)})
+			fixes = append(fixes, fix{Period: period, Subregion: uint16(s), Disputed: disputed})
 		}
 	}
 	return fixes

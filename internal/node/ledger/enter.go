@@ -197,7 +197,7 @@ func (w *writer) added(c report.Claim, f fix) {
 }
 
 // markHeard adds the version's slot to the sensor's track. If the slot was heard before and
-// now has two versions, it records a conflict in each page that has one.
+// now has two versions, it records that in the track, and in each page that has one.
 func (w *writer) markHeard(c report.Claim, f fix) {
 	if !w.ledger.hear(c.Sensor, f) {
 		return
@@ -211,6 +211,8 @@ func (w *writer) markHeard(c report.Claim, f fix) {
 	if total < 2 {
 		return
 	}
+	f.Disputed = true
+	w.ledger.hear(c.Sensor, f)
 	for s := range w.ledger.plan.Around(home).All {
 		if p := w.ledger.lookUp(s, c.Period); p.versions(kind, at) > 0 && !slices.Contains(p.Conflicts, c.Sensor) {
 			p = w.ledger.edit(s, c.Period)

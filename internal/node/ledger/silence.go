@@ -156,6 +156,9 @@ func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int, window run) r
 	if !l.plan.CanBeIn(id, s) && !l.overrides.AnyTerritory {
 		return run{0, -1}
 	}
+	if l.disputed(id, q.before) {
+		return q.within(window)
+	}
 	home, _ := l.plan.Home(id)
 	left := l.wholeOf(home, l.plan.PeriodStart(l.plan.FirstPeriod(id)))
 	if q.before != nil {
@@ -169,7 +172,7 @@ func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int, window run) r
 	// Each further fix narrows things down, unless it and one that was taken cannot both be true. So every slot is charged somewhere.
 	narrow := func(f *fix) {
 		seen := l.sightingOf(id, f)
-		if slices.ContainsFunc(taken, func(o sighting) bool { return l.travel(o, seen) > seen.at.Sub(o.at).Abs() }) {
+		if l.disputed(id, f) || slices.ContainsFunc(taken, func(o sighting) bool { return l.travel(o, seen) > seen.at.Sub(o.at).Abs() }) {
 			return
 		}
 		if taken = append(taken, seen); f.Period < q.First {

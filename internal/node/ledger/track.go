@@ -17,6 +17,8 @@ type fix struct {
 	// X and Y are as in the report. A digest gives only the subregion, and is not Exact.
 	X, Y  uint8
 	Exact bool
+	// Disputed is set if the slot has two versions. The place is then one of them, and rules out nothing.
+	Disputed bool `cbor:",omitempty"`
 }
 
 // heardRun is consecutive periods in each of which a reading or digest of the sensor is known.
@@ -32,8 +34,8 @@ type track []heardRun
 
 // A fix is packed in one word, since every checkpoint saves every track. In the wide form, the period's fourth byte follows.
 const (
-	fixSize           = 8
-	exactFix, wideFix = 1, 2
+	fixSize                        = 8
+	exactFix, wideFix, disputedFix = 1, 2, 4
 )
 
 // MarshalBinary packs a track.
@@ -50,6 +52,9 @@ func (f fix) append(b []byte) []byte {
 	if f.Exact {
 		word |= exactFix
 	}
+	if f.Disputed {
+		word |= disputedFix
+	}
 	if f.Period < roster.NarrowPeriods {
 		return binary.BigEndian.AppendUint64(b, word)
 	}
@@ -60,7 +65,7 @@ func (f fix) append(b []byte) []byte {
 func (t *track) UnmarshalBinary(b []byte) error {
 	next := func() fix {
 		word := binary.BigEndian.Uint64(b)
-		f := fix{roster.Period(word >> 40), uint16(word >> 24), uint8(word >> 16), uint8(word >> 8), word&exactFix != 0}
+		f := fix{roster.Period(word >> 40), uint16(word >> 24), uint8(word >> 16), uint8(word >> 8), word&exactFix != 0, word&disputedFix != 0}
 		if b = b[fixSize:]; word&wideFix != 0 && len(b) > 0 {
 			f.Period, b = f.Period+roster.Period(b[0])*roster.NarrowPeriods, b[1:]
 		}
@@ -102,9 +107,14 @@ func (t *track) hearBy(f fix, firstStands bool) (before bool) {
 		}
 	default:
 		for _, end := range []*fix{&all[i].First, &all[i].Last} {
-			if end.Period == f.Period && (f.precedes(*end) && !firstStands || !end.Exact && firstStands) {
+			if end.Period != f.Period {
+				continue
+			}
+			disputed := end.Disputed || f.Disputed
+			if f.precedes(*end) && !firstStands || !end.Exact && firstStands {
 				*end = f
 			}
+			end.Disputed = disputed
 		}
 		return true
 	}

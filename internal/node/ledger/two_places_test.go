@@ -6,34 +6,54 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
-// Captured sensor 0 reports period 8 from the border with subregion 1, and also from the far end of subregion 0. Then it falls silent.
-func TestKnownIssueASensorThatGivesTwoPlacesIsSoughtOnlyFromOne(t *testing.T) {
+// Captured sensor 0 reports one slot from the border with subregion 1, and also from the far end of subregion 0. It is silent in periods 9 to 11.
+func TestASensorThatGivesTwoPlacesIsSoughtFromBoth(t *testing.T) {
 	config := roster.DefaultConfig(1e15, 3)
 	config.Sensors, config.Spares = []int{1, 1, 1}, 0
 	plan, err := roster.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := Open(plan.PeriodStart(20), plan, disk.NewMemory(), keys.Authority{}, roster.Span{Last: 2})
-	if err != nil {
-		t.Fatal(err)
+	at := func(period roster.Period, x uint8, value roster.Value) Verified {
+		return Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Period: period}, X: x, HasReading: true, Value: value}}}
 	}
-	chargedAfter := func(x uint8, value roster.Value) bool {
-		l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Period: 8}, X: x, HasReading: true, Value: value}}}})
-		return slices.ContainsFunc(silentParts(l).Gaps, func(g api.Gap) bool { return g.Sensor == 0 && g.Subregion == 1 })
+	digest := func(period roster.Period, s int) Verified {
+		return Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: 1}}}, Witnessed: []report.Claim{{Slot: roster.Slot{Period: period}, Subregion: s}}}
 	}
-	if !chargedAfter(255, 900) {
-		t.Fatal("its silence is not charged next door from the border")
+	crowded := []Verified{at(8, 255, 900)}
+	for v := range roster.Value(maxVersions) {
+		crowded = append(crowded, at(8, 0, v))
 	}
-	found := ""
-	if !chargedAfter(0, 400) {
-		found = "its second version has taken the gap out of subregion 1"
+	for name, said := range map[string][]Verified{
+		"before the silence":       {at(8, 255, 900), at(8, 0, 400)},
+		"with one value":           {at(8, 255, 400), at(8, 0, 400)},
+		"in a digest next door":    {digest(8, 1), at(8, 0, 400)},
+		"before a digest":          {at(7, 255, 900), at(7, 0, 400), digest(8, 0)},
+		"after the silence":        {at(12, 255, 900), at(12, 0, 400)},
+		"after a digest":           {digest(12, 0), at(13, 255, 900), at(13, 0, 400)},
+		"in more versions than 32": crowded,
+	} {
+		t.Run(name, func(t *testing.T) {
+			for range 2 {
+				slices.Reverse(said)
+				store, now := disk.NewMemory(), plan.PeriodStart(20)
+				for _, news := range [][]Verified{said, nil} { // the second time, it has only what it saved
+					l, err := Open(now, plan, store, keys.Authority{}, roster.Span{Last: 2})
+					if err != nil {
+						t.Fatal(err)
+					}
+					l.Enter(news)
+					if gaps := silentParts(l).Gaps; !slices.ContainsFunc(gaps, func(g api.Gap) bool { return g.Sensor == 0 && g.Subregion == 1 }) {
+						t.Fatalf("its silence is not charged to subregion 1: %+v", gaps)
+					}
+					l.Checkpoint(now)
+				}
+			}
+		})
 	}
-	known.Issue(t, found)
 }

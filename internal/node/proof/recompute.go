@@ -50,6 +50,7 @@ func (v *verifier) recomputeWith(secret keys.Authority, checked []evidence, with
 			return err
 		}
 		l.RecallKept(s.Kept)
+		l.RecallDisputed(s.Disputed)
 		for _, sighting := range s.Sightings {
 			if !l.Recall(sighting, q.From) {
 				return fmt.Errorf("sensor %d is said to have been heard in the window, and no report shows it", sighting.Sensor)
