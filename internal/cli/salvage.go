@@ -15,6 +15,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/salvage"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 )
 
@@ -97,7 +98,7 @@ func findStores(dir string, above ...fs.FileInfo) (stores []string, _ error) {
 func describeStores(stores []string) (first api.Salvage, _ error) {
 	seen := map[string]bool{}
 	for _, store := range stores {
-		err := pebbledisk.Read(store, func(scan pebbledisk.Scanner) error {
+		err := pebbledisk.Read(store, func(scan disk.Scanner) error {
 			stamp, err := deploy.ReadStamp(scan)
 			first.Practice = first.Practice || stamp != nil && stamp.Practice
 			return err

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/node/proof"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 )
@@ -19,7 +20,7 @@ import (
 // salvageKept writes a store's kept answers into dir, as 'levee actions --save' would, and adds their ids to written.
 func salvageKept(store, dir string, written map[string]bool) error {
 	key := sync.OnceValues(func() (ed25519.PublicKey, error) { return deploy.AuthorityKeyIn(filepath.Join(store, "..")) })
-	err := pebbledisk.Read(store, func(scan pebbledisk.Scanner) error {
+	err := pebbledisk.Read(store, func(scan disk.Scanner) error {
 		return kept.Every(scan, func(r kept.Record) error {
 			authority, err := key()
 			if err == nil {

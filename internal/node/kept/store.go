@@ -91,7 +91,7 @@ func (s Store) Get(id string) (r Record, found bool) {
 }
 
 // Every gives each record with entries to take, unchecked, from a store that may be damaged. It goes on after a failure, and returns one.
-func Every(scan func(from, to []byte, visit func(key, value []byte) bool) error, take func(Record) error) (failure error) {
+func Every(scan disk.Scanner, take func(Record) error) (failure error) {
 	heads := map[string]codec.Signed{}
 	damage := scan([]byte(entryTable), disk.End([]byte(entryTable)), func(key, e []byte) bool {
 		heads[string(key[len(entryTable):])] = slices.Clone(e[1:])

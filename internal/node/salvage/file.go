@@ -25,11 +25,8 @@ const (
 	MaxPart = 64 << 20
 )
 
-// Scanner is disk.Disk's Scan for a store that may be damaged.
-type Scanner = func(from, to []byte, visit func(key, value []byte) bool) error
-
 // ScannerOf is for a store that is open.
-func ScannerOf(d disk.Disk) Scanner {
+func ScannerOf(d disk.Disk) disk.Scanner {
 	return func(from, to []byte, visit func(key, value []byte) bool) error {
 		d.Scan(from, to, visit)
 		return nil
@@ -65,7 +62,7 @@ func Write(path string, first api.Salvage, fill func(*Writer) error) error {
 }
 
 // Add writes a store's segments and its batches of reports. Of a damaged store it writes what it can, and returns the damage.
-func (w *Writer) Add(scan Scanner) error {
+func (w *Writer) Add(scan disk.Scanner) error {
 	damage := segment.Every(scan, func(signed []byte) bool { return w.add(&w.part.Segments, &w.Segments, signed) })
 	keys, err := signedlog.BatchKeys(scan)
 	for _, key := range keys {

@@ -114,14 +114,11 @@ func ownedBy(plan *roster.Plan, shard int) api.Subregions {
 
 // savePlan must follow the stores. A store older than the revisions is only an old disk,
 // but a newer one may hold batches under a key that the restored network would not know.
-func savePlan(d *deploy.Directory, learn func(*deploy.Root) error, to string) (err error) {
-	root, err := d.OpenRoot()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, root.Close()) }()
-	if err := learn(root); err != nil {
-		return err
-	}
-	return d.SavePlan(to)
+func savePlan(d *deploy.Directory, learn func(*deploy.Root) error, to string) error {
+	return d.WithRoot(func(root *deploy.Root) error {
+		if err := learn(root); err != nil {
+			return err
+		}
+		return d.SavePlan(to)
+	})
 }

@@ -97,12 +97,7 @@ func (c *Contents) write(dir string) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, contentsFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(text, '\n'))
-	return errors.Join(err, file.Sync(), file.Close(), files.Sync(dir))
+	return errors.Join(files.Write(filepath.Join(dir, contentsFile), append(text, '\n')), files.Sync(dir))
 }
 
 // storeFiles returns the names of the files in a shard's store.
@@ -124,15 +119,12 @@ func (c *Contents) isEmpty(name string) bool {
 }
 
 func readContents(dir string) (*Contents, error) {
-	text, err := os.ReadFile(filepath.Join(dir, contentsFile))
+	var written Contents
+	err := files.ReadJSON(filepath.Join(dir, contentsFile), &written)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s, so it is not a finished backup", dir, contentsFile)
 	} else if err != nil {
 		return nil, err
-	}
-	var written Contents
-	if err := json.Unmarshal(text, &written); err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(dir, contentsFile), err)
 	}
 	if written.Format < 1 || written.Format > format {
 		return nil, fmt.Errorf("the backup is in format %d; this version of levee reads formats 1 to %d", written.Format, format)

@@ -108,7 +108,7 @@ func (s *site) requireRestores(name string, history [2]map[string]string) {
 	must(s.t, err)
 	for _, index := range d.Plan.ActiveControls() {
 		got := map[string]string{}
-		must(s.t, pebbledisk.Read(d.DataDir(message.ControlAddr(index)), func(scan pebbledisk.Scanner) error {
+		must(s.t, pebbledisk.Read(d.DataDir(message.ControlAddr(index)), func(scan disk.Scanner) error {
 			return scan([]byte("S"), []byte("T"), func(key, value []byte) bool { got[string(key)] = string(value); return true })
 		}))
 		if want := history[d.Plan.Serves(index)]; !maps.Equal(got, want) {

@@ -44,7 +44,7 @@ type Restoring struct {
 // A restore that breaks off cannot be started, and is finished by making it again.
 func (d *Directory) Restore(ctx context.Context, path string, how Restoring) (*Directory, error) {
 	return d.restorePlan(path, func(restored *Directory) error {
-		if err := restored.beginEra(how); err != nil {
+		if err := restored.WithRoot(how.beginEra); err != nil {
 			return err
 		}
 		fillStores := func() error {
@@ -113,24 +113,20 @@ func (d *Directory) restorePlan(path string, finish func(*Directory) error) (_ *
 }
 
 // beginEra tells a restored network from the lost one, and from what that did after the backup.
-func (d *Directory) beginEra(how Restoring) error {
-	r, err := d.OpenRoot()
-	if err != nil {
-		return err
-	}
+func (how Restoring) beginEra(r *Root) error {
 	if err := r.Learn(how.Revisions); err != nil {
-		return errors.Join(err, r.Close())
+		return err
 	}
 	now := api.TimeOf(time.Now())
 	change := revision.NewRestore(r.State(), now)
 	change.Restore.Lacking = how.Lacking
-	d.manifest.Era, d.manifest.Stamped, d.manifest.Practice = change.Restore.Era, true, d.Practice() || how.Practice
-	if err = r.Revise(nil, change); err == nil && how.Retention != 0 {
-		action := &api.Action{At: now, What: api.VerbSettings, Subject: fmt.Sprintf("retention from %v to %v", api.Duration(r.Plan.Retention), api.Duration(how.Retention)),
-			By: "restore", Comment: "keeps the readings of an old backup until an operator decides"}
-		err = r.Revise(action, revision.Change{Amend: &roster.Amendment{Edition: r.Plan.Edition() + 1, Retention: how.Retention}})
+	r.manifest.Era, r.manifest.Stamped, r.manifest.Practice = change.Restore.Era, true, r.Practice() || how.Practice
+	if err := r.Revise(nil, change); err != nil || how.Retention == 0 {
+		return err
 	}
-	return errors.Join(err, r.Close())
+	action := &api.Action{At: now, What: api.VerbSettings, Subject: fmt.Sprintf("retention from %v to %v", api.Duration(r.Plan.Retention), api.Duration(how.Retention)),
+		By: "restore", Comment: "keeps the readings of an old backup until an operator decides"}
+	return r.Revise(action, revision.Change{Amend: &roster.Amendment{Edition: r.Plan.Edition() + 1, Retention: how.Retention}})
 }
 
 // PostsTo returns where a saved plan has alarms posted, or "" if it does not say.

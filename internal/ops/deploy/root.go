@@ -76,6 +76,15 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 	return r, nil
 }
 
+// WithRoot holds the root open for as long as use takes.
+func (d *Directory) WithRoot(use func(*Root) error) error {
+	r, err := d.OpenRoot()
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(r), r.Close())
+}
+
 func (d *Directory) inBackup() bool {
 	here, err := os.Stat(d.Path)
 	// filepath.Join would drop ".." without following a link.

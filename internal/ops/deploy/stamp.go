@@ -35,7 +35,7 @@ func (d *Directory) StampStore(store disk.Disk) error {
 }
 
 // ReadStamp returns a store's stamp. It returns nil if there is none, as in those of 0.4.0 and before.
-func ReadStamp(scan pebbledisk.Scanner) (stamp *Stamp, err error) {
+func ReadStamp(scan disk.Scanner) (stamp *Stamp, err error) {
 	err = scan(disk.StampKey, disk.End(disk.StampKey), func(_, value []byte) bool { return json.Unmarshal(value, &stamp) != nil })
 	return stamp, err
 }
@@ -48,7 +48,7 @@ func (d *Directory) CheckStore(who message.Addr) error {
 	}
 	var stamp *Stamp
 	used := false
-	err := pebbledisk.Read(d.DataDir(who), func(scan pebbledisk.Scanner) (err error) {
+	err := pebbledisk.Read(d.DataDir(who), func(scan disk.Scanner) (err error) {
 		if stamp, err = ReadStamp(scan); err != nil {
 			return err
 		}

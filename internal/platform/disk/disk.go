@@ -41,3 +41,6 @@ func Clear(d Disk, from, to []byte) {
 		d.Write(Change{Key: from, End: to})
 	}
 }
+
+// Scanner is Disk.Scan for a store that may be damaged.
+type Scanner func(from, to []byte, visit func(key, value []byte) bool) error

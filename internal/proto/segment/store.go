@@ -67,7 +67,7 @@ func (s Store) Expire(subregion int, floor roster.Period) {
 }
 
 // Every visits all the signed segments in a store, until visit returns false.
-func Every(scan func(from, to []byte, visit func(key, value []byte) bool) error, visit func(signed []byte) bool) error {
+func Every(scan disk.Scanner, visit func(signed []byte) bool) error {
 	keySize := len(ID{}.Key(tableSigned)) // other keys begin with the same letter
 	return scan([]byte{tableSigned}, []byte{tableSigned + 1}, func(key, value []byte) bool { return len(key) != keySize || visit(value) })
 }

@@ -15,7 +15,7 @@ const tableStray, tableKept = 'o', 'k'
 
 // BatchKeys returns the keys of all the batches of reports in a store, with each chain's newest first.
 // If the store is damaged, it returns those that it has found too.
-func BatchKeys(scan func(from, to []byte, visit func(key, value []byte) bool) error) (keys [][]byte, err error) {
+func BatchKeys(scan disk.Scanner) (keys [][]byte, err error) {
 	const logSize, positionSize = 4, 16
 	for _, table := range []byte{tableBatch, tableFork, tableStray, tableKept} {
 		failure := scan([]byte{table}, []byte{table + 1}, func(key, _ []byte) bool {

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/levee/internal/platform/disk"
 )
 
 // A piece is a run of a store's keys and values, each after its length as a varint. It is a stored format.
@@ -44,7 +46,7 @@ func Cut(dir string, visit func(piece []byte) error) error {
 			failure, piece = visit(piece), piece[:0]
 		}
 	}
-	err := Read(dir, func(scan Scanner) error {
+	err := Read(dir, func(scan disk.Scanner) error {
 		return scan(nil, []byte{0xff}, func(key, value []byte) bool {
 			if first := key[:min(len(key), piecePrefix)]; !bytes.Equal(first, prefix) {
 				end()

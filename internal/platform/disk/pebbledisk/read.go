@@ -12,13 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/levee/internal/platform/disk"
 )
 
-// Scanner is Disk.Scan for a store that may be damaged.
-type Scanner = func(from, to []byte, visit func(key, value []byte) bool) error
-
 // Read shows a store that nobody has open. It writes nothing, so the disk may be mounted read-only.
-func Read(dir string, read func(Scanner) error) (err error) {
+func Read(dir string, read func(disk.Scanner) error) (err error) {
 	s := store{dir: dir, fs: readerFS{vfs.Default}, log: slog.New(slog.DiscardHandler), fail: func(error) {}}
 	lock, err := s.lock()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/world/damage"
 )
 
@@ -20,7 +21,7 @@ func TestNoHarmHidesWritesFromAReaderUnnoticed(t *testing.T) {
 			t.Fatal(err)
 		}
 		_ = os.Remove(filepath.Join(path, "LOCK"))
-		err = Read(path, func(scan Scanner) error {
+		err = Read(path, func(scan disk.Scanner) error {
 			return scan(key(0), key(1<<20), func(_, _ []byte) bool { found++; return true })
 		})
 		if err == nil {
