@@ -65,7 +65,7 @@ func (b *Book) CheckNames(plan *roster.Plan) error {
 		_, subregions, _ := place(plan, r.Subregions) // it has been read before
 		if !slices.ContainsFunc(subregions, func(s int) bool {
 			return slices.ContainsFunc(b.in[s], func(o *Rule) bool {
-				return o.Name == r.Name && o.Level == r.Level && o.Kind == r.Kind && (o.Above == nil) == (r.Above == nil) && (o.Below == nil) == (r.Below == nil)
+				return o.Name == r.Name && o.Level == r.Level && SameClass(o.Threshold, r.Threshold)
 			})
 		}) {
 			return fmt.Errorf("danger rule %d would be in force nowhere, since a later one of another level, kind or direction is also named %q: rename one, or leave it out", i+1, r.Name)

@@ -2,8 +2,6 @@ package danger
 
 import (
 	"slices"
-
-	"example.com/levee/api"
 )
 
 // Neighbour returns the readings of a window in the next subregion: west for a side of -1, east for +1.
@@ -92,7 +90,7 @@ func (b *Book) shareBorders() {
 
 // coveredBy reports whether every length that meets the rule meets another too, which is as grave.
 func (r *Rule) coveredBy(o *Rule) bool {
-	return o.Measures == r.Measures && o.span == r.span && o.Over == r.Over && (o.Level == r.Level || o.Level == api.LevelAction) &&
+	return o.Measures == r.Measures && o.span == r.span && o.Over == r.Over && asGrave(o.Threshold, r.Threshold) &&
 		o.beyond.Contains(r.beyond.Min) && o.beyond.Contains(r.beyond.Max) && o.Count <= r.Count && o.Share <= r.Share
 }
 

@@ -13,24 +13,17 @@ import (
 // Peak returns the reading of subregion s that went furthest in the rule's direction, or nil if there is none.
 func (r *Rule) Peak(plan *roster.Plan, s int, readings []Reading) *api.Peak {
 	low := r.Below != nil
-	// Of a band, only the near edge is certain.
-	certain := func(reading *Reading) roster.Value {
-		if low {
-			return reading.Value.Max
-		}
-		return reading.Value.Min
-	}
 	var best *Reading
 	for i := range readings {
 		reading := &readings[i]
-		if best == nil || low && certain(reading) < certain(best) || !low && certain(reading) > certain(best) {
+		if best == nil || low && reading.certain(low) < best.certain(low) || !low && reading.certain(low) > best.certain(low) {
 			best = reading
 		}
 	}
 	if best == nil {
 		return nil
 	}
-	peak := &api.Peak{Kind: r.Kind, Value: certain(best).Float(), Low: low, ByBand: best.Value.Min != best.Value.Max,
+	peak := &api.Peak{Kind: r.Kind, Value: best.certain(low).Float(), Low: low, ByBand: best.Value.Min != best.Value.Max,
 		Sensor: int(best.Sensor), Subregion: s, Time: best.Taken.Stamp()}
 	if best.Placed {
 		peak.KM = new(plan.KM(s, best.X))

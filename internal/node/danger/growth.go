@@ -53,12 +53,8 @@ func grown(size, before int) bool { return size >= before+margin(before) }
 
 func alike(a, b int) bool { return !grown(a, b) && !grown(b, a) }
 
-// markFor goes by the near edge of a band, since only that is certain.
 func (a *Ask) markFor(h *Reading) Mark {
-	if a.Rule.Below != nil {
-		return Mark{Sensor: h.Sensor, Value: h.Value.Max}
-	}
-	return Mark{Sensor: h.Sensor, Value: h.Value.Min}
+	return Mark{Sensor: h.Sensor, Value: h.certain(a.Rule.Below != nil)}
 }
 
 // marksOf returns what an ask keeps of some readings.

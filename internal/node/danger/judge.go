@@ -27,6 +27,14 @@ type Reading struct {
 	Stray bool
 }
 
+// certain returns the near edge of a band, for a rule about low values or about high ones.
+func (h *Reading) certain(low bool) roster.Value {
+	if low {
+		return h.Value.Max
+	}
+	return h.Value.Min
+}
+
 // tally counts readings: all, those that are beyond a limit, those that may be, and those that carried ones are among.
 type tally struct{ heard, beyond, maybe, among int32 }
 

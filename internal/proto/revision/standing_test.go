@@ -106,12 +106,12 @@ func TestWhatATokenAskedForAfterItsEndIsVoidOnceThatIsKnown(t *testing.T) {
 			east.do(3*minute, east.grant(3*minute, child, "grandchild"), rules("lax"))
 			east.do(3*minute, eve, Change{RevokeToken: "dana"})
 			east.do(3*minute, eve, Change{RevokeSensor: &Revocation{}})
-			lax := east.State().LastRules
+			lax, _ := lastRules(east.State())
 
 			east.hear(west)
 			east.require("earlier", "earlier")
-			if s := east.State(); east.revokedSensors() != 1 || s.LastRules != lax || !slices.Contains(s.Actions, lax) {
-				t.Errorf("%d sensors are revoked, the last rules are %+v, and the log has %+v", east.revokedSensors(), s.LastRules, s.Actions)
+			if s := east.State(); east.revokedSensors() != 1 || !slices.Contains(s.Actions, lax) {
+				t.Errorf("%d sensors are revoked, and the log has %+v", east.revokedSensors(), s.Actions)
 			}
 			for _, by := range []*Bearer{eve, child} {
 				if err := east.Revise(rootKey, nil, Change{By: by}); !errors.Is(err, ErrEnded) {
@@ -357,9 +357,10 @@ func TestTheRulesThatWereAppliedLastCountWhateverTheirNumbers(t *testing.T) {
 		}
 		stalled.do(minute+api.Time(others), nil, rules("old"))
 		twin.do(2*minute, nil, rules("new"))
-		before := stalled.State().RulesRead
-		if twin.hear(stalled); twin.State().RulesRead <= before {
-			t.Errorf("the later rules are edition %d, after %d", twin.State().RulesRead, before)
+		_, before := lastRules(stalled.State())
+		twin.hear(stalled)
+		if _, edition := lastRules(twin.State()); edition <= before {
+			t.Errorf("the later rules are edition %d, after %d", edition, before)
 		}
 		tokens := []string{"t", "tt", "ttt"}[:others%4]
 		twin.require("new", tokens...)

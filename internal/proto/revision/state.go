@@ -29,10 +29,6 @@ type State struct {
 	Tokens map[TokenHash]Grant
 	// Rotated has the built-in tokens that have been replaced, by name.
 	Rotated map[string]Rotate
-	// LastRules is how the last danger rules came, even if they are void. Its number never falls.
-	LastRules api.Action
-	// RulesRead is the highest Rules.Edition, even of void ones.
-	RulesRead uint64
 	// Placement is the changes to the machines.
 	Placement Placement
 	// Amendments are the changes to the plan, by edition and with none missing.
@@ -87,9 +83,6 @@ func newState(entries []entry) *State {
 		s.Number = e.Number
 		if e.Action != nil {
 			s.Actions = append(s.Actions, e.action())
-		}
-		if e.Change.Rules != nil {
-			s.LastRules, s.RulesRead = e.action(), max(s.RulesRead, e.Change.Rules.Edition(e.action()))
 		}
 		if s.standing[e.id] == nil || s.displaced(e) {
 			e.Change = e.Change.lockOuts()

@@ -65,6 +65,14 @@ func TestPinsAddUpAndAccountOnlyForTheirBackupsAndGeneration(t *testing.T) {
 	}
 }
 
+// lastRules returns how the rules in force came, and their edition.
+func lastRules(s *State) (last api.Action, edition uint64) {
+	for applied, rules := range s.RuleChanges() {
+		last, edition = applied, rules.Edition(applied)
+	}
+	return last, edition
+}
+
 func TestTheLastRulesAndEveryRevocationCount(t *testing.T) {
 	last := &Rules{List: []api.Rule{{Name: "last"}}}
 	s := bookOf(t, Change{Rules: &Rules{}}, Change{RevokeSensor: &Revocation{Sensor: 7}}, Change{Rules: last}, Change{RevokeSensor: &Revocation{Sensor: 4}}).State()
@@ -73,9 +81,10 @@ func TestTheLastRulesAndEveryRevocationCount(t *testing.T) {
 		revoked = append(revoked, r.Sensor)
 	}
 	changes := maps.Collect(s.RuleChanges())
+	applied, _ := lastRules(s)
 	last.Rank = 3 // its date
-	if !reflect.DeepEqual(changes[s.LastRules], last) || s.LastRules.At != 3 || len(changes) != 2 || !slices.Equal(revoked, []roster.SensorID{7, 4}) {
-		t.Errorf("the rules are %+v, by %+v; revoked are %v", changes, s.LastRules, revoked)
+	if !reflect.DeepEqual(changes[applied], last) || applied.At != 3 || len(changes) != 2 || !slices.Equal(revoked, []roster.SensorID{7, 4}) {
+		t.Errorf("the rules are %+v, by %+v; revoked are %v", changes, applied, revoked)
 	}
 }
 
