@@ -31,8 +31,6 @@ type Options struct {
 	// That has no gain to measure. It is off because it changes how alarms close and ask again. Turn it
 	// on for a drill that strikes disks. See journal/checking-rules.md.
 	Acknowledge bool
-	// Executable is the levee binary. The default is this one.
-	Executable string
 	// Notify is told how the run goes, by several goroutines.
 	Notify func(message string)
 }
@@ -41,7 +39,7 @@ type Options struct {
 func Run(ctx context.Context, o Options) (*Report, error) {
 	launched := time.Now()
 	c, err := cluster.Start(ctx, cluster.Options{
-		Dir: o.Dir, Scenario: o.Scenario, Listen: "127.0.0.1:0", Record: true, Executable: o.Executable, Notify: o.Notify,
+		Dir: o.Dir, Scenario: o.Scenario, Listen: "127.0.0.1:0", Record: true, Notify: o.Notify,
 	})
 	if err != nil {
 		return nil, err

@@ -175,11 +175,6 @@ func (f Fault) Starvation() (cpu float64, delay time.Duration) {
 // IsOrder reports whether an operator has a part in the action.
 func (f Fault) IsOrder() bool { return f.What == Retire || f.What == Enroll || f.What == Revoke }
 
-// IsRepair reports whether the action ends a fault.
-func (f Fault) IsRepair() bool {
-	return f.What == Restart || f.What == Resume || f.What == Heal || f.What == Enroll
-}
-
 // Repair returns the step that ends the fault, timed For after it.
 func (f Fault) Repair() (Fault, bool) {
 	what, ok := repairs[f.What]

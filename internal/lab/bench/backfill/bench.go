@@ -41,9 +41,7 @@ type Options struct {
 	Unsealed bool
 	// Samples is how many cold queries of each kind to make.
 	Samples int
-	// Executable is the levee binary. The default is this one.
-	Executable string
-	Notify     func(message string)
+	Notify  func(message string)
 }
 
 // Report is what history costs.
@@ -126,7 +124,7 @@ func (r *run) perform(ctx context.Context, steps ...func(context.Context) error)
 	if o.Scenario.Past.Originals = o.Scenario.Protocol.SealAfter * 5 / 4; o.Unsealed {
 		o.Scenario.Past.Originals = o.Age
 	}
-	r.cluster, err = cluster.Start(ctx, cluster.Options{Dir: o.Dir, Scenario: o.Scenario, Listen: "127.0.0.1:0", Executable: o.Executable, Notify: o.Notify})
+	r.cluster, err = cluster.Start(ctx, cluster.Options{Dir: o.Dir, Scenario: o.Scenario, Listen: "127.0.0.1:0", Notify: o.Notify})
 	if err != nil {
 		return err
 	}
