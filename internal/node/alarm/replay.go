@@ -3,7 +3,6 @@ package alarm
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -20,24 +19,6 @@ func Episodes(subregion int, events []Event) []Episode {
 		l.Add(ev)
 	}
 	return l.Episodes()
-}
-
-// PlacedEvent is an event with the subregion whose log has it.
-type PlacedEvent struct {
-	Subregion int
-	Event     Event
-}
-
-// Replay is Episodes for the events of many subregions.
-func Replay(events []PlacedEvent) (all []Episode) {
-	bySubregion := map[int][]Event{}
-	for _, e := range events {
-		bySubregion[e.Subregion] = append(bySubregion[e.Subregion], e.Event)
-	}
-	for _, s := range slices.Sorted(maps.Keys(bySubregion)) {
-		all = append(all, Episodes(s, bySubregion[s])...)
-	}
-	return all
 }
 
 // replay returns the log's episodes, by kind and then by age. It takes them back to just before a time, and applies the events from then on.

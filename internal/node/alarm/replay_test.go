@@ -1,12 +1,32 @@
 package alarm
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 )
+
+// PlacedEvent is an event with the subregion whose log has it.
+type PlacedEvent struct {
+	Subregion int
+	Event     Event
+}
+
+// Replay is Episodes for the events of many subregions.
+func Replay(events []PlacedEvent) (all []Episode) {
+	bySubregion := map[int][]Event{}
+	for _, e := range events {
+		bySubregion[e.Subregion] = append(bySubregion[e.Subregion], e.Event)
+	}
+	for _, s := range slices.Sorted(maps.Keys(bySubregion)) {
+		all = append(all, Episodes(s, bySubregion[s])...)
+	}
+	return all
+}
 
 func TestOnlyANewDeedUndoesAClear(t *testing.T) {
 	for deed, want := range map[int]int{8: 1, 25: 2} {

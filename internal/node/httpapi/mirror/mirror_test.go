@@ -132,7 +132,7 @@ func TestALongHistoryComesInPartsAndThenOnlyItsChanges(t *testing.T) {
 
 func TestTheNotesOfAnEarlierReleaseAreRecalled(t *testing.T) {
 	entries := entriesOf("old")
-	m := on(&memoryNotes{codec.Encode(map[string]any{"Control": 2, "Life": 7, "Doubted": nil, "Records": []alarm.PlacedEvent{{Subregion: 5, Event: *entries[0].Event}}})})
+	m := on(&memoryNotes{codec.Encode(map[string]any{"Control": 2, "Life": 7, "Doubted": nil, "Records": []map[string]any{{"Subregion": 5, "Event": *entries[0].Event}}})})
 	if got := m.causes(); !slices.Equal(got, []string{"old"}) {
 		t.Errorf("it recalls %q", got)
 	}
