@@ -149,7 +149,7 @@ func TestCallsToAnotherShard(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	if all, unreachable := collect(s, c, shardCall[[]int, []int]{name: "missing"}, []int{4}); all == nil || len(unreachable) != 1 || failures.n.Load() != 3 {
+	if all, unreachable, _ := collectNoting(s, c, shardCall[[]int, []int]{name: "missing"}, []int{4}); all == nil || len(unreachable) != 1 || failures.n.Load() != 3 {
 		t.Errorf("got %v, with %v out of reach, and %d failures are counted", all, unreachable, failures.n.Load())
 	}
 

@@ -152,14 +152,8 @@ func (op shardCall[In, Out]) acrossNoting(s *Server, c *call, subregions []int, 
 	return shares, behind
 }
 
-// collect joins the lists of the shards that own the subregions, and returns
-// the subregions of those that gave none.
-func collect[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []int) (all []T, unreachable []int) {
-	all, unreachable, _ = collectNoting(s, c, op, subregions)
-	return all, unreachable
-}
-
-// collectNoting is collect, and also returns the subregions for which only a process that is cut off has answered.
+// collectNoting joins the lists of the shards that own the subregions. It returns the subregions
+// of those that gave none, and those for which only a process that is cut off has answered.
 func collectNoting[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []int) (all []T, unreachable, behind []int) {
 	all = []T{}
 	shares, behind := op.acrossNoting(s, c, subregions, s.peers.patience, func(subregions []int) []int { return subregions })
