@@ -47,7 +47,8 @@ type Config struct {
 	// answer so far, plus two fifths of Patience.
 	Patience time.Duration `json:"-"`
 	// NoProxy has the client ignore HTTPS_PROXY and NO_PROXY, which otherwise say how https servers are reached.
-	// Set it where the environment's proxy is meant for other calls, as on a control machine.
+	// It is off because a proxy may be the only way to them. Set it where the environment's proxy is meant for
+	// other calls, as on a control machine. See journal/switches.md.
 	NoProxy bool `json:"-"`
 
 	source source

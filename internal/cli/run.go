@@ -27,6 +27,8 @@ func runCommand() *cobra.Command {
 			if who.More > 0 {
 				return usagef("%s is more than one process", who)
 			}
+			// LEVEE_LOG=debug also says why each link, caller or request failed. It is off because an outage or a
+			// stranger would then fill the log. Turn it on to find why processes do not meet. See journal/switches.md.
 			var level slog.Level
 			if text := os.Getenv("LEVEE_LOG"); text != "" {
 				if err := level.UnmarshalText([]byte(text)); err != nil {

@@ -38,7 +38,9 @@ type HostChange struct {
 	// because that store may have the only copy of a reading. Turn it on once the disk is known to be
 	// gone for good. See journal/storage-rules.md and journal/bugs/l16-restore-to-new-control-machines.md.
 	Force bool
-	// IgnoreDown goes on while a subregion that was up is not. It loses no reading, but a new machine that cannot serve then goes unnoticed.
+	// IgnoreDown goes on while a subregion that was up is not, so that an unrelated fault holds up no change. It loses no
+	// reading. It is off because a new machine that cannot serve then goes unnoticed. Turn it on once the change is known
+	// not to be the cause, or is the cure. See journal/bugs/x-move-to-a-machine-that-cannot-serve.md.
 	IgnoreDown bool
 	// Patience and ArrivePatience, if not 0, replace servePatience and arrivePatience.
 	Patience, ArrivePatience time.Duration

@@ -25,7 +25,7 @@ type Upgrade struct {
 	Program release.Program
 	// LeaveBehind goes on without silent machines on which a subregion still depends. It gains the rest of the
 	// network its upgrade. It is off because those subregions are then unavailable until their machines follow.
-	// Turn it on when somebody is about to restart them by hand.
+	// Turn it on when somebody is about to restart them by hand. See journal/switches.md.
 	LeaveBehind bool
 
 	network shareWriter

@@ -28,6 +28,8 @@ type Past struct {
 	// Originals is how much of its end is kept as signed reports, and not yet sealed. Nothing happens then.
 	Originals time.Duration `yaml:"originals,omitempty"`
 	// Expired allows a past that is longer than the retention. Its older readings are gone, and its alarms stay.
+	// So years of alarms take only the retention's disk. It is off because whoever asks for a past expects all its
+	// readings. Turn it on to try lists in an old network. See journal/alarms-at-any-age.md.
 	Expired bool `yaml:"expired,omitempty"`
 	// Overrun is the real time that passed while it was made, which belongs to it too. Only a cluster sets it.
 	Overrun time.Duration `yaml:"overrun,omitempty"`

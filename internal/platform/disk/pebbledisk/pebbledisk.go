@@ -20,6 +20,7 @@ import (
 // Options configure a Disk.
 type Options struct {
 	// NoteOrigin keeps the origin in a file beside the store too, so that a former store which is put back gets a new one.
+	// It is off because it writes outside the store. Turn it on for a control process: see journal/bugs/w02-short-lists-look-whole.md.
 	NoteOrigin bool
 	// Synced is called, on a goroutine of its own, when a Sync is done.
 	Synced func(ticket uint64)
@@ -29,7 +30,8 @@ type Options struct {
 	// Interfere, if set, is called before each write to a file and each sync.
 	// It may delay the operation, or fail it.
 	Interfere func(sync bool) error
-	// Small halves the memory, for a store that is written and read at a few kilobytes a second.
+	// Small halves the memory, for a store that is written and read at a few kilobytes a second. It is off because
+	// a busier one needs that memory. Turn it on for a storage node: see journal/switches.md.
 	Small bool
 	// Queue is how many bytes of writes may wait in memory, so that Write need not wait for a slow disk: see journal/background-work.md.
 	// It is off by default, since it costs that memory and a copy of each write. Set it if others wait for the writer.
@@ -37,7 +39,8 @@ type Options struct {
 	// Large gathers 16 times as many writes in memory. Those of hundreds of logs that fill at once are then rewritten far
 	// less often. It is off since it takes up to 96 MB. Turn it on for a control process: see journal/empty-replica.md.
 	Large bool
-	// Few makes that 4 times, for a small shard, of which one machine may run dozens.
+	// Few makes that 4 times, which saves memory. It is off because a full shard's writes would be rewritten more often.
+	// Turn it on for a small one, of which one machine may run dozens: see journal/switches.md.
 	Few bool
 	// FS defaults to the machine's.
 	FS vfs.FS
