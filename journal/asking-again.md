@@ -34,7 +34,7 @@ An operator acknowledges whatever asks, every 30 s for 25 minutes. These are the
 
 The second ask of a boil is its rise to `action`. The boil on a border barely meets `extreme`, so that rule ends and returns on each side in turn, and each return asks.
 
-The code is only about 200 lines shorter, where 900 were expected. The estimate came from the prototype. Growth, the reasons for an ask, the budget and the times that an alarm has stood were not in that.
+The code is only [129 lines shorter](salvage.md#the-count-of-lines), where 900 were expected. The estimate came from the prototype. Growth, the reasons for an ask, the budget and the times that an alarm has stood were not in that.
 
 ## Where the design had to change
 

@@ -46,6 +46,41 @@ Equality stops honest machines. A captured node can name any era, and may have k
 
 So does what opens the stores of networks that 0.3.0 restored, or that a survivor had joined.
 
+## The count of lines
+
+This change and [the rule for asking again](asking-again.md) were to make the product 1,000 lines shorter. With their fixes, they have made it **61 lines longer**. These are lines of Go outside tests, comments included:
+
+```sh
+git show --numstat --format= COMMITS -- '*.go' ':!*_test.go' | awk '{a+=$1; d+=$2} END {print a, d, a-d}'
+```
+
+| Part | Commits | Added | Deleted | Net |
+|---|---|--:|--:|--:|
+| Asking: the replacement | `ee5d55e3` | 1,363 | 1,629 | -266 |
+| Its fixes, and the cost of a look | `e910acf6 5f567c8e 79405258 60bd89b5 73879afd 28ca6a3b be8f9748 71ee0ab9 0db47d00 736c0fcc` | 344 | 195 | +149 |
+| What it had left behind | `467365b2` | 13 | 25 | -12 |
+| Salvage: the replacement | `ad9693ab` | 1,484 | 1,411 | +73 |
+| Its fixes | `205167be 0a2b9dde 458dcb2d 1358764f c4a7db25 f7685e1c` | 212 | 92 | +120 |
+| What was written twice | `28eb46f6` | 48 | 51 | -3 |
+| All | | 3,464 | 3,403 | +61 |
+
+Later features in the same files are left out: the rule `extreme`, rates, judging without the lock, backups by pieces, an upgrade's copies and kept answers.
+
+I expected some hundred lines of leftovers, and found two fields. The search was a reading of both parts, `deadcode`, a list of the fields that are never read or never set,
+a comparison of syntax trees, and `git blame` for what remains of the commits that had patched the old mechanisms. No wire message is unused. Rival branches come from a cheating primary, and owe nothing to survivors.
+
+What looks left over is in use:
+
+| Lines | Functions | Without them |
+|--:|---|---|
+| 86 | `doubts`, `bearsOut`, `dateBackupCommand`, `keptEra`, `readKeptEra`, `KnownEra` | A network that 0.3.0 restored obeys lost horizons, and passes for the lost one |
+| 80 | `Reissue`, `EnterEra`, `withdrawer.lost`, `isHome`, `GaveOutAgain`, `BackupLacks` | A captured node can bring in a lost network's signed horizons, actions and revocations |
+| 53 | `saveLoose`, `salvageFile`, `Loose`, `ScannerOf`, `entering` | A survivor that 0.4.0 let in loses readings at the upgrade, or keeps the lost plan |
+| 36 | `graverDanger`, `lastAskLike`, `judgedBy`, `rulebook.asOf` | The alarms of earlier releases replay otherwise, and their open ones cannot end |
+| 22 | The monitor's `read`, `appendWindow` and `neighbour` | `evidence.heard` could serve, but would allocate and sort for every calm subregion each second. That was not tried |
+
+All of that is 277 lines, so giving up the old stores would not reach 1,000 either. The estimate was wrong about the replacements: the rule for asking has 689 lines, where its prototype had 118.
+
 ## What was given up
 
 - In a network that 0.3.0 restored, a survivor that was let in then, and still has the lost network's horizons, is no longer cured of them. They are [not obeyed](bugs/lost-horizon-obeyed-again.md), and its subregion can be `unavailable` until it is wiped.
