@@ -10,6 +10,8 @@ A reader also kept such a date as its floor, through later connections.
 
 **A wrong guess.** I expected slow clocks to lose readings too. But a clock that is before what the logs hold is found slow at once.
 
-**What stays.** Clocks that all creep ahead together while no sensor is heard never jump, so they still date ids. That was not tried.
+**Clocks that creep.** If all creep ahead together while no sensor is heard, none jumps, and they still dated ids. That lost readings at a process that had restarted, as each does once it is put right, or at a twin that had been down.
+An id now also holds the time of the last report, if that is over 2 s old, and such a process repeats everything since then.
+Stopping all ids at that time would be simpler. But a reader of the same process would then be sent a whole outage's gaps at each break, and that process's dates never go back, so it needs none of them.
 
-**Tests.** `TestNoArrivalIsDatedUntilAFreshReportFitsTheClock`, `TestClocksThatStepAheadTogetherUnheardAreNotConfirmed`, `TestAReaderThatBeganByAFastClockKeepsNoFutureDate`, and the drills `resume-fast-boot` and `resume-fast-step`.
+**Tests.** `TestNoArrivalIsDatedUntilAFreshReportFitsTheClock`, `TestClocksThatStepAheadTogetherUnheardAreNotConfirmed`, `TestAReaderThatBeganByAFastClockKeepsNoFutureDate`, `TestAnIDFromClocksThatCreptAheadUnheardHidesNothing`, and the drills `resume-fast-boot` and `resume-fast-step`.

@@ -57,5 +57,5 @@ func (n *Node) dateArrivals() {
 			behind = append(behind, n.Plan.LogsOf(roster.Span{First: sub.index, Last: sub.index}))
 		}
 	}
-	n.level.Review(n.Arrivals().Date(n.clock.Date()), n.layout.owned, replicas, behind)
+	n.level.Review(n.Arrivals().Date(n.clock.Date()), n.clock.Proven(), n.layout.owned, replicas, behind)
 }

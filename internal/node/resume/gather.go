@@ -23,6 +23,7 @@ const (
 type Knowledge interface {
 	KnownWithGaps(query.Query) api.Entries
 	Arrivals() *arrivals.Log
+	Level() Level
 }
 
 // Request asks one replica what a reader has missed.
@@ -56,7 +57,7 @@ func Gather(plan *roster.Plan, control int, now roster.Time, from Knowledge, r R
 		if r.ID.New {
 			g.read(s, query.Instant(r.ID.Floor), r.Query.To, nil)
 		} else {
-			g.gather(s, query.Instant(r.ID.since(s, control)).Add(-slack))
+			g.gather(s, query.Instant(r.ID.since(s, control, from.Level().Began)).Add(-slack))
 		}
 	}
 	return g.Reply

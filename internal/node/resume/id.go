@@ -50,10 +50,14 @@ const (
 	All Scope = iota
 	Only
 	AllBut
+	// Unproven says that no sensor has been heard since At, so that all the servers' clocks may have crept ahead.
+	// It is AllBut only until that process restarts, since only so long do its dates never go back.
+	Unproven
 )
 
-func (h *Hold) applies(subregion, control int) bool {
-	return h.First <= subregion && subregion <= h.Last && (h.For == All || (h.For == Only) == (h.Control == control))
+func (h *Hold) applies(subregion, control int, began api.Time) bool {
+	all := h.For == All || h.For == Unproven && (began == 0 || began > h.At)
+	return h.First <= subregion && subregion <= h.Last && (all || (h.For == Only) == (h.Control == control))
 }
 
 // Reader is what differs between the readers of one feed. It lasts for a connection.
@@ -77,14 +81,14 @@ func StreamOf(network string, era int, q api.Query) uint32 {
 	return crc32.ChecksumIEEE(codec.Encode([]any{network, era, q.Values().Encode()}))
 }
 
-// since returns the time before which the reader has been sent all that a replica knew of a subregion.
-func (id *ID) since(subregion, control int) api.Time {
+// since returns the time before which the reader has been sent all that a replica knew of a subregion. began is that of its Level.
+func (id *ID) since(subregion, control int, began api.Time) api.Time {
 	at := id.orFloor(id.At)
 	if subregion >= id.End { // it has been added since
 		at = id.Floor
 	}
 	for _, h := range id.Holds {
-		if h.applies(subregion, control) {
+		if h.applies(subregion, control, began) {
 			at = min(at, id.orFloor(h.At))
 		}
 	}

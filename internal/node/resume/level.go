@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"example.com/levee/api"
@@ -14,7 +15,10 @@ const settling = 5
 type Level struct {
 	// At is the latest date of its arrivals, or 0.
 	At api.Time
+	// Began is the time that sensors had proven when it first dated any, since it started.
+	Began api.Time
 	// Apart has the replicas that are out of touch, each since when. They may know of what it does not.
+	// It also has the Unproven hold, if there is one.
 	Apart []Hold
 	// Behind has the subregions of which a backlog that it has yet to read may tell.
 	Behind []roster.Span
@@ -37,19 +41,23 @@ type Replica struct {
 	InTouch bool
 }
 
-// Review must follow each dating of the arrivals, about once a second.
-func (g *Gauge) Review(dated roster.Time, owned roster.Span, replicas []Replica, behind []roster.Span) {
+// Review must follow each dating of the arrivals, about once a second. The sensors' reports show that proven has come.
+func (g *Gauge) Review(dated, proven roster.Time, owned roster.Span, replicas []Replica, behind []roster.Span) {
 	if g.replicas == nil {
 		g.replicas = map[int]contact{}
 	}
-	l := &Level{At: dated.Stamp(), Behind: behind}
+	sure := min(dated, proven).Stamp()
+	l := &Level{At: dated.Stamp(), Began: cmp.Or(g.Level().Began, proven.Stamp()), Behind: behind}
+	if sure < l.At {
+		l.Apart = append(l.Apart, Hold{First: owned.First, Last: owned.Last, At: sure, For: Unproven})
+	}
 	for _, r := range replicas {
 		c := g.replicas[r.Control]
 		if c.reviews++; !r.InTouch {
 			c.reviews = 0
 		}
 		if c.reviews >= settling {
-			c.at = l.At
+			c.at = sure
 		} else {
 			l.Apart = append(l.Apart, Hold{First: owned.First, Last: owned.Last, At: c.at, For: Only, Control: r.Control})
 		}

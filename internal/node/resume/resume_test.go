@@ -35,6 +35,8 @@ type replica struct {
 
 func (r *replica) Arrivals() *arrivals.Log { return r.log }
 
+func (r *replica) Level() Level { return r.gauge.Level() }
+
 func (r *replica) KnownWithGaps(q query.Query) (e api.Entries) {
 	for p := r.plan.PeriodAt(q.From); p <= r.plan.PeriodAt(q.To); p++ {
 		slot := roster.Slot{Sensor: sensorOf(q.Subregions[0]), Period: p}
@@ -102,7 +104,8 @@ func TestAReaderThatMovesGetsAllThatItsReplicaKnows(t *testing.T) {
 					r.learn(r.unheard, tell(i))
 					r.unheard = nil
 				}
-				r.gauge.Review(r.log.Date(now.Add(time.Duration(4*i)*time.Second)), plan.Owned(i), []Replica{{1 - i, !apart}}, nil)
+				dated := r.log.Date(now.Add(time.Duration(4*i) * time.Second))
+				r.gauge.Review(dated, dated, plan.Owned(i), []Replica{{1 - i, !apart}}, nil)
 				if second%30 == 0 {
 					r.log.SaveWith(nil)
 				}
@@ -163,7 +166,7 @@ func TestAnIDIsShortAndClaimsNoMoreHoweverManyFaultsThereAre(t *testing.T) {
 		}
 		id := must(Parse(text))
 		for s, at := range lost {
-			if got := id.since(s, plan.ReplicasOf(plan.ShardOf(s))[0]); got > at {
+			if got := id.since(s, plan.ReplicasOf(plan.ShardOf(s))[0], 0); got > at {
 				t.Fatalf("subregion %d was lost at %v, and is claimed up to %v", s, at, got)
 			}
 		}

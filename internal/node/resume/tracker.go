@@ -44,7 +44,7 @@ func (t *Tracker) Confirm(from Sources, a *api.Answer) Position {
 		s := part.Subregion
 		if shard != t.Plan.ShardOf(s) {
 			if shard = t.Plan.ShardOf(s); shard == own {
-				source = Position{At: from.Own.At, Holds: from.Own.Apart}
+				source = from.Own.position(t.Control)
 			} else {
 				source = from.Relayed[shard]
 			}
@@ -55,7 +55,7 @@ func (t *Tracker) Confirm(from Sources, a *api.Answer) Position {
 		case query.Unanswered(part): // a reader who joins now lacks its window
 			t.caughtUp[s] = min(t.caughtUp[s], a.From)
 		case part.Label != api.Unavailable && !behind:
-			t.caughtUp[s] = source.At
+			t.caughtUp[s] = source.proven()
 		}
 		if h := (Hold{First: s, Last: s, At: t.caughtUp[s]}); h.At < p.At {
 			if shard == own && source.At >= p.At { // the reader has all that this process knows, however little
@@ -67,6 +67,28 @@ func (t *Tracker) Confirm(from Sources, a *api.Answer) Position {
 	}
 	p.shorten()
 	return p
+}
+
+// position is that of a reader who has all that a process knew at this level.
+func (l *Level) position(control int) Position {
+	p := Position{At: l.At, Holds: slices.Clone(l.Apart)}
+	for i := range p.Holds {
+		if p.Holds[i].For == Unproven {
+			p.Holds[i].Control = control
+		}
+	}
+	return p
+}
+
+// proven returns as much of At as stays true whatever becomes of the clocks.
+func (p *Position) proven() api.Time {
+	at := p.At
+	for _, h := range p.Holds {
+		if h.For == Unproven {
+			at = min(at, h.At)
+		}
+	}
+	return at
 }
 
 // common returns the earliest of the sources' times that is like the latest.

@@ -60,6 +60,8 @@ type Keeper struct {
 	reached roster.Time
 	// carried is the latest time that HearCarried has taken since the last jump.
 	carried roster.Time
+	// proven is the latest time that both a sensor and the wall clock have reached.
+	proven roster.Time
 	// jumped is set from a jump until the clock is next found InStep, and checked from then until it jumps or is found Wrong.
 	jumped, checked bool
 
@@ -228,6 +230,7 @@ func (k *Keeper) hear(id roster.SensorID, taken roster.Time, direct bool) {
 	if direct || lead > Tolerance {
 		k.sensors.vote(id, lead)
 	}
+	k.proven = max(k.proven, min(taken, k.wall))
 	k.heard.note(id, taken, k.wall, direct)
 	k.witness.weigh(&k.heard, k.wall)
 	if k.arrears.confirms(lead, direct) || k.heard.early() != early {

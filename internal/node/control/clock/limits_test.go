@@ -103,13 +103,3 @@ func TestARoughDateIsNeverByAClockThatIsKnownToBeBehind(t *testing.T) {
 		}
 	}
 }
-
-// A confirmed clock dates the ids of streams.
-func TestKnownIssueClocksThatCreepAheadTogetherUnheardStayConfirmed(t *testing.T) {
-	s := newSite(t, 0)
-	for s.run(35, InStep); s.own < time.Minute; {
-		s.own += 100 * time.Millisecond
-		s.second(s.own, s.own, s.own)
-	}
-	known.Issue(t, foundIf(s.Confirmed(), "it is confirmed a minute ahead"))
-}

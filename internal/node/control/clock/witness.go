@@ -32,7 +32,10 @@ func (w *witness) endRound(began roster.Time, found Verdict) {
 func (k *Keeper) Witnessed() bool { return k.witness.holds && (k.arrears.confirmed || !k.arrears.back) }
 
 // Confirmed reports whether the wall clock is InStep, and reports have fitted it since it started, and since it last jumped far either way.
-// It is then no error that all the servers came to share while no sensor was heard.
+// All the servers may still have crept ahead together since: see Proven.
 func (k *Keeper) Confirmed() bool {
 	return k.verdict == InStep && k.Witnessed() && (k.arrears.confirmed || k.arrears.leap == 0)
 }
+
+// Proven returns the latest time that the sensors' reports show to be no further ahead than a clock in step may be.
+func (k *Keeper) Proven() roster.Time { return k.proven.Add(Tolerance) }

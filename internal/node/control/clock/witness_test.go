@@ -73,3 +73,16 @@ func TestClocksThatStepAheadTogetherUnheardAreNotConfirmed(t *testing.T) {
 		t.Error("a fresh report does not confirm the clock once it is right")
 	}
 }
+
+func TestClocksThatCreepAheadTogetherUnheardProveNoLaterTime(t *testing.T) {
+	s := newSite(t, 0)
+	s.run(35, InStep)
+	heard := s.time
+	for s.own < time.Minute {
+		s.own += 100 * time.Millisecond
+		s.second(s.own, s.own, s.own)
+	}
+	if lead := s.Proven().Sub(heard); lead < 0 || lead > Tolerance {
+		t.Errorf("it takes for proven a time %v after the last report", lead)
+	}
+}
