@@ -33,7 +33,8 @@ type group struct {
 type treatment struct {
 	mu                            sync.Mutex
 	answered, unavailable, blamed int
-	refusals                      []time.Duration
+	// repeats are the refusals of requests that came before the last one's Retry-After was up. The server may pace those.
+	refusals, repeats []time.Duration
 }
 
 // gather has the groups ask control 0 until disperse is called, which says how they fared.
@@ -47,10 +48,11 @@ func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (dis
 		for client := range g.clients {
 			running.Go(func() {
 				header := http.Header{"Authorization": {"Bearer " + l.info.ViewerToken}, "User-Agent": {fmt.Sprint(g.name, client)}}
+				var refusedAt time.Time
 				for r := rand.New(rand.NewPCG(uint64(i), uint64(client))); ctx.Err() == nil; {
 					req, _ := http.NewRequestWithContext(ctx, http.MethodGet, l.info.Control[0]+g.path+"?"+g.shape(r, data).Values().Encode(), nil)
 					req.Header = header
-					got[i].ask(web, req, g.stalls)
+					got[i].ask(web, req, g.stalls, &refusedAt)
 					if g.every > 0 {
 						time.Sleep(g.every - time.Since(began)%g.every)
 					}
@@ -65,9 +67,8 @@ func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (dis
 		web.CloseIdleConnections()
 		for i := range got {
 			t := &got[i]
-			slices.Sort(t.refusals)
-			notes = append(notes, fmt.Sprintf("%s: %.1f answers/s, %.0f refusals/s (p50 %.0f, p99 %.0f ms; %d blamed)", groups[i].name, float64(t.answered)/seconds,
-				float64(len(t.refusals))/seconds, ms(check.Quantile(t.refusals, 0.5)), ms(check.Quantile(t.refusals, 0.99)), t.blamed))
+			notes = append(notes, fmt.Sprintf("%s: %.1f answers/s; refusals %s; before Retry-After %s; %d blamed", groups[i].name, float64(t.answered)/seconds,
+				describeWaits(t.refusals, seconds), describeWaits(t.repeats, seconds), t.blamed))
 			if t.unavailable > 0 {
 				err = errors.Join(err, fmt.Errorf("%s: %d answers were unavailable", groups[i].name, t.unavailable))
 			}
@@ -76,7 +77,12 @@ func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (dis
 	}
 }
 
-func (t *treatment) ask(web *http.Client, req *http.Request, stalls bool) {
+func describeWaits(waits []time.Duration, seconds float64) string {
+	slices.Sort(waits)
+	return fmt.Sprintf("%.0f/s (p50 %.0f, p99 %.0f ms)", float64(len(waits))/seconds, ms(check.Quantile(waits, 0.5)), ms(check.Quantile(waits, 0.99)))
+}
+
+func (t *treatment) ask(web *http.Client, req *http.Request, stalls bool, refusedAt *time.Time) {
 	sent := time.Now()
 	resp, err := web.Do(req)
 	if err != nil {
@@ -95,8 +101,10 @@ func (t *treatment) ask(web *http.Client, req *http.Request, stalls bool) {
 		t.unavailable++
 	case resp.StatusCode == http.StatusOK:
 		t.answered++
+	case sent.Sub(*refusedAt) < time.Second:
+		t.repeats, *refusedAt = append(t.repeats, time.Since(sent)), time.Now()
 	default:
-		t.refusals = append(t.refusals, time.Since(sent))
+		t.refusals, *refusedAt = append(t.refusals, time.Since(sent)), time.Now()
 	}
 	if resp.StatusCode == http.StatusTooManyRequests {
 		t.blamed++

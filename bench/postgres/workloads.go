@@ -103,7 +103,7 @@ var workloads = []workload{
 	{name: "tls", clients: []int{256}, shape: example, format: "json", condition: encrypted},
 	{name: "dead-node", clients: []int{256}, shape: around(deadNode), format: "json", condition: stricken},
 	{name: "lying-node", clients: []int{256}, shape: around(lyingNode), format: "json", condition: stricken},
-	{name: "gaps", clients: []int{256}, shape: example, format: "json", condition: thinned},
+	{name: "gaps", clients: []int{256}, shape: example, format: "json", condition: thinned, roofline: true},
 	{name: "gaps-varied", clients: []int{256}, shape: varied, format: "json", condition: thinned},
 	{name: "gaps-arrow", clients: []int{256}, shape: example, format: "arrow", condition: thinned},
 }
