@@ -76,7 +76,6 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 		n.Revisions, peers = revision.NewBook(revision.Signers{Authority: n.public.Authority}), nil
 	}
 	n.gossip = catchup.NewGossip(n.Revisions, n.Out, peers, revisionsPerSecond)
-	n.gossip.Go = n.Go
 	n.public.Later = func(node int) []ed25519.PublicKey { return n.Revisions.State().LaterKeys(node) }
 	n.public.PresentEra = n.Revisions.PresentEra
 	for _, sub := range n.layout.subregions {

@@ -101,6 +101,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	} else if err != nil {
 		return nil, err
 	}
+	d.node.Revisions.SaveAside(d.disk.InTurn) // the node takes revisions under its lock
 	close(d.opened)
 	return d, nil
 }
@@ -149,6 +150,7 @@ func (d *Control) reopen() {
 	plan := d.process.Plan
 	if d.process.Revisions != nil {
 		plan = d.process.Revisions.State().Plan(plan)
+		d.process.Revisions.SaveAgain()
 	}
 	d.process.Reopen(plan)
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 )
@@ -41,7 +42,7 @@ func must[T any](v T, err error) T {
 const subregions = 3
 
 // runDaemons is all that a program needs to run the nodes on a real levee, but for a radio. now is the control process's clock.
-func runDaemons(ctx context.Context, t *testing.T, now func() roster.Time) *client.Client {
+func runDaemons(ctx context.Context, t *testing.T, now func() roster.Time, opened ...func(*Control)) *client.Client {
 	plan := must(roster.NewPlan(roster.DefaultConfig(roster.TimeOf(time.Now().Truncate(time.Second)), subregions)))
 	authority, ca, log := keys.Authority{}, must(transport.NewCA()), slog.New(slog.DiscardHandler)
 	listener, datagrams, err := transport.ListenOnLoopback()
@@ -66,7 +67,7 @@ func runDaemons(ctx context.Context, t *testing.T, now func() roster.Time) *clie
 				return links, nil
 			},
 			OpenDisk: func(synced func(uint64)) (*pebbledisk.Disk, error) {
-				return pebbledisk.Open("data", pebbledisk.Options{FS: vfs.NewMem(), Synced: synced, Fail: func(err error) { panic(err) }})
+				return pebbledisk.Open("data", pebbledisk.Options{FS: vfs.NewMem(), Queue: 64 << 20, Synced: synced, Fail: func(err error) { panic(err) }})
 			},
 		}
 	}
@@ -80,6 +81,9 @@ func runDaemons(ctx context.Context, t *testing.T, now func() roster.Time) *clie
 		go func() { _ = d.Run(ctx) }()
 	}
 	d := must(OpenControl(ctx, ControlOptions{Process: process(message.Addr{Role: message.Control}), Authority: authority, Now: now}))
+	for _, adjust := range opened {
+		adjust(d)
+	}
 	server := httptest.NewServer(must(d.API(httpapi.Options{Token: "token"})))
 	t.Cleanup(server.Close)
 	d.Start(ctx)
@@ -126,5 +130,32 @@ func TestDaemonsRunWithoutTheSimulator(t *testing.T) {
 				linked++
 			}
 		}
+	}
+}
+
+func TestQueriesGoOnWhileARevocationWaitsForTheDisk(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var d *Control
+	c := runDaemons(ctx, t, Now, func(opened *Control) { d = opened })
+	for !d.node.Ready() && ctx.Err() == nil {
+		time.Sleep(50 * time.Millisecond)
+	}
+	book, saving := d.node.Revisions, make(chan struct{})
+	begun := sync.OnceFunc(func() { close(saving) })
+	book.SaveBy(func(*revision.State) error {
+		begun()
+		<-ctx.Done()
+		return nil
+	})
+	for sensor := range roster.SensorID(2) {
+		if err := d.node.Revise(nil, revision.Change{RevokeSensor: &revision.Revocation{Sensor: sensor, First: roster.MaxPeriods}}); err != nil {
+			t.Fatal(err)
+		}
+		<-saving
+	}
+	if _, err := c.Query(ctx, api.Query{Kind: "pressure", Last: time.Minute}); err != nil || book.Saved(book.State()) {
+		t.Fatalf("the query gave %v, and the revocations count as saved: %v", err, book.Saved(book.State()))
 	}
 }

@@ -26,7 +26,10 @@ func (s *Server) exchange(c *call) error {
 		return badRequest(err)
 	}
 	reply.Current = s.knowsRevisions()
-	if state := reply.Stamp(s.Node.Revisions); reply.Digest != note.Digest {
+	book := s.Node.Revisions
+	state := reply.Stamp(book)
+	book.SaveAgain()
+	if reply.Unsaved = !book.Saved(state); reply.Digest != note.Digest {
 		reply.Have, reply.InStorage = state.IDs(), s.Node.Spread(state)
 		if note.List {
 			reply.Revisions, _ = state.Beyond(note.Have, maxRevisions/4)

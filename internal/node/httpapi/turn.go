@@ -67,6 +67,7 @@ func (s *Server) takeProposal(c *call) error {
 		return problem(http.StatusConflict, "%v", err)
 	}
 	err := s.Node.Revisions.AddInTurn(proposal.Amendment, s.checkNotice)
+	s.Node.Revisions.SaveAgain()
 	s.Wake()
 	if errors.Is(err, revision.ErrSignature) {
 		return badRequest(err)

@@ -88,7 +88,7 @@ func (a *webhookAddress) share(ctx context.Context) {
 		s.Wake()
 		s.Log.Info("the webhook that this process was given is now the network's")
 	}
-	if a.ordered.Swap(false) && book.Saved(book.State()) {
+	if book.SaveAgain(); a.ordered.Swap(false) && book.Saved(book.State()) {
 		s.Node.Deliveries().SetObeyed(s.WebhookOrder)
 	}
 }

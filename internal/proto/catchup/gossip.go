@@ -3,7 +3,6 @@ package catchup
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/proto/message"
@@ -14,10 +13,6 @@ import (
 // Gossip keeps a node's revisions level with its peers'. Nothing is sent while
 // they agree. Its owner serialises the calls.
 type Gossip struct {
-	// Go, if set, starts work that the owner does not wait for. When that is done, Due may have moved.
-	// Without it, Take waits for new revisions to be on the disk.
-	Go func(work func())
-
 	book *revision.Book
 	out  message.Sender
 	// servedPerSecond paces the bytes sent to each storage node, since it may be captured.
@@ -62,8 +57,6 @@ type contact struct {
 	paidUntil steady.Time
 	// canvassedAt is when Canvassed last asked it. levelAt is when the last poll was sent that found it with just this node's revisions.
 	canvassedAt, levelAt steady.Time
-	// adding counts its notes whose revisions wait for the disk.
-	adding atomic.Int32
 }
 
 // summary is what a peer has told of its book.
@@ -299,7 +292,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	if c == nil {
 		return
 	}
-	added := g.add(c, note)
+	added := g.book.Add(note.Revisions...) == nil
 	state := g.book.State()
 	level, behind := note.Digest == state.Digest, state.Lacks(note.Have)
 	extends := state.Extends(note)
@@ -357,27 +350,6 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 		reply.Have = state.IDs()
 	}
 	g.send(now, c, &reply)
-}
-
-// mostAdding bounds what one peer can have waiting for the disk. It is asked again for the rest.
-const mostAdding = 2
-
-// add reports whether a peer's revisions are all in the book now. Once any are added later, every peer is asked again.
-func (g *Gossip) add(c *contact, note *revision.Note) bool {
-	switch state, revisions := g.book.State(), note.Revisions; {
-	// No batch may be read without a revision that bears on it. Queries had better wait for that than be unavailable.
-	case g.Go == nil || note.Bearing != state.Bearing():
-		return g.book.Add(revisions...) == nil
-	case state.Has(revisions): // even this Add would wait for another's save
-		return true
-	case c.adding.Load() < mostAdding:
-		c.adding.Add(1)
-		g.Go(func() {
-			defer c.adding.Add(-1)
-			_ = g.book.Add(revisions...) // a peer whose revisions are refused stays out of step
-		})
-	}
-	return false
 }
 
 // hear takes a peer's word that it knows of no other revision.

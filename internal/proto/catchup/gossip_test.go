@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	crand "crypto/rand"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -365,50 +365,57 @@ func TestAControlProcessStandsInForASecondNodeOnlyAfterAWait(t *testing.T) {
 
 // Its owner holds a lock that every query needs.
 func TestGossipWaitsForNoDiskAndConfirmsOnlyWhatIsSaved(t *testing.T) {
-	l := &line{nodes: make([]*Gossip, 3), now: steady.Time(time.Hour), dice: rand.New(rand.NewPCG(1, 0))}
-	for i := range l.nodes {
-		l.start(i)
-	}
-	slow := l.nodes[1]
-	var waiting []func()
-	slow.Go = func(work func()) { waiting = append(waiting, work) }
-	revise(t, l.nodes[0], "new")
-	made := l.nodes[0].Book().State()
-	if l.run(time.Minute); len(waiting) == 0 || len(waiting) > 2*mostAdding {
-		t.Fatalf("%d saves were set aside for two peers", len(waiting))
-	}
-	slow.Book().SaveBy(func(*revision.State) error {
-		l.run(time.Minute) // it never ends if a note waits for this save
-		if slow.Book().State().Len() > 0 || l.nodes[0].Keeps(addr(1), made) || slow.Current() && !slow.MayHaveMore(addr(0)) {
-			t.Error("the revision counts before it is saved")
-		}
-		return nil
-	})
-	waiting[0]()
-	if l.run(time.Second); !l.nodes[0].Keeps(addr(1), made) || slow.OutOfStep(addr(0)) || !slow.Current() {
-		t.Error("the saved revision was not confirmed")
-	}
-}
-
-func TestKnownIssueASettingWaitsForTheDiskUnderTheLock(t *testing.T) {
 	root, err := ecdsa.GenerateKey(elliptic.P256(), crand.Reader)
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &line{nodes: make([]*Gossip, 2), now: steady.Time(time.Hour), dice: rand.New(rand.NewPCG(1, 0))}
-	for i := range l.nodes {
-		l.start(i)
-		l.nodes[i].Book().Signers = revision.Signers{Root: &root.PublicKey}
+	for name, tc := range map[string]struct {
+		key    crypto.Signer
+		change revision.Change
+	}{
+		"a token":      {reviser.Signer(), revision.Change{RevokeToken: "old"}},
+		"a revocation": {reviser.Signer(), revision.Change{RevokeSensor: &revision.Revocation{Sensor: 7}}},
+		"a rekey":      {root, revision.Change{Rekey: &revision.Rekey{Who: addr(9).Process(), Generation: 1, Key: make([]byte, 32)}}},
+		"a setting":    {root, revision.Change{Amend: &roster.Amendment{Edition: 1, Retention: 1000 * time.Hour}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := &line{nodes: make([]*Gossip, 3), now: steady.Time(time.Hour), dice: rand.New(rand.NewPCG(1, 0))}
+			for i := range l.nodes {
+				l.start(i)
+				l.nodes[i].Book().Signers.Root = &root.PublicKey
+			}
+			slow, saves := l.nodes[1], 0
+			var waiting []func()
+			if err := l.nodes[0].Book().Revise(tc.key, nil, tc.change); err != nil {
+				t.Fatal(err)
+			}
+			made := l.nodes[0].Book().State()
+			slow.Book().SaveAside(func(save func()) { waiting = append(waiting, save) })
+			slow.Book().SaveBy(func(*revision.State) error {
+				if saves++; saves == 1 { // none of these ends if it waits for this save
+					revise(t, l.nodes[0], "a peer's")
+					revise(t, slow, "its own")
+					if l.run(time.Minute); l.nodes[0].Keeps(addr(1), made) || slow.Book().Saved(made) {
+						t.Error("the revision is confirmed before it is saved")
+					}
+				}
+				return nil
+			})
+			if l.run(time.Minute); saves > 0 || len(waiting) != 1 {
+				t.Fatalf("it has waited for %d saves, and set %d aside", saves, len(waiting))
+			}
+			if slow.Book().State().Digest != made.Digest || slow.MayReadOtherwise(addr(0)) {
+				t.Fatal("batches cannot be read while the disk is busy")
+			}
+			if waiting[0](); !slow.Book().Saved(made) || slow.Book().Saved(slow.Book().State()) {
+				t.Fatal("the first save does not stand for just the first revision")
+			}
+			for _, save := range waiting[1:] {
+				save()
+			}
+			if l.run(time.Minute); saves != 2 || !l.nodes[0].Keeps(addr(1), l.nodes[0].Book().State()) || slow.OutOfStep(addr(0)) || !slow.Current() {
+				t.Errorf("the revisions are not confirmed after %d saves", saves)
+			}
+		})
 	}
-	found := ""
-	l.nodes[1].Go = func(func()) {}
-	l.nodes[1].Book().SaveBy(func(*revision.State) error {
-		found = "Take has waited for the disk"
-		return nil
-	})
-	if err := l.nodes[0].Book().Revise(root, nil, revision.Change{Amend: &roster.Amendment{Edition: 1, Retention: 1000 * time.Hour}}); err != nil {
-		t.Fatal(err)
-	}
-	l.run(time.Second)
-	known.Issue(t, found)
 }

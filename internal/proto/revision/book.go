@@ -22,8 +22,12 @@ type Book struct {
 	state, saved atomic.Pointer[State]
 
 	mu       sync.Mutex
-	save     func(*State) error
+	aside    func(save func())
 	watchers []func(*State)
+
+	// saving is held for as long as the disk takes. It is never taken before mu.
+	saving sync.Mutex
+	save   func(*State) error
 }
 
 // NewBook returns an empty book.
@@ -43,21 +47,38 @@ func (b *Book) Saved(s *State) bool { return len(b.saved.Load().entries) >= len(
 
 // SaveBy has save put each later state on disk, before it comes into force.
 func (b *Book) SaveBy(save func(*State) error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	b.saving.Lock()
+	defer b.saving.Unlock()
 	b.save = save
 }
 
-// SaveAgain tries to save what is in force, if that has failed so far.
-func (b *Book) SaveAgain() {
+// SaveAside is for an owner that must not wait for its disk. Each later state comes into force at once, just after
+// enqueue has been given its save. That must run ahead of the owner's later writes, which may rest on the state.
+func (b *Book) SaveAside(enqueue func(save func())) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.Saved(b.State()) {
-		b.trySave(b.State())
+	b.aside = enqueue
+}
+
+// SaveAgain waits until what is in force, or just coming into force, is on disk or has failed to get there.
+func (b *Book) SaveAgain() {
+	b.mu.Lock()
+	wanted := b.State()
+	b.mu.Unlock()
+	if !b.Saved(wanted) {
+		b.trySave(wanted)
 	}
 }
 
 func (b *Book) trySave(state *State) {
+	b.saving.Lock()
+	defer b.saving.Unlock()
+	if b.Saved(state) {
+		return
+	}
+	if latest := b.State(); latest.Len() > state.Len() { // one save serves all that have waited
+		state = latest
+	}
 	if b.save == nil || b.save(state) == nil {
 		b.saved.Store(state)
 	}
@@ -107,7 +128,11 @@ func (b *Book) add(revisions []Signed, anyEra bool) (err error) {
 	}
 	if len(added) > 0 {
 		state := newState(slices.AppendSeq(slices.Clone(held.entries), maps.Values(added)))
-		b.trySave(state)
+		if b.aside != nil {
+			b.aside(b.SaveAgain)
+		} else {
+			b.trySave(state)
+		}
 		for _, see := range b.watchers {
 			see(state)
 		}

@@ -57,11 +57,6 @@ func (s *State) Lacks(ids []ID) bool {
 	return slices.ContainsFunc(ids, func(id ID) bool { return !s.known[id] })
 }
 
-// Has reports whether all of these revisions are in the set.
-func (s *State) Has(revisions []Signed) bool {
-	return !slices.ContainsFunc(revisions, func(r Signed) bool { return !s.known[idOf(r)] })
-}
-
 // Len returns how many revisions there are.
 func (s *State) Len() int { return len(s.entries) }
 

@@ -251,7 +251,7 @@ func (r *Revoker) revoke(id roster.SensorID, near []int, a api.Action) (api.Acti
 }
 
 // Revoke revokes a sensor of an owned home, once all that has been logged
-// is read. It calls done with the entry in the operator log, when that is on this disk. See Revoking for when it may be confirmed.
+// is read. It calls done with the entry in the operator log, when that is in force here. See Revoking for when it may be confirmed.
 func (r *Revoker) Revoke(now roster.Time, id roster.SensorID, a api.Action, done func(api.Action, error)) {
 	home, _ := r.plan.Home(id)
 	near := slices.DeleteFunc(slices.Collect(r.plan.Around(home).All), func(s int) bool { return !r.layout.Followed.Contains(s) })

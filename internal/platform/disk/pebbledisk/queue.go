@@ -29,6 +29,8 @@ type queue struct {
 	// Writes are numbered from 1. Those up to taken have left the queue.
 	added, taken uint64
 	closed       bool
+	// chores has the work that stands in place of a write, by its number.
+	chores map[uint64]func()
 
 	// values has the latest that the writes give each key, unless they then delete it. deletions is the oldest first.
 	values    *btree.BTreeG[queued]
@@ -43,7 +45,7 @@ type queued struct {
 func at(key []byte) queued { return queued{Change: &disk.Change{Key: key}} }
 
 func newQueue(room int) *queue {
-	q := &queue{room: room, values: btree.NewG(16, func(a, b queued) bool { return bytes.Compare(a.Key, b.Key) < 0 })}
+	q := &queue{room: room, chores: map[uint64]func(){}, values: btree.NewG(16, func(a, b queued) bool { return bytes.Compare(a.Key, b.Key) < 0 })}
 	q.moved.L = &q.mu
 	return q
 }
@@ -96,9 +98,13 @@ func (q *queue) feed(commit func([]disk.Change)) {
 			q.moved.Wait()
 			continue
 		}
-		changes := q.writes[0]
-		q.mu.Unlock()
-		commit(changes)
+		changes, chore := q.writes[0], q.chores[q.taken+1]
+		delete(q.chores, q.taken+1)
+		if q.mu.Unlock(); chore != nil {
+			chore()
+		} else {
+			commit(changes)
+		}
 		q.mu.Lock()
 		q.writes[0], q.writes, q.bytes, q.taken = nil, q.writes[1:], q.bytes-roomFor(changes), q.taken+1
 		for i := range changes {
@@ -180,6 +186,16 @@ func (q *queue) scan(db *pebble.DB, from, to []byte, visit func(key, value []byt
 		more = visit(values[0].Key, values[0].Value)
 	}
 	return err
+}
+
+// InTurn has a chore done before any later write, sync or snapshot reaches the disk. It does not wait, and needs Options.Queue.
+func (d *Disk) InTurn(chore func()) {
+	q := d.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.added++
+	q.writes, q.chores[q.added] = append(q.writes, nil), chore
+	q.moved.Broadcast()
 }
 
 // Queued returns the bytes of the writes that wait in the queue.

@@ -116,3 +116,20 @@ func TestAWriteWaitsOnceTheQueueIsFull(t *testing.T) {
 		}
 	})
 }
+
+func TestNoLaterWriteOrSyncPassesAChore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		synced, release := make(chan uint64, 1), make(chan struct{})
+		d := openQueued(t, "store", Options{FS: vfs.NewMem(), Synced: func(ticket uint64) { synced <- ticket }})
+		d.InTurn(func() { <-release })
+		d.Write(disk.Change{Key: []byte("later"), Value: []byte("x")})
+		d.Sync(1)
+		if synctest.Wait(); d.Queued() == 0 || len(synced) > 0 || d.Get([]byte("later")) == nil {
+			t.Error("the write or the sync went first, or the write cannot be read")
+		}
+		close(release)
+		if <-synced; d.Queued() > 0 {
+			t.Error("the write is still queued")
+		}
+	})
+}
