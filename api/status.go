@@ -106,7 +106,7 @@ type Actions struct {
 
 // Coverage says what a list may lack.
 type Coverage struct {
-	// Unreachable is the subregions whose control processes did not answer, or have reached nobody since they started.
+	// Unreachable is the subregions whose control processes did not answer, or cannot read a process that may have more of their records.
 	Unreachable []int `json:"unreachable,omitempty"`
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/platform/disk"
@@ -196,6 +197,26 @@ func (n *Node) RecordsInDoubt(subregions []int) []int {
 	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
 		return !n.layout.owned.Contains(s) || n.comparer.whole(n.layout.subregion(s)) && !n.comparer.mayBeAmongReplicas(n.layout.subregion(s))
 	})
+}
+
+// SureOfActionsSince returns a date after which no action is among the RecordsInDoubt, or 0. Whatever a replica has confirmed
+// since its start is on its present disk, so that takes no holder. It too must be called before the records are read.
+func (n *Node) SureOfActionsSince() api.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	began := n.startup.began
+	for _, sub := range n.layout.ownedSubregions() {
+		for _, p := range n.peers.answeringFor(sub) {
+			if _, level := n.comparer.levelWith(p, sub); !level || n.gossip.MayHaveMore(p.addr) {
+				return 0
+			}
+			began = max(began, p.began)
+		}
+	}
+	if n.clock.Verdict() != clock.InStep {
+		return 0
+	}
+	return n.clock.Now().Add(began.Sub(n.clock.Steady()) + 2*clock.Tolerance).Stamp()
 }
 
 // MayBeBehind reports whether the process is cut off from most of its storage nodes, and from a replica that may not be.

@@ -176,3 +176,28 @@ func TestAReplicaThatLostItsDiskDoesNotStandInForAHolderThatIsAway(t *testing.T)
 		})
 	}
 }
+
+// To all that are left, this is a node that has been dead throughout, and a site that was down until it got a new disk.
+func TestALongDeadHolderMayHaveEarlierActionsButNoLaterOnes(t *testing.T) {
+	b := running(t)
+	b.kill(store(2))
+	b.run(2 * time.Minute)
+	b.split(center(0), store(2))
+	b.start(store(2), b.afterPowerCut(store(2)))
+	b.run(10 * time.Second)
+	b.confirmedOrder(21, api.VerbRetire)
+	if since := b.control(1).SureOfActionsSince(); since != 0 {
+		t.Errorf("without its twin, a replica is sure of the actions since %v", since)
+	}
+	b.kill(store(2))
+	b.start(center(0), disk.NewMemory())
+	wiped := b.now
+	b.heal()
+	b.run(time.Minute)
+	for c := range 2 {
+		b.requireDoubt("with both sites up", c, true)
+		if since := b.control(c).SureOfActionsSince(); len(b.control(c).Actions()) > 0 || since < wiped.Stamp() || since > wiped.Add(5*time.Second).Stamp() {
+			t.Errorf("control %d has %v, and is sure since %v; the disk was lost at %v", c, b.control(c).Actions(), since, wiped.Stamp())
+		}
+	}
+}

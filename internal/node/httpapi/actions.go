@@ -54,7 +54,7 @@ func (s *Server) findActions(c *call, scope listScope, only string) (found []*ap
 	for _, n := range scope.subregions {
 		asked[s.Plan.ShardOf(n)] = true
 	}
-	for _, n := range s.collectRecords(c.Context(), c.client) {
+	for _, n := range s.collectActions(c.Context(), c.client, scope.window.From) {
 		if _, named := slices.BinarySearch(scope.subregions, n); named || !asked[s.Plan.ShardOf(n)] { // the others have notes
 			doubted = append(doubted, n)
 		}

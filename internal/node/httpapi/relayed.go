@@ -96,7 +96,8 @@ type recordCall = shardCall[mirror.Cursors, mirror.News]
 // shardNews is for those who ask again and again. shardRecords is for a list, which goes to another replica if this one may lack something.
 var (
 	shardNews = recordCall{"news", func(s *Server, _ *call, had mirror.Cursors) (mirror.News, error) {
-		news := mirror.News{Control: s.Index, Life: s.life, Doubted: s.ownDoubts()}
+		news := mirror.News{Control: s.Index, Life: s.life}
+		news.Doubted, news.SureSince = s.ownDoubts()
 		entries, pending := s.Node.Entries()
 		news.Pending = pending
 		news.Fill(entries, had)
@@ -111,14 +112,16 @@ var (
 	}}
 )
 
-// ownDoubts returns the owned subregions of which the process may lack records. It must be called before those are read.
+// ownDoubts returns the owned subregions of which the process may lack records, and the News.SureSince. It must be called before those are read.
 // It gives replicas that have just been linked a moment to compare theirs.
-func (s *Server) ownDoubts() []int {
+func (s *Server) ownDoubts() (_ []int, sureSince api.Time) {
 	const moment, poll = 500 * time.Millisecond, 10 * time.Millisecond
 	for waited := time.Duration(0); ; waited += poll {
 		doubted := s.presentDoubts()
-		if len(doubted) == 0 || waited >= moment || !s.Node.Meeting() {
-			return doubted
+		if len(doubted) == 0 {
+			return nil, 0
+		} else if waited >= moment || !s.Node.Meeting() {
+			return doubted, s.Node.SureOfActionsSince()
 		}
 		time.Sleep(poll)
 	}
@@ -131,32 +134,48 @@ func (s *Server) presentDoubts() []int {
 // collectRecords asks every other shard for its news, since an incident or a note may reach any distance.
 // It returns the subregions whose shards did not answer, or may lack some records.
 func (s *Server) collectRecords(ctx context.Context, who admit.Client) (unreachable []int) {
+	return s.collectActions(ctx, who, 0)
+}
+
+// shardDoubts is what one shard may lack: see mirror.News.
+type shardDoubts struct {
+	subregions []int
+	sureSince  api.Time
+}
+
+// collectActions is collectRecords for a caller that needs only the actions after a date.
+func (s *Server) collectActions(ctx context.Context, who admit.Client, after api.Time) (unreachable []int) {
 	all := api.Span(0, s.Plan.Subregions()-1)
-	unreachable, err := together(ctx, s, &s.lists.records, who, all, func(c *call) []int { return s.askForRecords(c.Context(), c.client) })
+	doubts, err := together(ctx, s, &s.lists.records, who, all, func(c *call) []shardDoubts { return s.askForRecords(c.Context(), c.client) })
 	if err != nil {
 		return all
 	}
-	return slices.Clone(unreachable)
+	for _, d := range doubts {
+		if d.sureSince == 0 || after < d.sureSince {
+			unreachable = append(unreachable, d.subregions...)
+		}
+	}
+	return unreachable
 }
 
-func (s *Server) askForRecords(ctx context.Context, who admit.Client) (unreachable []int) {
+func (s *Server) askForRecords(ctx context.Context, who admit.Client) []shardDoubts {
 	shards := query.Split(s.Plan, api.Span(0, s.Plan.Subregions()-1))
-	lacking := make([][]int, len(shards))
+	lacking := make([]shardDoubts, len(shards))
 	var asking sync.WaitGroup
 	for i, sh := range shards {
 		asking.Go(func() {
 			if sh.Shard == s.shard {
-				lacking[i] = s.ownDoubts()
+				lacking[i].subregions, lacking[i].sureSince = s.ownDoubts()
 			} else if news, err := s.readShard(ctx, shardRecords, who, sh.Shard); err != nil {
-				lacking[i] = sh.Subregions
+				lacking[i].subregions = sh.Subregions
 			} else {
-				lacking[i] = among(sh.Subregions, news.Doubted)
+				lacking[i] = shardDoubts{among(sh.Subregions, news.Doubted), news.SureSince}
 				s.readOtherReplicas(ctx, who, sh.Shard, &news)
 			}
 		})
 	}
 	asking.Wait()
-	return slices.Concat(lacking...)
+	return lacking
 }
 
 func (s *Server) readShard(ctx context.Context, op recordCall, who admit.Client, shard int) (mirror.News, error) {

@@ -11,7 +11,7 @@ import (
 
 // sharedLists are the rounds of the shards that every console needs each second.
 type sharedLists struct {
-	records listLanes[[]int]
+	records listLanes[[]shardDoubts]
 	nodes   listLanes[nodeList]
 }
 

@@ -22,6 +22,8 @@ type News struct {
 	// Pending has all the actions that are, and Doubted the subregions of which the process may lack records.
 	Pending []api.Action `json:",omitempty"`
 	Doubted []int        `json:",omitempty"`
+	// SureSince is a date after which it lacks no action even so, or 0.
+	SureSince api.Time `json:",omitzero"`
 }
 
 // newsBytes is about the most in one reply. That crosses a link of 2 Mbit/s within a second.

@@ -88,7 +88,7 @@ export const doubtOf = ({ unreachable, degraded }) => (unreachable
   : degraded ? 'The control process that answers is cut off or behind' : '');
 
 /** @param {Coverage} list */
-export const coverage = (list) => doubtOf(list) !== '' && html('p', { class: 'error' }, `${doubtOf(list)}, so this list may be short or old.`);
+export const coverage = (list) => doubtOf(list) !== '' && html('p', { class: 'error' }, `${doubtOf(list)}, so this list may be short or old.${list.unreachable ? ' Bring back or replace the processes that are down.' : ''}`);
 
 /** Says that a list is empty, if that is known. @param {Coverage} list @param {string} text */
 export const none = (list, text) => doubtOf(list) === '' && html('p', { class: 'quiet' }, text);
