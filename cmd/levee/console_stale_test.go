@@ -34,6 +34,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"retired sensors leave their place out of sight", retiredSensorsLeaveTheirPlaceOutOfSight},
 		{"a stream that begins in a break has missed it", streamThatBeginsInABreakHasMissedIt},
 		{"a late label is not believed", lateLabelIsNotBelieved},
+		{"a first label that was held up is not believed", heldUpLabelIsNotBelieved},
 		{"labels that stay late begin a new stream", labelsThatStayLateBeginANewStream},
 		{"a followed sensor's state is dated", followedSensorIsDated},
 		{"an outage is not the present", outageIsNotThePresent},
@@ -159,6 +160,23 @@ func streamResumesFromItsLastLabel(p page, _ running) {
 		return told;`)
 	if got != "none,first,39999 40000,39999 60000,5000 60000,second" {
 		p.Errorf("the ids sent and the times missed: %s", got)
+	}
+}
+
+// heldUpLabelIsNotBelieved has a server stall for 2.5 s with its first label made. The tab has no seat, and must stay for the second.
+func heldUpLabelIsNotBelieved(p page, _ running) {
+	got := p.await(`
+		const {Standing} = await import('./stream.js'), shown = [], end = new AbortController(), real = fetch;
+		const at = (s) => new Date(Date.UTC(2030, 0) + 1000 * s).toISOString();
+		const head = {label: 'complete', started: at(0), from: at(10), to: at(20), watermark: at(18), subregions: [{subregion: 1, label: 'complete'}], gaps: []};
+		const event = (name, data) => 'event: ' + name + '\ndata: ' + JSON.stringify(data) + '\n\n';
+		const text = event('answer', head) + event('label', {...head, asked: at(20)}) + event('label', {...head, label: 'suspect', asked: at(80)});
+		navigator.locks.request = (name, options, use) => use(null);
+		fetch = (url, init) => url.includes('made=up') ? new Promise((resolve) => setTimeout(resolve, 2500, new Response(text))) : real(url, init);
+		await new Standing(new URLSearchParams('made=up'), () => {}).follow(end.signal, (answer) => shown.push(answer().label) === 3 && end.abort(), () => {});
+		return shown;`)
+	if got != "unavailable,unavailable,suspect" {
+		p.Errorf("the labels shown: %s", got)
 	}
 }
 

@@ -17,7 +17,7 @@ func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
 	h := w.Header()
 	h.Set("Access-Control-Allow-Origin", "*")
 	if r.Method != http.MethodOptions {
-		h.Set("Access-Control-Expose-Headers", api.LabelHeader+", "+api.DegradedHeader+", "+api.DoubtsHeader)
+		h.Set("Access-Control-Expose-Headers", api.LabelHeader+", "+api.DegradedHeader+", "+api.DoubtsHeader+", "+api.RoundTripHeader)
 		return false
 	}
 	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+api.LastEventIDHeader)

@@ -15,6 +15,9 @@ const noLabel = (patience) => `No label has come for ${Math.round(patience / 100
 /** A label that comes so much later than the promptest is not believed. Past mostLate, a new answer is the way to catch up. */
 const [lateLabel, mostLate] = [1500, 8000];
 
+/** The first label's own age counts too, beyond what a server may take for it: firstWait, and two round trips to storage. */
+const firstWait = 400;
+
 /** Labels that are late alike, within lateAlike, from one lateSpell to the next may only be dated by a clock that has been set. */
 const [lateSpell, lateAlike] = [2000, 250];
 
@@ -201,20 +204,28 @@ export class Standing {
     /** @param {AbortSignal} end @param {(patience: number) => void} expect gives the next label so long @param {boolean} seated */
     const read = async (end, expect, seated) => {
       expect(seated ? 60000 : 10000); // the first answer may be large
+      const sent = performance.now();
       const response = await send(`v1/readings/stream?${this.query}&parts=all`, { signal: end, headers: this.id ? { 'Last-Event-ID': this.id } : {} });
       const lateness = new Lateness();
+      // A page cannot tell a stalled server from a slow handshake, so this does not count against later labels.
+      let heldUp = Math.max(0, lateness.began - sent - firstWait - 2 * Number(response.headers.get('Levee-Round-Trip')));
       for await (const [name, data, id] of eventsOf(response)) {
         end.throwIfAborted();
         this.take(name, data);
         if (name === 'label') this.id = id;
+        let awaitsNext = data.resuming;
         if (name !== 'change') {
           const late = lateness.of(data.asked);
           if (late > mostLate + lateness.backlog || lateness.stuck(late)) throw new Problem(0, behind);
-          if (late > lateLabel) this.sum?.lapse(behind);
+          if (late + heldUp > lateLabel) {
+            this.sum?.lapse(behind);
+            awaitsNext ||= heldUp > 0;
+          }
+          if (name === 'label') heldUp = 0;
           for (const wait of [expect, vouchFor]) wait(labelPatience);
         }
         tell();
-        if (!seated && name === 'label' && !data.resuming) return;
+        if (!seated && name === 'label' && !awaitsNext) return;
       }
       throw new Problem(0, 'The stream has ended.');
     };
