@@ -56,9 +56,9 @@ func givePast(ctx context.Context, dir *deploy.Directory, sc scenario.Scenario, 
 		return err
 	}
 	var opened []*pebbledisk.Disk
-	defer func() { err = errors.Join(err, closeAll(opened)) }()
+	defer func() { err = errors.Join(err, closeAll(opened), files.SyncFilesystem(dir.Path)) }()
 	for n := range dir.Plan.Subregions() {
-		d, err := pebbledisk.Open(dir.DataDir(message.Addr{Role: message.Storage, Index: n}), pebbledisk.Options{Synced: func(uint64) {}, Fail: func(err error) {
+		d, err := pebbledisk.Open(dir.DataDir(message.Addr{Role: message.Storage, Index: n}), pebbledisk.Options{FS: pebbledisk.Unsynced, Large: true, Few: true, Synced: func(uint64) {}, Fail: func(err error) {
 			fmt.Fprintf(os.Stderr, "levee: cannot write the past of storage %d: %v\n", n, err)
 			os.Exit(1) // the next attempt clears up
 		}})

@@ -104,12 +104,15 @@ func (w *Writer) open() error {
 	return nil
 }
 
-// appendTo adds one batch to each copy of a log. Signatures are deterministic, and signing again is cheaper than checking.
-func appendTo(copies []*signedlog.Archive, key ed25519.PrivateKey, chain signedlog.Incarnation, entries ...[]byte) (head signedlog.Head) {
-	for _, log := range copies {
-		head = log.Append(key, chain, entries).Head
+// appendTo adds one batch to each copy of a log. A batch knows who has signed it, so no copy checks that again.
+func appendTo(copies []*signedlog.Archive, key ed25519.PrivateKey, chain signedlog.Incarnation, entries ...[]byte) signedlog.Head {
+	b := copies[0].Append(key, chain, entries)
+	for _, log := range copies[1:] {
+		if log.Add(b) != signedlog.Added {
+			panic("a copy has refused a batch of the past")
+		}
 	}
-	return head
+	return b.Head
 }
 
 // inParallel does the jobs from 0 to before n, on all cores, unless ctx ends.
