@@ -178,7 +178,7 @@ func (in *intake) passOnFetched(leader *peer, h *holder, reply *message.Batches,
 		// Peers ration nothing that a control process brings, so they get only what this one has let in.
 		source, _ := h.node.source(reply.Fetch.Log)
 		held := slices.DeleteFunc(slices.Clone(reply.Batches), func(b *signedlog.Batch) bool {
-			return !source.Archive.Has(b.Head) || b.Log != reply.Fetch.Log || source.Archive.Expired(b.Head)
+			return len(added) < len(reply.Batches) && !source.Archive.Has(b.Head) || b.Log != reply.Fetch.Log || source.Archive.Expired(b.Head)
 		})
 		in.peers.tellBatches(h.sub.index, h.node.relay(&message.Message{Batches: &message.Batches{Fetch: reply.Fetch, Horizon: reply.Horizon, Batches: held}}))
 	}

@@ -102,14 +102,14 @@ func (b *Batch) Genuine(public *keys.Public) bool {
 
 // AllGenuine reports whether every batch is Genuine, and none is nil. It checks a long run on several cores.
 func AllGenuine(batches []*Batch, public *keys.Public) bool {
-	const share = 48
+	const share = 16
 	forged := func(b *Batch) bool { return b == nil || !b.Genuine(public) }
 	if len(batches) <= share {
 		return !slices.ContainsFunc(batches, forged)
 	}
 	var checks sync.WaitGroup
 	var failed atomic.Bool
-	for some := range slices.Chunk(batches, max(share, len(batches)/4+1)) {
+	for some := range slices.Chunk(batches, max(share, len(batches)/8+1)) {
 		checks.Go(func() {
 			if slices.ContainsFunc(some, forged) {
 				failed.Store(true)
