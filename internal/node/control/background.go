@@ -5,7 +5,7 @@ import "example.com/levee/internal/node/control/budget"
 // background is the work that no answer waits for. It goes in short steps, so that probes and their replies get the lock in between.
 type background struct {
 	budget.Queue
-	judging, sealing, detecting, saving, recalling budget.Task
+	judging, sealing, detecting, saving budget.Task
 	// staged is how many subregions are ready for the checkpoint that is being made.
 	staged int
 }
@@ -19,7 +19,6 @@ func (n *Node) assembleBackground() {
 	b.sealing.Cause, b.sealing.Step = budget.Sealing, func() (func(), bool) { return n.history.Seal(n.history.Agreed()) }
 	b.detecting.Cause, b.detecting.Step = budget.Detector, n.watchLosses
 	b.saving.Cause, b.saving.Step = budget.Checkpoint, n.saveLedger
-	b.recalling.Cause, b.recalling.Step = budget.Segments, func() (func(), bool) { return nil, n.history.Recall() }
 }
 
 // While the disk is so many bytes behind, the process seals and fetches no segment, and then takes on no further backlog.

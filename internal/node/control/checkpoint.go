@@ -51,7 +51,6 @@ func (rd *reader) replay() error {
 			rd.readRecords(sub, b)
 		}
 	}
-	rd.history.BeginRecall()
 	for i, sub := range rd.layout.subregions {
 		for b := range sub.data.Since(cursors[i]) {
 			rd.enter(sub, b)

@@ -99,9 +99,6 @@ func (n *Node) beginBeat() {
 	if n.Behind == nil || n.Behind() == 0 || n.schedule.beat%beats == 0 {
 		n.follower.renewTurns()
 	}
-	if n.history.Catalog().Partial && n.Ready() {
-		n.later(&n.background.recalling)
-	}
 	n.startup.watchIsolation()
 	n.stranding.review()
 	if !n.Ready() {

@@ -41,7 +41,9 @@
 //     the files keeps.
 //   - Revoking/ (a sensor): control only: that the process is revoking it, until the order is on another disk.
 //   - Settled/ (a subregion): control only: how far its office log has only entries of adopted segments. A start
-//     reads those later, and counts no copy until it has.
+//     passes over those.
+//   - e, g (as S; after the subregion: a block's last period): control only: the entry of each segment that has been
+//     read; how many of those there are in 256 intervals.
 //   - Ve/, Vb/, Vd/ (a kept answer's id; the same; a prefix of ids): control only: its signed head; its entries; a
 //     digest by which processes compare theirs.
 //   - Arrived/ (nothing; a subregion and a time): control only: since when it has the rest; the late readings that

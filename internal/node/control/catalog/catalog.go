@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -57,8 +56,6 @@ type Options struct {
 // Catalog is not safe for concurrent use.
 type Catalog struct {
 	Options
-	// Partial is set while some entries of segments that have been read are yet to be added.
-	Partial  bool
 	arrivals uint64
 	// lists has one entry for each of Subregions, and links one for each node that holds any
 	// of them.
@@ -116,10 +113,10 @@ const (
 
 // New returns an empty catalog.
 func New(o Options) *Catalog {
-	c := &Catalog{Options: o, lists: make([]list, o.Subregions.Len()), links: map[int]*link{}, awaited: map[uint64]*link{},
+	c := &Catalog{Options: o, arrivals: recalled, lists: make([]list, o.Subregions.Len()), links: map[int]*link{}, awaited: map[uint64]*link{},
 		firstChecks: catchup.Ration{PerSecond: checksPerSecond, Saved: time.Second}}
 	for s := range o.Subregions.All {
-		*c.list(s) = list{blockPeriods: blockIntervals * o.Plan.IntervalPeriods(), holders: len(o.Plan.Holders(s)), firstMade: roster.Never}
+		*c.list(s) = list{subregion: s, disk: o.Store.Disk, atHand: blocksAtHand, blockPeriods: blockIntervals * o.Plan.IntervalPeriods(), holders: len(o.Plan.Holders(s)), firstMade: roster.Never}
 		for rank, node := range o.Plan.Holders(s) {
 			if c.links[node] == nil {
 				c.links[node] = &link{node: message.StorageAddr(node)}
@@ -138,6 +135,7 @@ func (c *Catalog) noteRead(it *item) {
 	if it.stage = read; it.arrival == 0 {
 		c.arrivals++
 		it.arrival = c.arrivals
+		c.list(it.ID.Subregion).save(it)
 	}
 	c.mark(it)
 }
@@ -149,10 +147,11 @@ func (c *Catalog) arrive(it *item) {
 
 // Add takes an entry from an office log. Adopted says that it has arrived before.
 func (c *Catalog) Add(now steady.Time, e Entry, adopted bool) {
-	if e.ID.Last < c.list(e.ID.Subregion).floor {
+	l := c.list(e.ID.Subregion)
+	if e.ID.Last < l.floor {
 		return
 	}
-	it := c.list(e.ID.Subregion).itemFor(e, unread)
+	it := l.itemFor(e, unread)
 	it.learnt = now
 	switch {
 	case it.stage == drafted:
@@ -160,9 +159,15 @@ func (c *Catalog) Add(now steady.Time, e Entry, adopted bool) {
 		c.arrive(it)
 	case adopted:
 		c.noteRead(it)
+	case it.arrival == recalled: // it had arrived after the last checkpoint
+		it.stage, it.arrival = unread, 0
 	}
 	// Both replicas may file it, and a horizon may rest on either entry.
-	it.Made, it.Spare = min(it.Made, e.Made), it.Spare || e.Spare
+	before := it.Entry
+	if it.Made, it.Spare = min(it.Made, e.Made), it.Spare || e.Spare; it.stage == read && it.Entry != before {
+		l.save(it)
+	}
+	l.firstMade = min(l.firstMade, it.Made)
 	c.mark(it)
 }
 
@@ -188,7 +193,10 @@ func (c *Catalog) Expire(s int, floor roster.Period) (some bool) {
 	}
 	l := c.list(s)
 	l.floor = max(l.floor, floor)
-	return l.expire()
+	if some = l.expire(); some {
+		l.expireSaved()
+	}
+	return some
 }
 
 // AllRead reports whether every segment of some subregions has arrived or is lost.
@@ -234,13 +242,8 @@ func (c *Catalog) Unread(subregions roster.Span, madeBy roster.Time) (from, unti
 	return min(from, until), until
 }
 
-// Arrivals returns how many segments have been read so far, or more while that is not known.
-func (c *Catalog) Arrivals() uint64 {
-	if c.Partial {
-		return math.MaxUint64
-	}
-	return c.arrivals
-}
+// Arrivals returns a count that rises with each segment that is read.
+func (c *Catalog) Arrivals() uint64 { return c.arrivals }
 
 // Safe reports whether an interval's original batches may be deleted: each of its segments that was
 // among so many arrivals is proven on every holder, and its entry was known by the given time. It
@@ -256,7 +259,7 @@ func (c *Catalog) Safe(interval segment.Interval, arrivals uint64, knownBy stead
 		}
 		made = max(made, it.Made)
 	}
-	return made, !c.Partial
+	return made, true
 }
 
 func (it *item) provenBy(holders int) bool {
@@ -266,5 +269,5 @@ func (it *item) provenBy(holders int) bool {
 // Holds reports whether a subregion's holder, by its index in Plan.Holders, is known to have
 // every segment of it that was made by a given time, and is not lost.
 func (c *Catalog) Holds(s, rank int, madeBy roster.Time) bool {
-	return !c.Partial && first(c.list(s).oldest(unheld.of(rank)), func(it *item) bool { return it.Made <= madeBy || it.Imported }) == nil
+	return first(c.list(s).oldest(unheld.of(rank)), func(it *item) bool { return it.Made <= madeBy || it.Imported }) == nil
 }

@@ -110,8 +110,9 @@ type request struct {
 	to     message.Addr
 	serial uint64
 	sentAt steady.Time
-	// item is nil for a listing.
+	// item is nil for a listing, which has a page.
 	item *item
+	page []held
 	then outcome
 	// review is the copy that it checks as part of the round, if it does.
 	review *copyOf
@@ -154,6 +155,7 @@ func (c *Catalog) Tend(now steady.Time, node int, route Route) {
 	l.Route = route
 	for _, h := range l.holds {
 		h.list.peers = c.Peers(h.subregion)
+		c.shelve(h.subregion)
 	}
 	for _, r := range c.withdraw(l, func(r *request) bool {
 		return now.Sub(r.sentAt) > steady.Timeout || r.to != l.node && !slices.Contains(c.peersFor(r.item), r.to)
@@ -191,10 +193,7 @@ func (c *Catalog) Restarted(node int, incarnation signedlog.Incarnation) {
 	if l := c.links[node]; l != nil {
 		l.incarnation = incarnation
 		for _, h := range l.holds {
-			for it := range h.list.oldest(asked.of(h.rank)) {
-				it.copies[h.rank].state = unasked
-				h.list.mark(it)
-			}
+			h.list.forget(h.rank)
 		}
 	}
 }

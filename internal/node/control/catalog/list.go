@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -47,16 +48,20 @@ func (n need) of(rank int) marks { return 1 << (itemMarks + rank*int(copyMarks) 
 
 // list is one subregion's segments, in the order of segment.Compare.
 type list struct {
-	// blocks each cover blockPeriods, and none is empty.
+	subregion int
+	disk      disk.Disk
+	// blocks each cover blockPeriods. Only atHand of them need stay in memory, and uses counts the calls of open.
 	blocks       []block
 	blockPeriods roster.Period
+	atHand       int
+	uses         uint64
 	// marks includes those of every block.
 	marks   marks
 	length  int
 	holders int
 	// floor is the first period that has not expired.
 	floor roster.Period
-	// firstMade is no later than any entry's date.
+	// firstMade is no later than the date of any entry that is unread.
 	firstMade roster.Time
 	// peers is what Peers said at the latest Tend.
 	peers []message.Addr
@@ -66,14 +71,17 @@ type block struct {
 	number roster.Period
 	// marks includes those of every item. One that none has any more is dropped by the next search for it.
 	marks marks
-	items []*item
+	// It has either items, which open returns, or shelved.
+	items   []*item
+	shelved *shelved
+	used    uint64
 }
 
 // locate returns where an item is, or would be.
 func (l *list) locate(id segment.ID) (b, i int, hasBlock, found bool) {
 	b, hasBlock = slices.BinarySearchFunc(l.blocks, id.Last/l.blockPeriods, func(b block, n roster.Period) int { return cmp.Compare(b.number, n) })
 	if hasBlock {
-		i, found = slices.BinarySearchFunc(l.blocks[b].items, id, func(it *item, id segment.ID) int { return segment.Compare(it.ID, id) })
+		i, found = slices.BinarySearchFunc(l.open(b).items, id, func(it *item, id segment.ID) int { return segment.Compare(it.ID, id) })
 	}
 	return b, i, hasBlock, found
 }
@@ -116,13 +124,20 @@ func (l *list) in(interval segment.Interval) []*item {
 
 // expire drops the items that ended before the floor, and reports whether there were any.
 func (l *list) expire() (some bool) {
-	for len(l.blocks) > 0 && l.blocks[0].items[0].ID.Last < l.floor {
-		oldest := &l.blocks[0]
-		oldest.items[0].stage, some = expired, true
-		l.length--
-		if oldest.items = oldest.items[1:]; len(oldest.items) == 0 {
-			l.blocks = l.blocks[1:]
+	for len(l.blocks) > 0 && l.blocks[0].number*l.blockPeriods < l.floor {
+		if oldest := &l.blocks[0]; oldest.shelved != nil && (oldest.number+1)*l.blockPeriods <= l.floor {
+			l.blocks, l.length, some = l.blocks[1:], l.length-oldest.shelved.size, true
+			continue
 		}
+		oldest := l.open(0)
+		for ; len(oldest.items) > 0 && oldest.items[0].ID.Last < l.floor; oldest.items = oldest.items[1:] {
+			oldest.items[0].stage, some = expired, true
+			l.length--
+		}
+		if len(oldest.items) > 0 {
+			break
+		}
+		l.blocks = l.blocks[1:]
 	}
 	return some
 }
@@ -181,7 +196,7 @@ func (l *list) search(wanted marks, from, step int, below *item) iter.Seq[*item]
 		}
 		var left marks
 		for b := from; 0 <= b && b < len(l.blocks); b += step {
-			if l.blocks[b].marks&wanted != 0 && !l.blocks[b].search(wanted, step, below, yield) {
+			if l.blocks[b].marks&wanted != 0 && !l.open(b).search(wanted, step, below, yield) {
 				return
 			}
 		}

@@ -25,6 +25,7 @@ func (c *Catalog) listCopies(now steady.Time, l *link) {
 		c.share(page...)
 		return true
 	})
+	l.requests[len(l.requests)-1].page = page
 }
 
 func idsOf(copies []held) (ids []segment.ID) {

@@ -12,13 +12,7 @@ import (
 )
 
 // An office log has an entry for each hour that is kept. No answer needs the entry of a segment that the ledger
-// has adopted. So a start passes over those, and they are recalled afterwards for the checks of the holders' copies.
-
-const (
-	// recalledAtStart entries take a few tenths of a second. A small or young network has no more.
-	recalledAtStart = 16384
-	recalledAtOnce  = 128
-)
+// has adopted. So a start passes over those, and the catalog has them from its own list on the disk.
 
 // settled is the part of an office log that a start passes over. It is a stored format.
 type settled struct {
@@ -40,51 +34,16 @@ type entryChains struct {
 	refused bool
 }
 
-// passedOver is the rest of a chain that is yet to be recalled.
-type passedOver struct {
-	sub  *view.Subregion
-	next signedlog.Head
-	last uint64
-}
-
-// PassOver returns the part of a subregion's office log that the start must not read.
+// PassOver returns the part of a subregion's office log that the start must not read. It must come before any of that log is read.
 func (hist *History) PassOver(sub *view.Subregion) signedlog.Vector {
+	recalled := hist.catalog.Recall(hist.clock.Steady(), sub.Index)
+	hist.expireSegments(sub) // the ledger may have done so just before a crash
 	var saved settled
-	if codec.DecodeOwn(hist.disk.Get(settledKey(sub.Index)), &saved) != nil || saved.Covered != hist.ledger.Covers(sub.Index) {
+	if !recalled || codec.DecodeOwn(hist.disk.Get(settledKey(sub.Index)), &saved) != nil || saved.Covered != hist.ledger.Covers(sub.Index) {
 		return nil
 	}
 	hist.chains.Of(sub).read = saved.Chains
-	for _, tip := range saved.Chains {
-		hist.passedOver = append(hist.passedOver, passedOver{sub, signedlog.Head{Incarnation: tip.Incarnation, Seq: 1}, tip.Seq})
-	}
 	return saved.Chains
-}
-
-// BeginRecall must follow the calls of PassOver.
-func (hist *History) BeginRecall() { hist.recall(recalledAtStart) }
-
-// Recall gives the catalog some of the entries that were passed over, and reports whether there are more.
-func (hist *History) Recall() (more bool) { return hist.recall(recalledAtOnce) }
-
-func (hist *History) recall(most int) (more bool) {
-	defer func() { hist.catalog.Partial = more }()
-	for ; len(hist.passedOver) > 0; hist.passedOver = hist.passedOver[1:] {
-		rest := &hist.passedOver[0]
-		for b := range rest.sub.Office.After(rest.next) {
-			if b.Head.Seq > rest.last {
-				break
-			}
-			for _, r := range office.RecordsOf(b) {
-				if r.Segment != nil {
-					hist.readEntry(*r.Segment)
-				}
-			}
-			if rest.next, most = b.Head, most-1; most == 0 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // NoteBatch must be given each batch of an office log that is read, with its records.

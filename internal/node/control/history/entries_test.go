@@ -57,7 +57,7 @@ func TestAStartPassesOverOnlyEntriesWhoseSegmentsTheCheckpointHas(t *testing.T) 
 	expect("with another record in the chain", true, 2)
 }
 
-func TestNoCopyCountsAndNothingIsDeletedUntilAllEntriesAreRecalled(t *testing.T) {
+func TestAfterAStartNoCopyCountsAndNothingIsDeletedUntilTheHoldersHaveShownWhatWasPassedOver(t *testing.T) {
 	r := newRig(t)
 	_, first := r.fileHour(0)
 	last, second := r.fileHour(1)
@@ -69,13 +69,12 @@ func TestNoCopyCountsAndNothingIsDeletedUntilAllEntriesAreRecalled(t *testing.T)
 	r.history, r.Sent = r.restarted(), nil
 	r.history.PassOver(r.Sub)
 	for _, all := range []bool{false, true} {
-		if all && r.history.Recall() || !all && !r.history.recall(1) {
-			t.Fatal("it miscounts what is left")
+		if all {
+			r.deliverSegments()
 		}
-		r.deliverSegments()
 		list := r.history.catalog
 		if _, safe := list.Safe(last.ID.Interval, list.Arrivals(), steady.Never); safe != all || list.Holds(r.Sub.Index, 0, roster.Never) != all {
-			t.Errorf("all are recalled: %v; safe: %v", all, safe)
+			t.Errorf("all are shown: %v; safe: %v", all, safe)
 		}
 	}
 }

@@ -89,7 +89,6 @@ type History struct {
 	sealer      sealer
 	judgingDuty judgingDuty
 	chains      view.Table[entryChains]
-	passedOver  []passedOver
 	// unsyncedFaults counts the faults of copies whose alarms are not yet on the disk.
 	unsyncedFaults int
 	// untold has, by subregion, the period before which a report may have been let go with no horizon saying so.
@@ -176,13 +175,17 @@ func (hist *History) readEntry(e catalog.Entry) {
 	hist.catalog.Add(hist.clock.Steady(), e, arrived(e.ID))
 }
 
-// Tend must be called once a heartbeat.
-func (hist *History) Tend(sub *view.Subregion) {
+func (hist *History) expireSegments(sub *view.Subregion) {
 	horizon, _ := sub.Data.Horizon()
 	floor := max(hist.ledger.Floor(), hist.plan.PeriodAt(horizon.Time))
 	if hist.catalog.Expire(sub.Index, floor) && !hist.ledger.Covers(sub.Index) {
 		hist.catalog.Store.Expire(sub.Index, floor)
 	}
+}
+
+// Tend must be called once a heartbeat.
+func (hist *History) Tend(sub *view.Subregion) {
+	hist.expireSegments(sub)
 	hist.watchLost(sub)
 	hist.settle(sub)
 	if !hist.layout.Owned.Contains(sub.Index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.InForce().SealAfter {
@@ -191,6 +194,7 @@ func (hist *History) Tend(sub *view.Subregion) {
 	hist.watchSealing(sub)
 	hist.watchUnlisted(sub)
 	// Only what the horizon has let go of: this process's own floor may be ahead of the others'.
+	horizon, _ := sub.Data.Horizon()
 	if first := segment.IntervalAt(hist.plan, sub.Index, max(0, hist.plan.PeriodAt(horizon.Time))).First; first > hist.sealer.states.Of(sub).entriesFrom && hist.process.Ready() {
 		hist.sealer.states.Of(sub).entriesFrom = first
 		hist.expirer.expireEntries(sub, first)
