@@ -41,6 +41,8 @@ type Log struct {
 	said map[trouble]*reportedFinding
 	// causes has one copy of each, since the events of a long alarm repeat them thousands of times.
 	causes map[string]string
+	// outlines has those that have been needed since the episodes last changed, by their Events.
+	outlines map[**Event]outline
 }
 
 type trouble struct {
@@ -101,6 +103,7 @@ func (l *Log) Episodes() []Episode {
 		return l.episodes
 	}
 	l.episodes, l.open, l.doubts, l.latest, l.staleFrom = l.replay(l.staleFrom), nil, nil, 0, roster.Never
+	l.outlines = nil
 	for i := range l.episodes {
 		e := &l.episodes[i]
 		if l.doubts, l.latest = append(l.doubts, e.Doubts...), max(l.latest, e.Events[len(e.Events)-1].At); e.Open() {

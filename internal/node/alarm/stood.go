@@ -33,7 +33,7 @@ func (l *Log) DangerAsks(during Span) (asks []danger.Ask) {
 // NextRound returns the Round for a danger's Raise that has Asks.
 func (l *Log) NextRound() int { return l.round + 1 }
 
-// Stood returns the times, around a given one, for which some of a danger's Raises have stood.
+// Stood returns the times, around a given one, for which some of a danger's Raises have stood. which must not tell apart two that are alike.
 func (l *Log) Stood(during Span, which func(*Event) bool) []Span {
 	spans, _ := l.stood(during, which, 0, 0)
 	return spans
@@ -43,10 +43,10 @@ func (l *Log) stood(during Span, which func(*Event) bool, lead, slack time.Durat
 	for _, episodes := range [][]Episode{l.OfKind(api.Danger), l.OfKind(LateDanger)} {
 		for i := range episodes {
 			e := &episodes[i]
-			if e.Lasted().To < during.From {
+			if lasted := e.Lasted(); lasted.To < during.From || e.Kind == LateDanger && lasted.From > during.To {
 				continue
 			}
-			if own := slices.DeleteFunc(e.stood(which, lead, slack), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
+			if own := slices.DeleteFunc(e.stood(l.outlineOf(e).turns, which, lead, slack), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
 				spans, in = append(spans, own...), append(in, *e)
 			}
 		}
@@ -70,32 +70,41 @@ func (l *Log) StoodThroughout(during Span, level int, like *api.Peak) Incident {
 }
 
 // stood has a Raise on time count from lead before it, and a late one for slack longer at each end.
-func (e *Episode) stood(which func(*Event) bool, lead, slack time.Duration) (spans []Span) {
-	// standing has each such cause's place in spans, and renewed when it was last raised.
-	standing, renewed := map[string]int{}, roster.Time(0)
-	for i := range e.Events {
-		ev := e.Events[i]
+func (e *Episode) stood(turns []*Event, which func(*Event) bool, lead, slack time.Duration) (spans []Span) {
+	// standing has each such cause's place in spans.
+	standing := map[string]int{}
+	for _, ev := range turns {
 		at, stands := standing[ev.Cause]
 		switch such := ev.Step == Raise && which(ev); {
 		case such && e.Kind == LateDanger:
 			spans = append(spans, ev.During.Widen(slack))
 		case such && !stands:
-			standing[ev.Cause], renewed = len(spans), ev.Judged()
+			standing[ev.Cause] = len(spans)
 			// It was shown from when it was recorded, which a wrong clock may have put far ahead.
-			shown := max(renewed, min(ev.At, renewed.Add(lead)))
+			shown := max(ev.Judged(), min(ev.At, ev.Judged().Add(lead)))
 			spans = append(spans, Span{From: shown.Add(-lead), To: roster.Never})
 		case such:
-			renewed = ev.Judged()
 		case stands && (ev.Step == End || ev.Step == Raise):
 			spans[at].To = ev.Judged()
 			delete(standing, ev.Cause)
 		case ev.Step == Clear && ev.At >= e.Closed:
 			// An operator has seen no more than the readings that had arrived.
 			for _, at := range standing {
-				spans[at].To = min(ev.At, renewed.Add(RenewLatest))
+				spans[at].To = min(ev.At, e.renewedBefore(ev, which).Add(RenewLatest))
 			}
 			clear(standing)
 		}
 	}
 	return spans
+}
+
+// renewedBefore returns when such a Raise was last judged, before one of the episode's events.
+func (e *Episode) renewedBefore(event *Event, which func(*Event) bool) roster.Time {
+	passed := false
+	for _, ev := range slices.Backward(e.Events) {
+		if passed = passed || ev == event; passed && ev.Step == Raise && which(ev) {
+			return ev.Judged()
+		}
+	}
+	return 0
 }

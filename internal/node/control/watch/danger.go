@@ -315,7 +315,7 @@ func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Epi
 	if since < peakEvery {
 		return false
 	}
-	return o.peak(l, r).Beats(open.Peak()) ||
+	return o.peak(l, r).Beats(o.logOf(l.subregion).PeakOf(open)) ||
 		levelOf(r) == open.DangerLevel() && since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest)
 }
 
