@@ -18,12 +18,23 @@ func limitMemory(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	inUse := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-tick {
-		metrics.Read(inUse)
-		limit := max(usualMemory, int64(inUse[0].Value.Uint64()+inUse[1].Value.Uint64())*5/4)
-		if limit != debug.SetMemoryLimit(-1) { // setting it stops the world for a moment
+		if limit := max(usualMemory, neededMemory()); limit != debug.SetMemoryLimit(-1) { // setting it stops the world for a moment
 			debug.SetMemoryLimit(limit)
 		}
 	}
+}
+
+// neededMemory returns a limit under which the heap can grow by half between two collections. The limit also
+// counts what no collection frees: stacks, the runtime's own tables, and the holes between objects.
+func neededMemory() int64 {
+	const grain = 16 << 20
+	m := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(m)
+	live, fixed := m[0].Value.Uint64(), m[1].Value.Uint64()
+	for _, part := range m[2:] {
+		fixed -= part.Value.Uint64()
+	}
+	return int64((fixed+live*3/2)/grain+1) * grain
 }
