@@ -65,6 +65,7 @@ func (t *lagTally) report(now roster.Time, out *outbox) {
 type zoneFigures struct {
 	Medium radiosim.Figures
 	Lag    *hdrhistogram.Snapshot
+	Shed   int64
 }
 
 // Figures is the simulator's totals, each radio process's since it last started.
@@ -73,10 +74,20 @@ type Figures struct {
 	LagP50Ms int64 `json:"lag_p50_ms"`
 	LagP99Ms int64 `json:"lag_p99_ms"`
 	LagMaxMs int64 `json:"lag_max_ms"`
+	// Shed counts the repeats that were lost because the simulator could not keep up.
+	Shed int64 `json:"repeats_shed"`
 }
 
 func (f Figures) String() string {
-	return fmt.Sprintf("%v\nsimulator behind real time: median %d ms, p99 %d ms, worst %d ms", f.Figures, f.LagP50Ms, f.LagP99Ms, f.LagMaxMs)
+	return fmt.Sprintf("%v\nsimulator behind real time: median %d ms, p99 %d ms, worst %d ms%s", f.Figures, f.LagP50Ms, f.LagP99Ms, f.LagMaxMs, f.Shedding())
+}
+
+// Shedding returns what to add to a line about the lag, if any repeats were shed.
+func (f Figures) Shedding() string {
+	if f.Shed == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d repeats were lost for want of CPU", f.Shed)
 }
 
 // Client reads the simulator's figures from the radio processes, wherever they run.
@@ -98,6 +109,7 @@ func (c Client) Figures(ctx context.Context) (Figures, error) {
 	counts := lag.Export()
 	for _, r := range replies {
 		f.Merge(r.Medium)
+		f.Shed += r.Shed
 		if r.Lag != nil && len(r.Lag.Counts) == len(counts.Counts) {
 			counts.Counts = r.Lag.Counts
 			lag.Merge(hdrhistogram.Import(counts))

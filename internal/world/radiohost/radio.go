@@ -51,8 +51,9 @@ type radio struct {
 	// waiting is the callers with something in their outbox.
 	waiting []*caller
 	// holding is the gateways with frames that wait.
-	holding []*gatewayPost
-	spares  spares
+	holding  []*gatewayPost
+	spares   spares
+	overload overload
 }
 
 // RunRadio runs a zone's medium in real time until ctx ends. It closes the listener.
@@ -177,19 +178,15 @@ func (r *radio) obey(now roster.Time, c *caller, rec *record) error {
 	case rec.kind == attach && r.mayHost(c.peer, rec.station):
 		r.attach(now, c, rec)
 	case rec.kind == transmit && r.hosts[rec.station] == c:
-		if role == message.Storage || r.timely(now, rec) { // a storage node's clock may be wrong
-			r.medium.Port(rec.station).Transmit(rec.frame)
-		} else if rec.frame.To != transceiver.Broadcast {
-			remote{c, rec.station}.Sent(now, rec.frame, false)
-		}
+		r.transmit(now, c, rec)
 	case rec.kind == flashed && role == message.Sensors && r.medium.Owns(rec.station):
 		r.medium.UseFlash(rec.station, time.Duration(rec.number)*time.Microsecond)
 	case rec.kind == lagged && role == message.Sensors:
-		recordLag(r.lag, time.Duration(rec.at), rec.number)
+		r.noteLag(now, time.Duration(rec.at), rec.number)
 	case (rec.kind == emission || rec.kind == publish) && role == message.Radio && r.neighbours[c.peer.Index] != nil:
 		r.learn(now, c, rec)
 	case rec.kind == askFigures && role != message.Storage:
-		c.reply(zoneFigures{r.medium.Figures(), r.lag.Export()})
+		c.reply(zoneFigures{r.medium.Figures(), r.lag.Export(), r.overload.shed})
 	case rec.kind == askMap && role != message.Storage:
 		c.reply(r.medium.Map(int(rec.number)))
 	case rec.kind == shelved && role == message.Sensors && r.medium.Owns(rec.station):
@@ -204,9 +201,24 @@ func (r *radio) obey(now roster.Time, c *caller, rec *record) error {
 	return nil
 }
 
+func (r *radio) transmit(now roster.Time, c *caller, rec *record) {
+	gateway := c.peer.Role == message.Storage // whose clock may be wrong
+	switch timely := gateway || r.timely(now, rec); {
+	case gateway, timely && !r.overload.sheds(r.Plan, now, rec.frame):
+		r.medium.Port(rec.station).Transmit(rec.frame)
+	case rec.frame.To != transceiver.Broadcast:
+		remote{c, rec.station}.Sent(now, rec.frame, timely) // one that is shed would otherwise go to the next relay at once
+	}
+}
+
+func (r *radio) noteLag(now roster.Time, lag time.Duration, events uint32) {
+	recordLag(r.lag, lag, events)
+	r.overload.note(now, lag, events)
+}
+
 // timely notes how late a record is, and reports whether it still counts.
 func (r *radio) timely(now roster.Time, rec *record) bool {
-	recordLag(r.lag, now.Sub(rec.at), 1)
+	r.noteLag(now, now.Sub(rec.at), 1)
 	return now.Sub(rec.at) < stale
 }
 
