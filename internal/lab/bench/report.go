@@ -39,10 +39,10 @@ func (r *Report) String() string {
 		r.Scenario, r.Subregions, r.Seed, r.Rate, r.Seconds, r.Cores) + r.Summary()
 	if radio := r.Radio; radio != nil {
 		verdict := "guard held"
-		if radio.LagP99Ms > radiohost.MostLag.Milliseconds() || radio.Shed > 0 {
+		if radio.LagP99Ms > radiohost.MostLag.Milliseconds() || radio.OverloadedSeconds > 0 {
 			verdict = "guard MISSED"
 		}
-		text += check.Line(verdict, "simulator lag p99: %d ms%s", radio.LagP99Ms, radio.Shedding())
+		text += check.Line(verdict, "simulator lag p99: %d ms%s", radio.LagP99Ms, radio.Overload())
 		text += check.Line("radio", "on %.2f%%, busiest %.2f%%, first battery %.0f days; busiest transmits %.3f%%; all sent %.1f MB in %.0f s",
 			100*radio.RadioOn.Mean, 100*radio.RadioOn.Busiest, radio.FirstDeathDays, 100*radio.Busiest.TransmitShare, float64(radio.SentBytes)/1e6, radio.Seconds)
 	}

@@ -121,6 +121,9 @@ func (s *Sensor) affords(now roster.Time, e *entry, to route) bool {
 	if e.header.Attempt == 0 && e.header.HasReading && len(e.steps) > 0 {
 		return s.router.Affords(now, routing.Own)
 	}
+	if radio, tells := s.port.(transceiver.Congestible); tells && e.header.Attempt > 0 && radio.Congested() {
+		return false
+	}
 	return s.router.Admits(now, &e.header, s.holder(now, &e.header, to))
 }
 

@@ -63,6 +63,9 @@ type Port interface {
 	WakeAt(roster.Time)
 }
 
+// Congestible is a Port that can tell when it has more frames than it can send in good time.
+type Congestible interface{ Congested() bool }
+
 // Station is a state machine on the air: a sensor, or a storage node's gateway.
 type Station interface {
 	// Wake is called once at power-on and then as WakeAt asked.

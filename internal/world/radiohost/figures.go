@@ -35,7 +35,7 @@ func recordLag(h *hdrhistogram.Histogram, lag time.Duration, events uint32) {
 }
 
 // reportEvery is how often a busy sensors process tells its radio how late it ran.
-const reportEvery = 2 * time.Second
+const reportEvery = time.Second
 
 // lagTally is a sensors process's lags since its last report. A nil one counts nothing.
 type lagTally struct {
@@ -65,7 +65,8 @@ func (t *lagTally) report(now roster.Time, out *outbox) {
 type zoneFigures struct {
 	Medium radiosim.Figures
 	Lag    *hdrhistogram.Snapshot
-	Shed   int64
+	// Overloaded counts spells.
+	Overloaded int
 }
 
 // Figures is the simulator's totals, each radio process's since it last started.
@@ -74,20 +75,20 @@ type Figures struct {
 	LagP50Ms int64 `json:"lag_p50_ms"`
 	LagP99Ms int64 `json:"lag_p99_ms"`
 	LagMaxMs int64 `json:"lag_max_ms"`
-	// Shed counts the repeats that were lost because the simulator could not keep up.
-	Shed int64 `json:"repeats_shed"`
+	// OverloadedSeconds is for how long the worst zone could not keep up, and so had its sensors hold their resends back.
+	OverloadedSeconds float64 `json:"overloaded_seconds"`
 }
 
 func (f Figures) String() string {
-	return fmt.Sprintf("%v\nsimulator behind real time: median %d ms, p99 %d ms, worst %d ms%s", f.Figures, f.LagP50Ms, f.LagP99Ms, f.LagMaxMs, f.Shedding())
+	return fmt.Sprintf("%v\nsimulator behind real time: median %d ms, p99 %d ms, worst %d ms%s", f.Figures, f.LagP50Ms, f.LagP99Ms, f.LagMaxMs, f.Overload())
 }
 
-// Shedding returns what to add to a line about the lag, if any repeats were shed.
-func (f Figures) Shedding() string {
-	if f.Shed == 0 {
+// Overload returns what to add to a line about the lag, if there was one.
+func (f Figures) Overload() string {
+	if f.OverloadedSeconds == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; %d repeats were lost for want of CPU", f.Shed)
+	return fmt.Sprintf("; short of CPU for %.0f s, so resends were held back", f.OverloadedSeconds)
 }
 
 // Client reads the simulator's figures from the radio processes, wherever they run.
@@ -109,7 +110,7 @@ func (c Client) Figures(ctx context.Context) (Figures, error) {
 	counts := lag.Export()
 	for _, r := range replies {
 		f.Merge(r.Medium)
-		f.Shed += r.Shed
+		f.OverloadedSeconds = max(f.OverloadedSeconds, float64(r.Overloaded)*spell.Seconds())
 		if r.Lag != nil && len(r.Lag.Counts) == len(counts.Counts) {
 			counts.Counts = r.Lag.Counts
 			lag.Merge(hdrhistogram.Import(counts))

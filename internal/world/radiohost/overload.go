@@ -3,36 +3,30 @@ package radiohost
 import (
 	"time"
 
-	"example.com/levee/internal/node/routing"
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/transceiver"
 )
 
 // A real field costs the servers nothing, but this one shares their cores. When those run short, receipts come late,
-// sensors resend, and there is then several times as much to simulate. So a radio that stays behind real time loses
-// the repeats, as tired relays would. Their sensors keep the readings, which ride with later ones. See journal/collapse.md.
+// sensors resend, and there is then several times as much to simulate and to log. So while a zone stays behind real time,
+// its sensors find their radios congested. They keep their ordinary readings, which ride with later ones. See journal/collapse.md.
 const (
 	// MostLag is how far behind real time an event may be, in a simulation that can be believed.
 	MostLag = 100 * time.Millisecond
 	// A spell is late if over one event in lateOneIn is. It takes lateSpells in a row, so that a pause is no overload.
-	spell, lateOneIn, lateSpells = reportEvery, 10, 2
-	// sheddingLasts outlasts a reading's quick attempts, which go on after the cause has gone.
-	sheddingLasts = 20 * time.Second
-	// An alarming reading keeps its first keptAttempts, the last of which goes to a backup.
-	keptAttempts = 4
+	spell, lateOneIn, lateSpells = reportEvery, 10, 3
+	// congestionLasts outlasts a reading's quick attempts, which go on after the cause has gone.
+	congestionLasts = 20 * time.Second
 )
 
-// overload knows whether the radio and its sensors keep up.
+// overload knows whether a radio and its sensors keep up.
 type overload struct {
 	// Of the events in the spell that ends at spellEnds, so many were late.
 	events, late uint64
 	spellEnds    roster.Time
 	inRow        int
-	// lateAt is when they were last found not to, or 0.
-	lateAt roster.Time
-	// shed counts the frames that were lost for it.
-	shed int64
+	// spells counts those at whose end the zone was overloaded, the last at foundAt.
+	spells  int
+	foundAt roster.Time
 }
 
 func (o *overload) note(now roster.Time, lag time.Duration, events uint32) {
@@ -40,7 +34,7 @@ func (o *overload) note(now roster.Time, lag time.Duration, events uint32) {
 		if o.inRow++; lateOneIn*o.late <= o.events {
 			o.inRow = 0
 		} else if o.inRow >= lateSpells {
-			o.lateAt = now
+			o.spells, o.foundAt = o.spells+1, now
 		}
 		o.events, o.late, o.spellEnds = 0, 0, now.Add(spell)
 	}
@@ -49,23 +43,20 @@ func (o *overload) note(now roster.Time, lag time.Duration, events uint32) {
 	}
 }
 
-// sheds reports whether a sensor's frame is to be lost.
-func (o *overload) sheds(plan *roster.Plan, now roster.Time, f transceiver.Frame) bool {
-	if o.lateAt == 0 || now.Sub(o.lateAt).Abs() >= sheddingLasts || !repeats(plan, now, f) {
-		return false
-	}
-	o.shed++
-	return true
+func (r *radio) noteLag(now roster.Time, lag time.Duration, events uint32) {
+	recordLag(r.lag, lag, events)
+	r.overload.note(now, lag, events)
 }
 
-func repeats(plan *roster.Plan, now roster.Time, f transceiver.Frame) bool {
-	if b, err := routing.ParseBeacon(plan, now, f); err == nil {
-		return b.Plea && (f.To != transceiver.Broadcast || !plan.Scale(b.Digest.Sensor).Alarming(b.Digest.Band))
+// warn tells a host of sensors of each such spell.
+func (c *caller) warn(now roster.Time) {
+	if o := &c.radio.overload; c.warned != o.spells && now.Sub(o.foundAt).Abs() < congestionLasts {
+		c.warned = o.spells
+		c.send(&record{kind: overloaded})
 	}
-	start, _ := routing.ReportStart(f.Payload)
-	h, err := report.ParseHeader(plan, start)
-	if err == nil && h.HasReading && h.Alarming(plan) {
-		return h.Attempt >= keptAttempts && h.Attempt < report.Recalled
-	}
-	return err == nil && h.Attempt > 0
+}
+
+// Congested implements transceiver.Congestible.
+func (p *port) Congested() bool {
+	return p.host.warnedAt != 0 && p.host.now.Sub(p.host.warnedAt).Abs() < congestionLasts
 }

@@ -132,6 +132,8 @@ type caller struct {
 	stations []transceiver.Addr
 	// heard is the record at the end of the outbox, if that is a hear.
 	heard record
+	// warned is the overload's count of spells, when it was last told of one.
+	warned int
 }
 
 func (r *radio) serve(conn net.Conn) error {
@@ -145,7 +147,9 @@ func (r *radio) serve(conn net.Conn) error {
 		r.Lock()
 		defer r.Unlock()
 		now := clock()
-		r.medium.Run(now)
+		if r.medium.Run(now); c.peer.Role == message.Sensors {
+			c.warn(now)
+		}
 		err := decode(packet, func(rec *record) error { return r.obey(now, c, rec) })
 		if err != nil {
 			r.Log.Warn("dropped a caller", "peer", c.peer.String(), "error", err)
@@ -178,7 +182,11 @@ func (r *radio) obey(now roster.Time, c *caller, rec *record) error {
 	case rec.kind == attach && r.mayHost(c.peer, rec.station):
 		r.attach(now, c, rec)
 	case rec.kind == transmit && r.hosts[rec.station] == c:
-		r.transmit(now, c, rec)
+		if role == message.Storage || r.timely(now, rec) { // a storage node's clock may be wrong
+			r.medium.Port(rec.station).Transmit(rec.frame)
+		} else if rec.frame.To != transceiver.Broadcast {
+			remote{c, rec.station}.Sent(now, rec.frame, false)
+		}
 	case rec.kind == flashed && role == message.Sensors && r.medium.Owns(rec.station):
 		r.medium.UseFlash(rec.station, time.Duration(rec.number)*time.Microsecond)
 	case rec.kind == lagged && role == message.Sensors:
@@ -186,7 +194,7 @@ func (r *radio) obey(now roster.Time, c *caller, rec *record) error {
 	case (rec.kind == emission || rec.kind == publish) && role == message.Radio && r.neighbours[c.peer.Index] != nil:
 		r.learn(now, c, rec)
 	case rec.kind == askFigures && role != message.Storage:
-		c.reply(zoneFigures{r.medium.Figures(), r.lag.Export(), r.overload.shed})
+		c.reply(zoneFigures{r.medium.Figures(), r.lag.Export(), r.overload.spells})
 	case rec.kind == askMap && role != message.Storage:
 		c.reply(r.medium.Map(int(rec.number)))
 	case rec.kind == shelved && role == message.Sensors && r.medium.Owns(rec.station):
@@ -199,21 +207,6 @@ func (r *radio) obey(now roster.Time, c *caller, rec *record) error {
 		return fmt.Errorf("%v may not send a record of kind %d for station %d", c.peer, rec.kind, rec.station)
 	}
 	return nil
-}
-
-func (r *radio) transmit(now roster.Time, c *caller, rec *record) {
-	gateway := c.peer.Role == message.Storage // whose clock may be wrong
-	switch timely := gateway || r.timely(now, rec); {
-	case gateway, timely && !r.overload.sheds(r.Plan, now, rec.frame):
-		r.medium.Port(rec.station).Transmit(rec.frame)
-	case rec.frame.To != transceiver.Broadcast:
-		remote{c, rec.station}.Sent(now, rec.frame, timely) // one that is shed would otherwise go to the next relay at once
-	}
-}
-
-func (r *radio) noteLag(now roster.Time, lag time.Duration, events uint32) {
-	recordLag(r.lag, lag, events)
-	r.overload.note(now, lag, events)
 }
 
 // timely notes how late a record is, and reports whether it still counts.

@@ -44,8 +44,8 @@ type stations struct {
 	failures agenda.Queue[failure]
 	// timer is nil while the stations are not running.
 	timer *bell.Timer[roster.Time]
-	// heardAt is when the radio's last packet came.
-	heardAt roster.Time
+	// heardAt is when the radio's last packet came, and warnedAt when it last said that it is overloaded, or 0.
+	heardAt, warnedAt roster.Time
 	// held is how long the radio has held the record that a gateway is being given.
 	held time.Duration
 	// handling is set during a batch of calls, after which one write sends their frames.
@@ -262,6 +262,9 @@ func (h *stations) obey(rec *record) error {
 	case h.events == nil:
 	case rec.kind == enrolled:
 		h.events.Install(h.now, roster.SensorID(rec.station))
+		return nil
+	case rec.kind == overloaded:
+		h.warnedAt = h.now
 		return nil
 	case rec.kind == flat:
 		h.events.RunOut(h.now, roster.SensorID(rec.station))

@@ -43,6 +43,8 @@ const (
 
 	// From a host of sensors to its radio.
 	flashed // station, whose flash has worked for number microseconds
+	// From a radio to a host of sensors: see overload.go.
+	overloaded
 )
 
 // An emission's number has these flags, then a byte for the channel, and then
