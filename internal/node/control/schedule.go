@@ -136,7 +136,8 @@ func (n *Node) everyHeartbeat() {
 			n.clock.Forget(i)
 		}
 	}
-	if n.links.deadline.slack >= heartbeat/4 {
+	short := n.links.deadline.slack >= heartbeat/4
+	if n.watcher.WatchCPU(short); short {
 		n.clock.Starved()
 	}
 	n.clock.Review(n.Plan, n.ledger)

@@ -1,11 +1,14 @@
 package control_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 func starvedBench(t *testing.T) *bench {
@@ -61,5 +64,52 @@ func TestReplicasThatAreShortOfCPUDoNotBothLeadAfterABriefSilence(t *testing.T) 
 	}
 	if b.run(1500 * time.Millisecond); led() != 2*usual {
 		t.Errorf("after a long silence they lead %d, and not %d", led(), 2*usual)
+	}
+}
+
+func TestAStarvedProcessRaisesASilenceAsSoonButDoesNotCallItAStop(t *testing.T) {
+	var opened []time.Duration
+	for _, grace := range []time.Duration{0, 3 * time.Second} {
+		b := newBench(t, func(c *roster.Config) {
+			c.Period, c.Length, c.Sensors = 30*time.Second, 120, slices.Repeat([]int{60}, 3)
+		})
+		b.grace = func() time.Duration { return grace }
+		b.start(center(0), b.afterPowerCut(center(0)))
+		b.start(center(1), b.afterPowerCut(center(1)))
+		b.run(2 * time.Minute)
+		members := b.plan.Members(1)
+		for _, id := range members[:12] {
+			b.mute[id] = true
+		}
+		// Two of those go on reporting, from either side of the rest.
+		runOn := func() {
+			for range 4 {
+				b.run(b.plan.Period)
+				for i, id := range members[:2] {
+					r := b.reading(id, b.plan.LastDue(id, b.now), ordinary)
+					r.X = uint8(120 + 16*i)
+					b.hear(1, r)
+				}
+			}
+		}
+		runOn()
+		saysStopped := func() bool {
+			alarms := b.alarmsOfKind(api.Silence)
+			if len(alarms) != 1 {
+				t.Fatalf("got %+v", alarms)
+			}
+			opened = append(opened, alarms[0].Opened.UTC().Sub(b.plan.Start.UTC()))
+			return strings.Contains(alarms[0].Reason, "stopped reporting")
+		}
+		if saysStopped() != (grace == 0) {
+			t.Errorf("with a grace of %v: %s", grace, b.alarmsOfKind(api.Silence)[0].Reason)
+		}
+		grace = 0
+		if runOn(); !saysStopped() {
+			t.Errorf("with CPU to spare again: %s", b.alarmsOfKind(api.Silence)[0].Reason)
+		}
+	}
+	if slices.Max(opened)-slices.Min(opened) > time.Second {
+		t.Errorf("the alarms opened after %v", opened)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	spell, lateOneIn, lateSpells = reportEvery, 10, 3
 	// congestionLasts outlasts a reading's quick attempts, which go on after the cause has gone.
 	congestionLasts = 20 * time.Second
+	// Meanwhile an event is late from stillLate on. The servers catch up last, and the resends must wait until there are cores to spare.
+	stillLate = 3 * tick
 )
 
 // overload knows whether a radio and its sensors keep up.
@@ -38,9 +40,13 @@ func (o *overload) note(now roster.Time, lag time.Duration, events uint32) {
 		}
 		o.events, o.late, o.spellEnds = 0, 0, now.Add(spell)
 	}
-	if o.events += uint64(events); lag > MostLag {
+	if o.events += uint64(events); lag > MostLag || lag > stillLate && o.lasts(now) {
 		o.late += uint64(events)
 	}
+}
+
+func (o *overload) lasts(now roster.Time) bool {
+	return o.spells > 0 && now.Sub(o.foundAt).Abs() < congestionLasts
 }
 
 func (r *radio) noteLag(now roster.Time, lag time.Duration, events uint32) {
@@ -50,7 +56,7 @@ func (r *radio) noteLag(now roster.Time, lag time.Duration, events uint32) {
 
 // warn tells a host of sensors of each such spell.
 func (c *caller) warn(now roster.Time) {
-	if o := &c.radio.overload; c.warned != o.spells && now.Sub(o.foundAt).Abs() < congestionLasts {
+	if o := &c.radio.overload; c.warned != o.spells && o.lasts(now) {
 		c.warned = o.spells
 		c.send(&record{kind: overloaded})
 	}

@@ -67,8 +67,9 @@ type Watcher struct {
 	office    Office
 	host      Host
 
-	danger dangerMonitor
-	states view.Table[subregionState]
+	danger     dangerMonitor
+	states     view.Table[subregionState]
+	starvation starvation
 	// reported is the ledger's Reported, which is too costly to ask for each subregion. It is good until reportedUntil.
 	reported      roster.Time
 	reportedUntil steady.Time
