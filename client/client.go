@@ -70,6 +70,7 @@ type Client struct {
 	roundTrip   atomic.Int64
 	turn        atomic.Uint64
 	degraded    atomic.Uint64
+	hedges      hedges
 	// sharesUntil, in Unix nanoseconds, and favourite are for balanced.
 	sharesUntil atomic.Int64
 	favourite   int

@@ -49,7 +49,7 @@ func (c *credentials) newConnections(a *access, most, readBuffer, writeBuffer in
 		if proxy, err := proxyFor(&http.Request{URL: &url.URL{Scheme: "https", Host: a.seats[first].address}}); !c.noProxy && (proxy != nil || err != nil) {
 			pool.Proxy = proxyFor
 		} else {
-			pool.DialTLSContext = dialDirectly(checked, c.ca)
+			pool.DialTLSContext = dialDirectly(checked, c.ca, most == 0)
 		}
 		all.pools[first] = pool
 	}
@@ -62,9 +62,9 @@ func onLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-func dialDirectly(checked *tls.Config, ca string) func(ctx context.Context, network, address string) (net.Conn, error) {
+func dialDirectly(checked *tls.Config, ca string, streams bool) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, _, address string) (net.Conn, error) {
-		conn, err := dial.TLS(ctx, socket, checked, address)
+		conn, err := gateTo(gateKey{address, streams}).TLS(ctx, unwanted(ctx), socket, checked, address)
 		if name := pinnedName(ca, err); name != "" {
 			renamed := checked.Clone()
 			renamed.ServerName = name

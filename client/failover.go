@@ -38,8 +38,12 @@ type server struct {
 	recheckAt atomic.Int64
 	// answers counts its answers to queries.
 	answers atomic.Uint64
+	// servedAt, in Unix nanoseconds, is for onlyBusy.
+	servedAt atomic.Int64
 	load
 }
+
+func (s *server) well() bool { return s.recheckAt.Load() == 0 }
 
 func (s *server) shun() { s.recheckAt.Store(time.Now().Add(recheckEvery).UnixNano()) }
 
@@ -72,19 +76,25 @@ func (c *Client) order(subregions []int) []*server {
 	if c.spread {
 		turn = int(c.turn.Add(1) % uint64(f.replicas))
 	}
-	var well, shunned, far []*server
+	var own, busy, well, shunned, far []*server
 	for i := range f.servers {
 		index := (shard+i/f.replicas)*f.replicas + (turn+i)%f.replicas
 		switch s := f.servers[index%len(f.servers)]; {
 		case i >= f.near():
 			far = append(far, s)
 		case c.shunned(s):
-			shunned = append(shunned, s)
+			if s.onlyBusy() && f.soleShard(subregions) == s.shard {
+				busy = append(busy, s)
+			} else {
+				shunned = append(shunned, s)
+			}
+		case i < f.replicas:
+			own = append(own, s)
 		default:
 			well = append(well, s)
 		}
 	}
-	return slices.Concat(well, shunned, far)
+	return slices.Concat(own, busy, well, shunned, far)
 }
 
 // near is how many servers are tried even if one has answered. To ask every one would multiply an overload.
@@ -151,6 +161,8 @@ type request struct {
 	body                 []byte
 	stream, action       bool
 	lastEventID          string
+	// slow is set for one that is so by nature.
+	slow bool
 	// unread, if set, has the body of a long answer left to be read until this ends.
 	unread context.Context
 }
@@ -161,27 +173,41 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 	patient := func() time.Duration { return c.patientFor(patience) } // a degraded reply may be the first to tell the round trip
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := race{waiting: servers, far: max(0, len(servers)-c.fleet.Load().near()), outcomes: make(chan outcome, len(servers)), progress: newProgress()}
+	r := race{waiting: servers, far: max(0, len(servers)-c.fleet.Load().near()), outcomes: make(chan outcome, len(servers)), progress: newProgress(), hedges: &c.hedges}
+	req.slow = patience != c.patience
+	defer r.account()
 	r.ask = func(s *server) (*Reply, error) { return c.attempt(ctx, s, req, r.progress) }
 	r.askNext()
 	timer, stall := time.NewTimer(patient()), time.NewTimer(stallAfter)
 	defer timer.Stop()
 	defer stall.Stop()
+	var abandoned <-chan struct{} // an attempt that does not linger ends by itself
+	if req.mayLinger() {
+		abandoned = ctx.Done()
+	}
 	for len(r.running) > 0 {
 		select {
+		case <-abandoned:
+			return r.giveUp(ctx.Err())
 		case o := <-r.outcomes:
 			if ctx.Err() != nil {
 				return r.giveUp(ctx.Err())
 			}
+			if overloaded(o.err) && c.fleet.Load().soleShard(req.subregions()) == o.server.shard {
+				r.waiting, r.far = slices.DeleteFunc(slices.Clone(r.waiting), func(s *server) bool { return s.shard != o.server.shard }), 0
+			}
 			if r.settle(o) {
+				r.winner = o.server
 				return o.reply, o.err
 			}
 		case <-stall.C:
-			if r.progress.quiet() >= stallAfter && servers[0].answers.Load() == answers {
-				r.askNext()
+			if r.progress.quiet() >= stallAfter && servers[0].answers.Load() == answers && !r.hedge() {
+				stall.Reset(hedgePoll)
 			}
 		case <-r.progress.trickles:
-			r.askNext()
+			if !r.hedge() {
+				time.AfterFunc(hedgePoll, func() { r.progress.trickles <- struct{}{} })
+			}
 		case <-timer.C:
 			quiet, patience := r.progress.quiet(), patient()
 			if r.fallback != nil {
@@ -191,8 +217,9 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 				return r.giveUp(fmt.Errorf("%s sent nothing for %v", r.running[0].base, giveUpAfter))
 			}
 			if quiet >= patience {
-				r.askNext()
-				quiet = 0
+				if quiet = 0; !r.hedge() {
+					patience = hedgePoll
+				}
 			}
 			timer.Reset(patience - quiet)
 		}
@@ -213,10 +240,18 @@ type race struct {
 	// The last far of those waiting are asked only while none has answered.
 	far      int
 	answered bool
+	// hedged are the servers that were asked alongside another, and winner is the one whose reply ended the race.
+	hedges *hedges
+	hedged []*server
+	winner *server
+	// late is set once a hedge has been due.
+	late bool
 }
 
+func (r *race) hasNext() bool { return len(r.waiting) > 0 && (!r.answered || len(r.waiting) > r.far) }
+
 func (r *race) askNext() {
-	if len(r.waiting) == 0 || r.answered && len(r.waiting) <= r.far {
+	if !r.hasNext() {
 		return
 	}
 	s := r.waiting[0]
@@ -232,7 +267,7 @@ func (r *race) askNext() {
 // forBetter returns how long to wait for a better reply than a degraded one. It has as far to come,
 // and may have more in it. Only a server that has already failed gets no time for that.
 func (r *race) forBetter(patience time.Duration) time.Duration {
-	if slices.ContainsFunc(r.running, func(s *server) bool { return s.recheckAt.Load() == 0 }) {
+	if slices.ContainsFunc(r.running, (*server).well) {
 		patience = max(patience, slowPatience)
 	}
 	return min(patience+2*r.slowest, giveUpAfter)
@@ -265,7 +300,11 @@ func (r *race) settle(o outcome) bool {
 	default:
 		r.failures = append(r.failures, fmt.Errorf("%s: %w", o.server.base, o.err))
 	}
-	o.server.shun()
+	if o.server.shun(); overloaded(o.err) {
+		o.server.servedAt.Store(time.Now().UnixNano())
+	} else {
+		o.server.servedAt.Store(0)
+	}
 	r.running = slices.Delete(r.running, i, i+1)
 	r.askNext()
 	return false
@@ -350,9 +389,21 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 	s.open.Add(1)
 	defer s.open.Add(-1)
 	sent := time.Now()
-	resp, err := c.send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: p.interim}), s.base, r)
-	if err != nil {
+	var n need
+	wanted, lingers := ctx, r.mayLinger() && strings.HasPrefix(s.base, "https:")
+	if lingers {
+		var release func()
+		ctx, release = n.linger(wanted, &p.long)
+		defer release()
+	}
+	resp, err := c.send(n.traced(ctx, &httptrace.ClientTrace{Got1xxResponse: p.interim}), s.base, r)
+	if n.end(); err != nil {
 		return nil, err
+	}
+	if lingers {
+		if resp.Body = (&lingeringBody{resp.Body, wanted, resp.ContentLength}); wanted.Err() != nil {
+			return nil, errors.Join(wanted.Err(), resp.Body.Close())
+		}
 	}
 	if r.unread != nil && readingsIn(resp.Header) > mostWhole {
 		return &Reply{Status: resp.StatusCode, Header: resp.Header, unread: resp.Body}, nil
@@ -379,6 +430,9 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 		return nil, fmt.Errorf("the reply was cut off after %d bytes: %w", whole.Len(), err)
 	}
 	if resp.StatusCode == http.StatusOK || resp.Header.Get(api.LabelHeader) != "" {
+		if resp.Header.Get(api.LabelHeader) != "" && resp.Header.Get(api.DegradedHeader) == "" {
+			s.servedAt.Store(time.Now().UnixNano())
+		}
 		return &Reply{Status: resp.StatusCode, Header: resp.Header, Body: whole.Bytes()}, nil
 	}
 	return nil, problemIn(resp.StatusCode, whole.Bytes())
@@ -401,6 +455,8 @@ type progress struct {
 	trickleOnce sync.Once
 	// bodies counts the answers that have begun to come.
 	bodies atomic.Int32
+	// long is set once a server has said that the work is.
+	long atomic.Bool
 }
 
 func newProgress() *progress { return &progress{began: time.Now(), trickles: make(chan struct{}, 1)} }
@@ -410,6 +466,7 @@ func (p *progress) mark() { p.last.Store(int64(time.Since(p.began))) }
 // interim takes the word of a server that a long query is getting on.
 func (p *progress) interim(status int, _ textproto.MIMEHeader) error {
 	if status == http.StatusProcessing {
+		p.long.Store(true)
 		p.mark()
 	}
 	return nil

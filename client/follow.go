@@ -201,7 +201,9 @@ func (l *lateness) of(label *api.Labeling) time.Duration {
 }
 
 func (c *Client) openStream(ctx context.Context, base, path, id string) (io.ReadCloser, error) {
-	resp, err := c.send(ctx, base, request{method: http.MethodGet, path: path, stream: true, lastEventID: id})
+	var n need
+	defer n.end()
+	resp, err := c.send(n.traced(ctx, new(httptrace.ClientTrace)), base, request{method: http.MethodGet, path: path, stream: true, lastEventID: id})
 	if err != nil {
 		return nil, err
 	}

@@ -177,7 +177,7 @@ func (f *follower) run(ctx context.Context) {
 			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
 				return
 			}
-			if p, refused := errors.AsType[*api.Problem](err); refused && p.Type == api.OverloadProblem {
+			if overloaded(err) {
 				pause = overloadPause
 			}
 			switch {

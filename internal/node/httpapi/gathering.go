@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/node/transport"
@@ -37,11 +38,14 @@ type gatheringConn struct {
 	// deadline is the one that was last set for writes. It is put off while there are extensions: see extendDeadline.
 	deadline   time.Time
 	extensions int
+	// turn is set while the connection has one of handshakeTurns.
+	turn atomic.Pointer[chan struct{}]
 }
 
 func (c *gatheringConn) Read(p []byte) (int, error) { return c.quiet.Read(p) }
 
 func (c *gatheringConn) Write(p []byte) (int, error) {
+	c.endTurn()
 	c.mu.Lock()
 	before := c.held
 	if before != nil && len(p) <= longestRecord && len(before)+len(p) <= mostGathered {

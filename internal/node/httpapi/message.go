@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,7 +65,7 @@ func (c *call) readJSONWithin(patience time.Duration, limit int64, v any) error 
 	if tooBig := new(http.MaxBytesError); errors.As(err, &tooBig) {
 		return problem(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
 	} else if err != nil {
-		return problem(http.StatusBadRequest, "cannot read the body: %v", err)
+		return cmp.Or[error](c.Context().Err(), problem(http.StatusBadRequest, "cannot read the body: %v", err))
 	}
 	_ = deadlines.SetReadDeadline(time.Time{})
 	if b, ok := v.(*batch); ok {

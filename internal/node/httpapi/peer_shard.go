@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/client"
@@ -27,6 +26,8 @@ type peerShard struct {
 	checking, silent bool
 	// wanted says that a request came during the current check.
 	wanted bool
+	// asked is when askReady last sent its question, and ready is when it sent the last that a replica said yes to.
+	asked, ready time.Time
 }
 
 func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client.Reply, error) {
@@ -38,29 +39,48 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 		return nil, errSilent
 	}
 	// A request that is slow may have met replicas that hang, or only a crowd.
-	var alive atomic.Bool
-	ask := time.AfterFunc(p.patience/2, func() {
-		_, err := p.client.Do(ctx, http.MethodGet, "/readyz", nil)
-		alive.Store(err == nil)
-	})
-	defer ask.Stop()
+	began := time.Now()
+	defer time.AfterFunc(p.patience/2, func() { p.askReady(context.WithoutCancel(ctx)) }).Stop()
 	do := p.client.Do
 	if slices.Contains(shardOrders, callName(path)) {
 		do = p.client.DoAction
 	}
 	reply, err := do(ctx, http.MethodPost, path, body)
 	if errors.Is(err, context.DeadlineExceeded) {
-		if alive.Load() {
-			return nil, overloadProblem(admit.ErrBusy)
-		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		if p.ready.After(began) {
+			return nil, overloadProblem(admit.ErrBusy)
+		}
 		if !p.checking {
 			p.checking, p.wanted = true, true
 			go p.check(context.WithoutCancel(ctx))
 		}
 	}
 	return reply, err
+}
+
+// askReady asks once for all the requests that are slow together.
+func (p *peerShard) askReady(ctx context.Context) {
+	p.mu.Lock()
+	now := time.Now()
+	due := now.Sub(p.asked) >= p.patience/8
+	if due {
+		p.asked = now
+	}
+	p.mu.Unlock()
+	if !due {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.patience+3*p.client.RoundTrip())
+	defer cancel()
+	if _, err := p.client.Do(ctx, http.MethodGet, "/readyz", nil); err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if now.After(p.ready) {
+			p.ready = now
+		}
+	}
 }
 
 // check tells replicas that hang from a request that was merely slow, and

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,4 +36,28 @@ func TestRequestsStopWaitingForAShardThatHangsUntilItWakes(t *testing.T) {
 	until(errSilent)
 	close(awake)
 	until(nil)
+}
+
+func TestRequestsThatAreSlowTogetherShareAHealthCheck(t *testing.T) {
+	t.Parallel()
+	const requests = 100
+	var checks atomic.Int32
+	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" {
+			checks.Add(1)
+		} else if r.Method == http.MethodPost {
+			<-r.Context().Done()
+		}
+	}))
+	defer replica.Close()
+	p := peerShard{client: must(client.New(client.Config{Servers: []string{replica.URL}})), patience: time.Second}
+	ctx, cancel := context.WithTimeout(t.Context(), p.patience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for range requests {
+		calls.Go(func() { _, _ = p.post(ctx, "/shard/nodes", nil) })
+	}
+	if calls.Wait(); checks.Load() > requests/5 {
+		t.Errorf("%d requests made %d checks", requests, checks.Load())
+	}
 }

@@ -192,7 +192,10 @@ var protocols = []string{"h2", "http/1.1"}
 // certificate may be nil only on loopback: tokens must not cross a network in the clear.
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
 	if l = (gatheringListener{l}); certificate != nil {
-		l = tls.NewListener(l, &tls.Config{GetCertificate: s.showCertificate(certificate), MinVersion: tls.VersionTLS12, NextProtos: protocols})
+		l = tls.NewListener(l, &tls.Config{
+			GetCertificate: s.showCertificate(certificate), GetConfigForClient: handshakeTurns(s.Limits.Cores(), s.MakeWay),
+			MinVersion: tls.VersionTLS12, NextProtos: protocols,
+		})
 	} else if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() {
 		return errors.Join(fmt.Errorf("the API at %v is not on loopback, so it needs a TLS certificate", addr), l.Close())
 	}

@@ -98,6 +98,10 @@ func TLS(ctx context.Context, d *net.Dialer, config *tls.Config, address string)
 	if err != nil {
 		return nil, err
 	}
+	return handshake(ctx, d, socket, config, address)
+}
+
+func handshake(ctx context.Context, d *net.Dialer, socket net.Conn, config *tls.Config, address string) (net.Conn, error) {
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
