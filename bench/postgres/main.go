@@ -227,14 +227,23 @@ func (b *bench) bestOf(ctx context.Context, candidates []system, w workload, dat
 	return best, nil
 }
 
+// try also says how busy the cores were that are not measured.
+func (b *bench) try(ctx context.Context, t *trial) result {
+	measured := t.system.processes(t.storage)
+	t.others = slices.DeleteFunc(b.networks.processes(), func(pid int) bool { return slices.Contains(measured, pid) })
+	r := t.measure(ctx, b.options.each)
+	r.clientLoad, r.networkLoad = r.clientLoad/float64(b.cores.clients.Count()), r.networkLoad/float64(b.cores.network.Count())
+	return r
+}
+
 func (b *bench) measure(ctx context.Context, ours *levee, t *trial) {
 	disperse := ours.gather(ctx, t.workload.crowd, t.data)
-	r := t.measure(ctx, b.options.each)
+	r := b.try(ctx, t)
 	notes, err := disperse()
 	if err != nil {
 		r.failures, r.firstFailure = r.failures+1, cmp.Or(r.firstFailure, err)
 	}
-	r.notes, r.clientLoad = notes, r.clientLoad/float64(b.cores.clients.Count())
+	r.notes = notes
 	if t.system == ours {
 		r.leads = strconv.Itoa(ours.leads(ctx))
 	}

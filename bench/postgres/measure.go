@@ -30,6 +30,8 @@ type trial struct {
 	data     *snapshot
 	seed     uint64
 	cell
+	// others are the processes that have the network's cores.
+	others []int
 
 	// A client waits for its answer to be checked only if unchecked is full.
 	checking  sync.WaitGroup
@@ -51,10 +53,11 @@ func (t *trial) measure(ctx context.Context, length time.Duration) result {
 func (t *trial) run(ctx context.Context, length time.Duration) result {
 	t.waits, t.result = nil, result{cell: t.cell, system: t.system.name()}
 	pids := t.system.processes(t.storage)
-	before, peak, began := cpuTime(pids), watchMemory(pids), time.Now()
+	before, peak := cpuTime(pids), watchMemory(pids)
 	self := []int{os.Getpid()}
 	ownBefore := cpuTime(self)[self[0]]
-	datagramsBefore := datagramsSent()
+	datagramsBefore, othersBefore := datagramsSent(), cpuTime(t.others)
+	began := time.Now()
 	var asking sync.WaitGroup
 	for client := range t.clients {
 		asking.Go(func() {
@@ -74,11 +77,15 @@ func (t *trial) run(ctx context.Context, length time.Duration) result {
 	took, after := time.Since(began), cpuTime(pids)
 	own := cpuTime(self)[self[0]] - ownBefore
 	probes := (datagramsSent() - datagramsBefore) / 2
+	var others time.Duration
+	for pid, used := range cpuTime(t.others) {
+		others += used - othersBefore[pid]
+	}
 	t.checking.Wait()
 
 	r, n := t.result, max(1, len(t.waits))
 	r.perSecond, r.rows, r.gaps, r.memory = float64(n-r.failures)/took.Seconds(), r.rows/n, r.gaps/n, peak()
-	r.clientLoad, r.probes = own.Seconds()/took.Seconds(), probes/float64(n)
+	r.clientLoad, r.networkLoad, r.probes = own.Seconds()/took.Seconds(), others.Seconds()/took.Seconds(), probes/float64(n)
 	for pid, used := range after {
 		r.cpu += (used - before[pid]) / time.Duration(n)
 		r.busiest = max(r.busiest, (used-before[pid])/time.Duration(n))

@@ -53,8 +53,7 @@ func (b *bench) compareReplicas(ctx context.Context, one *levee, w workload, dat
 			{system: all, cell: cell{fmt.Sprint(len(pids), " replicas"), elsewhere, w.clients[0] * len(pids)}},
 		} {
 			t.workload, t.data, t.seed = w, data, b.options.seed+round
-			r := t.measure(ctx, b.options.each)
-			r.clientLoad /= float64(b.cores.clients.Count())
+			r := b.try(ctx, t)
 			log.Print(r)
 			b.results = append(b.results, r)
 		}

@@ -32,8 +32,8 @@ type result struct {
 	p50, p99, cpu, busiest time.Duration
 	// probes is about how many there were for each query.
 	probes float64
-	// clientLoad is the share of their cores that the clients used.
-	clientLoad float64
+	// clientLoad is the share of their cores that the clients used, and networkLoad likewise for the rest of the network.
+	clientLoad, networkLoad float64
 	// memory is the most that any one of its processes had resident.
 	memory int
 	// failures counts errors, refusals and wrong answers.
@@ -44,8 +44,8 @@ type result struct {
 }
 
 func (r result) String() string {
-	text := fmt.Sprintf("%s, storage %s, %s: %.0f/s, %d clients, %d rows, %d gaps, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %.2f probes, %d MB, clients %.0f%% busy",
-		r.workload, r.storage, r.system, r.perSecond, r.clients, r.rows, r.gaps, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.probes, r.memory>>20, 100*r.clientLoad)
+	text := fmt.Sprintf("%s, storage %s, %s: %.0f/s, %d clients, %d rows, %d gaps, p50 %.2f, p99 %.2f ms, CPU %d µs (%d in one process), %.2f probes, %d MB, clients %.0f%% busy, network %.0f%%",
+		r.workload, r.storage, r.system, r.perSecond, r.clients, r.rows, r.gaps, ms(r.p50), ms(r.p99), r.cpu.Microseconds(), r.busiest.Microseconds(), r.probes, r.memory>>20, 100*r.clientLoad, 100*r.networkLoad)
 	if r.failures > 0 {
 		text += fmt.Sprintf("; %d FAILED, first: %v", r.failures, r.firstFailure)
 	}
