@@ -66,7 +66,7 @@ func main() {
 	flag.StringVar(&o.cores, "cores", "0-3", "the `cores` that each system gets in turn")
 	flag.StringVar(&o.clientCores, "client-cores", "", "the `cores` of the clients and their checks; the network gets the rest (default: half of those left)")
 	flag.StringVar(&o.storage, "storage", elsewhere, "where the storage nodes and the other replica run: elsewhere, same (on the measured cores), or both with a comma")
-	flag.BoolVar(&o.roofline, "roofline", true, "also measure a server that only probes, in the workloads example and gaps")
+	flag.BoolVar(&o.roofline, "roofline", true, "also measure a server that only probes, in the workloads example, varied, tls and gaps")
 	flag.StringVar(&o.workloads, "workloads", workloadNames(), "which to run; example:8:1024 gives one its numbers of clients")
 	flag.Func("clients", "the `numbers` of clients to try, such as 8,64 (default: each workload's own)", func(s string) (err error) {
 		o.clients, err = api.ParseSubregions(s) // the same notation
@@ -177,12 +177,12 @@ func (b *bench) run(ctx context.Context, w workload) error {
 		systems = append(systems, best)
 	}
 	if w.roofline && b.options.roofline {
-		roof, err := startRoofline(ctx, ours, data)
+		roof, behindLibrary, err := startRoofline(ctx, ours, w, data)
 		if err != nil {
 			return err
 		}
 		defer roof.stop()
-		systems = append(systems, roof)
+		systems = append(systems, roof, behindLibrary)
 	}
 	for _, storage := range b.placements {
 		for round := range uint64(b.options.rounds) {

@@ -62,7 +62,7 @@ func p99(r result) float64       { return ms(r.p99) }
 // print gives the medians over the rounds, beside those of PostgreSQL's best index. It fails if any query did.
 func (all report) print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(w, "workload\tstorage\tclients\tleads\tgaps\t/s\tp99 ms\tCPU µs\tprobes\tMB\tfailed\tbest index\t/s\tp99 ms\tratio\troofline\tshare")
+	fmt.Fprintln(w, "workload\tstorage\tclients\tleads\tgaps\t/s\tp99 ms\tCPU µs\tprobes\tMB\tfailed\tbest index\t/s\tp99 ms\tratio\troofline\tshare\tnet/http")
 	var failure error
 	var notes []string
 	var printed []cell
@@ -93,7 +93,7 @@ func (all report) print(out io.Writer) error {
 			fmt.Fprint(w, "\t\t\t\t")
 		}
 		if roof := all.of(r.cell, rooflineName); len(roof) > 0 {
-			fmt.Fprintf(w, "\t%s\t%.0f%%", roof.spread("%.0f", perSecond), 100*ours.median(perSecond)/roof.median(perSecond))
+			fmt.Fprintf(w, "\t%s\t%.0f%%\t%.0f", roof.spread("%.0f", perSecond), 100*ours.median(perSecond)/roof.median(perSecond), all.of(r.cell, libraryName).median(perSecond))
 		}
 		fmt.Fprintln(w)
 	}

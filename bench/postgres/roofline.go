@@ -5,14 +5,17 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"log"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -26,11 +29,13 @@ import (
 	"example.com/levee/client"
 )
 
-const rooflineName = "roofline"
+// The second is the roofline behind net/http.
+const rooflineName, libraryName = "roofline", "net/http"
 
 // roofline does the least that promise 4 allows. For each example query it has 18 of 200 processes echo a
 // probe that was sent after the query came, and then returns ready bytes. It takes no readings and checks no token.
 type roofline struct {
+	called string
 	client *client.Client
 	body   []byte
 	// pids has the server last.
@@ -38,7 +43,7 @@ type roofline struct {
 	stops []func()
 }
 
-func (r *roofline) name() string { return rooflineName }
+func (r *roofline) name() string { return r.called }
 
 func (r *roofline) processes(storage string) []int {
 	if storage == same {
@@ -63,40 +68,49 @@ func (r *roofline) ask(ctx context.Context, q api.Query, format string, _ *snaps
 	}, err
 }
 
-// startRoofline takes an answer of Levee's, of the median length, as the body.
-func startRoofline(ctx context.Context, ours *levee, data *snapshot) (_ *roofline, err error) {
+// startRoofline takes an answer of Levee's, of the median length, as the body. It uses TLS if Levee does. Stopping the first stops both.
+func startRoofline(ctx context.Context, ours *levee, w workload, data *snapshot) (_, behindLibrary *roofline, err error) {
 	var bodies [][]byte
 	for random := rand.New(rand.NewPCG(0, 0)); len(bodies) < 51; {
-		reply, err := ours.client.Export(ctx, example(random, data), "json")
+		reply, err := ours.client.Export(ctx, w.shape(random, data), "json")
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		bodies = append(bodies, reply.Body)
 	}
 	slices.SortFunc(bodies, func(a, b []byte) int { return len(a) - len(b) })
-	r := &roofline{body: bodies[len(bodies)/2]}
+	r := &roofline{called: rooflineName, body: bodies[len(bodies)/2]}
 	defer func() {
 		if err != nil {
 			r.stop()
 		}
 	}()
-	args := []string{serverPart}
+	args, scheme := []string{serverPart, ""}, "http://"
+	if w.condition == encrypted {
+		args[1], scheme = ours.network.dir, "https://"
+	}
 	for range data.subregions() {
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: loopback})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		args = append(args, strconv.Itoa(socket.LocalAddr().(*net.UDPAddr).Port))
 		if err := r.spawn(ctx, socket, echoPart); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: loopback})
-	if err != nil {
-		return nil, err
+	serve := func(r *roofline) error {
+		listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: loopback})
+		if err != nil {
+			return err
+		}
+		r.client, err = client.New(client.Config{Servers: []string{scheme + listener.Addr().String()}, CA: ours.info.CA, NoProxy: true})
+		return errors.Join(err, r.spawn(ctx, listener, slices.Insert(slices.Clone(args), 1, r.called)...))
 	}
-	r.client, err = client.New(client.Config{Servers: []string{"http://" + listener.Addr().String()}})
-	return r, errors.Join(err, r.spawn(ctx, listener, args...))
+	behindLibrary = &roofline{called: libraryName, body: r.body, pids: slices.Clone(r.pids)}
+	err = errors.Join(serve(r), serve(behindLibrary))
+	r.stops = append(r.stops, behindLibrary.stop)
+	return r, behindLibrary, err
 }
 
 var loopback = net.IPv4(127, 0, 0, 1)
@@ -135,7 +149,7 @@ func playRooflinePart() bool {
 	switch {
 	case len(os.Args) == 1:
 	case os.Args[1] == serverPart:
-		log.Print(serveRoofline(os.NewFile(3, "listener"), os.Args[2:]))
+		log.Print(serveRoofline(os.NewFile(3, "listener"), os.Args[2], os.Args[3], os.Args[4:]))
 		return true
 	case os.Args[1] == echoPart:
 		log.Print(echo(3))
@@ -172,7 +186,7 @@ type sweep struct {
 	next    int
 }
 
-func serveRoofline(socket *os.File, ports []string) error {
+func serveRoofline(socket *os.File, name, certificateDir string, ports []string) error {
 	body, err := io.ReadAll(os.Stdin)
 	if err != nil {
 		return err
@@ -187,6 +201,20 @@ func serveRoofline(socket *os.File, ports []string) error {
 		go func() { log.Fatal(s.lane()) }()
 	}
 	listener, err := net.FileListener(socket)
+	if err == nil && certificateDir != "" {
+		var own tls.Certificate
+		own, err = tls.LoadX509KeyPair(filepath.Join(certificateDir, certificateFile), filepath.Join(certificateDir, keyFile))
+		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{own}})
+	}
+	if err == nil && name == libraryName {
+		return http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if s.await(&probedQuery{ready: make(chan struct{}, 1)}, r.URL.Query().Get("subregions")) {
+				w.Header().Set("Content-Type", "application/json")
+				w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+				_, _ = w.Write(body) // the client counts a failure
+			}
+		}))
+	}
 	for err == nil {
 		var conn net.Conn
 		if conn, err = listener.Accept(); err == nil {
@@ -206,23 +234,31 @@ func (s *sweep) serve(conn net.Conn, reply []byte) {
 			return
 		}
 		_, text, _ := bytes.Cut(request[:n], []byte("subregions="))
-		subregions, err := api.ParseSubregions(string(text[:max(0, bytes.IndexAny(text, "& "))]))
-		if err != nil || len(subregions) == 0 {
+		if !s.await(q, string(text[:max(0, bytes.IndexAny(text, "& "))])) {
 			return
 		}
-		first, last := max(0, subregions[0]-1), min(len(s.nodes)-1, subregions[len(subregions)-1]+1)
-		q.left.Store(int32(last - first + 1))
-		s.more.L.Lock()
-		for node := first; node <= last; node++ {
-			s.waiting[node] = append(s.waiting[node], q)
-		}
-		s.more.L.Unlock()
-		s.more.Signal()
-		<-q.ready
 		if _, err := conn.Write(reply); err != nil {
 			return
 		}
 	}
+}
+
+// await returns once some subregions' nodes have been probed, or at once with false if the text names none.
+func (s *sweep) await(q *probedQuery, text string) bool {
+	subregions, err := api.ParseSubregions(text)
+	if err != nil || len(subregions) == 0 {
+		return false
+	}
+	first, last := max(0, subregions[0]-1), min(len(s.nodes)-1, subregions[len(subregions)-1]+1)
+	q.left.Store(int32(last - first + 1))
+	s.more.L.Lock()
+	for node := first; node <= last; node++ {
+		s.waiting[node] = append(s.waiting[node], q)
+	}
+	s.more.L.Unlock()
+	s.more.Signal()
+	<-q.ready
+	return true
 }
 
 func (s *sweep) lane() error {
