@@ -1,6 +1,6 @@
 // Package excerpt lets answers share rows. The ledger makes an excerpt once for
 // each state of some pages, and an answer lists the selections from it that it needs.
-// The rows' text is made once too, by the first answer that asks for it.
+// The rows' text is made once too, by the first answer that asks for it. Silences are shared likewise.
 package excerpt
 
 import (
@@ -94,13 +94,18 @@ func (s Selection) AppendText(buf []byte, write func([]byte, api.Reading) []byte
 	return append(buf, s.text[s.ends[first]:s.ends[s.End]]...)
 }
 
-// List is the rows of an answer that follow its own Readings. A nil *List is empty.
+// List is the rows of an answer that follow its own Readings, and the silences among its own Gaps. A nil *List is empty.
 type List struct {
-	// WantsText says that AppendText will be called.
+	// WantsText says that AppendText will be called. Only then does the list take silences.
 	WantsText  bool
 	selections []Selection
 	// most counts the rows of the selections, in range or not, and kept all those of their excerpts.
 	most, kept int
+
+	cuts     []Cut
+	silences []cutSilences
+	// keptRuns counts all the runs of those.
+	keptRuns int
 }
 
 // Add appends a selection.
@@ -147,15 +152,15 @@ func (l *List) Most() int {
 	return l.most
 }
 
-// Bytes returns the memory that the list could keep if the ledger dropped all its excerpts.
+// Bytes returns the memory that the list could keep if the ledger dropped all its excerpts and views.
 func (l *List) Bytes() int64 {
 	if l == nil {
 		return 0
 	}
-	return int64(l.kept) * (RowBytes + TextBytes)
+	return int64(l.kept)*(RowBytes+TextBytes) + int64(l.keptRuns)*silenceBytes + int64(len(l.cuts))*cutBytes
 }
 
-// MoveTo appends the rows to an answer's own, and empties the list.
+// MoveTo appends the rows to an answer's own, and takes them off the list.
 func (l *List) MoveTo(a *api.Answer) {
 	if l.Most() == 0 {
 		return
@@ -163,11 +168,17 @@ func (l *List) MoveTo(a *api.Answer) {
 	for _, s := range l.selections {
 		a.Readings = s.AppendReadings(a.Readings)
 	}
-	l.Reset()
+	l.dropRows()
 }
 
 // Reset empties the list, and lets go of its excerpts.
 func (l *List) Reset() {
+	l.dropRows()
+	clear(l.silences)
+	l.cuts, l.silences, l.keptRuns = l.cuts[:0], l.silences[:0], 0
+}
+
+func (l *List) dropRows() {
 	clear(l.selections)
 	l.selections, l.most, l.kept = l.selections[:0], 0, 0
 }

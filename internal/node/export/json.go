@@ -55,9 +55,7 @@ func (p *pieces) answer(a *api.Answer) {
 // entries adds the three lists to the object that is being written.
 func (p *pieces) entries(e *api.Entries) {
 	p.text(`"gaps":[`)
-	for i := 0; i < len(e.Gaps) && p.pass(); i++ {
-		p.buf = append(p.appendGap(p.buf, &e.Gaps[i]), ',')
-	}
+	p.gaps(e.Gaps)
 	p.endList()
 	p.text(`],"pending":[`)
 	for i := 0; i < len(e.Pending) && p.pass(); i++ {
@@ -73,6 +71,26 @@ func (p *pieces) entries(e *api.Entries) {
 	}
 	p.endList()
 	p.text("]")
+}
+
+// gaps adds an answer's own, and the shared ones among them.
+func (p *pieces) gaps(own []api.Gap) {
+	next := 0
+	for silences, cuts := range p.shared.Silences() {
+		buf, text := p.buf, silences.Text(appendGapHead, appendSilenceTail)
+		for i := range cuts {
+			c := &cuts[i]
+			for ; next < int(c.After); next++ {
+				buf = append(p.appendGap(buf, &own[next]), ',')
+			}
+			before, after := text.Around(c.Run)
+			buf = append(append(p.appendSpan(append(buf, before...), c.From, c.To), whySilent...), after...)
+		}
+		p.buf = buf
+	}
+	for ; next < len(own) && p.pass(); next++ {
+		p.buf = append(p.appendGap(p.buf, &own[next]), ',')
+	}
 }
 
 // contents adds what is between the brackets of an object or a list.

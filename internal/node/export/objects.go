@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"math"
+	"slices"
 	"strconv"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 )
 
 // objects writes an answer's JSON objects as json.Marshal would, in a tenth of the time. It keeps the first error.
@@ -80,11 +82,32 @@ func appendPart(buf []byte, p *api.Part) []byte {
 
 func (o *objects) appendGap(buf []byte, g *api.Gap) []byte {
 	if o.why == nil || g.Cause != o.cause || g.Reason != o.reason {
-		o.why = appendString(append(make([]byte, 0, 128), `","cause":`...), string(g.Cause))
-		o.cause, o.reason, o.why = g.Cause, g.Reason, appendString(append(o.why, `,"reason":`...), g.Reason)
+		o.cause, o.reason, o.why = g.Cause, g.Reason, appendWhy(slices.Grow(o.why[:0], 160), g.Cause, g.Reason)
 	}
-	buf = o.appendTime(append(appendPlace(buf, g.Sensor, g.Subregion), `,"from":"`...), g.From)
-	buf = append(o.appendTime(append(buf, `","to":"`...), g.To), o.why...)
+	return o.appendGapTail(append(o.appendSpan(appendGapHead(buf, g), g.From, g.To), o.why...), g)
+}
+
+func appendGapHead(buf []byte, g *api.Gap) []byte {
+	return append(appendPlace(buf, g.Sensor, g.Subregion), `,"from":"`...)
+}
+
+func (o *objects) appendSpan(buf []byte, from, to api.Time) []byte {
+	return o.appendTime(append(o.appendTime(buf, from), `","to":"`...), to)
+}
+
+func appendWhy(buf []byte, cause api.Cause, reason string) []byte {
+	return appendString(append(appendString(append(buf, `","cause":`...), string(cause)), `,"reason":`...), reason)
+}
+
+var whySilent = appendWhy(nil, api.Undetermined, excerpt.ReasonSilent)
+
+// appendSilenceTail adds a comma too. A place on the levee is a number, so it cannot fail.
+func appendSilenceTail(buf []byte, g *api.Gap) []byte {
+	var o objects
+	return append(o.appendGapTail(buf, g), ',')
+}
+
+func (o *objects) appendGapTail(buf []byte, g *api.Gap) []byte {
 	if g.Band != nil {
 		buf = o.appendBand(buf, g.Band)
 	}

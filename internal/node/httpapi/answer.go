@@ -205,8 +205,12 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 	// Take the answer's memory only now. Otherwise every waiting query would hold some.
 	a := emptyAnswer(&q)
 	var held int64
+	crowded := func() bool {
+		entries := shared.Most() + len(shared.Cuts())
+		return entries > mostShared || len(a.Readings)+len(a.Gaps)+entries > limit
+	}
 	check := func() error {
-		if shared.Most() > mostShared || len(a.Readings)+shared.Most()+len(a.Gaps) > limit {
+		if crowded() {
 			shared.MoveTo(a)
 		}
 		bytes, turnOver := footprint(a), c.permit.TurnOver()
@@ -227,6 +231,9 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 	for i := range q.Subregions {
 		if err := pending.AppendPart(i, a, shared, check); err != nil {
 			return nil, err
+		}
+		if crowded() {
+			shared.MoveAllTo(a)
 		}
 	}
 	return a, check()

@@ -145,12 +145,12 @@ func (s *Server) readings(c *call) error {
 	if err := checkWindow(); err != nil {
 		return err
 	}
-	query.Conclude(s.Plan, q.Query, a)
+	query.ConcludeSharing(s.Plan, q.Query, a, shared)
 	status := s.announce(c, &q, a)
 
 	size := sharing.Size(a, shared)
-	if shared.Most() == 0 || size > mostWhole {
-		shared.MoveTo(a)
+	if shared.Most()+len(shared.Cuts()) == 0 || size > mostWhole {
+		shared.MoveAllTo(a)
 		if len(a.Readings) > 2*pieceRows && s.costOf(&q.resolved) >= longCost {
 			return s.writeOnCores(c, status, format, a)
 		}

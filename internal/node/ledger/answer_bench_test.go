@@ -62,7 +62,7 @@ func BenchmarkAnswer(b *testing.B) {
 				for i := range 16 {
 					_ = l.AppendLongPart(a, shared, q, first+i, Standing{Facts: availability.Sound()}, func() error { return nil })
 				}
-				query.Conclude(l.plan, api.Query{Kind: "moisture"}, a)
+				query.ConcludeSharing(l.plan, api.Query{Kind: "moisture"}, a, shared)
 				text, _ = export.SharingFormats["json"].Append(text[:0], a, shared)
 			}
 			b.ReportMetric(float64(len(a.Gaps)), "gaps")

@@ -185,27 +185,6 @@ func (t *partBuilder) listCarried(d report.Digest, taken roster.Time, band api.B
 		Cause: api.Undetermined, Reason: reasonCarried})
 }
 
-// cutCarried takes the slots that are listed with their bands out of the part's silences.
-func (t *partBuilder) cutCarried() {
-	if len(t.carried) == 0 {
-		return
-	}
-	slices.SortFunc(t.carried, func(a, b roster.Slot) int {
-		return cmp.Or(cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Period, b.Period))
-	})
-	var left []silence
-	for _, s := range t.silent {
-		i, _ := slices.BinarySearchFunc(t.carried, s.sensor, func(slot roster.Slot, id roster.SensorID) int { return cmp.Compare(slot.Sensor, id) })
-		for ; i < len(t.carried) && t.carried[i].Sensor == s.sensor; i++ {
-			if p := t.carried[i].Period; s.First <= p && p <= s.Last {
-				left, s.First = append(left, silence{s.sensor, s.placed, run{s.First, p - 1}, s.km}), p+1
-			}
-		}
-		left = append(left, s)
-	}
-	t.silent = slices.DeleteFunc(left, func(s silence) bool { return s.First > s.Last })
-}
-
 // appendCarried is AppendHeard for the slots that were only carried. Their sensors have been out of sight,
 // so they are placed only if they cannot have gone far. The subregion's other unheard slots are shared out among them.
 func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {

@@ -92,7 +92,7 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 			_ = l.AppendLongPart(&with, &shared, q, s, Standing{Facts: availability.Sound()}, func() error { return nil })
 		}
 		sharing += min(1, shared.Most())
-		shared.MoveTo(&with)
+		shared.MoveAllTo(&with)
 		q.Filter = everyone
 		for range 2 {
 			l.AppendPart(&without, q, s, Standing{Facts: availability.Sound()})

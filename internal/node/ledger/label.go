@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	reasonSilent     = "silent: neither the reading nor a digest of it has arrived"
 	reasonWithheld   = "the primary signed for this reading and then left it out of a signed answer"
 	reasonLost       = "primary and backup both signed that it never reached them"
 	reasonUnanswered = "challenge unanswered: primary and backup have not both signed that it never reached them"

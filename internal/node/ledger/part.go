@@ -39,13 +39,13 @@ type partBuilder struct {
 	gaps, withheld int
 	// equivocator is a sensor that gave two versions of a slot in the window.
 	equivocator *roster.SensorID
-	silent      []silence
 	// carried are the slots that are gaps with a band only because their digests were carried.
 	carried []roster.Slot
 	// excused are the silences of retired sensors.
 	excused []silence
-	// order is scratch space for listSilences.
-	order []datedSilence
+	// whole is set if the present chunk is the part's only one.
+	whole bool
+	silentGaps
 	// found is scratch space for the rows of an excerpt.
 	found []excerpt.Row
 	naming
@@ -70,7 +70,7 @@ func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matche
 	t.matches = matches
 	defer func() {
 		*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
-			silent: t.silent[:0], excused: t.excused[:0], order: t.order[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
+			silentGaps: silentGaps{silent: t.silent[:0], runs: t.runs, cuts: t.cuts}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
 		partBuilders.Put(t)
 	}()
 	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
@@ -123,6 +123,7 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	t.places = locator{Ledger: t.ledger}
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
 	next = t.readRows(periods)
+	t.whole = next > periods.Last && periods.First <= max(0, t.ledger.plan.PeriodAt(t.From))
 	periods.Last = next - 1
 	t.readCarried(periods)
 	t.nameCounted(periods)
@@ -330,59 +331,5 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool, kept 
 		}
 		gap.Cause, gap.Reason = t.cause(n, taken)
 		t.answer.Gaps = append(t.answer.Gaps, gap)
-	}
-}
-
-// datedSilence is the time of a silence's first slot, and its place in a list.
-type datedSilence struct {
-	from  api.Time
-	index int
-}
-
-// listSilences makes one gap of each run, and merges them into the part's other gaps, which are in order of time from firstGap on.
-func (t *partBuilder) listSilences(firstGap int) {
-	if t.joinSilences(); len(t.silent) == 0 {
-		return
-	}
-	plan, order := t.ledger.plan, t.order[:0]
-	for i, s := range t.silent {
-		order = append(order, datedSilence{plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: s.First}).Stamp(), i})
-	}
-	slices.SortFunc(order, func(a, b datedSilence) int { return cmp.Or(int(a.from-b.from), a.index-b.index) })
-	others := len(t.answer.Gaps)
-	gaps := slices.Grow(t.answer.Gaps, len(order))[:others+len(order)]
-	for i, next := range slices.Backward(order) {
-		for ; others > firstGap && gaps[others-1].From > next.from; others-- {
-			gaps[others+i] = gaps[others-1]
-		}
-		s := &t.silent[next.index]
-		gaps[others+i] = api.Gap{Sensor: int(s.sensor), Subregion: t.part.Subregion, From: next.from,
-			To: plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: s.Last}).Stamp(), Cause: api.Undetermined, Reason: reasonSilent, KM: s.km}
-		t.part.Silent += int(s.Last-s.First) + 1
-	}
-	t.answer.Gaps, t.order = gaps, order
-}
-
-// joinSilences leaves the runs that are to be listed, each with its place. It joins those that chunks cut in two.
-func (t *partBuilder) joinSilences() {
-	t.silent = slices.DeleteFunc(t.silent, t.unwanted)
-	slices.SortStableFunc(t.silent, bySensor)
-	t.cutCarried()
-	joined, placed := t.silent[:0], true
-	for _, s := range t.silent {
-		if last := len(joined) - 1; last >= 0 && joined[last].sensor == s.sensor && joined[last].Last+1 == s.First {
-			joined[last].Last = s.Last
-		} else {
-			joined, placed = append(joined, s), placed && s.placed
-		}
-	}
-	if t.silent = joined; placed {
-		return
-	}
-	t.ledger.mu.RLock()
-	defer t.ledger.mu.RUnlock()
-	t.places = locator{Ledger: t.ledger}
-	for i := range t.silent {
-		t.places.place(&t.silent[i])
 	}
 }

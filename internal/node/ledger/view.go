@@ -2,11 +2,11 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -47,6 +47,8 @@ type view struct {
 	since, until    roster.Time
 	obstacles       []obstacle
 	silent, excused []silence
+	// listed is silent again, as parts list it.
+	listed excerpt.Silences
 }
 
 func (l *Ledger) viewsOf(s int, kind roster.Kind) *views { return &l.views[s-l.paged.First][kind] }
@@ -93,14 +95,19 @@ func (l *Ledger) slotWindow(from, to roster.Time) slotWindow {
 
 // cut returns the part of a silence that is in the window.
 func (w *slotWindow) cut(s *silence) run {
-	slots, phase := w.periods, w.plan.Phase(s.sensor)
+	return s.within(w.at(int32(w.plan.Phase(s.sensor).Milliseconds())))
+}
+
+// at returns the window's slots of a sensor whose phase is so many milliseconds.
+func (w *slotWindow) at(millis int32) run {
+	slots, phase := w.periods, time.Duration(millis)*time.Millisecond
 	if phase <= w.fromPhase {
 		slots.First++
 	}
 	if phase > w.toPhase {
 		slots.Last--
 	}
-	return s.within(slots)
+	return slots
 }
 
 // appendCut appends the parts of some silences that are in from < time <= to.
@@ -127,12 +134,16 @@ func (t *partBuilder) readSilences(from, to roster.Time) {
 	all := l.viewsOf(s, t.Kind)
 	v := all.covering(&all.silent, l.mu.epoch, from, to, 2*Recent, func(v *view) {
 		v.excused, v.silent = l.excusedSilences(nil, s, t.Kind, v.since, v.until), l.silences(nil, s, t.Kind, v.since, v.until)
-		slices.SortStableFunc(v.silent, bySensor)
 		for i := range v.silent {
 			t.places.place(&v.silent[i])
 		}
+		v.listed.Subregion, v.listed.Runs = s, t.tabulate(nil, v.silent)
 	})
-	t.excused, t.silent = l.appendCut(t.excused, v.excused, from, to), l.appendCut(t.silent, v.silent, from, due)
+	if t.excused = l.appendCut(t.excused, v.excused, from, to); t.whole {
+		t.viewed, t.viewedFrom, t.viewedTo = &v.listed, from, due
+	} else {
+		t.silent = l.appendCut(t.silent, v.silent, from, due)
+	}
 }
 
 // notePlaces has where the sensor of each of an excerpt's notes was last known to be. Each takes a search of

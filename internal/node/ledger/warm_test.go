@@ -32,7 +32,7 @@ func TestWarmingChangesNoAnswer(t *testing.T) {
 			for _, s := range shared.Selections() {
 				texts[i] = s.AppendText(texts[i], func(buf []byte, r api.Reading) []byte { return append(buf, byte(r.Sensor)) })
 			}
-			shared.MoveTo(&answers[i])
+			shared.MoveAllTo(&answers[i])
 			l.Warm(&q, []int{0, 1})
 		}
 		if !reflect.DeepEqual(answers[0], answers[1]) || !reflect.DeepEqual(texts[0], texts[1]) {

@@ -2,9 +2,12 @@ package query
 
 import (
 	"encoding/json"
+	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -39,7 +42,37 @@ func TestTotalsGiveASlotTheBestThatAnyPartMadeOfIt(t *testing.T) {
 			{Sensor: 1, From: 6, To: 6, Missing: true, OutOfRange: true}, {Sensor: 1, From: 6, To: 6, Missing: true, OutOfRange: true},
 		},
 	}
-	if got, want := totals(1, a), (api.Totals{Expected: 18, Delivered: 14, WitnessedOnly: 2, Silent: 2, OutOfRange: 1}); got != want {
+	if got, want := totals(1, a, nil), (api.Totals{Expected: 18, Delivered: 14, WitnessedOnly: 2, Silent: 2, OutOfRange: 1}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestTotalsCountEachSilentSlotOnce(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		var a api.Answer
+		var shared []excerpt.Cut
+		listed, known := map[[2]int]bool{}, map[[2]int]bool{}
+		for range r.IntN(60) {
+			sensor, from, into := r.IntN(30)*64, api.Time(r.IntN(20)), listed
+			to := from + api.Time(r.IntN(6))
+			switch r.IntN(8) {
+			case 0:
+				to, into, a.Gaps = from, known, append(a.Gaps, api.Gap{Sensor: sensor, From: from, To: from, Band: new(api.Band)})
+			case 1:
+				into, a.Counted = known, append(a.Counted, api.Counted{Sensor: sensor, From: from, To: to})
+			case 2, 3, 4:
+				a.Gaps = append(a.Gaps, api.Gap{Sensor: sensor, From: from, To: to})
+			default:
+				shared = append(shared, excerpt.Cut{Sensor: int32(sensor), From: from, To: to})
+			}
+			for at := from; at <= to; at++ {
+				into[[2]int{sensor, int(at)}] = true
+			}
+		}
+		maps.DeleteFunc(listed, func(slot [2]int, _ bool) bool { return known[slot] })
+		if got := totals(1, &a, shared).Silent; got != len(listed) {
+			t.Fatalf("%d silent slots, not %d, in %+v and %+v", got, len(listed), a, shared)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -32,10 +33,10 @@ type slotRun struct {
 }
 
 // totals adds up the parts, and takes off what they have counted more than once.
-func totals(period api.Time, a *api.Answer) (t api.Totals) {
+func totals(period api.Time, a *api.Answer, shared []excerpt.Cut) (t api.Totals) {
 	room := runRooms.Get().(*runRoom)
 	defer runRooms.Put(room)
-	runs := room.runsOf(a)
+	runs, lone := room.runsOf(period, a, shared)
 	// These add up times, which are whole periods, so that no run needs a division.
 	var surplus [fates]int
 	for _, r := range runs {
@@ -49,7 +50,7 @@ func totals(period api.Time, a *api.Answer) (t api.Totals) {
 		}
 		surplus[s] = surplus[s]/int(period) - (upTo - before)
 		if s == silent {
-			t.Silent = upTo - before
+			t.Silent = upTo - before + lone
 		}
 		before = upTo
 	}
@@ -67,12 +68,16 @@ func totals(period api.Time, a *api.Answer) (t api.Totals) {
 type runRoom struct {
 	runs, grouped []slotRun
 	ends          []int32
+	// firsts has each sensor's first silence, and places is a hash table of one more than its index.
+	firsts []firstSilence
+	places []int32
 }
 
 var runRooms = sync.Pool{New: func() any { return new(runRoom) }}
 
 // runsOf returns the slots that may have been counted more than once. Each sensor's are together, in order of time.
-func (room *runRoom) runsOf(a *api.Answer) []slotRun {
+// Most sensors have just one silence, however many parts list it. It only counts the slots of those.
+func (room *runRoom) runsOf(period api.Time, a *api.Answer, shared []excerpt.Cut) (_ []slotRun, lone int) {
 	runs := room.runs[:0]
 	for _, c := range a.Counted {
 		if c.Heard {
@@ -86,18 +91,74 @@ func (room *runRoom) runsOf(a *api.Answer) []slotRun {
 		}
 		runs = append(runs, r)
 	}
-	if slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Band == nil }) {
-		for i := range a.Gaps {
-			g := &a.Gaps[i]
-			r := slotRun{g.Sensor, g.From, g.To, silent}
-			if g.Band != nil {
-				r.fate = banded
-			}
-			runs = append(runs, r)
+	room.runs = runs
+	silences := len(shared)
+	for i := range a.Gaps {
+		if a.Gaps[i].Band == nil {
+			silences++
 		}
 	}
-	room.runs = runs
-	return room.group()
+	if silences > 0 {
+		room.firsts, room.places = room.firsts[:0], append(room.places[:0], make([]int32, 2<<bits.Len(uint(silences)))...)
+		lone = room.addGaps(period, a.Gaps, shared)
+	}
+	return room.group(), lone
+}
+
+// firstSilence is joined by all of its sensor's that touch it. It is crowded if the sensor has any other run.
+type firstSilence struct {
+	from, to api.Time
+	sensor   int32
+	crowded  bool
+}
+
+func (room *runRoom) addGaps(period api.Time, gaps []api.Gap, shared []excerpt.Cut) (lone int) {
+	for i := range shared {
+		room.addSilence(period, shared[i].Sensor, shared[i].From, shared[i].To)
+	}
+	for i := range gaps {
+		if g := &gaps[i]; g.Band == nil {
+			room.addSilence(period, int32(g.Sensor), g.From, g.To)
+		} else {
+			room.runs = append(room.runs, slotRun{g.Sensor, g.From, g.To, banded})
+		}
+	}
+	for _, r := range room.runs {
+		if at := *room.placeOf(int32(r.sensor)); at != 0 {
+			room.firsts[at-1].crowded = true
+		}
+	}
+	var length api.Time
+	for _, f := range room.firsts {
+		if f.crowded {
+			room.runs = append(room.runs, slotRun{int(f.sensor), f.from, f.to, silent})
+		} else {
+			length += f.to - f.from + period
+		}
+	}
+	return int(length / period)
+}
+
+func (room *runRoom) addSilence(period api.Time, sensor int32, from, to api.Time) {
+	at := room.placeOf(sensor)
+	if *at == 0 {
+		room.firsts = append(room.firsts, firstSilence{from: from, to: to, sensor: sensor})
+		*at = int32(len(room.firsts))
+	} else if f := &room.firsts[*at-1]; from <= f.to+period && f.from <= to+period {
+		f.from, f.to = min(f.from, from), max(f.to, to)
+	} else {
+		room.runs = append(room.runs, slotRun{int(sensor), from, to, silent})
+	}
+}
+
+// placeOf returns a sensor's place, or the free one that it would get.
+func (room *runRoom) placeOf(sensor int32) *int32 {
+	last := uint32(len(room.places) - 1)
+	for i := uint32(sensor) * 0x9E3779B9 >> bits.LeadingZeros32(last); ; i = (i + 1) & last {
+		if at := &room.places[i]; *at == 0 || room.firsts[*at-1].sensor == sensor {
+			return at
+		}
+	}
 }
 
 // group deals the runs into buckets by sensor, and sorts only within those. One sort of them all took longer than finding the gaps.

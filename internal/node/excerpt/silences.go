@@ -1,0 +1,139 @@
+package excerpt
+
+import (
+	"iter"
+	"slices"
+	"sync"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// ReasonSilent is that of every gap that is a silence.
+const ReasonSilent = "silent: neither the reading nor a digest of it has arrived"
+
+// About what a Silence keeps in memory with its text, and a Cut.
+const silenceBytes, cutBytes = 128, 32
+
+// Silences is those of one subregion, in order of phase, sensor and time. Once it is in a List, its exported fields never change.
+type Silences struct {
+	Subregion int
+	Runs      []Silence
+	written   sync.Once
+	text      Text
+}
+
+// Silence is a run of one sensor's slots of which nothing is known.
+type Silence struct {
+	// Phase is in milliseconds.
+	Sensor, Phase int32
+	First, Last   roster.Period
+	KM            *float64
+}
+
+// Cut is as much of a Silence as an answer lists.
+type Cut struct {
+	From, To api.Time
+	// Run is its place in the Silences. It follows After of the answer's own Gaps.
+	Sensor, Run, After int32
+}
+
+// Gap returns a cut in full.
+func (s *Silences) Gap(c Cut) api.Gap {
+	return api.Gap{Sensor: int(c.Sensor), Subregion: s.Subregion, From: c.From, To: c.To, Cause: api.Undetermined, Reason: ReasonSilent, KM: s.Runs[c.Run].KM}
+}
+
+// MergeInto puts some cuts among an answer's gaps.
+func (s *Silences) MergeInto(a *api.Answer, cuts []Cut) {
+	own := len(a.Gaps)
+	a.Gaps = slices.Grow(a.Gaps, len(cuts))[:own+len(cuts)]
+	s.merge(a.Gaps, own, cuts)
+}
+
+// merge fills gaps from the end, with some cuts and those of its first few that follow them. It returns how many of those are left.
+func (s *Silences) merge(gaps []api.Gap, own int, cuts []Cut) (left int) {
+	end := len(gaps)
+	for _, c := range slices.Backward(cuts) {
+		end -= copy(gaps[end-(own-int(c.After)):end], gaps[c.After:own]) + 1
+		gaps[end], own = s.Gap(c), int(c.After)
+	}
+	return own
+}
+
+// Text has what stands before and after the times of each run, however it is cut.
+type Text struct {
+	all  []byte
+	ends []int32
+}
+
+// Around returns those of one run.
+func (t *Text) Around(run int32) (before, after []byte) {
+	ends := t.ends[2*run:][:3]
+	return t.all[ends[0]:ends[1]], t.all[ends[1]:ends[2]]
+}
+
+// Text is written once. All callers must give the same functions.
+func (s *Silences) Text(before, after func([]byte, *api.Gap) []byte) *Text {
+	s.written.Do(func() {
+		t, g := Text{make([]byte, 0, 72*len(s.Runs)), make([]int32, 1, 2*len(s.Runs)+1)}, new(api.Gap)
+		for i, r := range s.Runs {
+			*g = s.Gap(Cut{Sensor: r.Sensor, Run: int32(i)})
+			for _, write := range [...]func([]byte, *api.Gap) []byte{before, after} {
+				t.all = write(t.all, g)
+				t.ends = append(t.ends, int32(len(t.all)))
+			}
+		}
+		s.text = t
+	})
+	return &s.text
+}
+
+// cutSilences has a List's cuts up to end, from where the one before it ends.
+type cutSilences struct {
+	*Silences
+	end int
+}
+
+// AddSilences appends some gaps.
+func (l *List) AddSilences(s *Silences, cuts []Cut) {
+	l.cuts = append(l.cuts, cuts...)
+	l.silences, l.keptRuns = append(l.silences, cutSilences{s, len(l.cuts)}), l.keptRuns+len(s.Runs)
+}
+
+// Cuts returns all the list's gaps, in order.
+func (l *List) Cuts() []Cut {
+	if l == nil {
+		return nil
+	}
+	return l.cuts
+}
+
+// Silences yields the same, as they were added.
+func (l *List) Silences() iter.Seq2[*Silences, []Cut] {
+	return func(yield func(*Silences, []Cut) bool) {
+		for i, first := 0, 0; l != nil && i < len(l.silences); i++ {
+			s := l.silences[i]
+			if !yield(s.Silences, l.cuts[first:s.end]) {
+				return
+			}
+			first = s.end
+		}
+	}
+}
+
+// MoveAllTo is MoveTo for the gaps too. The answer must have no part half made.
+func (l *List) MoveAllTo(a *api.Answer) {
+	if l.MoveTo(a); len(l.Cuts()) == 0 {
+		return
+	}
+	own := len(a.Gaps)
+	a.Gaps = slices.Grow(a.Gaps, len(l.cuts))[:own+len(l.cuts)]
+	for i, s := range slices.Backward(l.silences) {
+		first := 0
+		if i > 0 {
+			first = l.silences[i-1].end
+		}
+		own = s.merge(a.Gaps[:own+s.end], own, l.cuts[first:s.end])
+	}
+	l.Reset()
+}
