@@ -1,8 +1,6 @@
 package control
 
 import (
-	"runtime"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/node/control/view"
@@ -129,9 +127,6 @@ func (t *PendingQuery) standing(i int) ledger.Standing {
 // shared and between are as for the ledger's AppendLongPart.
 func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, between func() error) error {
 	s := t.query.Subregions[i]
-	if shared != nil && i%ledger.WarmParts == 0 {
-		t.warm(i, min(i+ledger.WarmParts, len(t.parts)))
-	}
 	if t.query.CountUpTo == 0 {
 		return t.node.ledger.AppendLongPart(a, shared, t.query, s, t.standing(i), between)
 	}
@@ -145,14 +140,14 @@ func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, be
 	return err
 }
 
-// warm is the ledger's Warm for some of the parts. It loads their standings too, which another core has written.
-func (t *PendingQuery) warm(first, end int) {
-	var sum roster.Time
-	for _, p := range t.parts[first:end] {
-		sum += p.Facts.Expired + p.Overdue
+// AppendParts is AppendPart for one or more, from the i-th on. It returns the next.
+func (t *PendingQuery) AppendParts(i int, a *api.Answer, shared *excerpt.List, between func() error) (next int, _ error) {
+	if t.query.CountUpTo == 0 {
+		if added := t.node.ledger.AppendRecent(a, shared, &t.query, t.query.Subregions[i:], func(n int, s *ledger.Standing) { *s = t.standing(i + n) }); added > 0 {
+			return i + added, between()
+		}
 	}
-	runtime.KeepAlive(sum)
-	t.node.ledger.Warm(&t.query, t.query.Subregions[first:end])
+	return i + 1, t.AppendPart(i, a, shared, between)
 }
 
 // AppendRows is the ledger's, for a query of one subregion. It vouches for nothing.

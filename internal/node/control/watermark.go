@@ -26,8 +26,6 @@ func (n *Node) WatermarkFor(now roster.Time, q *query.Query) roster.Time {
 	for _, s := range q.Subregions {
 		limit = min(limit, n.auditor.Audited(n.layout.subregion(s).view))
 	}
-	for _, s := range q.Subregions {
-		limit = n.ledger.AccountedFor(*q, s, limit)
-	}
+	limit = n.ledger.AccountedFor(q, limit, q.Subregions...)
 	return max(q.Watermark, limit-limit%roster.Time(time.Millisecond))
 }

@@ -18,6 +18,9 @@ type objects struct {
 	cause  api.Cause
 	reason string
 	why    []byte
+	// The last gap's band is kept likewise.
+	band     api.Band
+	bandText []byte
 	// minutes has the text of a time in each of the last few, since an answer's gaps begin and end in few of them.
 	minutes [16]struct {
 		began api.Time
@@ -109,7 +112,10 @@ func appendSilenceTail(buf []byte, g *api.Gap) []byte {
 
 func (o *objects) appendGapTail(buf []byte, g *api.Gap) []byte {
 	if g.Band != nil {
-		buf = o.appendBand(buf, g.Band)
+		if o.bandText == nil || *g.Band != o.band {
+			o.band, o.bandText = *g.Band, o.appendBand(slices.Grow(o.bandText[:0], 32), g.Band)
+		}
+		buf = append(buf, o.bandText...)
 	}
 	buf = appendInt(append(o.appendOptional(buf, `,"km":`, g.KM), `,"witnesses":`...), g.Witnesses)
 	if g.Recovered {

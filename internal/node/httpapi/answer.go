@@ -228,8 +228,9 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 		}
 		return c.permit.Yield(c.Context())
 	}
-	for i := range q.Subregions {
-		if err := pending.AppendPart(i, a, shared, check); err != nil {
+	for i := 0; i < len(q.Subregions); {
+		var err error
+		if i, err = pending.AppendParts(i, a, shared, check); err != nil {
 			return nil, err
 		}
 		if crowded() {

@@ -9,19 +9,28 @@ import (
 )
 
 // AccountedFor returns how far, up to limit, the query's watermark can move forward in
-// subregion s before AppendPart would list another gap.
+// some subregions before AppendPart would list another gap.
 //
 // Soundness does not depend on it: whatever the watermark, AppendPart lists every gap up to
 // it.
-func (l *Ledger) AccountedFor(q query.Query, s int, limit roster.Time) roster.Time {
+func (l *Ledger) AccountedFor(q *query.Query, limit roster.Time, subregions ...int) roster.Time {
+	for some := range slices.Chunk(subregions, warmParts) {
+		l.mu.RLock()
+		for _, s := range some {
+			limit = l.accountedFor(q, s, limit)
+		}
+		l.mu.RUnlock()
+	}
+	return limit
+}
+
+func (l *Ledger) accountedFor(q *query.Query, s int, limit roster.Time) roster.Time {
 	// Slots before the window count too. Otherwise a window of a few seconds
 	// could be complete up to its first slot while no sensor is heard at all.
 	from, to := q.Watermark, min(limit, q.To)
 	if from >= to {
 		return limit
 	}
-	l.mu.RLock()
-	defer l.mu.RUnlock()
 	first, period := to+1, roster.Time(l.plan.Period)
 	for _, o := range l.obstacles(s, q.Kind, from, to) {
 		if o.first >= first {

@@ -66,7 +66,7 @@ func TestTheWatermarkStopsJustBeforeTheNextGap(t *testing.T) {
 			l.AppendPart(a, at, 1, Standing{Facts: availability.Sound()})
 			return len(a.Gaps) + a.Subregions[0].Silent
 		}
-		moved := l.AccountedFor(q, 1, now)
+		moved := l.AccountedFor(&q, now, 1)
 		if moved < q.Watermark || moved > now || missing(moved) != missing(q.Watermark) {
 			t.Fatalf("moving from %v to %v adds a gap, or is out of bounds", q.Watermark, moved)
 		}
@@ -90,7 +90,7 @@ func BenchmarkWatermark(b *testing.B) {
 	for b.Loop() {
 		limit := now
 		for first, i := r.IntN(184), 0; i < 16; i++ {
-			limit = l.AccountedFor(q, first+i, limit)
+			limit = l.AccountedFor(&q, limit, first+i)
 		}
 	}
 }

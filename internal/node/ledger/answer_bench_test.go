@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
@@ -50,22 +49,17 @@ func BenchmarkAnswer(b *testing.B) {
 			now := l.plan.PeriodStart(30).Add(-7 * time.Second)
 			q := query.Query{Values: roster.Range{Min: c.above + 1, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now}
 			a, shared, text := new(api.Answer), &excerpt.List{WantsText: true}, []byte(nil)
+			all := api.Span(0, 199)
 			for b.Loop() {
-				first, limit := r.IntN(184), now
-				q.Watermark = now.Add(-l.plan.Lag)
-				for i := range 16 {
-					limit = l.AccountedFor(q, first+i, limit)
-				}
-				q.Watermark = max(q.Watermark, limit)
+				q.Subregions, q.Watermark = all[r.IntN(184):][:16], now.Add(-l.plan.Lag)
+				q.Watermark = max(q.Watermark, l.AccountedFor(&q, now, q.Subregions...))
 				q.EmptyAnswerIn(a)
 				shared.Reset()
-				for i := range 16 {
-					_ = l.AppendLongPart(a, shared, q, first+i, Standing{Facts: availability.Sound()}, func() error { return nil })
-				}
+				appendAll(l, a, shared, q)
 				query.ConcludeSharing(l.plan, api.Query{Kind: "moisture"}, a, shared)
 				text, _ = export.SharingFormats["json"].Append(text[:0], a, shared)
 			}
-			b.ReportMetric(float64(len(a.Gaps)), "gaps")
+			b.ReportMetric(float64(len(a.Gaps)+len(shared.Cuts())), "gaps")
 			b.ReportMetric(float64(len(text)), "bytes")
 		})
 	}

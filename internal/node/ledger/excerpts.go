@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
@@ -108,7 +108,7 @@ func (l *Ledger) keepText(sh *shelf, place int, e *blockExcerpt) {
 }
 
 func (l *Ledger) shelfOf(s int, period roster.Period) *shelf {
-	return &l.subregion(s).shelves[period/blockPeriods%shelvedBlocks]
+	return &l.subregion(s).shelves[ringPlace(period)]
 }
 
 // bandsOf returns the values of the bands that a query touches, and their place on a shelf.
@@ -148,48 +148,114 @@ func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
 	sh.filled = left
 }
 
+// shelving is what a query needs of the shelves. It is the same for all its parts.
+type shelving struct {
+	// known is set once the next five are.
+	known, usable, tallied bool
+	// newest is the last block that may be shelved.
+	newest roster.Period
+	values roster.Range
+	place  int
+	// These go by a block's place in the ring. found are the excerpts that hasExcerpts has just seen.
+	spans [shelvedBlocks]blockSpan
+	found [shelvedBlocks]*blockExcerpt
+}
+
+// blockSpan is where a query's window lies in some periods of a block.
+type blockSpan struct {
+	// Those end just before end, which is 0 until the rest is known.
+	first, end          roster.Period
+	from, accounted, to mark
+}
+
+// mark is a time in a block.
+type mark struct {
+	// millis is since the block began, or -1. pages have ended by then, and within is since the next one began, or -1.
+	millis, pages, within int32
+}
+
+func (t *partBuilder) shelves() *shelving {
+	sh, plan := &t.shelving, t.ledger.plan
+	if sh.known {
+		return sh
+	}
+	sh.known, sh.tallied = true, t.usesTallies()
+	// Counting most of the rows, but not all, is quicker in the pages.
+	if t.matches != nil && !sh.tallied && t.Values.Overlaps(plan.Scales[t.Kind].Normal) || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
+		return sh
+	}
+	sh.usable, sh.newest = true, max(0, plan.PeriodAt(t.Watermark))/blockPeriods+1
+	if sh.values, sh.place = t.ledger.bandsOf(&t.Query); sh.tallied {
+		sh.values, sh.place = noValues, int(roster.Kinds)*shelfPlaces+int(t.Kind)
+	}
+	return sh
+}
+
+// mayBeShelved reports whether the query can use an excerpt from a period on.
+func (t *partBuilder) mayBeShelved(period roster.Period) bool {
+	sh, block := t.shelves(), period/blockPeriods
+	return sh.usable && block <= sh.newest && block > sh.newest-shelvedBlocks && block*blockPeriods >= t.ledger.floor &&
+		(!sh.tallied || period >= t.ledger.firstRecent(t.Watermark))
+}
+
+// inBlock returns those of some periods that are in the first one's block.
+func inBlock(periods run) run {
+	return run{periods.First, min(periods.Last, periods.First/blockPeriods*blockPeriods+blockPeriods-1)}
+}
+
+func ringPlace(period roster.Period) uint64 { return uint64(period) / blockPeriods % shelvedBlocks }
+
+// hasExcerpts reports whether readExcerpts will read all of some periods, if it follows under the same hold of the lock.
+func (t *partBuilder) hasExcerpts(periods run) bool {
+	for ; !periods.empty(); periods.First = inBlock(periods).Last + 1 {
+		if !t.mayBeShelved(periods.First) {
+			return false
+		}
+		e := t.shelved(inBlock(periods))
+		if t.shelving.found[ringPlace(periods.First)] = e; e == nil { // another reader may take its place on the shelf
+			return false
+		}
+	}
+	return true
+}
+
+// shelved returns the excerpt that has some periods of a block, or nil.
+func (t *partBuilder) shelved(periods run) *blockExcerpt {
+	e := t.ledger.shelfOf(t.part.Subregion, periods.First).places[t.shelving.place].Load()
+	if e == nil || e.first != periods.First/blockPeriods*blockPeriods || e.last < periods.Last || e.values != t.shelving.values {
+		return nil
+	}
+	return e
+}
+
 // readExcerpts does what readPage would for the periods from the first on, for as
 // long as they have excerpts. It returns the period after those.
 func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
-	next = periods.First
-	// Counting most of the rows, but not all, is quicker in the pages.
-	tallied := t.usesTallies()
-	if t.matches != nil && !tallied && t.Values.Overlaps(t.ledger.plan.Scales[t.Kind].Normal) || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
-		return next
-	}
-	plan := t.ledger.plan
-	newest := max(0, plan.PeriodAt(t.Watermark))/blockPeriods + 1
-	values, place := t.ledger.bandsOf(&t.Query)
-	if tallied {
-		values, place = noValues, int(roster.Kinds)*shelfPlaces+int(t.Kind)
-	}
-	for next <= periods.Last {
-		block := next / blockPeriods
-		first := block * blockPeriods
-		if block > newest || block <= newest-shelvedBlocks || first < t.ledger.floor || tallied && next < t.ledger.firstRecent(t.Watermark) {
-			break
-		}
-		sh := t.ledger.shelfOf(t.part.Subregion, first)
-		e, last := sh.places[place].Load(), min(periods.Last, first+blockPeriods-1)
-		if tallied && (next > first || last < first+blockPeriods-1 || !t.countsAll(run{next, last})) {
-			next = t.readPages(run{next, last})
+	for next = periods.First; next <= periods.Last && t.mayBeShelved(next); {
+		wanted, some, first := &t.shelving, inBlock(run{next, periods.Last}), next/blockPeriods*blockPeriods
+		if wanted.tallied && (some.Last-some.First < blockPeriods-1 || !t.countsAll(some)) {
+			next = t.readPages(some)
 			continue
 		}
-		if e == nil || e.first != first || e.last < last || e.values != values {
-			e = t.makeExcerpt(first, max(last, min(first+blockPeriods-1, plan.PeriodAt(t.Watermark))), values)
+		e, sh := wanted.found[ringPlace(next)], t.ledger.shelfOf(t.part.Subregion, first)
+		if e == nil {
+			e = t.shelved(some)
+		}
+		if e == nil {
+			e = t.makeExcerpt(first, max(some.Last, min(first+blockPeriods-1, t.ledger.plan.PeriodAt(t.Watermark))), wanted.values)
 			if e == nil {
 				break
 			}
-			t.ledger.shelve(sh, place, e)
+			t.ledger.shelve(sh, wanted.place, e)
 		}
 		if t.shared != nil && t.shared.WantsText && !e.KeepsText.Load() && t.ledger.hasRoomFor(len(e.Rows)) {
-			t.ledger.keepText(sh, place, e)
+			t.ledger.keepText(sh, wanted.place, e)
 		}
-		if tallied {
+		if wanted.tallied {
 			t.matches.Add(e.tally)
 		}
-		t.readExcerpt(e, run{next, last})
-		next = last + 1
+		t.readExcerpt(e, some)
+		next = some.Last + 1
 	}
 	return next
 }
@@ -233,13 +299,11 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	if !e.used.Load() { // a store would take the line from every other core's cache
 		e.used.Store(true)
 	}
-	plan := t.ledger.plan
-	start := plan.PeriodStart(e.first)
-	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
-	if accounted := min(to, t.Watermark); from < accounted {
-		t.part.Delivered += t.rowsUpTo(e, start, accounted) - t.rowsUpTo(e, start, from)
+	plan, span := t.ledger.plan, t.spanOf(periods)
+	if span.from.millis < span.accounted.millis {
+		t.part.Delivered += t.rowsUpTo(e, span.accounted) - t.rowsUpTo(e, span.from)
 	}
-	chosen := excerpt.Selection{Excerpt: &e.Excerpt, First: e.upTo(from.Sub(start)), End: e.upTo(to.Sub(start)), Values: t.Values}
+	chosen := excerpt.Selection{Excerpt: &e.Excerpt, First: e.upTo(span.from), End: e.upTo(span.to), Values: t.Values}
 	if t.Values == e.values {
 		chosen.Values = roster.AllValues // so that no row need be looked at
 	}
@@ -262,25 +326,41 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	}
 }
 
-// rowsUpTo counts all the block's rows that were taken at or before limit.
-func (t *partBuilder) rowsUpTo(e *blockExcerpt, start, limit roster.Time) int {
-	period := t.ledger.plan.Period
-	whole := min(blockPeriods, (limit+1).Sub(start)/period)
-	start = start.Add(whole * period)
-	if whole == blockPeriods || limit < start {
-		return int(e.before[whole])
+func (t *partBuilder) spanOf(periods run) *blockSpan {
+	span := &t.shelving.spans[ringPlace(periods.First)]
+	if span.first == periods.First && span.end == periods.Last+1 {
+		return span
 	}
-	return int(e.before[whole]) + t.upTo(e.rows[whole], start, limit)
+	plan := t.ledger.plan
+	start, period := plan.PeriodStart(periods.First/blockPeriods*blockPeriods), int32(plan.Period.Milliseconds())
+	markOf := func(at roster.Time) mark {
+		if at < start {
+			return mark{-1, 0, -1}
+		}
+		millis := int32(min(at.Sub(start), blockPeriods*plan.Period).Milliseconds())
+		return mark{millis, (millis + 1) / period, (millis+1)%period - 1}
+	}
+	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
+	*span = blockSpan{periods.First, periods.Last + 1, markOf(from), markOf(min(to, t.Watermark)), markOf(to)}
+	return span
 }
 
-// upTo counts the excerpt's rows that were taken at most so long after the block began.
-func (e *blockExcerpt) upTo(since time.Duration) int32 {
-	if since < 0 {
+// rowsUpTo counts all the block's rows that were taken at or before a mark.
+func (t *partBuilder) rowsUpTo(e *blockExcerpt, m mark) int {
+	if m.pages == blockPeriods || m.within < 0 {
+		return int(e.before[m.pages])
+	}
+	return int(e.before[m.pages]) + t.upToMillis(e.rows[m.pages], int64(m.within))
+}
+
+// upTo counts the excerpt's rows that were taken at or before a mark.
+func (e *blockExcerpt) upTo(m mark) int32 {
+	rs := e.Rows
+	switch {
+	case m.millis < 0 || len(rs) == 0:
 		return 0
+	case m.pages == blockPeriods || rs[len(rs)-1].Millis <= m.millis:
+		return int32(len(rs))
 	}
-	millis, end := int32(since.Milliseconds()), len(e.Rows)
-	if end > 0 && e.Rows[end-1].Millis > millis {
-		end, _ = slices.BinarySearchFunc(e.Rows, millis+1, func(r excerpt.Row, millis int32) int { return int(r.Millis - millis) })
-	}
-	return int32(end)
+	return int32(sort.Search(len(rs), func(i int) bool { return rs[i].Millis > m.millis }))
 }

@@ -73,7 +73,7 @@ func TestTheWatermarkIsHeldOnlyByWantedGapsBetweenItAndTheWindowsEnd(t *testing.
 	for _, tc := range []struct{ watermark, to, want roster.Time }{{a.plan.Start, limit, gap - 1}, {a.plan.Start, gap, gap - 1}, {a.plan.Start, gap - 1, limit}, {gap, limit, limit}} {
 		q := query.Query{Kind: a.plan.Kind(a.id), Values: roster.AllValues, To: tc.to, Watermark: tc.watermark,
 			Filter: query.Filter{Sensors: api.SensorSet{{int(a.id), int(a.id)}}}}
-		if got := a.AccountedFor(q, 2, limit); got != tc.want {
+		if got := a.AccountedFor(&q, limit, 2); got != tc.want {
 			t.Errorf("%+v: it moves to %v", tc, got)
 		}
 	}

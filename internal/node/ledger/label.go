@@ -50,7 +50,7 @@ func (t *partBuilder) label() (api.Label, string) {
 	case reason != availability.Available:
 		return api.Unavailable, t.Facts.Explain(reason, t.part.Subregion)
 	case t.withheld > 0:
-		return api.Suspect, fmt.Sprintf("storage %d withheld %s that it had signed for", t.part.Subregion, count(t.withheld, "reading"))
+		return api.Suspect, fmt.Sprintf("storage %d withheld %s that it had signed for", t.part.Subregion, appendCount(nil, t.withheld, "reading"))
 	case t.equivocator != nil:
 		return api.Suspect, fmt.Sprintf("sensor %d gave two versions of one reading", *t.equivocator)
 	case doubt != nil:
@@ -65,18 +65,22 @@ func (t *partBuilder) label() (api.Label, string) {
 
 func (t *partBuilder) gapsInWords() string {
 	const never, nothing = " that may be in range never arrived", "nothing is known of "
-	switch {
-	case t.gaps == 0:
-		return nothing + count(t.part.Silent, "slot")
-	case t.part.Silent == 0:
-		return count(t.gaps, "witnessed reading") + never
+	text := make([]byte, 0, 128)
+	if t.gaps > 0 {
+		text = append(appendCount(text, t.gaps, "witnessed reading"), never...)
 	}
-	return count(t.gaps, "witnessed reading") + never + ", and " + nothing + count(t.part.Silent, "slot")
+	if t.gaps > 0 && t.part.Silent > 0 {
+		text = append(text, ", and "...)
+	}
+	if t.part.Silent > 0 {
+		text = appendCount(append(text, nothing...), t.part.Silent, "slot")
+	}
+	return string(text)
 }
 
-func count(n int, thing string) string {
-	if n == 1 {
-		return "1 " + thing
+func appendCount(text []byte, n int, thing string) []byte {
+	if text = append(append(strconv.AppendInt(text, int64(n), 10), ' '), thing...); n == 1 {
+		return text
 	}
-	return strconv.Itoa(n) + " " + thing + "s"
+	return append(text, 's')
 }

@@ -34,11 +34,9 @@ type partBuilder struct {
 	rowsOnly bool
 	ahead    prefetcher
 
-	// gaps and withheld count the missing and the withheld readings that may be in range, up
-	// to the watermark. Silent slots are counted in part.
-	gaps, withheld int
-	// equivocator is a sensor that gave two versions of a slot in the window.
-	equivocator *roster.SensorID
+	shelving shelving
+
+	findings
 	// carried are the slots that are gaps with a band only because their digests were carried.
 	carried []roster.Slot
 	// excused are the silences of retired sensors.
@@ -49,6 +47,17 @@ type partBuilder struct {
 	// found is scratch space for the rows of an excerpt.
 	found []excerpt.Row
 	naming
+}
+
+// findings are one part's.
+type findings struct {
+	// Its entries begin at these in the answer's lists.
+	firstGap, firstPending int
+	// gaps and withheld count the missing and the withheld readings that may be in range, up
+	// to the watermark. Silent slots are counted in part.
+	gaps, withheld int
+	// equivocator is a sensor that gave two versions of a slot in the window.
+	equivocator *roster.SensorID
 }
 
 // AppendPart adds subregion s, which the ledger must own, to an answer.
@@ -66,16 +75,10 @@ func (l *Ledger) AppendLongPart(a *api.Answer, shared *excerpt.List, q query.Que
 }
 
 func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matches, q query.Query, s int, standing Standing, between func() error) error {
-	t := partBuilders.Get().(*partBuilder)
-	t.matches = matches
-	defer func() {
-		*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
-			silentGaps: silentGaps{silent: t.silent[:0], runs: t.runs, cuts: t.cuts}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
-		partBuilders.Put(t)
-	}()
-	t.ledger, t.Query, t.Standing, t.answer, t.shared, t.part.Subregion = l, q, standing, a, shared, s
-	t.bordering = slices.Contains(q.Bordering, s)
-	firstGap, firstPending := len(a.Gaps), len(a.Pending)
+	t := l.takeBuilder(a, shared, &q)
+	defer t.putBack()
+	t.matches, t.Standing = matches, standing
+	t.begin(s)
 	last := l.lastPeriod(&q)
 	for first := max(0, l.plan.PeriodAt(q.From)); first <= last; {
 		first = t.readChunk(run{first, last})
@@ -83,25 +86,57 @@ func (l *Ledger) appendPart(a *api.Answer, shared *excerpt.List, matches *Matche
 			return err
 		}
 	}
+	t.finish()
+	return nil
+}
+
+func (l *Ledger) takeBuilder(a *api.Answer, shared *excerpt.List, q *query.Query) *partBuilder {
+	t := partBuilders.Get().(*partBuilder)
+	t.ledger, t.Query, t.answer, t.shared = l, *q, a, shared
+	return t
+}
+
+func (t *partBuilder) putBack() {
+	*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
+		silentGaps: silentGaps{silent: t.silent[:0], runs: t.runs, cuts: t.cuts}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
+	partBuilders.Put(t)
+}
+
+// begin sets out on a part. Only one that was whole, and not bordering, may have come before.
+func (t *partBuilder) begin(s int) {
+	t.part, t.findings = api.Part{Subregion: s}, findings{firstGap: len(t.answer.Gaps), firstPending: len(t.answer.Pending)}
+	t.carried, t.excused, t.named, t.open, t.viewed = t.carried[:0], t.excused[:0], t.named[:0], t.open[:0], nil
+	t.bordering = slices.Contains(t.Bordering, s)
+}
+
+// finish adds the part to the answer. It takes the lock only if the part is bordering, or was not whole.
+func (t *partBuilder) finish() {
+	a := t.answer
 	t.nameHeard()
 	a.Counted = append(a.Counted, t.named...)
-	slices.SortStableFunc(a.Gaps[firstGap:], func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
-	t.listSilences(firstGap)
+	for i := t.firstGap + 1; i < len(a.Gaps); i++ {
+		if a.Gaps[i-1].From > a.Gaps[i].From {
+			slices.SortStableFunc(a.Gaps[t.firstGap:], func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
+		}
+	}
+	t.listSilences(t.firstGap)
 	t.part.Retired = t.countExcused()
-	if pending := a.Pending[firstPending:]; len(pending) > 1 {
+	if pending := a.Pending[t.firstPending:]; len(pending) > 1 {
 		slices.SortStableFunc(pending, func(a, b api.Pending) int {
 			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Sensor, b.Sensor))
 		})
 	}
 	t.part.Expected = t.part.Delivered + t.part.WitnessedOnly + t.part.Silent
 	t.part.Label, t.part.Reason = t.label()
-	t.part.Started = query.StartedAfter(l.plan, s, t.From)
+	t.part.Started = query.StartedAfter(t.ledger.plan, t.part.Subregion, t.From)
 	a.Subregions = append(a.Subregions, t.part)
 	a.Label = t.part.Label.Worse(a.Label)
-	return nil
 }
 
 func (t *partBuilder) countExcused() int {
+	if len(t.excused) == 0 {
+		return 0
+	}
 	t.excused = slices.DeleteFunc(t.excused, t.unwanted)
 	slices.SortFunc(t.excused, bySensor)
 	return len(slices.CompactFunc(t.excused, func(a, b silence) bool { return a.sensor == b.sensor }))
@@ -121,6 +156,10 @@ func (t *partBuilder) readChunk(periods run) (next roster.Period) {
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	t.places = locator{Ledger: t.ledger}
+	return t.readLocked(periods)
+}
+
+func (t *partBuilder) readLocked(periods run) (next roster.Period) {
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
 	next = t.readRows(periods)
 	t.whole = next > periods.Last && periods.First <= max(0, t.ledger.plan.PeriodAt(t.From))
@@ -175,8 +214,12 @@ func (t *partBuilder) upTo(rs rows, start, limit roster.Time) int {
 	case limit.Sub(start) >= t.ledger.plan.Period:
 		return len(rs)
 	}
+	return t.upToMillis(rs, limit.Sub(start).Milliseconds())
+}
+
+// upToMillis is upTo for a time within the page's period.
+func (t *partBuilder) upToMillis(rs rows, millis int64) int {
 	// Phases are spread evenly, so a guess is within a few rows, where halving would miss the processor's cache several times.
-	millis := limit.Sub(start).Milliseconds()
 	i := int(millis * int64(len(rs)) / t.ledger.plan.Period.Milliseconds())
 	for i > 0 && rs[i-1].key().millis() > millis {
 		i--

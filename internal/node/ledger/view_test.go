@@ -85,7 +85,7 @@ func TestViewsChangeNoSilence(t *testing.T) {
 			if step%2 == 0 {
 				l.obstacles(s, kind, 0, l.plan.PeriodStart(periods))
 			}
-			if got := l.AccountedFor(q, s, to); got != accounted {
+			if got := l.AccountedFor(&q, to, s); got != accounted {
 				t.Fatalf("seed %d, step %d: accounted for up to %v by the view, and %v without", seed, step, got, accounted)
 			}
 			part := partBuilder{ledger: l, places: locator{Ledger: l}, Query: query.Query{Kind: kind, Watermark: to}, Standing: Standing{Facts: availability.Sound()}}

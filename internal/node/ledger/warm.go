@@ -9,26 +9,24 @@ import (
 )
 
 // Most of a part's time goes on loads that miss the processor's cache, each of which needs the one before it:
-// the shelf, then its excerpt, then a row. Warm takes each of those steps for many excerpts in one short
+// the shelf, then its excerpt, then a row. warm takes each of those steps for many excerpts in one short
 // loop, so that their misses overlap. See journal/path-of-an-answer.md.
 
-// WarmParts is how many parts' excerpts stay in a core's cache until they are read.
-const WarmParts = 16
+// warmParts is how many parts' excerpts stay in a core's cache until they are read.
+const warmParts = 16
 
 // warmBlocks is how many of a window's last blocks are loaded.
 const warmBlocks = 3
 
-// Warm loads what the query's parts for some subregions are about to read. It changes nothing.
-func (l *Ledger) Warm(q *query.Query, subregions []int) {
+// warm loads what the query's parts for some subregions are about to read. It changes nothing. The caller holds the lock.
+func (l *Ledger) warm(q *query.Query, subregions []int) {
 	if !q.Filter.IsZero() || q.Values.Min > q.Values.Max {
 		return
 	}
 	_, place := l.bandsOf(q)
 	last := max(0, l.lastPeriod(q)) / blockPeriods
 	first := max(0, l.plan.PeriodAt(q.From)/blockPeriods, last-warmBlocks+1)
-	excerpts, sum := make([]*blockExcerpt, 0, WarmParts*warmBlocks), 0
-	l.mu.RLock()
-	defer l.mu.RUnlock()
+	excerpts, sum := make([]*blockExcerpt, 0, warmParts*warmBlocks), 0
 	for _, s := range subregions {
 		for block := first; block <= last; block++ {
 			excerpts = append(excerpts, l.shelfOf(s, block*blockPeriods).places[place].Load())

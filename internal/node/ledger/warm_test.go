@@ -33,7 +33,7 @@ func TestWarmingChangesNoAnswer(t *testing.T) {
 				texts[i] = s.AppendText(texts[i], func(buf []byte, r api.Reading) []byte { return append(buf, byte(r.Sensor)) })
 			}
 			shared.MoveAllTo(&answers[i])
-			l.Warm(&q, []int{0, 1})
+			l.warm(&q, []int{0, 1})
 		}
 		if !reflect.DeepEqual(answers[0], answers[1]) || !reflect.DeepEqual(texts[0], texts[1]) {
 			t.Fatalf("%+v has another answer once it is warm", q)
