@@ -106,6 +106,33 @@ func shareOf(bytes int32) float64 {
 	return float64(bytes) * float64(transceiver.ByteTime) / float64(budgetWindow)
 }
 
+// backdate brings the meter up to a total, by spreading what it lacks evenly over its slices from before a time, of which it knows nothing.
+func (m *meter) backdate(now, before roster.Time, total int32) {
+	m.advance(now)
+	size := int64(len(m.bytes))
+	first, end := max(0, m.newest-size+1), min(m.newest, int64(before)/int64(budgetSlice))
+	for slice := first; slice < end; slice++ {
+		m.total -= m.bytes[slice%size]
+	}
+	for slice := first; slice < end; slice++ {
+		m.bytes[slice%size] = max(0, total-m.total) / int32(end-slice)
+		m.total += m.bytes[slice%size]
+	}
+}
+
+// recallBudget takes the radio's own count. A reboot empties the meter, and not that. A relay that went by the meter alone would
+// attract reports until its radio fell silent, for alarming readings and link acks too.
+func (r *Router) recallBudget(now roster.Time, used uint8) {
+	const estimateErrs = 0.03 // of the budget
+	if used == 0 || now.Sub(r.switchedOn) > budgetWindow {
+		return
+	}
+	share := float64(used) / 255 * r.plan.TransmitBudget
+	if r.rebooted = r.rebooted || share > r.meter.share(now)+estimateErrs*r.plan.TransmitBudget; r.rebooted {
+		r.meter.backdate(now, r.switchedOn, int32(share/shareOf(1)))
+	}
+}
+
 // The radio reports the airtime of each unicast. These estimate the rest.
 
 func (r *Router) chargeBroadcast(now roster.Time, payload []byte) {

@@ -68,6 +68,8 @@ type Router struct {
 	courseDue roster.Time
 	// switchedOn is when the sensor began to listen.
 	switchedOn roster.Time
+	// rebooted says that its radio has told of sendings from before that.
+	rebooted bool
 	// receiptsUntil is a period after the last receipt came by.
 	receiptsUntil roster.Time
 	// longWayUntil counts the answers that have come the long way: see OnLongWay.
@@ -177,6 +179,7 @@ func (r *Router) Hear(now roster.Time, f transceiver.Frame) {
 // Sent takes the outcome of a unicast.
 func (r *Router) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	r.meter.charge(now, int(f.Airtime/transceiver.ByteTime))
+	r.recallBudget(now, f.Used)
 	if f.Brief {
 		r.urgentMeter.charge(now, int(f.Airtime/transceiver.ByteTime))
 	}

@@ -88,6 +88,8 @@ type levee struct {
 	stores []*store
 	fates  map[roster.Slot]*fate
 	now    roster.Time
+	// boot starts every sensor afresh.
+	boot func()
 	// logged, if set, sees each report that a storage node takes.
 	logged func(node int, r *report.Report, witnessed []report.Claim)
 }
@@ -127,14 +129,17 @@ func newLevee(t testing.TB, s setup) *levee {
 		l.stores = append(l.stores, &store{gateway: gateway, pairs: authority.Storage(n).Ring(), due: roster.Never})
 		l.air.Attach(l.now, addr, gateway)
 	}
-	for id := range roster.SensorID(plan.Enrolled()) {
-		addr := transceiver.OfSensor(id)
-		var station transceiver.Station = sensor.New(plan, id, authority.Sensor(plan, id), l.air.Port(addr), ground.Sensor(id), flash.NewMemory(flash.Size), s.seed)
-		if s.wrap != nil {
-			station = s.wrap(id, station)
+	l.boot = func() {
+		for id := range roster.SensorID(plan.Enrolled()) {
+			addr := transceiver.OfSensor(id)
+			var station transceiver.Station = sensor.New(plan, id, authority.Sensor(plan, id), l.air.Port(addr), ground.Sensor(id), flash.NewMemory(flash.Size), s.seed)
+			if s.wrap != nil {
+				station = s.wrap(id, station)
+			}
+			l.air.Attach(l.now, addr, station)
 		}
-		l.air.Attach(l.now, addr, station)
 	}
+	l.boot()
 	return l
 }
 

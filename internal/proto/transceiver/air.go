@@ -51,6 +51,9 @@ type Frame struct {
 	Brief bool
 	// Airtime is set by the radio for Station.Sent: how long it transmitted, in all attempts.
 	Airtime time.Duration
+	// Used is set with it: the 255ths of the transmit budget that are spent, by the count with which the radio
+	// enforces that. The count outlasts a reboot. Zero says nothing.
+	Used uint8
 }
 
 // Port is a station's radio and timer. Neither method calls back into the station.

@@ -274,7 +274,7 @@ func (s remote) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 }
 
 func sentRecord(now roster.Time, by transceiver.Addr, f transceiver.Frame, acknowledged bool) record {
-	return record{kind: sent, station: by, at: now, frame: f, number: bit(1, acknowledged) | uint32(f.Airtime.Microseconds())<<1}
+	return record{kind: sent, station: by, at: now, frame: f, number: bit(1, acknowledged) | uint32(f.Airtime.Microseconds())<<1 | uint32(f.Used)<<24}
 }
 
 func sameFrame(a, b transceiver.Frame) bool {

@@ -140,6 +140,8 @@ type pinger struct {
 
 	mu                   sync.Mutex
 	heard, acked, failed int
+	// toldUse counts the outcomes that said how much of the budget is used.
+	toldUse int
 }
 
 func (p *pinger) Wake(now roster.Time) {
@@ -164,6 +166,10 @@ func (p *pinger) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
 	if p.out == nil || &f.Payload[0] != &p.out[0] {
 		p.t.Errorf("%d was told the outcome of a frame that is not under way", p.self)
 	}
+	if f.Airtime > time.Second {
+		p.t.Errorf("%d was told of %v on the air", p.self, f.Airtime)
+	}
+	p.count(&p.toldUse, min(1, int(f.Used)))
 	if p.out = nil; acknowledged {
 		p.count(&p.acked, 1)
 	} else {
@@ -208,6 +214,7 @@ func TestFramesCrossTheBorderThroughRestarts(t *testing.T) {
 		hearers[0].await("deliveries "+when, &hearers[0].heard)
 	}
 	works("at first")
+	west.await("word of the budget", &west.toldUse)
 	for zone, stop := range stops {
 		stop()
 		west.await(fmt.Sprint("failures without radio ", zone), &west.failed)

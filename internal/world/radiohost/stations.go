@@ -286,7 +286,7 @@ func (h *stations) obey(rec *record) error {
 		}
 	case sent:
 		if p := h.port(rec.station); p != nil {
-			p.settled(rec.frame, rec.number&1 != 0, time.Duration(rec.number>>1)*time.Microsecond)
+			p.settled(rec.frame, rec.number&1 != 0, time.Duration(rec.number&0xffffff>>1)*time.Microsecond, uint8(rec.number>>24))
 		}
 	default:
 		return fmt.Errorf("the radio sent a record of kind %d", rec.kind)
@@ -302,10 +302,10 @@ func (h *stations) port(addr transceiver.Addr) *port {
 }
 
 // settled gives the station back its own frame, not the radio's copy.
-func (p *port) settled(copied transceiver.Frame, acknowledged bool, airtime time.Duration) {
+func (p *port) settled(copied transceiver.Frame, acknowledged bool, airtime time.Duration, used uint8) {
 	if i := slices.IndexFunc(p.unsettled, func(f transceiver.Frame) bool { return sameFrame(f, copied) }); i >= 0 {
 		f := p.unsettled[i]
-		f.Airtime = airtime
+		f.Airtime, f.Used = airtime, used
 		p.unsettled = slices.Delete(p.unsettled, i, i+1)
 		p.station.Sent(p.host.now, f, acknowledged)
 	}

@@ -24,7 +24,7 @@ const (
 
 	// From a radio to a host of stations. For a gateway, at is how long the record has been held.
 	hear // hearers, frame, at
-	sent // station, frame, at; number is its airtime in microseconds, then a bit for acknowledged
+	sent // station, frame, at; number is a byte for Used, its airtime in microseconds, and a bit for acknowledged
 	flat // station, whose battery has run out
 
 	// From a radio to its neighbour.

@@ -68,6 +68,15 @@ func (t *meter) affords(n *node, bytes uint32) bool {
 	return u.recent+u.current+u.fresh+bytes <= t.budget || !n.sensor || n.exempt || n.foreign
 }
 
+// used returns transceiver.Frame.Used.
+func (t *meter) used(n *node) uint8 {
+	if !n.sensor || n.exempt {
+		return 0
+	}
+	u := &n.usage
+	return uint8(min(255, 255*uint64(u.recent+u.current+u.fresh)/uint64(max(1, t.budget))))
+}
+
 // read collects what each station has sent and heard since the last reading.
 func (t *meter) read(m *Medium) {
 	elapsed := m.now.Sub(t.lastRead).Seconds()
