@@ -159,3 +159,14 @@ func TestOnlyAControlClockThatIsKnownCanRefuseAReport(t *testing.T) {
 		t.Error("it refuses a report by its own clock alone")
 	}
 }
+
+// Where sensors are few, the chain can break on both sides of a node and leave it one neighbour.
+func TestANodeThatReachesOneSensorWaitsAPeriodForItsReport(t *testing.T) {
+	r := newRig(t)
+	r.plan.Sensors[self], r.hail = 50, func() {}
+	r.restart()
+	r.well()
+	if took := r.until(message.RadioQuiet, func() { r.node.Reached(r.now) }); took != r.plan.Period+9*time.Second {
+		t.Errorf("it says that it reaches no sensor after %v", took)
+	}
+}

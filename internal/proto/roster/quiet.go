@@ -16,6 +16,9 @@ const (
 	// A node may hear no report for the time in which quietReports are due, and leastQuiet at least.
 	leastQuiet   = 9 * time.Second
 	quietReports = 9
+	// With fewer than unbrokenNeighbours, the chain of sensors at times breaks on both sides of the node. The one or
+	// two that it still reaches report once a period.
+	unbrokenNeighbours = 20
 	// With fewer than fewNeighbours, the sensors often all walk out of range. That
 	// time then grows by voidTime for each time over that they fall short.
 	fewNeighbours = 12
@@ -32,9 +35,14 @@ func (p *Plan) RadioQuiet(s int) (quiet, limit, lull time.Duration) {
 	quiet = max(leastQuiet, quietReports*p.Period/time.Duration(p.Sensors[s]), void)
 	switch {
 	case neighbours >= denseNeighbours:
-		return quiet, ContactLimit, 0
+		limit = ContactLimit
 	case neighbours >= leastNeighbours:
-		return quiet, ContactLimit, quiet - ContactLimit
+		limit, lull = ContactLimit, quiet-ContactLimit
+	default:
+		limit = quiet
 	}
-	return quiet, quiet, 0
+	if neighbours < unbrokenNeighbours {
+		quiet = max(quiet, p.Period+leastQuiet)
+	}
+	return quiet, limit, lull
 }
