@@ -214,7 +214,6 @@ func TestFramesCrossTheBorderThroughRestarts(t *testing.T) {
 		hearers[0].await("deliveries "+when, &hearers[0].heard)
 	}
 	works("at first")
-	west.await("word of the budget", &west.toldUse)
 	for zone, stop := range stops {
 		stop()
 		west.await(fmt.Sprint("failures without radio ", zone), &west.failed)
@@ -225,6 +224,14 @@ func TestFramesCrossTheBorderThroughRestarts(t *testing.T) {
 	west.await("failures without the addressee's process", &west.failed)
 	hearers, _ = l.sensors(l.east, l.east)
 	works("after the restart of the addressee's process")
+}
+
+func TestASensorsProcessIsToldHowMuchOfItsBudgetIsUsed(t *testing.T) {
+	l := newLevee(t)
+	l.medium.Field.Plan().TransmitBudget = 0.01
+	l.radio(0)
+	senders, _ := l.sensors(l.east, l.west)
+	senders[0].await("word of the budget", &senders[0].toldUse)
 }
 
 func TestBroadcastsFiguresAndMap(t *testing.T) {
