@@ -92,7 +92,11 @@ func (t *timekeeping) hearAny(r ledger.Verified, taken roster.Time) { t.HearDela
 func (t *timekeeping) hearPushed(h *holder) func(ledger.Verified, roster.Time) {
 	newest := !h.data.Credible()
 	return func(r ledger.Verified, taken roster.Time) {
-		if newest && r.Attempt == 0 {
+		if r.Attempt > 0 {
+			t.HearResent(r.Sensor, taken)
+			return
+		}
+		if newest {
 			t.Hear(r.Sensor, taken)
 		}
 		t.HearLive(r.Sensor, taken)

@@ -10,6 +10,8 @@ import (
 
 // A fast clock makes every report look late. So does a backlog, but not for a live report: one that
 // its storage node has just sent, with nothing waiting before it. Some of those are always prompt.
+// But after an outage, most sensors' old readings can come before their next fresh ones are due.
+// So reports that were sent again find the clock fast only in a second round.
 
 const (
 	// overdueAfter allows a live report a crowded radio too.
@@ -34,6 +36,10 @@ type arrears struct {
 	contestedUntil roster.Time
 	// leads has, for each sensor with a live report in this round, the furthest that one was ahead of the wall clock.
 	leads map[roster.SensorID]time.Duration
+	// firsts has those of them that sent one for the first time.
+	firsts map[roster.SensorID]bool
+	// lateBefore is set if most of the roster was heard in the last round, and hardly any of it in time.
+	lateBefore bool
 	// starved counts the reviews of this round at which the process was short of CPU.
 	starved int
 }
@@ -64,10 +70,13 @@ func (a *arrears) confirms(lead time.Duration, direct bool) bool {
 	return first
 }
 
-func (a *arrears) hearLive(id roster.SensorID, wall roster.Time, lead time.Duration) {
+func (a *arrears) hearLive(id roster.SensorID, wall roster.Time, lead time.Duration, first bool) {
 	a.contestedUntil = max(a.contestedUntil, wall.Add(promptWithin))
 	if a.leads == nil {
-		a.leads = map[roster.SensorID]time.Duration{}
+		a.leads, a.firsts = map[roster.SensorID]time.Duration{}, map[roster.SensorID]bool{}
+	}
+	if first {
+		a.firsts[id] = true
 	}
 	if earlier, heard := a.leads[id]; !heard || lead > earlier {
 		a.leads[id] = lead
@@ -91,8 +100,10 @@ func (a *arrears) clears(sensorCount int) bool {
 // close ends a round. The clock is fast if most of the roster was heard, and hardly any of it in time.
 func (a *arrears) close(sensorCount int) (lead time.Duration, fast bool) {
 	defer clear(a.leads)
-	starved := a.starved > mostStarved
-	if a.starved = 0; starved || 2*len(a.leads) <= sensorCount || a.clears(sensorCount) {
+	defer clear(a.firsts)
+	late := a.starved <= mostStarved && 2*len(a.leads) > sensorCount && !a.clears(sensorCount)
+	fast = late && (a.lateBefore || 2*len(a.firsts) > sensorCount)
+	if a.starved, a.lateBefore = 0, late; !fast {
 		return 0, false
 	}
 	leads := slices.Sorted(maps.Values(a.leads))

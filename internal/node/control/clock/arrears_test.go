@@ -139,3 +139,34 @@ func TestReportsThatWaitForAStarvedMachineAreNotHeldAgainstItsClock(t *testing.T
 		t.Errorf("once found fast, it was in step for %d s", inStep)
 	}
 }
+
+// A round may close at any time after the outage's end.
+func TestOldReadingsThatComeFirstAfterAnOutageAreNotHeldAgainstTheClock(t *testing.T) {
+	for outage := 70; outage < 105; outage++ {
+		s := newSite(t, 0)
+		s.live(40, 0, time.Second)
+		s.silent = true
+		s.live(outage, 0, 0)
+		for id := range roster.SensorID(sensorCount) {
+			s.HearResent(id, s.time.Add(-time.Minute))
+		}
+		inStep := s.live(3, 0, 0)
+		s.silent = false
+		if inStep += s.live(70, 0, time.Second); inStep < 73 {
+			t.Errorf("after an outage of %d s it was out of step for %d", outage, 73-inStep)
+		}
+	}
+}
+
+func TestAClockIsFoundFastThoughEveryFirstSendingIsLost(t *testing.T) {
+	s := newSite(t, 0)
+	s.live(40, 0, time.Second)
+	s.silent = true
+	for i := range 140 {
+		s.HearResent(roster.SensorID(i%sensorCount), s.time.Add(-3*time.Second))
+		s.live(1, s.own+time.Second/2, 0)
+	}
+	if s.Verdict() != Fast {
+		t.Errorf("%v ahead, it is %v", s.own, s.Verdict())
+	}
+}

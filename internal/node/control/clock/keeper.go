@@ -249,7 +249,12 @@ func (k *Keeper) HearCarried(taken roster.Time) { k.carried = max(k.carried, min
 
 // HearLive follows Hear for a report that no backlog has held up between its storage node and this process.
 func (k *Keeper) HearLive(id roster.SensorID, taken roster.Time) {
-	k.arrears.hearLive(id, k.wall, taken.Sub(k.wall))
+	k.arrears.hearLive(id, k.wall, taken.Sub(k.wall), true)
+}
+
+// HearResent is HearLive for a report that is not its reading's first sending.
+func (k *Keeper) HearResent(id roster.SensorID, taken roster.Time) {
+	k.arrears.hearLive(id, k.wall, taken.Sub(k.wall), false)
 }
 
 // Sensors is what the keeper needs to know of the sensors.
