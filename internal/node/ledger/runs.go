@@ -40,6 +40,9 @@ func (d *subregionState) unsave(member int, runs track) {
 	}
 }
 
+// spareRuns is the room that a track may always keep, so that the usual late readings never move it.
+const spareRuns = 16
+
 // hear is track.hearBy for a member's track.
 func (d *subregionState) hear(member int, f fix, firstStands bool) (before bool) {
 	t := &d.Tracks[member]
@@ -49,6 +52,9 @@ func (d *subregionState) hear(member int, f fix, firstStands bool) (before bool)
 	unsave()
 	before, d.dirty = t.hearBy(f, firstStands), true
 	unsave()
+	if cap(*t) > spareRuns+2*len(*t) { // a backlog has filled its holes
+		*t = slices.Clone(*t)
+	}
 	return before
 }
 
