@@ -26,12 +26,6 @@ func JSON(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
 // ReadJSON is the inverse of JSON, in a fifth of the time that encoding/json takes.
 func ReadJSON(text []byte, a *api.Answer) error { return gojson.Unmarshal(text, a) }
 
-// SeriesJSON returns a series as one line, in three quarters of the time that encoding/json takes.
-func SeriesJSON(s *api.Series) ([]byte, error) {
-	text, err := gojson.Marshal(s)
-	return append(text, '\n'), err
-}
-
 func writeJSON(p *pieces, a *api.Answer) ([]byte, error) {
 	p.answer(a)
 	return append(p.buf, '\n'), p.err

@@ -1,14 +1,13 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
 )
 
@@ -29,15 +28,10 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 	}
 	series := q.Answer(s.Plan, heads)
 	status := s.announceSeries(c, series)
-	for i := range heads {
-		heads[i].Steps = []api.Step{}
-	}
-	outline, err := jsonLine(series)
+	between, err := export.SeriesOutline(series)
 	if err != nil {
 		return err
 	}
-	// Each trend's steps go after one of these. No string can have the quotes bare.
-	between := bytes.SplitAfter(outline, []byte(`"steps":[`))
 	if c.begin(status, "application/json"); c.Method == http.MethodHead {
 		return nil
 	}
@@ -59,8 +53,7 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 			if err != nil {
 				return nil, err
 			}
-			text, err := json.Marshal(steps[earlier:])
-			return slices.Concat(before, bytes.Trim(text, "[]")), err
+			return export.AppendSteps(slices.Clip(before), steps[earlier:])
 		}
 	}, func(text []byte) error {
 		if err := s.checkAgain(c); err != nil {

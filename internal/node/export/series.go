@@ -1,0 +1,79 @@
+package export
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"example.com/levee/api"
+)
+
+// stepBytes is a little more than a step takes, unless it has a reason.
+const stepBytes = 352
+
+// SeriesJSON gives the same bytes as encoding/json, and a newline.
+func SeriesJSON(s *api.Series) ([]byte, error) {
+	between, err := SeriesOutline(s)
+	if err != nil {
+		return nil, err
+	}
+	size := len(between[0])
+	for i, t := range s.Subregions {
+		size += len(t.Steps)*stepBytes + len(between[i+1])
+	}
+	buf := append(make([]byte, 0, size), between[0]...)
+	for i, t := range s.Subregions {
+		if buf, err = AppendSteps(buf, t.Steps); err != nil {
+			return nil, err
+		}
+		buf = append(buf, between[i+1]...)
+	}
+	return buf, nil
+}
+
+// SeriesOutline returns the text before each trend's steps, and that after the last one's.
+func SeriesOutline(s *api.Series) ([][]byte, error) {
+	outline := *s
+	outline.Subregions = slices.Clone(s.Subregions)
+	for i := range outline.Subregions {
+		outline.Subregions[i].Steps = []api.Step{}
+	}
+	text, err := json.Marshal(&outline)
+	return bytes.SplitAfter(append(text, '\n'), []byte(`"steps":[`)), err // no string can have the quotes bare
+}
+
+// AppendSteps appends what is between the brackets of a list of steps.
+func AppendSteps(buf []byte, steps []api.Step) ([]byte, error) {
+	var o objects
+	buf = slices.Grow(buf, len(steps)*stepBytes)
+	for i := range steps {
+		if i > 0 {
+			buf = append(buf, ',')
+		}
+		buf = o.appendStep(buf, &steps[i])
+	}
+	return buf, o.err
+}
+
+func (o *objects) appendStep(buf []byte, s *api.Step) []byte {
+	buf = o.appendTime(append(buf, `{"from":"`...), s.From)
+	buf = o.appendTime(append(buf, `","to":"`...), s.To)
+	buf = appendString(append(buf, `","label":`...), string(s.Label))
+	buf = appendUnlessEmpty(buf, `,"reason":`, s.Reason)
+	buf = appendInt(append(buf, `,"count":`...), s.Count)
+	buf = o.appendFloat(append(buf, `,"lowest":`...), s.Lowest)
+	buf = o.appendFloat(append(buf, `,"mean":`...), s.Mean)
+	buf = o.appendFloat(append(buf, `,"highest":`...), s.Highest)
+	buf = appendInt(append(buf, `,"over":`...), s.Over)
+	buf = appendInt(append(buf, `,"missing":`...), s.Missing)
+	buf = appendInt(append(buf, `,"over_by_band":`...), s.OverByBand)
+	if r := s.Rate; r != nil {
+		buf = appendString(append(buf, `,"rate":{"direction":`...), string(r.Direction))
+		buf = o.appendFloat(append(buf, `,"per_minute":`...), &r.PerMinute)
+		buf = o.appendFloat(append(buf, `,"margin":`...), &r.Margin)
+		buf = o.appendTime(append(buf, `,"from":"`...), r.From)
+		buf = o.appendTime(append(buf, `","to":"`...), r.To)
+		buf = append(appendInt(append(buf, `","readings":`...), r.Readings), '}')
+	}
+	return append(buf, '}')
+}
