@@ -94,7 +94,7 @@ func (e *Episode) apply(ev *Event) {
 		}
 	}
 	if len(e.Standing) == 0 && e.Open() {
-		e.Closed = ev.At
+		e.Closed, e.Standing = ev.At, nil
 		if len(e.Proven) == 0 {
 			e.Reason = e.worst().Reason
 		}

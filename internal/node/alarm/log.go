@@ -66,7 +66,7 @@ func NewLog(subregion int) *Log {
 // Add takes a recorded event, in any order. It returns the log's copy, which must not be changed.
 func (l *Log) Add(e Event) *Event {
 	const beginning = roster.Time(math.MinInt64 + 1)
-	e.Cause, e.Shown = l.shared(e.Cause), slices.Clone(e.Shown)
+	e.Kind, e.Cause, e.Shown = api.AlarmKind(l.shared(string(e.Kind))), l.shared(e.Cause), slices.Clone(e.Shown)
 	for i := range e.Shown {
 		e.Shown[i].Cause = l.shared(e.Shown[i].Cause)
 	}

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
 )
 
 // listScope is what a request for alarms or actions selects.
@@ -39,32 +41,35 @@ type listEnd struct {
 // writeList sends a JSON object that has a list under a name. A long one is sent as it is made, so that years of alarms need little memory.
 func writeList[T, Shown any](c *call, name string, list []T, show func(T) Shown, end listEnd) error {
 	const atOnce = 1000
-	body := []byte(`{"` + name + `":[`)
-	for some := range slices.Chunk(list, atOnce) {
-		if len(list) > atOnce { // a page need not queue behind queries
+	// Consoles ask every second, and each collection of their garbage must pass over years of alarms.
+	buf, shown := takeBuffer(2*export.Piece), new(Shown)
+	defer returnBuffer(buf)
+	out := bytes.NewBuffer(append(*buf, `{"`+name+`":[`...))
+	encoder := json.NewEncoder(out)
+	for i := range list {
+		if i%atOnce == 0 && i > 0 {
+			if c.status == 0 {
+				c.begin(http.StatusOK, "application/json")
+			}
+			if err := c.send(out.Bytes()); err != nil {
+				return err
+			}
+			out.Reset()
+		}
+		if i%atOnce == 0 && len(list) > atOnce { // a page need not queue behind queries
 			if err := c.permit.Work(c.Context()); err != nil {
 				return err
 			}
 		}
-		shown := make([]Shown, len(some))
-		for i := range some {
-			shown[i] = show(some[i])
+		if *shown = show(list[i]); i > 0 {
+			out.WriteByte(',')
 		}
-		text, err := jsonLine(shown)
-		if err != nil {
+		if err := encoder.Encode(shown); err != nil {
 			return err
 		}
-		if body = append(body, text[len("["):len(text)-len("]\n")]...); &some[len(some)-1] == &list[len(list)-1] {
-			break
-		}
-		if c.status == 0 {
-			c.begin(http.StatusOK, "application/json")
-		}
-		if err := c.send(body); err != nil {
-			return err
-		}
-		body = append(body[:0], ',')
+		out.Truncate(out.Len() - len("\n"))
 	}
+	body := out.Bytes()
 	text, err := jsonLine(end)
 	if err != nil {
 		return err

@@ -52,8 +52,15 @@ type withdrawer struct {
 type askedAction struct {
 	sub *view.Subregion
 	in  signedlog.Head
-	Record
+	// These are its Record's.
+	Action *api.Action
+	Asker  *asker
+	Event  *alarm.Event
+	Order  *ledger.Order
 }
+
+// nobody is the asker in earlier releases, which named none and had no eras.
+var nobody asker
 
 type savedLog struct {
 	subregion int
@@ -79,9 +86,9 @@ func (r *Record) hides() bool {
 // note takes every record of an owned subregion, with its batch.
 func (w *withdrawer) note(sub *view.Subregion, in signedlog.Head, r Record) {
 	if r.hides() {
-		r.Asker = cmp.Or(r.Asker, new(asker)) // earlier releases named none, and had no eras
-		w.actions = append(w.actions, askedAction{sub, in, r})
-		w.noteMoment(askedAction{sub, in, r})
+		a := askedAction{sub, in, r.Action, cmp.Or(r.Asker, &nobody), r.Event, r.Order}
+		w.actions = append(w.actions, a)
+		w.noteMoment(a)
 	}
 	if d := r.TrueDate; d != nil {
 		w.trueDates[d.Action], w.judged = max(w.trueDates[d.Action], d.At), 0
