@@ -71,7 +71,12 @@ func (t *partBuilder) delivered(f *fetched, counter column, record varints) (cou
 		}
 		return count
 	}
-	for at, cells := 0, t.cellsWanted(); len(record) > 0; {
+	cells := t.cellsWanted()
+	last := cells.end - 1
+	if set := t.Filter.Sensors; counter == sensorCounts {
+		last = set[len(set)-1][1]
+	}
+	for at := 0; len(record) > 0 && at <= last; {
 		at += int(record.next())
 		if n := int(record.next()); counter == cellCounts && cells.contain(at) || counter == sensorCounts && t.wants(roster.SensorID(at)) {
 			count += n

@@ -78,21 +78,23 @@ func (h *history) scanIndex(s source, c column, ends run, visit func(last roster
 // withReadings lends use the packed readings that a summary was made of, if the disk has them. They may be of both kinds.
 // It needs no lock, and use must not use the disk.
 func (h *history) withReadings(s source, interval segment.Interval, sum *summary, use func(segment.Packed)) {
-	check := func(packed segment.Packed) bool {
-		if checksum(nil, packed) == sum.checksum {
-			use(packed)
-		}
-		return false
-	}
-	if sum.inUnion() {
-		h.scanIndex(s, unions, run{interval.Last, interval.Last}, func(_ roster.Period, record []byte) bool { return check(record) })
+	if !sum.inUnion() {
+		h.store().Lend([]segment.ID{{Interval: interval, Hash: sum.segment}}, func(_ int, signed []byte) { sum.withReadingsOf(signed, use) })
 		return
 	}
-	h.store().Lend(segment.ID{Interval: interval, Hash: sum.segment}, func(signed []byte) {
-		if packed, err := segment.ReadingsOf(signed); err == nil {
-			check(packed)
+	h.scanIndex(s, unions, run{interval.Last, interval.Last}, func(_ roster.Period, record []byte) bool {
+		if checksum(nil, record) == sum.checksum {
+			use(record)
 		}
+		return false
 	})
+}
+
+// withReadingsOf lends use a segment's readings, if the summary was made of them.
+func (s *summary) withReadingsOf(signed []byte, use func(segment.Packed)) {
+	if packed, err := segment.ReadingsOf(signed); err == nil && checksum(nil, packed) == s.checksum {
+		use(packed)
+	}
 }
 
 // reindexInterval makes an interval's records again, if its segments can be read.

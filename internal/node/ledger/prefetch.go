@@ -16,7 +16,7 @@ import (
 // Work is counted in about microseconds of one core.
 const (
 	// batchWork is read ahead at once, and a core takes taskWork of that at a time.
-	batchWork, taskWork = 6000, 200
+	batchWork, taskWork = 8000, 400
 	// What it takes to read a summary, another record, and so many packed readings.
 	summaryWork, recordWork, readingsPerWork = 3, 4, 250
 	// Passing over so many records costs about as much as a new scan.
@@ -159,6 +159,8 @@ func (p *prefetcher) readRecords(task []fetched) {
 	h, s := p.ledger.history, scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	s.records = s.records[:0]
+	var tried, scanned []*fetched
+	var ids []segment.ID
 	for i := range task {
 		f := &task[i]
 		if !f.done {
@@ -169,19 +171,30 @@ func (p *prefetcher) readRecords(task []fetched) {
 				p.readColumn(n.column, task[i:], s)
 			}
 		}
-		switch f.done = false; {
+		switch tried, f.done = append(tried, f), false; {
 		case f.counts.unmet() || f.values.unmet():
 		case f.values.column == sensorCounts && p.part.delivered(f, sensorCounts, f.values.record) == 0:
-			f.done = p.reader.read(f, noReadings, s) == nil
-		case f.scan:
-			h.withReadings(p.source, f.Interval, &f.summary, func(packed segment.Packed) { f.done = p.reader.read(f, packed, s) == nil })
+			p.read(f, noReadings, s)
+		case !f.scan:
+			p.read(f, nil, s)
+		case f.inUnion():
+			h.withReadings(p.source, f.Interval, &f.summary, func(packed segment.Packed) { p.read(f, packed, s) })
 		default:
-			f.done = p.reader.read(f, nil, s) == nil
+			scanned, ids = append(scanned, f), append(ids, segment.ID{Interval: f.Interval, Hash: f.segment})
 		}
+	}
+	h.store().Lend(ids, func(i int, signed []byte) {
+		scanned[i].withReadingsOf(signed, func(packed segment.Packed) { p.read(scanned[i], packed, s) })
+	})
+	for _, f := range tried {
 		if f.counts.record, f.values.record = nil, nil; !f.done {
 			p.ledger.reindexInterval(f.Interval)
 		}
 	}
+}
+
+func (p *prefetcher) read(f *fetched, packed segment.Packed, s *scratch) {
+	f.done = p.reader.read(f, packed, s) == nil
 }
 
 // readColumn gets the first interval's record of a column, and those that follow it closely.

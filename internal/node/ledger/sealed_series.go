@@ -64,8 +64,10 @@ func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err
 		if period < f.periods.First {
 			continue
 		}
-		if one.totals, _ = tt.recount(stored); f.scan {
+		if one.totals, _ = tt.recount(stored); filters {
 			one.totals = s.periods[period-f.First].totals
+		} else if f.scan {
+			one.over = s.periods[period-f.First].over
 		}
 		if !filters {
 			one.fit = tt.ahead.fitTotals(plan, period, stored)
@@ -82,18 +84,24 @@ func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err
 	return err
 }
 
-// scan sums up each period's rows in s.periods.
-func (tt *trendBuilder) scan(f *fetched, packed segment.Packed, s *scratch, fit bool) error {
+// scan sums up each period's rows in s.periods. With no filter it only counts those that are over, since the index has the rest.
+func (tt *trendBuilder) scan(f *fetched, packed segment.Packed, s *scratch, filters bool) error {
 	n, normal := int(f.Last-f.First)+1, tt.stepping.Normal
 	s.periods = slices.Grow(s.periods[:0], n)[:n]
 	clear(s.periods)
 	return tt.tally.scan(f, packed, s, func(b *segment.Block, chosen []uint8) {
-		values, periods, millis := b.Values(), b.Periods(), int64(tt.tally.ledger.plan.Phase(b.Sensor)/time.Millisecond)
-		for _, i := range chosen {
-			of := &s.periods[periods[i]-f.First]
-			if of.addValue(values[i], normal); fit {
-				of.sums.Add(millis, values[i])
+		sums, first, values, periods := s.periods, f.First, b.Values(), b.Periods()
+		if !filters {
+			for _, i := range chosen {
+				sums[periods[i]-first].over += outside(values[i], normal)
 			}
+			return
+		}
+		millis := int64(tt.tally.ledger.plan.Phase(b.Sensor) / time.Millisecond)
+		for _, i := range chosen {
+			of, value := &sums[periods[i]-first], values[i]
+			of.addValue(value, normal)
+			of.sums.Add(millis, value)
 		}
 	})
 }

@@ -17,11 +17,8 @@ type slotReader struct {
 }
 
 type openedInterval struct {
-	source
 	segment.Interval
-	*summary
-	// packed is kept, since to reach it in a segment takes parsing all its notes.
-	packed segment.Packed
+	*cachedSummary
 	// rows are those of sensor, if they are not nil.
 	sensor roster.SensorID
 	rows   []datedRow
@@ -38,7 +35,7 @@ func (r *slotReader) open(l *Ledger, from source, period roster.Period) *openedI
 		if !l.history.costly(interval) {
 			return nil
 		}
-		o := &openedInterval{source: from, Interval: interval, summary: l.history.summaryOf(from, interval)}
+		o := &openedInterval{Interval: interval, cachedSummary: l.history.summaryOf(from, interval)}
 		r.opened = append(r.opened[max(0, len(r.opened)-cachedIntervals):], o)
 		i = len(r.opened) - 1
 	}
@@ -56,21 +53,23 @@ type cachedSummary struct {
 	last      roster.Period
 	revisions int
 	summary
+	// packed is kept, since to reach it in a segment takes parsing all its notes.
+	packed atomic.Pointer[segment.Packed]
 }
 
 // summaryOf returns a disputed one if the index has none. The caller holds a lock.
-func (h *history) summaryOf(from source, interval segment.Interval) *summary {
+func (h *history) summaryOf(from source, interval segment.Interval) *cachedSummary {
 	place := &h.summaries[(int(interval.Last/h.plan.IntervalPeriods())*11+from.subregion*roster.Kinds+int(from.kind))%len(h.summaries)]
 	c, revisions := place.Load(), h.adoptions(from.subregion).revisions
 	if c == nil || c.source != from || c.last != interval.Last || c.revisions != revisions {
-		c = &cachedSummary{from, interval.Last, revisions, summary{disputed: true}}
+		c = &cachedSummary{source: from, last: interval.Last, revisions: revisions, summary: summary{disputed: true}}
 		h.scanIndex(from, summaries, run{c.last, c.last}, func(_ roster.Period, record []byte) bool {
 			c.unpack(slices.Clone(record))
 			place.Store(c)
 			return false
 		})
 	}
-	return &c.summary
+	return c
 }
 
 // note returns a slot's, if it has one in a subregion that the index can tell of. The slot then has no other version anywhere.
@@ -121,11 +120,11 @@ func (l *Ledger) readKind(from source, period roster.Period) *page {
 func (o *openedInterval) find(h *history, wanted func(roster.SensorID) bool, periods run) []datedRow {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	if o.packed == nil {
-		h.withReadings(o.source, o.Interval, o.summary, func(packed segment.Packed) { o.packed = slices.Clone(packed) })
+	if o.packed.Load() == nil {
+		h.withReadings(o.source, o.Interval, &o.summary, func(packed segment.Packed) { o.packed.Store(new(slices.Clone(packed))) })
 	}
 	b, all := &s.block, []datedRow{}
-	if o.packed == nil || o.packed.Each(b, wanted, func() {
+	if packed := o.packed.Load(); packed == nil || packed.Each(b, wanted, func() {
 		s.chosen = everyReading
 		all = appendChosen(all, h.plan, b, keepWithin(s.chosen[:b.Count], b.Periods(), int64(periods.First), int64(periods.Last)), o.First)
 	}) != nil {

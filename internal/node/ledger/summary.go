@@ -69,6 +69,13 @@ func appendVarints(b []byte, all ...int64) []byte {
 type varints []byte
 
 func (v *varints) next() int64 {
+	// Nearly all have one byte or two, and which cannot be foreseen, so that takes no branch.
+	if b := *v; len(b) > 2 && b[0]&b[1] < 0x80 {
+		long := int64(b[0] >> 7)
+		zigzag := int64(b[0]&0x7f) | int64(b[1])<<7&-long
+		*v = b[1+long:]
+		return zigzag>>1 ^ -(zigzag & 1)
+	}
 	n, size := binary.Varint(*v)
 	*v = (*v)[size:]
 	return n

@@ -28,10 +28,9 @@ type Block struct {
 	hasValues bool
 
 	padded  [2*BlockReadings + 16]byte
-	fields  [BlockReadings + 2]uint16
-	values  [BlockReadings]roster.Value
+	values  [BlockReadings + 2]roster.Value
 	xs      [BlockReadings]uint8
-	periods [BlockReadings]roster.Period
+	periods [BlockReadings + 3]roster.Period
 }
 
 // run is consecutive periods.
@@ -87,66 +86,81 @@ func appendBits(b []byte, fields []uint16, width int) []byte {
 
 // open reports whether a body is well formed.
 func (b *Block) open(body []byte, base roster.Period) bool {
-	r := cursor{rest: body}
-	count, widths := r.uvarint(), r.uvarint()
+	count, at := uvarint(body, 0)
+	widths, at := uvarint(body, at)
+	lowest, at := uvarint(body, at)
+	firstX, values := uvarint(body, at)
 	if count == 0 || count > BlockReadings || widths/stepWidths > 16 {
 		return false
 	}
 	b.Count, b.valueWidth, b.stepWidth = int(count), uint(widths/stepWidths), uint(widths%stepWidths)
-	b.lowest, b.firstX = roster.Value(r.uvarint()), uint8(r.uvarint())
-	b.packedValues, b.steps = r.bytes((count*uint64(b.valueWidth)+7)/8), r.bytes((count*uint64(b.stepWidth)+7)/8)
+	steps := values + (b.Count*int(b.valueWidth)+7)/8
+	if at = steps + (b.Count*int(b.stepWidth)+7)/8; at > len(body) {
+		return false
+	}
+	b.lowest, b.firstX, b.packedValues, b.steps = roster.Value(lowest), uint8(firstX), body[values:steps], body[steps:at]
 	b.runs, b.hasValues = b.runs[:0], false
 	for last := base; count > 0; {
-		first, n := last+roster.Period(r.uvarint()), r.uvarint()
-		if n == 0 || n > count {
+		var after, n uint64
+		after, at = uvarint(body, at)
+		if n, at = uvarint(body, at); n == 0 || n > count {
 			return false
 		}
+		first := last + roster.Period(after)
 		b.runs, last, count = append(b.runs, run{first, int(n)}), first+roster.Period(n)-1, count-n
 	}
-	return !r.short && len(r.rest) == 0
+	return at == len(body)
 }
 
-// unpack takes three fields from each load. It reads a copy, so that no load passes the end.
-func (b *Block) unpack(packed []byte, width uint) []uint16 {
-	copy(b.padded[:], packed)
-	width &= 31
-	mask := uint64(1)<<width - 1
-	for i, bit := 0, uint(0); i < min(b.Count, BlockReadings); i, bit = i+3, bit+3*width {
-		word := binary.LittleEndian.Uint64(b.padded[bit/8%(2*BlockReadings):]) >> (bit % 8)
-		b.fields[i], b.fields[i+1], b.fields[i+2] = uint16(word&mask), uint16(word>>width&mask), uint16(word>>width>>width&mask)
-	}
-	return b.fields[:b.Count]
-}
-
-// Values returns that column.
+// Values returns that column. Like Xs, it takes several fields from each load, and reads a copy so that no load passes the end.
 func (b *Block) Values() []roster.Value {
-	values, lowest := b.values[:b.Count], b.lowest
-	if b.hasValues {
-		return values
+	if !b.hasValues {
+		copy(b.padded[:], b.packedValues)
+		width, lowest := b.valueWidth&31, b.lowest
+		mask := uint64(1)<<width - 1
+		for i, bit, count := 0, uint(0), min(b.Count, BlockReadings); i < count; i, bit = i+3, bit+3*width {
+			word := b.wordAt(bit)
+			b.values[i], word = lowest+roster.Value(word&mask), word>>width
+			b.values[i+1], b.values[i+2] = lowest+roster.Value(word&mask), lowest+roster.Value(word>>width&mask)
+		}
 	}
 	b.hasValues = true
-	for i, field := range b.unpack(b.packedValues, b.valueWidth)[:len(values)] {
-		values[i] = lowest + roster.Value(field)
-	}
-	return values
+	return b.values[:b.Count]
 }
 
-// Xs returns the positions.
+func (b *Block) wordAt(bit uint) uint64 {
+	return binary.LittleEndian.Uint64(b.padded[bit/8%(2*BlockReadings):]) >> (bit % 8)
+}
+
+// Xs returns the positions. It works on eight at once, one in each byte of a word.
 func (b *Block) Xs() []uint8 {
-	xs, x := b.xs[:b.Count], b.firstX
-	for i, step := range b.unpack(b.steps, b.stepWidth)[:len(xs)] {
-		x += uint8(step>>1 ^ -(step & 1))
-		xs[i] = x
+	const ones, evens = 0x0101010101010101, 0x00ff00ff00ff00ff
+	const pairs, halves = 0x0001000100010001, 0x0000000100000001
+	copy(b.padded[:], b.steps)
+	width, x := b.stepWidth&15, uint64(b.firstX)
+	four, two, one := uint64(1)<<(4*width)-1, (uint64(1)<<(2*width)-1)*halves, (uint64(1)<<width-1)*pairs
+	for i, bit, count := 0, uint(0), min(b.Count, BlockReadings); i < count; i, bit = i+8, bit+8*width {
+		w := b.wordAt(bit)
+		w = w&four | w>>(4*width)&four<<32
+		w = w&two | w>>(2*width)&two<<16
+		w = w&one | w>>width&one<<8
+		w = w>>1&(0x7f*ones) ^ w&ones*0xff // out of zigzag form
+		// A product gives the running sums of the pairs, which have 16 bits each.
+		odd := w >> 8 & evens
+		sums := (w&evens + odd + x) * pairs
+		binary.LittleEndian.PutUint64(b.xs[i:], (sums-odd)&evens|sums&evens<<8)
+		x = sums >> 48 & 0xff
 	}
-	return xs
+	return b.xs[:b.Count]
 }
 
 // Periods returns that column.
 func (b *Block) Periods() []roster.Period {
 	rest := b.periods[:]
 	for _, r := range b.runs {
-		for i := range rest[:r.count] {
-			rest[i] = r.first + roster.Period(i)
+		for i, p := 0, r.first; i < r.count; i, p = i+4, p+4 { // the next run overwrites those too many
+			four := (*[4]roster.Period)(rest[i:])
+			four[0], four[1], four[2], four[3] = p, p+1, p+2, p+3
 		}
 		rest = rest[r.count:]
 	}

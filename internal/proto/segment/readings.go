@@ -52,18 +52,21 @@ func (p Packed) Each(b *Block, wanted func(roster.SensorID) bool, visit func()) 
 	if len(p) == 0 || p[0] != packedForm {
 		return errBlock
 	}
-	r := cursor{rest: p[1:]}
-	base := roster.Period(r.uvarint())
-	for len(r.rest) > 0 {
-		b.Sensor = roster.SensorID(r.uvarint())
-		if body := r.bytes(r.uvarint()); !r.short && wanted(b.Sensor) {
-			if !b.open(body, base) {
+	base, at := uvarint(p, 1)
+	for at < len(p) {
+		var sensor, size uint64
+		sensor, at = uvarint(p, at)
+		if size, at = uvarint(p, at); at > len(p) || size > uint64(len(p)-at) {
+			return errBlock
+		}
+		if b.Sensor, at = roster.SensorID(sensor), at+int(size); wanted(b.Sensor) {
+			if !b.open(p[at-int(size):at], roster.Period(base)) {
 				return errBlock
 			}
 			visit()
 		}
 	}
-	if r.short {
+	if at > len(p) {
 		return errBlock
 	}
 	return nil
@@ -102,33 +105,15 @@ func (p *Packed) UnmarshalBinary(packed []byte) error {
 	return err
 }
 
-// cursor reads fields one after another. Past the end it gives zeros, and is short.
-type cursor struct {
-	rest  []byte
-	short bool
-}
-
-func (c *cursor) uvarint() uint64 {
+// uvarint returns the number at a place, and the place after it. That is past the end if there is no such number.
+func uvarint(b []byte, at int) (n uint64, next int) {
 	// Nearly all have one byte or two, and which cannot be foreseen, so that takes no branch.
-	if b := c.rest; len(b) > 2 && b[0]&b[1] < 0x80 {
-		long := uint64(b[0] >> 7)
-		c.rest = b[1+long:]
-		return uint64(b[0]&0x7f) | uint64(b[1])<<7&-long
+	if at+1 < len(b) && b[at]&b[at+1] < 0x80 {
+		long := b[at] >> 7
+		return uint64(b[at]&0x7f) | uint64(b[at+1]&-long)<<7, at + 1 + int(long)
 	}
-	n, size := binary.Uvarint(c.rest)
-	if size <= 0 {
-		c.rest, c.short = nil, true
-		return 0
+	if n, size := binary.Uvarint(b[min(at, len(b)):]); size > 0 {
+		return n, at + size
 	}
-	c.rest = c.rest[size:]
-	return n
-}
-
-func (c *cursor) bytes(n uint64) (b []byte) {
-	if n > uint64(len(c.rest)) {
-		c.rest, c.short = nil, true
-		return nil
-	}
-	b, c.rest = c.rest[:n], c.rest[n:]
-	return b
+	return 0, len(b) + 1
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"example.com/levee/internal/platform/disk"
@@ -38,13 +39,24 @@ func (s Store) Has(id ID) bool { return s.Disk.Get(id.Key(tableListed)) != nil }
 // Get returns what is kept under the id, unchecked, or nil.
 func (s Store) Get(id ID) codec.Signed { return s.Disk.Get(id.Key(tableSigned)) }
 
-// Lend is Get without a copy. If there is anything it calls use, which must not use the disk.
-func (s Store) Lend(id ID, use func(signed []byte)) {
-	key := id.Key(tableSigned)
-	s.Disk.Scan(key, disk.End(key), func(_, signed []byte) bool {
-		use(signed)
-		return false
-	})
+// Lend is Get without a copy, for some of a subregion's segments in order of time. For each that
+// is there it calls use, which must not use the disk. Those that lie side by side take one seek.
+func (s Store) Lend(ids []ID, use func(i int, signed []byte)) {
+	for i := 0; i < len(ids); {
+		first, wanted := i, ids[i].Key(tableSigned)
+		s.Disk.Scan(wanted, disk.End(ids[len(ids)-1].Key(tableSigned)), func(key, signed []byte) bool {
+			if !bytes.Equal(key, wanted) {
+				return false
+			}
+			use(i, signed)
+			if i++; i == len(ids) || ids[i].First != ids[i-1].Last+1 {
+				return false
+			}
+			wanted = ids[i].Key(tableSigned)
+			return true
+		})
+		i = max(i, first+1)
+	}
 }
 
 // In returns the ids of an interval's segments.
