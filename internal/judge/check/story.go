@@ -79,7 +79,7 @@ func newChronicle(h *history) *chronicle {
 	}
 	began := t.Scenario.Present(t.Plan).Stamp()
 	c := &chronicle{history: h, told: t, during: interval{began, began + millis(t.Scenario.Lasts)}, steps: make([]Step, storySteps),
-		roll: roll{sensors: map[int][]entry{}, asked: map[string]bool{}}, floods: floodsOf(t), asks: asks{last: map[string]*lastAsk{}}}
+		roll: roll{sensors: map[int][]entry{}, asked: map[string]bool{}}, floods: floodsOf(t), asks: asks{history: h, last: map[string]*lastAsk{}, out: map[int]api.Time{}}}
 	for i := range c.steps {
 		c.steps[i] = Step{At: Took(t.Scenario.Lasts / storySteps * time.Duration(i)), Parts: map[api.Label]int{}}
 	}
@@ -115,7 +115,7 @@ func (c *chronicle) sum() *Story {
 		}
 	}
 	for _, f := range c.floods {
-		if f.Met != 0 || f.Alarmed != 0 {
+		if f.owed(c.since(c.history.latest)) {
 			s.Floods = append(s.Floods, f)
 		}
 	}

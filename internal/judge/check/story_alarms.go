@@ -19,6 +19,16 @@ type Flood struct {
 	// Met is when the true readings first met a rule, and Alarmed when an operator first saw an alarm. Zero is never.
 	Met     Took `json:"met_ms"`
 	Alarmed Took `json:"alarmed_ms"`
+	// watched is how far the looks at the alarms have followed it, with no break of blindAfter.
+	watched Took
+}
+
+// blindAfter is how long a rule can stay met with no look that shows it.
+const blindAfter = Took(2 * time.Minute)
+
+// owed reports whether it has had an alarm, or needs one. Only a look can show that it met no rule.
+func (f *Flood) owed(end Took) bool {
+	return f.Met != 0 || f.Alarmed != 0 || min(f.Until, end)-max(f.From, f.watched) > blindAfter
 }
 
 func floodsOf(t *Told) (all []Flood) {
@@ -38,6 +48,9 @@ func (c *chronicle) observe(o *loadgen.Observation) {
 		f := &c.floods[i]
 		if now <= f.From || f.Alarmed != 0 {
 			continue
+		}
+		if now-max(f.From, f.watched) <= blindAfter {
+			f.watched = now
 		}
 		if f.Met == 0 && now <= f.Until && slices.ContainsFunc(d.rulesIn(f.Subregion), func(r *api.Rule) bool {
 			taken := h.taken(f.Subregion, r, interval{at - millis(time.Duration(r.Over)), at})
@@ -97,9 +110,12 @@ const (
 const oneNotice = 3 * second / 2
 
 type asks struct {
-	all []Ask
+	history *history
+	all     []Ask
 	// last has each alarm as it was when it last asked, by id.
 	last map[string]*lastAsk
+	// out has when each subregion's node was last asked about.
+	out map[int]api.Time
 }
 
 type lastAsk struct {
@@ -128,8 +144,24 @@ func (k *asks) see(a *api.Alarm, now Took, wholeList bool) {
 		if slices.ContainsFunc(k.all, func(o Ask) bool { return o.For == Backlog && o.Alarm == ask.Alarm && o.Reason == ask.Reason }) {
 			ask.For = NothingNew
 		}
+		if a.Kind == api.NodeDown && k.relapses(a) && ask.For == NewPlace {
+			ask.For = Return
+		}
 		k.all = append(k.all, ask)
 	}
+	if a.Kind == api.NodeDown {
+		for _, s := range a.Subregions {
+			k.out[s] = max(k.out[s], a.Raised)
+		}
+	}
+}
+
+// relapses reports whether all of an outage's subregions have been asked about, and no fault has begun there since, or just before.
+func (k *asks) relapses(a *api.Alarm) bool {
+	return len(a.Subregions) > 0 && !slices.ContainsFunc(a.Subregions, func(s int) bool {
+		since := k.out[s] - minute
+		return k.out[s] == 0 || k.history.subregions[s].nodeFault(interval{since, a.Raised}, func(f *fault) bool { return f.from > since })
+	})
 }
 
 // newsOf compares an alarm with what was last shown of it. Within a subregion, only a danger's own words tell what is new.
@@ -140,6 +172,8 @@ func newsOf(a *api.Alarm, was *lastAsk) News {
 	switch {
 	case says("arrived late") || a.Late && (was == nil || !was.Late):
 		return Backlog
+	case was == nil && says("met anew"):
+		return Return
 	case was == nil || adds(a.Subregions, was.Subregions) && !says("met anew") || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes) || says("is new"):
 		return NewPlace
 	case says("met anew"):

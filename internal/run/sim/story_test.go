@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,8 @@ type doctored struct {
 	misses   string
 	exchange func(*loadgen.Exchange)
 	alarms   func(at api.Time, all []api.Alarm) []api.Alarm
+	// blind is shown no alarm list at all.
+	blind bool
 }
 
 type allDoctored []doctored
@@ -46,7 +49,9 @@ func (all allDoctored) observe(o loadgen.Observation) {
 		if d.alarms != nil {
 			shown.Alarms = d.alarms(o.At.Stamp(), slices.Clone(o.Alarms))
 		}
-		d.Observe(shown)
+		if !d.blind {
+			d.Observe(shown)
+		}
 	}
 }
 
@@ -79,6 +84,10 @@ func TestTheHurricaneIsRiddenOutAndEachMissWouldShow(t *testing.T) {
 		}},
 		{misses: "asks", alarms: func(at api.Time, all []api.Alarm) []api.Alarm {
 			return append(all, api.Alarm{ID: "disk-0-1", Kind: api.Disk, Subregions: []int{0}, Raised: at})
+		}},
+		{misses: "floods", blind: true},
+		{misses: "asks", alarms: func(at api.Time, all []api.Alarm) []api.Alarm { // a healthy node is taken for down, again and again
+			return append(all, api.Alarm{ID: fmt.Sprint("node-down-0-", at), Kind: api.NodeDown, Subregions: []int{0}, Raised: at})
 		}},
 	}
 	for i := range others {
