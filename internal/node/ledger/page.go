@@ -164,6 +164,9 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 	if p := l.subregion(s).pages[period]; p != nil {
 		return p
 	}
+	if l.neverPaged(s, period) {
+		return &emptyPage
+	}
 	if period >= l.floor && !l.subregion(s).hasPage(period) {
 		if p := l.history.onePage(s, period); p != nil {
 			return p

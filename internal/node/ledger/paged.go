@@ -23,6 +23,11 @@ func (d *subregionState) hasPage(period roster.Period) bool {
 	return d.Paged.heardIn(run{period, period})
 }
 
+// neverPaged reports whether nothing can be stored of a period. An outage has many such, and to look for each on the disk took a tenth of a core.
+func (l *Ledger) neverPaged(s int, period roster.Period) bool {
+	return period >= l.floor && int64(period) > l.history.newest.Load() && !l.subregion(s).hasPage(period)
+}
+
 // dropPage forgets a page that says no more than the segments do. It goes from
 // the disk with the next checkpoint. The caller holds the write lock.
 func (l *Ledger) dropPage(s int, period roster.Period) {

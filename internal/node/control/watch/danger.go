@@ -260,9 +260,13 @@ func (o *dangerMonitor) follow(l evaluation, st stand, met, takenAway bool) {
 }
 
 // silentFor counts a rule's silent slots. Slots are silent only up to the watermark, so the window that must be calm ends there.
+// Without a clear view they decide nothing, and in an outage they cost more than all else.
 func (o *dangerMonitor) silentFor(l evaluation, r *danger.Rule) int {
+	if !l.clear {
+		return 0
+	}
 	watermark := view.WatermarkAt(o.plan, l.present)
-	return o.ledger.SilentSlots(l.subregion, r.Measures, watermark.Add(-max(r.Window(), shortestSilence)), watermark)
+	return l.seen.silent(r.Measures, alarm.Span{From: watermark.Add(-max(r.Window(), shortestSilence)), To: watermark})
 }
 
 func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {

@@ -86,6 +86,25 @@ type evidence struct {
 		readings []danger.Reading
 		carried  bool
 	}
+	silences map[slots]int
+}
+
+type slots struct {
+	kind   roster.Kind
+	during alarm.Span
+}
+
+// silent is the ledger's SilentSlots.
+func (e *evidence) silent(kind roster.Kind, during alarm.Span) int {
+	n, counted := e.silences[slots{kind, during}]
+	if !counted {
+		if e.silences == nil {
+			e.silences = map[slots]int{}
+		}
+		n = e.monitor.ledger.SilentSlots(e.subregion, kind, during.From, during.To)
+		e.silences[slots{kind, during}] = n
+	}
+	return n
 }
 
 func (o *dangerMonitor) evidenceOf(s int) *evidence { return &evidence{monitor: o, subregion: s} }

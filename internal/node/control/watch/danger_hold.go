@@ -6,14 +6,19 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/danger"
 )
 
 // holdOf says whether silence keeps a standing rule from ending, and whether that
 // is news: the alarm must then say so, long before its words are next due.
 func (o *dangerMonitor) holdOf(l evaluation, st stand, silent int) (hold alarm.Hold, news bool) {
 	r, open := st.rule, st.open
-	switch heard := slices.Clone(o.read(l.subregion, r, r.Window(), l.present)); {
-	case !l.clear || silent == 0:
+	var heard []danger.Reading
+	if silent > 0 {
+		heard = slices.Clone(o.read(l.subregion, r, r.Window(), l.present))
+	}
+	switch {
+	case silent == 0:
 	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || o.mayCross(l, r, st.last.KM, silent)):
 		hold = alarm.HeldThoughCalm
 	case silent > len(heard) && !r.Ceased(nil, silent):

@@ -223,6 +223,8 @@ func (w *Watcher) SilentIn(now roster.Time, s int) (silent []api.Sensor, cluster
 	silent = w.ledger.SilentIn(s, since)
 	if len(silent) == 0 {
 		return nil, false
+	} else if alarm.Clustered(w.plan, now, s, silent, nil) { // in an outage, which spares listing the neighbours' hundreds
+		return silent, true
 	}
 	beside := w.beside(s, func(other int) []api.Sensor { return w.ledger.SilentIn(other, since) })
 	return silent, alarm.Clustered(w.plan, now, s, silent, beside)
