@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 )
 
 func seconds(from, to int) Span { return Span{From: secondsIn(from), To: secondsIn(to)} }
@@ -129,6 +131,30 @@ func TestWhatALogHasToldOfADanger(t *testing.T) {
 	} {
 		if told := log.StoodThroughout(seconds(c.from, c.to), DangerExtent(c.level, nil).Level, nil) != nil; told != c.told {
 			t.Errorf("%s from %d to %d s: told is %v", c.level, c.from, c.to, told)
+		}
+	}
+}
+
+func TestALateReminderRepeatsOnlyAnAlarmThatWasAskingThenAndHasBeenAnswered(t *testing.T) {
+	asking := func(at int) Event {
+		ev := met(at, 3, "a", api.LevelWarning, 100)
+		ev.Round, ev.Asks = at, []danger.Ask{{At: ev.At, Rule: api.Threshold{Kind: "pressure"}}}
+		return ev
+	}
+	events := []Event{asking(100), asking(1900), asking(9000),
+		{At: secondsIn(9001), Step: Acknowledge, Finding: Finding{Kind: api.Danger}, Of: secondsIn(100), Action: &api.Action{}}}
+	for _, c := range []struct {
+		at, events        int
+		kind              string
+		reminder, repeats bool
+	}{
+		{1000, 4, "pressure", true, true},
+		{1000, 3, "pressure", true, false}, {1000, 4, "pressure", false, false}, {1000, 4, "moisture", true, false},
+		{2000, 4, "pressure", true, false}, {8000, 4, "pressure", true, false},
+	} {
+		late := []danger.Ask{{At: secondsIn(c.at), Rule: api.Threshold{Kind: c.kind}, Reminder: c.reminder}}
+		if Incident(Episodes(3, events[:c.events])).Repeats(late, 30*time.Minute) != c.repeats {
+			t.Errorf("%+v does not hold", c)
 		}
 	}
 }

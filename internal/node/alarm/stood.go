@@ -69,6 +69,26 @@ func (l *Log) StoodThroughout(during Span, level int, like *api.Peak) Incident {
 	return nil
 }
 
+// Repeats reports whether some late asks, if there are any, only remind of times in which the incident was reminding, and has been answered since.
+func (in Incident) Repeats(asks []danger.Ask, remind time.Duration) bool {
+	if len(asks) > 0 && slices.ContainsFunc(in, func(e Episode) bool { return !e.Answered() }) {
+		return false
+	}
+	return !slices.ContainsFunc(asks, func(late danger.Ask) bool {
+		before, after := false, false
+		for i := range in {
+			for _, made := range in[i].Asks {
+				for _, a := range made.Shows {
+					if in[i].Kind == api.Danger && danger.SameClass(a.Rule, late.Rule) && a.At.Sub(late.At).Abs() <= remind {
+						before, after = before || a.At < late.At, after || a.At > late.At
+					}
+				}
+			}
+		}
+		return !late.Reminder || !before || !after
+	})
+}
+
 // stood has a Raise on time count from lead before it, and a late one for slack longer at each end.
 func (e *Episode) stood(turns []*Event, which func(*Event) bool, lead, slack time.Duration) (spans []Span) {
 	// standing has each such cause's place in spans.

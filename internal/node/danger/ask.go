@@ -284,8 +284,11 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 	c.Remind, c.Asks = overdue(c.Remind), slices.Concat(c.Asks, t.asks)
 	longer := t.try(c, Span{end, end})
 	longer.lenient = true
-	earlier, lesser, goesOn, covered := false, false, false, uint64(0)
+	earlier, lesser, goesOn, covered, shown := false, false, false, uint64(0), uint64(0)
 	for a, strips := range longer.inForce(end) {
+		if a.At < end {
+			shown |= a.Strips
+		}
 		if a.Limit != t.limit() && !asGrave(a.Rule, t.Threshold) {
 			lesser = lesser || a.At < end // this rule's spells cannot show whether there has been a calm since
 		} else {
@@ -297,6 +300,7 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 			}
 		}
 	}
+	unplaced, unshown := t.mostOf(rest, shown)
 	switch news, _ := t.counts(longer.rest(end), end, 0, t.beside(end)); {
 	case !news:
 		if grown := longer.grown(end); grown != nil {
@@ -305,11 +309,11 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 			// It may be one of many in a backlog, so it takes in no place that is only just stirring.
 			ask.Reminder, ask.Strips, ask.Why = true, ask.Strips|covered, "This is a reminder: the danger still stands."
 		}
-	case covered != 0 && slices.ContainsFunc(rest, func(h Reading) bool { return !h.Placed && t.tallyOf(&h).beyond > 0 }):
+	case covered != 0 && unplaced:
 		ask.Why = "Readings that have no place meet a rule, so the danger may have spread."
-	case covered != 0:
+	case covered != 0 && unshown:
 		ask.Why = fmt.Sprintf("The danger at km %v is new.", &ask.KM)
-	case goesOn:
+	case covered == 0 && goesOn:
 		ask.Why = "It now meets a graver rule."
 	case earlier:
 		ask.Why = fmt.Sprintf("A rule is met anew at km %v, after a calm or a time without readings.", &ask.KM)
@@ -318,6 +322,22 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 	default:
 		ask.Why = FirstWhy
 	}
+}
+
+// mostOf says whether most of the readings beyond the limit have no place, and whether most of the others lie outside the strips that were shown.
+func (t *trial) mostOf(readings []Reading, shown uint64) (unplaced, unshown bool) {
+	var nowhere, inside, outside int32
+	for i, h := range readings {
+		switch beyond := t.tallyOf(&readings[i]).beyond; {
+		case !h.Placed:
+			nowhere += beyond
+		case t.spells().of(h)&shown != 0:
+			inside += beyond
+		default:
+			outside += beyond
+		}
+	}
+	return nowhere > inside+outside, outside >= inside
 }
 
 // Answers reports whether one who is shown this ask need not be shown another, which a second replica made about the same time.

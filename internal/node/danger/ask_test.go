@@ -212,3 +212,48 @@ func BenchmarkSame(b *testing.B) {
 		danger.Same(x, y)
 	}
 }
+
+// A flood is shown, and then goes on in the west half alone for a while. The east is calm meanwhile, or has no sensors.
+func TestPartOfAFloodAsksAgainUnlessItWasOnlyBrieflyDeserted(t *testing.T) {
+	for _, tc := range []struct {
+		deserted    bool
+		lasts, asks int
+	}{{true, 240, 1}, {false, 240, 2}, {true, 360, 2}} {
+		var readings []danger.Reading
+		for i := 4; i <= 4*900; i++ {
+			h := danger.Reading{Taken: second(i) / 4, Sensor: roster.SensorID(i % 64), Value: exactly(95), X: uint8(i % 64 * 4), Placed: true}
+			away := h.X >= 128 && 200 < i/4 && i/4 <= 200+tc.lasts
+			if away {
+				h.Value = exactly(50)
+			}
+			if !away || !tc.deserted {
+				readings = append(readings, h)
+			}
+		}
+		c := caseOf(planOf(t, 200), readings)
+		c.Remind = time.Hour
+		asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 100, Share: 0.2}).Uncovered(c, 0, second(900))
+		if len(asks) != tc.asks || len(asks) > 1 && !strings.Contains(asks[1].Why, "anew") {
+			t.Errorf("%+v: %d asks, the last since: %s", tc, len(asks), asks[len(asks)-1].Why)
+		}
+	}
+}
+
+// The boil's sensors wander across the border for a while, and leave one high reading in each window.
+func TestABoilOnABorderStaysOneSpellByTheReadingsAcrossIt(t *testing.T) {
+	for kPa, want := range map[float64]int{95: 1, 50: 2} {
+		var own, west []danger.Reading
+		for s := 5; s <= 900; s += 5 {
+			if s < 200 || s > 700 || s%120 == 0 {
+				own = append(own, danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 30), Value: exactly(95), X: 2, Placed: true})
+			}
+			west = append(west, danger.Reading{Taken: second(s), Sensor: 40, Value: exactly(kPa), X: 254, Placed: true})
+		}
+		plan := planOf(t, 60)
+		c, sides := caseOf(plan, nil), []danger.Case{caseOf(plan, west), caseOf(plan, own), caseOf(plan, nil)}
+		c.Remind, c.Heard = time.Hour, func(side int, from, to roster.Time) []danger.Reading { return sides[side+1].Heard(0, from, to) }
+		if asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 9}).Uncovered(c, 0, second(900)); len(asks) != want {
+			t.Errorf("with %v kPa across the border: %+v", kPa, asks)
+		}
+	}
+}

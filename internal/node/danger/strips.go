@@ -3,6 +3,7 @@ package danger
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -11,6 +12,7 @@ import (
 
 // An ask covers a strip of the subregion for as long as the strip's spell lasts: a run of steps in
 // which it is lively. Missing readings keep nothing lively, so an outage or a stop ends a spell just as a calm does.
+// Only a strip that its sensors have deserted goes on for a while with the danger beside it, since nothing has shown it to be calm.
 
 const (
 	// Step is the grain of a spell, in the readings' own time.
@@ -19,6 +21,8 @@ const (
 	stripLength, mostStrips = 25, 64
 	// A strip becomes lively when it and its neighbours have so many readings beyond the limit, and fewer keep it so.
 	beginsAt, lastsAt = 3, 2
+	// A strip is deserted with under half of its usual readings, and under tellsCalm. Its spell then lasts up to desertedFor longer.
+	tellsCalm, desertedFor = 16, 3 * time.Minute
 	// A spell ends after so long without a lively step.
 	breakAfter = 30 * time.Second
 	// onset is how soon after an ask a spell must begin, in a strip that the ask showed, to be the same danger.
@@ -46,6 +50,9 @@ type strips struct {
 }
 
 func (s *strips) index(x uint8) int { return int(x) * len(s.spells) / cells }
+
+// near returns the bounds of a strip with its neighbours.
+func (s *strips) near(i int) (first, end int) { return max(0, i-1), min(len(s.spells), i+2) }
 
 func (s *strips) all() uint64 { return 1<<len(s.spells) - 1 }
 
@@ -112,20 +119,25 @@ func (t *trial) spells() *strips {
 	for begins > 1 && t.reachable(int32(begins-1)) {
 		begins--
 	}
-	// counts has the readings beyond the limit in heard[first:next], for each strip with its neighbours.
+	// counts has the readings beyond the limit in heard[first:next], for each strip with its neighbours. seen has all that are placed there.
 	from, to := stepOf(known.From.Add(-t.memory)), stepOf(known.To)
-	heard, counts, first, next := t.Heard(0, from.Add(-t.memory), to), make([]int, len(s.spells)), 0, 0
+	heard, counts, seen, first, next := t.Heard(0, from.Add(-t.memory), to), make([]int, len(s.spells)), make([]int, len(s.spells)), 0, 0
 	count := func(h *Reading, sign int) {
-		if t.Rise == nil && t.tallyOf(h).beyond > 0 {
-			near := counts
-			if h.Placed {
-				near = counts[max(0, s.index(h.X)-1):min(len(counts), s.index(h.X)+2)]
-			}
-			for i := range near {
-				near[i] += sign
+		if t.Rise != nil {
+			return
+		}
+		west, east, beyond := 0, len(counts), int(t.tallyOf(h).beyond)
+		if h.Placed {
+			west, east = s.near(s.index(h.X))
+		}
+		for i := west; i < east; i++ {
+			if counts[i] += sign * beyond; h.Placed {
+				seen[i] += sign
 			}
 		}
 	}
+	usual, crossed := Usual(t.Plan, t.Subregion, t.Measures, t.memory)/float64(len(counts)), t.crossings(s, Span{from, to})
+	stirred := make([]roster.Time, len(counts))
 	for step := from; step <= to; step = step.Add(Step) {
 		for ; next < len(heard) && heard[next].Taken <= step; next++ {
 			count(&heard[next], +1)
@@ -138,14 +150,48 @@ func (t *trial) spells() *strips {
 			window := t.window(step)
 			rising, stirring = t.Met(window) || t.MayRise(window, step), t.Stirring(window)
 		}
+		var lively, deserted uint64
 		for i, spells := range s.spells {
-			if n := len(spells); n > 0 && step.Sub(spells[n-1].To) <= breakAfter && (rising || stirring || counts[i] >= min(begins, lastsAt)) {
-				spells[n-1].To = step
-			} else if rising || counts[i] >= begins {
-				s.spells[i] = append(spells, Span{step, step})
+			west, east := s.near(i)
+			switch n := len(spells); {
+			case n == 0 || step.Sub(spells[n-1].To) > breakAfter:
+				if rising || counts[i] >= begins {
+					s.spells[i], lively, stirred[i] = append(spells, Span{step, step}), lively|1<<i, step
+				}
+			case rising || stirring || counts[i] >= min(begins, lastsAt) || counts[i] > 0 && crossed(i, step):
+				lively, stirred[i] = lively|1<<i, step
+			case t.Rise == nil && float64(seen[i]) < min(tellsCalm, usual*float64(east-west)/2) && step.Sub(stirred[i]) <= desertedFor:
+				deserted |= 1 << i
+			}
+		}
+		lively = adjoining(lively, lively|deserted)
+		for i, spells := range s.spells {
+			if lively&(1<<i) != 0 {
+				spells[len(spells)-1].To = step
 			}
 		}
 	}
 	t.runs = s
 	return s
+}
+
+// crossings returns a test of whether a strip lies at a border, with a reading beyond the limit in the next strip across that.
+func (t *trial) crossings(s *strips, steps Span) func(strip int, step roster.Time) bool {
+	last := len(s.spells) - 1
+	across := func(side, strip int) func(step roster.Time) bool {
+		taken := sync.OnceValue(func() (taken []roster.Time) {
+			for _, h := range t.Heard(side, steps.From.Add(-t.memory), steps.To) {
+				if h.Placed && s.index(h.X) == strip && t.tallyOf(&h).beyond > 0 {
+					taken = append(taken, h.Taken)
+				}
+			}
+			return taken
+		})
+		return func(step roster.Time) bool {
+			i, _ := slices.BinarySearch(taken(), step+1)
+			return i > 0 && step.Sub(taken()[i-1]) < t.memory
+		}
+	}
+	west, east := across(-1, last), across(+1, 0)
+	return func(strip int, step roster.Time) bool { return strip == 0 && west(step) || strip == last && east(step) }
 }

@@ -272,7 +272,7 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	}
 	m := &alarm.Measure{Rule: new(r.Threshold), Stirring: roster.Span{First: s, Last: s},
 		Peak: o.peakOf(l, e, r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})}
-	if told := log.StoodThroughout(during, levelOf(r), likeOf(r)); told != nil && len(asks) == 0 {
+	if told := log.StoodThroughout(during, levelOf(r), likeOf(r)); told != nil && told.Repeats(asks, o.plan.InForce().Remind) {
 		if m.Peak.Beats(told.Peak()) {
 			o.record(s, told[0].Amendment(l.date, m))
 		}
