@@ -69,7 +69,9 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 		}
 	case message.Control:
 		info, sc := c.Info(), c.scenario
-		cmd.Env = c.controlEnvironment()
+		if cmd.Env = c.controlEnvironment(); cmd.Env != nil {
+			manner.slack = lightSleeperSlack
+		}
 		launch.Between = sc.Deployment.Sites.Between
 		if c.options.Host != "" { // it may have moved here, with the webhook's secret
 			c.api.assign(m.who.Index, c.listensAt(m.who))
