@@ -162,7 +162,11 @@ func (s *Server) askForRecords(ctx context.Context, who admit.Client) []shardDou
 	shards := query.Split(s.Plan, api.Span(0, s.Plan.Subregions()-1))
 	lacking := make([]shardDoubts, len(shards))
 	var asking sync.WaitGroup
+	unchanged := s.unchanged(ctx, who)
 	for i, sh := range shards {
+		if unchanged[sh.Shard] {
+			continue
+		}
 		asking.Go(func() {
 			if sh.Shard == s.shard {
 				lacking[i].subregions, lacking[i].sureSince = s.ownDoubts()

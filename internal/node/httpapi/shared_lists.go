@@ -11,8 +11,9 @@ import (
 
 // sharedLists are the rounds of the shards that every console needs each second.
 type sharedLists struct {
-	records listLanes[[]shardDoubts]
-	nodes   listLanes[nodeList]
+	records  listLanes[[]shardDoubts]
+	nodes    listLanes[nodeList]
+	tallying tallying
 }
 
 type listLanes[Out any] = convoy.Lanes[lane, func(*call) Out, Out]

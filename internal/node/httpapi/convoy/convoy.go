@@ -6,6 +6,7 @@ package convoy
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 )
@@ -17,6 +18,8 @@ const crowd = 4
 type Lanes[Key comparable, In, Out any] struct {
 	// Run does a convoy's work, and returns an Out for each In. Its context ends when all callers have left.
 	Run func(ctx context.Context, key Key, ins []In) []Out
+	// Rests has a lane pause after every convoy, for its mostWait. It is for work that is quick but costly, and that callers keep asking for.
+	Rests bool
 
 	mu    sync.Mutex
 	lanes map[Key]*lane[In, Out]
@@ -107,7 +110,9 @@ func (ls *Lanes[Key, In, Out]) send(key Key, l *lane[In, Out]) {
 		ls.mu.Lock()
 		defer ls.mu.Unlock()
 		close(c.done)
-		if l.running--; l.running == 0 {
+		if l.running--; l.running == 0 && ls.Rests {
+			ls.awaitReturns(key, l, math.MaxInt/2, c.mostWait)
+		} else if l.running == 0 {
 			ls.awaitReturns(key, l, c.callers, min(c.mostWait, time.Since(began)/2))
 		}
 	}()
