@@ -28,7 +28,7 @@ func (ps *peers) compareClock(from *peer, c message.PeerClock) {
 	if c.Echo >= from.timeAsked {
 		from.timeAsked = 0
 	}
-	if from.echo = c.Sent; c.Echo == 0 || took < 0 {
+	if from.echo, from.echoAt = c.Sent, ps.clock.Steady(); c.Echo == 0 || took < 0 {
 		ps.clock.ForgetPeer(index)
 		return
 	}
@@ -55,7 +55,7 @@ func (ps *peers) tellTime(to *peer, asked steady.Time) {
 
 // toPeer returns what a peer needs for its own comparison.
 func (t *timekeeping) toPeer(p *peer) message.PeerClock {
-	return message.PeerClock{Sent: t.steady, Echo: p.echo, Now: t.steadyAt, Verdict: uint8(t.Verdict()), Jumped: t.Jumped()}
+	return message.PeerClock{Sent: t.steady, Echo: p.echo, Held: t.steady.Sub(p.echoAt), Now: t.steadyAt, Verdict: uint8(t.Verdict()), Jumped: t.Jumped()}
 }
 
 // compare acts on what a comparison changes. A verdict lets catching up go on, and a doubt has every node asked the time.

@@ -38,7 +38,8 @@ type peer struct {
 	// backAt is when it was first heard after a silence.
 	heardAt, backAt steady.Time
 	// echo is the steady time of its latest word, by its own clock, or 0 if it is silent.
-	echo steady.Time
+	// That came at echoAt.
+	echo, echoAt steady.Time
 	// timeAsked is when it was asked the time, until it has echoed that or later.
 	timeAsked steady.Time
 	// began is when it started, by this process's steady time.
@@ -50,6 +51,7 @@ type peer struct {
 	// said is its latest word, or the zero Leading if it is silent. last outlasts a silence.
 	said, last message.Leading
 	way        paths.Way
+	cadence    paths.Cadence
 	// sources are its claims to hold logs.
 	sources map[signedlog.Log]*catchup.Source
 }
@@ -154,7 +156,7 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 	}
 	// An echo from before this process started is of another clock.
 	if now, echo := ps.clock.Steady(), said.Clock.Echo; echo >= ps.startup.began && echo <= now {
-		from.way.Time(now, now.Sub(echo))
+		from.way.Time(now, now.Sub(echo)-min(said.Clock.Held, ps.rest(from)))
 	}
 	if from.said.Ready != said.Ready || from.said.Links.Poor != said.Links.Poor || !slices.Equal(from.said.Nodes, said.Nodes) || from.way.Late != wasLate {
 		from.said = said
@@ -187,7 +189,7 @@ func (ps *peers) choose() {
 // ahead counts the live processes of a node's shard that come before this one.
 func (ps *peers) ahead(node *storageNode) (count int) {
 	for _, p := range ps.all {
-		live := ps.clock.Steady().Sub(p.heardAt) < ps.silenceLimit() && !ps.shuns(p)
+		live := ps.clock.Steady().Sub(p.heardAt) < ps.silenceLimit(p) && !ps.shuns(p)
 		if s := node.addr.Index; live && p.owned.Contains(s) && (!ps.me.owned.Contains(s) || p.precedes(&ps.me)) {
 			count++
 		}
@@ -202,7 +204,7 @@ func (ps *peers) due() steady.Time {
 	due := ps.tellAt
 	for _, p := range ps.all {
 		if len(p.said.Nodes) > 0 {
-			due = min(due, max(p.heardAt.Add(ps.silenceLimit()), ps.listenUntil))
+			due = min(due, max(p.heardAt.Add(ps.silenceLimit(p)), ps.listenUntil))
 		}
 	}
 	return due
@@ -217,7 +219,7 @@ func (ps *peers) tick() {
 		ps.listenUntil = now.Add(tellEvery / 2) // it was held up, so their words may be waiting to be read
 	}
 	for _, p := range ps.all {
-		if now.Sub(p.heardAt) >= ps.silenceLimit() && now >= ps.listenUntil {
+		if now.Sub(p.heardAt) >= ps.silenceLimit(p) && now >= ps.listenUntil {
 			ps.hear(p, message.Leading{})
 		}
 	}
@@ -244,7 +246,8 @@ func (ps *peers) announce() {
 	ps.hear(&ps.me, said)
 	said.Records = ps.comparer.tell()
 	for _, p := range ps.all {
-		said.Clock = ps.clock.toPeer(p)
-		ps.out.Send(p.addr, &message.Message{Leading: new(said)})
+		if said.Clock = ps.clock.toPeer(p); ps.isReplica(p) || p.cadence.Sends(said) {
+			ps.out.Send(p.addr, &message.Message{Leading: new(said)})
+		}
 	}
 }

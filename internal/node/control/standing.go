@@ -33,11 +33,18 @@ func (ps *peers) shuns(p *peer) bool {
 func (ps *peers) spares(p *peer) bool { return p.way.Clogged(ps.clock.Steady()) && ps.shuns(p) }
 
 // silenceLimit returns after how long a silence a peer leads nothing.
-func (ps *peers) silenceLimit() time.Duration {
+func (ps *peers) silenceLimit(p *peer) time.Duration {
 	if ps.limping.Load() {
 		return steady.Stall
 	}
-	return silentAfter + ps.probes.deadline.slack
+	return silentAfter + ps.rest(p) + ps.probes.deadline.slack
+}
+
+func (ps *peers) rest(p *peer) time.Duration {
+	if ps.isReplica(p) {
+		return 0
+	}
+	return paths.Rest
 }
 
 func (p *peer) sound() bool { return p.last.Ready && !p.last.Links.Poor }

@@ -59,6 +59,8 @@ type PeerClock struct {
 	_ struct{} `cbor:",toarray"`
 	// Sent is the sender's steady time, and Echo the last Sent that it has had from the receiver, or 0.
 	Sent, Echo steady.Time
+	// Held is for how long it has had that.
+	Held time.Duration
 	// Now is the sender's wall clock. Verdict and Jumped are what it knows of that.
 	Now     roster.Time
 	Verdict uint8
