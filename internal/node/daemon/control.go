@@ -27,6 +27,8 @@ type ControlOptions struct {
 	Authority keys.Authority
 	// Now reads the wall clock. The node finds out whether it is right.
 	Now func() roster.Time
+	// Sharing is how many control processes the machine runs, or 0 if they are all of one shard.
+	Sharing int
 	// Copying, if set, is called when OpenControl begins to copy a replica's store, which can take minutes.
 	Copying func(from message.Addr, size int64)
 }
@@ -81,8 +83,10 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	if err != nil {
 		return nil, err
 	}
+	threads := newThreads(o.Sharing)
 	d.lag, err = newLagMeter(ctx, func() {
 		<-d.opened
+		threads.review()
 		d.followUp()
 	})
 	if err != nil {

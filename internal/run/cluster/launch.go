@@ -69,7 +69,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 		}
 	case message.Control:
 		info, sc := c.Info(), c.scenario
-		if cmd.Env = c.controlEnvironment(); cmd.Env != nil {
+		if launch.Sharing = c.sharing(); launch.Sharing > 0 {
 			manner.slack = lightSleeperSlack
 		}
 		launch.Between = sc.Deployment.Sites.Between

@@ -46,6 +46,8 @@ type Launch struct {
 	OutputFails bool `json:",omitempty"`
 	// Upgrading is as in transport.Options.
 	Upgrading bool `json:",omitempty"`
+	// Sharing is as in daemon.ControlOptions.
+	Sharing int `json:",omitempty"`
 
 	// Controls has every control process's URL. A control process finds its
 	// listener at apiDescriptor.

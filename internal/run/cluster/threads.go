@@ -1,24 +1,17 @@
 package cluster
 
-import (
-	"fmt"
-	"os"
-	"runtime"
+import "example.com/levee/internal/proto/message"
 
-	"example.com/levee/internal/proto/message"
-)
-
-// controlEnvironment shares the machine's cores out among the shards that it runs. Otherwise each control process would
-// look for work, collect garbage and admit queries as if it had them all. A number that the user has set stays.
-func (c *Cluster) controlEnvironment() []string {
+// sharing returns how many control processes the machine runs, or 0 if they are all of one shard.
+func (c *Cluster) sharing() (processes int) {
 	shards := map[int]bool{}
 	for _, m := range c.members() {
 		if m.who.Role == message.Control {
-			shards[c.Plan().Serves(m.who.Index)] = true
+			shards[c.Plan().Serves(m.who.Index)], processes = true, processes+1
 		}
 	}
-	if len(shards) < 2 || os.Getenv("GOMAXPROCS") != "" {
-		return nil
+	if len(shards) < 2 {
+		return 0
 	}
-	return append(os.Environ(), fmt.Sprint("GOMAXPROCS=", (runtime.GOMAXPROCS(0)-1)/len(shards)+1))
+	return processes
 }

@@ -20,7 +20,7 @@ import (
 func runControl(ctx context.Context, p *cluster.Process) error {
 	pages.ForSensors(sensorsIn(p.Plan, p.Plan.Followed(p.Self.Index)))
 	d, err := daemon.OpenControl(ctx, daemon.ControlOptions{
-		Process: forDaemon(p), Authority: *p.Keys.Authority,
+		Process: forDaemon(p), Authority: *p.Keys.Authority, Sharing: p.Launch.Sharing,
 		Now: func() roster.Time {
 			now := daemon.Now()
 			return now.Add(p.Troubles().ClockOffset(now))
