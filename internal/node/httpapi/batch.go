@@ -109,7 +109,7 @@ func (s *Server) mostWait(subregions []int) time.Duration {
 // answerBatched dates a query and answers it. A sliding one may get the window of a like query that arrived after it. It returns holding a core.
 func (s *Server) answerBatched(c *call, q *query.Query, limit int) (*api.Answer, error) {
 	c.permit.Rest()
-	o, err := s.ride(c, newRider(batched{shardQuery{*q, limit}, shortName(c.client)}))
+	o, err := s.ride(c, newRider(batched{shardQuery: shardQuery{*q, limit}, Client: shortName(c.client)}))
 	if err == nil {
 		err = c.permit.Work(c.Context())
 	}
@@ -197,26 +197,32 @@ func (s *Server) askShards(ctx context.Context, way lane, queries []batched) []o
 	c, subregions := errand(ctx, admit.Client{Name: way.client, Duty: way.duty}), queries[0].Subregions
 	queries = slices.Clone(queries)
 	batchFor := func(own []int) batch {
-		b := batch{api.Subregions(own).String(), slices.Clone(queries)}
+		b := batch{Subregions: api.Subregions(own).String(), Queries: slices.Clone(queries)}
 		for i, q := range queries {
 			b.Queries[i].shardQuery = s.shareOf(q.Query, own, q.MaxEntries)
 			b.Queries[i].Subregions = nil
 		}
 		return b
 	}
-	s.dateBatch(queries, shardWatermarks.across(s, c, subregions, watermarkPatience, batchFor))
 	patience := s.peers.patience
 	for i := range queries {
 		patience = max(patience, s.peers.patience+slowestSplit*min(mostBatchedCost, s.costOf(&queries[i].Query)))
 	}
-	replies, degraded := shardAnswers.acrossNoting(s, c, subregions, patience, batchFor)
+	var replies []splitCall[packedAnswers]
+	var degraded []int
+	if own, other, found := s.pairOf(subregions); found {
+		replies, degraded = s.askPair(c, own, other, queries, patience, batchFor)
+	} else {
+		s.dateBatch(queries, shardWatermarks.across(s, c, subregions, watermarkPatience, batchFor))
+		replies, degraded = shardAnswers.acrossNoting(s, c, subregions, patience, batchFor)
+	}
 	outcomes := make([]outcome, len(queries))
 	for i, q := range queries {
 		outcomes[i] = outcome{q.Query, make([]splitCall[[]byte], len(replies)), degraded != nil || c.header().Get(api.DegradedHeader) != ""}
 		for j, sh := range replies {
 			share := &outcomes[i].shares[j]
-			if share.ShardSplit, share.err = sh.ShardSplit, sh.err; sh.err == nil && len(sh.out) == len(queries) {
-				share.out = sh.out[i]
+			if share.ShardSplit, share.err = sh.ShardSplit, sh.err; sh.err == nil && len(sh.out.Packed) == len(queries) {
+				share.out = sh.out.Packed[i]
 			}
 		}
 	}

@@ -140,7 +140,7 @@ func (s *Server) raceHub(ctx context.Context, hub int, way lane, queries []batch
 }
 
 func (s *Server) askHub(ctx context.Context, hub int, way lane, queries []batched) ([]outcome, error) {
-	b := batch{way.subregions, slices.Clone(queries)}
+	b := batch{Subregions: way.subregions, Queries: slices.Clone(queries)}
 	for i := range b.Queries {
 		b.Queries[i].Subregions, b.Queries[i].Sent = nil, s.Now()
 	}

@@ -30,12 +30,16 @@ type batch struct {
 	// Subregions is the text of an api.Subregions. The queries come without them.
 	Subregions string
 	Queries    []batched
+	// dated, if set, waits for the queries' watermarks, which are no later than those they have. See batch_pair.go.
+	dated func() []roster.Time
 }
 
 type batched struct {
 	shardQuery
 	// Client is whose share it counts against.
 	Client string
+	// Offer, if set, is the latest watermark that the other shards allow. This one then chooses it.
+	Offer roster.Time `json:",omitempty"`
 }
 
 // read takes a quarter of the time that encoding/json does, which was more than a small shard's parts took.
@@ -70,8 +74,13 @@ var shardWatermarks = shardCall[batch, []roster.Time]{"watermarks", func(s *Serv
 	return offers, nil
 }}
 
-// packedAnswers has one for each query of a batch, in the form of export.AppendPacked. It has none for a query that is to be sent alone.
-type packedAnswers [][]byte
+// packedAnswers is the reply to a batch.
+type packedAnswers struct {
+	_ struct{} `cbor:",toarray"`
+	// Packed has each query's in the form of export.AppendPacked, or none if that is to be sent alone.
+	Packed     [][]byte
+	Watermarks []roster.Time
+}
 
 func (packedAnswers) binary() {}
 
@@ -90,14 +99,15 @@ func (c *call) writeBinary(reply binaryReply) error {
 // shardAnswers admits each query as if it had come alone. One round of probes then serves them all.
 var shardAnswers = shardCall[batch, packedAnswers]{"answers", func(s *Server, c *call, b batch) (packedAnswers, error) {
 	if err := cmp.Or(b.open(), s.awaitBatchTurn(c)); err != nil {
-		return nil, err
+		return packedAnswers{}, err
 	}
+	reply := packedAnswers{Watermarks: s.takeOffers(c, b.Queries)}
 	calls, failures := make([]*call, len(b.Queries)), make([]error, len(b.Queries))
 	for i := range b.Queries {
 		calls[i], failures[i] = s.admitBatched(*c, &b.Queries[i])
 	}
 	var pending *control.PendingQuery
-	packed, bytes := make(packedAnswers, len(b.Queries)), 0
+	packed, bytes := make([][]byte, len(b.Queries)), 0
 	for i, q := range b.Queries {
 		if calls[i] == nil {
 			continue
@@ -108,16 +118,20 @@ var shardAnswers = shardCall[batch, packedAnswers]{"answers", func(s *Server, c 
 		if pending == nil {
 			pending, failures[i] = s.await(calls[i], q.Query)
 		}
+		if b.dated != nil {
+			calls[i].permit.Rest()
+			q.Watermark = b.dated()[i]
+		}
 		if failures[i] == nil && bytes < batchBytes {
 			packed[i], failures[i] = s.packShare(calls[i], pending.For(q.Query), q.shardQuery)
 			bytes += len(packed[i])
 		}
 		calls[i].leave()
 	}
-	if len(b.Queries) == 1 {
-		return packed, failures[0]
+	if reply.Packed = packed; len(b.Queries) == 1 {
+		return reply, failures[0]
 	}
-	return packed, c.Context().Err()
+	return reply, c.Context().Err()
 }}
 
 // awaitBatchTurn is awaitTurn, but does not blame a client for the others in its batch.
