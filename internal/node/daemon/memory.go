@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"example.com/levee/internal/platform/bell"
 )
 
 // usualMemory is room for a full shard's ledger, all the answers that the gate admits, and some thousands of connections.
@@ -18,7 +20,7 @@ func limitMemory(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-tick {
+	for ; ctx.Err() == nil; <-bell.Next(250 * time.Millisecond) {
 		if limit := max(usualMemory, neededMemory()); limit != debug.SetMemoryLimit(-1) { // setting it stops the world for a moment
 			debug.SetMemoryLimit(limit)
 		}

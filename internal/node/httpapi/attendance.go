@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/handover"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/bell"
 )
 
 // attend keeps the record of when this process could show the levee, until ctx ends.
@@ -19,7 +20,7 @@ func (s *Server) attend(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Second):
+		case <-bell.Next(time.Second):
 		}
 	}
 }

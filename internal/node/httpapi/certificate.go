@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/platform/bell"
 )
 
 // renewWithin is how long before a certificate expires it has an alarm. One with a short life has that only in the last
@@ -56,7 +57,7 @@ func (s *Server) watchCertificates(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Second):
+		case <-bell.Next(time.Second):
 		}
 	}
 }

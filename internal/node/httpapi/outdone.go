@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -74,7 +75,7 @@ func (s *Server) runErrands(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(askReplicaEvery):
+		case <-bell.Next(askReplicaEvery):
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/platform/bell"
 )
 
 const (
@@ -21,7 +22,7 @@ func (s *Server) watchFollowers(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-time.After(retryAfter / 2):
+		case now := <-bell.Next(retryAfter / 2):
 			s.spared.Store(admit.SparesLeader(s.Node.TakeAsks(), now.Sub(since)))
 			since = now
 		}

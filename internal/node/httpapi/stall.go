@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"example.com/levee/internal/platform/bell"
 )
 
 // Actions count in the order of the times at which a process took them. One
@@ -28,7 +30,7 @@ type stallDetector struct {
 }
 
 func (w *stallDetector) run(ctx context.Context) {
-	for tick := time.Tick(stallAfter / 5); ctx.Err() == nil; <-tick {
+	for ; ctx.Err() == nil; <-bell.Next(stallAfter / 4) {
 		w.draining(time.Now())
 	}
 }

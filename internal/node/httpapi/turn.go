@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -92,7 +93,7 @@ func (s *Server) watchClaims(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(askReplicaEvery):
+		case <-bell.Next(askReplicaEvery):
 		}
 	}
 }

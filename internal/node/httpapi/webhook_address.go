@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -72,7 +72,7 @@ func (a *webhookAddress) share(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(askReplicaEvery):
+		case <-bell.Next(askReplicaEvery):
 		}
 	}
 	book := s.Node.Revisions

@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -26,7 +27,7 @@ func (s *Server) postLists(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(askReplicaEvery):
+		case <-bell.Next(askReplicaEvery):
 		}
 		if !s.webhook.Active() || slices.ContainsFunc(s.controlStates(), func(c api.Control) bool { return c.State != api.ControlUp }) {
 			inTouchSince = time.Now()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/daemon"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/radiohost"
 )
@@ -17,7 +18,7 @@ func announceSpares(ctx context.Context, d *daemon.Control, radios radiohost.Cli
 	const lookEvery, repeatEvery = 250 * time.Millisecond, 10 * time.Second
 	var told []roster.SensorID
 	var toldAt time.Time
-	for ; ctx.Err() == nil; time.Sleep(lookEvery) {
+	for ; ctx.Err() == nil; <-bell.Next(lookEvery) {
 		enrolled := d.EnrolledSpares()
 		if slices.Equal(enrolled, told) && time.Since(toldAt) < repeatEvery {
 			continue
