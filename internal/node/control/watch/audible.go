@@ -179,7 +179,7 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 		// A node also hears the nearer half of each neighbour's subregion. So a sensor that walks
 		// towards an outage is heard until it is well inside, unless it was unheard from the first.
 		places = h.walk(sensor, 2*h.plan.Period, h.plan.Length/2)
-		if h.regainedIn(places) > heard {
+		if h.regainedIn(places) > heard || h.mayHaveLeftUnseen(sensor) {
 			places = h.walk(sensor, h.now.Sub(heard), 0)
 		}
 	}
@@ -196,6 +196,20 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 		return doubtful
 	}
 	return certain
+}
+
+// mayHaveLeftUnseen reports whether a sensor was about to enter a subregion that has been inaudible since, and whose reports take no detour
+// to the node that it left. That is so where the levee has grown. Only witnesses tell of such a crossing, and one is too few to rely on.
+func (h *hearing) mayHaveLeftUnseen(sensor api.Sensor) bool {
+	if h.plan.Witnesses > 1 {
+		return false
+	}
+	for s := range h.walk(sensor, 2*h.plan.Period, h.plan.Range).All {
+		if !slices.Contains(h.plan.Holders(s), sensor.Subregion) && h.regainedIn(roster.Span{First: min(s, sensor.Subregion), Last: max(s, sensor.Subregion)}) > h.lastHeard(sensor) {
+			return true
+		}
+	}
+	return false
 }
 
 // inSpells reports whether each of some places has been audible since a time, in spells that are as good as an unbroken one of so long.
