@@ -108,10 +108,10 @@ func (ps *peers) tellBatches(s int, m *message.Message) {
 	}
 }
 
-// alive returns the peers that follow a subregion's logs, and are not silent.
+// alive returns the peers that follow a subregion's logs, and are neither silent nor late.
 func (ps *peers) alive(s int) (addrs []message.Addr) {
 	for _, p := range ps.all {
-		if p.followed.Contains(s) && p.said.Nodes != nil {
+		if p.followed.Contains(s) && p.said.Nodes != nil && !ps.shuns(p) {
 			addrs = append(addrs, p.addr)
 		}
 	}
