@@ -83,6 +83,8 @@ type sent struct {
 	// silences counts the timeouts since waitingSince, when an ack last brought news or the wait for one began.
 	silences     int
 	waitingSince steady.Time
+	// silentAt is when the latest timeout was.
+	silentAt steady.Time
 }
 
 type sentPacket struct {
@@ -192,7 +194,7 @@ func (s *sent) findLosses(now steady.Time, w *window) {
 		}
 	}
 	if silent {
-		s.silences++
+		s.silences, s.silentAt = s.silences+1, now
 	}
 }
 

@@ -154,10 +154,14 @@ func (e *End) Due() steady.Time {
 // that are lost by lossier, for the cause to lie beyond the link that they share.
 const farther, lossier = 2 * steady.Moment, 0.08
 
+// chooseWindow cannot go by those two alone. They are learnt from acknowledgements, of which a session
+// that is held up gets few. So a timeout is enough too, while another session finds no queue on the link.
 func (e *End) chooseWindow(now steady.Time, s *session) {
+	timedOut := now.Sub(s.sent.silentAt) < steady.Stall
 	outruns := func(other *session) bool {
 		return now.Sub(other.heard) < steady.Lapse && other.sent.trip.mean != 0 &&
-			(other.sent.trip.mean+farther < s.sent.trip.mean || other.sent.loss+lossier < s.sent.loss)
+			(other.sent.trip.mean+farther < s.sent.trip.mean || other.sent.loss+lossier < s.sent.loss ||
+				timedOut && other != s && other.sent.delay.queued() < targetQueue)
 	}
 	switch {
 	case !slices.ContainsFunc(e.sessions, outruns):

@@ -109,3 +109,27 @@ func TestALinkThatHasBecomeSlowerIsSoonUsedAgain(t *testing.T) {
 		t.Errorf("a round trip moves %.1f times the least window", windows)
 	}
 }
+
+// At a shard's border several processes of a poor site turn to one node. They get too few packets through to show a round trip or a loss.
+func TestSessionsThatStallHoldUpNoOther(t *testing.T) {
+	const every, tolerated = 250 * time.Millisecond, 1200 * time.Millisecond
+	s, luck := newStar(t, backhaul.Link{RoundTrip: 600 * time.Millisecond, Mbits: 0.512}, 4), rand.New(rand.NewPCG(3, 4))
+	s.lostBeyond = func(control int) bool { return control > 0 && luck.Float64() < 0.3 }
+	var sentAt []steady.Time
+	timely := 0
+	s.take = func(control int, m *message.Message) {
+		if control == 0 && s.now.Sub(sentAt[m.SegmentReply.Serial]) < tolerated {
+			timely++
+		}
+	}
+	for serial := range uint64(30) {
+		sentAt = append(sentAt, s.now)
+		for i := range s.controls {
+			s.node.Send(message.ControlAddr(i), piece(serial, 800))
+		}
+		s.run(every)
+	}
+	if s.run(tolerated); timely < len(sentAt)*9/10 {
+		t.Errorf("%d of %d batches reached the sound site in time", timely, len(sentAt))
+	}
+}
