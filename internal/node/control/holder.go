@@ -82,9 +82,10 @@ func (h *holder) holds(p position) bool {
 }
 
 // LacksEarlierStarts reports whether a primary has yet to copy back something
-// that it wrote, under its present key, before it last started or began a chain.
+// that it wrote, under its present key, before it last started.
 func (h *holder) LacksEarlierStarts() bool {
 	return slices.ContainsFunc(h.sub.data.Vector(), func(tip signedlog.Head) bool {
-		return tip.Incarnation != h.node.chain && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation)
+		return tip.Incarnation != h.node.chain && !h.sub.data.Includes(h.data.Claimed(), tip) && !h.sub.data.Former(tip.Incarnation) &&
+			!tip.Incarnation.Follows(h.node.chain) && !slices.Contains(h.node.left, tip.Incarnation) // a batch comes before the reply that names it
 	})
 }
