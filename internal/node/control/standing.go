@@ -59,6 +59,7 @@ func (ps *peers) reviewPaths() {
 			ps.gauge.Doubt(now) // a lossy link can hold up every word for seconds
 		}
 	}
+	ps.probes.mayBeLossy = slices.ContainsFunc(replicas, func(r paths.Replica) bool { return r.Late || !r.Prompt })
 	wasPoor := ps.gauge.Poor
 	if ps.gauge.Review(now, replicas) {
 		for _, sub := range paths.Panel(ps.layout.ownedSubregions()) {
@@ -103,6 +104,7 @@ func (ps *peers) limps(index int) bool {
 }
 
 func (h host) KnownToBePoor() bool { return h.n.peers.knownToBePoor() }
+func (h host) MayBeLossy() bool    { return h.n.probes.mayBeLossy }
 func (h host) MayBePoor() bool     { return h.n.peers.mayBePoor() }
 
 func (h host) LimpsAt(index int) (site string) {

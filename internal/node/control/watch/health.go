@@ -62,7 +62,10 @@ func (w *Watcher) WatchNode(sub *view.Subregion) {
 	case !w.layout.Owned.Contains(sub.Index) || !w.process.Settled():
 	case w.states.Of(sub).health.well:
 		w.closeOutage(sub)
-	case w.states.Of(sub).health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired):
+	case !w.states.Of(sub).health.outFor(now, patience) || w.states.Of(sub).outage.working.well:
+	case !w.states.Of(sub).outage.working.outFor(now, patience) && w.host.MayBeLossy():
+		// A process that loses packets is often behind with a sound node, and now and then gives it up for a moment.
+	default:
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level}, Carried: w.stillHeard(sub),
 			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.Index, w.Explain(facts, cause, sub.Index))})
 	}

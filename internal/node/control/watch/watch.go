@@ -38,6 +38,8 @@ type Host interface {
 	// KnownToBePoor reports whether the process has lately found its own links worse than a replica's. MayBePoor is also true while that is in doubt.
 	KnownToBePoor() bool
 	MayBePoor() bool
+	// MayBeLossy reports whether a replica is late or has just fallen silent, whoever is at fault.
+	MayBeLossy() bool
 	// LimpsAt returns where a replica stands, if it is known to be limping, and otherwise nothing.
 	LimpsAt(index int) string
 	// OtherRelease says why a process is refused, if that is for its release.
