@@ -7,6 +7,7 @@ import (
 	"example.com/levee/internal/node/control/audit"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/paths"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -27,6 +28,7 @@ type links struct {
 	stranding *stranding
 
 	deadline deadline
+	loss     paths.Loss
 	// served is room for the asks that a reply serves.
 	served []fresh.Ask
 }
@@ -84,9 +86,13 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 	if node.takeRecount(s); !relayed {
 		node.noteNamed(s)
 	}
+	awaited := node.probing.Awaited()
 	round, sent, served, ok := node.probing.Answer(s.Serial, l.served[:0])
 	if l.served = served; !ok {
 		return
+	}
+	if !relayed && node.answering && !node.down {
+		l.loss.Replied(awaited - node.probing.Awaited() - 1)
 	}
 	now := l.clock.Steady()
 	l.stranding.repliedAt = now

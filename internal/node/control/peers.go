@@ -123,9 +123,11 @@ func (ps *peers) answeringFor(sub *subregion) []*peer {
 	return slices.DeleteFunc(slices.Clone(ps.all), func(p *peer) bool { return !p.owned.Contains(sub.index) })
 }
 
-func (p *peer) leads(node *storageNode) bool {
-	bit := node.addr.Index - p.owned.First
-	return p.owned.Contains(node.addr.Index) && bit/8 < len(p.said.Nodes) && p.said.Nodes[bit/8]>>(bit%8)&1 != 0
+func (p *peer) leads(node *storageNode) bool { return p.names(p.said.Nodes, node.addr.Index) }
+
+func (p *peer) names(nodes []byte, s int) bool {
+	bit := s - p.owned.First
+	return p.owned.Contains(s) && bit/8 < len(nodes) && nodes[bit/8]>>(bit%8)&1 != 0
 }
 
 // guestOf reports whether others may be using a node's link, and do not follow this process.

@@ -9,7 +9,6 @@ import (
 
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
-	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
 )
@@ -52,8 +51,6 @@ type prober struct {
 	// nextAt is no later than the time at which any other node's is due.
 	nextAt steady.Time
 
-	// mayBeLossy is set while a replica is late or has just fallen silent. This process's own site may then be losing packets.
-	mayBeLossy bool
 	// isolated is set while most of the nodes are down.
 	isolated atomic.Bool
 	// longest is the longest round trip to a node.
@@ -65,9 +62,9 @@ type probing struct {
 	fresh.Probes
 	// trip is the link's round trip: the quickest of late, or else what the node's leader has measured. It is
 	// a heartbeat at most, which bounds what a captured node gains by being slow on purpose.
-	trip              time.Duration
-	quickest          steady.Least
-	sentAt, givenUpAt steady.Time
+	trip     time.Duration
+	quickest steady.Least
+	sentAt   steady.Time
 	// wholeAt is when to ask for all the holdings again, and timeAt when to tell the time.
 	wholeAt, timeAt steady.Time
 	queued          bool
@@ -132,8 +129,6 @@ func (p *prober) usuallyDueAt(node *storageNode) steady.Time {
 		hasty = max(p.expected(node), probing.sentAt.Add(max(repeat/2, leastRepeat)))
 	}
 	switch {
-	case node.down && p.mayBeLossy && node.leader == nil && !node.standby && probing.sentAt.Sub(probing.givenUpAt) < view.DownAfter:
-		return probing.sentAt.Add(steady.Moment) // so that no alarm rests on five lost probes
 	case node.down:
 	case probing.Wanted() && (spacing > 0 || probing.Awaited() < most): // beyond that, only repeats are sent
 		return min(probing.sentAt.Add(spacing), hasty)
@@ -348,7 +343,7 @@ func (p *prober) overdue(node *storageNode) bool {
 }
 
 func (p *prober) giveUp(node *storageNode) {
-	node.down, node.probing.givenUpAt = true, p.clock.Steady()
+	node.down = true
 	node.probing.GiveUp()
 	p.countDown()
 	p.log.Warn("storage node is not answering", "node", node.addr.Index)

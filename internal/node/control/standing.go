@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/control/paths"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
 )
@@ -59,7 +60,6 @@ func (ps *peers) reviewPaths() {
 			ps.gauge.Doubt(now) // a lossy link can hold up every word for seconds
 		}
 	}
-	ps.probes.mayBeLossy = slices.ContainsFunc(replicas, func(r paths.Replica) bool { return r.Late || !r.Prompt })
 	wasPoor := ps.gauge.Poor
 	if ps.gauge.Review(now, replicas) {
 		for _, sub := range paths.Panel(ps.layout.ownedSubregions()) {
@@ -85,7 +85,7 @@ func (ps *peers) reviewPaths() {
 // knownToBePoor reports whether the process is limping, or was until it lost its replica a moment ago.
 // It leaves the alarms about storage to that one.
 func (ps *peers) knownToBePoor() bool {
-	return ps.gauge.Poor && slices.ContainsFunc(ps.heardWithin(steady.Seldom), func(p *peer) bool { return p.way.Late && p.sound() })
+	return ps.gauge.Poor && slices.ContainsFunc(ps.heardWithin(steady.Seldom), func(p *peer) bool { return p.way.Troubled(ps.clock.Steady()) && p.sound() })
 }
 
 // mayBePoor allows for a link so narrow that the replica's measurement has yet to cross it, or has only just.
@@ -104,8 +104,18 @@ func (ps *peers) limps(index int) bool {
 }
 
 func (h host) KnownToBePoor() bool { return h.n.peers.knownToBePoor() }
-func (h host) MayBeLossy() bool    { return h.n.probes.mayBeLossy }
 func (h host) MayBePoor() bool     { return h.n.peers.mayBePoor() }
+
+func (h host) SeenBetter(s int) bool {
+	return slices.ContainsFunc(h.n.peers.heardWithin(view.DownAfter), func(p *peer) bool {
+		return p.way.Troubled(h.n.clock.Steady()) && p.sound() && p.names(p.last.Nodes, s) && p.last.Links.Wait < h.n.peers.gauge.Wait
+	})
+}
+
+func (h host) SeemsLossy() bool {
+	untroubled := func(p *peer) bool { return !p.way.Troubled(h.n.clock.Steady()) }
+	return h.n.links.loss.Heavy() && h.n.Plan.Replicas > 1 && !slices.ContainsFunc(h.n.peers.heardWithin(heartbeat), untroubled)
+}
 
 func (h host) LimpsAt(index int) (site string) {
 	if !h.n.peers.limps(index) {

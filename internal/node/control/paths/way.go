@@ -49,3 +49,6 @@ func (w *Way) Clogged(now steady.Time) bool {
 func (w *Way) Prompt(now steady.Time) bool {
 	return now.Sub(w.lateAt) >= Round && now.Sub(w.timedAt) < lateAfter
 }
+
+// Troubled reports whether the way is late, or may be about to count so. One that stalls for seconds at a time is slow to.
+func (w *Way) Troubled(now steady.Time) bool { return w.Late || !w.Prompt(now) }

@@ -62,13 +62,16 @@ func (w *Watcher) WatchNode(sub *view.Subregion) {
 	case !w.layout.Owned.Contains(sub.Index) || !w.process.Settled():
 	case w.states.Of(sub).health.well:
 		w.closeOutage(sub)
-	case !w.states.Of(sub).health.outFor(now, patience) || w.states.Of(sub).outage.working.well:
-	case !w.states.Of(sub).outage.working.outFor(now, patience) && w.host.MayBeLossy():
-		// A process that loses packets is often behind with a sound node, and now and then gives it up for a moment.
-	default:
+	case w.states.Of(sub).health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired) && !w.mayBeOwnFault(sub):
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level}, Carried: w.stillHeard(sub),
 			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.Index, w.Explain(facts, cause, sub.Index))})
 	}
+}
+
+// mayBeOwnFault reports whether a node may seem out only because this process's site is poor. The replicas can take
+// a minute to agree on that, and a sound one raises the alarm itself. In case there is none, loss excuses only a short outage.
+func (w *Watcher) mayBeOwnFault(sub *view.Subregion) bool {
+	return w.host.SeenBetter(sub.Index) || !w.states.Of(sub).health.outFor(w.clock.Now(), stuckAfter) && w.host.SeemsLossy()
 }
 
 // Explain says why a storage node is not up.

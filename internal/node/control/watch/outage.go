@@ -19,8 +19,6 @@ type outage struct {
 	cause availability.Reason
 	// sound is whether the node is free of any impairment.
 	sound health
-	// working is whether it is neither impaired nor down, though it may be catching up.
-	working health
 }
 
 // observe returns the cause. A node that starts has heard no sensor and reached no
@@ -28,7 +26,6 @@ type outage struct {
 func (o *outage) observe(now roster.Time, r availability.Reason, patience time.Duration) availability.Reason {
 	state := r.State()
 	o.sound.observe(now, state != availability.Impaired)
-	o.working.observe(now, state != availability.Impaired && state != availability.Down)
 	if state == availability.Up || state == availability.Down ||
 		state == availability.Impaired && (o.cause.State() != availability.Down || o.sound.outFor(now, patience)) {
 		o.cause = r

@@ -38,8 +38,10 @@ type Host interface {
 	// KnownToBePoor reports whether the process has lately found its own links worse than a replica's. MayBePoor is also true while that is in doubt.
 	KnownToBePoor() bool
 	MayBePoor() bool
-	// MayBeLossy reports whether a replica is late or has just fallen silent, whoever is at fault.
-	MayBeLossy() bool
+	// SeenBetter reports whether a late replica, whose probes do better, still says that a storage node answers it.
+	SeenBetter(s int) bool
+	// SeemsLossy reports whether the process's replicas are late or silent, and it loses many probes of the nodes that answer.
+	SeemsLossy() bool
 	// LimpsAt returns where a replica stands, if it is known to be limping, and otherwise nothing.
 	LimpsAt(index int) string
 	// OtherRelease says why a process is refused, if that is for its release.
