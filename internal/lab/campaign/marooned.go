@@ -18,7 +18,7 @@ type marooned struct {
 func (t *trial) confirm(s int, a api.Action) {
 	t.confirmed[s] = append(t.confirmed[s], a)
 	replicas, mute := t.MuteReplicas(s)
-	if mute && len(replicas) > 1 && !slices.ContainsFunc(t.Plan.Holders(s), func(n int) bool { return t.officeLogHas(t.Disk(n), s, codec.Encode(a)) }) {
+	if mute && len(replicas) > 1 && !t.onStorage(s, a) {
 		t.marooned = append(t.marooned, &marooned{s, a, replicas})
 	}
 }
@@ -30,9 +30,7 @@ func (t *trial) loseMarooned(control int, rollback bool) {
 			m.on = slices.DeleteFunc(m.on, func(c int) bool { return c == control })
 		}
 	}
-	t.marooned = slices.DeleteFunc(t.marooned, func(m *marooned) bool {
-		return slices.ContainsFunc(t.Plan.Holders(m.subregion), func(n int) bool { return t.officeLogHas(t.Disk(n), m.subregion, codec.Encode(m.action)) })
-	})
+	t.marooned = slices.DeleteFunc(t.marooned, func(m *marooned) bool { return t.onStorage(m.subregion, m.action) })
 }
 
 func (t *trial) rescueMarooned(control int) {

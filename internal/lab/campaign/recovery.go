@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
@@ -236,7 +237,7 @@ func (t *trial) checkActions() {
 		for s := range t.Plan.Subregions() {
 			for _, a := range t.confirmed[s] {
 				if serving && !slices.Contains(o.Actions, a) && (len(t.controlLost) == 0 || t.Checker().RecordTolerated(s, a.At)) &&
-					!t.lostBeforeStorage(s, a.At) && !t.lostMarooned(s, a) {
+					!t.lostBeforeStorage(s, a) && !t.lostMarooned(s, a) {
 					t.breach(ActionsSurvive, "replica %d lacks the %s of %s at %v", replica, a.What, a.Subject, a.At)
 				}
 			}
@@ -244,11 +245,38 @@ func (t *trial) checkActions() {
 	}
 }
 
+// redialWithin allows for a node's wait between calls, and a handshake.
+const redialWithin = 3 * time.Second
+
+type placedAction struct {
+	subregion int
+	action    api.Action
+}
+
+// noteStoredActions is called just before a control process loses its disk.
+func (t *trial) noteStoredActions() {
+	for s, actions := range t.confirmed {
+		for _, a := range actions {
+			if !slices.Contains(t.reachedStorage, placedAction{s, a}) && t.onStorage(s, a) {
+				t.reachedStorage = append(t.reachedStorage, placedAction{s, a})
+			}
+		}
+	}
+}
+
+func (t *trial) onStorage(s int, a api.Action) bool {
+	return slices.ContainsFunc(t.Plan.Holders(s), func(n int) bool { return t.officeLogHas(t.Disk(n), s, codec.Encode(a)) })
+}
+
 // lostBeforeStorage reports whether an action was on control disks alone, since no holder
 // of its subregion could be reached, until every replica of its shard had lost its disk,
 // and none of them had had the chance to copy it from another.
-func (t *trial) lostBeforeStorage(s int, given api.Time) bool {
-	replicas := t.Plan.ReplicasOf(t.Plan.ShardOf(s))
+// A holder whose link has just been mended is out of reach until it has called again, unless its disk shows otherwise.
+func (t *trial) lostBeforeStorage(s int, a api.Action) bool {
+	replicas, given, redial := t.Plan.ReplicasOf(t.Plan.ShardOf(s)), a.At, api.Time(redialWithin.Milliseconds())
+	if slices.Contains(t.reachedStorage, placedAction{s, a}) {
+		redial = 0
+	}
 	for _, c := range replicas {
 		for _, last := range t.controlLost[c] {
 			emptied := func(other int) bool {
@@ -256,7 +284,7 @@ func (t *trial) lostBeforeStorage(s int, given api.Time) bool {
 					return given <= at && at <= last && !t.Checker().ControlsMet(at, last)
 				})
 			}
-			if !slices.ContainsFunc(replicas, func(other int) bool { return !emptied(other) }) && t.Checker().CutOff(s, given, last) {
+			if !slices.ContainsFunc(replicas, func(other int) bool { return !emptied(other) }) && t.Checker().CutOff(s, given, last-redial) {
 				return true
 			}
 		}

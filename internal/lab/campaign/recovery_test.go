@@ -40,8 +40,35 @@ func TestAnActionMayGoOnlyWithEveryDiskThatCanHaveHadIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := run.lostBeforeStorage(1, sim.Start.Add(20*time.Second).Stamp()); got != lost {
+		if got := run.lostBeforeStorage(1, api.Action{At: sim.Start.Add(20 * time.Second).Stamp()}); got != lost {
 			t.Errorf("%s: it may be lost is %v", faults, got)
+		}
+		run.Close()
+	}
+}
+
+func TestAnActionMayGoJustAfterACutOnlyIfNoHolderGotIt(t *testing.T) {
+	t.Parallel()
+	for wiped, lost := range map[string]bool{"40.01s": true, "42.9s": false} {
+		sc, err := scenario.Parse(t.Name(), []byte(`version: 1
+layout: {subregions: 3, sensors: 20, length: 100}
+faults: [{what: cut, who: storage 0-2, from: backhaul, at: 10s, for: 30s}, {what: wipe, who: control 0, at: 35s, for: 1s}, {what: wipe, who: control 1, for: 1s, at: `+wiped+"}]"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		run := &trial{controlLost: map[int][]api.Time{}, confirmed: map[int][]api.Action{}}
+		if run.Simulation, err = sim.New(sc, sim.Options{Truth: faultsOnly{run}, Confirmed: run.confirm}); err != nil {
+			t.Fatal(err)
+		}
+		if err := run.RunUntil(t.Context(), 20*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		run.ActOnSensor(21, api.VerbRetire)
+		if err := run.RunUntil(t.Context(), time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		if confirmed := run.confirmed[1]; len(confirmed) != 1 || run.lostBeforeStorage(1, confirmed[0]) != lost {
+			t.Errorf("wiped at %s: of %v, that it may be lost is not %v", wiped, confirmed, lost)
 		}
 		run.Close()
 	}

@@ -67,6 +67,8 @@ type trial struct {
 	confirmed   map[int][]api.Action
 	controlLost map[int][]api.Time
 	marooned    []*marooned
+	// reachedStorage has those that a holder had when some control process lost its disk.
+	reachedStorage []placedAction
 	// mustReport is set once a segment has been altered that the control center has to find.
 	mustReport bool
 	// mustClearAgain is set if an attack came to light after the operator had cleared the alarms.
@@ -194,6 +196,7 @@ func (t *trial) Record(e truth.Event) {
 		t.noteDeath(e, roster.SensorID(who.Index))
 	case e.Event == truth.Fault && who.Role == scenario.Control && truth.LosesDisk(e.What):
 		t.controlLost[who.Index] = append(t.controlLost[who.Index], e.At)
+		t.noteStoredActions()
 		t.loseMarooned(who.Index, e.What == truth.Rollback)
 	case e.Event == truth.Repair && who.Role == scenario.Control && (e.What == truth.Cut || e.What == ""):
 		t.rescueMarooned(who.Index)
