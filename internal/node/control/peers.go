@@ -241,7 +241,7 @@ func (ps *peers) announce() {
 			said.Nodes[bit/8] |= 1 << (bit % 8)
 		}
 		stoodBy := node.standby
-		if node.standby = !timely && (ps.ahead(node) >= contenders || yields && node.down); stoodBy && !node.standby && node.leader == nil {
+		if node.standby = !timely && (ps.ahead(node) >= node.contenders(ps.clock.Steady()) || yields && node.down); stoodBy && !node.standby && node.leader == nil {
 			ps.probes.probe(node) // so that it sends its batches here
 		}
 	}

@@ -320,6 +320,9 @@ func (p *prober) answered(node *storageNode, took, relayed time.Duration) (reviv
 	}
 	probing.trip = min(max(cmp.Or(relayed, probing.quickest.Value()), time.Microsecond), heartbeat)
 	p.deadline.watch(p.expected(node))
+	if relayed == 0 && took > max(probing.allowed(), p.deadline.length/2) {
+		node.crowdedAt = p.clock.Steady()
+	}
 	p.pace.answered(node.addr.Index)
 	revived = node.down && took < probing.allowed()+p.deadline.length
 	if revived {

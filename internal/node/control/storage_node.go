@@ -48,6 +48,8 @@ type storageNode struct {
 	// standby is set while the node, if it has no leader, is left to others but for a probe at triesAt. See contenders.
 	standby bool
 	triesAt steady.Time
+	// crowdedAt is when its own reply to this process last showed a queue.
+	crowdedAt steady.Time
 
 	probing probing
 	// down is set by the prober once a reply is overdue, until one comes in
@@ -86,6 +88,15 @@ func (node *storageNode) relay(m *message.Message) *message.Message {
 
 // led reports whether it falls to this process to send the node what every replica has.
 func (node *storageNode) led() bool { return node.leader == nil && !node.down && !node.standby }
+
+// contenders returns how many processes may take the node on while it is late. On a full link
+// even two would pass the lead back and forth, and each time fetch the same backlog again.
+func (node *storageNode) contenders(now steady.Time) int {
+	if now.Sub(node.crowdedAt) < steady.Seldom {
+		return 1
+	}
+	return contenders
+}
 
 // source returns the node's claim to a log, if it is one of the log's holders.
 func (node *storageNode) source(log signedlog.Log) (*source, *holder) {
