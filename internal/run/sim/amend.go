@@ -34,17 +34,20 @@ func (s *Simulation) scheduleChanges() {
 }
 
 // noteUntaken tells the checker of the subregions that are due to begin now, if no control process has taken their edition.
-// One that it or a later edition adds does not count. A real command starts those last, and the simulator at once.
 func (s *Simulation) noteUntaken(edition int) {
-	taken := func(c int) bool {
-		book := s.controls[c].credentials.book
-		return book != nil && len(book.State().Amendments) >= edition
-	}
-	if !slices.ContainsFunc(s.Plan.Origin().Under(s.Plan.Amendments()[:edition-1]).ActiveControls(), taken) {
+	if !s.taken(edition) {
 		for n := s.Plan.SubregionsAt(s.now - 1); n < s.Plan.SubregionsAt(s.now); n++ {
 			s.checker.Untaken(n)
 		}
 	}
+}
+
+// taken counts no process that was added by an edition which has not been taken. A real command starts those last, and the simulator at once.
+func (s *Simulation) taken(edition int) bool {
+	return edition == 0 || s.taken(edition-1) && slices.ContainsFunc(s.Plan.Origin().Under(s.Plan.Amendments()[:edition-1]).ActiveControls(), func(c int) bool {
+		book := s.controls[c].credentials.book
+		return book != nil && len(book.State().Amendments) >= edition
+	})
 }
 
 // awaitChange makes the next one at its time. Replicas are removed only once those that stay are ready, and storage has all that any has.
