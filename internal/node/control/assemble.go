@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/control/history"
 	"example.com/levee/internal/node/control/local"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/paths"
 	"example.com/levee/internal/node/control/prove"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/control/watch"
@@ -45,7 +46,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: n.history.Catalog(), probes: &n.probes, auditor: n.auditor,
 		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding,
-		deadline: deadline{length: plan.Deadline, grace: n.Grace}}
+		deadline: paths.Deadline{Length: plan.Deadline, Grace: n.Grace}}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{out: n.Out, unwritten: n.unwritten, clock: &n.clock, deadline: &n.links.deadline}
 	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, me: *newPeer(plan, n.Index)}

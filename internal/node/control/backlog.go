@@ -42,7 +42,7 @@ func (f *follower) aim(t turn) bool {
 	return !f.busy(t.holder.node) && t.source.Sidestep(func(chain signedlog.Incarnation) bool {
 		return slices.ContainsFunc(t.holder.sub.holders, func(other *holder) bool {
 			s, _ := other.node.source(t.source.Archive.Log)
-			return s != t.source && s.Chain() == chain && s.Awaited(f.clock.Steady(), min(f.deadline.length+8*other.node.probing.allowed(), steady.Patience))
+			return s != t.source && s.Chain() == chain && s.Awaited(f.clock.Steady(), min(f.deadline.Length+8*other.node.probing.allowed(), steady.Patience))
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"example.com/levee/internal/node/control/paths"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
 )
@@ -10,7 +11,7 @@ type follower struct {
 	unwritten func() int
 	out       message.Sender
 	clock     *timekeeping
-	deadline  *deadline
+	deadline  *paths.Deadline
 	startup   *startup
 	backlog   backlog
 }
@@ -29,10 +30,10 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 		return h.reading.CatchUp()
 	}
 	if h.reading.Advance(h.holds) && h.lagging {
-		h.lagging = f.deadline.passed(f.clock.Steady(), h.expected())
+		h.lagging = f.deadline.Passed(f.clock.Steady(), h.expected())
 	}
 	if !h.lagging {
-		f.deadline.watch(h.expected())
+		f.deadline.Watch(h.expected())
 	}
 	if f.clock.Checking() {
 		return false // what the batches bring to light could not be dated
@@ -57,7 +58,7 @@ func (h *holder) expected() steady.Time {
 
 // beginsToLag marks a holder that has been behind for longer than the deadline.
 func (f *follower) beginsToLag(h *holder) bool {
-	if h.lagging || !f.deadline.passed(f.clock.Steady(), h.expected()) {
+	if h.lagging || !f.deadline.Passed(f.clock.Steady(), h.expected()) {
 		return false
 	}
 	h.lagging = true

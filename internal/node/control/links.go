@@ -27,7 +27,7 @@ type links struct {
 	assessor  *assessor
 	stranding *stranding
 
-	deadline deadline
+	deadline paths.Deadline
 	loss     paths.Loss
 	// served is room for the asks that a reply serves.
 	served []fresh.Ask
@@ -233,7 +233,7 @@ func (l *links) heldUp() {
 
 // passDeadlines stops queries waiting for nodes that are late.
 func (l *links) passDeadlines() {
-	if !l.deadline.review(l.clock.Steady()) {
+	if !l.deadline.Review(l.clock.Steady()) {
 		return
 	}
 	for _, node := range l.layout.nodes {

@@ -186,7 +186,7 @@ func TestAQueryWaitsForAHolderThatIsBehindUntilItsDeadline(t *testing.T) {
 		r.status(node, message.Status{})
 	}
 	r.status(1, message.Status{Holdings: holding(r.child(root))})
-	r.links.deadline.next = r.steady() // as for another wait
+	r.links.deadline.Watch(r.steady().Add(-r.Plan.Deadline)) // as for another wait
 	r.links.passDeadlines()
 	early := ready
 	r.after(r.Plan.Deadline + r.layout.node(1).probing.allowed())

@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/node/control/fresh"
+	"example.com/levee/internal/node/control/paths"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/steady"
 )
@@ -35,7 +36,7 @@ type prober struct {
 	out      message.Sender
 	log      *slog.Logger
 	clock    *timekeeping
-	deadline *deadline
+	deadline *paths.Deadline
 	nodes    []*storageNode
 
 	// round is that of the latest query.
@@ -94,16 +95,16 @@ func (p *prober) expected(node *storageNode) steady.Time {
 		return steady.Never
 	}
 	allowed := node.probing.allowed()
-	rerouted := min(node.routedAt.Add(-p.deadline.length/2), since.Add(allowed+p.deadline.length))
+	rerouted := min(node.routedAt.Add(-p.deadline.Length/2), since.Add(allowed+p.deadline.Length))
 	if node.leader != nil {
-		since = since.Add(p.deadline.length)
+		since = since.Add(p.deadline.Length)
 	}
 	return max(since, rerouted).Add(allowed)
 }
 
 // doubts reports whether a reply that a query needs is half the deadline late.
 func (p *prober) doubts(node *storageNode) bool {
-	return p.clock.Steady().Sub(p.expected(node)) >= p.deadline.length/2+p.deadline.slack
+	return p.clock.Steady().Sub(p.expected(node)) >= p.deadline.Length/2+p.deadline.Slack
 }
 
 // dueAt returns when the node's next probe should go. On a machine that is short of CPU a reply
@@ -112,13 +113,13 @@ func (p *prober) dueAt(node *storageNode) steady.Time {
 	if node.probing.Awaited() == 0 {
 		return p.usuallyDueAt(node)
 	}
-	return max(p.usuallyDueAt(node), node.probing.sentAt.Add(p.deadline.slack/2))
+	return max(p.usuallyDueAt(node), node.probing.sentAt.Add(p.deadline.Slack/2))
 }
 
 func (p *prober) usuallyDueAt(node *storageNode) steady.Time {
 	probing := &node.probing
 	spacing := probing.spacing()
-	repeat, lost, most := max(spacing, leastRepeat), probing.allowed()+p.deadline.length/2, probeBurst
+	repeat, lost, most := max(spacing, leastRepeat), probing.allowed()+p.deadline.Length/2, probeBurst
 	if node.leader != nil {
 		// The way to a leader is free and loses nothing, and the leader repeats its own.
 		spacing, repeat, most = spacing/probeBurst, lost, most*probeBurst
@@ -298,7 +299,7 @@ func (p *prober) makeProbe(node *storageNode, hurried bool) {
 	for _, h := range node.holders {
 		h.sub.asked = false
 	}
-	p.deadline.watch(p.expected(node))
+	p.deadline.Watch(p.expected(node))
 	p.nextAt = min(p.nextAt, p.dueAt(node))
 	if node.standby && node.leader == nil && now < node.triesAt {
 		return // it counts as lost
@@ -319,12 +320,12 @@ func (p *prober) answered(node *storageNode, took, relayed time.Duration) (reviv
 		probing.quickest.Add(p.clock.Steady(), took, steady.Stall)
 	}
 	probing.trip = min(max(cmp.Or(relayed, probing.quickest.Value()), time.Microsecond), heartbeat)
-	p.deadline.watch(p.expected(node))
-	if relayed == 0 && took > max(probing.allowed(), p.deadline.length/2) {
+	p.deadline.Watch(p.expected(node))
+	if relayed == 0 && took > max(probing.allowed(), p.deadline.Length/2) {
 		node.crowdedAt = p.clock.Steady()
 	}
 	p.pace.answered(node.addr.Index)
-	revived = node.down && took < probing.allowed()+p.deadline.length
+	revived = node.down && took < probing.allowed()+p.deadline.Length
 	if revived {
 		node.down = false
 		p.countDown()
@@ -342,7 +343,7 @@ func (p *prober) followUp(node *storageNode) {
 }
 
 func (p *prober) overdue(node *storageNode) bool {
-	return p.deadline.passed(p.clock.Steady(), p.expected(node))
+	return p.deadline.Passed(p.clock.Steady(), p.expected(node))
 }
 
 func (p *prober) giveUp(node *storageNode) {
@@ -380,4 +381,4 @@ func (p *prober) survey() {
 func (p *prober) roundTrip() time.Duration { return time.Duration(p.longest.Load()) }
 
 // patience returns how long the slowest storage node gets to reply.
-func (p *prober) patience() time.Duration { return p.deadline.length + p.roundTrip() }
+func (p *prober) patience() time.Duration { return p.deadline.Length + p.roundTrip() }

@@ -31,7 +31,7 @@ func newProberRun(t *testing.T, subregions int) *proberRun {
 
 func (r *proberRun) until(millis int) *proberRun {
 	r.t.Helper()
-	due := func() steady.Time { return min(r.probes.due(), r.links.deadline.next) }
+	due := func() steady.Time { return min(r.probes.due(), r.links.deadline.Due()) }
 	for end := r.began.Add(time.Duration(millis) * ms); ; {
 		for len(r.times) < len(r.sent) {
 			r.times = append(r.times, int(r.steady().Sub(r.began)/ms))
@@ -238,25 +238,5 @@ func TestAProcessIsIsolatedOnlyFromMostOfTheNodesThatItNeeds(t *testing.T) {
 		if r.links.broken(r.layout.node(index)); r.Isolated() != (i == 3) {
 			t.Errorf("after node %d, isolated is %v", index, r.Isolated())
 		}
-	}
-}
-
-func TestADeadlineIsPutOffOnlyForDelayInThisProcess(t *testing.T) {
-	const length, moment, start = 400 * ms, 50 * ms, steady.Start
-	d := deadline{length: length}
-	if !d.review(start) {
-		t.Error("the first review is put off")
-	}
-	end := start.Add(length)
-	if d.watch(start); d.review(end-1) || !d.review(end.Add(moment)) || !d.passed(end, start) {
-		t.Error("a timely review comes too soon, or is put off")
-	}
-	late := end.Add(time.Second)
-	if d.watch(start); d.review(late) || d.next != late.Add(moment) || !d.review(late.Add(time.Second)) {
-		t.Error("a late review is not put off just once")
-	}
-	d.grace = func() time.Duration { return time.Second }
-	if d.watch(start); !d.review(end) || d.passed(end, start) || d.next != end.Add(moment) || !d.passed(late, start) {
-		t.Errorf("with a second's grace: %+v", d)
 	}
 }

@@ -43,7 +43,7 @@ func (s *schedule) stepAt() roster.Time {
 func (n *Node) Due() roster.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.next, n.background.Due())
+	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.Due(), n.background.Due())
 	return min(n.clock.WallAt(max(n.clock.Now(), n.schedule.stepAt())), n.clock.wallAt(timeout))
 }
 
@@ -91,7 +91,7 @@ func (n *Node) beginBeat() {
 	n.schedule.lastBeat, n.schedule.beatAt = n.clock.Now(), n.clock.Now().Add(heartbeat/beats)
 	n.schedule.beat++
 	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
-	n.links.deadline.beat()
+	n.links.deadline.Beat()
 	n.step()
 	n.auditor.FailOverdue()
 	n.office.Confirm()
@@ -136,7 +136,7 @@ func (n *Node) everyHeartbeat() {
 			n.clock.Forget(i)
 		}
 	}
-	short := n.links.deadline.slack >= heartbeat/4
+	short := n.links.deadline.Slack >= heartbeat/4
 	if n.watcher.WatchCPU(short); short {
 		n.clock.Starved()
 	}

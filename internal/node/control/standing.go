@@ -38,7 +38,7 @@ func (ps *peers) silenceLimit(p *peer) time.Duration {
 	if ps.limping.Load() {
 		return steady.Stall
 	}
-	return silentAfter + ps.rest(p) + ps.probes.deadline.slack
+	return silentAfter + ps.rest(p) + ps.probes.deadline.Slack
 }
 
 func (ps *peers) rest(p *peer) time.Duration {

@@ -17,6 +17,7 @@
 //
 //   - The site is poor, but less than 300 ms late: Nothing, but for answers that are so much slower.
 //   - Its link carries next to nothing: It counts as cut off, and may say so in a node-down alarm that names itself.
+//   - It is lossy, and has no replica that it hears promptly: A node-down alarm waits for a minute.
 //   - Only the link between the sites is slow: Each uses its own links, which about doubles the storage links'
 //     bytes. No alarm.
 //   - The sound site then dies too: The poor one takes over within 10 s. If its round trip has only just grown,
