@@ -367,7 +367,7 @@ With over 3,600 copies on a node the round of proofs grows, to 24 days at ten ye
 
 ## The campaign from 63900000
 
-These failed at `fba22b58`, among the first thousand seeds. None is traced, and none had a wrong `complete`.
+These failed at `fba22b58`, among the first thousand seeds. None had a wrong `complete`. They are [traced elsewhere](campaign-from-63900000.md).
 
 | Seed | What failed |
 |---|---|
