@@ -38,9 +38,13 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 	if silent {
 		return nil, errSilent
 	}
-	// A request that is slow may have met replicas that hang, or only a crowd.
-	began := time.Now()
-	defer time.AfterFunc(p.patience/2, func() { p.askReady(context.WithoutCancel(ctx)) }).Stop()
+	// A request that is slow may have met replicas that hang, or only a crowd. An early sign of life does
+	// not tell which: across a slow backhaul a replica may give one, and hang before its reply is due.
+	began, halfway := time.Now(), p.patience/2
+	if deadline, set := ctx.Deadline(); set {
+		halfway = max(halfway, deadline.Sub(began)/2)
+	}
+	defer time.AfterFunc(halfway, func() { p.askReady(context.WithoutCancel(ctx)) }).Stop()
 	do := p.client.Do
 	if slices.Contains(shardOrders, callName(path)) {
 		do = p.client.DoAction
@@ -49,7 +53,7 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 	if errors.Is(err, context.DeadlineExceeded) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.ready.After(began) {
+		if p.ready.After(began.Add(halfway - p.patience/2)) {
 			return nil, overloadProblem(admit.ErrBusy)
 		}
 		if !p.checking {

@@ -61,3 +61,20 @@ func TestRequestsThatAreSlowTogetherShareAHealthCheck(t *testing.T) {
 		t.Errorf("%d requests made %d checks", requests, checks.Load())
 	}
 }
+
+func TestAReplicaThatHangsEarlyInALongWaitIsNotCalledBusy(t *testing.T) {
+	t.Parallel()
+	hangsAt := time.Now().Add(600 * time.Millisecond)
+	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost || time.Now().After(hangsAt) {
+			<-r.Context().Done()
+		}
+	}))
+	defer replica.Close()
+	p := peerShard{client: must(client.New(client.Config{Servers: []string{replica.URL}})), patience: 300 * time.Millisecond}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := p.post(ctx, "/shard/nodes", nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("it fails with %v", err)
+	}
+}
