@@ -24,10 +24,18 @@ Each row is one such run, on a busy machine. One core is less than these reading
 | The radio loses repeats while it stays behind (committed, then replaced) | 31 s | Few within 55 s | No |
 | … and control processes have fewer threads | 16 s | Few within 50 s | Yes |
 | The sensors are told, and make no ordinary resends | 6 s | 55 s | No |
+| … until the zone is under 30 ms behind (kept; no gain shows here) | 6 s | 55 s | No |
 
 I expected the radio to be the place, since a frame that is lost at its origin saves every later hop. The radio's own work did fall by a third, but it was not the one that starved.
 
-With 140 subregions, one core is enough for the readings but not for their queries. The last design then refused most queries, and held every guard but the simulator's own. It raised no alarm.
+In all of those, sensors really went unheard and nodes did not answer, so `silence` and `node-down` alarms opened.
+
+With 140 subregions, one core is enough for the readings but not for their queries. That is the large run's case.
+
+| One run each | Silence alarms; broken promises | `node-down` | Delivered by the watermark | Healthy parts `complete` | Simulator behind, p99 |
+|---|--:|--:|--:|--:|--:|
+| As it was | 20; 4 | 87 | 57% | 34% | 11 s |
+| No ordinary resends, and fewer threads | 0; 0 | 0 | Guard held | Guard held | 0.7 s |
 
 - **Alarming readings are never held back.** An ordinary one stays in flash, and rides with the next.
 - **A run in which this happened misses the simulator's guard,** and says so, whatever its p99.

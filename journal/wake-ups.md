@@ -136,4 +136,4 @@ but beyond 150 ms their echoes would count as late. I estimate that to save 14%,
 | New | 1.77 | 2,879 | 0.71 s | Not known apart |
 
 **400,000 sensors collapsed** on 32 cores, at 3,000 queries a second. We had guessed that ten times 1.8 cores would fit. The network took 25 cores and 41 GB, the simulator fell 7 s behind, and nine queries in ten got no answer.
-Two silence alarms were false, and no other promise broke. It was run once, just after the last run above, and the two together waited 148 s for the host. Where the collapse begins is not traced.
+Two silence alarms were false, and no other promise broke. It was run once, just after the last run above, and the two together waited 148 s for the host. [It has since been traced](collapse.md).
