@@ -1,10 +1,20 @@
 package pebbledisk
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// compactInParallel is for a store that may take gigabytes at once. It changes nothing while one compaction keeps up.
+// Beyond that it runs more, if there are cores, and lets more tables wait, so that each rewrite takes in more.
+func compactInParallel(options *pebble.Options) {
+	most := min(1+runtime.GOMAXPROCS(0)/4, 4)
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, most }
+	options.Experimental.CompactionScheduler, options.Experimental.L0CompactionConcurrency = nil, 4
+	options.L0StopWritesThreshold = 48
+}
 
 // oneAtATime is a pebble.CompactionScheduler that runs one compaction at a time.
 // So does Pebble's own, but it wakes ten times a second to see whether it may run

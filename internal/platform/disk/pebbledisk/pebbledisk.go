@@ -101,6 +101,8 @@ func Open(dir string, o Options) (*Disk, error) {
 			options.CacheSize += 5 * int64(options.MemTableSize) // memtables count against it, and the rest is for queries about the past
 			if o.Few {
 				options.MemTableSize /= 4
+			} else {
+				compactInParallel(options)
 			}
 		}
 		options.WithFSDefaults() // watches for slow writes
