@@ -16,7 +16,8 @@ const (
 )
 
 type backlog struct {
-	queued []turn
+	firstTurns int
+	queued     []turn
 	// taken are the fetches of the present beat that are unanswered. A slow link holds a turn no longer than that.
 	taken []*holder
 }
@@ -69,7 +70,8 @@ func (f *follower) pressing(h *holder) bool {
 // nextTurn returns the place in the queue of a fetch that may go now, or -1.
 func (f *follower) nextTurn() int {
 	i := slices.IndexFunc(f.backlog.queued, func(t turn) bool { return f.pressing(t.holder) })
-	if i < 0 && len(f.backlog.taken) < maxTurns && f.unwritten() < unwrittenForBacklogs {
+	free := len(f.backlog.taken) < maxTurns || len(f.backlog.taken) < f.backlog.firstTurns && !f.startup.ready.Load()
+	if i < 0 && free && f.unwritten() < unwrittenForBacklogs {
 		return slices.IndexFunc(f.backlog.queued, f.aim)
 	}
 	return i

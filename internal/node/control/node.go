@@ -57,6 +57,8 @@ type Options struct {
 	Grace func() time.Duration
 	// Behind returns for how long the process has not kept up with what storage sends it, and may be nil.
 	Behind func() time.Duration
+	// FirstFetches is how many long fetches may go at once until it has caught up, if that is more than usual.
+	FirstFetches int
 	// Monotonic reads the machine's monotonic clock, and may be nil.
 	Monotonic func() steady.Time
 	// Swamped reports whether many queries have their replies, and wait only for a core.

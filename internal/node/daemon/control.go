@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,7 @@ type Control struct {
 	board           *switchboard
 	// inboxes has one for each peer that is a storage node, and does not change.
 	inboxes map[message.Addr]*inbox
+	rush    rush
 	disk    *pebbledisk.Disk
 	timer   *bell.Timer[roster.Time]
 	lag     *lagMeter
@@ -72,6 +74,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	for _, peer := range d.peers() {
 		if peer.Role == message.Storage {
 			d.inboxes[peer] = newInbox(func(frame []byte) { d.handle(peer, frame) }, d.followUp)
+			d.inboxes[peer].rush = &d.rush
 		}
 	}
 	d.links, err = o.Links(transport.Handler{Accept: d.acceptOnceStarted, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down,
@@ -96,9 +99,9 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
-		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Behind: d.links.Behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
+		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Behind: d.behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
 		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf,
-		Go: d.setAside, Unwritten: d.disk.Queued,
+		Go: d.setAside, Unwritten: d.disk.Queued, FirstFetches: min(runtime.GOMAXPROCS(0), mostFetches),
 	})
 	if err != nil && copied {
 		d.disk.Damaged(err)
@@ -239,7 +242,9 @@ func (d *Control) drained() {
 	d.setTimer()
 }
 
-func (d *Control) grace() time.Duration { return d.lag.grace(d.links.Behind()) }
+func (d *Control) grace() time.Duration { return d.lag.grace(d.behind()) }
+
+func (d *Control) behind() time.Duration { return max(d.links.Behind(), d.rush.behind(steadyNow())) }
 
 func (d *Control) swamped() bool { return d.released.Load() > enoughReleased }
 
@@ -251,6 +256,7 @@ func (d *Control) countReleased(change int) {
 
 func (d *Control) tick() {
 	d.node.Tick(d.now())
+	d.rush.on.Store(!d.node.Ready())
 	d.followUp()
 }
 

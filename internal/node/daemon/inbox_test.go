@@ -93,3 +93,31 @@ func TestNoFrameOutlivesItsSession(t *testing.T) {
 		}
 	})
 }
+
+func TestInARushTheReaderWaitsForNoFrameAndAPileOfRepliesShows(t *testing.T) {
+	var shared rush
+	shared.on.Store(true)
+	begun, lock, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	put := func(size int) (behind bool) {
+		in := newInbox(func([]byte) { begun <- struct{}{}; <-lock }, func() { done <- struct{}{} })
+		in.rush = &shared
+		in.put([][]byte{make([]byte, size)})
+		<-begun
+		return shared.behind(steadyNow().Add(time.Second)) >= time.Second
+	}
+	for range mostFetches {
+		if put(10) || put(bytesPerFrame) {
+			t.Error("it is behind with no more replies than it has turns")
+		}
+	}
+	if !put(bytesPerFrame) {
+		t.Error("the pile does not show")
+	}
+	close(lock)
+	for range 2*mostFetches + 1 {
+		<-done
+	}
+	if shared.behind(steadyNow()) != 0 {
+		t.Error("it is still behind")
+	}
+}

@@ -134,7 +134,7 @@ func (w *writer) deliver(h *report.Header) {
 	if p.Rows[kind].has(r) || w.ledger.overrides.FirstStands && p.Rows[kind].full(at) {
 		return
 	}
-	p = w.ledger.edit(h.Subregion, h.Period)
+	p = w.ledger.editFound(h.Subregion, h.Period, p)
 	i, _ := slices.BinarySearch(p.Rows[kind], r)
 	if p.Rows[kind] = slices.Insert(p.Rows[kind], i, r); p.Rows[kind].full(at) && !w.ledger.overrides.FirstStands {
 		p.trim(w.ledger.plan)

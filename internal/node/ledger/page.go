@@ -181,8 +181,12 @@ func (l *Ledger) read(s int, period roster.Period) *page {
 
 // edit returns a page to change. The caller holds the write lock.
 func (l *Ledger) edit(s int, period roster.Period) *page {
+	return l.editFound(s, period, l.read(s, period))
+}
+
+// editFound is edit for a page that has just been read.
+func (l *Ledger) editFound(s int, period roster.Period, p *page) *page {
 	l.dropExcerpts(s, period)
-	p := l.read(s, period)
 	if !p.dirty {
 		if p.shared {
 			p = p.clone()
