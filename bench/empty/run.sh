@@ -2,17 +2,21 @@
 # Times an empty control process on a network with a past: first alone, from storage, and then beside a live twin.
 # Usage: run.sh DAYS [ARGUMENTS OF levee up]. A full shard with 4 days takes about 13 GB of disk. It needs curl and jq.
 # LEVEE_BIN names another program to time. With PROFILE=FILE, control 0 is profiled 20 s into its refill.
+# NETWORK=DIR keeps the network there, and resumes it next time. UNTIL=start or UNTIL=present ends the run early.
 set -eu
 days=$1 work=$(mktemp -d) && shift
-levee=${LEVEE_BIN:-$work/levee} dir=$work/aged
+levee=${LEVEE_BIN:-$work/levee} dir=${NETWORK:-$work/aged}
 [ -e "$levee" ] || go build -o "$levee" ./cmd/levee
-"$levee" up calm --dir "$dir" --past "${days}d" --set past.originals=4h30m "$@" >"$work/output" 2>&1 </dev/null &
+if [ -e "$dir" ]; then set --; else set -- calm --past "${days}d" --set past.originals=4h30m "$@"; fi
+"$levee" up --dir "$dir" "$@" >"$work/output" 2>&1 </dev/null &
 up=$!
 trap 'kill $up; wait; rm -rf "$work"' EXIT
-until [ -s "$dir/cluster.json" ]; do
+until grep -qsE '^(Running|Resumed)' "$work/output"; do
   kill -0 $up || { cat "$work/output"; exit 1; }
   sleep 0.2
 done
+echo "Started after $SECONDS s"
+[ "${UNTIL:-}" != start ] || exit 0
 token=$(jq -r .token "$dir/cluster.json")
 mapfile -t url < <(jq -r '.control[]' "$dir/cluster.json")
 present='/v1/readings?kind=pressure&above=80&last=10m'
@@ -41,6 +45,8 @@ refill() {
   since=$(date -u +%FT%T) began=$SECONDS
   fault restart control "$1"
   await "$1" "$present" "answers for the present" "${@:2}"
+  get "$1" /metrics | awk '/^levee_lock_held_seconds_sum/ { held += $2 } /^process_cpu/ { cpu = $2 } END { printf "    %d s of CPU, %d s under the lock\n", cpu, held }'
+  [ "${UNTIL:-}" != present ] || exit 0
   await "$1" "$oldest" "has everything" "$1"
   sleep 20 # no alarm is raised in a process's first 15 s
   get "$1" /v1/alarms | jq -r --arg since "$since" '.alarms[] | select(.raised > $since and .kind != "control-down") | "  alarm: \(.kind): \(.reason[:100])"' | head -5
