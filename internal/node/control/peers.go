@@ -182,6 +182,10 @@ func (ps *peers) choose() {
 		if leader != nil && ps.me.precedes(leader) && (ps.me.leads(node) || ps.me.fitter(leader) && !node.down && !node.disconnected) {
 			leader = nil
 		}
+		// Nor does it hand a node back on a late word. That is how a site that has turned distant ends its first silence.
+		if leader != nil && ps.me.leads(node) && leader.way.Slow() && !leader.fitter(&ps.me) {
+			leader = nil
+		}
 		if leader != node.leader && len(node.holders) > 0 {
 			ps.links.reroute(node, leader)
 		}

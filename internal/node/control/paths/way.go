@@ -40,6 +40,9 @@ func (w *Way) Time(now steady.Time, trip time.Duration) {
 	w.Late = w.owed >= lateFor || w.Late && w.owed > 0
 }
 
+// Slow reports whether the latest word was late.
+func (w *Way) Slow() bool { return w.Trip > lateAfter }
+
 // Clogged reports whether more bulk would only hold up what is on its way, and break the connection in the end.
 func (w *Way) Clogged(now steady.Time) bool {
 	return w.Late && now.Sub(w.timedAt)+w.Trip > cloggedAfter

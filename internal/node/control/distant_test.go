@@ -1,0 +1,27 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/proto/message"
+)
+
+func TestALeaderThatTurnsDistantDoesNotGetItsNodesBack(t *testing.T) {
+	b, distant := running(t), true
+	run := b.delayTo(1, func(from message.Addr, m *message.Message) (*message.Message, bool) {
+		return m, distant && from == center(0)
+	})
+	most := 0
+	for waited := time.Duration(0); waited < 3*time.Second; waited += step {
+		run(step)
+		led := b.control(1).Led()
+		if most = max(most, led); led < most {
+			t.Fatalf("after %v the sound replica leads %d nodes, where it had %d", waited, led, most)
+		}
+	}
+	distant = false
+	if run(30 * time.Second); most == 0 || b.control(1).Led() > 0 {
+		t.Errorf("it took over %d nodes, and has %d after the repair", most, b.control(1).Led())
+	}
+}
