@@ -97,7 +97,11 @@ func (h *history) expireSpreads(floor roster.Period) {
 
 // lookUp is read for a period that a report has chosen. The caller holds the write lock.
 func (l *Ledger) lookUp(s int, period roster.Period) *page {
-	if sub := l.subregion(s); sub.pages[period] == nil && !sub.hasPage(period) {
+	sub := l.subregion(s)
+	if p := sub.pages[period]; p != nil {
+		return p
+	}
+	if !sub.hasPage(period) {
 		if interval := l.history.intervalAt(s, period); l.history.costly(interval) {
 			l.history.spread(l.history.sealed(interval))
 		}

@@ -148,6 +148,9 @@ func (t *track) expire(floor roster.Period) {
 
 // from returns the index of the first run that ends in or after a period.
 func (t track) from(p roster.Period) int {
+	if len(t) == 0 || t[len(t)-1].Last.Period < p { // as for nearly every new report
+		return len(t)
+	}
 	return sort.Search(len(t), func(i int) bool { return t[i].Last.Period >= p })
 }
 
