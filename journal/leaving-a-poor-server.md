@@ -28,3 +28,27 @@ With 300 queries a second and 23 s between faults, the slowest query took 0.68 t
 
 With 8 s between faults it is still up to 5.4 s. The imitated narrow link goes on holding the replicas' own connection for up to 10 s after it is mended, so that site still limps when the other fails.
 Counting a site as mended by its probes alone was not built: a link that drops its excess passes most probes, so the site would flap.
+
+## The last two misses
+
+These runs had 8 subregions, 300 queries a second and 9 s between faults. The two builds ran at the same time, on three cores of a busy machine.
+
+**A distant site** was not the client's fault. The sound replica took over after 125 ms of silence. The leader's first late word then gave it every node back, until a second of such words had it count as late. A process now hands no node back on a late word.
+
+| Slowest query when the leader's site turns distant, s | | | | |
+|---|--:|--:|--:|--:|
+| Before | 0.98 | 1.13 | 1.11 | 1.34 |
+| After | 0.70 | 0.70 | 0.86 | 1.29 |
+
+In the last column both builds were slow at the other site's fault too, at 0.96 and 1.15 s, which I put down to the machine.
+
+**Sites that turn narrow in turn** are two faults at once. What was queued on the narrow link still comes at its pace after the repair, so the mended site hears only words that are up to 10 s old.
+
+| Slowest query in four narrow faults and two lossy ones, s | |
+|---|--:|
+| As the link is imitated | 0.67, 0.68, 0.95, **5.6**, **5.3**, 0.76 |
+| In a trial where the repair also empties that queue | 1.16, 1.10, 0.87, 0.84, 0.90, 0.74 |
+
+The trial was not kept, since it makes the fault milder and mends nothing. Until those words have come, the mended site sees what a site sees that is still narrow: prompt probes and old words. No client can help, since neither site answers well.
+
+**The console** now disbelieves a first label that took over 1.9 s and two round trips to storage. Unlike the Go client it does not hold that against later labels: a page cannot tell a stalled server from a slow handshake, so on a satellite link it would believe none.

@@ -19,3 +19,17 @@ A storm takes site A and storage node 3. At site B, `levee alarms` exits with 1,
 | Refuse, and say what to do | Kept. The order holds at B at once, and a spare owes its slots from its first report in any case. So the crew need not wait |
 
 None of these was built or measured, apart from the messages.
+
+## When the site is back, and the node is not
+
+In the hurricane a node dies for good, and a site then loses its disk. Lists stayed marked around that node for ever, with both sites up. By the code, any restart that keeps a replica away for over 3 s does the same.
+
+I guessed that a node which had been dead for minutes could hold nothing new. But it can have come back to that site alone, confirmed an action and died again. `TestALongDeadHolderMayHaveEarlierActionsButNoLaterOnes` plays that, and all that are left see just what they see in the hurricane.
+
+| Option | Outcome |
+|---|---|
+| Replicas promise not to count a long-dead node until another has heard it | Not built. A flood could not be acknowledged with only that node in reach, and a replica with an old disk would not know of its promise |
+| Trust a replica that has kept its disk | Not built. It would end the mark after a plain restart or an upgrade. But a snapshot of a volume passes for the disk itself, so a short list could go unmarked |
+| An order that writes the node off | Not built. It needs an end, for when the node returns, and replacing the node does the same |
+| Call a list of actions whole if its window begins after every replica's start | Built. Whatever a running replica has confirmed is on its present disk. Alarms cannot go by this, since an earlier one may still be open |
+| Say to replace the node | Built. `levee hosts apply` moves it to any machine that is left, and the marks end. `TestListsAfterAControlDiskAndAStorageMachineAreLost` does that on real processes |
