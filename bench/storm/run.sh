@@ -12,8 +12,11 @@ trap 'kill $(jobs -p); wait; rm -r "$work"' EXIT
 
 taskset -c "$FIELD" "$levee" up masking --subregions "${SUBREGIONS:=16}" --set "shard_size=$((SUBREGIONS / 2))" --set 'attackers=[]' \
 	--dir "$dir" --listen "$address:17070" >"$work/up.log" 2>&1 &
-until "$levee" status --dir "$dir" >/dev/null 2>&1; do kill -0 $! && sleep 1; done
-mapfile -t controls < <(pgrep -P $! -f 'run control')
+until "$levee" status --dir "$dir" >/dev/null 2>&1; do
+	kill -0 $! || { cat "$work/up.log" && exit 1; }
+	sleep 1
+done
+mapfile -t controls < <(pgrep -aP $! -f 'run control' | sort -nk5 | cut -d' ' -f1)
 for pid in "${controls[@]}"; do taskset -acp "$CONTROL" "$pid" >/dev/null; done
 jq -r .ca "$dir/cluster.json" >"$work/ca"
 sleep 20
