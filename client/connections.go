@@ -40,14 +40,7 @@ func (c *credentials) newConnections(a *access, most, readBuffer, writeBuffer in
 	for _, first := range append(slices.Collect(maps.Keys(a.seats)), "") {
 		checked := c.tls.Clone()
 		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
-		if trying("resume") {
-			checked.ClientSessionCache = tls.NewLRUClientSessionCache(4)
-		}
-		if trying("h2") && most > 0 {
-			checked.NextProtos = append([]string{"h2"}, checked.NextProtos...)
-		}
 		pool := &http.Transport{
-			ForceAttemptHTTP2: trying("h2"),
 			DialContext: socket.DialContext, TLSClientConfig: checked, TLSHandshakeTimeout: giveUpAfter,
 			MaxConnsPerHost: most, MaxIdleConnsPerHost: mostCalls, IdleConnTimeout: 30 * time.Second,
 			DisableCompression: onLoopback(a.seats[first].address), ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer,

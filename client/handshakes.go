@@ -33,9 +33,6 @@ type gateKey struct {
 }
 
 func gateTo(key gateKey) *dial.Gate {
-	if !trying("gate") {
-		return new(dial.Gate)
-	}
 	gate, _ := gates.LoadOrStore(key, new(dial.Gate))
 	return gate.(*dial.Gate)
 }
@@ -73,7 +70,7 @@ func (n *need) end() {
 // unwanted returns a channel that is closed once a dial is. A request with no need always wants its own.
 func unwanted(dial context.Context) <-chan struct{} {
 	n, found := dial.Value(needKey{}).(*need)
-	if !found || !trying("gate") {
+	if !found {
 		return nil
 	}
 	if met := n.met.Load(); met != nil {
@@ -86,7 +83,7 @@ func unwanted(dial context.Context) <-chan struct{} {
 
 // mayLinger leaves out actions, which must not be carried out once given up, and requests that cost more than a new connection.
 func (r request) mayLinger() bool {
-	return trying("linger") && !r.slow && r.unread == nil && !r.action && (r.method == http.MethodGet || !strings.Contains(r.kind(), "/v1/"))
+	return !r.slow && r.unread == nil && !r.action && (r.method == http.MethodGet || !strings.Contains(r.kind(), "/v1/"))
 }
 
 // linger returns a context that ends lingerFor after wanted, or with it if the request is unsent or long work.

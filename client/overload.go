@@ -63,7 +63,7 @@ func (r *race) hedge() (done bool) {
 		return true
 	}
 	next := r.waiting[0]
-	if (!next.well() || slices.ContainsFunc(r.running, (*server).well)) && trying("budget") && !r.hedges.allow() {
+	if (!next.well() || slices.ContainsFunc(r.running, (*server).well)) && !r.hedges.allow() {
 		return false
 	}
 	r.hedged = append(r.hedged, next)
@@ -92,7 +92,7 @@ func (s *server) onlyBusy() bool {
 
 // soleShard returns the shard that has all the subregions, or -1.
 func (f *fleet) soleShard(subregions []int) int {
-	if !trying("budget") || len(subregions) == 0 || slices.Min(subregions)/f.shardSize != slices.Max(subregions)/f.shardSize {
+	if len(subregions) == 0 || slices.Min(subregions)/f.shardSize != slices.Max(subregions)/f.shardSize {
 		return -1
 	}
 	return subregions[0] / f.shardSize
