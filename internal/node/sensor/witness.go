@@ -120,7 +120,8 @@ const maxOfOrigin = 3
 // records keep their own tags, so that no spoiled aggregate can hide them.
 func (s *Sensor) takeBlock(now roster.Time, carrier *report.Header) (block report.Block, wanted []report.Digest) {
 	spare := maxRecords
-	if !s.router.Affords(now, routing.Spare) {
+	// Plain records are most of a report, so they also give way if the relays are tired, or the last reading did not get through.
+	if !s.router.Affords(now, routing.Spare) || s.plan.Encoding == roster.EncodingPlain && (now < s.thriftUntil || s.unanswered > 0) {
 		spare = leanRecords
 	}
 	for _, r := range slices.Backward(s.held) {
