@@ -15,6 +15,9 @@ type Hailer struct {
 	reached func(roster.Time)
 	// heard are the sensors to hail, the next one last.
 	heard []transceiver.Addr
+	// hails counts those since the last link ack.
+	hails    int
+	lastSent roster.Time
 }
 
 const maxHailed = 16
@@ -25,12 +28,21 @@ func NewHailer(g *Gateway, reached func(now roster.Time)) *Hailer {
 }
 
 // Hail calls the sensor that was heard last, or if it has been called since, the one before.
+// Where sensors are few, most of those have long gone. So every other call passes over those that seem out of range.
 func (h *Hailer) Hail() {
 	if len(h.heard) == 0 {
 		return
 	}
-	to := h.heard[len(h.heard)-1]
-	h.heard = slices.Insert(h.heard[:len(h.heard)-1], 0, to)
+	next := len(h.heard) - 1
+	if h.hails++; h.hails%2 == 0 {
+		for i, addr := range h.heard {
+			if n := h.neighbours.find(addr); n != nil && n.at(h.lastSent).distance(h.here) < h.plan.Range {
+				next = i
+			}
+		}
+	}
+	to := h.heard[next]
+	h.heard = slices.Insert(slices.Delete(h.heard, next, next+1), 0, to)
 	h.port.Transmit(transceiver.Frame{From: h.self, To: to, Payload: Receipts{}.Encode()})
 }
 
@@ -44,7 +56,8 @@ func (h *Hailer) Hear(now roster.Time, f transceiver.Frame) {
 
 // Sent implements transceiver.Station.
 func (h *Hailer) Sent(now roster.Time, f transceiver.Frame, acknowledged bool) {
-	if acknowledged {
+	if h.lastSent = now; acknowledged {
+		h.hails = 0
 		h.prefer(f.To)
 		h.reached(now)
 	}
