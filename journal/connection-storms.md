@@ -55,6 +55,12 @@ It would also put health checks behind large answers on a narrow or lossy link. 
 
 Dials through `HTTPS_PROXY` take no turns. A client that lacks the CPU for its load for good still loses most queries, since they wait in order until their time is up.
 
+## Recovery
+
+At 300 queries a second, waits were back to normal 2 to 6 s after a paused client, a crowded client or a paused shard, and no query failed.
+
+After 6 s of crowded control processes it is slower. Four runs failed 478, 2,006, 1,881 and 270 of 6,217 queries. In the last three, the wait 11 s after the stall was still 5.3, 7.4 and 1.1 s, and falling by 0.8 s each second. The client was itself starved by other work, and the last run gave it a larger share of its core. That is the likely cause, but a quiet machine has yet to show it. A distant site failed no query in one run, and 39 in another whose waits were 1.6 s before the fault and 3.1 s at the end.
+
 ## What it costs
 
 With TLS, 16 subregions and no proxy, the faults of `bench/failover` gave a slowest query of 0.07 to 0.43 s for a control process that was killed, paused, cut off or distant. A narrow link gave 0.83 and 1.11 s, on a busy machine. No promise was broken in 40,447 answers.
