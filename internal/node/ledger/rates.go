@@ -65,6 +65,16 @@ func (tt *trendBuilder) lastRate() *api.Rate {
 	return cmp.Or(whole[0].Rate, tt.latest.Rate())
 }
 
+// rateSteps gives each step its rate, which takes a microsecond or two.
+func (tt *trendBuilder) rateSteps(steps []api.Step) {
+	const atOnce = taskWork / 2
+	inParallel((len(steps)+atOnce-1)/atOnce, func(task int) {
+		for i := task * atOnce; i < min(len(steps), (task+1)*atOnce); i++ {
+			steps[i].Rate = tt.rateUpTo(steps[:i+1])
+		}
+	})
+}
+
 // rateUpTo returns the rate at the end of the last of some steps, or nil if it has no readings to speak for.
 func (tt *trendBuilder) rateUpTo(steps []api.Step) *api.Rate {
 	last := len(steps) - 1
@@ -72,7 +82,7 @@ func (tt *trendBuilder) rateUpTo(steps []api.Step) *api.Rate {
 		return nil
 	}
 	// The shortest window is a whole step, if that is longer. The last may be only a sliver of one.
-	whole := steps[max(0, last-1)]
+	whole := &steps[max(0, last-1)]
 	latest := rate.Until(roster.TimeOf(steps[last].To.UTC()), max(tt.tally.ledger.plan.Period, whole.To.UTC().Sub(whole.From.UTC())/rate.Periods))
 	for i := range slices.Backward(steps) {
 		if steps[i].To <= latest.From().Stamp() {

@@ -178,6 +178,7 @@ func (tt *trendBuilder) trend() api.Trend {
 	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.ledger.plan, t.From, t.To)}
 	trend.Started = query.StartedAfter(t.ledger.plan, trend.Subregion, t.From)
 	trend.Rate = tt.lastRate()
+	tt.rateSteps(trend.Steps)
 	figures := make([][3]float64, len(tt.steps))
 	for i, found := range tt.steps {
 		step := &trend.Steps[i]
@@ -186,7 +187,6 @@ func (tt *trendBuilder) trend() api.Trend {
 			figures[i] = [3]float64{found.lowest.Float(), math.Round(10*float64(found.sum)/float64(found.count)) / 100, found.highest.Float()}
 			step.Lowest, step.Mean, step.Highest = &figures[i][0], &figures[i][1], &figures[i][2]
 		}
-		step.Rate = tt.rateUpTo(trend.Steps[:i+1])
 		t.From, t.To = roster.TimeOf(step.From.UTC()), roster.TimeOf(step.To.UTC())
 		t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
 		step.Label, step.Reason = t.label()
