@@ -1,5 +1,7 @@
 package disk
 
+import "bytes"
+
 // Disk keeps writes in order: after a power cut, some prefix of them survives
 // that includes all that was synced.
 //
@@ -29,16 +31,24 @@ type Change struct{ Key, Value, End []byte }
 // Delete returns the change that deletes one key.
 func Delete(key []byte) Change { return Change{Key: key, End: append(key[:len(key):len(key)], 0)} }
 
-// Clear deletes the keys in [from, to). It writes nothing if there are none,
-// since every deletion slows later reads until the store has compacted it.
+// DeletesOne reports whether Delete could have made the change.
+func (c Change) DeletesOne() bool {
+	return len(c.End) == len(c.Key)+1 && c.End[len(c.Key)] == 0 && bytes.HasPrefix(c.End, c.Key)
+}
+
+// Clear deletes the keys in [from, to). It names them if they are few, since
+// every deletion of a range slows later reads until the store has compacted it.
 func Clear(d Disk, from, to []byte) {
-	found := false
-	d.Scan(from, to, func(_, _ []byte) bool {
-		found = true
-		return false
+	const few = 8
+	var changes []Change
+	d.Scan(from, to, func(key, _ []byte) bool {
+		changes = append(changes, Delete(bytes.Clone(key)))
+		return len(changes) <= few
 	})
-	if found {
+	if len(changes) > few {
 		d.Write(Change{Key: from, End: to})
+	} else if len(changes) > 0 {
+		d.Write(changes...)
 	}
 }
 

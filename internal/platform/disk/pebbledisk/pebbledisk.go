@@ -246,6 +246,8 @@ func (d *Disk) commit(changes []disk.Change) {
 		switch {
 		case c.End == nil:
 			d.must(batch.Set(c.Key, c.Value, nil))
+		case c.DeletesOne(): // after each new range, the next read sorts all those in memory again
+			d.must(batch.Delete(c.Key, nil))
 		case bytes.Compare(c.Key, c.End) < 0:
 			d.must(batch.DeleteRange(c.Key, c.End, nil))
 		}
