@@ -77,11 +77,13 @@ type block struct {
 	used    uint64
 }
 
+func compareID(it *item, id segment.ID) int { return segment.Compare(it.ID, id) }
+
 // locate returns where an item is, or would be.
 func (l *list) locate(id segment.ID) (b, i int, hasBlock, found bool) {
 	b, hasBlock = slices.BinarySearchFunc(l.blocks, id.Last/l.blockPeriods, func(b block, n roster.Period) int { return cmp.Compare(b.number, n) })
 	if hasBlock {
-		i, found = slices.BinarySearchFunc(l.open(b).items, id, func(it *item, id segment.ID) int { return segment.Compare(it.ID, id) })
+		i, found = slices.BinarySearchFunc(l.open(b).items, id, compareID)
 	}
 	return b, i, hasBlock, found
 }
@@ -208,10 +210,20 @@ func (l *list) search(wanted marks, from, step int, below *item) iter.Seq[*item]
 }
 
 func (b *block) search(wanted marks, step int, below *item, yield func(*item) bool) (more bool) {
-	for i := max(0, -step*(len(b.items)-1)); 0 <= i && i < len(b.items); i += step {
-		if it := b.items[i]; it.marks&wanted != 0 && (below == nil || segment.Compare(it.ID, below.ID) < 0) && !yield(it) {
-			return false
+	items, found := b.items, false
+	if below != nil { // a backlog that trickles in can give a block thousands
+		end, _ := slices.BinarySearchFunc(items, below.ID, compareID)
+		items = items[:end]
+	}
+	for i := max(0, -step*(len(items)-1)); 0 <= i && i < len(items); i += step {
+		if it := items[i]; it.marks&wanted != 0 {
+			if found = true; !yield(it) {
+				return false
+			}
 		}
+	}
+	if found {
+		return true
 	}
 	b.marks = 0
 	for _, it := range b.items {
