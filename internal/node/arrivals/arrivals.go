@@ -25,6 +25,9 @@ const (
 	Prefix = "Arrived/"
 	// mostRuns bounds what Since reads of one subregion.
 	mostRuns = 100_000
+	// From manyRuns on, those that wait for a checkpoint are joined. An empty replica reads years in minutes, so runs from
+	// segments are then joined across holes of up to bridged periods too. That only widens what a stream says it has missed.
+	manyRuns, bridged = 1024, 256
 )
 
 // beganKey holds Log.began. The other keys are a subregion and the latest date of its runs.
@@ -47,28 +50,38 @@ type Run struct {
 	At roster.Time
 }
 
-// absorb takes in another run, if the two make one.
-func (r *Run) absorb(o Run) bool {
-	if r.Sensor != o.Sensor || r.Sealed != o.Sealed || o.First > r.Last+1 || r.First > o.Last+1 {
+// absorb takes in another run, if the two make one. Sealed ones may have a hole between them.
+func (r *Run) absorb(o Run, hole roster.Period) bool {
+	if !r.Sealed {
+		hole = 0
+	}
+	if r.Sensor != o.Sensor || r.Sealed != o.Sealed || o.First > r.Last+1+hole || r.First > o.Last+1+hole {
 		return false
 	}
 	r.First, r.Last, r.Min, r.Max, r.At = min(r.First, o.First), max(r.Last, o.Last), min(r.Min, o.Min), max(r.Max, o.Max), max(r.At, o.At)
 	return true
 }
 
+// extend adds a run. If there are many, as from a backlog or a clock that stays wrong, it joins them now and then.
 func extend(runs []Run, r Run) []Run {
-	if len(runs) > 0 && runs[len(runs)-1].absorb(r) {
+	if len(runs) > 0 && runs[len(runs)-1].absorb(r, 0) {
 		return runs
+	}
+	if len(runs) == cap(runs) && len(runs) >= manyRuns {
+		runs = joined(runs, bridged)
+		runs = slices.Grow(runs, len(runs))
 	}
 	return append(runs, r)
 }
 
 // joined makes the runs as few as they can be, in place.
-func joined(runs []Run) []Run {
+func joined(runs []Run, hole roster.Period) []Run {
 	slices.SortFunc(runs, func(a, b Run) int { return cmp.Or(cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.First, b.First)) })
 	few := runs[:0]
 	for _, r := range runs {
-		few = extend(few, r)
+		if len(few) == 0 || !few[len(few)-1].absorb(r, hole) {
+			few = append(few, r)
+		}
 	}
 	return few
 }
@@ -122,10 +135,6 @@ func (l *Log) Note(news []query.News) {
 	defer l.mu.Unlock()
 	for _, n := range news {
 		sub, period := &l.subregions[n.Subregion-l.owned.First], l.plan.PeriodAt(n.Taken)
-		if len(sub.undated) == cap(sub.undated) && len(sub.undated) >= 1024 { // a backlog, or a clock that stays wrong
-			sub.undated = joined(sub.undated)
-			sub.undated = slices.Grow(sub.undated, len(sub.undated))
-		}
 		sub.undated = extend(sub.undated, Run{Sensor: n.Sensor, First: period, Last: period, Min: n.Band.Min, Max: n.Band.Max, Sealed: n.Sealed, At: roster.Never})
 	}
 }
@@ -173,7 +182,7 @@ func (l *Log) SaveWith(changes []disk.Change) {
 			for l.disk.Get(key(s, at)) != nil { // a clock that was set back has come to the same date
 				at++
 			}
-			changes = append(changes, disk.Change{Key: key(s, at), Value: codec.Encode(joined(sub.dated))})
+			changes = append(changes, disk.Change{Key: key(s, at), Value: codec.Encode(joined(sub.dated, 0))})
 		}
 		if len(sub.undated) > 0 || sub.savedUndated {
 			changes = append(changes, disk.Change{Key: key(s, roster.Never), Value: codec.Encode(sub.undated)})
@@ -212,5 +221,5 @@ func (l *Log) Since(subregion int, since roster.Time, wanted func(Run) bool) (ru
 	if !all {
 		return nil, false
 	}
-	return joined(runs), true
+	return joined(runs, 0), true
 }

@@ -81,3 +81,25 @@ func TestAClockThatStaysWrongCostsLittleMemory(t *testing.T) {
 		t.Errorf("it has room for %d runs", kept)
 	}
 }
+
+func TestARefillLeavesFewRunsAndTheyCoverAllThatCame(t *testing.T) {
+	const periods = 100_000
+	l := open(t, disk.NewMemory())
+	now := l.Date(l.plan.PeriodStart(2 * periods))
+	for p := roster.Period(periods); p > 0; p -= 2 { // of a sensor that roams in and out
+		l.Note([]query.News{{Sensor: 7, Subregion: 2, Taken: l.plan.TimeOf(roster.Slot{Sensor: 7, Period: p}), Sealed: true}})
+		if p%100 == 0 {
+			l.Date(now.Add(time.Second))
+		}
+	}
+	l.SaveWith(nil)
+	runs, all := l.Since(2, now.Add(time.Second), func(Run) bool { return true })
+	if !all || len(runs) > 2*manyRuns {
+		t.Fatalf("it has %d runs (all: %t)", len(runs), all)
+	}
+	for p := roster.Period(periods); p > 0; p -= 2 {
+		if !slices.ContainsFunc(runs, func(r Run) bool { return r.First <= p && p <= r.Last }) {
+			t.Fatalf("period %d is in no run", p)
+		}
+	}
+}

@@ -116,6 +116,8 @@ type subregionState struct {
 	dirty bool
 	// unsavedChunks are those that may differ from the disk's.
 	unsavedChunks map[chunk]bool
+	// firstChunk is no later than any on the disk. A refill goes back in time, so it need look for none of those that it has made and merged away.
+	firstChunk roster.Period
 }
 
 // saved is the part of a subregionState that checkpoints store.

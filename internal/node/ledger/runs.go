@@ -85,8 +85,8 @@ func (l *Ledger) saveChunks(changes []disk.Change, s int) []disk.Change {
 		}
 		if runs := t[from(c.number):from(c.number+1)]; len(runs) > 0 {
 			packed, _ := runs.MarshalBinary() // it cannot fail
-			changes = append(changes, disk.Change{Key: c.key(s), Value: packed})
-		} else if l.disk.Get(c.key(s)) != nil {
+			changes, sub.firstChunk = append(changes, disk.Change{Key: c.key(s), Value: packed}), min(sub.firstChunk, c.number)
+		} else if c.number >= sub.firstChunk && l.disk.Get(c.key(s)) != nil {
 			changes = append(changes, disk.Change{Key: c.key(s), End: append(c.key(s), 0)})
 		}
 	}
@@ -97,7 +97,7 @@ func (l *Ledger) saveChunks(changes []disk.Change, s int) []disk.Change {
 // loadChunks puts the earlier runs before those that were saved with the subregion. An earlier release saved them all there.
 func (l *Ledger) loadChunks(s int) (err error) {
 	sub := l.subregion(s)
-	sub.unsavedChunks = map[chunk]bool{}
+	sub.unsavedChunks, sub.firstChunk = map[chunk]bool{}, roster.MaxPeriods
 	earlier := make([]track, len(sub.Tracks))
 	l.disk.Scan(key(tableRuns, s), disk.End(key(tableRuns, s)), func(k, blob []byte) bool {
 		var runs track
@@ -106,7 +106,7 @@ func (l *Ledger) loadChunks(s int) (err error) {
 			err = fmt.Errorf("the ledger of subregion %d is damaged: it has a part of a track without its end", s)
 			return false
 		}
-		earlier[member] = append(earlier[member], runs...)
+		earlier[member], sub.firstChunk = append(earlier[member], runs...), min(sub.firstChunk, roster.Period(binary.BigEndian.Uint32(k[3:])))
 		return true
 	})
 	for member, t := range sub.Tracks {
