@@ -36,8 +36,9 @@ type gatheringConn struct {
 	// held is nil unless writes are being gathered.
 	held []byte
 	// deadline is the one that was last set for writes. It is put off while there are extensions: see extendDeadline.
-	deadline   time.Time
-	extensions int
+	deadline    time.Time
+	extensions  int
+	readLimited bool
 	// turn is set while the connection has one of handshakeTurns.
 	turn atomic.Pointer[chan struct{}]
 }
