@@ -9,7 +9,7 @@ c=led.index(max(led))
 for p in i['processes']:
     me=p['role']=='control' and p['index']==c
     if me: print("pid=%d"%p['pid'])
-    for t in os.listdir('/proc/%d/task'%p['pid']): os.sched_setaffinity(int(t),range($OWN) if me else range($OTHERS))
+    for t in os.listdir('/proc/%d/task'%p['pid']): os.sched_setaffinity(int(t),range($OWN) if me or "$SAME" and p["role"] in ("control","storage") else range($OTHERS))
 print("url=%s tok=%s"%(i['control'][c],i['token']))
 P
 )
