@@ -13,7 +13,8 @@ import (
 // costs a pass through the network stack and wakes the client, so those of one piece are gathered into one.
 
 const (
-	mostGathered = 64 << 10
+	// mostGathered takes an answer with some hundreds of gaps.
+	mostGathered = 128 << 10
 	// A write longer than any TLS record is a whole body, and is not copied.
 	longestRecord = 17 << 10
 )
@@ -33,8 +34,8 @@ type gatheringConn struct {
 	quiet *transport.Quiet
 	// mu is never held while a write waits, since TLS may write from another goroutine, as when it closes.
 	mu sync.Mutex
-	// held is nil unless writes are being gathered.
-	held []byte
+	// held lies in room. Both are nil unless writes are being gathered.
+	room, held []byte
 	// deadline is the one that was last set for writes. It is put off while there are extensions: see extendDeadline.
 	deadline    time.Time
 	extensions  int
@@ -49,7 +50,7 @@ func (c *gatheringConn) Write(p []byte) (int, error) {
 	c.endTurn()
 	c.mu.Lock()
 	before := c.held
-	if before != nil && len(p) <= longestRecord && len(before)+len(p) <= mostGathered {
+	if before != nil && len(p) <= longestRecord && len(before)+len(p) <= cap(before) {
 		c.held = append(before, p...)
 		c.mu.Unlock()
 		return len(p), nil
@@ -57,15 +58,28 @@ func (c *gatheringConn) Write(p []byte) (int, error) {
 	c.held = before[len(before):]
 	c.mu.Unlock()
 	written, err := c.quiet.WriteBoth(before, p)
+	if len(before) > 0 {
+		c.reuse(before)
+	}
 	return max(0, written-len(before)), err
 }
 
-// gather calls write, and then sends what that has written. After a failure the connection is closed.
-func (c *gatheringConn) gather(write func() error) error {
-	room := takeBuffer(mostGathered)
+// reuse makes room of what has been sent, unless more has been put behind it.
+func (c *gatheringConn) reuse(sent []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.held) == 0 && c.room != nil && &c.room[:1][0] == &sent[0] {
+		c.held = c.room
+	}
+}
+
+// gather calls write, which has about so many bytes, and then sends what that has written. After a failure the connection is closed.
+func (c *gatheringConn) gather(size int, write func() error) error {
+	const headers = 2 << 10
+	room := takeBuffer(min(size+headers, mostGathered))
 	defer returnBuffer(room)
 	c.mu.Lock()
-	c.held = *room
+	c.room, c.held = *room, *room
 	c.mu.Unlock()
 	err := write()
 	for held := c.take(); len(held) > 0; held = c.take() {
@@ -81,16 +95,16 @@ func (c *gatheringConn) take() (held []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if held, c.held = c.held, c.held[len(c.held):]; len(held) == 0 {
-		c.held = nil
+		c.room, c.held = nil, nil
 	}
 	return held
 }
 
 // gathered has a write leave in one piece, unless other calls share its connection.
-func (c *call) gathered(write func() error) func() error {
+func (c *call) gathered(size int, write func() error) func() error {
 	conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn)
 	if !ok || c.multiplexed() {
 		return write
 	}
-	return func() error { return conn.gather(write) }
+	return func() error { return conn.gather(size, write) }
 }

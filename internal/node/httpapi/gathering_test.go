@@ -33,14 +33,14 @@ func TestGatheredWritesArriveWholeAndInOrder(t *testing.T) {
 		return err
 	}
 	for range 200 {
-		if conn.gather(write) != nil || write() != nil {
+		if conn.gather(rand.IntN(2*mostGathered), write) != nil || write() != nil {
 			t.Fatal("a write failed")
 		}
 	}
 	if conn.Close(); !bytes.Equal(<-got, want.Bytes()) {
 		t.Error("other bytes arrived")
 	}
-	if conn.gather(func() error { _, err := conn.Write([]byte{1}); return err }) == nil {
+	if conn.gather(1, func() error { _, err := conn.Write([]byte{1}); return err }) == nil {
 		t.Error("a write that was held and then lost counts as made")
 	}
 }

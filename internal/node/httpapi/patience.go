@@ -122,7 +122,7 @@ func (c *call) sendLazily(conn *gatheringConn, write func() error) error {
 		defer conn.SetWriteDeadline(time.Time{})
 		return c.whileRead(conn.SetWriteDeadline, time.Time{}, wait)
 	}
-	err := conn.gather(write)
+	err := conn.gather(mostGathered, write)
 	conn.quiet.Waiting = nil
 	return err
 }

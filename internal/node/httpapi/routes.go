@@ -277,7 +277,7 @@ func (c *call) send(piece []byte) error {
 	if conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn); ok && !c.multiplexed() && c.permit != nil && knob.On(knob.LazyWatch|knob.KeepCore) {
 		return c.sendLazily(conn, write)
 	}
-	return c.whileRead(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, time.Time{}, c.gathered(write))
+	return c.whileRead(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, time.Time{}, c.gathered(len(piece), write))
 }
 
 func (c *call) text(contentType, body string) error {
