@@ -4,6 +4,7 @@
 package excerpt
 
 import (
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -82,16 +83,28 @@ func (s Selection) AppendText(buf []byte, write func([]byte, api.Reading) []byte
 		}
 		s.hasText.Store(true)
 	})
-	first := s.First
-	for i := first; i < s.End && s.Values != roster.AllValues; i++ {
-		if !s.Values.Contains(s.Rows[i].Value) {
-			if first < i {
-				buf = append(buf, s.text[s.ends[first]:s.ends[i]]...)
-			}
-			first = i + 1
+	if s.Values == roster.AllValues {
+		return append(buf, s.text[s.ends[s.First]:s.ends[s.End]]...)
+	}
+	for first := s.First; first < s.End; first += 64 {
+		ends := s.ends[first:]
+		for wanted := inRange(s.Rows[first:min(first+64, s.End)], s.Values); wanted != 0; {
+			past := wanted + wanted&-wanted // carries through the lowest run of ones
+			buf = append(buf, s.text[ends[bits.TrailingZeros64(wanted)]:ends[bits.TrailingZeros64(past)]]...)
+			wanted &= past
 		}
 	}
-	return append(buf, s.text[s.ends[first]:s.ends[s.End]]...)
+	return buf
+}
+
+// inRange has a bit for each of up to 64 rows. It takes no branch on a value, which would often be mispredicted.
+func inRange(rows []Row, values roster.Range) (wanted uint64) {
+	low, high := int64(values.Min), int64(values.Max)
+	for i := range rows {
+		v := int64(rows[i].Value)
+		wanted |= uint64(^((v - low) | (high - v))) >> 63 << (i & 63)
+	}
+	return wanted
 }
 
 // List is the rows of an answer that follow its own Readings, and the silences among its own Gaps. A nil *List is empty.

@@ -1,6 +1,9 @@
 package excerpt
 
 import (
+	"bytes"
+	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"example.com/levee/api"
@@ -32,5 +35,26 @@ func TestAListAccountsForTheExcerptsThatItKeepsAlive(t *testing.T) {
 	}
 	if l.Reset(); l.Bytes() != 0 || kept[0].Excerpt != nil {
 		t.Error("a list that is reset keeps its excerpt")
+	}
+}
+
+func TestKeptTextHasJustTheSelectedRows(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	write := func(buf []byte, r api.Reading) []byte { return append(strconv.AppendInt(buf, int64(r.Sensor), 10), ',') }
+	values := []roster.Value{roster.MinValue, -1, 0, 1, 800, roster.MaxValue}
+	for range 2000 {
+		e, value := &Excerpt{KM: new([256]float64)}, roster.Value(0)
+		for i := range 200 {
+			if r.IntN(1+i/2) == 0 {
+				value = values[r.IntN(len(values))]
+			}
+			e.Rows = append(e.Rows, Row{Sensor: int32(i), Value: value})
+		}
+		a, b := r.Int32N(201), r.Int32N(201)
+		s := Selection{e, min(a, b), max(a, b), roster.Range{Min: values[r.IntN(len(values))], Max: values[r.IntN(len(values))]}}
+		want := s.AppendText(nil, write)
+		if e.KeepsText.Store(true); !bytes.Equal(s.AppendText(nil, write), want) {
+			t.Fatalf("rows %d to %d in %v are %s, not %s", s.First, s.End, s.Values, s.AppendText(nil, write), want)
+		}
 	}
 }

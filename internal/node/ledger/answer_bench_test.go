@@ -22,6 +22,7 @@ func BenchmarkAnswer(b *testing.B) {
 		silent, witnessed func(roster.Slot) bool
 	}{
 		{"example", 800, none, none},
+		{"within a band", 780, none, none},
 		{"flood", 566, none, none},
 		{"dead", 800, func(s roster.Slot) bool { return s.Sensor%23 == 0 && s.Period > roster.Period(s.Sensor%17) }, none},
 		{"witnessed", 800, none, func(s roster.Slot) bool { return (int(s.Sensor)+7*int(s.Period))%163 == 0 }},

@@ -98,7 +98,7 @@ func (l *Ledger) takeBuilder(a *api.Answer, shared *excerpt.List, q *query.Query
 
 func (t *partBuilder) putBack() {
 	*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
-		silentGaps: silentGaps{silent: t.silent[:0], runs: t.runs, cuts: t.cuts}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
+		silentGaps: silentGaps{silent: t.silent[:0], cutRoom: t.cutRoom}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
 	partBuilders.Put(t)
 }
 

@@ -10,8 +10,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A part lists its silences in order of their first slots. Most began before its window, and are cut to begin in the
-// first two periods. So they are kept in order of phase, and only the others need sorting. See journal/answers-with-gaps.md.
+// A part lists its silences in order of their first slots, which depend on where its window cuts them. They are kept in
+// order of phase, so dealing them out by period sorts them. See journal/answers-with-gaps.md.
 
 // silentGaps is a part's state for that.
 type silentGaps struct {
@@ -19,9 +19,16 @@ type silentGaps struct {
 	viewed               *excerpt.Silences
 	viewedFrom, viewedTo roster.Time
 	silent               []silence
-	// These are scratch space.
-	runs []excerpt.Silence
-	cuts [3][]excerpt.Cut
+	cutRoom
+}
+
+// cutRoom is scratch space.
+type cutRoom struct {
+	runs        []excerpt.Silence
+	cuts, dealt []excerpt.Cut
+	// begins has the period of each of cuts, counted from the window's first.
+	begins []roster.Period
+	ends   []int32
 }
 
 // tabulate appends some silences in order of phase. It joins those that chunks cut in two.
@@ -109,7 +116,7 @@ func (t *partBuilder) list(runs []excerpt.Silence, w slotWindow, firstGap int) (
 func (t *partBuilder) cut(runs []excerpt.Silence, w slotWindow) (_ []excerpt.Cut, slots int) {
 	plan, carried, filtered := t.ledger.plan, t.carriedInOrder(), !t.Filter.IsZero()
 	start, period := plan.Start.Stamp(), api.Time(plan.Period.Milliseconds())
-	lists := [...][]excerpt.Cut{t.cuts[0][:0], t.cuts[1][:0], t.cuts[2][:0]}
+	cuts, begins := t.cuts[:0], t.begins[:0]
 	for i := range runs {
 		r := &runs[i]
 		if filtered && !t.Filter.Wants(roster.SensorID(r.Sensor)) {
@@ -124,21 +131,35 @@ func (t *partBuilder) cut(runs []excerpt.Silence, w slotWindow) (_ []excerpt.Cut
 				piece.Last = min(piece.Last, carried[0].First-1)
 			}
 			if left.First = piece.Last + 2; !piece.empty() {
-				list, first := &lists[min(2, piece.First-w.periods.First)], start+api.Time(r.Phase)
-				*list = append(*list, excerpt.Cut{From: first + api.Time(piece.First)*period, To: first + api.Time(piece.Last)*period, Sensor: r.Sensor, Run: int32(i)})
-				slots += int(piece.Last-piece.First) + 1
+				first := start + api.Time(r.Phase)
+				cuts = append(cuts, excerpt.Cut{From: first + api.Time(piece.First)*period, To: first + api.Time(piece.Last)*period, Sensor: r.Sensor, Run: int32(i)})
+				begins, slots = append(begins, piece.First-w.periods.First), slots+int(piece.Last-piece.First)+1
 			}
 		}
 	}
-	slices.SortFunc(lists[2], func(a, b excerpt.Cut) int {
-		if a.From != b.From {
-			return cmp.Compare(a.From, b.From)
-		}
-		return int(a.Run - b.Run)
-	})
-	lists[0] = append(append(lists[0], lists[1]...), lists[2]...)
-	t.cuts = lists
-	return lists[0], slots
+	t.cuts, t.begins = cuts, begins
+	return t.deal(w.periods.Last - w.periods.First + 1), slots
+}
+
+// deal returns the cuts in order of time. The window has so many periods.
+func (r *cutRoom) deal(periods roster.Period) []excerpt.Cut {
+	if len(r.cuts) < 2 || periods > 32*roster.Period(len(r.cuts)) {
+		slices.SortFunc(r.cuts, func(a, b excerpt.Cut) int { return cmp.Or(cmp.Compare(a.From, b.From), int(a.Run-b.Run)) })
+		return r.cuts
+	}
+	ends, dealt := append(r.ends[:0], make([]int32, periods+1)...), slices.Grow(r.dealt[:0], len(r.cuts))[:len(r.cuts)]
+	for _, p := range r.begins {
+		ends[p+1]++
+	}
+	for p := range periods {
+		ends[p+1] += ends[p]
+	}
+	for i, p := range r.begins {
+		dealt[ends[p]] = r.cuts[i]
+		ends[p]++
+	}
+	r.ends, r.dealt = ends, dealt
+	return dealt
 }
 
 // carriedInOrder returns the slots that are listed as carried, in the order of a table.
