@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/platform/knob"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -45,7 +44,7 @@ type sentProbe struct {
 // due returns when the next burst may go.
 func (p *pacer) due() steady.Time {
 	switch {
-	case len(p.awaited) > 2*probeBurst && !knob.On(knob.WideWindow), len(p.awaited) > 6*probeBurst:
+	case len(p.awaited) > 2*probeBurst:
 	case p.swamped == nil || !p.swamped():
 		return p.paidAt
 	case p.askedAt != 0 && p.sentAt.Sub(p.askedAt) < leastRepeat:

@@ -16,7 +16,6 @@ import (
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/platform/disk/pebbledisk"
-	"example.com/levee/internal/platform/knob"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -57,15 +56,7 @@ type Control struct {
 }
 
 // enoughReleased keeps the cores busy while a burst of probes is on its way.
-func enoughReleased() int64 {
-	switch {
-	case knob.On(knob.FewReleased):
-		return 8
-	case knob.On(knob.ManyReleased):
-		return 96
-	}
-	return 32
-}
+const enoughReleased = 32
 
 // OpenControl opens the store and reads it. The caller then calls API and Start.
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
@@ -242,7 +233,7 @@ const fewLines = 3
 // probe takes longer than reading its reply, so it leaves a burst of them to another.
 func (d *Control) drained() {
 	heard := d.board.takeHeard()
-	if sending := d.board.takeSending(); len(sending) > fewLines && !knob.On(knob.InlineFlush) {
+	if sending := d.board.takeSending(); len(sending) > fewLines {
 		go flush(sending)
 	} else {
 		flush(sending)
@@ -255,10 +246,10 @@ func (d *Control) grace() time.Duration { return d.lag.grace(d.behind()) }
 
 func (d *Control) behind() time.Duration { return max(d.links.Behind(), d.rush.behind(steadyNow())) }
 
-func (d *Control) swamped() bool { return d.released.Load() > enoughReleased() }
+func (d *Control) swamped() bool { return d.released.Load() > enoughReleased }
 
 func (d *Control) countReleased(change int) {
-	if d.released.Add(int64(change)) == enoughReleased() && change < 0 {
+	if d.released.Add(int64(change)) == enoughReleased && change < 0 {
 		d.setTimer()
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
-	"example.com/levee/internal/platform/knob"
 )
 
 // DefaultLimits is what all clients together may use. Answers are computed on
@@ -26,9 +25,6 @@ func DefaultLimits() admit.Limits {
 	cores := func() int {
 		if calls.Add(1)%askEvery == 1 {
 			known.Store(int64(runtime.GOMAXPROCS(0)))
-		}
-		if knob.On(knob.AllCores) {
-			return int(known.Load())
 		}
 		return max(1, (int(known.Load())*3+2)/4)
 	}

@@ -37,9 +37,8 @@ type gatheringConn struct {
 	// held lies in room. Both are nil unless writes are being gathered.
 	room, held []byte
 	// deadline is the one that was last set for writes. It is put off while there are extensions: see extendDeadline.
-	deadline    time.Time
-	extensions  int
-	readLimited bool
+	deadline   time.Time
+	extensions int
 	// turn is set while the connection has one of handshakeTurns.
 	turn atomic.Pointer[chan struct{}]
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/levee/internal/node/transport"
-	"example.com/levee/internal/platform/knob"
 )
 
 // How long a write takes says little of its reader. The kernel wakes a writer only once a third
@@ -107,31 +106,6 @@ func (w sendingWriter) Write(piece []byte) (int, error) { return len(piece), w.c
 
 // ServeHTTP bounds the last write of every response, which net/http makes once the handler has returned.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if s.mux.ServeHTTP(w, r); knob.On(knob.LazyDeadline) {
-		return
-	}
+	s.mux.ServeHTTP(w, r)
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writePatience)) // a test's recorder has no deadline
-}
-
-// sendLazily is whileRead, from when the kernel takes no more.
-func (c *call) sendLazily(conn *gatheringConn, write func() error) error {
-	if !knob.On(knob.KeepCore) {
-		c.permit.Rest()
-	}
-	conn.quiet.Waiting = func(wait func() error) error {
-		defer conn.SetWriteDeadline(time.Time{})
-		return c.whileRead(conn.SetWriteDeadline, time.Time{}, wait)
-	}
-	err := conn.gather(mostGathered, write)
-	conn.quiet.Waiting = nil
-	return err
-}
-
-// SetReadDeadline leaves a deadline until a read must wait. One that has passed counts at once.
-func (c *gatheringConn) SetReadDeadline(t time.Time) error {
-	if past := !t.IsZero() && t.Unix() < 10; !past && !c.readLimited && knob.On(knob.LazyDeadline) {
-		return nil // a trial of the most that it could gain
-	}
-	c.readLimited = !t.IsZero()
-	return c.TCPConn.SetReadDeadline(t)
 }

@@ -14,7 +14,6 @@ import (
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/platform/knob"
 )
 
 var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
@@ -162,9 +161,7 @@ func (s *Server) readings(c *call) error {
 	}
 	buf := takeBuffer(size)
 	defer returnBuffer(buf)
-	if knob.Answered(); !knob.On(knob.NoWarm) {
-		shared.Warm()
-	}
+	shared.Warm()
 	text, err := sharing.Append(*buf, a, shared)
 	if err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/platform/bell"
-	"example.com/levee/internal/platform/knob"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -120,7 +119,6 @@ var privateRoutes = []route{
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
 	{"POST", revision.ProposePath, operator, false, (*Server).takeProposal},
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
-	{"GET", "/debug/try", operator, false, func(_ *Server, c *call) error { return c.delegate(knob.Try) }},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},
 }
@@ -273,9 +271,6 @@ func (c *call) send(piece []byte) error {
 			return flusher.FlushError()
 		}
 		return err
-	}
-	if conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn); ok && !c.multiplexed() && c.permit != nil && knob.On(knob.LazyWatch|knob.KeepCore) {
-		return c.sendLazily(conn, write)
 	}
 	return c.whileRead(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, time.Time{}, c.gathered(len(piece), write))
 }

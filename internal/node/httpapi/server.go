@@ -192,7 +192,6 @@ var protocols = []string{"h2", "http/1.1"}
 // Serve answers requests, watches the other control processes and delivers the webhook until ctx ends. The
 // certificate may be nil only on loopback: tokens must not cross a network in the clear.
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
-	go s.serveFast(l.Addr(), certificate)
 	if l = (gatheringListener{l}); certificate != nil {
 		l = tls.NewListener(l, &tls.Config{
 			GetCertificate: s.showCertificate(certificate), GetConfigForClient: handshakeTurns(s.Limits.Cores(), s.MakeWay),

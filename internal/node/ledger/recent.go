@@ -4,7 +4,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/platform/knob"
 )
 
 // Most parts are a few rows from two excerpts. Setting out on one, and taking the lock that all cores share, cost
@@ -17,7 +16,7 @@ const entriesAtOnce = 1000
 // standing sets that of the i-th. It returns how many it has added, which may be none.
 func (l *Ledger) AppendRecent(a *api.Answer, shared *excerpt.List, q *query.Query, subregions []int, standing func(i int, into *Standing)) (added int) {
 	periods := run{max(0, l.plan.PeriodAt(q.From)), l.lastPeriod(q)}
-	if knob.On(knob.NoRecent) || periods.empty() || periods.Last-periods.First >= chunkPeriods || q.From < q.Watermark.Add(-Recent) || len(q.Bordering) > 0 {
+	if periods.empty() || periods.Last-periods.First >= chunkPeriods || q.From < q.Watermark.Add(-Recent) || len(q.Bordering) > 0 {
 		return 0
 	}
 	t := l.takeBuilder(a, shared, q)
@@ -30,7 +29,7 @@ func (l *Ledger) AppendRecent(a *api.Answer, shared *excerpt.List, q *query.Quer
 		if t.begin(subregions[added]); !t.hasExcerpts(periods) {
 			break
 		}
-		if added == 0 && !knob.On(knob.NoWarm) {
+		if added == 0 {
 			l.warm(q, subregions)
 		}
 		standing(added, &t.Standing)

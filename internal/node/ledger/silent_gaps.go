@@ -6,7 +6,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
-	"example.com/levee/internal/platform/knob"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -75,7 +74,7 @@ func (t *partBuilder) listSilences(firstGap int) {
 	switch {
 	case t.viewed != nil && len(t.viewed.Runs) > 0:
 		cuts := t.list(t.viewed.Runs, t.ledger.slotWindow(t.viewedFrom, t.viewedTo), firstGap)
-		if t.shared != nil && t.shared.WantsText && !knob.On(knob.NoShare) {
+		if t.shared != nil && t.shared.WantsText {
 			t.shared.AddSilences(t.viewed, cuts)
 		} else {
 			t.viewed.MergeInto(t.answer, cuts)

@@ -9,8 +9,6 @@ import (
 // polls every 70 µs until the process is idle. It is safe for concurrent use.
 type Quiet struct {
 	tcp *net.TCPConn
-	// Waiting, if set, is given each write that must wait.
-	Waiting func(wait func() error) error
 
 	reading sync.Mutex
 	in      *reader
@@ -49,16 +47,6 @@ func (q *Quiet) WriteBoth(first, second []byte) (int, error) {
 		return q.taken, nil
 	}
 	ofFirst := min(q.taken, len(first))
-	var rest int64
-	var err error
-	wait := func() error {
-		rest, err = (&net.Buffers{first[ofFirst:], second[q.taken-ofFirst:]}).WriteTo(q.tcp)
-		return err
-	}
-	if q.Waiting != nil {
-		err = q.Waiting(wait)
-	} else {
-		err = wait()
-	}
+	rest, err := (&net.Buffers{first[ofFirst:], second[q.taken-ofFirst:]}).WriteTo(q.tcp)
 	return q.taken + int(rest), err
 }
