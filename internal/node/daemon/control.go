@@ -56,7 +56,7 @@ type Control struct {
 }
 
 // enoughReleased keeps the cores busy while a burst of probes is on its way.
-const enoughReleased = 32
+const enoughReleased = 96
 
 // OpenControl opens the store and reads it. The caller then calls API and Start.
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
