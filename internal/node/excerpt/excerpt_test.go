@@ -40,7 +40,9 @@ func TestAListAccountsForTheExcerptsThatItKeepsAlive(t *testing.T) {
 
 func TestKeptTextHasJustTheSelectedRows(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
-	write := func(buf []byte, r api.Reading) []byte { return append(strconv.AppendInt(buf, int64(r.Sensor), 10), ',') }
+	write := func(buf []byte, r api.Reading) []byte {
+		return append(strconv.AppendInt(buf, int64(r.Sensor), 10), ',')
+	}
 	values := []roster.Value{roster.MinValue, -1, 0, 1, 800, roster.MaxValue}
 	for range 2000 {
 		e, value := &Excerpt{KM: new([256]float64)}, roster.Value(0)

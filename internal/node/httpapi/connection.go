@@ -32,19 +32,21 @@ func (c *call) extendDeadline() (restore func()) {
 	if !ok || !c.multiplexed() || c.readerGrace == 0 {
 		return func() {}
 	}
-	_ = conn.changeDeadline(func() { conn.extensions++ }) // the write will find a closed connection
-	return sync.OnceFunc(func() { _ = conn.changeDeadline(func() { conn.extensions-- }) })
+	conn.changeDeadline(func() { conn.extensions++ })
+	return sync.OnceFunc(func() { conn.changeDeadline(func() { conn.extensions-- }) })
 }
 
 func (c *gatheringConn) SetWriteDeadline(t time.Time) error {
-	return c.changeDeadline(func() { c.deadline = t })
+	c.changeDeadline(func() { c.deadline = t })
+	return nil
 }
 
-func (c *gatheringConn) changeDeadline(change func()) error {
+func (c *gatheringConn) changeDeadline(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if change(); c.extensions > 0 && !c.deadline.IsZero() {
-		return c.TCPConn.SetWriteDeadline(c.deadline.Add(longReaderGrace))
+		c.writes.set(c.deadline.Add(longReaderGrace))
+	} else {
+		c.writes.set(c.deadline)
 	}
-	return c.TCPConn.SetWriteDeadline(c.deadline)
 }

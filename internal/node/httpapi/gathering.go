@@ -24,7 +24,9 @@ type gatheringListener struct{ net.Listener }
 func (l gatheringListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if plain, ok := conn.(*net.TCPConn); ok {
-		return &gatheringConn{TCPConn: plain, quiet: transport.NewQuiet(plain)}, err
+		c := &gatheringConn{TCPConn: plain, quiet: transport.NewQuiet(plain), looks: newLookTimer()}
+		c.reads.change, c.writes.change = expiring(plain.SetReadDeadline), expiring(plain.SetWriteDeadline)
+		return c, err
 	}
 	return conn, err
 }
@@ -39,6 +41,9 @@ type gatheringConn struct {
 	// deadline is the one that was last set for writes. It is put off while there are extensions: see extendDeadline.
 	deadline   time.Time
 	extensions int
+	// reads and writes keep the deadlines. looks serves each writeWatch in turn, unless calls share the connection.
+	reads, writes lazyTimer
+	looks         *lookTimer
 	// turn is set while the connection has one of handshakeTurns.
 	turn atomic.Pointer[chan struct{}]
 }

@@ -29,5 +29,8 @@ func (c *gatheringConn) endTurn() {
 
 func (c *gatheringConn) Close() error {
 	c.endTurn()
+	c.reads.stop()
+	c.writes.stop()
+	c.looks.stop()
 	return c.TCPConn.Close()
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/node/transport"
@@ -27,18 +28,41 @@ type writeWatch struct {
 	latest time.Time
 	// grace is added to writePatience.
 	grace time.Duration
+	// timer is the connection's, or else made by start.
+	timer     *lookTimer
+	ownsTimer bool
 
-	mu    sync.Mutex
-	timer *time.Timer
-	seen  uint64
-	over  bool
+	mu   sync.Mutex
+	seen uint64
+	over bool
+}
+
+// lookTimer calls a writeWatch's look.
+type lookTimer struct {
+	lazyTimer
+	watch atomic.Pointer[writeWatch]
+}
+
+func newLookTimer() *lookTimer {
+	t := new(lookTimer)
+	t.change = func(come bool) {
+		if w := t.watch.Load(); come && w != nil {
+			go w.look()
+		}
+	}
+	return t
 }
 
 func (w *writeWatch) start() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	_ = w.setDeadline(time.Now().Add(writePatience + w.grace)) // a test's recorder has no deadline
-	w.timer = time.AfterFunc(progressEvery, w.look)
+	if w.ownsTimer = w.timer == nil; w.ownsTimer {
+		w.timer = newLookTimer()
+	}
+	now := time.Now()
+	_ = w.setDeadline(now.Add(writePatience + w.grace)) // a test's recorder has no deadline
+	w.timer.watch.Store(w)
+	w.timer.set(now.Add(progressEvery))
 }
 
 func (w *writeWatch) look() {
@@ -52,14 +76,18 @@ func (w *writeWatch) look() {
 		w.seen = taken
 		_ = w.setDeadline(deadline)
 	}
-	w.timer.Reset(progressEvery)
+	w.timer.set(time.Now().Add(progressEvery))
 }
 
 func (w *writeWatch) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.over = true
-	w.timer.Stop()
+	if w.ownsTimer {
+		w.timer.stop()
+	} else if w.timer.watch.CompareAndSwap(w, nil) {
+		w.timer.set(time.Time{})
+	}
 }
 
 // interrupt makes the write fail at once.
@@ -75,6 +103,9 @@ func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, wr
 		transport.LimitUnsent(conn, mostUnsent) // HTTP/2 times each write to its connection as well
 	}
 	w := &writeWatch{setDeadline: setDeadline, taken: c.taken, latest: latest, grace: c.readerGrace}
+	if conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn); ok && !c.multiplexed() {
+		w.timer = conn.looks
+	}
 	w.start()
 	defer w.stop()
 	restore := c.extendDeadline()
