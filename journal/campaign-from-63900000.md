@@ -10,6 +10,7 @@ Seven of 2,000 seeds failed at `fba22b58`. Four are here, with what the search f
 | 63901578 | Sensors walked into an outage across a growth's border, unwitnessed | Fixed |
 | 64100007 | The only two disks with an action were lost 2 s after a holder's cut had ended | The rule is replaced |
 | 64100299 | A growth counted as taken by processes that only the simulator would have started | The simulator is mended |
+| 64101029 | A process that kept restarting [ran up a cheat's debt](bugs/x-restarts-ran-up-a-debt.md) | Fixed |
 
 ## A refill that the links hold up
 

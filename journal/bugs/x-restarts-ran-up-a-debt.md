@@ -9,3 +9,16 @@
 **Cost.** A control store has one new key, `Debts`. A new disk still begins with a minute's savings.
 
 **Test.** `TestARestartForgivesNoDebt`.
+
+## Lives too short to save a debt
+
+In seed 64101029 a process restarted every 4 s, and the replaced node stayed `unavailable` for 5 min 40 s. The rations were written every 8 s and never synced, so each life began with the same two minutes' savings.
+
+| Change, each on top of the last | The leader's debt as the attack ends |
+|---|---|
+| None | 291 s |
+| Write once 8 s have been spent | 287 s: a kill lost the write |
+| Sync that, and give no minute to a start that knows its savings | 234 s |
+| Do so once a second's worth has been spent, or a quarter of the savings | 177 s |
+
+A debt of up to a minute for each other follower can still outlast a cheat, since a process that fetches the junk is forgiven more than one that is sent it. **Test:** `TestADebtOfAShortLifeIsSaved`.

@@ -51,7 +51,9 @@ func (n *Node) tickRevisions() {
 	n.revoker.EnterWidenings()
 	n.office.Tick()
 	n.comparer.tick()
-	n.savings.Tick()
+	if n.savings.Tick() {
+		n.office.AfterSync(func() {})
+	}
 	if n.reopening.keptDisk {
 		n.gossip.MakeDo(n.clock.Steady())
 	}

@@ -43,3 +43,21 @@ func TestARestartForgivesNoDebt(t *testing.T) {
 		}
 	}
 }
+
+func TestADebtOfAShortLifeIsSaved(t *testing.T) {
+	const debt = 5 * time.Second
+	r := newRig(t)
+	r.savings.Tick()
+	r.after(time.Second)
+	r.sub.holders[0].data.Ration.Restore(r.steady(), -debt)
+	r.savings.Tick()
+	o := r.Options
+	o.Incarnation++
+	n, err := Open(r.now(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := n.layout.subregion(2).holders[0].data.Ration.Savings(n.clock.Steady()); got != -debt {
+		t.Errorf("it has %v saved, not %v", got, -debt)
+	}
+}

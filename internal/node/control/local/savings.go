@@ -30,31 +30,49 @@ type Savings struct {
 	clock  view.Clock
 	layout *view.Layout
 	ration func(s int) *catchup.Ration
-	saveAt steady.Time
+	// saved is what each ration had at the last save.
+	saved           map[int]time.Duration
+	lookAt, savedAt steady.Time
 }
 
 // NewSavings is given the ration of each followed subregion's primary.
 func NewSavings(e view.Env, ration func(s int) *catchup.Ration) *Savings {
-	return &Savings{plan: e.Plan, disk: e.Disk, clock: e.Clock, layout: e.Layout, ration: ration}
+	return &Savings{plan: e.Plan, disk: e.Disk, clock: e.Clock, layout: e.Layout, ration: ration, saved: map[int]time.Duration{}}
 }
 
-// Tick saves them, now and then.
-func (sv *Savings) Tick() {
-	if sv.clock.Steady() < sv.saveAt {
-		return
+// Tick saves them, now and then, and soon after much has been spent. A process that keeps restarting would otherwise spend the same savings in each life.
+// It reports whether the record must be synced for that reason.
+func (sv *Savings) Tick() (urgent bool) {
+	if sv.clock.Steady() < sv.lookAt {
+		return false
 	}
-	sv.saveAt = sv.clock.Steady().Add(steady.Stall)
+	if sv.lookAt, urgent = sv.clock.Steady().Add(steady.Moment), sv.spentMuch(); sv.clock.Steady().Sub(sv.savedAt) < steady.Stall && !urgent {
+		return false
+	}
+	sv.savedAt = sv.clock.Steady()
 	since, debts := map[int]roster.Time{}, map[int]time.Duration{}
 	for s := range sv.layout.Followed.All {
 		saved := sv.ration(s).Savings(sv.clock.Steady())
-		if since[s] = sv.clock.Date().Add(-saved); saved < 0 {
+		if sv.saved[s], since[s] = saved, sv.clock.Date().Add(-saved); saved < 0 {
 			debts[s] = -saved
 		}
 	}
 	sv.disk.Write(disk.Change{Key: rationsKey, Value: codec.Encode(since)}, disk.Change{Key: debtsKey, Value: codec.Encode(debts)})
+	return urgent
 }
 
-// Resume gives the rations what was saved. It goes by a clock that has not been checked. A wrong one only changes how fast a backlog is read.
+// spentMuch goes by a share of large savings, so that reading a backlog takes few syncs.
+func (sv *Savings) spentMuch() bool {
+	now := sv.clock.Steady()
+	for s, before := range sv.saved {
+		if before+now.Sub(sv.savedAt)-sv.ration(s).Savings(now) > max(view.Heartbeat, before/4) {
+			return true
+		}
+	}
+	return false
+}
+
+// Resume gives the rations what was saved, or a minute if that is unknown. It goes by a clock that has not been checked. A wrong one only changes how fast a backlog is read.
 func (sv *Savings) Resume(wall roster.Time) error {
 	var since map[int]roster.Time
 	var debts map[int]time.Duration
@@ -67,7 +85,7 @@ func (sv *Savings) Resume(wall roster.Time) error {
 			from = wall // another process may have let the primary spend them
 		}
 		ration, saved := sv.ration(s), wall.Sub(max(from, sv.plan.StartOf(s)))
-		if debt := debts[s]; debt > 0 {
+		if debt := debts[s]; debt > 0 || known && saved > 0 {
 			ration.Restore(sv.clock.Steady(), max(saved, -debt))
 		} else {
 			ration.Resume(sv.clock.Steady(), saved)
