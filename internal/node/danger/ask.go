@@ -284,11 +284,8 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 	c.Remind, c.Asks = overdue(c.Remind), slices.Concat(c.Asks, t.asks)
 	longer := t.try(c, Span{end, end})
 	longer.lenient = true
-	earlier, lesser, goesOn, covered, shown := false, false, false, uint64(0), uint64(0)
+	earlier, lesser, goesOn, covered := false, false, false, uint64(0)
 	for a, strips := range longer.inForce(end) {
-		if a.At < end {
-			shown |= a.Strips
-		}
 		if a.Limit != t.limit() && !asGrave(a.Rule, t.Threshold) {
 			lesser = lesser || a.At < end // this rule's spells cannot show whether there has been a calm since
 		} else {
@@ -300,7 +297,6 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 			}
 		}
 	}
-	unplaced, unshown := t.mostOf(rest, shown)
 	switch news, _ := t.counts(longer.rest(end), end, 0, t.beside(end)); {
 	case !news:
 		if grown := longer.grown(end); grown != nil {
@@ -309,11 +305,11 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 			// It may be one of many in a backlog, so it takes in no place that is only just stirring.
 			ask.Reminder, ask.Strips, ask.Why = true, ask.Strips|covered, "This is a reminder: the danger still stands."
 		}
-	case covered != 0 && unplaced:
+	case covered != 0 && t.mostlyUnplaced(rest):
 		ask.Why = "Readings that have no place meet a rule, so the danger may have spread."
-	case covered != 0 && unshown:
+	case covered != 0:
 		ask.Why = fmt.Sprintf("The danger at km %v is new.", &ask.KM)
-	case covered == 0 && goesOn:
+	case goesOn:
 		ask.Why = "It now meets a graver rule."
 	case earlier:
 		ask.Why = fmt.Sprintf("A rule is met anew at km %v, after a calm or a time without readings.", &ask.KM)
@@ -324,20 +320,10 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 	}
 }
 
-// mostOf says whether most of the readings beyond the limit have no place, and whether most of the others lie outside the strips that were shown.
-func (t *trial) mostOf(readings []Reading, shown uint64) (unplaced, unshown bool) {
-	var nowhere, inside, outside int32
-	for i, h := range readings {
-		switch beyond := t.tallyOf(&readings[i]).beyond; {
-		case !h.Placed:
-			nowhere += beyond
-		case t.spells().of(h)&shown != 0:
-			inside += beyond
-		default:
-			outside += beyond
-		}
-	}
-	return nowhere > inside+outside, outside >= inside
+// mostlyUnplaced reports whether most of the readings beyond the limit have no place.
+func (t *trial) mostlyUnplaced(readings []Reading) bool {
+	_, unplaced := t.byCell(readings)
+	return 2*unplaced.beyond > t.tally(readings).beyond
 }
 
 // Answers reports whether one who is shown this ask need not be shown another, which a second replica made about the same time.
