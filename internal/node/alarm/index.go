@@ -59,11 +59,16 @@ func (x *Index) Update(logs ...iter.Seq2[int, []Episode]) {
 	x.replace(old, Incidents(come))
 }
 
-// compareEpisodes appends those that only the one list has, and those that only the other has. One that has not changed shares its Events.
+// Is reports whether a Log has given one episode twice, unchanged. It then shares its Events.
+func (e *Episode) Is(o *Episode) bool {
+	return &e.Events[0] == &o.Events[0] && e.Number == o.Number && slices.Equal(e.Aliases, o.Aliases)
+}
+
+// compareEpisodes appends those that only the one list has, and those that only the other has.
 func compareEpisodes(was, now, gone, come []Episode) (_, _ []Episode) {
 	for len(was) > 0 && len(now) > 0 {
 		switch a, b := &was[0], &now[0]; {
-		case &a.Events[0] == &b.Events[0] && a.Number == b.Number && slices.Equal(a.Aliases, b.Aliases):
+		case a.Is(b):
 			was, now = was[1:], now[1:]
 		case a.Kind < b.Kind || a.Kind == b.Kind && a.Opened <= b.Opened:
 			was, gone = was[1:], append(gone, *a)

@@ -93,13 +93,28 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 		o.Rules = h.control.Rules().Rules
 		o.Nodes = append(o.Nodes, h.control.Nodes(h.time())...)
 	}
-	o.Alarms = []api.Alarm{}
-	for _, incident := range alarm.Incidents(episodes) {
-		a := incident.Alarm()
-		a.History = incident.History()
-		o.Alarms = append(o.Alarms, a)
-	}
+	o.Alarms = s.alarmsOf(replica, episodes)
 	return o, true
+}
+
+// alarmList is what a replica's episodes last made. To describe a flood of days anew at each look would slow a run ever more.
+type alarmList struct {
+	episodes []alarm.Episode
+	alarms   []api.Alarm
+}
+
+func (s *Simulation) alarmsOf(replica int, episodes []alarm.Episode) []api.Alarm {
+	list, made := s.alarmLists[replica]
+	if !made || !slices.EqualFunc(list.episodes, episodes, func(a, b alarm.Episode) bool { return a.Is(&b) }) {
+		list = alarmList{episodes, []api.Alarm{}}
+		for _, incident := range alarm.Incidents(episodes) {
+			a := incident.Alarm()
+			a.History = incident.History()
+			list.alarms = append(list.alarms, a)
+		}
+		s.alarmLists[replica] = list
+	}
+	return slices.Clone(list.alarms)
 }
 
 // observedAs reports whether a control process is one of those that Observe asks for a replica.

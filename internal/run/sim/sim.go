@@ -138,6 +138,7 @@ type Simulation struct {
 	turn int
 	// actionCounts counts the operator's actions on each subject.
 	actionCounts map[actionSubject]int
+	alarmLists   map[int]alarmList
 	// memory is that of a check.Story.
 	memory map[string][]float64
 }
@@ -160,7 +161,7 @@ func begin(ctx context.Context, sc *scenario.Scenario, o Options) (*Simulation, 
 		keep = 0
 	}
 	s := &Simulation{
-		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, now: Start.Add(o.Age), actionCounts: map[actionSubject]int{},
+		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, now: Start.Add(o.Age), actionCounts: map[actionSubject]int{}, alarmLists: map[int]alarmList{},
 		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(),

@@ -87,6 +87,8 @@ type evidence struct {
 		carried  bool
 	}
 	silences map[slots]int
+	// shown is by side.
+	shown [3]shownTimes
 }
 
 type slots struct {

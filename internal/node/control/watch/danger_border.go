@@ -29,21 +29,35 @@ func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, 
 		if widest != nil && o.ledger.Covers(s+side) {
 			readings := widest.Adjoining(slices.Clone(l.seen.heard(side, r.Measures, during, ends)), side)
 			if len(readings) > 0 {
-				l.seen.locked(func() { all = append(all, beyondBorder{s + side, o.unfollowed(s+side, r, readings, during)}) })
+				l.seen.locked(func() {
+					all = append(all, beyondBorder{s + side, l.seen.unfollowed(side, r, readings, during.Join(ends))})
+				})
 			}
 		}
 	}
 	return all
 }
 
-// unfollowed drops a subregion's readings of the times for which it is known to have shown a danger like a rule's.
-func (o *dangerMonitor) unfollowed(s int, r *danger.Rule, readings []danger.Reading, during alarm.Span) []danger.Reading {
+// shownTimes is when a log of so many events has shown such a danger, during some time.
+type shownTimes struct {
+	events int
+	like   api.Peak
+	during alarm.Span
+	spans  []alarm.Span
+}
+
+// unfollowed drops a neighbour's readings of the times for which it is known to have shown a danger like a rule's.
+func (e *evidence) unfollowed(side int, r *danger.Rule, readings []danger.Reading, during alarm.Span) []danger.Reading {
+	o, s, shown := e.monitor, e.subregion+side, &e.shown[side+1]
 	if len(readings) == 0 || !o.owned.Contains(s) {
 		return readings
 	}
-	shown := o.logOf(s).Stood(during.Widen(r.Window()), func(ev *alarm.Event) bool { return ev.Shows(0, likeOf(r)) })
+	log, like := o.logOf(s), likeOf(r)
+	if during = during.Widen(r.Window()); shown.events != len(log.Events()) || shown.like != *like || shown.during.Join(during) != shown.during {
+		*shown = shownTimes{len(log.Events()), *like, during, log.Stood(during, func(ev *alarm.Event) bool { return ev.Shows(0, like) })}
+	}
 	return slices.DeleteFunc(readings, func(h danger.Reading) bool {
-		return slices.ContainsFunc(shown, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })
+		return slices.ContainsFunc(shown.spans, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })
 	})
 }
 
