@@ -98,7 +98,9 @@ func (s *Server) lacksOwn(a *api.Answer) bool {
 	h := &s.health
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now := s.Now(); now.Sub(h.checked).Abs() > 20*time.Millisecond {
+	// A look takes 10 µs of the node's lock for each subregion, and in an outage most answers need one.
+	every := max(20, time.Duration(s.Plan.Owned(s.Index).Len())) * time.Millisecond
+	if now := s.Now(); now.Sub(h.checked).Abs() > every {
 		nodes, up := s.Node.Nodes(now), 0
 		for _, n := range nodes {
 			if n.State == api.StateUp {

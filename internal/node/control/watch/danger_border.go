@@ -29,9 +29,7 @@ func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, 
 		if widest != nil && o.ledger.Covers(s+side) {
 			readings := widest.Adjoining(slices.Clone(l.seen.heard(side, r.Measures, during, ends)), side)
 			if len(readings) > 0 {
-				l.seen.locked(func() {
-					all = append(all, beyondBorder{s + side, l.seen.unfollowed(side, r, readings, during.Join(ends))})
-				})
+				all = append(all, beyondBorder{s + side, l.seen.unfollowed(side, r, readings, during.Join(ends))})
 			}
 		}
 	}
@@ -52,9 +50,13 @@ func (e *evidence) unfollowed(side int, r *danger.Rule, readings []danger.Readin
 	if len(readings) == 0 || !o.owned.Contains(s) {
 		return readings
 	}
-	log, like := o.logOf(s), likeOf(r)
-	if during = during.Widen(r.Window()); shown.events != len(log.Events()) || shown.like != *like || shown.during.Join(during) != shown.during {
-		*shown = shownTimes{len(log.Events()), *like, during, log.Stood(during, func(ev *alarm.Event) bool { return ev.Shows(0, like) })}
+	// Without the lock it goes by the alarms that the look was prepared with, or later ones. A look that they overtake is tried again.
+	like, overtaken := likeOf(r), e.lock == nil && shown.events != len(o.logOf(s).Events())
+	if during = during.Widen(r.Window()); overtaken || shown.like != *like || shown.during.Join(during) != shown.during {
+		e.locked(func() {
+			log := o.logOf(s)
+			*shown = shownTimes{len(log.Events()), *like, during, log.Stood(during, func(ev *alarm.Event) bool { return ev.Shows(0, like) })}
+		})
 	}
 	return slices.DeleteFunc(readings, func(h danger.Reading) bool {
 		return slices.ContainsFunc(shown.spans, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })

@@ -97,6 +97,7 @@ func (o *dangerMonitor) eventsAround(s int) (count int) {
 // prepare gives the trials the alarms as they are. What it returns tries them, and must be called without the lock.
 func (o *dangerMonitor) prepare(k *look, lock sync.Locker) (try func()) {
 	k.events = o.eventsAround(k.subregion)
+	clear(k.seen.shown[:])
 	for i := range k.trials {
 		o.brief(k, &k.trials[i])
 	}
