@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -64,8 +63,9 @@ func (r *reading) alarming() bool {
 type sensor struct {
 	id   int
 	kind roster.Kind
-	// slots holds the first version of each reading, oldest first.
+	// slots holds the first version of each reading, oldest first. Their times are searched for every gap of every answer.
 	slots []*reading
+	times []api.Time
 	// last is the slot last asked for, which most events are about.
 	last *reading
 	// began is the time of its first reading.
@@ -80,7 +80,7 @@ type sensor struct {
 
 // from returns the slots at or after t.
 func (s *sensor) from(t api.Time) []*reading {
-	i, _ := slices.BinarySearchFunc(s.slots, t, func(r *reading, t api.Time) int { return cmp.Compare(r.time, t) })
+	i, _ := slices.BinarySearch(s.times, t)
 	return s.slots[i:]
 }
 
@@ -124,7 +124,7 @@ func (h *history) slot(id int, t api.Time) *reading {
 	}
 	i := len(s.slots) - len(s.from(t))
 	if i == len(s.slots) || s.slots[i].time != t {
-		s.slots = slices.Insert(s.slots, i, &reading{time: t, sensor: s})
+		s.slots, s.times = slices.Insert(s.slots, i, &reading{time: t, sensor: s}), slices.Insert(s.times, i, t)
 	}
 	s.last = s.slots[i]
 	return s.last
@@ -178,7 +178,7 @@ func (h *history) forget(last func([]*reading)) {
 	for _, s := range h.sensors {
 		old := len(s.slots) - len(s.from(h.forgotten+1))
 		gone = append(gone, s.slots[:old]...)
-		s.slots, s.last = slices.Delete(s.slots, 0, old), nil
+		s.slots, s.times, s.last = slices.Delete(s.slots, 0, old), slices.Delete(s.times, 0, old), nil
 	}
 	last(gone)
 	for p := range h.subregions {
