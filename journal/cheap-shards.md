@@ -64,3 +64,40 @@ A wide query loads all its shards alike, so if at most a quarter of them refuse,
 
 A start, at which each process exchanges revisions with every other. A storm in which every shard has new alarms each second, since every process keeps them all. A cut that the hub does not share, during which a process asks everybody.
 And each process that serves a wide stream still keeps one open at every shard.
+
+## The second attempt
+
+| Change | Why | Idle cores without it, against 0.32 to 0.34 with all |
+|---|---|--:|
+| Another shard gets a word with no news every 300 ms, not 50 | Four in five peers are of another shard. Replicas keep their pace, so only a border's failover is slower: 375 ms, not 125 | 0.44 to 0.45 |
+| A shard that shares its machine has threads only while it uses them | Each looked for work on every core | 0.37 to 0.41 |
+| Its monitor thread sleeps longer | That was a tenth of the profile | 0.36 to 0.38 |
+| Its chores ring together | Each timer woke three threads | 0.34 to 0.37 |
+
+Those are five networks of 6 shards side by side on a very busy machine, each sampled three times for 12 s.
+
+Two more changes are for bytes. With two shards of full subregions under the million-sensor run's load, a border carried 546 KB/s of calls.
+
+- **A query across one border makes one request.** The other shard is given this one's watermark, and chooses. Calls fell from 153 a second to 83, and to 430 KB/s, in one run each.
+- **The hub takes tallies.** Each list of alarms or actions asked every shard, which I reckon at 18% of all bytes among 25 full shards. It now makes one call, and asks only the shards that have changed. Its gain was not measured apart.
+
+The first design for threads gave each shard a fixed share (committed, then replaced). It held the process that takes a crowd to one core.
+A shorter peer token would save about 2% of a shard's bytes. It needs a second way to log in, so it was not built.
+
+### In turn with 0.4.0
+
+`PAST= FLAGS='-settle 15s -for 4s' bench/width/run.sh`, three times each, on 6 cores of a machine whose load average was about 100. Every answer was right.
+
+| | Idle cores | Answers a second at one process: identical | varied | Spread: identical | varied |
+|---|--:|--:|--:|--:|--:|
+| 0.4.0, which also refused 1 to 52 queries in each load | 4.84, 4.83, 5.02 | 10, 6, 6 | 6, 11, 6 | 26, 9, 28 | 29, 20, 25 |
+| `294362d5` | 1.30, 1.36, 1.44 | 662, 436, 473 | 585, 462, 550 | 264, 233, 333 | 461, 401, 450 |
+| … once, with 15 minutes of history | 1.42 | 359 | 463 | 415 | 359 |
+| … and 128 clients | | 796 | 581 | 570 | 443 |
+
+**Both targets are still missed, and the rate of answers shows no gain on the first attempt's,** which was taken on a quieter machine.
+
+- **Idle,** a process still sends 116 packets a second and reads as many, and sets 74 timers. Only 36 of those packets are words. At 28 ms of CPU a second each event costs about 90 µs, since it finds the caches cold.
+  One core needs 30% fewer: a follower's idle asks in one message, and the beat, the word and the lag meter on one timer. Those were not built.
+- **A round** of 25 shards costs control 32 to 49 ms of CPU, as one client's queries show, and each varied answer about 3 ms more. For 32 clients to get 1,000 a second, control alone would need over 5 of the 6 cores.
+- Identical queries that are spread had a p99 of 420 to 600 ms in all three runs. That is the first load to reach most processes, so I suspect that they find the hub late and dial every shard. It is not traced.

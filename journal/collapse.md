@@ -46,3 +46,18 @@ With 140 subregions, one core is enough for the readings but not for their queri
 | A lower priority for the field | The shedder would not see queries starve it |
 | A lower priority for storage | Any other work on the machine would delay every probe |
 | Storage passes over a resend whose first sending awaits its backups | A forgery could then keep out the true report, and it saves the field nothing |
+
+## At full size
+
+`levee bench peak --subregions 2000 --rate 3000 --seed 6331 --for 80s` ran once on a quiet machine of 32 cores, with its stores on tmpfs. Every guard held, and no promise broke in 330,945 answers.
+The simulator's p99 was 13 ms behind, so no resend was held back.
+
+| | Control | Storage | Radio | Sensors | All | The load |
+|---|--:|--:|--:|--:|--:|--:|
+| Cores | 9.6 | 7.1 | 2.7 | 2.5 | 21.9 | 2.3 |
+| GB | 5.0 | 15.2 | 3.6 | 5.7 | 29.5 | 0.7 |
+
+That is 1.24 times what ten single shards take. Every console lists every node and alarm, and some queries ask every shard, so their work grows with the square. Their shares were not measured apart.
+
+Seven cores were idle, so I do not know what tipped the first run over. Since then control processes have got [cheaper](cheap-shards.md) and more room for garbage, and a refused query is no longer sent again through another shard.
+This run ended before `peak` kills a storage node, and says nothing of 2,000 nodes on one disk.
