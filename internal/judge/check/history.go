@@ -56,8 +56,9 @@ type subregionHistory struct {
 	// backlog has the times of the readings whose receipts came long after them, the latest at backlogAt.
 	backlog   []api.Time
 	backlogAt api.Time
-	// refilledBy is when a control process that lost its disk should have read it again, if a full link has put that off.
+	// refilledBy is when one of its replicas that lost its disk should have read it again, if a full link has put that off.
 	refilledBy api.Time
+	replicas   []int
 }
 
 func newHistory(o Options) *history {

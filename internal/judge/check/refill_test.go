@@ -9,7 +9,19 @@ import (
 	"example.com/levee/internal/world/truth"
 )
 
-// The control process is back at start, and the query comes three minutes later.
+// refilling has control 0 back at start, and an answer that lacks an old reading three minutes later.
+func refilling(fault string, listed bool) *world {
+	w := newWorld()
+	if w.hideOld(); listed {
+		old := start - 2*minute
+		w.Answer.Gaps = slices.Insert(w.Answer.Gaps, 0, api.Gap{Sensor: stored, Subregion: 1, From: old, To: old, Cause: api.Undetermined, Reason: "silent"})
+	}
+	w.later(2 * minute)
+	w.fault(fault, "control 0", 0, start-second)
+	w.repair("control 0", 0, start)
+	return w
+}
+
 func TestOnlyAFullLinkPutsOffTheRefillOfAControlProcess(t *testing.T) {
 	for name, tc := range map[string]struct {
 		fault     string
@@ -28,17 +40,32 @@ func TestOnlyAFullLinkPutsOffTheRefillOfAControlProcess(t *testing.T) {
 		"no disk was lost":          {truth.Kill, 1, interval{0, 3 * minute}, false, nothingExpires},
 		"the reading is not a gap":  {truth.Wipe, 1, interval{0, 3 * minute}, true, nothingExpires},
 	} {
-		w := newWorld()
-		if w.hideOld(); !tc.unlisted {
-			old := start - 2*minute
-			w.Answer.Gaps = slices.Insert(w.Answer.Gaps, 0, api.Gap{Sensor: stored, Subregion: 1, From: old, To: old, Cause: api.Undetermined, Reason: "silent"})
-		}
-		w.later(2 * minute)
-		w.fault(tc.fault, "control 0", 0, start-second)
-		w.repair("control 0", 0, start)
+		w := refilling(tc.fault, !tc.unlisted)
 		c := w.checker(Options{})
 		for at := tc.full.from + second; at <= tc.full.to; at += second {
-			c.LinkFull(tc.subregion, start+at, time.Second)
+			c.LinkFull(tc.subregion, []int{0, 1}, start+at, time.Second)
+		}
+		c.Exchange(&w.Exchange)
+		expectOnly(t, name, c.Result(), tc.rule)
+	}
+}
+
+func TestAFullLinkExcusesOnlyTheProcessThatLostItsDisk(t *testing.T) {
+	for name, tc := range map[string]struct {
+		replicas []int
+		server   int
+		rule     Rule
+	}{
+		"it answers":                      {[]int{0, 1}, 0, allowed},
+		"another shard may have asked it": {[]int{0, 1}, 2, allowed},
+		"its twin answers":                {[]int{0, 1}, 1, nothingExpires},
+		"the part is another shard's":     {[]int{2, 3}, 0, nothingExpires},
+	} {
+		w := refilling(truth.Wipe, true)
+		w.Server = &tc.server
+		c := w.checker(Options{})
+		for at := second; at <= 3*minute; at += second {
+			c.LinkFull(1, tc.replicas, start+at, time.Second)
 		}
 		c.Exchange(&w.Exchange)
 		expectOnly(t, name, c.Result(), tc.rule)

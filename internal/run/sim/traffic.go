@@ -58,7 +58,7 @@ func (s *Simulation) watchLinks() {
 			longest = max(longest, sending[n])
 		}
 		if longest > observeEvery/2 {
-			s.checker.LinkFull(subregion, s.now.Stamp(), min(longest, observeEvery))
+			s.checker.LinkFull(subregion, s.signed.ReplicasOf(s.signed.ShardOf(subregion)), s.now.Stamp(), min(longest, observeEvery))
 		}
 	}
 }
