@@ -19,8 +19,8 @@ func TestALateAlarmAboutGrowthIsDatedByItsReading(t *testing.T) {
 	requirePassed(t, "testdata/late-growth.yaml")
 }
 
-// The backlog has the clock taken for fast for some seconds, which must not make the outage seem to have ended earlier.
-func TestADateThatGoesBackAsAnOutageEndsRaisesNoSilenceAlarm(t *testing.T) {
+// Most sensors' old readings come before any fresh one, as if the clock were fast.
+func TestABacklogThatComesFirstAsAnOutageEndsRaisesNoSilenceAlarm(t *testing.T) {
 	t.Parallel()
 	requirePassed(t, "testdata/date-set-back.yaml")
 }
