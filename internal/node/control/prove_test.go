@@ -333,7 +333,8 @@ func TestAProofHoldsWhenOnlyAReportDatedAheadEndsASilence(t *testing.T) {
 
 // Sensor 11 reports one slot from both ends of subregion 1, and falls silent. The window lacks that slot.
 func TestTheSilenceAfterTwoPlacesIsAGapAndProvable(t *testing.T) {
-	b := running(t, oneReplica)
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica)
 	far := b.skip(11)
 	far.X, far.Value = 0, ordinary
 	b.hear(1, far)
@@ -344,8 +345,16 @@ func TestTheSilenceAfterTwoPlacesIsAGapAndProvable(t *testing.T) {
 	b.hear(1, &near)
 	from, to := b.plan.TimeOf(far.Slot).Add(b.plan.Period), b.now
 	b.run(b.plan.Lag)
-	a, section := b.proven(from, to)
-	if len(a.Gaps) != 1 || a.Gaps[0].Sensor != 11 || !slices.Equal(section.Disputed, []roster.Slot{far.Slot}) {
-		t.Errorf("gaps %+v, disputed %v", a.Gaps, section.Disputed)
+	require := func(when string, sealed bool) {
+		a, section := b.proven(from, to)
+		if len(a.Gaps) != 1 || a.Gaps[0].Sensor != 11 || !slices.Equal(section.Disputed, []roster.Slot{far.Slot}) || (len(section.Segments) > 0) != sealed {
+			t.Errorf("%s: gaps %+v, disputed %v, %d segments", when, a.Gaps, section.Disputed, len(section.Segments))
+		}
 	}
+	require("at once", false)
+	b.run(sealedWithin + time.Minute)
+	require("once sealed", true)
+	b.start(center(0), disk.NewMemory())
+	b.run(time.Minute)
+	require("after a refill", true)
 }

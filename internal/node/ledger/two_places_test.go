@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -18,6 +19,15 @@ func TestASensorThatGivesTwoPlacesIsSoughtFromBoth(t *testing.T) {
 	plan, err := roster.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
+	}
+	now, all := plan.PeriodStart(20), roster.Span{Last: 2}
+	window := query.Query{Kind: plan.Kind(0), From: plan.PeriodStart(9), To: plan.PeriodStart(12), Watermark: now}
+	open := func(store disk.Disk) *Ledger {
+		l, err := Open(now, plan, store, keys.Authority{}, all)
+		if err != nil {
+			panic(err)
+		}
+		return l
 	}
 	at := func(period roster.Period, x uint8, value roster.Value) Verified {
 		return Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Period: period}, X: x, HasReading: true, Value: value}}}
@@ -41,18 +51,42 @@ func TestASensorThatGivesTwoPlacesIsSoughtFromBoth(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for range 2 {
 				slices.Reverse(said)
-				store, now := disk.NewMemory(), plan.PeriodStart(20)
-				for _, news := range [][]Verified{said, nil} { // the second time, it has only what it saved
-					l, err := Open(now, plan, store, keys.Authority{}, roster.Span{Last: 2})
-					if err != nil {
-						t.Fatal(err)
+				store := disk.NewMemory()
+				l := open(store)
+				for i := range said {
+					for s := range 2 { // so that each version finds a view of the silences
+						l.obstacles(s, plan.Kind(0), 0, now)
 					}
-					l.Enter(news)
-					if gaps := silentParts(l).Gaps; !slices.ContainsFunc(gaps, func(g api.Gap) bool { return g.Sensor == 0 && g.Subregion == 1 }) {
-						t.Fatalf("its silence is not charged to subregion 1: %+v", gaps)
-					}
-					l.Checkpoint(now)
+					silentParts(l)
+					l.Enter(said[i : i+1])
 				}
+				disputed := l.DisputedFor(window, all)
+				require := func(when string, l *Ledger) {
+					if gaps := silentParts(l).Gaps; !slices.ContainsFunc(gaps, func(g api.Gap) bool { return g.Sensor == 0 && g.Subregion == 1 }) {
+						t.Errorf("%s, its silence is not charged to subregion 1: %+v", when, gaps)
+					}
+					if got := l.DisputedFor(window, all); len(got) != 1 || !slices.Equal(got, disputed) {
+						t.Errorf("%s, a proof would list %v, and at first %v", when, got, disputed)
+					}
+				}
+				require("at once", l)
+				l.Checkpoint(now)
+				l = open(store)
+				require("after a restart", l)
+				refilled := open(disk.NewMemory())
+				for s := range 2 {
+					if draft := l.Draft(l.history.intervalAt(s, 8)); draft != nil {
+						id, signed := draft.Sign(keys.Authority{}.Signer())
+						for _, each := range []*Ledger{l, refilled} {
+							each.history.store().Put(id, signed)
+							each.Adopt(id)
+						}
+					}
+				}
+				require("once sealed", l)
+				require("from segments alone", refilled)
+				l.Checkpoint(now)
+				require("sealed and restarted", open(store))
 			}
 		})
 	}
