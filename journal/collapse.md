@@ -39,7 +39,7 @@ With 140 subregions, one core is enough for the readings but not for their queri
 
 - **Alarming readings are never held back.** An ordinary one stays in flash, and rides with the next.
 - **A run in which this happened misses the simulator's guard,** and says so, whatever its p99.
-- **A control process that has been short of CPU for 15 s calls no silence a stop,** until two slots later. It opens the alarm as soon as ever. To hold that back too would hide a breach on a real levee, for the simulator's sake.
+- **A control process that has been short of CPU for 15 s calls no silence a stop,** until two slots later. It opens the alarm as soon as ever. To hold that back too would hide a breach on a real levee, for the simulator's sake. So would an overload with no end, so five minutes of silence on a clear path are a stop regardless.
 
 | Not built | Why |
 |---|---|

@@ -67,9 +67,10 @@ func TestReplicasThatAreShortOfCPUDoNotBothLeadAfterABriefSilence(t *testing.T) 
 	}
 }
 
-func TestAStarvedProcessRaisesASilenceAsSoonButDoesNotCallItAStop(t *testing.T) {
+func TestAStarvedProcessRaisesASilenceAsSoonButCallsItAStopLater(t *testing.T) {
 	var opened []time.Duration
-	for _, grace := range []time.Duration{0, 3 * time.Second} {
+	const passing, lasting = 3 * time.Second, 4 * time.Second
+	for _, grace := range []time.Duration{0, passing, lasting} {
 		b := newBench(t, func(c *roster.Config) {
 			c.Period, c.Length, c.Sensors = 30*time.Second, 120, slices.Repeat([]int{60}, 3)
 		})
@@ -104,9 +105,15 @@ func TestAStarvedProcessRaisesASilenceAsSoonButDoesNotCallItAStop(t *testing.T) 
 		if saysStopped() != (grace == 0) {
 			t.Errorf("with a grace of %v: %s", grace, b.alarmsOfKind(api.Silence)[0].Reason)
 		}
-		grace = 0
+		if grace == lasting {
+			runOn()
+			runOn()
+			runOn()
+		} else {
+			grace = 0
+		}
 		if runOn(); !saysStopped() {
-			t.Errorf("with CPU to spare again: %s", b.alarmsOfKind(api.Silence)[0].Reason)
+			t.Errorf("later, with a grace of %v: %s", grace, b.alarmsOfKind(api.Silence)[0].Reason)
 		}
 	}
 	if slices.Max(opened)-slices.Min(opened) > time.Second {

@@ -167,7 +167,7 @@ func (w *Watcher) hasPath(sub *view.Subregion, path *passages, sensor api.Sensor
 
 // hasStopped reports whether a silent sensor's neighbours show that its silence is its own.
 func (w *Watcher) hasStopped(sub *view.Subregion, path *passages, h *hearing, sensor api.Sensor) bool {
-	return w.stayedClear(sub) && !w.starvedLately() && path.surrounds(w.plan, sensor) && h.judge(sensor) != missing
+	return w.stayedClear(sub) && !w.mayBeStarvedOut(sub, sensor) && path.surrounds(w.plan, sensor) && h.judge(sensor) != missing
 }
 
 // unexcused reports whether neither an outage nor worn relays account for a silence.

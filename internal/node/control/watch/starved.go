@@ -1,9 +1,13 @@
 package watch
 
-import "example.com/levee/internal/proto/steady"
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/proto/steady"
+)
 
 // A machine that is short of CPU may also run storage nodes, or the simulated field. Those then lose reports and digests
-// alike, so a path can seem clear around a living sensor. Its silence is raised as soon as ever, but is not called a stop.
+// alike, so a path can seem clear around a living sensor. Its silence is raised as soon as ever, but is called a stop only later.
 
 // starvedAfter is how many heartbeats more must have been short of CPU than not.
 const starvedAfter = 15
@@ -29,4 +33,10 @@ func (w *Watcher) WatchCPU(short bool) {
 // starvedLately reports whether that can have cost either of the two slots by which a silence is judged.
 func (w *Watcher) starvedLately() bool {
 	return w.starvation.at != 0 && w.clock.Steady().Sub(w.starvation.at) < 2*w.plan.Period+w.plan.Lag
+}
+
+// mayBeStarvedOut reports whether that can account for a silence. Minutes of it on a clear path are too many, or a lasting overload would hide a breach.
+func (w *Watcher) mayBeStarvedOut(sub *view.Subregion, sensor api.Sensor) bool {
+	heardLately := sensor.LastHeard != nil && w.clock.Date().UTC().Sub(sensor.LastHeard.UTC()) < relayRecovery
+	return w.starvedLately() && (heardLately || w.clock.Now() < w.states.Of(sub).silence.clearFrom.Add(relayRecovery))
 }
