@@ -471,3 +471,22 @@ A model that wrote none of these changes read them. Nobody else has read its tig
 It gave all 28 true rows of subregion 1, and 11 silent gaps. All 11 were readings taken in 2, by sensors that could have crossed since it last heard them. When next asked, 41 s later, it said `complete`.
 
 That is no wrong answer: a silence is charged wherever its sensor can have been, and `complete` would have been a guess. The recorder excuses the same when the neighbour's node is down. Its rule was left as it is, so the drill can fail so again.
+
+## Since `a8ee8698`
+
+A model that wrote none of these changes read them. Nobody else has read its tightenings.
+
+| Change | Verdict |
+|---|---|
+| An empty control process's minute stops while a holder's link is full (seed 63900273) | **Tightened.** Any process's wipe excused its twin and every other shard too. The rest is looser than before, and stands: the part must be `unavailable` and list the reading as a gap, which is all that is promised. The seed still passes |
+| `TestADateThatGoesBackAsAnOutageEnds…` no longer set the date back | **Replaced,** by a test of the watcher that fails without the guard. The scenario stays under a true name |
+| The known issue of two places became a test of seven cases | **Tightened.** It no longer asked between the two versions. It now does, and also after sealing and a refill, as does the test of the proof |
+| An action may be lost within 3 s after its holders' cut (seed 64100007) | Looser, and stands. Every holder must have been cut off when it was given, and no holder's disk may have had it |
+| A growth on top of an untaken one is untaken (seed 64100299) | Right. No real command gets that far |
+| A story's floods that nobody looked at, and its relapses | Stricter. It still takes a danger's own word that a place is new, and `ee30eef4` changed when a danger says so |
+| `bench/postgres` compares an entry with the one that came next before | As strict, since every byte is still compared. Its time for a refusal now leaves out clients that ignore `Retry-After`, which are printed apart, so it cannot be held against older figures |
+| Three tests in `revision` ask `RuleChanges` | As strict. The clause that went was about a field that nothing read |
+| Gossip may put a revision in force before it is saved | As meant, and none is confirmed sooner. The simulator saves at once, so no campaign tries this |
+| A start's entries count once the holders have shown them; a series' steps are never `null`; a deadline's test moved; the simulator's guard | As strict, or stricter |
+| From `8898a22b`: tests of audits, proofs, sealing and expiry moved to their own packages | As strict, and one gained a case. The cheat's test now asks for its own second audit, which another test shows that a late batch does |
+| From `8898a22b`: three checks of excerpts went | Two went with their code. Damaged summaries had to stop the process, and now must change no answer |
