@@ -31,8 +31,28 @@ A view is the silences of one subregion and kind over the recent past. A query o
 
 A stale view could hide a gap, so staleness is ruled out by default: taking the ledger's write lock ends every view. Only the two frequent writers opt out, and a report ends the three views that its sensor can reach. `TestViewsChangeNoSilence` holds views against the long way on random histories, and a planted bug shows that it notices.
 
+## Sharing the gaps themselves
+
+With 200 gaps Levee still gave only 0.74 times PostgreSQL's rate. In a running process they took 28 µs to cut, sort twice, copy, count and write.
+We had ruled out keeping a gap's text, since a gap is cut to its window. That was wrong: only its two times depend on the window.
+
+So a view now keeps its silences in order of phase, with the text before and after those times. An answer lists 32 bytes for each, and never makes an `api.Gap`. Dealing them out by period puts them in order.
+The totals join a sensor's silences in a hash table, and sort only sensors that are left with several runs. All of that serves any window, threshold and filter.
+
+These are µs in `BenchmarkAnswer`: the median and range of five runs in turn, on one core of a busy machine. In the outage, every sensor is silent and a few digests are carried.
+
+| Change | No gaps | 209 silent gaps | 190 gaps with bands | An outage: 4,800 gaps |
+|---|---|---|---|---|
+| Before | 11.3 (8.4-13.3) | 42 (35-63) | 58 (40-80) | 1,176 (891-1,466) |
+| Shared silences and text, and the hash table | 10.0 (7.4-11.7) | 33 (24-38) | 46 (40-69) | 484 (428-750) |
+| [Parts read in one go](path-of-an-answer.md#the-second-round), and the last band's text kept | 7.4 (6.3-9.4) | 33 (24-39) | 42 (34-68) | 507 (457-840) |
+| Dealt by period, where those that began inside the window were sorted | 6.1 (5.9-10.9) | 22 (20-31) | 52 (36-74) | 584 (451-1,025) |
+
+The machine's speed varied by half, so a step of under a quarter means little. The last change cannot touch the first or third column.
+Switching off only the sharing of text in a running process raised an answer's CPU by 9% (6 to 13). Gaps with bands gained least, since their cause depends on the query's standing and they are still written one by one.
+
 ## Not built
 
-- **Keeping each gap's text.** A gap is cut to its window, so text would be shared only by equal windows.
-- **Reading views with no lock at all.** The read lock is under 1% of the profile, and rows and notes would have needed copies.
+- **Reading views with no lock at all.** Sixteen parts now take it once.
+- **A view of carried digests.** They are a fifth of an answer from inside an outage. Whether one makes a part `suspect` depends on pages that end no view.
 - **A shorter text for a gap.** The reason is a third of its 230 bytes, but programs read that field. So 200 gaps still make the answer 2.5 times as long, and the kernel must copy that.

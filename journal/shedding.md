@@ -49,3 +49,7 @@ A starved machine's storage nodes can still raise `node-down` alarms, since they
 
 Reports that wait for the CPU look like a fast clock. A round in which the process was short of CPU for over 5 s now gives no such verdict. That was found by reading: none of these runs refused a query for its clock.
 A backlog at the end of an outage can still give that verdict for about 3 s.
+
+## How long a refusal takes
+
+The benchmark gave a p99 of 0.8 s, against an aim of 100 ms. But its crowds ignore `Retry-After`, and it counted the refusals that are held back for that. It now counts those apart.
