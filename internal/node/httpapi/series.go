@@ -19,6 +19,9 @@ const (
 // fitHourCost is about what the rates take for an hour of one subregion that is not yet sealed.
 const fitHourCost = 400 * time.Microsecond
 
+// sealedEndsCost is about what one subregion's first and last steps take if they are sealed, since those need their rows.
+const sealedEndsCost = 700 * time.Microsecond
+
 func (s *Server) series(c *call) error {
 	checkWindow := s.watchWindow()
 	params, err := c.only(api.SeriesParameters...)
@@ -68,6 +71,9 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 	cost := s.costOf(&q.Query)
 	all, old := s.window(&q.Query)
 	cost += time.Duration((all - old).Hours() * float64(len(q.Subregions)) * float64(fitHourCost))
+	if old > 0 {
+		cost += time.Duration(len(q.Subregions)) * sealedEndsCost
+	}
 	steps := q.Steps(s.Plan)
 	cost += time.Duration(steps) * stepCost
 	if err := s.admit(c, cost); err != nil {
@@ -83,7 +89,8 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 	if q.Stepping.Periods < 1 || q.Steps(s.Plan) > query.MaxSteps {
 		return nil, problem(http.StatusBadRequest, "a series has 1 to %d steps", query.MaxSteps)
 	}
-	if _, err := s.expectSeries(c, &q); err != nil {
+	cost, err := s.expectSeries(c, &q)
+	if err != nil {
 		return nil, err
 	}
 	defer c.permit.Rest()
@@ -92,7 +99,7 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 		return nil, err
 	}
 	var trends []api.Trend
-	err = eachPart(s, c, len(q.Subregions), s.costOf(&q.Query), func(i int, pause func() error) (api.Trend, error) {
+	err = eachPart(s, c, len(q.Subregions), cost, func(i int, pause func() error) (api.Trend, error) {
 		return pending.Trend(i, q.Stepping, pause)
 	}, func(t api.Trend) error {
 		trends = append(trends, t)

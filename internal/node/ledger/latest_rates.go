@@ -75,7 +75,12 @@ func (pr *placeRater) readAll(from source) {
 	pr.mu.RLock()
 	defer pr.mu.RUnlock()
 	for periods := (run{max(0, pr.plan.PeriodAt(pr.from)), pr.plan.PeriodAt(pr.to)}); !periods.empty(); {
-		periods.First = pr.readPages(from, periods, func(period roster.Period, p *page) { pr.addRows(from, period, p.Rows[from.kind]) })
+		add := func(period roster.Period, p *page) { pr.addRows(from, period, p.Rows[from.kind]) }
+		if next := pr.readSealedKind(from, periods, add); next > periods.First {
+			periods.First = next
+		} else {
+			periods.First = pr.readPages(from, periods, add)
+		}
 	}
 }
 

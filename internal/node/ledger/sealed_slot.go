@@ -107,13 +107,26 @@ func (r *slotReader) pageWith(l *Ledger, s int, slot roster.Slot) *page {
 }
 
 // readKind is read for a caller that needs only one kind, and no other period of the interval.
-func (l *Ledger) readKind(from source, period roster.Period) *page {
-	if o := new(slotReader).open(l, from, period); o != nil {
-		if found := o.find(l.history, func(id roster.SensorID) bool { return l.plan.Kind(id) == from.kind }, run{period, period}); found != nil {
-			return o.page(l.plan, period, found)
-		}
+func (l *Ledger) readKind(from source, period roster.Period) (found *page) {
+	if l.readSealedKind(from, run{period, period}, func(_ roster.Period, p *page) { found = p }); found == nil {
+		return l.read(from.subregion, period)
 	}
-	return l.read(from.subregion, period)
+	return found
+}
+
+// readSealedKind visits one kind's pages of some periods, up to the end of the first one's interval, if
+// it can do so without decoding all of that. It returns the period after those that it has visited.
+func (l *Ledger) readSealedKind(from source, periods run, visit func(roster.Period, *page)) (next roster.Period) {
+	o := new(slotReader).open(l, from, periods.First)
+	if o == nil {
+		return periods.First
+	}
+	periods.Last = min(periods.Last, o.Last)
+	found := o.find(l.history, func(id roster.SensorID) bool { return l.plan.Kind(id) == from.kind }, periods)
+	for next = periods.First; found != nil && next <= periods.Last && l.onlySealed(from.subregion, run{next, next}); next++ {
+		visit(next, o.page(l.plan, next, found))
+	}
+	return next
 }
 
 // find returns some sensors' rows of some periods, or nil if they cannot be read.
