@@ -49,6 +49,21 @@ Three builds were started in turn on the last one, to give each change's own gai
 | Kept up to date | 451, 516, 42 |
 | With the question of the time too | 130, 715, 7.7 |
 
+## The tail
+
+With 100,000 alarms a collection of garbage takes 100 to 190 ms on all of four cores. Twenty consoles made 11 MB a second, so one came every 5 s, which is 3% of the time and so the p99.
+Three fifths of that garbage were pages of the operator log. A list is now encoded item by item into a pooled buffer. The other cause was [expiry](catalog-at-any-age.md#expiry).
+
+The worst p99 of the four lists and both replicas, with 200 subregions:
+
+| Build | ms |
+|---|---|
+| Before, on 8 cores | 25, 31, and 428 on a starved host |
+| With less garbage, in turn with those | 757, and 30 and 60 on a starved host |
+| With short expiry too, one run on 4 cores, with stores in memory | 19.7 |
+
+So the first change alone showed no gain, and the target of 20 ms is met with no room. That network still collects for about 90 ms every 8 s.
+
 ## Wrong guesses
 
 - One tree for the operator log seemed enough. The console's request for notes then passed 100,000 acknowledgements to find none, which took 19 ms against 3 for the other lists. Each part of the log now has a tree.
@@ -57,4 +72,6 @@ Three builds were started in turn on the last one, to give each change's own gai
 ## What still grows
 
 A start still reads the whole office log: about 3 s and 320 MB of heap for 100,000 acknowledged alarms in one shard, on two cores. Every process holds every shard's alarms.
+Of an alarm's 3.3 KB, its three events were 1.3, its episode and the index's copy 0.8, and its acknowledgement 0.6. About a tenth has been trimmed since, by the sizes of the types.
+The rest needs events on the disk. The log, the index, mirrors, withdrawals and the webhook all point at them, so that was not built.
 A new event passes once over its subregion's episodes: 0.17 ms from record to page with 500 of them (`go test ./internal/node/alarm -bench News`). A list for some subregions with no window passes over all closed alarms, to count them.

@@ -55,11 +55,23 @@ The 50 random queries had a mean of 1.9, and the worst 0.67. Another 80 (`-seed 
 
 `BenchmarkLongTrend -days 3650` gives monthly steps for ten years of 16 subregions in 1.1 s, one subregion after another, without HTTP. It has two sensors in each, since summaries are of one size. That ledger opens in 1.3 ms.
 
+After the changes of [the second pass](#the-second-pass), three runs in turn with the build before, on four cores of another machine:
+
+| Figure | Before | After |
+|---|---|---|
+| The nine: geometric mean | 3.87, 3.52, 3.58 | 4.17, 4.28, 3.68 |
+| The worst of 30 new random ones | 0.56, 0.47, 0.57 | 0.56, 0.69, 0.56 |
+| The hourly series, ms | 45, 68, 66 | 28, 40, 40 |
+| A sensor's month, ms | 51, 60, 52 | 45, 62, 75 |
+
+Each run had its own random queries. The host was starved in the last three of the six, and the last two were cut short. On a busy machine, 50 more had a worst of 0.19, which the last change mended, and next 0.43.
+Another 60 after that (`-seed 7182`) had a mean of 1.9, a worst of **0.46**, and next 0.83. No answer differed.
+
 Two misses:
 
-- **A sensor's month takes 34 to 61 ms**, by the machine's load, and should take 30. The store can only read a whole value, so that is 2,160 segments or 119 MB, read and checksummed for 0.2 MB of rows:
-  about 90 ms of CPU. Storing each segment in pieces of 4 KB should halve it, but changes what storage nodes, backups and refills share.
-- **A series with steps of a few minutes and its own limit or a km** is at 0.4 of DuckDB, and should be at 0.5. It scans every row, then fits a rate and writes 300 B of JSON for each step, on one core.
+- **A sensor's month takes 45 to 54 ms**, and should take 30. DuckDB takes 73. The store can only read a whole value, so that is 2,160 segments or 119 MB, read and checksummed for 0.2 MB of rows:
+  65% of its 120 ms of CPU. Storing each segment in pieces should halve it, but slows every full scan, and changes what storage nodes, backups and refills share.
+- **A series of some km with steps of a few minutes** can be just under 0.5 of DuckDB. Three fifths of it is the scan, at about 100 µs a segment with no vector instructions. A seventh fits a rate for each step, which DuckDB does not.
 
 ## What each change gained
 
@@ -78,6 +90,23 @@ Mostly single runs of requests in a loop, so only large differences count. The m
 | goccy's encoder for series | 23,000 steps | 81 | 78 |
 | No parallel reading within a piece of a long answer | A narrow range, 250,000 rows | 499 | 670: taken back |
 
+## The second pass
+
+| Change | Measure | Before | After |
+|---|---|--:|--:|
+| Positions decoded eight at a time, and headers without a cursor | `BenchmarkScan`, a kind of one hour, best of 8 | 54 µs | 40 µs |
+| The last rate reads only its own rows, and a short series gets several cores | Two hours of 16 subregions | 51 ms | 15 ms |
+| Steps written by hand, and their rates fitted on several cores | The hourly series | 66 ms | 40 ms |
+| One iterator for neighbouring segments | A sensor's month | | Not seen |
+| A segment is cached with its summary, for the gaps that end in it | | | Not measured alone |
+| A series with its own limit counts only what is over | | | Not measured alone |
+| A block's periods are kept for the next | A series of some km | | Its share of the profile stayed, since sensors roam: taken back |
+
+## Earlier releases
+
+Each of 0.1.0 to 0.4.0 ran five subregions with a spell of dead sensors. From 0.2.0 on they sealed that time and deleted its originals; 0.1.0 seals nothing.
+Eight queries and series, of which 0.1.0 has four, gave the same labels, rows, gaps and steps after the upgrade, after another start, and from an empty control process.
+
 ## Wrong guesses
 
 - I took sealed hours to be still. Each late denial makes a page, and then a further segment. The first version decoded every such hour whole, and then copied all its readings into the index.
@@ -87,4 +116,5 @@ Mostly single runs of requests in a loop, so only large differences count. The m
 
 ## What still grows with age
 
-A track has 32 B for each past silence of its sensor, in memory, and a start reads them all.
+A track has 32 B for each past silence of its sensor, in memory, and a start reads them all. If each of 40,000 sensors has one a month for ten years, that is 176 MB and 1.4 s (`BenchmarkOpenWithPastSilences`).
+Twenty places read tracks, and `complete` rests on them, so they were not moved to the disk. A track now gives back the room that a backlog's holes took, which had stayed until the next start.
