@@ -79,6 +79,10 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 						t.atLeast = int(mostlyHeard * danger.Usual(o.plan, s, r.Measures, r.Window()))
 					}
 				}
+				// The last few readings of a window that has mostly expired can meet any share. The first whole one holds them too.
+				if whole := o.plan.PeriodStart(o.ledger.Floor()).Add(r.Window()) - 1; o.ledger.Floor() > 0 && r.Share > 0 && whole < ends.To {
+					t.from, t.ends.From = max(t.from, whole), max(ends.From, whole)
+				}
 				k.trials = append(k.trials, t)
 			}
 		}

@@ -255,3 +255,24 @@ func TestAWeeksBacklogAsksOnceForEachSpellAndDelaysNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAShareIsNotMetByAWindowWhoseCalmReadingsHaveExpired(t *testing.T) {
+	for _, flooded := range []bool{false, true} {
+		r := newFloodRig(t)
+		half := floodRule("half", api.LevelAction)
+		half.Share = 0.5
+		r.setRules(half)
+		r.Ledger.Expire(r.Plan.PeriodStart(10))
+		sensors := []roster.SensorID{21, 23, 25, 27, 29}
+		slices.SortFunc(sensors, func(a, b roster.SensorID) int {
+			return int(r.Plan.TimeOf(roster.Slot{Sensor: a}) - r.Plan.TimeOf(roster.Slot{Sensor: b}))
+		})
+		others := map[bool]roster.Value{false: 500, true: 1000}[flooded]
+		r.logReadings(10, 1000, sensors[0])
+		r.logReadings(10, others, sensors[1:]...)
+		r.logReadings(11, 500, sensors...)
+		if alarms := r.lookFor(65 * time.Second); (len(alarms) > 0) != flooded {
+			t.Errorf("if the oldest period is flooded is %v: %+v", flooded, alarms)
+		}
+	}
+}
