@@ -11,6 +11,8 @@ Seven of 2,000 seeds failed at `fba22b58`. Four are here, with what the search f
 | 64100007 | The only two disks with an action were lost 2 s after a holder's cut had ended | The rule is replaced |
 | 64100299 | A growth counted as taken by processes that only the simulator would have started | The simulator is mended |
 | 64101029 | A process that kept restarting [ran up a cheat's debt](bugs/x-restarts-ran-up-a-debt.md) | Fixed |
+| 64103083 | A fresh batch that came from a peer under one backup's name was not pushed to the other, so status showed two copies for seconds | Fixed |
+| 64104029, `--outage 1h` | A late alarm was dated by a window whose calm readings had expired | Fixed |
 
 ## A refill that the links hold up
 
@@ -73,4 +75,4 @@ The excuse ends after five minutes, [as others do](bugs/x-silence-beside-a-lasti
 
 ## Late sealing
 
-63412018, 63412037 and 63412057 with `--outage 1h` passed before any of these changes. They had failed before originals were deleted during a backlog.
+63412018, 63412037 and 63412057 with `--outage 1h` passed before any of these changes. They were probably mended when originals came to be deleted during a backlog. None of 40 fresh seeds from 64104000 sealed late.

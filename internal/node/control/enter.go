@@ -171,7 +171,7 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	in.grown(h.sub)
 }
 
-// passOnFetched spares the peers a fetch. A few batches from their primary were lost on their
+// passOnFetched spares the peers a fetch. A few batches from their primary or a peer were lost on their
 // way, and still await their shares. More are a backlog, which backups fetch at their own pace.
 func (in *intake) passOnFetched(leader *peer, h *holder, reply *message.Batches, added []*signedlog.Batch) {
 	if leader == nil {
@@ -188,7 +188,7 @@ func (in *intake) passOnFetched(leader *peer, h *holder, reply *message.Batches,
 		if !h.office.FarAhead() {
 			in.replicator.pushFetched(h.sub, added)
 		}
-	case h == h.sub.holders[0] && len(added) <= catchup.LongRun && !h.data.FarAhead():
+	case (h == h.sub.holders[0] || leader != nil) && len(added) <= catchup.LongRun && !h.data.FarAhead():
 		for _, b := range added {
 			in.replicator.push(h.sub, b)
 		}
