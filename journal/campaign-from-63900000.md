@@ -73,6 +73,9 @@ A sensor that enters a subregion whose node is out is heard by the node that it 
 Of 12 seeds each, false alarms came in 11 with no witnesses, in 2 with one, and in none with 2, 4 or 8. So only networks with fewer than two excuse the sensors near such a border: it would otherwise put off true alarms for nothing.
 The excuse ends after five minutes, [as others do](bugs/x-silence-beside-a-lasting-outage.md).
 
+My first test also wanted an alarm within 90 s when 30% then drowned. It passed by chance, until a change to the radio made that 96 s. Beside an outage it takes 66 to 306 s in 8 seeds, also with eight witnesses and no such excuse, as the manual says.
+The test now wants 80% within 90 s, and 30% within the manual's time.
+
 ## Late sealing
 
 63412018, 63412037 and 63412057 with `--outage 1h` passed before any of these changes. They were probably mended when originals came to be deleted during a backlog. None of 40 fresh seeds from 64104000 sealed late.
