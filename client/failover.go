@@ -41,6 +41,7 @@ type server struct {
 	// servedAt, in Unix nanoseconds, is for onlyBusy.
 	servedAt atomic.Int64
 	load
+	silence
 }
 
 func (s *server) well() bool { return s.recheckAt.Load() == 0 }
@@ -53,13 +54,10 @@ func (s *server) shun() { s.recheckAt.Store(time.Now().Add(recheckEvery).UnixNan
 func (c *Client) shunned(s *server) bool {
 	due := s.recheckAt.Load()
 	if now := time.Now(); due != 0 && now.UnixNano() >= due && s.recheckAt.CompareAndSwap(due, now.Add(recheckEvery).UnixNano()) {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), c.patience)
-			defer cancel()
-			if _, err := c.attempt(ctx, s, request{method: http.MethodGet, path: "/readyz"}, newProgress()); err == nil {
-				s.recheckAt.Store(0)
-			}
-		}()
+		c.check(s)
+	} else if s.lagged.Load() {
+		s.lagged.Store(false)
+		c.check(s)
 	}
 	return due != 0
 }
@@ -76,16 +74,19 @@ func (c *Client) order(subregions []int) []*server {
 	if c.spread {
 		turn = int(c.turn.Add(1) % uint64(f.replicas))
 	}
-	var own, busy, well, shunned, far []*server
+	var own, busy, well, shunned, silent, far []*server
 	for i := range f.servers {
 		index := (shard+i/f.replicas)*f.replicas + (turn+i)%f.replicas
 		switch s := f.servers[index%len(f.servers)]; {
 		case i >= f.near():
 			far = append(far, s)
 		case c.shunned(s):
-			if s.onlyBusy() && f.soleShard(subregions) == s.shard {
+			switch {
+			case s.onlyBusy() && f.soleShard(subregions) == s.shard:
 				busy = append(busy, s)
-			} else {
+			case s.silent():
+				silent = append(silent, s)
+			default:
 				shunned = append(shunned, s)
 			}
 		case i < f.replicas:
@@ -94,7 +95,7 @@ func (c *Client) order(subregions []int) []*server {
 			well = append(well, s)
 		}
 	}
-	return slices.Concat(own, busy, well, shunned, far)
+	return slices.Concat(own, busy, well, shunned, silent, far)
 }
 
 // near is how many servers are tried even if one has answered. To ask every one would multiply an overload.
@@ -240,7 +241,7 @@ type race struct {
 	// The last far of those waiting are asked only while none has answered.
 	far      int
 	answered bool
-	// hedged are the servers that were asked alongside another, and winner is the one whose reply ended the race.
+	// hedged are the servers that were asked alongside another, and winner is the one whose reply stands.
 	hedges *hedges
 	hedged []*server
 	winner *server
@@ -251,6 +252,10 @@ type race struct {
 func (r *race) hasNext() bool { return len(r.waiting) > 0 && (!r.answered || len(r.waiting) > r.far) }
 
 func (r *race) askNext() {
+	if r.fallback != nil {
+		r.dropSilent()
+		defer r.noteLaggards()
+	}
 	if !r.hasNext() {
 		return
 	}
@@ -286,7 +291,7 @@ func (r *race) settle(o outcome) bool {
 		return true
 	case o.err == nil && o.reply.Header.Get(api.DegradedHeader) != "":
 		if r.slowest = max(r.slowest, o.took); r.fallback == nil || o.reply.replaces(r.fallback) {
-			r.fallback = o.reply
+			r.fallback, r.winner = o.reply, o.server
 		}
 		if api.DoubtsIn(o.reply.Header).KeepShard() {
 			r.keepShard(o.server)
@@ -400,7 +405,7 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 	if n.end(); err != nil {
 		return nil, err
 	}
-	if lingers {
+	if s.heardAt.Store(time.Now().UnixNano()); lingers {
 		if resp.Body = (&lingeringBody{resp.Body, wanted, resp.ContentLength}); wanted.Err() != nil {
 			return nil, errors.Join(wanted.Err(), resp.Body.Close())
 		}

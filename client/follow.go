@@ -50,7 +50,7 @@ var (
 )
 
 // follow hands on one connection's events, and returns why it ended.
-func (f *follower) follow(ctx context.Context, s *server) error {
+func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	if s == f.leftServer {
 		f.leftServer = nil
 	}
@@ -90,7 +90,17 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 		lag.began = due
 	}
 	// While it looks for a better server than a degraded one, the first events wait for their label.
-	comparing, held := f.leftServer != nil && time.Since(f.leftDegraded) < degradedStay, []api.Event(nil)
+	comparing, held := f.comparing(), []api.Event(nil)
+	// It goes on reading a degraded server until there is another to try.
+	var degraded *api.Labeling
+	stayOn := func() {}
+	defer func() {
+		if stayOn(); errors.Is(context.Cause(ctx), errDegraded) {
+			if why = errDegraded; degraded != nil {
+				f.leftDegraded, f.leftServer, f.leftDoubts, why = time.Now(), s, degraded.Doubts, whyLeave(degraded)
+			}
+		}
+	}()
 	for {
 		e, err := readEvent(lines)
 		if err != nil {
@@ -139,11 +149,34 @@ func (f *follower) follow(ctx context.Context, s *server) error {
 		} else if !f.hand(ctx, arrival{event: e}) {
 			return context.Cause(ctx)
 		}
-		if e.Label != nil && e.Label.Degraded && !alone && time.Since(f.leftDegraded) > degradedStay {
-			f.leftDegraded, f.leftServer, f.leftDoubts = time.Now(), s, e.Label.Doubts
-			return whyLeave(e.Label)
+		switch {
+		case e.Label == nil || alone || time.Since(f.leftDegraded) <= degradedStay:
+		case !e.Label.Degraded:
+			stayOn()
+			degraded = nil
+		case degraded == nil || degraded.Doubts != e.Label.Doubts:
+			stayOn()
+			degraded = &api.Labeling{Doubts: e.Label.Doubts}
+			stayOn = f.scout(ctx, s, degraded.Doubts.KeepShard(), func() { cancel(errDegraded) })
 		}
 	}
+}
+
+// scout calls leave once a degraded server may be left, unless it is stopped first.
+func (f *follower) scout(ctx context.Context, degraded *server, keepShard bool, leave func()) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	again := time.Since(f.leftDegraded) < 2*degradedStay
+	go func() {
+		if f.awaitOther(ctx, degraded, keepShard, again) {
+			leave()
+		}
+	}()
+	return cancel
+}
+
+// comparing reports whether it has just left a degraded server, to which it can go back.
+func (f *follower) comparing() bool {
+	return f.leftServer != nil && time.Since(f.leftDegraded) < degradedStay
 }
 
 // handLabel passes one over if the caller has not taken it in time, and keeps what it has missed for the next.

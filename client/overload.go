@@ -58,12 +58,15 @@ func (h *hedges) allow() bool {
 }
 
 // hedge asks the next server, if there is one, unless that must wait. To leave servers that have failed for one that has not is always allowed.
+// So is to leave those that answer nobody for one that does, even if it is degraded.
 func (r *race) hedge() (done bool) {
 	if r.late = true; !r.hasNext() {
 		return true
 	}
 	next := r.waiting[0]
-	if (!next.well() || slices.ContainsFunc(r.running, (*server).well)) && !r.hedges.allow() {
+	onlyNext := func(is func(*server) bool) bool { return is(next) && !slices.ContainsFunc(r.running, is) }
+	heard := func(s *server) bool { return since(&s.heardAt) < time.Since(r.progress.began)/2 }
+	if !onlyNext((*server).well) && !onlyNext(heard) && !r.hedges.allow() {
 		return false
 	}
 	r.hedged = append(r.hedged, next)
@@ -87,7 +90,7 @@ func overloaded(err error) bool {
 
 // onlyBusy reports whether a server has just given a sound answer, or refused one for overload. Another shard would only pass a request back to it.
 func (s *server) onlyBusy() bool {
-	return time.Since(time.Unix(0, s.servedAt.Load())).Abs() < recheckEvery
+	return since(&s.servedAt) < recheckEvery
 }
 
 // soleShard returns the shard that has all the subregions, or -1.

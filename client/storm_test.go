@@ -142,6 +142,7 @@ func (m *imitation) client(t *testing.T) *Client {
 		t.Fatal(err)
 	}
 	c.credentials.get().calls.Transport = m
+	t.Cleanup(func() { time.Sleep(checkPatience) }) // no health check may outlive the bubble
 	return c
 }
 

@@ -164,15 +164,18 @@ const (
 
 func (f *follower) run(ctx context.Context) {
 	for {
-		pause, answered := retryPause, false
+		pause, answered, labelled := retryPause, false, false
 		var kept *server // only its replicas are left to try in this round
 		for i, s := range f.client.order(f.subregions) {
 			if kept != nil && s.shard != kept.shard || kept == nil && answered && i >= f.client.fleet.Load().near() {
 				continue
 			}
+			if f.passesOver(s, labelled) {
+				continue
+			}
 			f.failures++
 			err := f.follow(ctx, s)
-			f.broken = true
+			f.broken, labelled = true, labelled || f.failures == 0
 			answered = answered || f.failures == 0 || refused(err)
 			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
 				return
@@ -187,7 +190,7 @@ func (f *follower) run(ctx context.Context) {
 				s.shun()
 			}
 		}
-		if f.failures > 0 {
+		if f.failures > 0 && !f.comparing() {
 			select {
 			case <-ctx.Done():
 			case <-time.After(pause + rand.N(pause)):
