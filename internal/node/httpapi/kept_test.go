@@ -32,6 +32,10 @@ func TestAKeptAnswerStaysAsItWasAtAnyProcess(t *testing.T) {
 	w.dead[4].Store(true)
 	// The node's deadline is in virtual time, which on a busy machine is slower than the time that an answer gets.
 	w.eventually("it is seen to be down", func() bool { return w.controls[2].Nodes(w.now())[0].State == api.StateDown })
+	w.eventually("the other shard, which has it as a backup, has stopped waiting for it too", func() bool {
+		_, err := w.client(2).Query(t.Context(), alarming(3, 4))
+		return err == nil
+	})
 	note := must(w.client(2).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "evacuate"}, Subregions: "Pump house", Keep: "pressure > 80"}))
 	then, q := w.keptAt(1, note)
 	if then.Label != api.Unavailable || len(then.Subregions) != 2 || then.To != note.At || *q.Above != 80 || len(then.Readings) < len(w.produced(alarming(3, 4))) {

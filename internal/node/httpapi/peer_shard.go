@@ -44,7 +44,7 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 	if deadline, set := ctx.Deadline(); set {
 		halfway = max(halfway, deadline.Sub(began)/2)
 	}
-	defer time.AfterFunc(halfway, func() { p.askReady(context.WithoutCancel(ctx)) }).Stop()
+	defer time.AfterFunc(halfway, func() { p.askReady(context.WithoutCancel(ctx), halfway) }).Stop()
 	do := p.client.Do
 	if slices.Contains(shardOrders, callName(path)) {
 		do = p.client.DoAction
@@ -64,8 +64,8 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 	return reply, err
 }
 
-// askReady asks once for all the requests that are slow together.
-func (p *peerShard) askReady(ctx context.Context) {
+// askReady asks once for all the requests that are slow together. It waits for at least the time that this one has left.
+func (p *peerShard) askReady(ctx context.Context, left time.Duration) {
 	p.mu.Lock()
 	now := time.Now()
 	due := now.Sub(p.asked) >= p.patience/8
@@ -76,7 +76,7 @@ func (p *peerShard) askReady(ctx context.Context) {
 	if !due {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, p.patience+3*p.client.RoundTrip())
+	ctx, cancel := context.WithTimeout(ctx, max(left, p.patience+3*p.client.RoundTrip()))
 	defer cancel()
 	if _, err := p.client.Do(ctx, http.MethodGet, "/readyz", nil); err == nil {
 		p.mu.Lock()
