@@ -13,6 +13,7 @@ Seven of 2,000 seeds failed at `fba22b58`. Four are here, with what the search f
 | 64101029 | A process that kept restarting [ran up a cheat's debt](bugs/x-restarts-ran-up-a-debt.md) | Fixed |
 | 64103083 | A fresh batch that came from a peer under one backup's name was not pushed to the other, so status showed two copies for seconds | Fixed |
 | 64104029, `--outage 1h` | A late alarm was dated by a window whose calm readings had expired | Fixed |
+| 64105585 | A growth counted as taken by one process that heard nobody, while all others were dead. `levee grow` refuses then, and no added sensor had its keys | The simulator is mended |
 
 ## A refill that the links hold up
 

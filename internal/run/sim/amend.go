@@ -43,10 +43,15 @@ func (s *Simulation) noteUntaken(edition int) {
 }
 
 // taken counts no process that was added by an edition which has not been taken. A real command starts those last, and the simulator at once.
+// Nor does it count one that is cut off from all the others. If none of those has the edition, no command has succeeded.
 func (s *Simulation) taken(edition int) bool {
-	return edition == 0 || s.taken(edition-1) && slices.ContainsFunc(s.Plan.Origin().Under(s.Plan.Amendments()[:edition-1]).ActiveControls(), func(c int) bool {
+	if edition == 0 {
+		return true
+	}
+	before := s.Plan.Origin().Under(s.Plan.Amendments()[:edition-1]).ActiveControls()
+	return s.taken(edition-1) && slices.ContainsFunc(before, func(c int) bool {
 		book := s.controls[c].credentials.book
-		return book != nil && len(book.State().Amendments) >= edition
+		return book != nil && len(book.State().Amendments) >= edition && (len(before) == 1 || s.controls[c].faults.Troubles().SparesPeers())
 	})
 }
 
