@@ -80,6 +80,7 @@ func (c *comparer) tick() {
 	}
 	c.reviewAt = c.clock.Steady().Add(heartbeat)
 	for _, sub := range c.layout.subregions {
+		c.wipes.note(sub)
 		c.whole(sub)
 	}
 	c.saveMet()

@@ -129,17 +129,26 @@ func (w *wipes) mark(state *wipeState, memory *holderMemory) {
 	}
 }
 
-// review must be called once a heartbeat. It notes what the holders have, and trusts wiped ones again once it can.
-func (w *wipes) review(sub *subregion) {
-	state, othersRead := w.state(sub), true
+// note must be called once a heartbeat. It remembers what the holders have.
+func (w *wipes) note(sub *subregion) {
 	for place, h := range sub.holders {
-		memory := &state.Holders[place]
+		memory := &w.state(sub).Holders[place]
 		if tip := h.data.Claimed().Of(sub.holders[0].node.chain); tip.Seq != 0 && h.node.incarnation == memory.Incarnation && sub.data.Has(tip) {
 			memory.Had = tip
 		}
-		othersRead = othersRead && (memory.Wiped || h.node.replied > state.foundIn && h.office.Matched())
 	}
-	if state.any() && (othersRead || w.writersRead(sub, state.foundAt)) {
+}
+
+// review trusts wiped holders again once it can. Every list calls it for every subregion, so it must cost nothing while none is wiped.
+func (w *wipes) review(sub *subregion) {
+	state, othersRead := w.state(sub), true
+	if !state.any() {
+		return
+	}
+	for place, h := range sub.holders {
+		othersRead = othersRead && (state.Holders[place].Wiped || h.node.replied > state.foundIn && h.office.Matched())
+	}
+	if othersRead || w.writersRead(sub, state.foundAt) {
 		for place := range state.Holders {
 			state.Holders[place].Wiped = false
 		}
