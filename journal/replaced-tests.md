@@ -482,8 +482,11 @@ A model that wrote none of these changes read them. Nobody else has read its tig
 | `TestADateThatGoesBackAsAnOutageEnds…` no longer set the date back | **Replaced,** by a test of the watcher that fails without the guard. The scenario stays under a true name |
 | The known issue of two places became a test of seven cases | **Tightened.** It no longer asked between the two versions. It now does, and also after sealing and a refill, as does the test of the proof |
 | An action may be lost within 3 s after its holders' cut (seed 64100007) | Looser, and stands. Every holder must have been cut off when it was given, and no holder's disk may have had it |
-| A growth on top of an untaken one is untaken (seed 64100299) | Right. No real command gets that far |
-| A story's floods that nobody looked at, and its relapses | Stricter. It still takes a danger's own word that a place is new, and `ee30eef4` changed when a danger says so |
+| A growth is untaken on top of an untaken one, or if only a cut-off process has it (seeds 64100299 and 64105585) | Right. No real command gets that far |
+| A story's floods that nobody looked at, and its relapses | Stricter. But it takes a danger's own word that a place is new. Part of a standing flood that returns after a calm says so, and since `ee30eef4` so does an ask with a few unplaced readings, which was a miss |
+| A flood's returning half no longer had to be "met anew" | **Tightened** in part. That ask must name a place, and be no reminder |
+| A third that drown beside an outage get 320 s, not 90, and four fifths get the 90 | Looser for the third, and stands: the manual gives it over five minutes. **Tightened** for the four fifths, to the manual's 79 s |
+| The kept answer's test waits for both shards to find its node dead | Stands. It mixes virtual and real time, and no assertion changed |
 | `bench/postgres` compares an entry with the one that came next before | As strict, since every byte is still compared. Its time for a refusal now leaves out clients that ignore `Retry-After`, which are printed apart, so it cannot be held against older figures |
 | Three tests in `revision` ask `RuleChanges` | As strict. The clause that went was about a field that nothing read |
 | Gossip may put a revision in force before it is saved | As meant, and none is confirmed sooner. The simulator saves at once, so no campaign tries this |

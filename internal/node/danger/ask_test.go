@@ -233,7 +233,7 @@ func TestPartOfAFloodAsksAgainUnlessItWasOnlyBrieflyDeserted(t *testing.T) {
 		c := caseOf(planOf(t, 200), readings)
 		c.Remind = time.Hour
 		asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 100, Share: 0.2}).Uncovered(c, 0, second(900))
-		if len(asks) != tc.asks {
+		if len(asks) != tc.asks || len(asks) > 1 && (asks[1].Reminder || !strings.Contains(asks[1].Why, "at km")) {
 			t.Errorf("%+v: %d asks, the last since: %s", tc, len(asks), asks[len(asks)-1].Why)
 		}
 	}

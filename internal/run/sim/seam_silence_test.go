@@ -14,7 +14,7 @@ import (
 // Subregions 3 to 5 are added later, so storage 3 is no backup of storage 2. Without witnesses, nothing tells of a sensor that has crossed their border.
 func TestSensorsThatWalkIntoAnOutageWhereTheLeveeHasGrownAreNotCalledSilent(t *testing.T) {
 	t.Parallel()
-	drownBesideAGrowth(t, 0.8, 90*time.Second)
+	drownBesideAGrowth(t, 0.8, 79*time.Second)
 	// Beside any outage, worn relays account for up to a third, for five minutes and the lag.
 	drownBesideAGrowth(t, 0.3, 5*time.Minute+20*time.Second)
 }
