@@ -8,6 +8,70 @@ The benchmark could not show small gains. It asked a replica that might or might
 
 ## Where it stands
 
+This is `1e29c25f` on a 32-core AMD EPYC that ran nothing else, with 4 cores for each system and PostgreSQL's best index. Unless a row says otherwise, 256 clients ask the leader and storage is elsewhere.
+Figures are medians (ranges) of three rounds of 1 s, in turn. No answer failed its check. **Every ratio is a miss.**
+
+```sh
+go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin -each 1s -workloads gaps,tls,example:8:32:256,follower,varied
+go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin -each 1s -workloads example:256:1024 -storage same
+```
+
+| Workload | Answers a second | µs each | PostgreSQL | Ratio | Target | It needs | Roofline | Roofline behind `net/http` |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Example | 21,800 (20,600-22,800) | 164 | 14,700 | **1.49** | 2.5 | 36,700 | 35,900 | 30,700 |
+| At a follower | 23,600 (22,700-23,800) | 152 | 14,500 | **1.62** | 2 | 29,100 | As above | As above |
+| TLS on both | 18,500 (17,100-20,000) | 202 | 13,000 | **1.41** | 2 | 26,100 | 26,000 | 21,800 |
+| Varied | 21,500 (20,800-21,500) | 179 | 11,600 | **1.85** | 2 | 23,300 | 56,400 | 38,900 |
+| 189 gaps | 15,900 (15,500-16,000) | 234 | 14,600 | **1.09** | 1.5 | 21,900 | 24,700 | 22,300 |
+| Storage on the same cores | 15,400 (15,000-16,400) | 240 | 13,500 | **1.14** | 1.5 | 20,200 | 30,100 | 23,100 |
+| The same with 1,024 clients | 21,200 (20,900-21,200) | 181 | 13,800 | **1.54** | 2 | 27,600 | 64,100 | 39,000 |
+
+The example's share of the roofline was 84, 91 and **61%** with 8, 32 and 256 clients, for targets of 70, 65 and 65.
+
+The machine's host was busy: its cores waited a fifth as long as they ran for the first five rows, and 3% for the last two. That hurt PostgreSQL and the roofline too, so **the ratios and shares may flatter Levee**.
+An hour before, on a calm host, PostgreSQL gave 18,600, the roofline 63,600, and the old code 23,800 (one round, 1.28 times). Against that roofline the share is nearer 45%. The TLS roofline also makes a write for each record, so it is low.
+With 200 gaps, `a8ee8698` and this commit were run in turn: 13,000 (12,300-13,700) and 15,700 (15,500-16,000) a second, or 1.21 times. The other rows have no such pair.
+
+### What limits each
+
+These are shares of the control process's CPU, in %, by `perf` on 3 cores of a busy machine, with about 1.1 probes an answer. Multiplied by a row's µs they give a rough account of it.
+
+| | Example, TLS | Varied, TLS | Gaps | Gaps, at a follower |
+|---|--:|--:|--:|--:|
+| The kernel reads the request and takes the answer | 14 | 13 | 16 | 17 |
+| `net/http`, and TLS | 25 | 20 | 14 | 16 |
+| Sending probes, reading replies and timers | 23 | 21 | 22 | 8 |
+| Scheduler, allocating and collecting | 12 | 12 | 10 | 15 |
+| The token, parameters, clock and gate | 11 | 10 | 10 | 12 |
+| Readings, audits and alarms | 3 | 5 | 6 | 6 |
+| **Parts, watermark, totals and JSON** | **12** | **20** | **24** | **27** |
+
+- **The example and TLS** need more than the roofline gave behind `net/http` in that run. They need a cut of 40 and 29%, and a free answer would give about 12.
+- **Gaps** need a cut of 27%, to within 2% of that floor, and a free answer would give 24. Levee sends 77 KB, while PostgreSQL lists no gaps.
+- **A follower** needs a cut of 19%, to within 5% of the leader's floor.
+- **Varied queries** need 8%, and are not at a floor. About 20 µs is waiting for excerpts and their text to come from memory.
+- **On the same cores** storage and the twin add about 75 µs to the leader's 164. The roofline's nodes take no readings. With 1,024 clients probes are few, and the cut that is needed is 23%: also not a floor.
+
+## The second round
+
+Commit `f6d2d823` has a process flip its switches 20 times a second under `wrk`. Figures are the median of each round's ratio, with its 95% interval, over 150 rounds of the example on 4 quiet cores. With no switch it gave 27,000 a second, at 136 µs.
+
+| Switch | Rate | CPU for an answer | Outcome |
+|---|---|---|---|
+| Each part by itself, and not 16 under one hold of the lock | 0.945 (0.929-0.967) | 1.074 (1.041-1.087) | They are read in one go |
+| No [timers for deadlines](http-server.md#deadlines) | 1.052 (1.015-1.074) | 0.944 (0.918-0.975) | They are lazy |
+| The sweep slows at 96 waiting answers, not 32 | 1.020 (0.984-1.055); 1.06 and 1.09 on a busy machine | 0.992 | Kept |
+| No loading ahead | 1.011 (0.983-1.029) | 0.987 | It stays, since it saves varied queries 8 µs in a profile |
+| The gate gives out all 4 cores | 0.959 (0.926-0.989) | 0.997 | No |
+| That, and an answer keeps its core while it is sent | 0.984 (0.963-1.004) | 0.951 | No |
+| The reader of replies sends the probes | 1.021 (0.995-1.039) | 0.991 | No |
+| Three times the probes on their way | 1.017 (0.991-1.032) | 1.002 | No |
+
+Picking rows within a band by a mask took `BenchmarkAnswer` from 20 µs (18-31) to 16 (15-27). Huge pages and profile-guided compilation changed nothing that a profile could show.
+We had guessed 3% for reading parts in one go, and 15 for fasthttp, which gave [12 at most](http-server.md#fasthttp).
+
+## Before the second round
+
 Every ratio to PostgreSQL below is a miss. These are from a quiet 32-core AMD EPYC, with 4 cores for each system, 256 clients and PostgreSQL's best index.
 They were taken before [the last three changes](#the-last-three-changes), which save 5% of an answer's CPU.
 

@@ -53,3 +53,13 @@ A backlog at the end of an outage can still give that verdict for about 3 s.
 ## How long a refusal takes
 
 The benchmark gave a p99 of 0.8 s, against an aim of 100 ms. But its crowds ignore `Retry-After`, and it counted the refusals that are held back for that. It now counts those apart.
+
+These are p99s in ms, in three rounds of 3 s at `1e29c25f`, on 4 quiet cores: `go run ./bench/postgres -workloads crowd,besieged -each 3s`.
+
+| The crowd | The duty engineer | A refusal | One before `Retry-After` is up |
+|---|---|---|---|
+| 2,000 clients ask the example | 53 (44-54) | 43 (37-48) | 1,400 to 1,700 |
+| 2,000 ask for floods without a pause | 56 (41-64) | **633 (164-809)** | 1,450 to 1,630 |
+| Beside those, 100 that ask for every row and read nothing | | **3,560 (690-3,820)** | 570 to 1,440 |
+
+The two misses were not traced. The first are nearly all first requests, of 2,000 connections that open at once. The second probably wait for a core, and are refused for memory only once their size is known.

@@ -24,3 +24,6 @@ Two fifths of that was finding the lists and looking up each entry. An entry is 
 |---|---|---|--:|
 | At first | 5,334 (5,126-5,637) | 18,049 (10,012-28,971) | 3.4 |
 | Cheaper checks, and `-client-cores 16-31` | 5,574 (4,479-5,606) | 36,198 (32,254-38,987) | 6.5 |
+| `1e29c25f`, with `-client-cores 14-31` | 5,128 (4,767-7,244) | 45,975 (44,046-47,933) | 9.0 |
+
+The last ratio is 6.3 against the lone replica's best round. It can pass 8, since a lone replica sends its own probes and a follower does not.
