@@ -49,9 +49,7 @@ Reading the newest batches first would not give an earlier `complete`, since any
 
 ## A full shard
 
-`bench/empty/run.sh 4` was tried once, on 32 cores of an overloaded host. Making the past and the first start of both replicas had not ended after nine minutes, when it was stopped. So the full size has no figure.
-
-This one is a full shard with one day and 40 minutes unsealed, with the sites 40 ms apart. Four cores ran all of it, storage and sensors included. It is one run of `bench/empty/run.sh 1 --set past.originals=40m --set 'sites.between={round_trip: 40ms}'`.
+This is a full shard with one day and 40 minutes unsealed, with the sites 40 ms apart. Four cores ran all of it, storage and sensors included. It is one run of `bench/empty/run.sh 1 --set past.originals=40m --set 'sites.between={round_trip: 40ms}'`.
 
 | The empty process | Present after | All after | Meanwhile |
 |---|--:|--:|---|
@@ -77,3 +75,30 @@ A full shard with 30 minutes unsealed, sites 40 ms apart, and both replicas wipe
 |---|--:|--:|
 | Before, in 90 s | 1,315 | 1,056 |
 | After, until both had caught up, at 92 and 110 s | 1 | 0 |
+
+## Four days, at full size
+
+Making the past had taken most of 13 minutes. Each batch is now signed once for its three copies, and the stores have larger memtables and one sync at the end. Together, it takes about 50 s.
+
+These are `bench/empty/run.sh 4` on a quiet machine with 32 cores. The first four rows had one replica and one sandbox, and the others two replicas and another, so they were not run in turn.
+
+| From storage | Present after, s | Under the lock, s | CPU, s |
+|---|--:|--:|--:|
+| Signatures on eight cores, for four. It had been 177 s | 172 | 117 | 803 |
+| … eight fetches at once | 168 | 126 | 860 |
+| … four, and 1.5 GB before garbage is collected early | 177 | 121 | 817 |
+| … twelve, and 1.5 GB | 171 | 133 | 860 |
+| Eight fetches, compactions in parallel, and fewer look-ups of pages | 152 | 112 | 820 |
+| … and the reader of the port waits for no lock until the process has caught up (kept) | 140, 143 | 104, 108 | 810, 813 |
+
+I guessed at the fetches and the garbage collector, and neither mattered. Each of those runs wrote 17 to 18 GB for 1.8 GB of logs, through one compaction at a time.
+In `BenchmarkRefill` a batch took 15.1 µs, and 11.4 once 48 layers of tables might wait, for 12. Writing eight logs to their end before the next gave 10.2. That was not built, since a process calls itself ready 15 s after half its logs are.
+
+**The target of 120 s is missed.** The lock is now held for three quarters of the time, and 105 s is the floor while one lock covers all logs. No part of that dominates: the ledger has 45%, the archive 20% and the detector 10%. A smaller machine is bound by CPU, of which signatures are 40%.
+The past has a batch each second, where a running node makes 0.4 in `calm` and `storm`, and one in `peak` made 1.6. So an ordinary day has under half these signatures.
+
+| In one of those runs | Present after | All after | Meanwhile |
+|---|--:|--:|---|
+| From storage | 140 s | 335 s | No alarm. While it fetched segments, 16 of its 615 answers were `unavailable` and 2 took over 3 s. That was not traced; four other networks shared the machine by then |
+| Beside a twin with 3.8 GB | 24 s | 24 s | The twin's 252 answers were all available, with a p99 of 28 ms |
+| Both at once, at the first start | 167 and 176 s | | |
