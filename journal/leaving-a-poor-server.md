@@ -51,4 +51,17 @@ In the last column both builds were slow at the other site's fault too, at 0.96 
 
 The trial was not kept, since it makes the fault milder and mends nothing. Until those words have come, the mended site sees what a site sees that is still narrow: prompt probes and old words. No client can help, since neither site answers well.
 
+**At full size a narrow site was worse:** queries took up to 5.2 s, which eight subregions had hidden. Its words come ever later, with no silence. So the sound replica went on following it, and gave up 195 nodes before the way counted as late. Its answers were then degraded too.
+A process that has caught up now leaves its leader on one late word. With `drills/site-narrow.yaml`, that took the slowest query from 3.8 s to 1.3 s, and `unavailable` healthy parts from 2,744 to 125, in one run each.
+
+With that, and `SUBREGIONS=200`, each fault struck each site once, on three busy cores:
+
+| Fault | Slowest query, s | Longest between labels, s |
+|---|--:|--:|
+| Killed; paused; cut off; syncs of 4 s | 0.55; 0.76; 0.76; 0.45 | 0.7; 1.6; 0.9; 0.7 |
+| Distant; lossy; narrow | 0.79; 0.83; 1.00 | 1.0; 0.9; 1.4 |
+| Starved, at 2% of a core | 0.85 | **5.4** |
+
+The starved site's stream misses its target. The likely cause is `unlabelledStay`: a client stays for 5 to 15 s with a server that sends keep-alives and no labels. The runs in turn with eight subregions were not repeated.
+
 **The console** now disbelieves a first label that took over 1.9 s and two round trips to storage. Unlike the Go client it does not hold that against later labels: a page cannot tell a stalled server from a slow handshake, so on a satellite link it would believe none.

@@ -182,8 +182,8 @@ func (ps *peers) choose() {
 		if leader != nil && ps.me.precedes(leader) && (ps.me.leads(node) || ps.me.fitter(leader) && !node.down && !node.disconnected) {
 			leader = nil
 		}
-		// Nor does it hand a node back on a late word. That is how a site that has turned distant ends its first silence.
-		if leader != nil && ps.me.leads(node) && leader.way.Slow() && !leader.fitter(&ps.me) {
+		// One late word is reason enough to use its own link. By the time that the way counted as late, it would have given the node up.
+		if leader != nil && leader.way.Slow() && !leader.fitter(&ps.me) && (ps.me.leads(node) || ps.me.said.Ready && !node.down && !node.disconnected) {
 			leader = nil
 		}
 		if leader != node.leader && len(node.holders) > 0 {
