@@ -28,23 +28,25 @@ The simulation's five all came within two more minutes. So it is now repeated un
 | Control memory ended 11% above its first half | Alarm records: 2.3 MB in 12 hours. An acknowledgement is recorded in every subregion of its alarm, and lists eight earlier asks | One copy of each cause | At most the 0.33 MB that those strings took |
 | On real processes, no alarm was seen after minute 12 | Once a site has been away beside a dead node, lists are marked until that node is back. The load threw marked lists away | A story records them, and judges what they say | |
 | In the crowd, the load fell 16 s behind and took 11 GB | An outage's answers have thousands of gaps. They went through `encoding/json` twice, once on a single goroutine | The client's fast reader, gob for gaps, and a recorder for each 400 queries a second | Sent late by 0.5 s at p99, in a larger run. Not measured apart |
-| A flood of days slowed every look | Each compares its rule with every record of the open alarm, by reflection | A plain comparison. The walk remains | 582 to 10 ns each, which was a tenth of the run |
+| A flood of days slowed every look | Each compares its rule with every record of the open alarm, by reflection | A plain comparison | 582 to 10 ns each, which was a tenth of the run |
 | The checker missed dead sensors' gaps | It passed over gaps older than its truth, but remembered the deaths | It counts them | 103 false breaches in 12 hours |
 
 ## What still misses
 
-**Asks.** Three runs of 12 hours asked 63, 67 and 68 times. Of those, 2, 2 and 10 were not for anything that is known to be new:
+[At full size](hurricane-full-size.md) has the runs of 200 subregions, and [needless asks](needless-asks.md) those.
 
-- A *return*. Where water rises or falls slowly, a 25 m strip is calm for 30 s and then meets a rule again.
-- A *doubt*. Readings with no place meet a rule while some strip is not covered.
+**A crowd that fills the cores.** With 30 subregions, the load and 200 queries a second on three cores, 1,588 queries were refused, and for ten seconds live nodes were taken for down. That made 0.22% of healthy parts `unavailable`.
 
-Both are [the rule](asking-again.md) erring on its safe side. A longer calm, or letting part of a subregion cover all of it, would end them, and would hide a second boil for up to `remind`. I built neither.
-One subregion's backlog also asked two or three times in each run, within five minutes. I did not trace that.
+**Disks beside a node that stays dead** grow fast, because [sealing](sealing.md) needs all three holders. With 30 sensors a subregion, `retention: 90m` and `seal_after: 5m`, and the last of nine nodes dead from minute 20 to 220:
 
-**A crowd that fills the cores.** An example answer about the outage costs a control process about 5 ms, two fifths of it for carried digests. With 30 subregions, the load and 200 queries a second on three cores,
-1,588 queries were refused, and within one span of ten seconds live nodes were taken for down. That made 0.22% of healthy parts `unavailable`. A profiler ran on those cores then too.
+| kB in the store of | Minute 20 | 60 | 120 | 220 | 240 |
+|---|--:|--:|--:|--:|--:|
+| Node 3 | 145 | 243 | 322 | 323 | 323 |
+| Node 5, with one such log | 144 | 488 | 840 | 838 | 323 |
+| Node 7, with three | 145 | 933 | 1,782 | 1,774 | 332 |
 
-**Disks beside a node that stays dead** grew 28 times as fast as a far one's, with `seal_after: 10m`. Probably its batches are [kept whole](bearing-days.md), but I did not confirm that.
+So it is about 110 B a reading there, it stops at the retention, and it is given back after the repair. At 70 to 110 B and 200 sensors that would be 120 to 190 MB a day, or up to 7 GB in the default 35 days.
+Sealing on two holders would end it. That gives up the promise that a batch goes only once every holder has its segment, so it was not built. A node whose disk fills stops, and its own neighbours then begin to fill.
 
 **Alarm records stay in memory for good.** Memory is level once the storm has passed, but a step higher for each storm. Recording an acknowledgement only where something waits should halve the step. It changes where confirmed records lie, so it was not tried.
 
@@ -58,4 +60,22 @@ One subregion's backlog also asked two or three times in each run, within five m
 
 ## The run of three days
 
-One run, on an early build, was stopped at about three quarters, having slowed down there. A sample had a third of its time in judging late readings, under `alarm.Log.stood`, which walks the open alarm's records. It gave no verdict.
+The first was stopped at three quarters, having slowed down. A third of its time was under `alarm.Log.stood`, which walked every record of the open alarm for each window of each look.
+
+| Change | Share of the run |
+|---|---|
+| An outline of the episode, without renewals and acknowledgements | `stood` had 6.5% at two fifths of the run. Rules that end and return still add records |
+| A neighbour's times are worked out once a look | That was 5.6 of those 6.5 |
+| The simulated operator's list is made once a change, not every 2 s | That was 10% at two fifths, and 14% at half |
+
+## A review of the story's checks
+
+| Check | Finding |
+|---|---|
+| Marked lists are judged only for what they say | Sound. Such a list excuses no flood, which still needs an alarm in some list |
+| The roll call repeats until three minutes bring nothing | Sound. An answer that hides a reading counts against it for good. It sets no deadline, but prints how long the last took |
+| Asks within 1.5 s are one | Sound: it is `alarm.Gather` |
+| A place that recovers and returns is new | Too lax. A flapping node passed, and so did a danger that closed and opened anew. An outage now needs a new subregion or a new fault |
+| Every flood is alarmed | Too lax. A flood in whose time no list was read dropped out of the count. It is now missed |
+
+Within a subregion the checker still goes by the alarm's own words. So it takes some returns for new places, and each return to `action` for a new level.
