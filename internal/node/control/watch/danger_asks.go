@@ -120,7 +120,7 @@ func (e *evidence) locked(do func()) {
 	do()
 }
 
-// heard is danger.Case.Heard. If it has to read the ledger, it reads enough for all the windows with some ends.
+// heard is danger.Case.Heard. It reads each time only once, and at least enough for all the windows with some ends.
 func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []danger.Reading {
 	o, s, kept := e.monitor, e.subregion+side, &e.kept[side+1][kind]
 	if !o.ledger.Covers(s) {
@@ -128,12 +128,18 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 	}
 	if during.From < kept.during.From || during.To > kept.during.To {
 		wanted := during.Join(ends.Widen(danger.Step))
-		if wanted.Overlaps(kept.during) { // with a wrong clock, two times that may be the present can be years apart
-			wanted = wanted.Join(kept.during)
+		if !wanted.Overlaps(kept.during) { // with a wrong clock, two times that may be the present can be years apart
+			kept.during, kept.readings = alarm.Span{From: wanted.From, To: wanted.From}, nil
 		}
-		kept.during = wanted
-		kept.readings = o.ledger.AppendHeard(nil, s, kind, kept.during.From, kept.during.To)
-		slices.SortStableFunc(kept.readings, func(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) })
+		if wanted.From < kept.during.From {
+			kept.readings = append(o.inOrder(s, kind, wanted.From, kept.during.From), kept.readings...)
+		}
+		if later := o.inOrder(s, kind, kept.during.To, wanted.To); kept.readings == nil {
+			kept.readings = later
+		} else {
+			kept.readings = append(kept.readings, later...)
+		}
+		kept.during = alarm.Span{From: min(wanted.From, kept.during.From), To: max(wanted.To, kept.during.To)}
 		kept.carried = slices.ContainsFunc(kept.readings, isCarried)
 	}
 	after := func(t roster.Time) int {
@@ -149,6 +155,15 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 				markStrays(readings)
 			}
 		})
+	}
+	return readings
+}
+
+// inOrder returns the readings in from < time <= to, oldest first.
+func (o *dangerMonitor) inOrder(s int, kind roster.Kind, from, to roster.Time) (readings []danger.Reading) {
+	if from < to {
+		readings = o.ledger.AppendHeard(nil, s, kind, from, to)
+		slices.SortStableFunc(readings, func(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) })
 	}
 	return readings
 }
