@@ -60,9 +60,9 @@ type pass struct {
 	// next is where the next look begins, and looks is how many came before it.
 	next  roster.Period
 	looks int
-	// The last pass ended at ended, and earned this rest.
-	ended roster.Time
-	rest  time.Duration
+	// The last pass began and ended then, and earned this rest.
+	began, ended roster.Time
+	rest         time.Duration
 }
 
 // lateAfter is how old a window must be for its alarm to be late.
@@ -86,7 +86,12 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 	if state.ofArrived.setOpen(ready); ready {
 		state.arrived = l.now
 	}
-	state.ofPostponed.setOpen(postponed && (l.clear && !arrived && !unread && l.now.Sub(state.arrived) >= settledAfter || l.now.Sub(state.postponed) >= postponeAtMost))
+	settled := l.clear && !arrived && !unread && l.now.Sub(state.arrived) >= settledAfter
+	state.ofPostponed.setOpen(postponed && (settled || l.now.Sub(state.postponed) >= postponeAtMost))
+	// While a backlog drains, that docket is never empty. But all that it has was put off since its last pass began.
+	if older := &state.ofPostponed.older; !settled && older.looks == 0 && l.now.Sub(older.began).Abs() < postponeAtMost {
+		older.open = false
+	}
 }
 
 func (p *passes) setOpen(open bool) { p.recent.open, p.older.open = open, open }
@@ -184,13 +189,30 @@ func (o *dangerMonitor) nextRecent(l evaluation, state *review) *look {
 
 func (o *dangerMonitor) nextOlder(l evaluation, state *review) *look {
 	last := o.firstRecent(state.due) - 1
-	if k := o.nextOf(l, ledger.Arrived, &state.ofArrived.older, 0, last); k != nil || !state.ofPostponed.older.open {
+	p := &state.ofArrived.older
+	draining := p.rest == restLongest && l.now.Sub(p.ended).Abs() < postponeAtMost
+	if k := o.nextOf(l, ledger.Arrived, p, 0, last); k != nil || !state.ofPostponed.older.open {
+		if k != nil && draining {
+			o.putOffShown(k)
+		}
 		return k
 	}
 	if k := o.continueLate(l, last); k != nil {
 		return k
 	}
 	return o.nextOf(l, ledger.Postponed, &state.ofPostponed.older, 0, last)
+}
+
+// putOffShown postpones the trials of a look that can find no graver danger than has been shown for all their time. A backlog
+// drains for hours, and keeps adding to all of its periods. After one pass, a flood in it is thus judged anew only every postponeAtMost, and at the end.
+func (o *dangerMonitor) putOffShown(k *look) {
+	all := len(k.trials)
+	k.trials = slices.DeleteFunc(k.trials, func(t trial) bool {
+		return o.logOf(k.subregion).StoodThroughout(t.ends, levelOf(t.rule), likeOf(t.rule)) != nil
+	})
+	if len(k.trials) < all {
+		o.ledger.List(ledger.Postponed, k.subregion, k.first, k.last)
+	}
 }
 
 // continueLate looks at the periods that are listed next to a late danger, if there are any, and puts none off.
@@ -236,11 +258,13 @@ func (o *dangerMonitor) nextOf(l evaluation, d ledger.Docket, p *pass, from, due
 	}
 	if first, _, found := o.ledger.Listed(d, l.subregion, max(from, p.next), due); found {
 		_, last, _ := o.ledger.Listed(d, l.subregion, first, min(due, first+roster.Period(reviewAtOnce/o.plan.Period)))
-		p.next, p.looks = last+1, p.looks+1
+		if p.next, p.looks = last+1, p.looks+1; p.looks == 1 {
+			p.began = l.now
+		}
 		k = o.beginLook(l, d, first, last)
 	}
 	if _, _, more := o.ledger.Listed(d, l.subregion, max(from, p.next), due-1); !more {
-		*p = pass{ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
+		*p = pass{began: p.began, ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
 	}
 	p.open = p.open && k != nil
 	return k

@@ -276,3 +276,51 @@ func TestAShareIsNotMetByAWindowWhoseCalmReadingsHaveExpired(t *testing.T) {
 		}
 	}
 }
+
+// A flood of two hours has been found late. Its calm readings then trickle in, all over it, and one that is not calm comes among them.
+func TestADrainingBacklogHasAKnownFloodJudgedSeldomAndHidesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		period roster.Period
+		value  roster.Value
+		within time.Duration
+	}{
+		"another flood":       {150, 1100, time.Minute},
+		"a graver rule":       {60, 3000, time.Minute},
+		"growth, and no more": {60, 1600, postponeAtMost + time.Minute},
+	} {
+		grave := floodRule("grave", api.LevelAction)
+		grave.Above = new(200.0)
+		r := newRig(t, func(c *roster.Config) {
+			c.Period, c.Reach, c.Danger = time.Minute, 0, []api.Rule{floodRule("high", api.LevelWarning), grave}
+			c.Danger[0].Over = 0
+		})
+		r.At(r.Plan.PeriodStart(200))
+		for p := range roster.Period(120) {
+			r.logReadings(p, 1000, 21)
+		}
+		tried := 0
+		drain := func(lasts time.Duration) {
+			for range lasts / time.Second {
+				r.After(time.Second)
+				r.Ledger.List(ledger.Arrived, 2, 0, 179)
+				r.watcher.danger.watch(evaluation{subregion: 2, now: r.Now(), date: r.Now(), clear: true}, 0)
+				parttest.Finish(func() (func(), bool) {
+					aside, more := r.watcher.JudgePast()
+					if k := r.watcher.danger.looking; k != nil && k.first <= 60 && 60 <= k.last && slices.ContainsFunc(k.trials, func(t trial) bool { return t.rule.Name == "high" }) {
+						tried++
+					}
+					return aside, more
+				})
+			}
+		}
+		drain(postponeAtMost + time.Minute) // its pieces wait for each other that long
+		tried = 0
+		if drain(10 * time.Minute); tried == 0 || tried > 4 {
+			t.Errorf("%s: the flood was tried %d times in ten minutes", name, tried)
+		}
+		r.logReadings(c.period, c.value, 23)
+		if drain(c.within); !slices.ContainsFunc(r.asksShown(), func(a danger.Ask) bool { return a.Marks[0].Value == c.value }) {
+			t.Errorf("%s has not asked within %v", name, c.within)
+		}
+	}
+}
