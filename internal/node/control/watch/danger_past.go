@@ -63,6 +63,8 @@ type pass struct {
 	// The last pass began and ended then, and earned this rest.
 	began, ended roster.Time
 	rest         time.Duration
+	// followed has the periods that continueLate has taken out of turn.
+	followed map[roster.Period]bool
 }
 
 // lateAfter is how old a window must be for its alarm to be late.
@@ -89,7 +91,9 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 	settled := l.clear && !arrived && !unread && l.now.Sub(state.arrived) >= settledAfter
 	state.ofPostponed.setOpen(postponed && (settled || l.now.Sub(state.postponed) >= postponeAtMost))
 	// While a backlog drains, that docket is never empty. But all that it has was put off since its last pass began.
-	if older := &state.ofPostponed.older; !settled && older.looks == 0 && l.now.Sub(older.began).Abs() < postponeAtMost {
+	if older := &state.ofPostponed.older; !postponed {
+		older.followed = nil
+	} else if !settled && older.looks == 0 && l.now.Sub(older.began).Abs() < postponeAtMost {
 		older.open = false
 	}
 }
@@ -197,7 +201,7 @@ func (o *dangerMonitor) nextOlder(l evaluation, state *review) *look {
 		}
 		return k
 	}
-	if k := o.continueLate(l, last); k != nil {
+	if k := o.continueLate(l, state, last); k != nil {
 		return k
 	}
 	return o.nextOf(l, ledger.Postponed, &state.ofPostponed.older, 0, last)
@@ -217,12 +221,24 @@ func (o *dangerMonitor) putOffShown(k *look) {
 
 // continueLate looks at the periods that are listed next to a late danger, if there are any, and puts none off.
 // So one spell is followed outwards from where it was found, and its other parts do not ask as new ones.
-func (o *dangerMonitor) continueLate(l evaluation, due roster.Period) *look {
-	s, most := l.subregion, roster.Period(reviewAtOnce/o.plan.Period)
+// It takes a period once for each pass, or a backlog that keeps adding to one flood would keep the others waiting.
+func (o *dangerMonitor) continueLate(l evaluation, state *review, due roster.Period) *look {
+	s, most, p := l.subregion, roster.Period(reviewAtOnce/o.plan.Period), &state.ofPostponed.older
+	if p.followed == nil {
+		p.followed = map[roster.Period]bool{}
+	}
 	for _, e := range o.logOf(s).OfKind(alarm.LateDanger) {
 		for _, d := range []ledger.Docket{ledger.Postponed, ledger.Arrived} {
-			if first, _, found := o.ledger.Listed(d, s, max(0, o.plan.PeriodAt(e.During.From)-most), min(due, o.plan.PeriodAt(e.During.To)+most)); found {
+			to := min(due, o.plan.PeriodAt(e.During.To)+most)
+			first, _, found := o.ledger.Listed(d, s, max(0, o.plan.PeriodAt(e.During.From)-most), to)
+			for found && p.followed[first] {
+				first, _, found = o.ledger.Listed(d, s, first+1, to)
+			}
+			if found {
 				_, last, _ := o.ledger.Listed(d, s, first, min(due, first+most))
+				for taken := first; found; taken, _, found = o.ledger.Listed(d, s, taken+1, last) {
+					p.followed[taken] = true
+				}
 				o.ledger.Strike(d, s, first, last)
 				return o.beginLook(l, ledger.Postponed, first, last)
 			}

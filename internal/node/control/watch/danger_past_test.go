@@ -315,7 +315,7 @@ func TestADrainingBacklogHasAKnownFloodJudgedSeldomAndHidesNothing(t *testing.T)
 		}
 		drain(postponeAtMost + time.Minute) // its pieces wait for each other that long
 		tried = 0
-		if drain(10 * time.Minute); tried == 0 || tried > 4 {
+		if drain(10 * time.Minute); tried == 0 || tried > 6 {
 			t.Errorf("%s: the flood was tried %d times in ten minutes", name, tried)
 		}
 		r.logReadings(c.period, c.value, 23)
