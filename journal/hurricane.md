@@ -68,6 +68,17 @@ The first was stopped at three quarters, having slowed down. A third of its time
 | A neighbour's times are worked out once a look | That was 5.6 of those 6.5 |
 | The simulated operator's list is made once a change, not every 2 s | That was 10% at two fifths, and 14% at half |
 
+The next run slowed to a third once a node came back, with 41% of its time in judging late readings. That is only 2% of a core for each control process, but for many hours.
+A backlog keeps adding to all of its periods, so the whole of it was judged anew about once a minute. These are for five subregions, flooded, three of them out for four hours:
+
+| Change | Gain |
+|---|---|
+| A look reads each time once, not its whole range whenever that grows | 19% of the run to 16% there, and none in all |
+| Postponed periods get one pass in five minutes, unless the backlog has settled | 471 of those looks to 384, beside 4,300 others. I had taken them for the cause |
+| With that: after one whole pass, a rule whose level has been shown throughout a look's time is postponed | Late judging in the drain about 19 s to 3 s, and the run 102 s to 75 s |
+
+The price is that growth or a new place, inside an alarmed flood of over ten minutes ago, may ask five minutes later. The test of this found [a second flood kept waiting](bugs/second-late-flood-waits.md).
+
 ## A review of the story's checks
 
 | Check | Finding |

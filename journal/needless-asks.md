@@ -11,6 +11,7 @@ In 12 hours of [the hurricane](hurricane.md), an operator who acknowledges every
 | A return | 9 | 15 sensors wander out of a strip, or the water is mostly across the border, or it lingers at the limit | A strip with under half its usual readings, and under 16, goes on for 3 more minutes beside a lively one. One high reading of its own and one across the border keep an end strip lively |
 
 On the same seeds the backlog then asked once each, and the asks in all fell from 62, 68, 70 and 67 to 58, 60, 66 and 57. The changes were measured only together.
+The checker goes by an ask's words, so the new reason alone moves some doubts among the new places. Only the totals compare with those before.
 
 ## Options that I did not take
 
