@@ -340,7 +340,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The webhook stuck at a dead address](bugs/webhook-stuck-at-a-dead-address.md) | Fixed |
 | [A cheat's subregion was "catching up" for good, and did not say why](bugs/withheld-log-called-catching-up.md) | Fixed |
 | [A healed replica was `unavailable` for 18 s, waiting for segments](bugs/segments-awaited-from-a-broken-link.md) | Fixed |
-| [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Open |
+| [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Fixed |
+| [A backlog had a sound clock called fast](bugs/backlog-taken-for-a-fast-clock.md) | Fixed |
+| [A node with a sensor 10 m away said that it reached none](bugs/last-neighbour-not-hailed.md) | Fixed |
+| [A rebooted relay forgot what it had sent](bugs/reboot-forgot-the-budget.md) | Fixed |
+| [A second flood in a backlog waited for the backlog's end](bugs/second-late-flood-waits.md) | Fixed |
+| [A starved machine said that living sensors had stopped](bugs/silence-on-a-starved-machine.md) | Fixed |
+| [A hub vouched for its own old records](bugs/x-hub-vouched-for-itself.md) | Fixed |
 | [The copies of an upgrade forget an enrolment](bugs/copies-forget-an-enrolment.md) | Fixed |
 | [A reading from another subregion stayed in flash for good](bugs/packs-starved-behind-busy-relays.md) | Fixed |
 | [A page that was changed after it was dropped](bugs/page-changed-after-it-was-dropped.md) | Fixed |
@@ -353,8 +359,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Three routine steps deleted the last copy of a kept answer](bugs/last-copy-of-a-kept-answer.md) | Fixed |
 | [A narrow link never recovered from an outage](bugs/narrow-link-never-recovers.md) | Fixed |
 | [A stream kept a stretch's old subregions](bugs/stream-of-a-redefined-stretch.md) | Fixed |
-| [A stream's id from fast clocks hid a backlog](bugs/stream-ids-from-fast-clocks.md) | Fixed, but for clocks that creep |
-| [A backup with nothing in it passed for a new disk](bugs/empty-backup-passed-for-a-new-disk.md) | Fixed, but for earlier releases |
+| [A stream's id from fast clocks hid a backlog](bugs/stream-ids-from-fast-clocks.md) | Fixed |
+| [A backup with nothing in it passed for a new disk](bugs/empty-backup-passed-for-a-new-disk.md) | Fixed |
 
 ## The link and replication
 
@@ -380,6 +386,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Bearing a backlog of days](bearing-days.md)
 - [What Levee relies on outside itself](outside.md)
 - [Background work, and the one lock](background-work.md)
+- [Revisions wait for no disk](revisions-off-the-lock.md)
 - [The catalog at any age](catalog-at-any-age.md)
 - [An empty control process](empty-replica.md)
 - [A poor replica is no worse than a dead one](poor-replica.md)
@@ -407,10 +414,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [History, laid out for its queries](history-layout.md)
 - [The HTTP server, compression, proofs and a stream's first answer](http-server.md)
 - [How soon a client leaves a poor server](leaving-a-poor-server.md)
+- [Connection storms](connection-storms.md)
+- [A degraded replica beside a silent one](silent-replicas.md)
 - [The path of an answer](path-of-an-answer.md)
 - [Shedding queries on a machine that is short of CPU](shedding.md)
 - [Sparing the leader](sparing-the-leader.md)
 - [Shards share their work](cheap-shards.md)
+- [A machine that collapses](collapse.md)
 - [Handing a storm on](export.md)
 - [Where is it worst, and is it rising?](latest.md)
 - [Streams that resume](resuming.md)
@@ -493,6 +503,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Directing the campaign](directed-campaign.md)
 - [What 4,000 seeds still find](last-campaign.md)
 - [A campaign from seed 10100000](campaign-from-10100000.md)
+- [The campaign from 63900000: control and storage](campaign-from-63900000.md)
+- [The hurricane at full size](hurricane-full-size.md)
+- [Needless asks in a long flood](needless-asks.md)
+- [Switches that are off by default](switches.md)
 - [Drills on real processes](drills.md)
 - [Mutating the code](mutation.md)
 - [A second reading for safety](safety-review.md)
