@@ -2,7 +2,7 @@
 
 import re
 
-from drills.kit import drill, strike
+from drills.kit import drill, in_force, scenario, sensors_in, strike
 from recording.run import Run
 
 BUSY = """extends: storm
@@ -40,4 +40,31 @@ def backlog_on_a_frozen_disk(r: Run) -> None:
     r.whole()
     r.operating = True
     strike(r, "control 1", "kill", 10)
+    r.finish()
+
+
+@drill(scenario(subregions=6, sensors=80, flood="1-4"))
+def revisions_on_a_slow_disk(r: Run) -> None:
+    """A setting and a revocation reach a replica whose syncs are slow, and then frozen. It loses power with the last ones unsaved, and its twin then dies."""
+    r.at(50)
+    revoked = set()
+    for delay, sensor in ((2, 90), (20, 170)):
+        r.fault(f"slow control 1 --delay {delay}s")
+        r.hammer(15, 1, kind="pressure", above=95, last="45s")
+        if delay == 2:  # A setting needs every control process's disk.
+            r.levee("settings set remind=2m")
+            in_force(r, remind="2m")
+        reply = r.post(f"/v1/sensors/{sensor}/revoke", 0)
+        r.expect("P367", "a revocation is confirmed beside a slow disk", reply.get("status") == 200, reply)
+        revoked.add(sensor)
+        r.sleep(8)
+        turns = long_turns(r, 1)
+        r.expect("P367", "no revision holds the lock for a second", bool(turns) and not any(turns.values()), turns)
+    r.fault("power-loss control 1", "heal control 1", "restart control 1")
+    r.whole()
+    strike(r, "control 0", "kill", 15)
+    r.whole()
+    in_force(r, remind="2m")
+    for n in list(r.ports):
+        r.expect("P368", "a revocation outlasts a crash before its save", revoked <= sensors_in(r, n, "revoked"), n)
     r.finish()

@@ -18,7 +18,7 @@ class Api(Network):
         super().__init__(binary, folder, port, seed)
         self.rng = random.Random(seed)
         self.began = 0
-        self.operating, self.acking = True, True
+        self.operating, self.acking, self.listing = True, True, True
         self.pins: list[dict[str, str]] = []  # Fixed windows, which are asked for again and again.
         self.named: list[tuple[str, str]] = []  # The names and secrets of tokens.
 

@@ -68,7 +68,7 @@ def lister(r: Api, n: int) -> None:
     turn = 0
     while not r.over.wait(0.5):
         turn += 1
-        if n not in r.ports:
+        if n not in r.ports or not r.listing:
             continue
         r.get(n, "/v1/alarms")
         r.get(n, "/v1/actions")
