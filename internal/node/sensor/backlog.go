@@ -177,6 +177,13 @@ func (s *Sensor) backlogRoute(now roster.Time, e *entry, tries int) route {
 	routes, here := []route{primary, nearBackup, farBackup}, s.instruments.Locate(now).X
 	if s.unanswered > 1 && s.standIn.known {
 		routes = routes[1:]
+		// Of readings from next door, the dead node is a backup. Their own primary may be the only holder left.
+		if !nextDoor && slices.Contains(s.plan.Backups(e.header.Subregion), s.standIn.dead) {
+			routes = []route{nearBackup, primary}
+			if s.standIn.node == e.header.Subregion {
+				slices.Reverse(routes)
+			}
+		}
 	}
 	away := func(to route) float64 {
 		x, _ := s.plan.StorageAt(s.router.Destination(&e.header, s.holder(now, &e.header, to)))

@@ -1,0 +1,90 @@
+package sensor_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/levee/internal/node/flash"
+	"example.com/levee/internal/node/routing"
+	"example.com/levee/internal/node/sensor"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
+)
+
+// moving is a bench that changes its place once.
+type moving struct {
+	bench
+	from, to float64
+	at       roster.Time
+}
+
+func (m *moving) Locate(now roster.Time) transceiver.Fix {
+	if now < m.at {
+		return transceiver.Fix{X: m.from, Y: 30}
+	}
+	return transceiver.Fix{X: m.to, Y: 30}
+}
+
+// A sensor takes readings that nobody hears, and then settles next door, where the node is dead. Any one other node may be dead too.
+func TestReadingsCarriedBehindADeadNodeReachALivingHolder(t *testing.T) {
+	t.Parallel()
+	const subregions, id, moves, ends = 5, roster.SensorID(5), 4, 30
+	config := roster.DefaultConfig(start, subregions)
+	config.Range, config.Reach = 3000, subregions-1 // so that it needs no relay, and may be anywhere
+	plan, err := roster.NewPlan(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	authority := keys.Authority{}
+	pair := func(node int) *keys.MAC { return authority.Storage(node).Ring().For(id) }
+	arrivals := func(from, to int, dead ...int) int {
+		m := &moving{from: (float64(from) + 0.4) * plan.Length, to: (float64(to) + 0.4) * plan.Length, at: plan.PeriodStart(moves)}
+		s := sensor.New(plan, id, authority.Sensor(plan, id), m, m, flash.NewMemory(flash.Size), 1)
+		arrived := map[roster.Period]bool{}
+		for s.Wake(start); m.wake < plan.PeriodStart(ends); {
+			now := m.wake
+			for s.Wake(now); len(m.sent) > 0; m.sent = m.sent[1:] {
+				sent := opened(plan, m.sent[0])
+				if sent.reports == nil {
+					continue
+				}
+				s.Sent(now, m.sent[0], true)
+				subregion := sent.reports[0].Subregion
+				for _, node := range plan.Holders(subregion) {
+					if m.sent[0].To != transceiver.OfStorage(node) || now < plan.PeriodStart(moves+1) || slices.Contains(dead, node) {
+						continue
+					}
+					for _, r := range sent.reports {
+						if r.Period < moves {
+							arrived[r.Period] = true
+						}
+					}
+					stub := routing.Stub{Ref: sent.ref, Custody: true, Tag: sent.CustodyTag(pair(node))}
+					if node == subregion {
+						stub.Tag = sent.LoneTag(pair(node))
+						for _, backup := range plan.Backups(subregion) {
+							if !slices.Contains(dead, backup) {
+								stub.Custody, stub.Tag = false, sent.Share(pair(node))^sent.Share(pair(backup))
+							}
+						}
+					}
+					s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(node), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
+				}
+			}
+		}
+		return len(arrived)
+	}
+	for border := range subregions - 1 {
+		for _, way := range [][2]int{{border, border + 1}, {border + 1, border}} {
+			for other := range subregions {
+				t.Run(fmt.Sprintf("from %d to %d, with %d dead", way[0], way[1], other), func(t *testing.T) {
+					if got := arrivals(way[0], way[1], way[1], other); got != moves {
+						t.Errorf("%d of %d readings arrived", got, moves)
+					}
+				})
+			}
+		}
+	}
+}
