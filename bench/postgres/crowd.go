@@ -44,6 +44,18 @@ type treatment struct {
 func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (disperse func() ([]string, error)) {
 	ctx, cancel := context.WithCancel(ctx)
 	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
+	var open []*http.Response
+	for _, g := range groups {
+		for range g.clients {
+			if resp, err := web.Get(l.info.Control[0] + "/v1/nothing"); err == nil {
+				open = append(open, resp)
+			}
+		}
+	}
+	for _, resp := range open {
+		_, _ = io.Copy(io.Discard, resp.Body)
+		resp.Body.Close()
+	}
 	var running sync.WaitGroup
 	began, got := time.Now(), make([]treatment, len(groups))
 	for i, g := range groups {
