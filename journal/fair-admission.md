@@ -65,3 +65,29 @@ Fair shares gave the engineer one share in 2,001. There are now two lanes, and a
 - **Labels.** My first fix put a deadline off by how long a byte that the process sends itself had lain unread. On two crowded cores, 155 of the engineer's
   queries still called healthy nodes down. A probe and its reply wait in several queues, and the storage node wants the same cores. With 30 times the recent lag
   as grace, none did in the runs that followed. Waiting longer costs only time.
+
+## Where a slow refusal waits
+
+Under siege a refusal's p99 was 633 ms among the floods, and 3,560 ms among clients that read nothing. The target is 100, and both are **still missed**.
+The commit "Time each stage of a refusal in a crowd" times every refusal but those of clients that ask before `Retry-After` is up.
+These are twelve rounds of `go run ./bench/postgres -workloads besieged -each 3s -rounds 2`, on 4 cores of a quiet 32-core AMD EPYC. Times are in ms: the range of the rounds' means.
+
+| Who is refused, and why | How many | In all | Until the handler begins | Probes | **Waiting for a first core** | After that |
+|---|--:|--:|--:|--:|--:|--:|
+| Floods, for the backlog | 23,604 | 0-3; the slowest 83 | 0-3 | | | |
+| Floods, for memory, in second rounds | 618 | 493-948 | 0-2 | 24-46 | **443-915** | 0 |
+| Every row, unread, for memory | 748 | 1,259-3,719 | 17-134 | 32-57 | **929-3,630** | 21-333 |
+
+**Both misses have one cause: memory is asked for only once a query has a core.** The backlog's 250 ms limit who may join the queue, not how long those in it wait.
+The queue serves whoever would finish first, so a query of 100 subregions waits longest. Seven more of those were refused after 2.7 to 3.8 s, when they were admitted a second time and met the backlog.
+
+The floods' p99 was 27 to 55 ms in each network's first round, where at most 2 were refused for memory. It was 522 to 943 in its second, where 2 to 11% of the refusals were. Why the rounds differ was not traced.
+
+We had guessed at 2,000 connections that open at once. That was wrong: no flood's first request was refused.
+With the connections open beforehand ("Try a crowd whose connections are open beforehand"), which was half of the rounds, the second rounds' p99 was 556 (522-717) ms, against 723 (686-943).
+
+Nothing was changed, and these were not tried:
+
+- **Refusing at once while memory is short** would not help those that joined the queue while it was free.
+- **Refusing whoever has waited for 100 ms** would meet the figure, by turning away queries that are now answered. In a crowd a wide query might never be.
+- **Reserving an estimate of the rows at the door** removes the cause. It needs a count of the rows in a range of values that costs next to nothing, and `costOf` knows only of subregions and time.

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +35,6 @@ type treatment struct {
 	answered, unavailable, blamed int
 	// repeats are the refusals of requests that came before the last one's Retry-After was up. The server may pace those.
 	refusals, repeats []time.Duration
-	traces            map[string][][9]time.Duration
 }
 
 // gather has the groups ask control 0 until disperse is called, which says how they fared.
@@ -44,18 +42,6 @@ type treatment struct {
 func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (disperse func() ([]string, error)) {
 	ctx, cancel := context.WithCancel(ctx)
 	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
-	var open []*http.Response
-	for _, g := range groups {
-		for range g.clients {
-			if resp, err := web.Get(l.info.Control[0] + "/v1/nothing"); err == nil {
-				open = append(open, resp)
-			}
-		}
-	}
-	for _, resp := range open {
-		_, _ = io.Copy(io.Discard, resp.Body)
-		resp.Body.Close()
-	}
 	var running sync.WaitGroup
 	began, got := time.Now(), make([]treatment, len(groups))
 	for i, g := range groups {
@@ -63,12 +49,9 @@ func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (dis
 			running.Go(func() {
 				header := http.Header{"Authorization": {"Bearer " + l.info.ViewerToken}, "User-Agent": {fmt.Sprint(g.name, client)}}
 				var refusedAt time.Time
-				nth := "first"
 				for r := rand.New(rand.NewPCG(uint64(i), uint64(client))); ctx.Err() == nil; {
 					req, _ := http.NewRequestWithContext(ctx, http.MethodGet, l.info.Control[0]+g.path+"?"+g.shape(r, data).Values().Encode(), nil)
-					req.Header = header.Clone()
-					req.Header.Set("Nth", nth)
-					nth = "later"
+					req.Header = header
 					got[i].ask(web, req, g.stalls, &refusedAt)
 					if g.every > 0 {
 						time.Sleep(g.every - time.Since(began)%g.every)
@@ -86,18 +69,6 @@ func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (dis
 			t := &got[i]
 			notes = append(notes, fmt.Sprintf("%s: %.1f answers/s; refusals %s; before Retry-After %s; %d blamed", groups[i].name, float64(t.answered)/seconds,
 				describeWaits(t.refusals, seconds), describeWaits(t.repeats, seconds), t.blamed))
-			fmt.Printf("T %.6s %.0f/s %s\n", groups[i].name, float64(t.answered)/seconds, describeWaits(t.refusals, seconds))
-			for key, all := range t.traces {
-				var mean [9]int64
-				var most time.Duration
-				for j := range mean {
-					for _, d := range all {
-						mean[j], most = mean[j]+int64(d[j]), max(most, d[0])
-					}
-					mean[j] /= int64(len(all)) * 1e6
-				}
-				fmt.Println("T ", key, len(all), most.Milliseconds(), mean)
-			}
 			if t.unavailable > 0 {
 				err = errors.Join(err, fmt.Errorf("%s: %d answers were unavailable", groups[i].name, t.unavailable))
 			}
@@ -113,8 +84,7 @@ func describeWaits(waits []time.Duration, seconds float64) string {
 
 func (t *treatment) ask(web *http.Client, req *http.Request, stalls bool, refusedAt *time.Time) {
 	sent := time.Now()
-	var connected time.Time
-	resp, err := web.Do(req.WithContext(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected = time.Now() }})))
+	resp, err := web.Do(req)
 	if err != nil {
 		return
 	}
@@ -134,16 +104,6 @@ func (t *treatment) ask(web *http.Client, req *http.Request, stalls bool, refuse
 	case sent.Sub(*refusedAt) < time.Second:
 		t.repeats, *refusedAt = append(t.repeats, time.Since(sent)), time.Now()
 	default:
-		var d [9]time.Duration
-		var began, ended int64
-		fmt.Sscan(resp.Header.Get("Trace"), &began, &d[3], &d[4], &d[5], &d[6], &d[7], &ended)
-		d[0], d[1], d[2], d[8] = time.Since(sent), connected.Sub(sent), time.Unix(0, began).Sub(connected), time.Since(time.Unix(0, ended))
-		why := resp.Header.Get("Trace-Why")
-		key := req.Header.Get("Nth") + " " + why[max(0, len(why)-6):] + resp.Header.Get("Trace-Paced")
-		if t.traces == nil {
-			t.traces = map[string][][9]time.Duration{}
-		}
-		t.traces[key] = append(t.traces[key], d)
 		t.refusals, *refusedAt = append(t.refusals, time.Since(sent)), time.Now()
 	}
 	if resp.StatusCode == http.StatusTooManyRequests {

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -175,9 +174,7 @@ func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 		begin = s.Node.BeginHurried
 	}
 	defer s.awaiting.leave(c.client)
-	var released atomic.Int64
 	pending := begin(s.Now(), q, func() {
-		released.Store(time.Now().UnixNano())
 		s.Released(1)
 		turn.Ready()
 	})
@@ -188,7 +185,6 @@ func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 	if err := turn.Wait(c.Context()); err != nil {
 		return nil, err
 	}
-	c.marks[2], c.marks[3] = time.Unix(0, released.Load()), time.Now()
 	return pending, nil
 }
 

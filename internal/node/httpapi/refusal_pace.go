@@ -51,7 +51,6 @@ func (p *refusalPace) delay(now time.Time, who admit.Client, overload float64) t
 // paceRefusal waits before the refusal and not after it, since behind a proxy the connection's next request is another client's.
 func (s *Server) paceRefusal(c *call) {
 	if delay := s.refusals.delay(time.Now(), c.clientOf(c.URL.Path), s.Overload()); delay > 0 {
-		c.header().Set("Trace-Paced", "paced")
 		select {
 		case <-time.After(delay/2 + rand.N(delay)): // or they would all come back together
 		case <-c.Context().Done():

@@ -26,8 +26,6 @@ func (r role) String() string { return [...]string{"anyone", "viewer", "operator
 
 // call is one request being served.
 type call struct {
-	marks [4]time.Time
-
 	http.ResponseWriter
 	*http.Request
 	bearer
@@ -165,15 +163,6 @@ func (s *Server) handler(r route) http.HandlerFunc {
 		err := s.dispatch(r, c)
 		cutOff := err != nil && c.status != 0
 		if err != nil && !cutOff {
-			last, text := began, ""
-			for _, m := range append(c.marks[:], time.Now()) {
-				if m.IsZero() {
-					m = last
-				}
-				last, text = m, text+fmt.Sprint(int64(m.Sub(last)), " ")
-			}
-			c.header().Set("Trace", fmt.Sprint(began.UnixNano(), " ", text, last.UnixNano()))
-			c.header().Set("Trace-Why", err.Error())
 			s.refuse(c, err)
 		}
 		observe(c.status, time.Since(began))

@@ -22,11 +22,9 @@ func (s *Server) shed(ctx context.Context) {
 // admit returns once a query of the expected cost may begin, or refuses it before anything is spent on it.
 // It charges long work only its first turns. Its helpers are charged the rest as they go.
 func (s *Server) admit(c *call, cost time.Duration) error {
-	c.marks[0] = time.Now()
 	if err := s.awaitTurn(c); err != nil {
 		return err
 	}
-	c.marks[1] = time.Now()
 	if cost >= longCost {
 		bell.LongWork()
 		c.keepWaiting()
