@@ -6,7 +6,7 @@
 //
 // # Proving copies again
 //
-// Holders must prove their copies again in a round that takes twice seal_after. With over 3,600 copies on a node,
+// Holders must prove their copies again in a round of at most twice seal_after. With over 3,600 copies on a node,
 // which is 50 days by default, the pace stays and the round grows: ten years take 24 days. A node that restarts
 // proves them all, at 40 a second for the shard.
 package catalog

@@ -106,3 +106,32 @@ func BenchmarkRefill(b *testing.B) {
 		})
 	}
 }
+
+// A backlog's segments are old, so they come to lie before the round as it goes back in time.
+func TestTheRoundEndsInTimeWhileABacklogAddsToIt(t *testing.T) {
+	s := newSite(t)
+	s.Plan.SealAfter = 2 * time.Minute
+	s.addHours(400)
+	s.run(time.Minute)
+	var checkedAt []time.Duration
+	for passed := time.Duration(0); len(checkedAt) < 2 && passed < time.Hour; passed += time.Second {
+		if passed%(2*time.Second) == 0 {
+			signed := fmt.Append(nil, passed)
+			id := segment.IntervalAt(s.Plan, 1, s.Plan.IntervalPeriods()).IDOf(signed)
+			for _, h := range s.holders {
+				h.Put(id, signed)
+			}
+			s.Add(s.now, Entry{ID: id, Size: len(signed)}, false)
+		}
+		s.sent = nil
+		s.run(time.Second)
+		for _, q := range s.sent {
+			if q.node == 0 && q.Check != nil && q.Check.ID.First == 0 {
+				checkedAt = append(checkedAt, passed)
+			}
+		}
+	}
+	if len(checkedAt) < 2 || checkedAt[1]-checkedAt[0] > 2*s.Plan.SealAfter {
+		t.Errorf("the oldest copy was checked at %v", checkedAt)
+	}
+}
