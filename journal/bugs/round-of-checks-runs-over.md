@@ -5,6 +5,6 @@ It goes back in time, and a backlog's segments are old, so they kept arriving ah
 
 **How it was found.** `levee campaign --seed 64111 --seeds 1 --outage 1h`. The wrong guess was the catalog's move to the disk, since the seed had passed before that.
 
-**The fix.** The round is paced for a third more copies than there are. With 3,600 or more, the pace is as before. Sealing that multiplies the copies within one round can still use up that room.
+**The fix.** The round is paced for half as many copies again as there are. With 3,600 or more, the pace is as before. A third was tried too: it met the bound, but put a copy's turn too early for `TestACopyKeepsItsTurnInTheRoundThroughACutOrAChangeOfLeader` to place its fault. Sealing that multiplies the copies within one round can still use up that room.
 
 **Test.** `TestTheRoundEndsInTimeWhileABacklogAddsToIt`.

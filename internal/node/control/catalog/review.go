@@ -28,7 +28,7 @@ func (c *Catalog) review(now steady.Time, l *link) {
 		for _, h := range l.holds {
 			count += time.Duration(h.list.length)
 		}
-		count += count / 3 // room for those that a backlog adds meanwhile, and for the link's rests
+		count += count / 2 // room for those that a backlog adds meanwhile, and for the link's rests
 		l.askAgain(now)
 		// Tend is called only once a second, so up to a second of missed reviews is made up.
 		l.reviewAt = max(l.reviewAt, now.Add(-time.Second)).Add(max(2*time.Second/checksPerSecond, min(2*c.Plan.InForce().SealAfter/min(count, mostReviewed), steady.Stall)))
