@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -27,64 +28,86 @@ func (m *moving) Locate(now roster.Time) transceiver.Fix {
 	return transceiver.Fix{X: m.to, Y: 30}
 }
 
-// A sensor takes readings that nobody hears, and then settles next door, where the node is dead. Any one other node may be dead too.
-func TestReadingsCarriedBehindADeadNodeReachALivingHolder(t *testing.T) {
-	t.Parallel()
-	const subregions, id, moves, ends = 5, roster.SensorID(5), 4, 30
-	config := roster.DefaultConfig(start, subregions)
-	config.Range, config.Reach = 3000, subregions-1 // so that it needs no relay, and may be anywhere
+// The sensor may be in any of walkable subregions, and moves after carriedOver readings.
+const walkable, carriedOver = 5, 4
+
+// arrivals returns how many of those reach a living node in 15 minutes. Before the move none answers, but if noted is set, a primary that is cut off logs them.
+func arrivals(t *testing.T, from, to int, noted bool, dead ...int) int {
+	t.Helper()
+	const id, ends = roster.SensorID(5), 30
+	config := roster.DefaultConfig(start, walkable)
+	config.Range, config.Reach = 3000, walkable-1 // so that it needs no relay, and may be anywhere
 	plan, err := roster.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	authority := keys.Authority{}
 	pair := func(node int) *keys.MAC { return authority.Storage(node).Ring().For(id) }
-	arrivals := func(from, to int, dead ...int) int {
-		m := &moving{from: (float64(from) + 0.4) * plan.Length, to: (float64(to) + 0.4) * plan.Length, at: plan.PeriodStart(moves)}
-		s := sensor.New(plan, id, authority.Sensor(plan, id), m, m, flash.NewMemory(flash.Size), 1)
-		arrived := map[roster.Period]bool{}
-		for s.Wake(start); m.wake < plan.PeriodStart(ends); {
-			now := m.wake
-			for s.Wake(now); len(m.sent) > 0; m.sent = m.sent[1:] {
-				sent := opened(plan, m.sent[0])
-				if sent.reports == nil {
+	m := &moving{from: (float64(from) + 0.4) * plan.Length, to: (float64(to) + 0.4) * plan.Length, at: plan.PeriodStart(carriedOver)}
+	s := sensor.New(plan, id, authority.Sensor(plan, id), m, m, flash.NewMemory(flash.Size), 1)
+	arrived := map[roster.Period]bool{}
+	for s.Wake(start); m.wake < plan.PeriodStart(ends); {
+		now := m.wake
+		for s.Wake(now); len(m.sent) > 0; m.sent = m.sent[1:] {
+			sent := opened(plan, m.sent[0])
+			if sent.reports == nil {
+				continue
+			}
+			s.Sent(now, m.sent[0], true)
+			subregion := sent.reports[0].Subregion
+			for _, node := range plan.Holders(subregion) {
+				notes := noted && node == from && now < m.at
+				answers := now >= plan.PeriodStart(carriedOver+1) && !slices.Contains(dead, node)
+				if m.sent[0].To != transceiver.OfStorage(node) || !notes && !answers {
 					continue
 				}
-				s.Sent(now, m.sent[0], true)
-				subregion := sent.reports[0].Subregion
-				for _, node := range plan.Holders(subregion) {
-					if m.sent[0].To != transceiver.OfStorage(node) || now < plan.PeriodStart(moves+1) || slices.Contains(dead, node) {
-						continue
+				for _, r := range sent.reports {
+					if answers && r.Period < carriedOver {
+						arrived[r.Period] = true
 					}
-					for _, r := range sent.reports {
-						if r.Period < moves {
-							arrived[r.Period] = true
-						}
-					}
-					stub := routing.Stub{Ref: sent.ref, Custody: true, Tag: sent.CustodyTag(pair(node))}
-					if node == subregion {
-						stub.Tag = sent.LoneTag(pair(node))
-						for _, backup := range plan.Backups(subregion) {
-							if !slices.Contains(dead, backup) {
-								stub.Custody, stub.Tag = false, sent.Share(pair(node))^sent.Share(pair(backup))
-							}
-						}
-					}
-					s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(node), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
 				}
+				stub := routing.Stub{Ref: sent.ref, Custody: true, Tag: sent.CustodyTag(pair(node))}
+				if answers && node == subregion {
+					stub.Tag = sent.LoneTag(pair(node))
+					for _, backup := range plan.Backups(subregion) {
+						if !slices.Contains(dead, backup) {
+							stub.Custody, stub.Tag = false, sent.Share(pair(node))^sent.Share(pair(backup))
+						}
+					}
+				}
+				s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(node), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{stub}}.Encode()})
 			}
 		}
-		return len(arrived)
 	}
-	for border := range subregions - 1 {
+	return len(arrived)
+}
+
+// A sensor takes readings that nobody hears, and then settles next door, where the node is dead. Any one other node may be dead too.
+func TestReadingsCarriedBehindADeadNodeReachALivingHolder(t *testing.T) {
+	t.Parallel()
+	for border := range walkable - 1 {
 		for _, way := range [][2]int{{border, border + 1}, {border + 1, border}} {
-			for other := range subregions {
+			for other := range walkable {
 				t.Run(fmt.Sprintf("from %d to %d, with %d dead", way[0], way[1], other), func(t *testing.T) {
-					if got := arrivals(way[0], way[1], way[1], other); got != moves {
-						t.Errorf("%d of %d readings arrived", got, moves)
+					if got := arrivals(t, way[0], way[1], false, way[1], other); got != carriedOver {
+						t.Errorf("%d of %d readings arrived", got, carriedOver)
 					}
 				})
 			}
 		}
 	}
+}
+
+// A primary that is cut off notes some readings, and dies. The sensor settles next door, under a primary that has no backup left.
+// That one could take them, but its own notes never end the sensor's silence, in which no noted reading is sent.
+func TestKnownIssueNotedReadingsWaitUnderALonePrimary(t *testing.T) {
+	t.Parallel()
+	if got := arrivals(t, 1, 2, true, 1); got != carriedOver {
+		t.Errorf("with a backup left, %d of %d readings arrived", got, carriedOver)
+	}
+	found := ""
+	if got := arrivals(t, 1, 2, true, 1, 3); got != carriedOver {
+		found = fmt.Sprintf("%d of %d readings arrived", got, carriedOver)
+	}
+	known.Issue(t, found)
 }
