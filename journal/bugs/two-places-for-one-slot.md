@@ -9,6 +9,10 @@ A proof lists such slots, which can only add gaps. Older proofs list none, and v
 
 Seeking from every place given was not taken. A page keeps only 32 versions, so a replica that reads segments would know fewer places than its twin.
 
-**Limit.** A store from 0.4.0 lacks the bit for the slots that were disputed before its upgrade, so their answers stay as they were until that replica is refilled.
+**Upgrade.** A store from 0.4.0 lacks the bit. Its first start sets it from the pages in which a run begins or ends, and from the segments whose entries say that they are disputed.
+Reading every segment would make that start grow with the network's age. Asking the page at query time would slow every old gap.
 
-**Tests.** `TestASensorThatGivesTwoPlacesIsSoughtFromBoth`, `TestTheSilenceAfterTwoPlacesIsAGapAndProvable`.
+**Limits.** The entries of 0.2.0 do not say so. What it sealed keeps its old answers until that replica is refilled from storage: `TestKnownIssueADisputeThatTheSecondReleaseSealedStaysUnmarked`.
+A slot that had expired before the upgrade cannot be marked either. That bears only on the oldest minutes that are kept, until they expire too.
+
+**Tests.** `TestASensorThatGivesTwoPlacesIsSoughtFromBoth`, `TestTheSilenceAfterTwoPlacesIsAGapAndProvable`, `TestAStartThatReadsADisputedEntryMarksItsSlots`.

@@ -139,6 +139,8 @@ type saved struct {
 	// Bound says that bands are bound by their report's date, but for those of the periods before Inherited.
 	Bound     bool
 	Inherited roster.Period `cbor:",omitempty"`
+	// DisputesMarked says that the tracks have every conflict of the pages.
+	DisputesMarked bool
 }
 
 // Open reads the last checkpoint of a ledger that answers for owned.
@@ -192,6 +194,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		})
 		l.checkPages(s, recent)
 	}
+	l.markPagedDisputes()
 	return l, nil
 }
 

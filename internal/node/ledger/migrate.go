@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 )
 
 // Discard returns the changes that delete a saved ledger, but for its floor.
@@ -47,6 +48,52 @@ func (l *Ledger) IndexOldHistory() (more bool) {
 		more = true
 	}
 	return more
+}
+
+// Releases up to 0.4.0 listed a slot with two versions in its pages and segments, but not in its sensor's track.
+
+// markPagedDisputes reads, once, each page in which a run of such a track begins or ends.
+func (l *Ledger) markPagedDisputes() {
+	read := map[fix]bool{}
+	for home := range l.homes.All {
+		sub := l.subregion(home)
+		if sub.DisputesMarked {
+			continue
+		}
+		for _, t := range sub.Tracks {
+			for _, r := range t {
+				for _, end := range [...]fix{r.First, r.Last} {
+					s, at := int(end.Subregion), fix{Period: end.Period, Subregion: end.Subregion}
+					if !read[at] && l.paged.Contains(s) && l.subregion(s).hasPage(end.Period) {
+						read[at] = true
+						for _, id := range l.read(s, end.Period).Conflicts {
+							l.markDisputed(s, roster.Slot{Sensor: id, Period: end.Period})
+						}
+					}
+				}
+				sub.dirty = true
+			}
+		}
+		sub.DisputesMarked = true
+	}
+}
+
+// MarkSealedDisputes gives the tracks the conflicts of an adopted segment, in case such a release adopted it.
+func (l *Ledger) MarkSealedDisputes(id segment.ID) {
+	seg, _ := l.history.load(id)
+	l.history.dropStrangers(seg)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, slot := range seg.Conflicts {
+		l.markDisputed(id.Subregion, slot)
+	}
+}
+
+// markDisputed is for a slot that has a version in subregion s. It never makes a silent slot heard.
+func (l *Ledger) markDisputed(s int, slot roster.Slot) {
+	if home, member := l.plan.Home(slot.Sensor); l.homes.Contains(home) && l.subregion(home).Tracks[member].heardIn(run{slot.Period, slot.Period}) {
+		l.hear(slot.Sensor, fix{Period: slot.Period, Subregion: uint16(s), Disputed: true})
+	}
 }
 
 // OrderV1 is an order as office logs of format 1 and proofs of version 1 hold it.

@@ -10,7 +10,23 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 )
+
+// saveAsReleased writes the tracks as 0.4.0 did, with no dispute marked.
+func saveAsReleased(l *Ledger, now roster.Time) {
+	for home := range l.homes.All {
+		sub := l.subregion(home)
+		for member, t := range sub.Tracks {
+			for i := range t {
+				t[i].First.Disputed, t[i].Last.Disputed = false, false
+			}
+			sub.unsave(member, t.earlier())
+		}
+		sub.DisputesMarked, sub.dirty = false, true
+	}
+	l.Checkpoint(now)
+}
 
 // Captured sensor 0 reports one slot from the border with subregion 1, and also from the far end of subregion 0. It is silent in periods 9 to 11.
 func TestASensorThatGivesTwoPlacesIsSoughtFromBoth(t *testing.T) {
@@ -73,10 +89,18 @@ func TestASensorThatGivesTwoPlacesIsSoughtFromBoth(t *testing.T) {
 				l.Checkpoint(now)
 				l = open(store)
 				require("after a restart", l)
+				saveAsReleased(l, now)
+				l = open(store)
+				require("after an upgrade", l)
+				l.Checkpoint(now)
+				l = open(store)
+				require("upgraded and restarted", l)
 				refilled := open(disk.NewMemory())
+				var sealed []segment.ID
 				for s := range 2 {
 					if draft := l.Draft(l.history.intervalAt(s, 8)); draft != nil {
 						id, signed := draft.Sign(keys.Authority{}.Signer())
+						sealed = append(sealed, id)
 						for _, each := range []*Ledger{l, refilled} {
 							each.history.store().Put(id, signed)
 							each.Adopt(id)
@@ -87,6 +111,15 @@ func TestASensorThatGivesTwoPlacesIsSoughtFromBoth(t *testing.T) {
 				require("from segments alone", refilled)
 				l.Checkpoint(now)
 				require("sealed and restarted", open(store))
+				saveAsReleased(l, now)
+				l = open(store)
+				silentParts(l)
+				for _, id := range sealed {
+					l.MarkSealedDisputes(id)
+				}
+				require("sealed and upgraded", l)
+				l.Checkpoint(now)
+				require("sealed, upgraded and restarted", open(store))
 			}
 		})
 	}

@@ -2,10 +2,13 @@ package history
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -77,4 +80,38 @@ func TestAfterAStartNoCopyCountsAndNothingIsDeletedUntilTheHoldersHaveShownWhatW
 			t.Errorf("all are shown: %v; safe: %v", all, safe)
 		}
 	}
+}
+
+// marksAtAStart reports whether reading an adopted segment's entry marks its disputed slot.
+// The segment has only one of the two versions, so adopting it leaves the track as 0.4.0 did.
+func marksAtAStart(t *testing.T, entrySaysDisputed bool) bool {
+	r := newRig(t)
+	slot := roster.Slot{Sensor: r.Plan.Members(r.Sub.Index)[0]}
+	seg := &segment.Segment{Interval: segment.IntervalAt(r.Plan, r.Sub.Index, 0), Readings: segment.Readings{{Slot: slot, Value: 400}}, Conflicts: []roster.Slot{slot}}
+	id, signed := seg.Sign(r.Signer)
+	r.history.catalog.Store.Put(id, signed)
+	r.Ledger.Adopt(id)
+	marked := func() []roster.Slot {
+		end := r.Plan.PeriodStart(3)
+		return r.Ledger.DisputedFor(query.Query{Kind: r.Plan.Kind(slot.Sensor), From: r.Plan.PeriodStart(1), To: end, Watermark: end}, roster.Span{First: r.Sub.Index, Last: r.Sub.Index})
+	}
+	if got := marked(); got != nil {
+		t.Fatalf("%v is marked already", got)
+	}
+	r.readRecord(office.Record{Segment: &catalog.Entry{ID: id, Size: len(signed), Made: r.Now(), Disputed: entrySaysDisputed}})
+	return slices.Equal(marked(), seg.Conflicts)
+}
+
+func TestAStartThatReadsADisputedEntryMarksItsSlots(t *testing.T) {
+	if !marksAtAStart(t, true) {
+		t.Error("the slot is not marked")
+	}
+}
+
+func TestKnownIssueADisputeThatTheSecondReleaseSealedStaysUnmarked(t *testing.T) {
+	found := ""
+	if !marksAtAStart(t, false) {
+		found = "the entries of 0.2.0 do not say which segments are disputed, so the slot is not marked"
+	}
+	known.Issue(t, found)
 }

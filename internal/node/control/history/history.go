@@ -168,6 +168,9 @@ func (hist *History) file(e catalog.Entry) {
 }
 
 func (hist *History) readEntry(e catalog.Entry) {
+	if e.Disputed && hist.ledger.Covers(e.ID.Subregion) && hist.ledger.Adopted(e.ID) {
+		hist.ledger.MarkSealedDisputes(e.ID) // the first start after an upgrade reads every entry
+	}
 	arrived := hist.catalog.Store.Has
 	if hist.ledger.Covers(e.ID.Subregion) {
 		arrived = hist.ledger.Adopted
