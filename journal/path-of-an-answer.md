@@ -215,3 +215,16 @@ In `BenchmarkOverviewOfAnHour` on a busy machine, the ledger's share fell from 2
 ## A collapse found on the way
 
 A follower that was starved of CPU for some seconds did not recover. While its clock was in doubt it looked at every sensor's last report for each subregion, and its timer started a new tick before the last had ended, so 640 ticks queued on its lock. Rings no longer overlap.
+
+## Shared silences and lazy timers on real processes
+
+A build with `-race` ran 18 subregions under TLS. Sensors were killed, stranded, healed, retired and enrolled, a storage node died and came back, and readings expired. Queries had random kinds, bounds, windows, subregions and `km`.
+
+- Of 30,559 answers, none listed as silent a slot that its asker had had before, or had parts whose `silent` differed from their gaps. Of the 11,154 that asked for everything, none left out a slot of a sensor that had been seen and never retired. There was no race.
+- CSV and Arrow agreed with JSON in all 6,782 cases in which the JSON was the same before and after them.
+- A connection with no hello, half a request or a stalled reader was closed after 10.2 to 11.2 s, and an idle one after 120. A slow reader, reuse after up to 25 s, and streams of 140 s over HTTP/1.1 and 2 all went on.
+- Over HTTP/2, `curl` was cut off when it read 70 KB every 5 s, and not at 40 KB each second. `a8ee8698` does the same. It was not traced.
+
+**Twice a late reading was still listed as silent.** The first case was not kept. In the second, one answer had the slot as a silence in subregion 13 and as a row in 14, and the next answer was right.
+So the reading came between two parts, which need not be read under one hold of the lock. Nothing is hidden and no label is too good, but `totals` then counts the slot as delivered and as silent. That is **open**.
+`a8ee8698` took the lock for each part, so it should be no better, but showed no case in 38,494 answers without `-race`.

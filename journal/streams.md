@@ -94,3 +94,20 @@ Its window was 2 minutes. It said `unavailable`, then `complete`, and nothing ab
 
 They are fields of `change` and `label`, not new events, since programs that take any event without an answer or a change for a label would have crashed.
 The ledger's news now carries the row, so a late one costs no reading of an old page for each feed.
+
+## Labels from a starved process
+
+The checker found labels that came 2.2 to 2.7 s after their `asked`, from control processes that were short of CPU. That is **open**, and was not reproduced.
+A plain HTTP reader followed a process under `levee fault slow control 0 --cpu`, with 18 subregions, on a busy machine. Each figure is the worst of one run of about 30 s, in s.
+
+| Share of a core | A label's age | Between labels | Between labels or keep-alives |
+|--:|--:|--:|--:|
+| 5% | 0.11 | 0.71 | 0.61 |
+| 2% | 0.82 | 1.74 | 1.01 |
+| 1% | 1.11; 0.72; 1.33 | 3.66; 1.22; 2.84 | 1.02; 1.02; 1.52 |
+
+At 1%, the process told clients of a round trip to storage of 101 to 1,000 ms in 6 of 37 answers, on loopback. So it takes its own pauses for distance.
+`checkFresh` allows 1 s and two such trips, which is then 3 s, and the Go client allows a first label two as well. The checker goes by the real link.
+That is the likely cause. Another is possible: a label is not looked at again between that check and its write, which may come 10 s later.
+
+Keep-alives mostly came within the Go client's 1.25 s while labels stopped for up to 3.7 s. That fits the [guess](leaving-a-poor-server.md) that only `unlabelledStay` moves it from such a server.
