@@ -33,13 +33,54 @@ No answer was wrongly `complete`, all 160 floods were alarmed, and nobody was ac
 
 - **The crowd.** A quarter of all the run's queries failed, three quarters of those unsent: the load itself took 7 cores and 15 GB. 10% of healthy parts were `unavailable`, mostly with their logs unread, and that broke the rule that others answer for a poor site 64,587 times.
 - **A site that mends as the crowd leaves.** It had four minutes to catch up, gave nodes up 858 times in a minute, and its replica fell behind for ten seconds. In the simulator, where work takes no time, such a return takes 6 s.
-- **Six readings of 1,583,524** had not come seven minutes after the end. The three that are named had no receipt, and were of a living sensor behind the dead end node. Its packs can be ten minutes apart, and the roll call stops after three quiet ones. I did not show that they would have come.
+- **Six readings of 1,583,524** had not come seven minutes after the end. The three that are named had no receipt, and were of a living sensor behind the dead end node. Its packs can be ten minutes apart, and the roll call stops after three quiet ones. Nobody saw them come: see [the stragglers](#the-stragglers).
 - **Five more guards,** among them delivery by the watermark at 94.3%. Inside the outage, time to surface was 77 s at the median.
 - **Drowned sensors** outside the outage were alarmed after four minutes, and 30 of 142 asks were needless.
 
 Just after the crowd the lock was held 54% of the time. Two of its users were then cut, and have not been run at this size: each `unavailable` answer had all nodes' states made anew if they were 20 ms old, which was 7%, and a late look took the lock for each window.
 Carried digests are still a fifth of a control process in the crowd.
 
+## The stragglers
+
+Can a reading be starved for ever behind a dead end node? With only that node dead, none was: the slowest took 33 minutes. With a second one dead it could be, in [two ways](bugs/backlog-from-next-door.md), of which one is still open.
+
+The three named readings were taken in subregion 198, whose node lived, by a sensor from 199, whose node was dead.
+
+The simulator ran this, and a throwaway test asked once a minute for all 19,200 readings of the first 12 minutes, until each had been a row. So delays are up to a minute too long.
+
+```yaml
+extends: storm
+layout: {subregions: 4}
+queries: {rate: 0, watch: 0, census: 0}
+deployment: {replicas: 1, backhaul: storm-cellular}
+values: {floods: [{subregions: 1-3, at: 2m, rise: 30s, for: 7m, share: 0.33}]}
+faults:
+  - {what: power-loss, who: storage 3, at: 1m}
+  - {what: cut, who: storage 0-2, from: backhaul, at: 3m, for: 3m}
+  - {what: restart, who: subregion 2-3, at: 5m}
+  - {what: restart, who: subregion 3, at: 8m}
+```
+
+| Faults | Code | Seeds | Never came | Each seed's longest delay, in minutes |
+|---|---|---|--:|---|
+| As above | Before `679854d2` | 101-104 | 0 | 22, 19, 29, 30 |
+| As above | `679854d2` | 101-112 | 0 | 19, 20, 21, 19 on those four; 19 to 29 on all |
+| Node 3 is cut off too, and dies at 5m50s with what it has noted | `679854d2` | 301-308 | 0 | 26 to **33** |
+| As above, and node 1 dies for good at 6m | Before | 201 | 0 | **276**; about four hours for an alarming reading |
+| The same | `679854d2` | 201 | 0 | **276** for one ordinary reading; the rest were in by minute 82 |
+
+**Shown.**
+
+- With one node dead, all 384,000 readings of the 20 runs at `679854d2` came. In the first scenario the last were nearly always of the same kind as those named: taken next door, by a sensor that was now behind the dead node.
+- The roll call gives up too soon. Seven minutes after the last reading, each of those runs still lacked 5 to 214. In five of them, three or more minutes in a row brought none, and once eight. So its "missing" can mean late, where there was no receipt. It is unchanged.
+
+**Not shown.**
+
+- That the six would have come. The run's stores are gone, three were never named, and nobody knows where the sensor went.
+- Any bound. These runs had one short flood and one short outage, and sensors that keep walking. A flood that never leaves, a backlog of hours and real processes were not tried, and newest-first order may yet starve a reading there.
+- That the fix shortens the delay with one node dead. Four seeds are too few.
+
 ## Wrong guesses
 
 - I expected the crowd to need 15 to 25 cores of control. Nobody knows yet, since the load gave out first.
+- I put the stragglers down to packs that are ten minutes apart. A sensor that some node answers sends them about 80 s apart at most.
