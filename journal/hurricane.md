@@ -77,7 +77,7 @@ A backlog keeps adding to all of its periods, so the whole of it was judged anew
 | Postponed periods get one pass in five minutes, unless the backlog has settled | 471 of those looks to 384, beside 4,300 others. I had taken them for the cause |
 | With that: after one whole pass, a rule whose level has been shown throughout a look's time is postponed | Late judging in the drain about 19 s to 3 s, and the run 102 s to 75 s |
 
-The price is that growth or a new place, inside an alarmed flood of over ten minutes ago, may ask five minutes later. The test of this found [a second flood kept waiting](bugs/second-late-flood-waits.md).
+The price is that growth or a new place, inside an alarmed flood of over ten minutes ago, may ask later. In 120 random backlogs, 112 asks came sooner and 33 later, by up to 354 s. The test of this found [a second flood kept waiting](bugs/second-late-flood-waits.md).
 
 ## A review of the story's checks
 

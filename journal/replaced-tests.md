@@ -474,7 +474,7 @@ That is no wrong answer: a silence is charged wherever its sensor can have been,
 
 ## Since `a8ee8698`
 
-A model that wrote none of these changes read them. Nobody else has read its tightenings.
+A model that wrote none of these changes read them. Another has read its tightenings.
 
 | Change | Verdict |
 |---|---|

@@ -12,3 +12,5 @@
 **Tried for the second.** In `queues`, let a silent sensor send noted readings if `s.primaryAlone && q.Subregion() != s.subregion`. The test's readings then arrive, and one seed's longest delay falls from 276 minutes to 35. It came too late for the campaign and the drills, so it is not in.
 
 **Tests.** `TestReadingsCarriedBehindADeadNodeReachALivingHolder`, of whose 40 cases 7 fail without the fix, and `TestKnownIssueNotedReadingsWaitUnderALonePrimary`.
+
+**A fix to try for the lone primary.** In `Sensor.queues`, take logged readings also while `s.primaryAlone && q.Subregion() != s.subregion`. That cut one seed's longest delay from 276 minutes to 35. No campaign or drill has run with it.
