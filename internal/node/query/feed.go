@@ -88,6 +88,8 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	f.recent = slices.DeleteFunc(f.recent, func(n news) bool { return n.after < r })
 	var next api.Answer
 	_ = next.Apply(api.Event{Answer: a}) // an answer always fits
+	// News stretches the window, but the answer has accounted for no slot beyond its own.
+	next.Watermark = min(next.Watermark, next.To)
 	// News that has overtaken the answer stays if it is newer than the watermark,
 	// where the answer promises nothing. Older news would contradict a gap or a
 	// count, so it is taken back until the next round.

@@ -172,3 +172,19 @@ func TestVersionsThatDifferOnlyInPlaceBreakNoStream(t *testing.T) {
 		}
 	}
 }
+
+// A slow process fixes a round's watermark well after its window. News then stretches that window over slots which the answer never looked at.
+func TestALabelVouchesForNothingBeyondTheWindowThatWasAsked(t *testing.T) {
+	unseen, pushed, later := slot{0, 101}, slot{1, 102}, slot{1, 105}
+	l := &levee{witnessed: map[slot]bool{unseen: true}}
+	var feed Feed
+	round := feed.Begin()
+	feed.Hear(api.Entries{Readings: []api.Reading{pushed.reading(), later.reading()}})
+	_, label := feed.Confirm(round, l.answer(100, 103))
+	if vouched := min(label.To, label.Watermark); label.Label != api.Complete || vouched != 100 {
+		t.Errorf("the label is %v up to %d, but the answer was complete up to 100", label.Label, vouched)
+	}
+	if rows := feed.Standing().Readings; len(rows) != 2 {
+		t.Errorf("a row that contradicts no count was taken back, which leaves %v", rows)
+	}
+}
