@@ -343,6 +343,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Fixed, but for some old slots |
 | [The round of checks ran over while a backlog was sealed](bugs/round-of-checks-runs-over.md) | Fixed |
 | [Another shard vouched for a window from a clock that had crept ahead](bugs/window-from-a-clock-that-crept-ahead.md) | Fixed |
+| [A stream's label vouched for slots beyond its window](bugs/label-beyond-its-window.md) | Fixed |
 | [A backlog had a sound clock called fast](bugs/backlog-taken-for-a-fast-clock.md) | Fixed |
 | [A node with a sensor 10 m away said that it reached none](bugs/last-neighbour-not-hailed.md) | Fixed |
 | [A rebooted relay forgot what it had sent](bugs/reboot-forgot-the-budget.md) | Fixed |

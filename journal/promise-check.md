@@ -330,6 +330,38 @@ One change to the product came later, for [stream ids from fast clocks](bugs/str
 | A stream's sum is compared with an answer of the same watermark (731c9f02) | As strict about the stream. Every answer must have the same rows, and the first with that watermark the same label and count. The label of an answer with an earlier watermark is no longer compared |
 | Drills that resume from every id (3da4501f, 7c5340bd) | Sound, but they accept any `missed`, so a stream that always gave one would pass them. They go by what the replica knows, not by the truth |
 
+## With seeds 64207 and 64811
+
+A model that had written none of the code played every drill twice, 36 at a time on 20 cores, on a quiet disk. It added P365 to P379, and two drills for the second pass.
+**That pass found one wrong `complete`,** in a stream's label. Neither showed a lost reading or a missed flood.
+
+| Commit | Seed | Minutes | Passed | Faults | Answers | Stream labels |
+|---|--:|--:|--:|--:|--:|--:|
+| fc147cdd | 64207 | 23 | 125 of 129 | 1,597 | 567,390 | 536,459 |
+| e238da5d | 64811 | 20 | 122 of 131 | 1,605 | 620,093 | 424,281 |
+
+The three `known-*` drills failed in both. Each of these failed in one, and no rule was changed for any:
+
+| Drill | Seed | Promise | Cause |
+|---|--:|---|---|
+| starved-site | 64811 | P3, P12 | [A bug](bugs/label-beyond-its-window.md), which 0.4.0's code has too. One label vouched for 102 ms that nothing had checked. The same model fixed it |
+| narrow-site | 64811 | P191 | The poor site's alarm opened after 26 s, where the rule allows 20. It still called itself ready after 16 s. The other site answered throughout. Not traced further, and open. 2a5c0cf4 changed when a leader is left, between the two passes |
+| sealing | 64811 | P35 | One replica still listed an old silent gap 0.9 s after its twin had dropped it, and dropped it 3 s after the twin. The `complete` was right, since the sensor was two subregions away. Probably the twin alone had a digest of it. Open |
+| leader-faults-satellite | 64811 | P63 | A revocation took 4.3 s. A reading from 2.9 s after its date, and 1.5 s before its confirmation, stayed a row. No later one did. Open |
+| short-of-cpu | 64811 | P62 | A revoked token's stream was read for 6.6 s more. Its labels were arriving up to 7 s late, and the last was asked before the revocation. The record cannot tell whether the server or the recorder, with its 800 threads, was behind |
+| sparse-cut | 64811 | P17, P31 | The known issue of a sparse subregion that reaches no sensor |
+| droppers | 64207 | P81 | A `refusing-backup` node was named, and its own subregion `suspect`, which the manual's table did not allow. It refuses its neighbour's log, so it never adopted an alarming reading from there. That was a row after 2.2 s. With 16 sensors a subregion, this attacker gets an alarm in 8 of 100 simulations, and in 7 of 50 with 0.4.0. With no attacker, none of 80 does |
+
+The fix of the label came after both passes. With it, only these drills were played again, once, with seed 64811, and passed: `early-watch`, `lossy-site`, `resume-fast-boot`, `resume-fast-step`, `slow-shard`, `slow-site`, `starved-site`.
+
+### Two new drills
+
+`tallies` lists alarms and actions with eight shards, under seven faults of a hub. `revisions-on-a-slow-disk` cuts a replica's power before it has saved a revocation.
+Neither notices the bug that prompted it. The first, with the fix for [the hub's own tally](bugs/x-hub-vouched-for-itself.md) taken out, had only the breach below, which came before the hub could know of its cut. The second passes at a8ee8698.
+
+The first draft of `tallies` wanted a note in other shards' lists at once, though the hub's twin had confirmed it only 18 ms after the hub was cut off. It came within 1.2 s, and the lists had no mark meanwhile.
+The manual gives no such time, so that one note is now owed 8 s later. Another model read that change.
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
@@ -361,7 +393,7 @@ With over 3,600 copies on a node the round of proofs grows, to 24 days at ten ye
 - No drill sends the messages of a captured node that the simulated attackers do not send.
 - `upgrade-first` cuts the power 19 times in the servers' first 0.4 s, but cannot tell whether one cut fell within a migration. Neither new upgrade has a webhook before it.
 - P85 is checked for four forms of file and nine doubtful ones. Barometers, zones and USGS files are not among them.
-- P137, P142, P143 and P145 to P151 have no rule. P141 has one only for revoked tokens, and P144 only for open alarms after a wipe. No drill reads `levee series --csv`.
+- P137, P142, P143, P145 to P147, P149 to P151, P232 to P235 and P369 to P379 have no rule. P141 has one only for revoked tokens, and P144 only for open alarms after a wipe. No drill reads `levee series --csv`.
 - These parts of promises have none: readings that were sealed before they were judged (P108), what `grow` says of rules (P109), a minute of catching up (P110), a growth that broke off (P119), a removed replica's certificate (P120),
   a moved process that is not reached (P121), a copy's links and shares, and the lost network's directory (P122), a rebooted sensor's keys (P124), a live replica's word on settings (P126), ten minutes with no readings (P132), the console (P133), the status 1 (P136), and watches that poll or print JSON (P139).
 
@@ -374,3 +406,14 @@ These failed at `fba22b58`, among the first thousand seeds. None had a wrong `co
 | 63900273 | An `unavailable` part lacked an acknowledged reading, 11 minutes after every disk had been replaced over 256 kbit/s. The final check of all readings passed |
 | 63900788 | 143 of the last 786 slots had not arrived in time. With no fault at all, 9% of its readings are late, and its relays are at their budget |
 | 63900970 | A healthy part was `unavailable` 15 s after the other site turned poor |
+
+## The campaign from 64900000
+
+Five of 2,000 seeds failed at `2a5c0cf4`. Other models ran and traced them. The four that are open fail at `a8ee8698` too.
+
+| Seed | What failed |
+|---|---|
+| 64900067 | A shard answered for a window from a clock that had crept ahead. [Fixed](bugs/window-from-a-clock-that-crept-ahead.md) |
+| 64900035, 64900296 | The checker seems to hold the network to an enrolment that was never confirmed. That is unreviewed, and the rule is unchanged |
+| 64900397 | After a neighbour had swamped its log, a primary adopted overheard readings minutes late. They were in answers meanwhile |
+| 64901170 | An `isolation` alarm opened 7 s after a site fell to 16 kbit/s with 20% loss |
