@@ -1,4 +1,7 @@
-"""Prints every alarming reading, through any replica's failure: python3 follow.py TOKEN URL OTHER_URL"""
+"""Prints every alarming reading, through any replica's failure: python3 follow.py TOKEN URL OTHER_URL
+
+For https, put the "ca" of cluster.json in a file, and name that in SSL_CERT_FILE.
+"""
 
 import http.client
 import itertools

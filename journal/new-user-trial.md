@@ -63,3 +63,15 @@ It used 9 subregions for 60 and `cp -a` for `rsync`, and did not try systemd. In
 | To get a backup's kept answers, one had to run a copy of every machine, at the real addresses | `salvage` reads them from a restored directory that has never run |
 | The storm night named neither *Where is it worst?* nor the command that saves what was known | It names both |
 | One paragraph on changing machines repeated the table above it | Deleted |
+
+## A trial of the shortened manual
+
+A model followed the manual on real processes: the storm night on the command line, six machines on loopback addresses behind both proxies, and a backup, restore, salvage and import. The console and systemd were not run. Three things failed as written:
+
+| What | Cause | Now |
+|---|---|---|
+| nginx gave 502 for every request to replicas under TLS | It checks certificates against the upstream's name, `levee` | The recipe gives `proxy_ssl_name localhost` |
+| `follow.py` refused their certificates | Nothing said how to give it the CA | It names `SSL_CERT_FILE` |
+| `levee verify inquiry --key public.json` found no file | That is in `levee-data` | The examples have the path |
+
+The cut had also left some steps only in package comments, such as installing the old program again after a failed upgrade, and repeating revocations before replacing a lost replica. They are back in the manual.

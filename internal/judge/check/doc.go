@@ -4,7 +4,7 @@
 //
 // # Stories
 //
-// The run prints each ask with its reason, a timeline, and whether these held:
+// A run of the scenario hurricane prints each ask with its reason, a timeline, and whether these held:
 //
 //   - promises, guards: None is broken or missed.
 //   - readings: Queries return them all in the end, but for those that dead or captured sensors kept. They are asked
@@ -43,5 +43,5 @@
 // that no levee up saw, such as a power cut or a partition, needs a line for each process in any truth/*.jsonl. The
 // process's next start ends it.
 //
-// {"event":"fault","what":"cut","who":"storage 2","subregion":2,"at":"2027-01-05T07:11:49.700Z"}.
+//	{"event":"fault","what":"cut","who":"storage 2","subregion":2,"at":"2027-01-05T07:11:49.700Z"}
 package check

@@ -22,5 +22,5 @@
 //   - loses another cluster of sensors. Until someone acknowledges it, it asks for that only every 5 minutes;
 //   - is a danger with readings that no ask covers.
 //
-// So does a clear: if another replica had raised more by then, it only acknowledges.
+// A clear, too, covers only what was shown: if another replica had raised more by then, it only acknowledges.
 package alarm

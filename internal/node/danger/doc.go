@@ -52,6 +52,6 @@
 //
 // # Carried readings
 //
-//   - Carried readings are a share of all the sensors in service, so retire dead ones. They undo no rule that the
-//     logged ones meet while the node works.
+// Carried readings count as a share of all the sensors in service, so dead ones dilute them until they are retired.
+// They undo no rule that the logged readings meet while the node works.
 package danger

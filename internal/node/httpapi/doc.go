@@ -57,7 +57,7 @@
 //
 // # Alarms in a partition
 //
-//   - Control replicas share alarms directly and through storage. If a partition cuts both ways, an alarm that one
-//     raises shows at the other only after the heal. Another shard's process shows it once it has asked that
-//     replica, and from then on whichever it asks.
+// Control replicas share alarms directly and through storage. If a partition cuts both ways, an alarm that one raises
+// shows at the other only after the heal. Another shard's process shows it once it has asked that replica, and from
+// then on whichever it asks.
 package httpapi

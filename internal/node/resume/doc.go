@@ -6,11 +6,13 @@
 //
 // # When a label says missed, and what that covers
 //
-//   - A part was unavailable for longer than the window: That time.
-//   - A break left over 100,000 entries, shared among the shards, or more than your link carries in 10 s. Or they
-//     reached the replica as sealed history: Those that were not sent.
-//   - The id is over 7 days old, older than the replica's disk, or from another query, network or restore. Or a
-//     shard is down: Everything since your first window.
+// If a part was unavailable for longer than the window, missed covers that time.
+//
+// It covers the entries that were not sent if a break left over 100,000, shared among the shards, or more than the
+// reader's link carries in 10 s, or if they reached the replica as sealed history.
+//
+// It covers everything since the reader's first window if a shard is down, or if the id is over 7 days old, older
+// than the replica's disk, or from another query, network or restore.
 //
 // An id has about 70 characters, and 512 at most. One that is damaged gets status 400.
 package resume

@@ -40,7 +40,7 @@
 //
 // # What routing owes the detector
 //
-// The detector has two statistical tests. Both tests hold urgent reports against ordinary ones, so honest relays
+// Both of the detector's statistical tests hold urgent reports against ordinary ones, so honest relays
 // must not treat them worse. No sensor gives up an alarming first sending without every try that an ordinary one
 // would get. A relay that is short of budget may refuse resends and couriers' reports, but it then says in its own
 // reports that it is shedding, and the tests stop counting such sendings there.

@@ -11,7 +11,7 @@
 //
 // # What an import takes
 //
-// A surviving disk is read instead. The file is not trusted. The control center takes a reading only if it has its
+// The file is not trusted. The control center takes a reading only if it has its
 // sensor's tag, or is in a segment that the Authority signed. It seals those as late segments, and judges them for
 // danger like any others. Nothing else is taken, and nothing imported accuses anybody. The store of a copy is
 // refused if that was restored with --practice, or later than this network.

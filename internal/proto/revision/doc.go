@@ -63,12 +63,14 @@
 //
 // # A rotation or rekey that exits with 3
 //
-// A rotation or rekey is signed and printed, but exits with status 3, in two cases:
+// The change is signed and printed, but unconfirmed, in two cases.
 //
-//   - A network of one machine is not running in that directory (Takes effect when it starts there): If it runs from
-//     a copy, give the command in that.
-//   - No storage node is in reach, and the network runs on many machines or in another directory (Is in force, but a
-//     control process that loses its disk may forget it): levee revisions publish, once a storage node is back.
+// A network of one machine may not be running in that directory. The change takes effect when it starts there. If it
+// runs from a copy, the command must be given in that.
+//
+// Or no storage node is in reach, and the network runs on many machines or in another directory. The change is in
+// force, but a control process that loses its disk may forget it, until levee revisions publish reaches a storage
+// node.
 //
 // # What a revoked token can still do
 //

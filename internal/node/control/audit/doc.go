@@ -7,9 +7,6 @@
 // one session, so a misbehaviour alarm names it. Those replies are not signed, so it is a suspect and not proven.
 // One that does not reply at all is never accused, since a full link looks the same.
 //
-// The primary is audited in turn about all rows that are not yet sealed. Rows that come over an hour late wait for
-// that turn.
-//
 // # Inquiries
 //
 // Audits and challenges are one message: "as of this log position, give the rows in this window". The node signs the
@@ -17,7 +14,8 @@
 // answer. It sends a digest of that, and a node whose rows match sends back only its signature. No query causes an
 // inquiry.
 //
-// The primary is audited every 3 s about its new rows, and in turn about all that are not yet sealed. All three
+// The primary is audited every 3 s about its new rows, and in turn about all that are not yet sealed. Rows that
+// come over an hour late wait for that turn. All three
 // holders are challenged about witnessed readings that are still missing after 12 s, at most every 4 s for a
 // subregion.
 package audit

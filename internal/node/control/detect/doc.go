@@ -46,8 +46,7 @@
 // frame a neighbour.
 //
 // Refusal finds a primary that drops readings before acknowledging them. An unanswered reading goes to a
-// neighbouring node, and a healthy primary adopts it from there within seconds. One that has not done so after 20 s
-// is named.
+// neighbouring node, and a healthy primary adopts it from there within seconds.
 //
 // Spoils finds a sensor that puts false tags into its neighbours' witness records, by which records fail their check
 // and who is in them.

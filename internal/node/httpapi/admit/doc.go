@@ -17,9 +17,8 @@
 // A process that is short of CPU keeps it for the readings. Queries then wait or are refused, those on duty last,
 // while alarms, status and actions go on. levee_shedding is 1 until about 10 s after the load has gone.
 //
-// For each value of the header Levee-Load: in brackets, the process's state, and then what the Go client does.
-//
-//   - busy (has queries waiting for a core): shares its queries among the shard's replicas for a minute.
-//   - leading (probes storage for three or more busy replicas. It answers eight queries at a time, and gives 503 to
-//     more unless they are on duty. Open streams go on): also leaves that process out for a second.
+// The header Levee-Load says busy while queries wait for a core. The Go client then shares its queries among the
+// shard's replicas for a minute. It says leading while the process probes storage for three or more busy replicas.
+// That process answers eight queries at a time, and gives 503 to more unless they are on duty. Open streams go on.
+// The Go client then also leaves it out for a second.
 package admit
