@@ -65,4 +65,48 @@ These ran to their end on `8898a22b`, with seed 62001. None lost a reading, brok
 | `links-week` | LAN | 2,421,601 | 11.1 h | 14 s | 28 |
 | `control-week` | LAN | 1,816,201 | 11.2 h | | 5 |
 
-For the 65 s I tried a third train for each digest. Over 13 hours that gave 13 s against 12 without it, so it was dropped.
+For the 65 s I tried a third train for each digest. Over 13 hours that gave 13 s against 12 without it, so it was dropped. That run had no late reading to save: see below.
+
+## The week's 65 s
+
+`levee study days links-week --backhaul cellular` gave 65.5 s again on `a8ee8698`, with seed 1. I ran the first 56 hours of that very scenario with a throwaway log of each alarming reading and each hop of its trains.
+Its hourly counts of rows and receipts equal the full run's in all 56.
+
+### Shown
+
+**The figure is one reading.** In the outage's 33rd hour, one took 65.31 s, which the histogram rounds up. Stopped after that hour, the run already gives 65.5 s.
+Between the floods an hour has only 33 to 73 alarming readings, and this one had 41, so its p99 is its slowest. Nothing else happens then: the flood is long over, the first reboot comes after 56 hours, and the disk is lost in the last minute.
+Of all 4,588 readings in those hours, p99 is 8.4 s. Three took 62 to 65 s, in three different hours, and no other took over 15 s. The flooded first hour has 1,699, with a p99 of 9.0 s.
+
+**Both of its trains were acknowledged and then dropped.** A digest boards at once and again after 8 s, and is next repeated after a minute. So it surfaces after about 3, 11 or 63 s.
+`Router.admit` silently drops a wagon whose next stop is more than one subregion away. But a train gets its next stop as soon as it is in range of a node, and its next hop sometimes goes backwards.
+An outage of over 12 hours is studied in subregions of 100 m, with a range of 50, so that hop can cross the border behind, and the stop is then two away. This reading's trains, bound for lower positions, went from 183 m to 228 m, and from 291 m to 300 m.
+I logged that check for six late readings, of four seeds. It had dropped all twelve of their trains.
+
+**It is not the backhaul, nor the seed.** Each row is on `a8ee8698`, in the same 168-hour scenario, stopped early.
+
+| Run | Change | Readings | Over 8 s | Over 30 s | p99 of all | Slowest |
+|---|---|--:|--:|--:|--:|--:|
+| First hour, LAN, seeds 2 to 5 | None | 7,092 | 75 | 4 | 9.2 s | 65.6 s |
+| First hour, `cellular`, seeds 2 to 9 | None | 14,142 | 162 | 4 | 9.3 s | 65.6 s |
+| | A third train, after 16 s | 14,142 | 159 | 0 | 9.2 s | 20.1 s |
+| | The wider check | 14,142 | 91 | 0 | 6.3 s | 14.4 s |
+| First 33 hours, `cellular`, seed 1 | None | 3,374 | 32 | 2 | 7.5 s | 65.3 s |
+| | The wider check | 3,374 | 11 | 0 | 5.9 s | 13.2 s |
+
+The wider check allows a stop `1 + int(2*Range/Length + 0.5)` subregions away, in place of `1 + int(Range/Length)`. In the 33 hours the check then dropped no fresh digest, against 100.
+It is the better option, since it removes the cause, where a third train adds traffic everywhere. **Neither is in the product yet, so the cell is still a miss.**
+
+### Only inferred
+
+- **Hours 57 to 168 were not traced.** The full run shows that none was worse, but others may equal it.
+- **The default subregions of 500 m should not have this drop.** By calculation it needs a subregion shorter than four ranges, and above that the two checks are the same. I did not run that.
+- **The 14 s on a LAN and the 12 s of 13 hours are probably luck.** About one reading in 2,300 was late, and 13 hours have only about 600 between their floods. A week has about 8,700, so one with none is surprising. That run had another seed and build, and was not traced.
+- **The backward hops are probably from stale positions,** since a sender picks only neighbours that it believes are nearer to the stop. I did not log its belief.
+
+### The limit
+
+Between floods this cell is a maximum over about 8,700 readings. One reading that loses both trains, for any cause, waits for the repeat and makes it 60 to 66 s.
+With the wider check, 0.3 to 0.6% still take over 8 s, presumably for a first train lost in other ways. So a whole week may still miss. It has not been run with the wider check, and neither have the campaign or the attacks.
+
+I first suspected the flooded hours, and had not seen that the calm ones have alarming readings too.
