@@ -67,7 +67,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	x := r.here(now).x
 	departs, here := r.timetable.Passes(w.Train, x), r.plan.SubregionAt(x)
 	ends := departs.Add(r.patienceAt(here))
-	if departs.Sub(now) > mostEarly || now > ends || max(w.Stop-here, here-w.Stop) > 1+int(r.plan.Range/r.plan.Length) {
+	if departs.Sub(now) > mostEarly || now > ends || max(w.Stop-here, here-w.Stop) > r.furthestStop() {
 		return
 	}
 	if w.Deliveries == 0 && from != r.self {
@@ -93,6 +93,10 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	}
 	r.dispatch(now, p)
 }
+
+// furthestStop returns how many subregions away an honest wagon's stop can be. A train gets its next stop up to one range
+// before the node in the middle of a subregion, and a stale position can then send it one more range backwards.
+func (r *Router) furthestStop() int { return 1 + int(2*r.plan.Range/r.plan.Length+0.5) }
 
 // patienceAt returns how late a train may be in a subregion.
 func (r *Router) patienceAt(subregion int) time.Duration {

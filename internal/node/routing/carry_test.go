@@ -400,3 +400,21 @@ func TestRepeatsGoLastAndAreShedFirst(t *testing.T) {
 		}
 	}
 }
+
+// Stale positions can send a train backwards just after it has been given its next stop. In short subregions that is then two ahead.
+func TestATrainThatStepsBackOverABorderGoesOn(t *testing.T) {
+	for _, c := range []struct {
+		length     float64
+		stop, want int
+	}{{100, 42, 1}, {100, 43, 0}, {500, 41, 1}, {500, 42, 0}} {
+		r := newRelay(t)
+		r.plan.Length, r.x = c.length, 41*c.length-10
+		r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
+		r.train = TimetableOf(r.plan).Next(r.now.Add(time.Second), true, r.x)
+		w := Wagon{Train: r.train, Itinerary: Itinerary{Stop: c.stop}, Load: []Ticket{r.ticket(0, 39, 17, 99, 1)}}
+		r.Hear(r.now, transceiver.Frame{From: 2, To: 0, Payload: w.Encode()})
+		if got := len(r.depart()); got != c.want {
+			t.Errorf("with subregions of %v m and stop %d, %d digests went on, not %d", c.length, c.stop, got, c.want)
+		}
+	}
+}
