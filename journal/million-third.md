@@ -68,3 +68,7 @@ The bytes are 0.64 of 0.2.0's at this size, and 0.53 for one shard, so the ratio
 | Masking | The detector's allowance of one false alarm a day is for the whole network, so each subregion gets a 25th. Losses around a node's trouble are no evidence either | Which of the two counts more |
 
 Larger machines did not help, since their hosts were busier. A next run should lower the load instead, and begin only once every machine is up.
+
+## Once more, with a third of the queries
+
+**With room on the machines, do the waits stay level, and does the other site answer while one is poor?** One machine cannot say: ten shards fill it. The machines are as at `d121004e`, and each shard gets 100 queries a second.
