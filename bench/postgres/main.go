@@ -165,6 +165,9 @@ func (b *bench) run(ctx context.Context, w workload) error {
 	if w.replicas {
 		return b.compareReplicas(ctx, ours, w, data)
 	}
+	if w.singly {
+		return b.timeSingles(ctx, ours, w, data)
+	}
 	systems := []system{ours}
 	if b.database != nil && w.crowd == nil {
 		if err := b.database.load(ctx, data); err != nil {

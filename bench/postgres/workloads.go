@@ -31,6 +31,8 @@ type workload struct {
 	roofline bool
 	// replicas is set to compare all of a shard's with one. Give their number with -set.
 	replicas bool
+	// singly is set to time other requests than queries, one at a time.
+	singly bool
 }
 
 // shape makes a query about the snapshot's subregions.
@@ -84,6 +86,8 @@ var workloads = []workload{
 	{name: "example", clients: []int{8, 32, 256, 1024}, shape: example, format: "json", roofline: true},
 	{name: "follower", clients: []int{256}, shape: example, format: "json", follower: true},
 	{name: "replicas", clients: []int{256}, shape: example, format: "json", replicas: true},
+	{name: "singles", shape: example, singly: true},
+	{name: "follower-singles", shape: example, singly: true, follower: true},
 	{name: "varied", clients: []int{256}, shape: varied, format: "json", roofline: true},
 	{name: "skewed", clients: []int{256}, shape: skewed, format: "json"},
 	{name: "flood", clients: []int{8, 32, 256}, shape: flood, format: "arrow"},
