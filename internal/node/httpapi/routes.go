@@ -65,11 +65,11 @@ type route struct {
 
 // routes is the public API. A test holds it to api/openapi.yaml.
 var routes = []route{
-	{"GET", "/v1/readings", viewer, true, (*Server).readings},
+	{"GET", "/v1/readings", viewer, true, seenThrough((*Server).readings)},
 	{"GET", "/v1/readings/stream", viewer, true, (*Server).stream},
-	{"GET", "/v1/overview", viewer, true, (*Server).overview},
-	{"GET", "/v1/series", viewer, true, (*Server).series},
-	{"GET", "/v1/latest", viewer, true, (*Server).latestReadings},
+	{"GET", "/v1/overview", viewer, true, seenThrough((*Server).overview)},
+	{"GET", "/v1/series", viewer, true, seenThrough((*Server).series)},
+	{"GET", "/v1/latest", viewer, true, seenThrough((*Server).latestReadings)},
 	{"GET", "/v1/proof", viewer, true, (*Server).proof},
 	{"GET", "/v1/export/readings", viewer, true, (*Server).exportReadings},
 	{"GET", "/v1/export/records", viewer, true, (*Server).exportRecords},

@@ -65,7 +65,7 @@ const dutyPatience = 8
 
 // New returns a gate with everything free.
 func New(l Limits) *Gate {
-	return &Gate{limits: l, duty: newFairQueue(l.Seats, dutyPatience*l.Backlog), rest: newFairQueue(l.Seats, l.Backlog), memory: newMemory(l)}
+	return &Gate{limits: l, duty: newFairQueue(l, dutyPatience*l.Backlog), rest: newFairQueue(l, l.Backlog), memory: newMemory(l)}
 }
 
 // Enter admits a request or refuses it at once. Call Leave when it is done.

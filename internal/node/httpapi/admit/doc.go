@@ -14,6 +14,8 @@
 // response for 10 s, or of a long answer for ten minutes, is disconnected, and sooner when memory is short. A client
 // that keeps asking before Retry-After is up may wait up to 8 s for each further refusal.
 //
+// A query that has queued for a core, and then finds that others' answers fill the memory, waits up to 10 s for it.
+//
 // A process that is short of CPU keeps it for the readings. Queries then wait or are refused, those on duty last,
 // while alarms, status and actions go on. levee_shedding is 1 until about 10 s after the load has gone.
 //

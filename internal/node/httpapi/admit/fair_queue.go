@@ -28,6 +28,10 @@ type fairQueue struct {
 	// fair is the queue's virtual time: what a client that was always queued would have used
 	// by now. A client that has been idle starts from there, so idling earns no credit.
 	fair time.Duration
+
+	// owed is the bytes that queries wait for, which are a backlog beyond allBytes. The first of them fills firstOwed.
+	owed, allBytes, firstNeeds int64
+	firstOwed                  chan struct{}
 }
 
 // account is what one client has and has used.
@@ -51,8 +55,8 @@ type account struct {
 // A client with fewer requests than this in progress is never the one to blame.
 const few = 4
 
-func newFairQueue(seats int, backlog time.Duration) fairQueue {
-	return fairQueue{seats: seats, backlog: backlog, accounts: map[string]*account{}}
+func newFairQueue(l Limits, backlog time.Duration) fairQueue {
+	return fairQueue{seats: l.Seats, backlog: backlog, accounts: map[string]*account{}, allBytes: l.Bytes, firstOwed: make(chan struct{}, 1)}
 }
 
 func (l *fairQueue) enter(who Client) (*account, error) {
@@ -98,7 +102,7 @@ func (l *fairQueue) charge(p *Permit, cost time.Duration) {
 // checkBacklog lets a request add to a backlog only if its client asks for under half as much as the average one.
 func (l *fairQueue) checkBacklog(a *account, cost time.Duration) error {
 	oldest := l.arrivals.Front()
-	if oldest != nil && time.Since(oldest.Value.(*Permit).since) > l.backlog {
+	if l.owed > l.allBytes || oldest != nil && time.Since(oldest.Value.(*Permit).since) > l.backlog {
 		average := l.cost / time.Duration(len(l.accounts))
 		switch {
 		case a.seats > few && (a.cost >= average || a.waited() > l.backlog):

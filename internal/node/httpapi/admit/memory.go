@@ -32,24 +32,41 @@ func newMemory(l Limits) memory {
 
 // hold sets what a request keeps.
 func (m *memory) hold(p *Permit, bytes int64) error {
-	if bytes > p.bytes {
-		// A large answer leaves room for small ones, and a client for others.
-		own := p.account.bytes - p.bytes
-		needed := bytes - p.bytes + min(bytes, m.reserve/4) + own
-		if !p.account.Duty {
-			needed += m.reserve
-		}
-		if needed > m.free && !m.makeRoom(p, needed) {
+	p.wanted = max(bytes, p.setAside)
+	if p.wanted <= p.bytes {
+		m.set(p, p.wanted)
+	} else if !m.grow(p, p.wanted) {
+		greedy := p.account.bytes-p.bytes > bytes
+		if greedy || !p.owed() {
 			m.makeYield(p, afterRefusal)
-			if own > bytes {
-				return ErrMemory
-			}
-			return ErrFull
 		}
+		if greedy {
+			return ErrMemory
+		}
+		return ErrFull
 	}
-	m.set(p, bytes)
 	return nil
 }
+
+// grow is set for more than the request has, if there is room.
+func (m *memory) grow(p *Permit, bytes int64) bool {
+	// A large answer leaves room for small ones, and a client for others.
+	own := p.account.bytes - p.bytes
+	needed := m.withMargin(bytes) - p.bytes + own
+	if !p.account.Duty {
+		needed += m.reserve
+	}
+	if p.setAside == 0 { // or large answers would take the room for the first in line as fast as it is made
+		needed += min(p.lane.firstNeeds, 16*bytes)
+	}
+	if needed > m.free && !m.makeRoom(p, needed) {
+		return false
+	}
+	m.set(p, bytes)
+	return true
+}
+
+func (m *memory) withMargin(bytes int64) int64 { return bytes + min(bytes, m.reserve/4) }
 
 func (m *memory) set(p *Permit, bytes int64) {
 	m.free -= bytes - p.bytes
@@ -89,10 +106,12 @@ func (m *memory) givesWay(holder, to *Permit, now time.Time) bool {
 	switch {
 	case holder.account.Duty != to.account.Duty:
 		return to.account.Duty
-	case holder.account == to.account || m.yields(to, now):
+	case holder.account == to.account:
 		return false
+	case to.setAside > 0: // it has stood in line, and must not undo another's work
+		return holder.unread(now) > m.patience
 	}
-	return holder.unread(now) > m.patience || m.yields(holder, now)
+	return !m.yields(to, now) && (holder.unread(now) > m.patience || m.yields(holder, now))
 }
 
 func (m *memory) yields(p *Permit, now time.Time) bool {

@@ -18,7 +18,11 @@ type Permit struct {
 	cost, left time.Duration
 	// unbroken is how long it has computed since it last made way for the sockets.
 	unbroken time.Duration
-	bytes    int64
+	// bytes is the memory that it has, and wanted what it last asked for. It keeps at least setAside.
+	bytes, wanted, setAside int64
+	// began is set by Begin, and inLine is how long it has waited for memory.
+	began  time.Time
+	inLine time.Duration
 
 	hasCore, worked, vacated bool
 	// yielded is set while it waits for a core that it gave up only for others' sake.
@@ -32,17 +36,17 @@ type Permit struct {
 	// interrupt is set while it sends, and sending is how long it did so before.
 	interrupt func()
 	sending   time.Duration
-	// cut is set once its memory has gone to another. It can then only leave.
+	// cut is set once its memory has gone to another. It can then only leave, or call AwaitMemory.
 	cut bool
 }
 
 // Expect says about how long the request will compute from here on, and refuses it at once
-// if there is a backlog. Call it before anything is spent on the request.
+// if there is a backlog. Call it before anything is spent on the request. A query that has been through the queue is not refused.
 func (p *Permit) Expect(cost time.Duration) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	p.lane.charge(p, 0)
-	if err := p.lane.checkBacklog(p.account, cost); err != nil {
+	if err := p.lane.checkBacklog(p.account, cost); err != nil && (!p.worked || !p.owed()) {
 		return err
 	}
 	p.lane.charge(p, cost)
@@ -163,7 +167,7 @@ func (p *Permit) Send(write func() error, interrupt func()) error {
 		g.mu.Unlock()
 		return ErrFull
 	}
-	p.since, p.interrupt = time.Now(), interrupt
+	p.since, p.interrupt, p.setAside = time.Now(), interrupt, 0
 	g.mu.Unlock()
 
 	err := write()

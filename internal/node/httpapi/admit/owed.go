@@ -1,0 +1,72 @@
+package admit
+
+import (
+	"context"
+	"time"
+)
+
+// A query's size is known only once it has a core, and in a crowd that may be seconds after it came. A refusal
+// then would have wasted the wait. So such a query is owed its memory: it lets go of all that it has, waits in
+// line until enough is set aside for it, and begins again. New queries are refused in its stead.
+// Those in line hold nothing, so they cannot wait for each other.
+
+const (
+	// promptRefusal is how long after Begin a query may still be refused for others' memory.
+	promptRefusal = 25 * time.Millisecond
+	// These are in times Backlog. After firstInLine every download has ended or can be cut off, so a longer
+	// wait would not help. mostOwed bounds all of a query's waits in line.
+	firstInLine, mostOwed = 2, 40
+	// The first in line looks for room this often, since no event marks a download's becoming slow.
+	lookForRoom = 2 * time.Millisecond
+)
+
+// Begin marks the arrival of a query that can be answered again from the start.
+func (p *Permit) Begin() { p.began = time.Now() }
+
+func (p *Permit) owed() bool { return !p.began.IsZero() && time.Since(p.began) > promptRefusal }
+
+// AwaitMemory is for a query that has failed with ErrFull, and has sent nothing. It reports whether the query
+// should begin again. It then has more memory than it lacked, until its first Send.
+func (p *Permit) AwaitMemory(ctx context.Context) bool {
+	if !p.owed() {
+		return false
+	}
+	g, line := p.gate, p.lane
+	g.mu.Lock()
+	p.rest()
+	g.memory.set(p, 0)
+	bytes := g.memory.withMargin(p.wanted) // it may have been only partly read
+	p.cut, p.setAside = false, 0
+	line.owed += bytes
+	g.mu.Unlock()
+	defer func(since time.Time) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		line.owed -= bytes
+		p.inLine += time.Since(since)
+	}(time.Now())
+
+	ctx, cancel := context.WithTimeout(ctx, mostOwed*g.limits.Backlog-p.inLine)
+	defer cancel()
+	select {
+	case line.firstOwed <- struct{}{}:
+		defer func() { <-line.firstOwed }()
+		return p.awaitRoom(ctx, bytes)
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (p *Permit) awaitRoom(ctx context.Context, bytes int64) (found bool) {
+	g, since := p.gate, time.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p.setAside, p.lane.firstNeeds = bytes, g.memory.withMargin(bytes)
+	for found = g.memory.grow(p, bytes); !found && ctx.Err() == nil && time.Since(since) <= firstInLine*g.limits.Backlog; found = g.memory.grow(p, bytes) {
+		g.mu.Unlock()
+		time.Sleep(lookForRoom)
+		g.mu.Lock()
+	}
+	p.lane.firstNeeds = 0
+	return found
+}

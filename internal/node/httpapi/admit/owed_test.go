@@ -1,0 +1,93 @@
+package admit
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// download is a query whose answer grows to so many bytes, and which its client takes so long to read.
+func download(ctx context.Context, g *Gate, who Client, bytes int64, reading time.Duration) error {
+	p, err := g.Enter(who)
+	if err != nil {
+		return err
+	}
+	defer p.Leave()
+	answer := func() error {
+		if err := p.Expect(time.Millisecond); err != nil {
+			return err
+		}
+		err := p.Work(ctx)
+		for held := bytes / 4; held <= bytes && err == nil; held += bytes / 4 {
+			time.Sleep(time.Millisecond)
+			err = p.Hold(held)
+		}
+		if err != nil {
+			return err
+		}
+		read, cutOff := context.WithTimeout(ctx, reading)
+		defer cutOff()
+		return p.Send(func() error { <-read.Done(); return nil }, cutOff)
+	}
+	for p.Begin(); ; {
+		if err := answer(); !errors.Is(err, ErrFull) || !p.AwaitMemory(ctx) {
+			return err
+		}
+	}
+}
+
+func TestAQueryIsRefusedAtOnceOrAnswered(t *testing.T) {
+	for name, reading := range map[string]time.Duration{"slow readers": 200 * time.Millisecond, "clients that read nothing": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, began := New(limits), time.Now()
+				var clients sync.WaitGroup
+				var answered, refused atomic.Int64
+				for i := range 80 {
+					clients.Go(func() {
+						for time.Since(began) < 20*time.Second {
+							asked := time.Now()
+							if err := download(t.Context(), g, Client{Name: strconv.Itoa(i)}, 60, reading); err == nil {
+								answered.Add(1)
+								continue
+							} else if refused.Add(1); time.Since(asked) > promptRefusal {
+								t.Errorf("after %v: %v", time.Since(asked), err)
+								return
+							}
+							time.Sleep(time.Second)
+						}
+					})
+				}
+				// All get in the first time, though the memory has room for 14.
+				if clients.Wait(); answered.Load() < 80 || refused.Load() == 0 {
+					t.Errorf("%d were answered, and %d refused", answered.Load(), refused.Load())
+				}
+				mustBeIdle(t, g)
+			})
+		})
+	}
+}
+
+func TestAQueryDoesNotWaitLongForMemoryThatNobodyGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(limits)
+		stream, _ := g.Enter(Client{Name: "stream"})
+		query, _ := g.Enter(Client{Name: "query"})
+		query.Begin()
+		time.Sleep(time.Second)
+		if err := errors.Join(stream.Hold(800), query.Hold(200)); !errors.Is(err, ErrFull) {
+			t.Fatal(err)
+		}
+		if since := time.Now(); query.AwaitMemory(t.Context()) || time.Since(since) > time.Second || g.rest.owed != 0 {
+			t.Errorf("it waited %v, and %d bytes are still owed", time.Since(since), g.rest.owed)
+		}
+		stream.Leave()
+		query.Leave()
+		mustBeIdle(t, g)
+	})
+}
