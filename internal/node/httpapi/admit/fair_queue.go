@@ -140,7 +140,7 @@ func (l *fairQueue) push(p *Permit) {
 }
 
 func (l *fairQueue) schedule(a *account) {
-	if !a.line[0].yielded {
+	if p := a.line[0]; !p.yielded && p.setAside == 0 { // one that has waited for memory keeps its place too
 		a.used = max(a.used, l.fair)
 	}
 	a.due = a.used + a.line[0].left

@@ -13,8 +13,8 @@ import (
 const (
 	// promptRefusal is how long after Begin a query may still be refused for others' memory.
 	promptRefusal = 25 * time.Millisecond
-	// These are in times Backlog. After firstInLine every download has ended or can be cut off, so a longer
-	// wait would not help. mostOwed bounds all of a query's waits in line.
+	// These are in times Backlog. Once no holder has wanted a core for firstInLine, every download has ended or
+	// can be cut off, so a longer wait would not help. mostOwed bounds all of a query's waits in line.
 	firstInLine, mostOwed = 2, 40
 	// The first in line looks for room this often, since no event marks a download's becoming slow.
 	lookForRoom = 2 * time.Millisecond
@@ -63,10 +63,23 @@ func (p *Permit) awaitRoom(ctx context.Context, bytes int64) (found bool) {
 	defer g.mu.Unlock()
 	p.setAside, p.lane.firstNeeds = bytes, g.memory.withMargin(bytes)
 	for found = g.memory.grow(p, bytes); !found && ctx.Err() == nil && time.Since(since) <= firstInLine*g.limits.Backlog; found = g.memory.grow(p, bytes) {
+		if g.memory.atWork() {
+			since = time.Now()
+		}
 		g.mu.Unlock()
 		time.Sleep(lookForRoom)
 		g.mu.Lock()
 	}
 	p.lane.firstNeeds = 0
 	return found
+}
+
+// atWork reports whether a query that has memory is still at work on its answer.
+func (m *memory) atWork() bool {
+	for p := range m.holders {
+		if !p.began.IsZero() && (p.hasCore || p.arrival != nil || p.setAside > 0) {
+			return true
+		}
+	}
+	return false
 }

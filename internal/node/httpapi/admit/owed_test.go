@@ -91,3 +91,28 @@ func TestAQueryDoesNotWaitLongForMemoryThatNobodyGivesUp(t *testing.T) {
 		mustBeIdle(t, g)
 	})
 }
+
+func TestAQueryWaitsForTheMemoryOfOneThatHasYetToGetACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(limits)
+		g.limits.Cores = func() int { return 1 }
+		busy, _ := g.Enter(Client{Name: "busy"})
+		holder, _ := g.Enter(Client{Name: "holder"})
+		query, _ := g.Enter(Client{Name: "query"})
+		holder.Begin()
+		query.Begin()
+		time.Sleep(time.Second)
+		if err := errors.Join(busy.Work(t.Context()), holder.Hold(800), query.Hold(200)); !errors.Is(err, ErrFull) {
+			t.Fatal(err)
+		}
+		time.AfterFunc(3*time.Second, busy.Leave)
+		go func() {
+			defer holder.Leave()
+			_ = holder.Work(t.Context())
+		}()
+		if !query.AwaitMemory(t.Context()) {
+			t.Error("it was refused")
+		}
+		query.Leave()
+	})
+}
