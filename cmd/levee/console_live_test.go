@@ -190,6 +190,16 @@ func sevenTabsAreLive(p page, r running) {
 			p.Errorf("a tab says %q", link)
 		}
 	}
+	// The server counts a tab that has hung up until a write to it fails, which takes about as long as the tab rests.
+	// Five that poll out of step would never all be uncounted, so from here on streams begin together.
+	const inStep = `(real => void (window.realFetch = real, fetch = async (url, init) => {
+		if (String(url).includes('readings/stream')) await new Promise(go => setTimeout(go, 5000 - Date.now() % 5000));
+		return real(url, init);
+	}))(fetch)`
+	for _, tab := range tabs {
+		tab.eval(inStep)
+	}
+	defer p.eval("void (fetch = realFetch)")
 	eventually(p.T, "two streams for all the tabs", func() bool { return r.streams() == 2 })
 	for _, tab := range tabs {
 		tab.setHidden(true)
