@@ -47,6 +47,12 @@ def keeps_back(r: Run, c: int, n: int, outages: list[tuple[int, int]]) -> bool:
     )
 
 
+def rightly_named(r: Run, c: int, n: int) -> bool:
+    """Whether the alarms at a `refusing-backup` node accuse it alone, with no proof. It also refuses the alarming readings that a neighbour's log passes on."""
+    alarms = open_alarms(r, "misbehaviour", n, c)
+    return bool(alarms) and all(a["subregions"] == [n] and a["suspects"] == [f"storage {n}"] and not a["proven"] for a in alarms)
+
+
 def labelled(r: Run, kinds: list[str], outages: list[tuple[int, int]]) -> None:
     """Expects the labels and alarms of the manual's table at each replica. `outages` are the times in which no replica ran while `hide` attacked."""
     for c in r.ports:
@@ -58,6 +64,8 @@ def labelled(r: Run, kinds: list[str], outages: list[tuple[int, int]]) -> None:
                 return dict(r.read(c, "/v1/overview", kind="pressure", above=80, last="2m", subregions=n).get("subregions", [{}])[0])
 
             holds = r.until(lambda: part().get("label") in wanted, 8) or kind == "hide" and outages and keeps_back(r, c, n, outages)
+            if not holds and kind == "refusing-backup" and (p := part()).get("label") == "suspect":
+                holds = p["reason"].startswith(f"Storage {n} is refusing alarming readings") and rightly_named(r, c, n)
             r.expect("P81", "the label is the table's", holds, f"{kind}, control {c}: {part()}")
             alarms = [a for a in r.read(c, "/v1/alarms").get("alarms", []) if a["kind"] == "misbehaviour"]
             proven, named = (any(f"storage {n}" in a[role] for a in alarms) for role in ("proven", "suspects"))
