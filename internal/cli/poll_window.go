@@ -45,7 +45,8 @@ func (v *polledWindow) Note(e api.Event) {
 
 // Polled takes the answer to an ordinary query, which is like a stream that broke after one label. It returns that label's Missed.
 func (v *polledWindow) Polled(a *api.Answer) *api.Missed {
-	l := &api.Labeling{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Asked: a.To, Subregions: a.Subregions}
+	// An answer's watermark may be beyond its window, but nothing from there has been shown.
+	l := &api.Labeling{Label: a.Label, Watermark: min(a.Watermark, a.To), From: a.From, To: a.To, Asked: a.To, Subregions: a.Subregions}
 	v.Note(api.Event{Answer: a})
 	v.Note(api.Event{Label: l})
 	l.Missed, v.unsaid = l.Missed.Join(v.unsaid), nil

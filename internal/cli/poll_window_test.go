@@ -34,3 +34,14 @@ func TestASlotThatTheWindowPassedAheadOfTheWatermarkIsMissedAfterABreak(t *testi
 		}
 	}
 }
+
+// A slow process fixes an answer's watermark well after its window has ended.
+func TestAPollVouchesForNothingBeyondItsWindow(t *testing.T) {
+	var v polledWindow
+	parts := []api.Part{{Subregion: 2, Label: api.Complete}}
+	v.Polled(&api.Answer{From: 5000, To: 10_000, Watermark: 10_800, Subregions: parts})
+	got := v.Polled(&api.Answer{From: 12_000, To: 17_000, Watermark: 16_000, Subregions: parts})
+	if want := (&api.Missed{Subregions: []int{2}, From: 10_000, To: 12_000}); !reflect.DeepEqual(got, want) {
+		t.Errorf("it has missed %+v, want %+v", got, want)
+	}
+}

@@ -7,4 +7,7 @@ But a stream stretches its window to hold the rows that it has pushed since, so 
 
 **Fix.** A label's watermark is never later than `asked`.
 
-**Test.** `TestALabelVouchesForNothingBeyondTheWindowThatWasAsked`.
+**The rest of its kind.** A watch that polls made its own label from each answer. If its next window began later, `MISSED` began at that watermark, so the time beyond the old window was neither printed nor missed. It was found by reading, and has the same fix.
+Series, exports, newest readings and proofs stop at the window's end. A batch and a hub move a window only before it is answered.
+
+**Tests.** `TestALabelVouchesForNothingBeyondTheWindowThatWasAsked`, `TestAPollVouchesForNothingBeyondItsWindow`.
