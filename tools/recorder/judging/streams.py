@@ -19,7 +19,9 @@ def streams(rec: Record) -> None:
         if events[s["id"]]:
             rec.counts["streams"] += 1
             stream(rec, s, events[s["id"]])
-    rec.stream_lives = [(s, events[s["id"]][-1]["r"]) for s in rec.of("stream") if s.get("name") and events[s["id"]]]
+    rec.stream_lives = [
+        (s, max(e["arrived" if "arrived" in e else "r"] for e in events[s["id"]])) for s in rec.of("stream") if s.get("name") and events[s["id"]]
+    ]
 
 
 def stream(rec: Record, s: Json, events: list[Json]) -> None:

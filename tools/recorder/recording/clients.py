@@ -5,6 +5,8 @@ import http.server
 import json
 import os
 import random
+import socket
+import struct
 import subprocess
 import threading
 import urllib.parse
@@ -82,6 +84,12 @@ def lister(r: Api, n: int) -> None:
             r.put("token-use", name=name, **r.call(n, "/v1/overview?kind=pressure&above=140&last=25s&subregions=1", token=secret))
 
 
+def last_arrival(sock: socket.socket) -> int:
+    """When the kernel last got data on a connection, or a little later. A thread among hundreds may read it seconds after that."""
+    (ago,) = struct.unpack_from("I", sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56), 52)  # tcpi_last_data_recv
+    return now() - int(ago)
+
+
 def streamer(r: Api, n: int, query: Json, token: str | None = None, name: str | None = None) -> None:
     path = "/v1/readings/stream?" + urllib.parse.urlencode(query)
     while not r.over.wait(0.3):
@@ -89,9 +97,10 @@ def streamer(r: Api, n: int, query: Json, token: str | None = None, name: str | 
             continue
         stream = r.unique("s")
         connection = r.connect(n, timeout=30)
-        began, event = now(), None
+        began, event, sock = now(), None, None
         try:
             connection.request("GET", path, headers={"Authorization": "Bearer " + (token or r.token), "User-Agent": "recorder-stream"})
+            sock = socket.fromfd(connection.sock.fileno(), connection.sock.family, socket.SOCK_STREAM)
             response = connection.getresponse()
             if response.status == 200:
                 r.put("stream", id=stream, c=n, path=path, s=began, name=name)
@@ -101,11 +110,13 @@ def streamer(r: Api, n: int, query: Json, token: str | None = None, name: str | 
                     if line.startswith(b"event:"):
                         event = line[6:].strip().decode()
                     elif line.startswith(b"data:"):
-                        r.put("event", id=stream, r=now(), event=event, body=line[5:].decode())
+                        r.put("event", id=stream, arrived=last_arrival(sock), r=now(), event=event, body=line[5:].decode())
         except (OSError, http.client.HTTPException):
             pass
         finally:
             connection.close()
+            if sock:
+                sock.close()
         if event:
             r.put("stream-end", id=stream, r=now())
         if token:
