@@ -114,7 +114,7 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
             and (q.km is None or q.km[0] - 0.002 <= r["km"] <= q.km[1] + 0.002)
         ):
             rec.must("P10", "a row fits the query, once", False, here(r))
-        if key[0] in rec.orders and rec.excused(key[0], t - 1000, sent) == "revoke":
+        if key[0] in rec.orders and rec.ignores(key[0], t, sent):
             rec.must("P63", "a revoked sensor is ignored", rec.forgotten(t, sent), here(r))
         versions.add((key, r["value"]))
         order.append((r["subregion"], t))

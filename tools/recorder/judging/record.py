@@ -252,11 +252,14 @@ class Record:
 
     def read_orders(self) -> None:
         self.orders: dict[int, list[tuple[str, int, float]]] = collections.defaultdict(list)
+        self.revocation_replies: dict[int, tuple[float, bool]] = {}
         for e in self.of("post"):
             words = e["path"].split("/")
             if words[2] == "sensors":
                 ok = e.get("status") == 200
                 self.orders[int(words[3])].append((words[4], ms(json.loads(e["body"])["at"]) if ok else e["s"], e["r"] if ok else INF))
+                if ok and words[4] == "revoke":
+                    self.revocation_replies.setdefault(int(words[3]), (e["r"], bool(json.loads(e["body"]).get("unreached_controls"))))
         for said in self.said["retired"]:  # By an earlier release, whose replies the rules do not read.
             self.orders[said["sensor"]].insert(0, ("retire", said["at"], said["s"]))
         # A revocation counts once it is confirmed. One that was not counts only if the operator log has it in the end.
@@ -271,6 +274,11 @@ class Record:
     def locked_out(self, key: Slot, asked: float = INF) -> bool:
         """Whether a reading had been neither acknowledged when its sensor was revoked, nor shown since. Storage still gives it a receipt, but it is a gap (P63)."""
         return self.revoked.get(key[0], INF) < self.truth.acked.get(key, INF) and self.shown.get(key, INF) >= asked
+
+    def ignores(self, sensor: int, t: float, asked: float) -> bool:
+        """Whether a reading is from after its sensor's revocation. While a replica that was not reached may be showing readings, that counts from the reply."""
+        confirmed, unreached = self.revocation_replies.get(sensor, (INF, False))
+        return t > confirmed or not unreached and self.excused(sensor, t - 1000, asked) == "revoke"
 
     def excused(self, sensor: int, t: float, asked: float) -> str | None:
         state, orders = None, self.orders.get(sensor, ())
