@@ -20,6 +20,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 
 Each file says how its bug showed, the cause, the fix, its cost and its tests. The numbered ones were found in 0.3.0 by directed searches, which models made, unless the file says otherwise. What is left of a bug is among the [known issues](../README.md#known-issues).
 [The check of every promise](promise-check.md) has the runs on real processes, and [the cost of the fixes](cost-of-the-fixes.md) has the figures before and after.
+- [Three drills of seed 64811](three-drills-of-64811.md): a link at its margin, and two faults of the recorder.
 
 | Lost data, and a wrong `complete` | State |
 |---|---|
