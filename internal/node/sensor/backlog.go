@@ -83,7 +83,8 @@ func (s *Sensor) headerOf(r flash.Reading) report.Header {
 // no node has, then ordinary ones, and then, if a receipt is likely, the ones that lack only that.
 func (s *Sensor) queues(now roster.Time) (all []*flash.Queue) {
 	for q := range s.flash.Queues() {
-		logged := !s.silent() && now >= s.restUntil
+		// A lone primary's notes end no silence, but it is a backup for next door, whose primary may have died with the only copy.
+		logged := (!s.silent() || s.primaryAlone && q.Subregion() != s.subregion) && now >= s.restUntil
 		if q.Standing == flash.Unlogged || logged && (q.Standing == flash.WithPrimary || q.Standing == flash.WithBackup && s.unanswered <= 1) {
 			all = append(all, q)
 		}

@@ -8,7 +8,6 @@ import (
 	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/node/sensor"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -99,15 +98,11 @@ func TestReadingsCarriedBehindADeadNodeReachALivingHolder(t *testing.T) {
 }
 
 // A primary that is cut off notes some readings, and dies. The sensor settles next door, under a primary that has no backup left.
-// That one could take them, but its own notes never end the sensor's silence, in which no noted reading is sent.
-func TestKnownIssueNotedReadingsWaitUnderALonePrimary(t *testing.T) {
+func TestNotedReadingsReachALonePrimaryNextDoor(t *testing.T) {
 	t.Parallel()
-	if got := arrivals(t, 1, 2, true, 1); got != carriedOver {
-		t.Errorf("with a backup left, %d of %d readings arrived", got, carriedOver)
+	for _, dead := range [][]int{{1}, {1, 3}} {
+		if got := arrivals(t, 1, 2, true, dead...); got != carriedOver {
+			t.Errorf("with %v dead, %d of %d readings arrived", dead, got, carriedOver)
+		}
 	}
-	found := ""
-	if got := arrivals(t, 1, 2, true, 1, 3); got != carriedOver {
-		found = fmt.Sprintf("%d of %d readings arrived", got, carriedOver)
-	}
-	known.Issue(t, found)
 }
