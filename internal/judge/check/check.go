@@ -103,10 +103,11 @@ func (c *Checker) Observe(o loadgen.Observation) {
 // since answers reflect it at once.
 func (c *Checker) Action(a api.Action) { c.history.act(a) }
 
-// Taken is Action for a caller that will also tell when the action is Confirmed.
-func (c *Checker) Taken(a api.Action) {
+// Taken is Action for a caller that knows which control process took it, and will also tell when it is Confirmed.
+func (c *Checker) Taken(a api.Action, control int) {
 	c.Action(a)
 	c.history.confirm(a, forever)
+	c.history.noteTaker(a, control)
 }
 
 // Confirmed tells when an action's operator heard that it was on two disks.

@@ -161,7 +161,7 @@ func (j *judge) unknownSpare(r *reading, p *part) bool {
 		return false
 	}
 	for _, given := range r.sensor.orders.enrolled {
-		if given+clockError < r.time && given+spreadTime < p.flight.from && !j.history.mayBeUnknown(r.sensor, p.Subregion, given, p.flight) {
+		if given+clockError < r.time && given+spreadTime < p.flight.from && !j.history.mayBeUnknown(r.sensor, p.Subregion, given, p.flight, p.server) {
 			return false
 		}
 	}

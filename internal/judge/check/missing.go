@@ -98,7 +98,7 @@ func (j *judge) ofUnheardSpare(r *reading, p *part) bool {
 // excused reports whether a slot that the part does not list may be excused,
 // and checks that the part then says so.
 func (j *judge) excused(s *sensor, t api.Time, p *part) bool {
-	excused := j.history.excused(s, t, p.Subregion, p.flight)
+	excused := j.history.excused(s, t, p.Subregion, p.flight, p.server)
 	if excused && p.Retired == 0 {
 		j.broke(excusesAreCounted, p, "sensor %d's slot at %v is excused without a trace", s.id, t)
 	}

@@ -5,6 +5,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
 )
 
 // orders holds the times at which operators retired and enrolled one sensor, and first revoked it.
@@ -13,6 +15,8 @@ type orders struct {
 	revoked           api.Time
 	// confirmed has, for each enrolment that the checker saw taken, when its operator was told that it was safe.
 	confirmed map[api.Time]api.Time
+	// takenBy has the control process that took each of those.
+	takenBy map[api.Time]int
 }
 
 func (h *history) act(a api.Action) {
@@ -37,14 +41,14 @@ func (h *history) act(a api.Action) {
 // excused reports whether, for a query in flight, an order may excuse a sensor's
 // silence at t. Retiring excuses the slots after it, until the next enrolment.
 // If the sensor is heard for any of them, it excuses none. Nothing ends a revocation.
-func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval) bool {
+func (h *history) excused(s *sensor, t api.Time, subregion int, flight interval, server *int) bool {
 	if h.revokedBy(s, min(t, flight.to)) {
 		return true
 	}
 	if len(s.orders.retired) == 0 {
 		return false
 	}
-	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool { return h.mayBeUnknown(s, subregion, given, flight) })
+	spread := slices.DeleteFunc(slices.Clone(s.orders.enrolled), func(given api.Time) bool { return h.mayBeUnknown(s, subregion, given, flight, server) })
 	return h.retiredAt(s, t, s.orders.enrolled, flight) || h.retiredAt(s, t, spread, flight)
 }
 
@@ -78,12 +82,24 @@ func (h *history) stranded(subregion int, given api.Time, flight interval) bool 
 // mayBeUnknown reports whether the replica that answers need not know of an enrolment. One that was
 // confirmed binds whatever has failed. One that was not binds too, unless it is stranded, or its operator
 // is known to be still waiting and faults may have kept it from that replica.
-func (h *history) mayBeUnknown(s *sensor, subregion int, given api.Time, flight interval) bool {
+func (h *history) mayBeUnknown(s *sensor, subregion int, given api.Time, flight interval, server *int) bool {
 	confirmed, seen := s.orders.confirmed[given]
 	if seen && confirmed <= flight.from {
 		return false
 	}
-	return h.stranded(subregion, given, flight) || seen && h.mayHaveMissed(subregion, interval{given, flight.to})
+	return h.stranded(subregion, given, flight) || seen && h.mayHaveMissed(subregion, interval{given, flight.to}) || h.mayBeStuck(s, given, flight, server)
+}
+
+// mayBeStuck reports whether an enrolment was taken by a process that was shut out or behind a poor link, and so may not have left it.
+// That process itself knows of it. The server is the one that answers, or nil if unknown.
+func (h *history) mayBeStuck(s *sensor, given api.Time, flight interval, server *int) bool {
+	taker, known := s.orders.takenBy[given]
+	return known && (server == nil || *server != taker) && slices.ContainsFunc(h.controls, func(f *fault) bool {
+		shutOut := f.what == string(scenario.Move) || f.what == string(scenario.Rekey)
+		// One that has moved comes back on another disk. Any other hands the order on once it has recovered.
+		lasts := f.what == string(scenario.Move) || f.unrecovered().overlaps(flight)
+		return (shutOut || f.what == truth.Degrade) && lasts && f.control == taker && f.overlaps(interval{given, given + second})
+	})
 }
 
 // mayHaveMissed reports whether a replica may lack an order that was given at an interval's start. A control process must
@@ -123,6 +139,16 @@ func (h *history) confirm(a api.Action, at api.Time) {
 		if known, seen := o.confirmed[a.At]; !seen || at < known {
 			o.confirmed[a.At] = at
 		}
+	}
+}
+
+func (h *history) noteTaker(a api.Action, control int) {
+	if role, id := message.Name(a.Subject).Split(); role == message.Sensor && a.What == api.VerbEnroll {
+		o := &h.sensor(id).orders
+		if o.takenBy == nil {
+			o.takenBy = map[api.Time]int{}
+		}
+		o.takenBy[a.At] = control
 	}
 }
 

@@ -557,7 +557,41 @@ func TestAnEnrolmentBindsUnlessItIsUnconfirmedAndMayHaveBeenMissed(t *testing.T)
 			w.repair(string(message.StorageName(n)), n, start+50*second)
 		}
 		checker := w.checker(Options{})
-		if checker.Taken(enrolment); c.confirmed {
+		if checker.Taken(enrolment, 1); c.confirmed {
+			checker.Confirmed(enrolment, enrolment.At+50)
+		}
+		checker.Exchange(&w.Exchange)
+		if r := checker.Result(); (r.Broken[slotsAccounted] > 0) != c.binds {
+			t.Errorf("%s: %s", c.name, r.Details())
+		}
+	}
+}
+
+func TestAnUnconfirmedEnrolmentMayBeStuckOnlyInTheProcessThatTookIt(t *testing.T) {
+	enrolment := api.Action{At: timeOf(unheard) - 3*second, What: "enroll", Subject: "sensor 14"}
+	for _, c := range []struct {
+		name, fault      string
+		struck, taker    int
+		from, to         api.Time
+		confirmed, binds bool
+	}{
+		{"it had moved", "move", 1, 1, -second, minute, false, false},
+		{"it had been rekeyed", "rekey", 1, 1, -second, minute, false, false},
+		{"its site was poor", truth.Degrade, 1, 1, -second, minute, false, false},
+		{"it confirmed all the same", truth.Degrade, 1, 1, -second, minute, true, true},
+		{"another's site was poor", truth.Degrade, 2, 1, -second, minute, false, true},
+		{"another had moved", "move", 2, 1, -second, minute, false, true},
+		{"it answers itself", truth.Degrade, 0, 0, -second, minute, false, true},
+		{"its site was mended before", truth.Degrade, 1, 1, -9 * second, -second, false, true},
+		{"its site turned poor later", truth.Degrade, 1, 1, 2 * second, minute, false, true},
+	} {
+		w := newWorld()
+		w.Server = new(0)
+		w.excuse(start - minute)
+		w.fault(c.fault, message.ControlAddr(c.struck).String(), 0, enrolment.At+c.from)
+		w.repair(message.ControlAddr(c.struck).String(), 0, enrolment.At+c.to)
+		checker := w.checker(Options{})
+		if checker.Taken(enrolment, c.taker); c.confirmed {
 			checker.Confirmed(enrolment, enrolment.At+50)
 		}
 		checker.Exchange(&w.Exchange)

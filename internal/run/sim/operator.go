@@ -186,7 +186,7 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 				}
 			})
 			if err == nil {
-				s.checker.Taken(given)
+				s.checker.Taken(given, h.addr.Index)
 			} else if !errors.Is(err, office.ErrNoTime) && !errors.Is(err, office.ErrOrderWaits) {
 				settled = true
 			}
