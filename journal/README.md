@@ -349,7 +349,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A node with a sensor 10 m away said that it reached none](bugs/last-neighbour-not-hailed.md) | Fixed |
 | [A rebooted relay forgot what it had sent](bugs/reboot-forgot-the-budget.md) | Fixed |
 | [A second flood in a backlog waited for the backlog's end](bugs/second-late-flood-waits.md) | Fixed |
-| [A backlog from next door was never sent to its living holder](bugs/backlog-from-next-door.md) | Fixed behind a dead node; open under a lone primary |
+| [A backlog from next door was never sent to its living holder](bugs/backlog-from-next-door.md) | Fixed |
+| [A cut-off process answered by a time that it had made up](bugs/answer-by-a-made-up-time.md) | Fixed |
 | [A starved machine said that living sensors had stopped](bugs/silence-on-a-starved-machine.md) | Fixed |
 | [A hub vouched for its own old records](bugs/x-hub-vouched-for-itself.md) | Fixed |
 | [The copies of an upgrade forget an enrolment](bugs/copies-forget-an-enrolment.md) | Fixed |

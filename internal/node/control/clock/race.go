@@ -9,6 +9,9 @@ import (
 // raceSlack keeps the jitter between readings of two clocks from adding up to a gain.
 const raceSlack = 50 * time.Millisecond
 
+// mostDrag is more than one step back, or one stop of the machine, can add to race.dragged.
+const mostDrag = Tolerance
+
 // race is what the wall clock gains on the monotonic clock, by steps too small to be jumps.
 type race struct {
 	last steady.Time
@@ -19,6 +22,8 @@ type race struct {
 	// lately is what it has gained beyond a tenth of the time that has passed, and racedAt when that was last marked, or 0.
 	lately  time.Duration
 	racedAt steady.Time
+	// dragged is what it has lately lost beyond a quarter of the time that has passed. It grows while KeepGoing makes up the readings.
+	dragged time.Duration
 }
 
 // Raced reports whether the wall clock has run far too fast within some time. If the other servers' have too, only the sensors can tell, and they take a while.
@@ -35,6 +40,9 @@ func (r *race) gain(advance time.Duration, monotonic func() steady.Time) time.Du
 	lost := r.behind + max(0, at.Sub(r.last)) - advance
 	if r.lately = max(0, r.lately+max(0, -lost)-max(0, at.Sub(r.last))/10); r.lately > Tolerance {
 		r.lately, r.racedAt = Tolerance, at
+	}
+	if r.last != 0 {
+		r.dragged = min(max(0, r.dragged+min(max(0, at.Sub(r.last)), longestGap)*3/4-advance), mostDrag+runsAgainAfter/2)
 	}
 	r.last, r.behind = at, min(max(0, lost), raceSlack)
 	r.unvouched += max(0, -lost)

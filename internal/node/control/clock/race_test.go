@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -43,5 +44,23 @@ func TestJitterBetweenTheTwoClocksIsNoGain(t *testing.T) {
 	}
 	if gained != 0 {
 		t.Errorf("it has gained %v", gained)
+	}
+}
+
+// A process that reaches nobody answers by a clock that is only uncontested.
+func TestAClockThatRunsBackwardsIsContestedUntilNothingIsAddedToIt(t *testing.T) {
+	const each, every = Tolerance, 4 * beat
+	for _, steps := range []time.Duration{0, 1, 20, 50} {
+		var elapsed time.Duration
+		wall := func() roster.Time { return roster.Time(1.8e18).Add(elapsed - min(elapsed/every, steps)*each) }
+		k := NewKeeper(wall(), wall(), 3, 3)
+		k.Monotonic = func() steady.Time { return steady.Start.Add(elapsed) }
+		for read := KeepGoing(wall, k.Monotonic); elapsed < steps*every+time.Minute; elapsed += beat {
+			now := read()
+			k.Read(now)
+			if added := now.Sub(wall()); steps <= 1 && !k.Uncontested() || elapsed >= steps*every && added > 0 && k.Uncontested() {
+				t.Fatalf("%d steps, after %v: %v is added, and uncontested is %v", steps, elapsed, added, k.Uncontested())
+			}
+		}
 	}
 }

@@ -127,9 +127,9 @@ func (k *Keeper) mostNodes() Verdict {
 	return Unchecked
 }
 
-// Uncontested reports whether a clock that is Unchecked has not jumped, and has no more against it than for it.
+// Uncontested reports whether a clock that is Unchecked has not jumped, keeps its pace, and has no more against it than for it.
 func (k *Keeper) Uncontested() bool {
 	against := k.votes[Slow] + k.votes[Fast]
 	peers := k.peersSay()
-	return !k.jumped && !k.heard.early() && !peers.verdict.Wrong() && (against == 0 || against == 1 && peers.agree && !k.arrears.contests(k.wall))
+	return !k.jumped && k.race.dragged <= mostDrag && !k.heard.early() && !peers.verdict.Wrong() && (against == 0 || against == 1 && peers.agree && !k.arrears.contests(k.wall))
 }
