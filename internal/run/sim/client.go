@@ -133,8 +133,13 @@ func (s *Simulation) ask(q loadgen.Query, done func(*loadgen.Exchange)) {
 
 // askAt gives a query to one process, which sets the window by its own clock.
 func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadgen.Exchange)) {
-	x := &exchange{sim: s, Exchange: loadgen.Exchange{Query: q, Due: s.now, Sent: s.now}, entry: entry, done: done}
-	if entry == nil {
+	x := &exchange{sim: s, Exchange: loadgen.Exchange{Query: q, Due: s.now, Sent: s.now}, done: done}
+	x.begin(entry)
+}
+
+func (x *exchange) begin(entry *controlHost) {
+	s := x.sim
+	if x.entry, x.requests = entry, nil; entry == nil {
 		x.Error = "no control process is ready"
 		x.finish()
 		return
@@ -142,7 +147,7 @@ func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadg
 	x.Server = &entry.addr.Index
 	now := entry.time()
 	var err error
-	x.whole, err = query.Resolve(entry.plan, q.Query, now, entry.control.Watermark(now))
+	x.whole, err = query.Resolve(entry.plan, x.Query.Query, now, entry.control.Watermark(now))
 	if err != nil {
 		x.Error = err.Error()
 		x.finish()
@@ -189,7 +194,24 @@ func (s *Simulation) entry() *controlHost {
 	return nil
 }
 
-// send gives the request to a replica. If that one dies first, it is sent again.
+// sendAgain follows the death of the process that had the request. If that had taken the query, the window and
+// the watermark die with it, and the client asks another.
+func (r *request) sendAgain(dead *controlHost) {
+	x := r.exchange
+	if r.void() {
+		return
+	}
+	if next := x.sim.replicaFor(x.entry, r.Shard); dead == x.entry && next != nil {
+		x.begin(next)
+		return
+	}
+	r.send()
+}
+
+// void reports whether the query has been asked anew since.
+func (r *request) void() bool { return !slices.Contains(r.exchange.requests, r) }
+
+// send gives the request to a replica.
 func (r *request) send() {
 	h := r.exchange.sim.replicaFor(r.exchange.entry, r.Shard)
 	if h == nil || !h.owns(r.Subregions) || r.exchange.whole.DatedWrongly(h.time(), clock.Tolerance) {
@@ -201,8 +223,9 @@ func (r *request) send() {
 		var pending *control.PendingQuery
 		read := func() {
 			h.waiting = slices.DeleteFunc(h.waiting, func(o *request) bool { return o == r })
-			r.answer = pending.Answer()
-			r.exchange.answered()
+			if r.answer = pending.Answer(); !r.void() {
+				r.exchange.answered()
+			}
 		}
 		// The callback runs under the node's lock, so the answer is read afterwards.
 		pending = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.do(read) }) })

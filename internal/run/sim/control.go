@@ -62,7 +62,7 @@ func (h *controlHost) owns(subregions []int) bool {
 
 func (h *controlHost) close() {
 	for _, r := range h.waiting {
-		h.sim.after(0, r.send)
+		h.sim.after(0, func() { r.sendAgain(h) })
 	}
 	h.control, h.waiting = nil, nil
 }
