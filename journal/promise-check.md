@@ -414,6 +414,6 @@ Five of 2,000 seeds failed at `2a5c0cf4`. Other models ran and traced them. The 
 | Seed | What failed |
 |---|---|
 | 64900067 | A shard answered for a window from a clock that had crept ahead. [Fixed](bugs/window-from-a-clock-that-crept-ahead.md) |
-| 64900035, 64900296 | The checker seems to hold the network to an enrolment that was never confirmed. That is unreviewed, and the rule is unchanged |
+| 64900035, 64900296 | The checker was wrong. A cut-off process took an enrolment and never confirmed it, and the slot lay before the confirmed repeat. The rule now excuses that, for a fault of the taker only |
 | 64900397 | After a neighbour had swamped its log, a primary adopted overheard readings minutes late. They were in answers meanwhile |
-| 64901170 | An `isolation` alarm opened 7 s after a site fell to 16 kbit/s with 20% loss |
+| 64901170 | An `isolation` alarm opened 7 s after a site fell to 16 kbit/s with 20% loss. The checker was wrong: the poor site said so of itself, and the words were its twin's, which was cut off 31 s later |

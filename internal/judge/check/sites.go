@@ -76,7 +76,9 @@ func (j *judge) blame(at api.Time, alarm *api.Alarm) {
 		return
 	}
 	if slices.ContainsFunc(h.controls, func(f *fault) bool {
-		return f.overlaps(raised) && strings.Contains(alarm.Reason, fmt.Sprintf("Control process %d ", f.control))
+		// One that has been cut off since then says so too, and the alarm has the latest words.
+		cutOff := f.overlaps(raised) || f.down() && f.overlaps(interval{alarm.Raised, at})
+		return cutOff && strings.Contains(alarm.Reason, fmt.Sprintf("Control process %d ", f.control))
 	}) {
 		return
 	}
