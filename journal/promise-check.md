@@ -417,3 +417,15 @@ Five of 2,000 seeds failed at `2a5c0cf4`. Other models ran and traced them. The 
 | 64900035, 64900296 | The checker was wrong. A cut-off process took an enrolment and never confirmed it, and the slot lay before the confirmed repeat. The rule now excuses that, for a fault of the taker only |
 | 64900397 | After a neighbour had swamped its log, a primary adopted overheard readings minutes late. They were in answers meanwhile |
 | 64901170 | An `isolation` alarm opened 7 s after a site fell to 16 kbit/s with 20% loss. The checker was wrong: the poor site said so of itself, and the words were its twin's, which was cut off 31 s later |
+
+## The campaign from 65000000
+
+Six of about 3,000 seeds failed at `25d72119`. The four that are open all begin with an outage of an hour or more.
+
+| Seed | What failed |
+|---|---|
+| 65000360 | A cut-off process set a window a minute ahead. [Fixed](bugs/answer-by-a-made-up-time.md) |
+| 65000355 | The simulated client took a dead process's watermark to its twin. Fixed in the simulator |
+| 65001139, 65001971 | Open. Over a 600 ms link, with `seal_after: 1m`, copies were not back in time after a wipe. In the first the campaign then wiped further disks. An old row was missing from an `unavailable` part meanwhile |
+| 65002043 | Open. A confirmed acknowledgement was lost as the only control process and one of two storage nodes had their stores damaged 2 s apart. Sealing was late too |
+| 65002339 | Open, untraced. Only one replica had a row at the end |
