@@ -23,8 +23,10 @@ type provenClaims struct {
 	plan        *roster.Plan
 	verify      func(*signedlog.Batch) []ledger.Verified
 	first, last roster.Period
-	// unread has a key for the slot of each report so far, with those of taken batches that are not yet in seen.
-	unread map[roster.Slot][]entry
+	// unread has a key for the slot of each report so far. Those of taken batches that are not yet in seen
+	// are chained in putBy, from that place back to place 0. A map of slices took a sixth of a proof's time.
+	unread map[uint64]int32
+	putBy  []entry
 	seen   map[claim]bool
 }
 
@@ -40,12 +42,13 @@ type claim struct {
 // entry is one report of a batch.
 type entry struct {
 	batch *signedlog.Batch
-	index int
+	// earlier is a place in putBy.
+	index, earlier int32
 }
 
 // newProvenClaims begins with no batch. verify is the ledger's.
 func newProvenClaims(plan *roster.Plan, verify func(*signedlog.Batch) []ledger.Verified, first, last roster.Period) *provenClaims {
-	return &provenClaims{plan: plan, verify: verify, first: first, last: last, unread: map[roster.Slot][]entry{}, seen: map[claim]bool{}}
+	return &provenClaims{plan: plan, verify: verify, first: first, last: last, unread: map[uint64]int32{}, putBy: make([]entry, 1), seen: map[claim]bool{}}
 }
 
 // adds reports whether the proof must take a batch.
@@ -55,15 +58,17 @@ func (cs *provenClaims) adds(b *signedlog.Batch) (taken bool) {
 		if err != nil {
 			continue
 		}
-		e := entry{b, i}
-		unread, met := cs.unread[h.Slot]
+		slot := uint64(h.Sensor)*uint64(roster.MaxPeriods) + uint64(h.Period)
+		unread, met := cs.unread[slot]
+		e := entry{b, int32(i), unread}
 		if met && !taken {
-			for _, earlier := range unread {
-				cs.note(earlier)
+			for ; unread != 0; unread = cs.putBy[unread].earlier {
+				cs.note(cs.putBy[unread])
 			}
-			cs.unread[h.Slot], taken = nil, cs.note(e)
+			cs.unread[slot], taken = 0, cs.note(e)
 		} else if taken = taken || len(cs.in(e)) > 0; taken {
-			cs.unread[h.Slot] = append(unread, e)
+			cs.unread[slot] = int32(len(cs.putBy))
+			cs.putBy = append(cs.putBy, e)
 		}
 	}
 	return taken

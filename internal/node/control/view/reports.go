@@ -2,7 +2,6 @@ package view
 
 import (
 	"math"
-	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/report"
@@ -26,7 +25,9 @@ func Sources(plan *roster.Plan, subregions []int) (logs []int) {
 }
 
 // SlotsIn returns the slots that a batch's reports tell of, unchecked.
-func SlotsIn(plan *roster.Plan, b *signedlog.Batch) (slots []roster.Slot) {
+func SlotsIn(plan *roster.Plan, b *signedlog.Batch) []roster.Slot {
+	const usually = 12 // in a report
+	slots := make([]roster.Slot, 0, usually*len(b.Entries))
 	for _, entry := range b.Entries {
 		r, err := report.Parse(plan, entry)
 		if err != nil {
@@ -35,8 +36,10 @@ func SlotsIn(plan *roster.Plan, b *signedlog.Batch) (slots []roster.Slot) {
 		if r.HasReading {
 			slots = append(slots, r.Slot)
 		}
-		for _, claim := range slices.Concat(r.Earlier, r.Block.Claims()) {
-			slots = append(slots, claim.Slot)
+		for _, claims := range [...][]report.Claim{r.Earlier, r.Block.Claims()} {
+			for _, claim := range claims {
+				slots = append(slots, claim.Slot)
+			}
 		}
 	}
 	return slots
