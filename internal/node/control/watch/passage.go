@@ -98,13 +98,15 @@ func (w *Watcher) passages(now roster.Time, s int) *passages {
 	// outermost node it cuts off all the rest, so there the path is known only as far as reports come from.
 	all.west, _ = w.plan.StorageAt(0)
 	all.east, _ = w.plan.StorageAt(w.plan.Subregions() - 1)
+	var heard []danger.Reading
 	for other := range w.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
 		if !w.ledger.Covers(other) {
 			continue
 		}
 		var p passage
 		for kind := range roster.Kind(roster.Kinds) {
-			for _, r := range w.ledger.AppendHeard(nil, other, kind, watermark.Add(-2*w.plan.Period), now) {
+			heard = w.ledger.AppendHeard(heard[:0], other, kind, watermark.Add(-2*w.plan.Period), now)
+			for _, r := range heard {
 				if r.Taken <= watermark {
 					p.count(&r)
 				}
