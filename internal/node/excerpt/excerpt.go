@@ -110,35 +110,19 @@ func inRange(rows []Row, values roster.Range) (wanted uint64) {
 // List is the rows of an answer that follow its own Readings, and the silences among its own Gaps. A nil *List is empty.
 type List struct {
 	// WantsText says that AppendText will be called. Only then does the list take silences.
-	WantsText bool
-	// A list has its room only from its first entry until Reset. So it gets what its core has just used,
-	// and not what has left the processor's cache while its query waited. lent is where that goes back.
-	room
-	lent *room
+	WantsText  bool
+	selections []Selection
 	// most counts the rows of the selections, in range or not, and kept all those of their excerpts.
 	most, kept int
-	// keptRuns counts all the runs of the silences.
+
+	cuts     []Cut
+	silences []cutSilences
+	// keptRuns counts all the runs of those.
 	keptRuns int
-}
-
-type room struct {
-	selections []Selection
-	cuts       []Cut
-	silences   []cutSilences
-}
-
-var rooms = sync.Pool{New: func() any { return new(room) }}
-
-func (l *List) takeRoom() {
-	if l.lent == nil {
-		l.lent = rooms.Get().(*room)
-		l.room = *l.lent
-	}
 }
 
 // Add appends a selection.
 func (l *List) Add(s Selection) {
-	l.takeRoom()
 	l.selections, l.most, l.kept = append(l.selections, s), l.most+int(s.End-s.First), l.kept+len(s.Rows)
 }
 
@@ -205,11 +189,6 @@ func (l *List) Reset() {
 	l.dropRows()
 	clear(l.silences)
 	l.cuts, l.silences, l.keptRuns = l.cuts[:0], l.silences[:0], 0
-	if l.lent != nil {
-		*l.lent = l.room
-		rooms.Put(l.lent)
-		l.room, l.lent = room{}, nil
-	}
 }
 
 func (l *List) dropRows() {

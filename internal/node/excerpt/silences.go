@@ -96,7 +96,6 @@ type cutSilences struct {
 
 // AddSilences appends some gaps.
 func (l *List) AddSilences(s *Silences, cuts []Cut) {
-	l.takeRoom()
 	l.cuts = append(l.cuts, cuts...)
 	l.silences, l.keptRuns = append(l.silences, cutSilences{s, len(l.cuts)}), l.keptRuns+len(s.Runs)
 }

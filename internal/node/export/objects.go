@@ -38,11 +38,10 @@ func (o *objects) appendTime(buf []byte, t api.Time) []byte {
 		known.began = t - api.Time(millis)
 		t.Append(known.text[:0])
 	}
-	const upToMinute = len("2006-01-02T15:04")
-	buf = slices.Grow(buf, len(known.text))[:len(buf)+upToMinute]
-	*(*[upToMinute]byte)(buf[len(buf)-upToMinute:]) = [upToMinute]byte(known.text[:]) // append would make a call
-	seconds, part := &digits[millis/1000], &digits[millis%1000]
-	return append(buf, ':', seconds[1], seconds[2], '.', part[0], part[1], part[2], 'Z')
+	buf = append(buf, known.text[:]...)
+	seconds := buf[len(buf)-len("05.000Z"):]
+	*(*[2]byte)(seconds), *(*[3]byte)(seconds[3:]) = [2]byte(digits[millis/1000][1:]), digits[millis%1000]
+	return buf
 }
 
 // appendHead writes the fields that come before the answer's lists.

@@ -131,10 +131,7 @@ func (t *partBuilder) cut(runs []excerpt.Silence, w slotWindow) (_ []excerpt.Cut
 			}
 			if left.First = piece.Last + 2; !piece.empty() {
 				first := start + api.Time(r.Phase)
-				// It is filled in place. Copying one that has just been written field by field stalls the processor.
-				cuts = append(cuts, excerpt.Cut{})
-				c := &cuts[len(cuts)-1]
-				c.From, c.To, c.Sensor, c.Run = first+api.Time(piece.First)*period, first+api.Time(piece.Last)*period, r.Sensor, int32(i)
+				cuts = append(cuts, excerpt.Cut{From: first + api.Time(piece.First)*period, To: first + api.Time(piece.Last)*period, Sensor: r.Sensor, Run: int32(i)})
 				begins, slots = append(begins, piece.First-w.periods.First), slots+int(piece.Last-piece.First)+1
 			}
 		}
