@@ -29,9 +29,7 @@ type fairQueue struct {
 	// by now. A client that has been idle starts from there, so idling earns no credit.
 	fair time.Duration
 
-	// owed is the bytes that queries wait for, which are a backlog beyond allBytes. The first of them fills firstOwed.
-	owed, allBytes, firstNeeds int64
-	firstOwed                  chan struct{}
+	owed memoryLine
 }
 
 // account is what one client has and has used.
@@ -56,7 +54,7 @@ type account struct {
 const few = 4
 
 func newFairQueue(l Limits, backlog time.Duration) fairQueue {
-	return fairQueue{seats: l.Seats, backlog: backlog, accounts: map[string]*account{}, allBytes: l.Bytes, firstOwed: make(chan struct{}, 1)}
+	return fairQueue{seats: l.Seats, backlog: backlog, accounts: map[string]*account{}, owed: memoryLine{long: l.Bytes, first: make(chan struct{}, 1)}}
 }
 
 func (l *fairQueue) enter(who Client) (*account, error) {
@@ -96,13 +94,16 @@ func (l *fairQueue) leave(p *Permit) {
 func (l *fairQueue) charge(p *Permit, cost time.Duration) {
 	l.cost += cost - p.cost
 	p.account.cost += cost - p.cost
-	p.cost, p.left = cost, cost
+	p.cost, p.left, p.mostCost = cost, cost, max(p.mostCost, cost)
 }
 
 // checkBacklog lets a request add to a backlog only if its client asks for under half as much as the average one.
 func (l *fairQueue) checkBacklog(a *account, cost time.Duration) error {
+	if l.owed.turnsAway(cost) {
+		return ErrBusy
+	}
 	oldest := l.arrivals.Front()
-	if l.owed > l.allBytes || oldest != nil && time.Since(oldest.Value.(*Permit).since) > l.backlog {
+	if oldest != nil && time.Since(oldest.Value.(*Permit).since) > l.backlog {
 		average := l.cost / time.Duration(len(l.accounts))
 		switch {
 		case a.seats > few && (a.cost >= average || a.waited() > l.backlog):

@@ -57,7 +57,7 @@ func (m *memory) grow(p *Permit, bytes int64) bool {
 		needed += m.reserve
 	}
 	if p.setAside == 0 { // or large answers would take the room for the first in line as fast as it is made
-		needed += min(p.lane.firstNeeds, 16*bytes)
+		needed += min(p.lane.owed.firstNeeds, 16*bytes)
 	}
 	if needed > m.free && !m.makeRoom(p, needed) {
 		return false

@@ -83,8 +83,8 @@ func TestAQueryDoesNotWaitLongForMemoryThatNobodyGivesUp(t *testing.T) {
 		if err := errors.Join(stream.Hold(800), query.Hold(200)); !errors.Is(err, ErrFull) {
 			t.Fatal(err)
 		}
-		if since := time.Now(); query.AwaitMemory(t.Context()) || time.Since(since) > time.Second || g.rest.owed != 0 {
-			t.Errorf("it waited %v, and %d bytes are still owed", time.Since(since), g.rest.owed)
+		if since := time.Now(); query.AwaitMemory(t.Context()) || time.Since(since) > time.Second || g.rest.owed.bytes != 0 {
+			t.Errorf("it waited %v, and %d bytes are still owed", time.Since(since), g.rest.owed.bytes)
 		}
 		stream.Leave()
 		query.Leave()
@@ -114,5 +114,31 @@ func TestAQueryWaitsForTheMemoryOfOneThatHasYetToGetACore(t *testing.T) {
 			t.Error("it was refused")
 		}
 		query.Leave()
+	})
+}
+
+func TestALongLineTurnsAwayOnlyQueriesLikeThoseInIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(limits)
+		stream, _ := g.Enter(Client{Name: "stream"})
+		if err := stream.Hold(800); err != nil {
+			t.Fatal(err)
+		}
+		var waiting sync.WaitGroup
+		defer waiting.Wait()
+		for i := range 5 {
+			p, _ := g.Enter(Client{Name: strconv.Itoa(i)})
+			p.Begin()
+			time.Sleep(2 * promptRefusal)
+			if err := errors.Join(p.Expect(time.Millisecond), p.Hold(200)); !errors.Is(err, ErrFull) {
+				t.Fatal(err)
+			}
+			waiting.Go(func() { p.AwaitMemory(t.Context()) })
+		}
+		synctest.Wait()
+		p, _ := g.Enter(Client{Name: "newcomer"})
+		if wide, narrow := p.Expect(time.Millisecond), p.Expect(time.Millisecond/4); !errors.Is(wide, ErrBusy) || narrow != nil {
+			t.Errorf("a wide query: %v; a narrow one: %v", wide, narrow)
+		}
 	})
 }

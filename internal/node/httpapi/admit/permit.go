@@ -15,7 +15,8 @@ type Permit struct {
 	lane    *fairQueue
 	account *account
 	// cost is how long it was expected to compute, and left how much of that it has yet to.
-	cost, left time.Duration
+	// mostCost is the highest that cost has been.
+	cost, left, mostCost time.Duration
 	// unbroken is how long it has computed since it last made way for the sockets.
 	unbroken time.Duration
 	// bytes is the memory that it has, and wanted what it last asked for. It keeps at least setAside.
