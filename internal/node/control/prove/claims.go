@@ -26,7 +26,7 @@ type provenClaims struct {
 	// unread has a key for the slot of each report so far. Those of taken batches that are not yet in seen
 	// are chained in putBy, from that place back to place 0. A map of slices took a sixth of a proof's time.
 	unread map[uint64]int32
-	putBy  []entry
+	putBy  []chained
 	seen   map[claim]bool
 }
 
@@ -42,13 +42,18 @@ type claim struct {
 // entry is one report of a batch.
 type entry struct {
 	batch *signedlog.Batch
-	// earlier is a place in putBy.
-	index, earlier int32
+	index int
+}
+
+// chained has the place in putBy of the slot's report before it.
+type chained struct {
+	entry
+	earlier int32
 }
 
 // newProvenClaims begins with no batch. verify is the ledger's.
 func newProvenClaims(plan *roster.Plan, verify func(*signedlog.Batch) []ledger.Verified, first, last roster.Period) *provenClaims {
-	return &provenClaims{plan: plan, verify: verify, first: first, last: last, unread: map[uint64]int32{}, putBy: make([]entry, 1), seen: map[claim]bool{}}
+	return &provenClaims{plan: plan, verify: verify, first: first, last: last, unread: map[uint64]int32{}, putBy: make([]chained, 1), seen: map[claim]bool{}}
 }
 
 // adds reports whether the proof must take a batch.
@@ -60,15 +65,15 @@ func (cs *provenClaims) adds(b *signedlog.Batch) (taken bool) {
 		}
 		slot := uint64(h.Sensor)*uint64(roster.MaxPeriods) + uint64(h.Period)
 		unread, met := cs.unread[slot]
-		e := entry{b, int32(i), unread}
+		e := entry{b, i}
 		if met && !taken {
 			for ; unread != 0; unread = cs.putBy[unread].earlier {
-				cs.note(cs.putBy[unread])
+				cs.note(cs.putBy[unread].entry)
 			}
 			cs.unread[slot], taken = 0, cs.note(e)
 		} else if taken = taken || len(cs.in(e)) > 0; taken {
 			cs.unread[slot] = int32(len(cs.putBy))
-			cs.putBy = append(cs.putBy, e)
+			cs.putBy = append(cs.putBy, chained{e, unread})
 		}
 	}
 	return taken
