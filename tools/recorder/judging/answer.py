@@ -1,6 +1,7 @@
 """The rules for one answer: its label, watermark, rows, gaps and counts."""
 
 import collections
+import functools
 import re
 from typing import Any
 
@@ -53,6 +54,8 @@ def head(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> d
         if rec.proven.get(n, INF) + 15000 < sent and ms(a["to"]) > rec.proven[n] and sent < rec.first_clear:
             rec.must("P25", "a proven cheat's subregion is suspect", RANK[p["label"]] >= 2, lambda: here("part %d is %s" % (n, p["label"])))
         for window, label in [(step, step["label"]) for step in p["steps"]] if q.route == "/v1/series" else [(a, p["label"])]:
+            if n >= rec.first_subregions and ms(window["to"]) + 2000 < first_growth(rec):
+                rec.must("P15", "an added subregion vouches for no earlier time", label == "unavailable", lambda: here("part %d is %s" % (n, label)))
             if sent > rec.restored > ms(window["from"]) and min(ms(window["to"]), mark) > rec.saved_until(n):
                 text = lambda: here("part %d, up to %d ms after the backup" % (n, min(ms(window["to"]), mark) - rec.saved_until(n)))
                 rec.must("P140", "nothing is complete between a backup and its restore", label != "complete", text)
@@ -74,6 +77,11 @@ def head(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> d
         if ms(a["to"]) < rec.start or ms(a["from"]) >= mark:
             rec.must("P15", "no slot to speak for", p["label"] == "unavailable", lambda: here(p))
     return parts
+
+
+@functools.lru_cache(1)
+def first_growth(rec: Record) -> float:
+    return float(min((e["s"] for e in rec.of("command") if e["line"].startswith("grow")), default=0))
 
 
 def holds(band: list[float | None] | None, value: float) -> bool:
@@ -149,6 +157,8 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
             gaps[g["sensor"], g["subregion"]].append((first, last))
             if not g.get("out_of_range"):
                 listed[g["subregion"]].append(g)
+        elif g["subregion"] in parts and parts[g["subregion"]]["label"] != "unavailable":
+            rec.must("P5", "what is pending has a band, and is after the watermark", "band" in g and first > mark, lambda: here(g))
         if "band" in g:
             true = truth.read.get((g["sensor"], first))
             meant = [v for v in truth.versions((g["sensor"], first)) if holds(g["band"], v)]
@@ -241,6 +251,11 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
             elif not excuse:
                 rec.must("P3" if key in truth.witnessed else "P8", "a missing reading is a gap", is_gap(sensor, n, t), what)
         rec.applied["P4"] += 1
+        for t, sensor, value, km in () if rec.binding else within(truth.taken.get((q.kind, n), []), max(after, mark), asked or upto):
+            key, acked = (sensor, t), truth.acked.get((sensor, t), INF)
+            if acked < sent and q.holds(value) and q.wants(sensor, km) and key not in truth.invented and sensor not in rec.orders:
+                kept = key in rows or rec.forgotten(acked, sent) or rec.locked_out(key, sent)
+                rec.must("P4", "what was acknowledged since the watermark is a row", kept, lambda: here("sensor %d at %s" % (sensor, rec.clock(t))))
         for t, sensor in within(rec.untaken.get((q.kind, n), []), after, min(upto, mark)):
             if q.sensors is not None and sensor not in q.sensors:
                 continue
