@@ -46,6 +46,7 @@ var plants = []plant{
 	{"sites/a-late-leader-is-followed", "the others answer", []edit{
 		{"node/control/paths/way.go", "w.Late = w.owed >= lateFor ||", "w.Late ="},
 		{"node/control/paths/gauge.go", "g.worseAt, g.Poor = now, true", "g.worseAt = now"},
+		{"node/control/peers.go", "leader != nil && leader.way.Slow() &&", "false &&"},
 	}},
 
 	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"node/sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
@@ -58,10 +59,6 @@ var plants = []plant{
 		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
 	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/watch/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
-	{"danger/judged-by-a-time-that-ran-ahead", "raise a danger alarm", []edit{
-		{"node/control/watch/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
-		{"node/control/schedule.go", "n.watchOverrun()", ""},
-	}},
 	{"danger/counts-follow-the-largest-subregion", "of any size", []edit{
 		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
 	}},
@@ -125,6 +122,10 @@ var plants = []plant{
 // narrowPlants show only within one round trip, or once a second guard has gone too, so the
 // campaign does not find them. Their caughtBy is the package and the name of a test that must fail.
 var narrowPlants = []plant{
+	{"danger/judged-by-a-time-that-ran-ahead", "run/sim TestAlarmsAreOnTimeAfterServersWereAllFastWithNoSensorHeard", []edit{
+		{"node/control/watch/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
+		{"node/control/schedule.go", "n.watchOverrun()", ""},
+	}},
 	{"label/a-view-outlives-a-report", "node/ledger TestViewsChangeNoSilence", []edit{{"node/ledger/track.go", "l.endViews(id)", ""}}},
 	{"replication/rival-branch-refused", "node/control TestEveryBranchOutlivesARollingReplacementOfDisks", []edit{
 		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
