@@ -68,7 +68,7 @@ Fair shares gave the engineer one share in 2,001. There are now two lanes, and a
 
 ## Where a slow refusal waits
 
-Under siege a refusal's p99 was 633 ms among the floods, and 3,560 ms among clients that read nothing. The target is 100, and both are **still missed**.
+Under siege a refusal's p99 was 633 ms among the floods, and 3,560 ms among clients that read nothing. The target is 100.
 The commit "Time each stage of a refusal in a crowd" times every refusal but those of clients that ask before `Retry-After` is up.
 These are twelve rounds of `go run ./bench/postgres -workloads besieged -each 3s -rounds 2`, on 4 cores of a quiet 32-core AMD EPYC. Times are in ms: the range of the rounds' means.
 
@@ -86,8 +86,28 @@ The floods' p99 was 27 to 55 ms in each network's first round, where at most 2 w
 We had guessed at 2,000 connections that open at once. That was wrong: no flood's first request was refused.
 With the connections open beforehand ("Try a crowd whose connections are open beforehand"), which was half of the rounds, the second rounds' p99 was 556 (522-717) ms, against 723 (686-943).
 
-Nothing was changed, and these were not tried:
+These were weighed, and not built:
 
 - **Refusing at once while memory is short** would not help those that joined the queue while it was free.
 - **Refusing whoever has waited for 100 ms** would meet the figure, by turning away queries that are now answered. In a crowd a wide query might never be.
 - **Reserving an estimate of the rows at the door** removes the cause. It needs a count of the rows in a range of values that costs next to nothing, and `costOf` knows only of subregions and time.
+  It would also turn away a burst of wide queries that are now answered one after another.
+
+## A query that has queued is owed its memory
+
+One that finds memory short over 25 ms after it came lets go of all that it has, waits in line, and begins again. While that line is long, new queries like those in it are refused at the door. This needs no estimate.
+
+These are two rounds of `go run ./bench/postgres -workloads besieged -each 6s` for each, one version after the other, on 4 quiet cores.
+
+| | `25d72119` | With the gate of `74b25f9d` |
+|---|--:|--:|
+| A flood's refusal, p99, ms | 1,117; 629 | 49; 9 |
+| That of a client that reads nothing | 6,184; 656 | None was refused |
+| The duty engineer's p99 | 29 and 57 | 52 and 75 |
+| Floods answered a second | 487; 538 | **317; 298** |
+| Answers of every row begun a second | 1.3; 3.0 | 4.1; 5.5 |
+| Most memory, MB | 939 | 954 |
+
+- **The first version, `1c13adec`, gave up after 500 ms at the head of the line.** Floods' refusals took 20 to 55 ms, but a few wide queries were still refused after 3.7 and 11 s. We took it that their memory was held by queries that waited for a core, and the line now waits for those too.
+- **Two fifths fewer floods were answered.** Wide queries that had been refused now got cores, and about nine of them in line closed the door on everybody. Since `288ca2bb` the line turns away only queries that cost over half as much as those in it. **That has a test, but was not measured.**
+- **Some refusals can still come late:** when a client's own answers fill its share, in a call from another shard, for a proof's text, an export or a stream's first answer, when nobody will give memory up, and after 10 s in line.

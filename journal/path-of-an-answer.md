@@ -8,6 +8,85 @@ The benchmark could not show small gains. It asked a replica that might or might
 
 ## Where it stands
 
+This is `1c13adec` on a 32-core AMD EPYC that ran nothing else, with 4 cores for each system and PostgreSQL 18's best index. Unless a row says otherwise, 256 clients ask the leader and storage is elsewhere.
+Figures are medians (ranges) of three rounds of 1 s, in turn, by [the same commands as before](#on-a-busy-host). No answer failed its check. **Every ratio is a miss.**
+The host was calmer, but not calm: its cores waited a ninth as long as they ran. The table was not measured again after the changes below.
+
+| Workload | Answers a second | PostgreSQL | Ratio | Target | Roofline | Roofline behind `net/http` | That over PostgreSQL |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Example | 25,300 (24,800-26,100) | 20,300 | **1.25** | 2.5 | 63,300 | 38,300 | 1.89 |
+| At a follower | 26,000 (23,300-28,100) | 20,100 | **1.29** | 2 | Not measured | | |
+| TLS on both | 22,300 (21,800-23,200) | 18,000 | **1.24** | 2 | 46,200 | 30,200 | 1.68 |
+| Varied | 25,400 (25,000-25,400) | 16,500 | **1.54** | 2 | 70,300 | 43,800 | 2.66 |
+| 189 gaps | 17,500 (17,000-19,800) | 19,300 | **0.91** | 1.5 | 41,000 | 32,300 | 1.68 |
+| Storage on the same cores | 17,300 (16,800-17,300) | 19,700 | **0.88** | 1.5 | 34,500 | 25,400 | 1.29 |
+| The same with 1,024 clients | 25,200 (24,400-25,300) | 18,900 | **1.33** | 2 | 69,600 | 42,400 | 2.24 |
+
+The example's share of the roofline was 92, 81 and **40%** with 8, 32 and 256 clients, for targets of 70, 65 and 65. Behind `net/http` the roofline itself has 60% with 256.
+So the busy host had flattered Levee: it cost PostgreSQL a quarter of its rate, and Levee a seventh.
+
+### Where each microsecond goes
+
+These are µs of the 4 cores for one answer, from the rates above.
+
+| | Example | Follower | TLS | Varied | Gaps | Same cores | With 1,024 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The roofline: sockets and bare probes | 63 | (63) | 87 | 57 | 98 | 116 | 57 |
+| `net/http` adds | 42 | (42) | 45 | 34 | 26 | 41 | 37 |
+| Levee adds | 53 | (49) | 47 | 67 | 105 | 75 | 65 |
+| **In all** | **158** | **154** | **179** | **158** | **229** | **232** | **159** |
+| The target allows | 79 | 99 | 111 | 122 | 138 | 135 | 106 |
+| That leaves for Levee | -26 | (-6) | -21 | 31 | 14 | -22 | 12 |
+
+- **The example, TLS, the same cores, and 65% of the roofline (97 µs)** are out of reach behind `net/http`, even with a free answer.
+- **A follower** is shown with the leader's floor. Its own is lower, since it sends no probes: they are a tenth of the leader's profile. That would leave it about 10 µs.
+- **Varied queries, gaps and 1,024 clients are not at a floor.** Levee's own work would have to shrink by 54, 87 and 82%.
+
+Levee's part is divided here in proportion to `perf` profiles under `wrk`. **It is an estimate.** The whole network shared 3 busy cores and gave 3,000 to 6,000 answers a second, which overstates probes and background work. The profile with gaps is of `25d72119`, with longer answers of 120 KB. TLS and the same cores have no profile of their own.
+
+| µs | Example | Follower | Varied | Gaps | Why it stays |
+|---|--:|--:|--:|--:|---|
+| Sealing probes, reading replies, each subregion's standing | 15 | 8 | 17 | 18 | Every answer rests on later probes. 200 nodes over 256 clients is 0.78 each, and 0.77 were measured |
+| Parts, watermark and totals | 10 | 11 | 15 | 28 | Each window ends at its own time, so counts and gaps differ |
+| JSON | 3 | 3 | 6 | 18 | Rows' text is shared already, but a gap's two times are not |
+| Readings, audits and alarms | 8 | 8 | 8 | 12 | The network reports meanwhile. PostgreSQL's table is still |
+| Allocating and collecting | 7 | 7 | 8 | 13 | It is spread over many small objects, some of them `net/http`'s |
+| The token, parameters and clock | 5 | 6 | 7 | 8 | Each is checked once |
+| The gate, and the watch over a slow reader | 5 | 6 | 6 | 8 | They keep the duty engineer's priority |
+
+With free parts and JSON, varied queries would reach 1.8 times PostgreSQL, and gaps 1.1.
+
+### The other targets
+
+`-workloads singles,follower-singles` times one request at a time through the Go client. These are medians in ms, from the same run. The overviews are of the whole levee, and the hour held about 20 minutes of readings.
+
+| | Leader | Follower | Target |
+|---|--:|--:|--:|
+| A proof of the example | **311** (248-371) | 289 (224-335) | 300 |
+| Alarms; status; the operator log | 2.3; 4.7; 2.4 | 2.3; 5.1; 2.2 | 10 |
+| An overview above 80 kPa; of an hour's every row | 10.0; 12.7 | 9.5; 11.5 | 20 |
+| A new stream's first answer | 3.2 | 3.5 | 20 |
+
+A proof runs on one core. In a profile with gaps, a quarter was reading and parsing batches, a fifth tags, a sixth the map of reports, a seventh finding the slots that batches tell of, and a tenth signing.
+
+`levee bench peak --rate 3000 --seed 52001 --warmup 30s --for 60s` on 8 cores, with all five changes below, gave a p99 of 25.7 ms away from the starved node, for a target of 50. Every guard held, and no promise broke in 270,408 answers.
+
+### The third round
+
+**No change is shown to raise the rate.** `BenchmarkAnswer/dead` ran five times each, in turn, while networks started on other cores. Without a change it took 36 µs (30-37).
+
+| Change | Its own gain | Kept |
+|---|---|---|
+| `a22a45c6`: a gap's times are written without a call | None: 37 µs (31-42) | No |
+| `a507502b`: with that, a cut is filled in place | None: 39 µs (33-50) | No |
+| `9ed2db62`: a list of excerpts borrows its room once it has a core | Within the noise: varied queries went from 19,800 (18,500-20,200) to 20,400 (19,400-22,800) | No |
+| `89d65457`: passages reuse their readings, which were 15 MB of garbage a second | Not measured by itself. With the three above, gaps went from 15,400 (15,100-16,300) to 15,100 (14,600-16,800), with 20 more gaps | Yes |
+| `1c2fd0b2`: a proof chains its unread reports in one slice | 424 ms (384-438) to 370 (361-434). The ranges overlap | Yes |
+
+The last three compare networks of `25d72119` and of the new code, three times in turn, on a host that was a fifth slower than the one above. We had guessed 2% for each of the first three.
+
+## On a busy host
+
 This is `1e29c25f` on a 32-core AMD EPYC that ran nothing else, with 4 cores for each system and PostgreSQL's best index. Unless a row says otherwise, 256 clients ask the leader and storage is elsewhere.
 Figures are medians (ranges) of three rounds of 1 s, in turn. No answer failed its check. **Every ratio is a miss.**
 
