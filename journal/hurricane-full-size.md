@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The hurricane](hurricane.md) had run on real processes with at most 30 subregions. These two runs had 200, on 24 or 25 cores of a machine whose load from other work was 100 to 200, with stores in memory.
+[The hurricane](hurricane.md) had run on real processes with at most 30 subregions. The first two runs here had 200, on 24 or 25 cores of a machine whose load from other work was 100 to 200, with stores in memory.
 The first had no priority over that work and the second had, so the difference between them is not the changes' alone.
 
 ## The first run collapsed
@@ -79,6 +79,47 @@ faults:
 - That the six would have come. The run's stores are gone, three were never named, and nobody knows where the sensor went.
 - Any bound. These runs had one short flood and one short outage, and sensors that keep walking. A flood that never leaves, a backlog of hours and real processes were not tried, and newest-first order may yet starve a reading there.
 - That the fix shortens the delay with one node dead. Four seeds are too few.
+
+## The third run, on ten cores
+
+`levee bench hurricane --for 20m --seed 65002`, at `25d72119`. Everything shared ten cores, which had no other work. It failed where the second had.
+
+| Minutes | Time to surface with a link, p99 of the worst minute | Query wait, p99 |
+|---|--:|--:|
+| 2 to 9 | 1.4 s | 1.0 s |
+| 10 to 12 | **25.0 s** | **never** |
+| 13 to 19 | 1.2 s | 0.9 s |
+
+Every reading of a surviving sensor came, the last 40 up to 7 minutes after the roll call began. All 160 floods were alarmed, and no answer was wrongly `complete`.
+But 6.4% of healthy parts were `unavailable`, five guards missed, and 37 of 207 asks were needless. Promises broke 38,063 times: one stream's label was 2.9 s old, one alarm named sound nodes, and the rest were the rule that others answer for a poor site.
+
+Ten seconds into the crowd the cores were 95% busy. The load had 4.9 of them and 7 GB, and the sound control process 1.3. So this run cannot tell the system's faults from the machine's.
+
+### The same in four minutes
+
+`levee bench short.yaml --warmup 5s --for 225s --seed 65003`, at the same commit, with the load on three cores and the network on seven others:
+
+```yaml
+extends: storm
+deployment:
+  backhaul: storm-cellular
+  sites: {between: {round_trip: 40ms}}
+values:
+  floods:
+    - {subregions: 40-199, at: 1s, rise: 10s, for: 7m, share: 0.33}
+faults:
+  - {what: cut, who: storage 67-126, from: backhaul, at: 35s, for: 10m}
+  - {what: degrade, who: site 0, round_trip: 600ms, loss: 0.01, mbits: 0.512, at: 45s, for: 135s}
+queries:
+  crowds:
+    - {at: 2m, for: 1m, times: 10}
+```
+
+Before the crowd, the sound process gave 300 answers a second on 1.2 cores, and its lock was held 30% of the time. From the crowd's first seconds to the end, 75 s after it had left, that process never gave `/metrics` within 3 s. 32% of healthy parts were `unavailable`.
+After the repair the replicas took turns at calling themselves limping, as in the third run. The simulated field was 2.4 s behind at p99, so seven cores were too few as well.
+
+One more rule broke, 59,261 times: a minute after the repair, `unavailable` parts still lacked acknowledged readings. The three that are named were taken in the two seconds after the site turned narrow, and earlier answers had returned them.
+That fits a mended replica that had yet to read them. The run ended before it caught up, so this was not shown.
 
 ## Wrong guesses
 
