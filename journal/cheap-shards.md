@@ -101,3 +101,33 @@ A shorter peer token would save about 2% of a shard's bytes. It needs a second w
   One core needs 30% fewer: a follower's idle asks in one message, and the beat, the word and the lag meter on one timer. Those were not built.
 - **A round** of 25 shards costs control 32 to 49 ms of CPU, as one client's queries show, and each varied answer about 3 ms more. For 32 clients to get 1,000 a second, control alone would need over 5 of the 6 cores.
 - Identical queries that are spread had a p99 of 420 to 600 ms in all three runs. That is the first load to reach most processes, so I suspect that they find the hub late and dial every shard. It is not traced.
+
+## What a border's bytes are
+
+The [million-sensor run](million-third.md) sent 1.7 MB/s more for each shard than one shard alone, and we blamed calls between shards.
+So 200 full subregions of `masking` ran as one shard and as two, with TLS, `--past 10m`, and `levee load --subregions 0-199 --set streams=64 --set everywhere=0`.
+Each ran once, on 3 cores of a busy machine. These are TCP payloads from `ss` over 20 s, without storage links.
+
+| KB/s that control processes send | One shard | Two |
+|---|--:|--:|
+| To clients | 1,573 | 1,660 |
+| To their twins | 355 | 368 |
+| To the other shard, on links | | 29 |
+| To the other shard, in calls | | 227 |
+
+A counter in the handler divided those calls, with headers estimated and streams left out.
+
+| Calls | A second | Headers, KB/s | Bodies, KB/s |
+|---|--:|--:|--:|
+| Parts of answers | 28.5 | 33 | 141 |
+| Lists of nodes | 4 | 4 | 19 |
+| Records and news | 12 | 12 | 4 |
+| Health, the twin's included | 14 | 14 | 0 |
+
+**This border costs 0.26 MB/s, which is about a seventh of that growth.** Headers are a quarter of its calls, so no shorter token or request can meet the target.
+The earlier border, with three times the calls for parts, would be a quarter of the growth.
+
+The rest is not traced. Two shards have no hub, and this load had no whole-levee query. Clients' second requests are another suspect: for 305 answers a second, control took 317 requests as one shard and 333 as two.
+Answers to clients are most of the bytes, and the large run's waits were far longer.
+
+One lead for CPU is from the code alone. `AppendRecent` refuses a query with any bordering subregion, so all of a shard's parts of a whole-levee query take the slower path, though only those at its ends must.
