@@ -346,7 +346,7 @@ The three `known-*` drills failed in both. Each of these failed in one, and no r
 |---|--:|---|---|
 | starved-site | 64811 | P3, P12 | [A bug](bugs/label-beyond-its-window.md), which 0.4.0's code has too. One label vouched for 102 ms that nothing had checked. The same model fixed it |
 | narrow-site | 64811 | P191 | The poor site's alarm opened after 26 s, where the rule allows 20. It still called itself ready after 16 s. The other site answered throughout. Not traced further, and open. 2a5c0cf4 changed when a leader is left, between the two passes |
-| sealing | 64811 | P35 | One replica still listed an old silent gap 0.9 s after its twin had dropped it, and dropped it 3 s after the twin. The `complete` was right, since the sensor was two subregions away. Probably the twin alone had a digest of it. Open |
+| sealing | 64811 | P35 | One replica still listed an old silent gap 0.9 s after its twin had dropped it, and dropped it 3 s after the twin. The `complete` was right, since the sensor was two subregions away. The twin had a batch of that sensor's late readings which this replica took only with the next batch, 2.9 s later. It had no receipt yet, and a primary's reply leaves out unconfirmed batches, so no query waited for it. Probably it was put off as one that touches a sealed interval (`Source.Add`), and the next reply took it off the claim. Not reproduced, and open |
 | leader-faults-satellite | 64811 | P63 | A revocation took 4.3 s. A reading from 2.9 s after its date, and 1.5 s before its confirmation, stayed a row. No later one did. Open |
 | short-of-cpu | 64811 | P62 | A revoked token's stream was read for 6.6 s more. Its labels were arriving up to 7 s late, and the last was asked before the revocation. The record cannot tell whether the server or the recorder, with its 800 threads, was behind |
 | sparse-cut | 64811 | P17, P31 | The known issue of a sparse subregion that reaches no sensor |

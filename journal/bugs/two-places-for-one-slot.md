@@ -12,7 +12,9 @@ Seeking from every place given was not taken. A page keeps only 32 versions, so 
 **Upgrade.** A store from 0.4.0 lacks the bit. Its first start sets it from the pages in which a run begins or ends, and from the segments whose entries say that they are disputed.
 Reading every segment would make that start grow with the network's age. Asking the page at query time would slow every old gap.
 
-**Limits.** The entries of 0.2.0 do not say so. What it sealed keeps its old answers until that replica is refilled from storage: `TestKnownIssueADisputeThatTheSecondReleaseSealedStaysUnmarked`.
-A slot that had expired before the upgrade cannot be marked either. That bears only on the oldest minutes that are kept, until they expire too.
+**What 0.2.0 sealed.** Its entries do not say so. But it accused each such sensor in an office log, and those records never expire. So the first start also reads the slots in which an accused sensor's runs begin and end.
 
-**Tests.** `TestASensorThatGivesTwoPlacesIsSoughtFromBoth`, `TestTheSilenceAfterTwoPlacesIsAGapAndProvable`, `TestAStartThatReadsADisputedEntryMarksItsSlots`.
+**What had expired** cannot be read. The first start takes every expired last place for disputed, unless the sensor cannot move and the place is in its home. That can add gaps to the oldest minutes that are kept.
+Both were tested on ledgers made to look old, and not on stores of the real releases.
+
+**Tests.** `TestASensorThatGivesTwoPlacesIsSoughtFromBoth`, `TestTheSilenceAfterTwoPlacesIsAGapAndProvable`, `TestAStartThatReadsADisputedEntryMarksItsSlots`, `TestTheFirstStartMarksADisputeThatTheSecondReleaseSealed`, `TestAPlaceThatExpiredBeforeTheUpgradeRulesOutNothing`.

@@ -73,6 +73,13 @@ func (t *PendingQuery) For(q query.Query) *PendingQuery {
 	return &PendingQuery{node: t.node, query: q, arrived: t.arrived, parts: t.parts}
 }
 
+// Together returns the ready query for one answer, whose totals then allow for what arrives between its parts. It must not be kept after that.
+func (t *PendingQuery) Together() *PendingQuery {
+	together := t.For(t.query)
+	together.query.Meanwhile = t.node.ledger.Changes()
+	return together
+}
+
 // Queued reports whether Begin left the node as it was, with nothing to send and the same Due.
 func (t *PendingQuery) Queued() bool { return t.queued }
 

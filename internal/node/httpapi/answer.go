@@ -199,7 +199,7 @@ func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int)
 
 // gatherParts is gather for a query that is ready, and has a core.
 func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Query, shared *excerpt.List, limit int) (*api.Answer, error) {
-	if s.costOf(&q) >= longCost {
+	if pending = pending.Together(); s.costOf(&q) >= longCost {
 		return s.gatherLong(c, pending, q, limit)
 	}
 	// Take the answer's memory only now. Otherwise every waiting query would hold some.

@@ -92,6 +92,7 @@ func (l *Ledger) Withhold(h *report.Header, proof signedlog.Head) (unwitnessed b
 		return len(known.Witnesses) == 0
 	}
 	(&writer{ledger: l}).deliver(h)
+	l.linkHeard()
 	p := l.edit(h.Subregion, h.Period)
 	_, end := p.notesAt(at)
 	p.Notes = slices.Insert(p.Notes, end, note{Key: at, Band: h.Claim(l.plan).Band, Value: h.Value, Proof: &proof})

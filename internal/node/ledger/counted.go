@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
 // An answer's totals count each slot once, but its lists need not show a slot that two parts have counted,
 // or one part twice. So a part names what it has counted of the slots that have several versions,
-// and of the sensors that another shard also accounts for.
+// of those that came while the answer was made, and of the sensors that another shard also accounts for.
 
 // naming is a part's state for that.
 type naming struct {
@@ -18,9 +19,12 @@ type naming struct {
 	bordering, crossing bool
 	// spared are the periods in which a bordering part has not named those.
 	spared []run
-	// conflicted and witnessed are of the present chunk: the slots with several versions, and those counted as missing.
+	// conflicted and witnessed are of the present chunk: the slots with several versions or just gained, and those counted as missing.
 	conflicted []roster.Slot
 	witnessed  []witnessedSlot
+	// gained is what the part has taken from the query's Meanwhile, and unseen the rest of that list.
+	gained []query.Heard
+	unseen *query.Changes
 	// named is the result.
 	named []api.Counted
 	// open has the rows of the last period that was named, which come in the same order in the next. closed is scratch space.
@@ -64,7 +68,7 @@ func (t *partBuilder) nameCounted(periods run) {
 			t.spared = append(t.spared, periods)
 		}
 	}
-	if t.crossing || len(t.conflicted) > 0 {
+	if t.addGained(periods); t.crossing || len(t.conflicted) > 0 {
 		slices.SortFunc(t.conflicted, compareSlots)
 		for _, w := range t.witnessed {
 			if t.mayCountTwice(w.Slot) {

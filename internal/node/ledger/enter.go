@@ -103,6 +103,7 @@ func (w *writer) finish() []report.Claim {
 		sub.recomputeHeard()
 	}
 	w.ledger.heardStale = w.ledger.heardStale[:0]
+	w.ledger.linkHeard()
 	w.ledger.listener.flush()
 	return w.conflicts
 }
@@ -199,6 +200,7 @@ func (w *writer) added(c report.Claim, f fix) {
 // markHeard adds the version's slot to the sensor's track. If the slot was heard before and
 // now has two versions, it records that in the track, and in each page that has one.
 func (w *writer) markHeard(c report.Claim, f fix) {
+	w.ledger.noteHeard(c.Sensor, c.Subregion, run{c.Period, c.Period})
 	if !w.ledger.hear(c.Sensor, f) {
 		return
 	}

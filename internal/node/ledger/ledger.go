@@ -78,8 +78,11 @@ type Ledger struct {
 	// heardStale lists the homes with heardStale set. It is empty between calls of Enter,
 	// unless an order or a load has changed a sensor's index.
 	heardStale []*subregionState
-	listener   listener
-	overrides  Overrides
+	// changes is the last link of a list, and unlinked what the present change has for it.
+	changes   atomic.Pointer[query.Changes]
+	unlinked  []query.Heard
+	listener  listener
+	overrides Overrides
 }
 
 // subregionState is what the ledger knows of one subregion: the readings taken there, and the
@@ -112,6 +115,8 @@ type subregionState struct {
 	orders  map[roster.SensorID]*orderBook
 	// lastWords has, for each member, a last reading that had to be fetched from the disk. Readers set it, and reindex clears it.
 	lastWords []lastWord
+	// reviewed is nil unless this start has upgraded the tracks. It then has the sensors that MarkDisputesOf has been through.
+	reviewed map[roster.SensorID]bool
 	// dirty is set if saved differs from the last checkpoint.
 	dirty bool
 	// unsavedChunks are those that may differ from the disk's.
@@ -147,6 +152,7 @@ type saved struct {
 func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Authority, owned roster.Span) (*Ledger, error) {
 	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(),
 		owned: owned, homes: plan.Widen(owned, plan.Reach), paged: plan.Widen(owned, 2*plan.Reach)}
+	l.changes.Store(new(query.Changes))
 	for i := range l.tagRings {
 		l.tagRings[i].Ring = authority.Ring()
 	}

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -54,7 +56,7 @@ func (l *Ledger) IndexOldHistory() (more bool) {
 
 // markPagedDisputes reads, once, each page in which a run of such a track begins or ends.
 func (l *Ledger) markPagedDisputes() {
-	read := map[fix]bool{}
+	read, upgraded := map[fix]bool{}, false
 	for home := range l.homes.All {
 		sub := l.subregion(home)
 		if sub.DisputesMarked {
@@ -74,7 +76,53 @@ func (l *Ledger) markPagedDisputes() {
 				sub.dirty = true
 			}
 		}
-		sub.DisputesMarked = true
+		l.doubtExpired(home)
+		sub.DisputesMarked, sub.reviewed, upgraded = true, map[roster.SensorID]bool{}, true
+	}
+	if upgraded && len(l.kept) > 0 {
+		var all []Sighting
+		for kind := range roster.Kind(roster.Kinds) {
+			all = append(all, l.KeptFor(kind, l.owned)...)
+		}
+		l.disk.Write(disk.Change{Key: keptKey, Value: codec.Encode(all)})
+	}
+}
+
+// doubtExpired takes the fixes whose pages have expired for disputed, since nothing says any more whether they were.
+// A sensor that cannot move is sought in the right place if the fix is in its home.
+func (l *Ledger) doubtExpired(home int) {
+	doubtful := func(f fix) bool { return l.plan.TopSpeed > 0 || int(f.Subregion) != home }
+	for member, id := range l.plan.Members(home) {
+		for _, r := range l.subregion(home).Tracks[member] {
+			if r.Last.Period < l.floor && doubtful(r.Last) {
+				l.markDisputed(int(r.Last.Subregion), roster.Slot{Sensor: id, Period: r.Last.Period})
+			}
+		}
+		for i, f := range l.kept[id] {
+			l.kept[id][i].Disputed = f.Disputed || doubtful(f)
+		}
+	}
+}
+
+// MarkDisputesOf is for a sensor that stands or stood accused, since the entries of 0.2.0 do not say which segments have conflicts.
+// At the first start after an upgrade, it reads each slot in which a run of the sensor's track begins or ends.
+func (l *Ledger) MarkDisputesOf(id roster.SensorID) {
+	if !l.plan.Exists(id) {
+		return
+	}
+	home, member := l.plan.Home(id)
+	if !l.homes.Contains(home) || l.subregion(home).reviewed == nil || l.subregion(home).reviewed[id] {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.subregion(home).reviewed[id] = true
+	for _, r := range l.subregion(home).Tracks[member] {
+		for _, end := range [...]fix{r.First, r.Last} {
+			if s := int(end.Subregion); end.Period >= l.floor && !end.Disputed && l.paged.Contains(s) && slices.Contains(l.read(s, end.Period).Conflicts, id) {
+				l.markDisputed(s, roster.Slot{Sensor: id, Period: end.Period})
+			}
+		}
 	}
 }
 

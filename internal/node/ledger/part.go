@@ -106,7 +106,7 @@ func (t *partBuilder) putBack() {
 func (t *partBuilder) begin(s int) {
 	t.part, t.findings = api.Part{Subregion: s}, findings{firstGap: len(t.answer.Gaps), firstPending: len(t.answer.Pending)}
 	t.carried, t.excused, t.named, t.open, t.viewed = t.carried[:0], t.excused[:0], t.named[:0], t.open[:0], nil
-	t.bordering = slices.Contains(t.Bordering, s)
+	t.bordering, t.gained, t.unseen = slices.Contains(t.Bordering, s), t.gained[:0], t.Meanwhile
 }
 
 // finish adds the part to the answer. It takes the lock only if the part is bordering, or was not whole.

@@ -120,7 +120,43 @@ func TestASensorThatGivesTwoPlacesIsSoughtFromBoth(t *testing.T) {
 				require("sealed and upgraded", l)
 				l.Checkpoint(now)
 				require("sealed, upgraded and restarted", open(store))
+				saveAsReleased(l, now)
+				l = open(store)
+				silentParts(l)
+				l.MarkDisputesOf(0)
+				require("sealed by 0.2.0, and upgraded", l)
+				l.Checkpoint(now)
+				require("sealed by 0.2.0, upgraded and restarted", open(store))
 			}
 		})
+	}
+}
+
+func TestAPlaceThatExpiredBeforeTheUpgradeRulesOutNothing(t *testing.T) {
+	for _, thenADigest := range []bool{false, true} {
+		l := threeSubregions(t)
+		now, reading := l.plan.PeriodStart(20), report.Header{Slot: roster.Slot{Period: 7}, HasReading: true}
+		l.Enter([]Verified{{Report: &report.Report{Header: reading}}})
+		if thenADigest {
+			l.Enter([]Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: 1}}}, Witnessed: []report.Claim{{Slot: roster.Slot{Period: 8}}}}})
+		}
+		l.Expire(l.plan.PeriodStart(9))
+		soughtNextDoorAfterAStart := func() bool {
+			l.Checkpoint(now)
+			var err error
+			if l, err = Open(now, l.plan, l.disk, keys.Authority{}, l.owned); err != nil {
+				t.Fatal(err)
+			}
+			return slices.ContainsFunc(silentParts(l).Gaps, func(g api.Gap) bool { return g.Sensor == 0 && g.Subregion == 1 })
+		}
+		if soughtNextDoorAfterAStart() {
+			t.Errorf("digest %v: a start that is no upgrade doubts the place", thenADigest)
+		}
+		saveAsReleased(l, now)
+		for start := range 2 {
+			if !soughtNextDoorAfterAStart() {
+				t.Errorf("digest %v: start %d after the upgrade trusts the place", thenADigest, start+1)
+			}
+		}
 	}
 }

@@ -36,6 +36,8 @@ type Query struct {
 	Bordering []int `json:",omitempty"`
 	// Sparing, if set, lets them leave sealed history unread for that.
 	Sparing *Sparing `json:",omitempty"`
+	// Meanwhile, if set, leads to all that this process's ledger has gained since before it read the first part.
+	Meanwhile *Changes `json:"-" cbor:"-"`
 	// Unchecked is the time by the clock of the process that set the window, if that process could reach no
 	// storage node to check its clock against. Otherwise it is zero.
 	Unchecked roster.Time `json:",omitempty"`

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -82,7 +83,7 @@ func TestAfterAStartNoCopyCountsAndNothingIsDeletedUntilTheHoldersHaveShownWhatW
 	}
 }
 
-// marksAtAStart reports whether reading an adopted segment's entry marks its disputed slot.
+// marksAtAStart reports whether reading an adopted segment's entry, or else its sensor's accusation, marks its disputed slot.
 // The segment has only one of the two versions, so adopting it leaves the track as 0.4.0 did.
 func marksAtAStart(t *testing.T, entrySaysDisputed bool) bool {
 	r := newRig(t)
@@ -99,6 +100,9 @@ func marksAtAStart(t *testing.T, entrySaysDisputed bool) bool {
 		t.Fatalf("%v is marked already", got)
 	}
 	r.readRecord(office.Record{Segment: &catalog.Entry{ID: id, Size: len(signed), Made: r.Now(), Disputed: entrySaysDisputed}})
+	if !entrySaysDisputed { // 0.2.0 left only this
+		r.readRecord(office.Record{Event: &alarm.Event{Step: alarm.Raise, Proven: []message.Name{message.SensorName(slot.Sensor)}}})
+	}
 	return slices.Equal(marked(), seg.Conflicts)
 }
 
@@ -108,10 +112,8 @@ func TestAStartThatReadsADisputedEntryMarksItsSlots(t *testing.T) {
 	}
 }
 
-func TestKnownIssueADisputeThatTheSecondReleaseSealedStaysUnmarked(t *testing.T) {
-	found := ""
+func TestTheFirstStartMarksADisputeThatTheSecondReleaseSealed(t *testing.T) {
 	if !marksAtAStart(t, false) {
-		found = "the entries of 0.2.0 do not say which segments are disputed, so the slot is not marked"
+		t.Error("the slot is not marked")
 	}
-	known.Issue(t, found)
 }

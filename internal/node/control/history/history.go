@@ -124,6 +124,11 @@ func (hist *History) Catalog() *catalog.Catalog { return hist.catalog }
 func (hist *History) Apply(sub *view.Subregion, in signedlog.Head, r office.Record) {
 	if r.Event != nil {
 		hist.judgingDuty.noteEvent(sub, r.Event, in)
+		for _, cheat := range r.Event.Proven {
+			if role, id := cheat.Split(); role == message.Sensor {
+				hist.ledger.MarkDisputesOf(roster.SensorID(id))
+			}
+		}
 	}
 	if r.Segment != nil {
 		hist.readEntry(*r.Segment)
