@@ -351,6 +351,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A second flood in a backlog waited for the backlog's end](bugs/second-late-flood-waits.md) | Fixed |
 | [A backlog from next door was never sent to its living holder](bugs/backlog-from-next-door.md) | Fixed |
 | [A cut-off process answered by a time that it had made up](bugs/answer-by-a-made-up-time.md) | Fixed |
+| [Stray readings hid a flood's return](bugs/strays-hide-a-return.md) | Fixed |
+| [A backlog from next door was never sent to its living holder](bugs/backlog-from-next-door.md) | Fixed behind a dead node; open under a lone primary |
 | [A starved machine said that living sensors had stopped](bugs/silence-on-a-starved-machine.md) | Fixed |
 | [A hub vouched for its own old records](bugs/x-hub-vouched-for-itself.md) | Fixed |
 | [The copies of an upgrade forget an enrolment](bugs/copies-forget-an-enrolment.md) | Fixed |

@@ -45,6 +45,8 @@ type Case struct {
 	Heard func(side int, from, to roster.Time) []Reading
 	// Beyond returns those across the borders that count towards this danger's growth. It may be nil.
 	Beyond func(from, to roster.Time) []Reading
+	// Rules are those in force in the subregion. A calm is one of them all.
+	Rules []*Rule
 	// Asks are those that have been made, in any order. Only those of Around matter.
 	Asks []Ask
 	// Stood has the times at which the danger has had an alarm, whether or not the rule was met.
@@ -137,6 +139,7 @@ type trial struct {
 	// lenient is set while a reminder is told from news.
 	lenient bool
 	runs    *strips
+	calms   []Span
 	metAt   map[roster.Time]bool
 	// continued has each ask's strips that are still in its spell, at the step that ends at continuedAt.
 	continued   []uint64
@@ -230,7 +233,7 @@ func (t *trial) rest(end roster.Time) []Reading {
 	var near []*Ask
 	for a, strips := range t.inForce(end) {
 		// An ask about the last of a flood has not shown the rest of it. That is then reminded of.
-		if a.Unmet || !asGrave(a.Rule, t.Threshold) || !t.lenient && a.At.Sub(end) > t.memory {
+		if a.Unmet || !asGrave(a.Rule, t.Threshold) || !t.lenient && a.At.Sub(end) > t.memory || t.over(a, end) {
 			continue
 		}
 		if placed |= strips; strips&^unplaced != 0 && t.showedRule(a) {
@@ -291,7 +294,7 @@ func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
 		} else {
 			earlier = earlier || a.At < end
 		}
-		if !a.Unmet && strips != 0 {
+		if !a.Unmet && strips != 0 && !longer.over(a, end) {
 			if goesOn = true; asGrave(a.Rule, t.Threshold) {
 				covered |= strips
 			}

@@ -240,20 +240,27 @@ func TestPartOfAFloodAsksAgainUnlessItWasOnlyBrieflyDeserted(t *testing.T) {
 }
 
 // The boil's sensors wander across the border for a while, and leave one high reading in each window.
+// That is a calm of the subregion, unless seepage elsewhere in it keeps the rule half met.
 func TestABoilOnABorderStaysOneSpellByTheReadingsAcrossIt(t *testing.T) {
-	for kPa, want := range map[float64]int{95: 1, 50: 2} {
+	for _, tc := range []struct {
+		across, elsewhere float64
+		asks              int
+	}{{95, 95, 1}, {50, 95, 2}, {95, 50, 2}, {50, 50, 2}} {
 		var own, west []danger.Reading
 		for s := 5; s <= 900; s += 5 {
 			if s < 200 || s > 700 || s%120 == 0 {
 				own = append(own, danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 30), Value: exactly(95), X: 2, Placed: true})
 			}
-			west = append(west, danger.Reading{Taken: second(s), Sensor: 40, Value: exactly(kPa), X: 254, Placed: true})
+			if s%30 == 0 {
+				own = append(own, danger.Reading{Taken: second(s), Sensor: 31, Value: exactly(tc.elsewhere), X: 200, Placed: true})
+			}
+			west = append(west, danger.Reading{Taken: second(s), Sensor: 40, Value: exactly(tc.across), X: 254, Placed: true})
 		}
 		plan := planOf(t, 60)
 		c, sides := caseOf(plan, nil), []danger.Case{caseOf(plan, west), caseOf(plan, own), caseOf(plan, nil)}
 		c.Remind, c.Heard = time.Hour, func(side int, from, to roster.Time) []danger.Reading { return sides[side+1].Heard(0, from, to) }
-		if asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 9}).Uncovered(c, 0, second(900)); len(asks) != want {
-			t.Errorf("with %v kPa across the border: %+v", kPa, asks)
+		if asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 9}).Uncovered(c, 0, second(900)); len(asks) != tc.asks {
+			t.Errorf("%+v: %+v", tc, asks)
 		}
 	}
 }

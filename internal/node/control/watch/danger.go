@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// calmFor is how long a rule must have ceased before its alarm ends.
-	calmFor = 30 * time.Second
 	// A new peak is recorded after peakEvery. Otherwise an alarm's words are
 	// renewed when a third of its age has passed, but no sooner than renewSoonest.
 	peakEvery    = 5 * time.Second
@@ -298,15 +296,14 @@ func (o *dangerMonitor) watched(l evaluation, r *danger.Rule, where api.KMRange)
 		slices.ContainsFunc(heard, func(h danger.Reading) bool { return h.Placed && near.Contains(o.plan.KM(l.subregion, h.X)) })
 }
 
-// end ends a rule once it has been asked to for calmFor, and for a period, so that even a short window has
-// passed over a slot of each sensor.
+// end ends a rule once it has been asked to for danger.CalmFor.
 func (o *dangerMonitor) end(l evaluation, last *alarm.Event) {
 	key := standingRule{l.subregion, last.Cause}
 	began, found := o.calmSince[key]
 	switch {
 	case !found || began.raised != last.At:
 		o.calmSince[key] = calm{since: l.now, raised: last.At}
-	case l.now.Sub(began.since) >= max(calmFor, o.plan.Period):
+	case l.now.Sub(began.since) >= danger.CalmFor(o.plan):
 		delete(o.calmSince, key)
 		o.record(l.subregion, &alarm.Event{At: l.date, Step: alarm.End, During: l.window(), Finding: alarm.Finding{Kind: api.Danger, Cause: last.Cause}})
 	}
