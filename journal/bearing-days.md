@@ -95,7 +95,7 @@ I logged that check for six late readings, of four seeds. It had dropped all twe
 | | The wider check | 3,374 | 11 | 0 | 5.9 s | 13.2 s |
 
 The wider check allows a stop `1 + int(2*Range/Length + 0.5)` subregions away, in place of `1 + int(Range/Length)`. In the 33 hours the check then dropped no fresh digest, against 100.
-It is the better option, since it removes the cause, where a third train adds traffic everywhere. **Neither is in the product yet, so the cell is still a miss.**
+It is the better option, since it removes the cause, where a third train adds traffic everywhere. It is in `25d72119`, where the whole week gives **13.2 s**, with no reading missing.
 
 ### Only inferred
 
@@ -107,6 +107,6 @@ It is the better option, since it removes the cause, where a third train adds tr
 ### The limit
 
 Between floods this cell is a maximum over about 8,700 readings. One reading that loses both trains, for any cause, waits for the repeat and makes it 60 to 66 s.
-With the wider check, 0.3 to 0.6% still take over 8 s, presumably for a first train lost in other ways. So a whole week may still miss. It has not been run with the wider check, and neither have the campaign or the attacks.
+With the wider check, 0.3 to 0.6% still take over 8 s, presumably for a first train lost in other ways. So a whole week may still miss. Seed 1 did not.
 
 I first suspected the flooded hours, and had not seen that the calm ones have alarming readings too.

@@ -125,3 +125,8 @@ That fits a mended replica that had yet to read them. The run ended before it ca
 
 - I expected the crowd to need 15 to 25 cores of control. Nobody knows yet, since the load gave out first.
 - I put the stragglers down to packs that are ten minutes apart. A sensor that some node answers sends them about 80 s apart at most.
+
+## On 28 cores
+
+Seed 65012, at `6f922075`, failed in the crowd too, with the load on ten cores of its own. So a want of cores is not the whole cause.
+Promises broke 18,548 times, 4.1% of healthy parts were `unavailable`, and time to surface reached 17.1 s. No reading was missing, and all 160 floods alarmed.

@@ -72,3 +72,19 @@ Larger machines did not help, since their hosts were busier. A next run should l
 ## Once more, with a third of the queries
 
 **With room on the machines, do the waits stay level, and does the other site answer while one is poor?** One machine cannot say: ten shards fill it. The machines are as at `d121004e`, and each shard gets 100 queries a second.
+
+The machines still had no room: their hosts withheld 11% of the time at the median, and up to 52%. So the question stays open.
+
+| At `a2b3991e` | 40,000 sensors | 1,000,000 |
+|---|--:|--:|
+| Cores; MB a second, for a shard | 2.27; 2.25 | 2.78; 4.07 |
+| Query wait over the run: median; p99 | 27; 107 ms | 142 ms; 3.5 s |
+| Time to surface, p99: by any query or stream; by stream | 0.88; 0.88 s | 2.1; 13.2 s |
+| Healthy parts `unavailable` | 0 | 2.1% |
+| Wrong `complete`s, false rows, false accusations | 0 | 0 |
+
+Three guards missed, and four rules broke. None is traced.
+
+- Beside the slow site, 36,690 healthy parts were `unavailable`, and alarms blamed sound nodes 64 times. Many examples name the nodes of one storage machine.
+- 144 times, a process no longer listed a `node-down` alarm in a subregion where it had just shown one. The examples are all from 14 to 15 s after that site's repair.
+- Twice, a gap was newer than `lag`.
