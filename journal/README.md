@@ -341,7 +341,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [The webhook stuck at a dead address](bugs/webhook-stuck-at-a-dead-address.md) | Fixed |
 | [A cheat's subregion was "catching up" for good, and did not say why](bugs/withheld-log-called-catching-up.md) | Fixed |
 | [A healed replica was `unavailable` for 18 s, waiting for segments](bugs/segments-awaited-from-a-broken-link.md) | Fixed |
-| [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Fixed, but for some old slots |
+| [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Fixed |
 | [The round of checks ran over while a backlog was sealed](bugs/round-of-checks-runs-over.md) | Fixed |
 | [Another shard vouched for a window from a clock that had crept ahead](bugs/window-from-a-clock-that-crept-ahead.md) | Fixed |
 | [A stream's label vouched for slots beyond its window](bugs/label-beyond-its-window.md) | Fixed |
@@ -352,7 +352,6 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A backlog from next door was never sent to its living holder](bugs/backlog-from-next-door.md) | Fixed |
 | [A cut-off process answered by a time that it had made up](bugs/answer-by-a-made-up-time.md) | Fixed |
 | [Stray readings hid a flood's return](bugs/strays-hide-a-return.md) | Fixed |
-| [A backlog from next door was never sent to its living holder](bugs/backlog-from-next-door.md) | Fixed behind a dead node; open under a lone primary |
 | [A starved machine said that living sensors had stopped](bugs/silence-on-a-starved-machine.md) | Fixed |
 | [A hub vouched for its own old records](bugs/x-hub-vouched-for-itself.md) | Fixed |
 | [The copies of an upgrade forget an enrolment](bugs/copies-forget-an-enrolment.md) | Fixed |
