@@ -68,7 +68,7 @@ var plants = []plant{
 	}},
 	{"silence/never-audible", "die together", []edit{{"node/control/watch/audible.go", "e.looked == 0,", "true,"}}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
-	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/part.go", "return !t.Filter.Wants(s.sensor) }", "return !t.Filter.IsZero() }"}}},
+	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/silent_gaps.go", "filtered && !t.Filter.Wants(roster.SensorID(r.Sensor))", "filtered"}}},
 
 	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
 	{"stream/only-news-brings-rows", "promise 1", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
