@@ -493,3 +493,25 @@ A model that wrote none of these changes read them. Another has read its tighten
 | A start's entries count once the holders have shown them; a series' steps are never `null`; a deadline's test moved; the simulator's guard | As strict, or stricter |
 | From `8898a22b`: tests of audits, proofs, sealing and expiry moved to their own packages | As strict, and one gained a case. The cheat's test now asks for its own second audit, which another test shows that a late batch does |
 | From `8898a22b`: three checks of excerpts went | Two went with their code. Damaged summaries had to stop the process, and now must change no answer |
+
+## From `25d72119` to `6f922075`
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| P63 counts from the revocation's reply if a replica was unreached | Looser there, and stands: the manual keeps what such a replica showed. Stricter after the reply |
+| P62 dates a stream's last event by its arrival in the kernel | As strict about the server |
+| An enrolment may be stuck in the process that took it | Looser, and stands. It was never confirmed, its taker was shut out or poor, and the taker is still bound |
+| A process that was cut off may restate an isolation alarm | Looser, and stands. The alarm must name that process |
+| A simulated query is asked anew when its process dies | Right: its window dies with that process |
+| The known issue of a lone primary became a test | Stricter |
+
+The reader made these changes. Another model has read the first two.
+
+| Change | Why |
+|---|---|
+| `TestConsole` counts streams with its polling tabs in step | The server counts a tab that has hung up until a write fails. The count was 2 in 9 of 300 looks, and in 210 with the tabs in step. It must still be exactly 2 |
+| P81 lets a `refusing-backup` node's own subregion be `suspect` | That accusation is true. It must be of refusing alarming readings, name that node alone, and claim no proof |
+| Three of `tools/audit`'s 31 rules are back | The recorder lacked them: pending entries are after the watermark (P5), what was acknowledged since it is a row (P4), and an added subregion vouches for no earlier time (P15). The rest were matched by their wording. Nothing checks an added part's `started` |
+| Three planted bugs were mended | Of 44, 41 were run and 38 caught. `judged-by-a-time-that-ran-ahead` fails a test of `run/sim`, and is now held to that. `a-late-leader-is-followed` loses a third guard, and `filter-drops-silence` edits the filter that gaps now use. Those two have not been run since |
