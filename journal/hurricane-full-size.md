@@ -130,3 +130,28 @@ That fits a mended replica that had yet to read them. The run ended before it ca
 
 Seed 65012, at `6f922075`, failed in the crowd too, with the load on ten cores of its own. So a want of cores is not the whole cause.
 Promises broke 18,548 times, 4.1% of healthy parts were `unavailable`, and time to surface reached 17.1 s. No reading was missing, and all 160 floods alarmed.
+
+### Where its time went
+
+These are of the sound control process, by `/metrics` every 6 to 8 s. For 50 s of the crowd that gave no reply within 3 s, so the second column has three samples.
+
+| | Before the crowd | In it |
+|---|--:|--:|
+| Answers a second | 300 | 1,100 to 1,450, of 3,000 due |
+| Cores | 2.1 | 6 to 8 |
+| Share of the time that the lock was held; for batches | 35%; 7% | 58 to 76%; 25 to 31% |
+| Allocated, MB a second | 330 | 870 to 1,280 |
+| The load's cores, of ten | 2.0 | 9.6 |
+
+The network's 18 cores were a quarter to a third idle, and the shedder was off in all three samples. Yet logs went unread from 27 s into the crowd.
+The shedder goes by the process's lag, so it may not see a process that has cores to spare and a slow lock. That is a guess. Shedding by unread logs has not been tried.
+
+By `perf`, 30% of the process was the garbage collector and 21% carried digests. `eachCarriedNear` walks a subregion's digests again for each part near it.
+The load filled its own cores, and sent 9.8 s late at p99. So some of the 79,659 failed queries, and some of the time to surface, are its own.
+
+When the narrow site mended, its process gave nodes up 421 times in a minute, and the sound one's lock was held throughout one sample.
+
+### The tower's repair
+
+The whole run was moved to ten cores a minute before this. Recovery then took 68 s at the median and 117 s at worst, and time to surface was 14 s for two minutes. Each replica gave nodes up about 300 times.
+In the third run, also on ten cores, recovery took 13 and 25 s. Whether the move, other work on the machine or a change of code made the difference is not known.
