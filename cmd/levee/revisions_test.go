@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,7 +20,13 @@ func (r running) refuseRevisions(pattern string) (mend func()) {
 			}
 		}
 	}
-	each(func(path string) error { return os.Mkdir(path, 0o700) })
+	each(func(path string) (err error) {
+		eventually(r.T, "the end of a save to "+path, func() bool {
+			err = os.Mkdir(path, 0o700)
+			return !errors.Is(err, fs.ErrExist)
+		})
+		return err
+	})
 	return func() { each(os.Remove) }
 }
 
