@@ -117,8 +117,8 @@ type List struct {
 
 	cuts     []Cut
 	silences []cutSilences
-	// keptRuns counts all the runs of those.
-	keptRuns int
+	// keptBytes is the memory of their sources.
+	keptBytes int
 }
 
 // Add appends a selection.
@@ -170,7 +170,7 @@ func (l *List) Bytes() int64 {
 	if l == nil {
 		return 0
 	}
-	return int64(l.kept)*(RowBytes+TextBytes) + int64(l.keptRuns)*silenceBytes + int64(len(l.cuts))*cutBytes
+	return int64(l.kept)*(RowBytes+TextBytes) + int64(l.keptBytes) + int64(len(l.cuts))*cutBytes
 }
 
 // MoveTo appends the rows to an answer's own, and takes them off the list.
@@ -188,7 +188,7 @@ func (l *List) MoveTo(a *api.Answer) {
 func (l *List) Reset() {
 	l.dropRows()
 	clear(l.silences)
-	l.cuts, l.silences, l.keptRuns = l.cuts[:0], l.silences[:0], 0
+	l.cuts, l.silences, l.keptBytes = l.cuts[:0], l.silences[:0], 0
 }
 
 func (l *List) dropRows() {

@@ -15,6 +15,9 @@ const ReasonSilent = "silent: neither the reading nor a digest of it has arrived
 // About what a Silence keeps in memory with its text, and a Cut.
 const silenceBytes, cutBytes = 128, 32
 
+// GapTextBytes is rather more than the whole text of a usual Cut.
+const GapTextBytes = 240
+
 // Silences is those of one subregion, in order of phase, sensor and time. Once it is in a List, its exported fields never change.
 type Silences struct {
 	Subregion int
@@ -88,16 +91,48 @@ func (s *Silences) Text(before, after func([]byte, *api.Gap) []byte) *Text {
 	return &s.text
 }
 
+// Cutting is the whole text of some cuts that many answers list.
+type Cutting struct {
+	written sync.Once
+	text    Text
+}
+
+// Text returns that of cuts[first:end]. It is written once, so all callers must give the same cuts and function.
+func (c *Cutting) Text(cuts []Cut, first, end int, write func([]byte, []Cut) []byte) []byte {
+	c.written.Do(func() {
+		t := Text{make([]byte, 0, GapTextBytes*len(cuts)), make([]int32, 1, len(cuts)+1)}
+		for i := range cuts {
+			t.all = write(t.all, cuts[i:i+1])
+			t.ends = append(t.ends, int32(len(t.all)))
+		}
+		c.text = t
+	})
+	if first == 0 && end == len(cuts) {
+		return c.text.all
+	}
+	return c.text.all[c.text.ends[first]:c.text.ends[end]]
+}
+
+// Source is where some cuts are from. Cutting is nil unless other answers list the same ones.
+type Source struct {
+	*Silences
+	Cutting *Cutting
+}
+
 // cutSilences has a List's cuts up to end, from where the one before it ends.
 type cutSilences struct {
-	*Silences
+	Source
 	end int
 }
 
-// AddSilences appends some gaps.
-func (l *List) AddSilences(s *Silences, cuts []Cut) {
+// AddSilences appends some gaps, and returns its copy of them. The caller may set their After.
+func (l *List) AddSilences(s Source, cuts []Cut) []Cut {
 	l.cuts = append(l.cuts, cuts...)
-	l.silences, l.keptRuns = append(l.silences, cutSilences{s, len(l.cuts)}), l.keptRuns+len(s.Runs)
+	l.silences, l.keptBytes = append(l.silences, cutSilences{s, len(l.cuts)}), l.keptBytes+silenceBytes*len(s.Runs)
+	if s.Cutting != nil {
+		l.keptBytes += (cutBytes + GapTextBytes) * len(cuts)
+	}
+	return l.cuts[len(l.cuts)-len(cuts):]
 }
 
 // Cuts returns all the list's gaps, in order.
@@ -109,11 +144,11 @@ func (l *List) Cuts() []Cut {
 }
 
 // Silences yields the same, as they were added.
-func (l *List) Silences() iter.Seq2[*Silences, []Cut] {
-	return func(yield func(*Silences, []Cut) bool) {
+func (l *List) Silences() iter.Seq2[Source, []Cut] {
+	return func(yield func(Source, []Cut) bool) {
 		for i, first := 0, 0; l != nil && i < len(l.silences); i++ {
 			s := l.silences[i]
-			if !yield(s.Silences, l.cuts[first:s.end]) {
+			if !yield(s.Source, l.cuts[first:s.end]) {
 				return
 			}
 			first = s.end

@@ -45,8 +45,8 @@ var SharingFormats = map[string]SharingFormat{
 
 // Size estimates the length of an answer's text.
 func (f SharingFormat) Size(a *api.Answer, shared *excerpt.List) int {
-	const headBytes, partBytes, gapBytes, silenceBytes = 4 << 10, 256, 384, 240
-	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + silenceBytes*len(shared.Cuts()) + f.rowBytes*(len(a.Readings)+shared.Most())
+	const headBytes, partBytes, gapBytes = 4 << 10, 256, 384
+	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + excerpt.GapTextBytes*len(shared.Cuts()) + f.rowBytes*(len(a.Readings)+shared.Most())
 }
 
 // FlushTo returns the Flush that writes each piece.

@@ -7,6 +7,7 @@ import (
 	gojson "github.com/goccy/go-json"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/excerpt"
 )
 
 // head is an answer without its lists, which these fields hide.
@@ -70,17 +71,21 @@ func (p *pieces) entries(e *api.Entries) {
 // gaps adds an answer's own, and the shared ones among them.
 func (p *pieces) gaps(own []api.Gap) {
 	next := 0
-	for silences, cuts := range p.shared.Silences() {
-		buf, text := p.buf, silences.Text(appendGapHead, appendSilenceTail)
-		for i := range cuts {
-			c := &cuts[i]
-			for ; next < int(c.After); next++ {
-				buf = append(p.appendGap(buf, &own[next]), ',')
+	for source, cuts := range p.shared.Silences() {
+		write := func(buf []byte, some []excerpt.Cut) []byte { return p.appendCuts(buf, source.Silences, some) }
+		for first, end := 0, 0; first < len(cuts); first = end {
+			for ; next < int(cuts[first].After); next++ {
+				p.buf = append(p.appendGap(p.buf, &own[next]), ',')
 			}
-			before, after := text.Around(c.Run)
-			buf = append(append(p.appendSpan(append(buf, before...), c.From, c.To), whySilent...), after...)
+			for end < len(cuts) && int(cuts[end].After) <= next {
+				end++
+			}
+			if source.Cutting == nil {
+				p.buf = write(p.buf, cuts[first:end])
+			} else {
+				p.buf = append(p.buf, source.Cutting.Text(cuts, first, end, write)...)
+			}
 		}
-		p.buf = buf
 	}
 	for ; next < len(own) && p.pass(); next++ {
 		p.buf = append(p.appendGap(p.buf, &own[next]), ',')

@@ -90,6 +90,17 @@ func (o *objects) appendGap(buf []byte, g *api.Gap) []byte {
 	return o.appendGapTail(append(o.appendSpan(appendGapHead(buf, g), g.From, g.To), o.why...), g)
 }
 
+// appendCuts writes each as a gap and a comma.
+func (o *objects) appendCuts(buf []byte, of *excerpt.Silences, cuts []excerpt.Cut) []byte {
+	text := of.Text(appendGapHead, appendSilenceTail)
+	for i := range cuts {
+		c := &cuts[i]
+		before, after := text.Around(c.Run)
+		buf = append(append(o.appendSpan(append(buf, before...), c.From, c.To), whySilent...), after...)
+	}
+	return buf
+}
+
 func appendGapHead(buf []byte, g *api.Gap) []byte {
 	return append(appendPlace(buf, g.Sensor, g.Subregion), `,"from":"`...)
 }

@@ -15,7 +15,7 @@ import (
 // silentGaps is a part's state for that.
 type silentGaps struct {
 	// viewed is set if all the part's silences are those of one view, in viewedFrom < time <= viewedTo. Otherwise silent has them.
-	viewed               *excerpt.Silences
+	viewed               *view
 	viewedFrom, viewedTo roster.Time
 	silent               []silence
 	cutRoom
@@ -72,18 +72,21 @@ func compareSilences(a, b excerpt.Silence) int {
 // listSilences makes one gap of each run, among the part's other gaps, which are in order of time from firstGap on.
 func (t *partBuilder) listSilences(firstGap int) {
 	switch {
-	case t.viewed != nil && len(t.viewed.Runs) > 0:
-		cuts := t.list(t.viewed.Runs, t.ledger.slotWindow(t.viewedFrom, t.viewedTo), firstGap)
+	case t.viewed != nil && len(t.viewed.listed.Runs) > 0:
+		source, cuts := t.cutView(t.ledger.slotWindow(t.viewedFrom, t.viewedTo))
 		if t.shared != nil && t.shared.WantsText {
-			t.shared.AddSilences(t.viewed, cuts)
+			t.place(t.shared.AddSilences(source, cuts), firstGap)
 		} else {
-			t.viewed.MergeInto(t.answer, cuts)
+			t.cuts = append(t.cuts[:0], cuts...) // since others may have the same
+			source.MergeInto(t.answer, t.place(t.cuts, firstGap))
 		}
 	case len(t.silent) > 0:
 		t.runs = t.tabulate(t.runs[:0], t.silent)
 		t.placeAll(t.runs)
 		all := excerpt.Silences{Subregion: t.part.Subregion, Runs: t.runs}
-		all.MergeInto(t.answer, t.list(t.runs, t.ledger.slotWindow(t.From, t.To), firstGap))
+		var cuts []excerpt.Cut
+		cuts, t.part.Silent = t.cut(t.runs, t.ledger.slotWindow(t.From, t.To))
+		all.MergeInto(t.answer, t.place(cuts, firstGap))
 	}
 }
 
@@ -98,9 +101,8 @@ func (t *partBuilder) placeAll(runs []excerpt.Silence) {
 	}
 }
 
-// list counts what cut returns, and gives each its place among the answer's gaps.
-func (t *partBuilder) list(runs []excerpt.Silence, w slotWindow, firstGap int) (cuts []excerpt.Cut) {
-	cuts, t.part.Silent = t.cut(runs, w)
+// place gives each cut its place among the answer's gaps.
+func (t *partBuilder) place(cuts []excerpt.Cut, firstGap int) []excerpt.Cut {
 	others, after := t.answer.Gaps, firstGap
 	for i := range cuts {
 		for after < len(others) && others[after].From <= cuts[i].From {

@@ -41,14 +41,15 @@ type views struct {
 	silent, obstacles atomic.Pointer[view]
 }
 
-// view is the silences or the obstacles in since < time <= until. It never changes.
+// view is the silences or the obstacles in since < time <= until. It never changes, but for its cuttings.
 type view struct {
 	epoch, changes  uint64
 	since, until    roster.Time
 	obstacles       []obstacle
 	silent, excused []silence
 	// listed is silent again, as parts list it.
-	listed excerpt.Silences
+	listed   excerpt.Silences
+	cuttings cuttings
 }
 
 func (l *Ledger) viewsOf(s int, kind roster.Kind) *views { return &l.views[s-l.paged.First][kind] }
@@ -140,7 +141,7 @@ func (t *partBuilder) readSilences(from, to roster.Time) {
 		v.listed.Subregion, v.listed.Runs = s, t.tabulate(nil, v.silent)
 	})
 	if t.excused = l.appendCut(t.excused, v.excused, from, to); t.whole {
-		t.viewed, t.viewedFrom, t.viewedTo = &v.listed, from, due
+		t.viewed, t.viewedFrom, t.viewedTo = v, from, due
 	} else {
 		t.silent = l.appendCut(t.silent, v.silent, from, due)
 	}
