@@ -211,11 +211,32 @@ func (a *Archive) load(batchKeys []string) iter.Seq[*Batch] {
 	slices.Sort(batchKeys)
 	batchKeys = slices.Compact(batchKeys)
 	return func(yield func(*Batch) bool) {
-		for _, key := range batchKeys {
-			// The batch may have expired since the index was read.
-			if signed := a.disk.Get([]byte(key)); signed != nil && !yield(mustParse(signed)) {
-				return
+		var run [][]byte
+		for left := batchKeys; len(left) > 0; run = run[:0] {
+			n := consecutive(left)
+			// A batch may have expired since the index was read.
+			a.disk.Scan([]byte(left[0]), append([]byte(left[n-1]), 0), func(key, signed []byte) bool {
+				if _, wanted := slices.BinarySearch(left[:n], string(key)); wanted { // a fork's batch can lie between
+					run = append(run, slices.Clone(signed))
+				}
+				return true
+			})
+			for _, signed := range run {
+				if !yield(mustParse(signed)) {
+					return
+				}
 			}
+			left = left[n:]
 		}
 	}
+}
+
+// consecutive returns how many of some sorted batch keys to read in one scan, which costs much less than seeking each.
+func consecutive(keys []string) (n int) {
+	const most, seqAt = 64, logEnd + 8
+	seq := func(key string) uint64 { return binary.BigEndian.Uint64([]byte(key[seqAt:])) }
+	for n < min(len(keys), most) && keys[n][:seqAt] == keys[0][:seqAt] && seq(keys[n]) == seq(keys[0])+uint64(n) {
+		n++
+	}
+	return n
 }
