@@ -37,8 +37,20 @@ type Verified struct {
 // subregions beyond the log's hearing. Only an attacker can have carried that there, and no proof
 // or other shard looks so far. Such a slot stays a gap until a nearer log tells of it.
 // It also leaves out the bands that are dated far ahead of their report, since storage checks only the report's date.
-func (l *Ledger) Verify(b *signedlog.Batch) []Verified {
-	all := l.genuine(b)
+func (l *Ledger) Verify(b *signedlog.Batch) []Verified { return l.withinHearing(b, l.genuine(b)) }
+
+// TakesReading reports whether Verify would give the reading of one of a batch's entries. It checks no witness record.
+func (l *Ledger) TakesReading(b *signedlog.Batch, entry []byte) bool {
+	t := Verified{Report: l.Authentic(entry)}
+	if t.Report == nil {
+		return false
+	}
+	l.dropRevoked(b, &t)
+	return l.withinHearing(b, []Verified{t})[0].HasReading
+}
+
+// withinHearing takes out of a batch's reports what its log cannot tell of.
+func (l *Ledger) withinHearing(b *signedlog.Batch, all []Verified) []Verified {
 	if l.overrides.AnyDistance {
 		return all
 	}

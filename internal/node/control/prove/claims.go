@@ -21,13 +21,19 @@ type provenClaims struct {
 	only func(roster.Slot) bool
 
 	plan        *roster.Plan
-	verify      func(*signedlog.Batch) []ledger.Verified
+	verifier    verifier
 	first, last roster.Period
 	// unread has a key for the slot of each report so far. Those of taken batches that are not yet in seen
 	// are chained in putBy, from that place back to place 0. A map of slices took a sixth of a proof's time.
 	unread map[uint64]int32
 	putBy  []chained
 	seen   map[claim]bool
+}
+
+// verifier is a ledger's checks of tags.
+type verifier interface {
+	Verify(*signedlog.Batch) []ledger.Verified
+	TakesReading(b *signedlog.Batch, entry []byte) bool
 }
 
 // claim is a reading, or a band with the sensor that told of it.
@@ -51,9 +57,9 @@ type chained struct {
 	earlier int32
 }
 
-// newProvenClaims begins with no batch. verify is the ledger's.
-func newProvenClaims(plan *roster.Plan, verify func(*signedlog.Batch) []ledger.Verified, first, last roster.Period) *provenClaims {
-	return &provenClaims{plan: plan, verify: verify, first: first, last: last, unread: map[uint64]int32{}, putBy: make([]chained, 1), seen: map[claim]bool{}}
+// newProvenClaims begins with no batch.
+func newProvenClaims(plan *roster.Plan, v verifier, first, last roster.Period) *provenClaims {
+	return &provenClaims{plan: plan, verifier: v, first: first, last: last, unread: map[uint64]int32{}, putBy: make([]chained, 1), seen: map[claim]bool{}}
 }
 
 // adds reports whether the proof must take a batch.
@@ -71,7 +77,7 @@ func (cs *provenClaims) adds(b *signedlog.Batch) (taken bool) {
 				cs.note(cs.putBy[unread].entry)
 			}
 			cs.unread[slot], taken = 0, cs.note(e)
-		} else if taken = taken || len(cs.in(e)) > 0; taken {
+		} else if taken = taken || cs.anyIn(e, &h); taken {
 			cs.unread[slot] = int32(len(cs.putBy))
 			cs.putBy = append(cs.putBy, chained{e, unread})
 		}
@@ -88,16 +94,25 @@ func (cs *provenClaims) note(e entry) bool {
 	return len(cs.seen) > before
 }
 
+func (cs *provenClaims) counts(slot roster.Slot) bool {
+	return cs.first <= slot.Period && slot.Period <= cs.last && (cs.only == nil || cs.only(slot))
+}
+
+// anyIn reports whether in would return a claim. The reading is mostly one, and it has one tag where the witness records have ten.
+func (cs *provenClaims) anyIn(e entry, h *report.Header) bool {
+	return h.HasReading && cs.counts(h.Slot) && cs.verifier.TakesReading(e.batch, e.batch.Entries[e.index]) || len(cs.in(e)) > 0
+}
+
 // in returns a report's genuine claims that count.
 func (cs *provenClaims) in(e entry) (claims []claim) {
 	add := func(slot roster.Slot, c claim) {
-		if cs.first <= slot.Period && slot.Period <= cs.last && (cs.only == nil || cs.only(slot)) {
+		if cs.counts(slot) {
 			claims = append(claims, c)
 		}
 	}
 	alone := *e.batch
 	alone.Entries = alone.Entries[e.index : e.index+1]
-	for _, r := range cs.verify(&alone) {
+	for _, r := range cs.verifier.Verify(&alone) {
 		claims = make([]claim, 0, 1+len(r.Earlier)+len(r.Witnessed))
 		h := r.Header
 		switch h.Attempt = 0; {

@@ -30,7 +30,7 @@ func TestTheBatchesTakenSayAllThatAnyDoesAndNoneIsMereJunk(t *testing.T) {
 	ring := authority.Ring()
 	rapid.Check(t, func(t *rapid.T) {
 		upTo := func(n int) int { return rapid.IntRange(0, n).Draw(t, "") }
-		chooser, all, taken := newProvenClaims(plan, l.Verify, 1, 2), newProvenClaims(plan, l.Verify, 1, 2), newProvenClaims(plan, l.Verify, 1, 2)
+		chooser, all, taken := newProvenClaims(plan, l, 1, 2), newProvenClaims(plan, l, 1, 2), newProvenClaims(plan, l, 1, 2)
 		for range 30 {
 			b := &signedlog.Batch{Contents: signedlog.Contents{Log: signedlog.Log{Subregion: upTo(6)}}}
 			for range upTo(5) {

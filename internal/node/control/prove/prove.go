@@ -106,7 +106,7 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 		}
 	}
 	first, last := p.plan.PeriodAt(q.From), p.plan.PeriodAt(q.To)
-	window := newProvenClaims(p.plan, p.verify, first, last)
+	window := newProvenClaims(p.plan, locked{p}, first, last)
 	for _, log := range nearestFirst(near, section.Span()) {
 		c.take(log, first, last+view.WitnessPeriods, window.adds)
 	}
@@ -149,6 +149,17 @@ func (p *Prover) verify(b *signedlog.Batch) []ledger.Verified {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.ledger.Verify(b)
+}
+
+// locked is the ledger as a verifier that takes the lock.
+type locked struct{ *Prover }
+
+func (p locked) Verify(b *signedlog.Batch) []ledger.Verified { return p.verify(b) }
+
+func (p locked) TakesReading(b *signedlog.Batch, entry []byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ledger.TakesReading(b, entry)
 }
 
 // knows reports whether the ledger has all that a batch says. It takes the lock.
