@@ -23,11 +23,30 @@ type provenClaims struct {
 	plan        *roster.Plan
 	verifier    verifier
 	first, last roster.Period
-	// unread has a key for the slot of each report so far. Those of taken batches that are not yet in seen
-	// are chained in putBy, from that place back to place 0. A map of slices took a sixth of a proof's time.
-	unread map[uint64]int32
-	putBy  []chained
-	seen   map[claim]bool
+	// slots has those of the reports so far, by the first of some sensors. A key for each took a sixth of a proof's time.
+	slots map[roster.Slot]*[slotsTogether]slotState
+	putBy []chained
+	seen  map[claim]bool
+}
+
+const slotsTogether = 16
+
+// slotState is met once a report has named the slot. Those of taken batches that are not yet
+// in seen are chained in putBy, from the place unread back to place 0.
+type slotState struct {
+	unread int32
+	met    bool
+}
+
+func (cs *provenClaims) stateOf(slot roster.Slot) *slotState {
+	place := slot.Sensor % slotsTogether
+	slot.Sensor -= place
+	some := cs.slots[slot]
+	if some == nil {
+		some = new([slotsTogether]slotState)
+		cs.slots[slot] = some
+	}
+	return &some[place]
 }
 
 // verifier is a ledger's checks of tags.
@@ -59,7 +78,7 @@ type chained struct {
 
 // newProvenClaims begins with no batch.
 func newProvenClaims(plan *roster.Plan, v verifier, first, last roster.Period) *provenClaims {
-	return &provenClaims{plan: plan, verifier: v, first: first, last: last, unread: map[uint64]int32{}, putBy: make([]chained, 1), seen: map[claim]bool{}}
+	return &provenClaims{plan: plan, verifier: v, first: first, last: last, slots: map[roster.Slot]*[slotsTogether]slotState{}, putBy: make([]chained, 1), seen: map[claim]bool{}}
 }
 
 // adds reports whether the proof must take a batch.
@@ -69,17 +88,15 @@ func (cs *provenClaims) adds(b *signedlog.Batch) (taken bool) {
 		if err != nil {
 			continue
 		}
-		slot := uint64(h.Sensor)*uint64(roster.MaxPeriods) + uint64(h.Period)
-		unread, met := cs.unread[slot]
-		e := entry{b, i}
-		if met && !taken {
-			for ; unread != 0; unread = cs.putBy[unread].earlier {
-				cs.note(cs.putBy[unread].entry)
+		e, slot := entry{b, i}, cs.stateOf(h.Slot)
+		if slot.met && !taken {
+			for ; slot.unread != 0; slot.unread = cs.putBy[slot.unread].earlier {
+				cs.note(cs.putBy[slot.unread].entry)
 			}
-			cs.unread[slot], taken = 0, cs.note(e)
+			taken = cs.note(e)
 		} else if taken = taken || cs.anyIn(e, &h); taken {
-			cs.unread[slot] = int32(len(cs.putBy))
-			cs.putBy = append(cs.putBy, chained{e, unread})
+			cs.putBy = append(cs.putBy, chained{e, slot.unread})
+			*slot = slotState{int32(len(cs.putBy) - 1), true}
 		}
 	}
 	return taken
