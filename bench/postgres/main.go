@@ -43,7 +43,7 @@ type options struct {
 	window, each                                                 time.Duration
 	clients                                                      []int
 	settings                                                     []string
-	up, roofline                                                 bool
+	up, roofline, account                                        bool
 }
 
 // Where storage runs: on other cores, as on a levee, or on the measured ones with both replicas.
@@ -67,6 +67,7 @@ func main() {
 	flag.StringVar(&o.clientCores, "client-cores", "", "the `cores` of the clients and their checks; the network gets the rest (default: half of those left)")
 	flag.StringVar(&o.storage, "storage", elsewhere, "where the storage nodes and the other replica run: elsewhere, same (on the measured cores), or both with a comma")
 	flag.BoolVar(&o.roofline, "roofline", true, "also measure a server that only probes, in the workloads example, varied, tls and gaps")
+	flag.BoolVar(&o.account, "account", false, "also profile Levee and the roofline behind net/http, and say where an answer's time goes")
 	flag.StringVar(&o.workloads, "workloads", workloadNames(), "which to run; example:8:1024 gives one its numbers of clients")
 	flag.Func("clients", "the `numbers` of clients to try, such as 8,64 (default: each workload's own)", func(s string) (err error) {
 		o.clients, err = api.ParseSubregions(s) // the same notation
@@ -133,7 +134,7 @@ func run(ctx context.Context, o options) (err error) {
 		}
 	}
 	fmt.Printf("Cores %s, seed %d\n", o.cores, o.seed)
-	return errors.Join(b.results.print(os.Stdout), failed)
+	return errors.Join(b.results.print(os.Stdout), b.accounts.print(os.Stdout), failed)
 }
 
 type bench struct {
@@ -144,6 +145,7 @@ type bench struct {
 	// database is nil if only Levee is measured.
 	database *postgres
 	results  report
+	accounts accounts
 }
 
 // run measures each of a workload's cells, on a new copy of the readings.
@@ -168,7 +170,7 @@ func (b *bench) run(ctx context.Context, w workload) error {
 	if w.singly {
 		return b.timeSingles(ctx, ours, w, data)
 	}
-	systems := []system{ours}
+	systems, servers := []system{ours}, []profiled{ours}
 	if b.database != nil && w.crowd == nil {
 		if err := b.database.load(ctx, data); err != nil {
 			return err
@@ -185,7 +187,7 @@ func (b *bench) run(ctx context.Context, w workload) error {
 			return err
 		}
 		defer roof.stop()
-		systems = append(systems, roof, behindLibrary)
+		systems, servers = append(systems, roof, behindLibrary), append(servers, behindLibrary)
 	}
 	for _, storage := range b.placements {
 		for round := range uint64(b.options.rounds) {
@@ -199,8 +201,13 @@ func (b *bench) run(ctx context.Context, w workload) error {
 			}
 			slices.Reverse(systems)
 		}
+		for i := 0; b.options.account && i < len(w.clients); i++ {
+			for _, s := range servers {
+				err = errors.Join(err, b.takeAccount(ctx, ours, s, &trial{system: s, workload: w, cell: cell{w.name, storage, w.clients[i]}, data: data, seed: b.options.seed}))
+			}
+		}
 	}
-	return ctx.Err()
+	return errors.Join(err, ctx.Err())
 }
 
 // place gives a system the measured cores, and takes them from every other.

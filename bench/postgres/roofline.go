@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,9 +36,9 @@ const rooflineName, libraryName = "roofline", "net/http"
 // roofline does the least that promise 4 allows. For each example query it has 18 of 200 processes echo a
 // probe that was sent after the query came, and then returns ready bytes. It takes no readings and checks no token.
 type roofline struct {
-	called string
-	client *client.Client
-	body   []byte
+	called, url string
+	client      *client.Client
+	body        []byte
 	// pids has the server last.
 	pids  []int
 	stops []func()
@@ -104,7 +105,8 @@ func startRoofline(ctx context.Context, ours *levee, w workload, data *snapshot)
 		if err != nil {
 			return err
 		}
-		r.client, err = client.New(client.Config{Servers: []string{scheme + listener.Addr().String()}, CA: ours.info.CA, NoProxy: true})
+		r.url = scheme + listener.Addr().String()
+		r.client, err = client.New(client.Config{Servers: []string{r.url}, CA: ours.info.CA, NoProxy: true})
 		return errors.Join(err, r.spawn(ctx, listener, slices.Insert(slices.Clone(args), 1, r.called)...))
 	}
 	behindLibrary = &roofline{called: libraryName, body: r.body, pids: slices.Clone(r.pids)}
@@ -208,7 +210,9 @@ func serveRoofline(socket *os.File, name, certificateDir string, ports []string)
 	}
 	if err == nil && name == libraryName {
 		return http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if s.await(&probedQuery{ready: make(chan struct{}, 1)}, r.URL.Query().Get("subregions")) {
+			if r.URL.Path == profilePath {
+				pprof.Profile(w, r)
+			} else if s.await(&probedQuery{ready: make(chan struct{}, 1)}, r.URL.Query().Get("subregions")) {
 				w.Header().Set("Content-Type", "application/json")
 				w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 				_, _ = w.Write(body) // the client counts a failure
