@@ -427,10 +427,8 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 	size := min(resp.ContentLength, 64<<20)
 	if resp.Uncompressed {
 		size = 64 << 10
-	} else if size < 0 { // only large answers come without a length
-		size = 1 << 20
 	}
-	whole := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	whole := newBody(size)
 	if _, err := whole.ReadFrom(progressReader{body, p}); err != nil {
 		return nil, fmt.Errorf("the reply was cut off after %d bytes: %w", whole.Len(), err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -104,8 +105,13 @@ var sample = []Entry{
 		Query: Query{Varied, api.Query{Kind: "pressure", Above: new(0.0), Subregions: api.Span(0, 1), Last: time.Minute}},
 		Due:   1, Sent: 2, Received: 3, Headers: &Headers{"suspect", "then", 200},
 		Answer: &api.Answer{
-			Label: api.Suspect, Subregions: []api.Part{{Label: api.Suspect}}, Readings: []api.Reading{{Time: 5, Value: 83.4}},
-			Gaps: []api.Gap{{Band: &api.Band{nil, new(0.0)}}}, Pending: []api.Pending{{Band: api.Band{new(0.0), nil}}},
+			Label: api.Suspect, Watermark: 9, Readings: []api.Reading{{Time: 5, Value: 83.4}, {Sensor: 3, Subregion: 1, Time: 4, Value: -0.25, KM: 0.512}},
+			Subregions: []api.Part{{Label: api.Suspect, Reason: "why", Expected: 1, Delivered: 2, WitnessedOnly: 3, Silent: 4, OutOfRange: 5, Retired: 6, Started: 7}},
+			Gaps: []api.Gap{
+				{Band: &api.Band{nil, new(0.0)}, OutOfRange: true},
+				{Sensor: 2, Subregion: 1, From: 3, To: 8, Cause: api.Withheld, Reason: "why", KM: new(0.0), Witnesses: 4, Recovered: true, Value: new(90.1)},
+			},
+			Pending: []api.Pending{{Band: api.Band{new(0.0), nil}}},
 		},
 	}},
 	{Observation: &Observation{At: 4, Alarms: []api.Alarm{{ID: "a", Closed: new(api.Time(7))}}}},
@@ -133,6 +139,16 @@ func TestARecordingIsExactAndSurvivesAKill(t *testing.T) {
 		want := sample[:1+cut/len(data)]
 		if got, err := replay(data[:cut]); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("cut at %d of %d: %d entries, %v", cut, len(data), len(got), err)
+		}
+	}
+}
+
+// If this fails for the current version, the packed form of an answer has changed, and recordings need a new version.
+func TestEveryVersionOfARecordingIsRead(t *testing.T) {
+	for version := 2; version <= recordingVersion; version++ {
+		data, _ := os.ReadFile(fmt.Sprint("testdata/version-", version, ExchangesSuffix))
+		if got, err := replay(data); err != nil || !reflect.DeepEqual(got, sample) {
+			t.Errorf("version %d: %d entries, %v", version, len(got), err)
 		}
 	}
 }

@@ -15,7 +15,7 @@ const observeEvery = time.Second
 
 // observe reads each control process's alarms, operator log and counters, as
 // a console would, until once after the last query.
-func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- Entry) error {
+func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- arrival) error {
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	subregions := slices.Collect(r.Scope.All)
@@ -44,7 +44,7 @@ func (r *runner) observe(ctx context.Context, sent <-chan struct{}, out chan<- E
 				}
 				if o := look(context.WithoutCancel(ctx), c, subregions, span); o != nil && (!o.Short || r.Roll != nil) {
 					o.Stretch = r.Scope
-					out <- Entry{Observation: o}
+					out <- arrival{Entry: Entry{Observation: o}}
 				}
 			}
 		})

@@ -13,13 +13,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/proto/roster"
 )
 
 // A recording is a zstd stream of gobs: a Header, then entries. Successive
 // answers repeat most of each other's rows, which is what makes it small.
 const (
-	recordingVersion = 2
+	recordingVersion = 3
 	compressWindow   = 8 << 20
 )
 
@@ -67,8 +68,10 @@ type stored struct {
 	Due, Sent, Received roster.Time
 	Error               string
 	Headers             *Headers
-	// Answer lacks the gaps and pending entries, which are beside it. Up to release 0.4.0 they were in Banded, as JSON.
-	Answer  *api.Answer
+	// Answer lacks its lists, which are Packed.
+	Answer *api.Answer
+	Packed []byte
+	// Before version 3 it lacked only the Gaps and Pending entries. Up to release 0.4.0 those were in Banded, as JSON.
 	Gaps    []storedGap
 	Pending []storedPending
 	Banded  []byte
@@ -83,7 +86,7 @@ type banded struct {
 	Pending []api.Pending
 }
 
-func (e *Entry) store() (s *stored, err error) {
+func (r *Recorder) store(e Entry) (s *stored, err error) {
 	x := e.Exchange
 	if x == nil {
 		s = &stored{Observation: e.Observation}
@@ -97,8 +100,10 @@ func (e *Entry) store() (s *stored, err error) {
 		Due: x.Due, Sent: x.Sent, Received: x.Received, Error: x.Error, Headers: x.Headers,
 	}
 	if x.Answer != nil {
-		s.Answer = new(*x.Answer)
-		s.takeGaps()
+		head := *x.Answer
+		head.Subregions, head.Gaps, head.Pending, head.Readings = nil, nil, nil, nil
+		r.packed = export.AppendPacked(r.packed[:0], x.Answer)
+		s.Answer, s.Packed = &head, r.packed
 	}
 	return s, err
 }
@@ -119,11 +124,15 @@ func (s *stored) entry() (Entry, error) {
 	if err == nil {
 		x.Query.Query, err = api.ParseQuery(values)
 	}
-	if err == nil && x.Answer != nil && s.Banded != nil {
+	switch {
+	case err != nil || x.Answer == nil:
+	case s.Packed != nil:
+		err = export.ReadPacked(s.Packed, x.Answer)
+	case s.Banded != nil:
 		var b banded
 		err = json.Unmarshal(s.Banded, &b)
 		x.Answer.Gaps, x.Answer.Pending = b.Gaps, b.Pending
-	} else if x.Answer != nil {
+	default:
 		s.returnGaps()
 	}
 	return Entry{Exchange: x}, err
@@ -134,6 +143,7 @@ type Recorder struct {
 	file       *os.File
 	compressor *zstd.Encoder
 	encoder    *gob.Encoder
+	packed     []byte
 }
 
 // NewRecorder creates a recording.
@@ -142,11 +152,11 @@ func NewRecorder(path string, h Header) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressWindow))
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressWindow), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	r := &Recorder{file, compressor, gob.NewEncoder(compressor)}
+	r := &Recorder{file: file, compressor: compressor, encoder: gob.NewEncoder(compressor)}
 	h.Version = recordingVersion
 	if err := errors.Join(r.encoder.Encode(h), r.Flush()); err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -156,7 +166,7 @@ func NewRecorder(path string, h Header) (*Recorder, error) {
 
 // Write adds an entry.
 func (r *Recorder) Write(e Entry) error {
-	s, err := e.store()
+	s, err := r.store(e)
 	if err != nil {
 		return err
 	}

@@ -6,18 +6,11 @@ import (
 	"example.com/levee/api"
 )
 
-// Gob would turn a pointer to zero into nil. JSON would not, but took two thirds of the check of an outage, whose answers have thousands of gaps.
+// Recordings of version 2 have gaps and pending entries in this form, since gob would turn a pointer to zero into nil.
 
 type optional struct {
 	Set   bool
 	Value float64
-}
-
-func optionalOf(p *float64) optional {
-	if p == nil {
-		return optional{}
-	}
-	return optional{true, *p}
 }
 
 func (o optional) pointer() *float64 {
@@ -40,25 +33,7 @@ type storedPending struct {
 	Low, High, KM     optional
 }
 
-// takeGaps moves them, and the pending entries, out of the Answer.
-func (s *stored) takeGaps() {
-	a := s.Answer
-	s.Gaps, s.Pending = make([]storedGap, len(a.Gaps)), make([]storedPending, len(a.Pending))
-	for i, g := range a.Gaps {
-		kept := &s.Gaps[i]
-		if kept.KM, kept.Value = optionalOf(g.KM), optionalOf(g.Value); g.Band != nil {
-			kept.Band = []optional{optionalOf(g.Band[0]), optionalOf(g.Band[1])}
-		}
-		g.Band, g.KM, g.Value = nil, nil, nil
-		kept.Gap = g
-	}
-	for i, p := range a.Pending {
-		s.Pending[i] = storedPending{p.Sensor, p.Subregion, p.Time, optionalOf(p.Band[0]), optionalOf(p.Band[1]), optionalOf(p.KM)}
-	}
-	a.Gaps, a.Pending = nil, nil
-}
-
-// returnGaps undoes takeGaps.
+// returnGaps puts them, and the pending entries, in the Answer.
 func (s *stored) returnGaps() {
 	a := s.Answer
 	a.Gaps, a.Pending = slices.Grow(a.Gaps, len(s.Gaps)), slices.Grow(a.Pending, len(s.Pending))

@@ -65,7 +65,7 @@ func (r *Roll) Answered(x *Exchange) {
 }
 
 // callRoll sends the Roll's queries, one from each client at a time.
-func (r *runner) callRoll(ctx context.Context, pool []*client.Client, out chan<- Entry) {
+func (r *runner) callRoll(ctx context.Context, pool []*client.Client, out chan<- arrival) {
 	for round, due := r.Roll.Round(), time.Now(); round != nil && sleepUntil(ctx, due); round, due = r.Roll.Round(), time.Now().Add(CallAgainAfter) {
 		var flying errgroup.Group
 		flying.SetLimit(len(pool))
@@ -74,9 +74,11 @@ func (r *runner) callRoll(ctx context.Context, pool []*client.Client, out chan<-
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 				defer cancel()
 				x := &Exchange{Query: round[n], Due: now()}
-				ask(ctx, pool[n%len(pool)], x)
+				if reply := ask(ctx, pool[n%len(pool)], x); reply != nil {
+					x.read(reply, new(api.Answer))
+				}
 				r.Roll.Answered(x)
-				r.finish(x, out)
+				out <- arrival{Entry: Entry{Exchange: x}}
 				return nil
 			})
 		}

@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
@@ -25,8 +23,6 @@ const (
 	mostInFlight = 8192
 	// clients is how many engineers the server sees.
 	clients = 16
-	// ratePerRecorder is the queries a second that one core can compress, in an outage.
-	ratePerRecorder = 400
 )
 
 // Options describe one run of the load.
@@ -43,7 +39,7 @@ type Options struct {
 	Owned func(control int) roster.Span
 	// Dir is the cluster's directory. The recordings go in its Folder.
 	Dir string
-	// Each, if set, is shown every exchange, one at a time.
+	// Each, if set, is shown every exchange, one at a time. It must keep nothing of the answer.
 	Each func(*Exchange)
 	// EachStreamed is the same for the events of every stream.
 	EachStreamed func(*Streamed)
@@ -54,6 +50,7 @@ type runner struct {
 	header             Header
 	name               string
 	each, eachStreamed sync.Mutex
+	unrecordedBytes    atomic.Int64
 }
 
 // Run sends and records the queries, until the time is up or ctx ends. Either
@@ -102,8 +99,8 @@ func Run(ctx context.Context, o Options) error {
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	exchanges, observations := make(chan Entry, 1024), make(chan Entry, 16)
-	for i := range 1 + int(min(o.Mix.HighestRate()/ratePerRecorder, 15)) {
+	exchanges, observations := make(chan arrival, 2*mostUnrecorded), make(chan arrival, 16)
+	for i := range recordersFor(o.Mix.HighestRate()) {
 		group.Go(func() error { return r.record(fmt.Sprint("-", i, ExchangesSuffix), exchanges) })
 	}
 	group.Go(func() error { return r.record(ObservationsSuffix, observations) })
@@ -113,7 +110,7 @@ func Run(ctx context.Context, o Options) error {
 		return r.observe(ctx, sent, observations)
 	})
 	// A stream's events must stay in order, so they have a recording to themselves.
-	events := make(chan Entry, 1024)
+	events := make(chan arrival, 1024)
 	group.Go(func() error { return r.record("-streams"+ExchangesSuffix, events) })
 	streaming, endStreams := context.WithCancel(ctx)
 	streams := generator.Streams()
@@ -134,7 +131,7 @@ func Run(ctx context.Context, o Options) error {
 
 func now() roster.Time { return roster.TimeOf(time.Now()) }
 
-func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.Client, out chan<- Entry) {
+func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.Client, out chan<- arrival) {
 	var flying sync.WaitGroup
 	defer flying.Wait()
 	var inFlight atomic.Int64
@@ -148,75 +145,39 @@ func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.
 		}
 		// Due is by the wall clock as it is now, or a step of it would be added to every later wait.
 		x := &Exchange{Query: planned.Query, Due: now().Add(-time.Since(due))}
-		if inFlight.Add(1) > mostInFlight {
-			x.Sent, x.Received, x.Error = now(), now(), "not sent: too many queries are waiting"
-			r.finish(x, out)
-			inFlight.Add(-1)
+		if inFlight.Load() >= mostInFlight {
+			x.Error = "not sent: too many queries are waiting"
+		} else if len(out) >= mostUnrecorded || r.unrecordedBytes.Load() >= mostUnrecordedBytes {
+			x.Error = "not sent: the load is too far behind with its recording"
+		}
+		if x.Error != "" {
+			x.Sent, x.Received = now(), now()
+			out <- arrival{Entry: Entry{Exchange: x}}
 			continue
 		}
+		inFlight.Add(1)
 		flying.Go(func() {
 			defer inFlight.Add(-1)
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(timeout))
 			defer cancel()
-			ask(ctx, pool[n%len(pool)], x)
-			r.finish(x, out)
+			reply := ask(ctx, pool[n%len(pool)], x)
+			if reply != nil {
+				r.unrecordedBytes.Add(int64(cap(reply.Body)))
+			}
+			out <- arrival{Entry{Exchange: x}, reply}
 		})
 	}
 }
 
-// ask stops the clock at the answer's last byte, before decoding it.
-func ask(ctx context.Context, c *client.Client, x *Exchange) {
+// ask stops the clock at the answer's last byte. It returns nil if the query has failed.
+func ask(ctx context.Context, c *client.Client, x *Exchange) *client.Reply {
 	x.Sent = now()
 	reply, err := c.Export(ctx, x.Query.Query, "json")
-	x.Received = now()
-	answer := new(api.Answer)
-	if err == nil {
-		err = reply.Answer(answer)
-	}
-	if err != nil {
+	if x.Received = now(); err != nil {
 		x.Error = err.Error()
-		return
+		return nil
 	}
-	x.Answer, x.Headers = answer, &Headers{reply.Header.Get(api.LabelHeader), reply.Header.Get(api.WatermarkHeader), reply.Status}
-}
-
-func (r *runner) finish(x *Exchange, out chan<- Entry) {
-	if r.Each != nil {
-		r.each.Lock()
-		r.Each(x)
-		r.each.Unlock()
-	}
-	out <- Entry{Exchange: x}
-}
-
-// record writes entries to a new file until there are no more.
-func (r *runner) record(suffix string, entries <-chan Entry) (err error) {
-	defer func() {
-		if err != nil { // the senders must not block while the run winds down
-			go func() {
-				for range entries { //nolint:revive // discards them
-				}
-			}()
-		}
-	}()
-	recorder, err := NewRecorder(filepath.Join(r.Dir, Folder, r.name+suffix), r.header)
-	if err != nil {
-		return err
-	}
-	flush := time.NewTicker(time.Second)
-	defer flush.Stop()
-	for err == nil {
-		select {
-		case <-flush.C:
-			err = recorder.Flush()
-		case e, open := <-entries:
-			if !open {
-				return recorder.Close()
-			}
-			err = recorder.Write(e)
-		}
-	}
-	return errors.Join(err, recorder.Close())
+	return reply
 }
 
 // sleepUntil reports whether ctx lasted until t.

@@ -55,7 +55,7 @@ func (g *Generator) Streams() (streams []Stream) {
 }
 
 // hold keeps the streams open until ctx ends.
-func (r *runner) hold(ctx context.Context, streams []Stream, pool []*client.Client, out chan<- Entry) {
+func (r *runner) hold(ctx context.Context, streams []Stream, pool []*client.Client, out chan<- arrival) {
 	var held sync.WaitGroup
 	defer held.Wait()
 	start := time.Now()
@@ -76,7 +76,7 @@ func (r *runner) hold(ctx context.Context, streams []Stream, pool []*client.Clie
 					r.eachStreamed.Unlock()
 				}
 				if n < recordedStreams {
-					out <- Entry{Streamed: got}
+					out <- arrival{Entry: Entry{Streamed: got}}
 				}
 			}
 		})

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 
-	gojson "github.com/goccy/go-json"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
 )
@@ -23,9 +21,6 @@ type head struct {
 func JSON(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
 	return writeJSON(&pieces{buf: buf, flush: flush}, a)
 }
-
-// ReadJSON is the inverse of JSON, in a fifth of the time that encoding/json takes.
-func ReadJSON(text []byte, a *api.Answer) error { return gojson.Unmarshal(text, a) }
 
 func writeJSON(p *pieces, a *api.Answer) ([]byte, error) {
 	p.answer(a)
