@@ -19,7 +19,9 @@ type history struct {
 	scope        roster.Span
 	period, skew api.Time
 
+	// byID has the sensors again, for speed.
 	sensors    map[int]*sensor
+	byID       []*sensor
 	subregions []subregionHistory
 	// open holds the faults in force, by whom they struck.
 	open map[message.Name][]*fault

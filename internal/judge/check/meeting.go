@@ -27,17 +27,27 @@ func (h *history) crowds(s int, r *api.Rule, sure, all []*reading, known func(*r
 	length, within := h.options.Length/1000, r.Within/1000
 	slack := 2 * h.kmError()
 	placed := func(x *reading) bool { return x.placed() && known(x) }
-	return slices.ContainsFunc(sure, func(first *reading) bool {
-		if !placed(first) || !isBeyond(r, first.value) {
-			return false
+	beyond, anyValue := make([]float64, 0, 256), make([]float64, 0, 256)
+	for _, x := range sure {
+		if isBeyond(r, x.value) && placed(x) {
+			beyond = append(beyond, x.km)
 		}
-		from := max(float64(s)*length, min(first.km-slack, float64(s+1)*length-within))
-		lies := func(x *reading, margin float64) bool { return from-margin <= x.km && x.km <= from+within+margin }
-		of := 0
-		for _, x := range all {
-			of += count(!placed(x) || lies(x, 2*slack))
+	}
+	for _, x := range all {
+		if placed(x) {
+			anyValue = append(anyValue, x.km)
 		}
-		return meets(r, countBeyond(r, sure, func(x *reading) bool { return placed(x) && lies(x, -slack) }), of)
+	}
+	return slices.ContainsFunc(beyond, func(first float64) bool {
+		from := max(float64(s)*length, min(first-slack, float64(s+1)*length-within))
+		lying := func(kms []float64, margin float64) (n int) {
+			for _, km := range kms {
+				n += count(from-margin <= km) & count(km <= from+within+margin)
+			}
+			return n
+		}
+		n := lying(beyond, -slack)
+		return n >= r.Count && meets(r, n, len(all)-len(anyValue)+lying(anyValue, 2*slack))
 	})
 }
 

@@ -66,6 +66,8 @@ type sensor struct {
 	// slots holds the first version of each reading, oldest first. Their times are searched for every gap of every answer.
 	slots []*reading
 	times []api.Time
+	// found is where the last search ended. Most gaps begin where they did in the last answer.
+	found int
 	// last is the slot last asked for, which most events are about.
 	last *reading
 	// began is the time of its first reading.
@@ -80,8 +82,10 @@ type sensor struct {
 
 // from returns the slots at or after t.
 func (s *sensor) from(t api.Time) []*reading {
-	i, _ := slices.BinarySearch(s.times, t)
-	return s.slots[i:]
+	if s.found >= len(s.times) || s.times[s.found] != t {
+		s.found, _ = slices.BinarySearch(s.times, t)
+	}
+	return s.slots[s.found:]
 }
 
 // at returns the first version of the reading taken at t, or nil.
@@ -106,11 +110,25 @@ func (s *series) after(t api.Time) int {
 	return i
 }
 
+// mostIndexed bounds history.byID, since a wrong answer may name any sensor.
+const mostIndexed = 1 << 22
+
 func (h *history) sensor(id int) *sensor {
+	if uint(id) < uint(len(h.byID)) && h.byID[id] != nil {
+		return h.byID[id]
+	}
+	return h.unindexed(id)
+}
+
+func (h *history) unindexed(id int) *sensor {
 	s := h.sensors[id]
 	if s == nil {
 		s = &sensor{id: id}
 		h.sensors[id] = s
+	}
+	if 0 <= id && id < mostIndexed {
+		h.byID = append(h.byID, make([]*sensor, max(0, id+1-len(h.byID)))...)
+		h.byID[id] = s
 	}
 	return s
 }

@@ -10,10 +10,10 @@ import (
 	"example.com/levee/client"
 )
 
-// Decoding and recording are most of the load's work. They have half of its cores at most, so that
-// a query that is due, an answer that arrives and a stream's event always find one free.
+// Recorders have half of the cores at most, so that a query
+// that is due, an answer that arrives and a stream's event always find one free.
 const (
-	// ratePerRecorder is the queries a second that one core can decode and compress, in an outage.
+	// ratePerRecorder is the queries a second that one core can record in an outage, with plenty to spare.
 	ratePerRecorder = 600
 	mostRecorders   = 16
 	// A query fails unsent while this many answers, or bytes of them, wait for a recorder.
@@ -30,14 +30,39 @@ type arrival struct {
 	reply *client.Reply
 }
 
-// read completes an exchange from its reply, using the room of an answer.
-func (x *Exchange) read(reply *client.Reply, answer *api.Answer) {
-	defer reply.Release()
-	if err := reply.Answer(answer); err != nil {
-		x.Error = err.Error()
+// decode completes an exchange from its reply's body, using the room of an answer.
+func (x *Exchange) decode(body []byte, answer *api.Answer) {
+	if err := (&client.Reply{Body: body}).Answer(answer); err != nil {
+		x.Error, x.Headers = err.Error(), nil
 		return
 	}
-	x.Answer, x.Headers = answer, &Headers{reply.Header.Get(api.LabelHeader), reply.Header.Get(api.WatermarkHeader), reply.Status}
+	x.Answer = answer
+}
+
+// take shows an arrival to Each, and records it. Only Each needs its answer decoded.
+func (r *runner) take(a arrival, recorder *Recorder, room *api.Answer) error {
+	if a.Exchange != nil && r.Each != nil {
+		if a.reply != nil {
+			a.Exchange.decode(a.reply.Body, room)
+		}
+		r.each.Lock()
+		r.Each(a.Exchange)
+		r.each.Unlock()
+	}
+	if a.reply == nil {
+		return recorder.Write(a.Entry)
+	}
+	defer a.reply.Release()
+	r.unrecordedBytes.Add(-int64(cap(a.reply.Body)))
+	return recorder.writeBody(a.Exchange, a.reply.Body)
+}
+
+// hand passes an exchange on to the recorders, with its reply if it has one.
+func (r *runner) hand(x *Exchange, reply *client.Reply, out chan<- arrival) {
+	if reply != nil {
+		r.unrecordedBytes.Add(int64(cap(reply.Body)))
+	}
+	out <- arrival{Entry{Exchange: x}, reply}
 }
 
 // record writes arrivals to a new file until there are no more.
@@ -56,7 +81,7 @@ func (r *runner) record(suffix string, arrivals <-chan arrival) (err error) {
 	}
 	flush := time.NewTicker(time.Second)
 	defer flush.Stop()
-	var answer api.Answer
+	var room api.Answer
 	for err == nil {
 		select {
 		case <-flush.C:
@@ -65,16 +90,7 @@ func (r *runner) record(suffix string, arrivals <-chan arrival) (err error) {
 			if !open {
 				return recorder.Close()
 			}
-			if a.reply != nil {
-				r.unrecordedBytes.Add(-int64(cap(a.reply.Body)))
-				a.Exchange.read(a.reply, &answer)
-			}
-			if a.Exchange != nil && r.Each != nil {
-				r.each.Lock()
-				r.Each(a.Exchange)
-				r.each.Unlock()
-			}
-			err = recorder.Write(a.Entry)
+			err = r.take(a, recorder, &room)
 		}
 	}
 	return errors.Join(err, recorder.Close())

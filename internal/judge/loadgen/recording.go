@@ -13,12 +13,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/proto/roster"
 )
 
-// A recording is a zstd stream of gobs: a Header, then entries. Successive
-// answers repeat most of each other's rows, which is what makes it small.
+// A recording is a zstd stream of gobs: a Header, then entries.
 const (
 	recordingVersion = 3
 	compressWindow   = 8 << 20
@@ -68,10 +66,10 @@ type stored struct {
 	Due, Sent, Received roster.Time
 	Error               string
 	Headers             *Headers
-	// Answer lacks its lists, which are Packed.
-	Answer *api.Answer
-	Packed []byte
-	// Before version 3 it lacked only the Gaps and Pending entries. Up to release 0.4.0 those were in Banded, as JSON.
+	// An answer is either the Body that came, or an Answer.
+	Body *phrased
+	// Answer lacks the gaps and pending entries, which are beside it. Up to release 0.4.0 they were in Banded, as JSON.
+	Answer  *api.Answer
 	Gaps    []storedGap
 	Pending []storedPending
 	Banded  []byte
@@ -86,7 +84,7 @@ type banded struct {
 	Pending []api.Pending
 }
 
-func (r *Recorder) store(e Entry) (s *stored, err error) {
+func (e *Entry) store() (s *stored, err error) {
 	x := e.Exchange
 	if x == nil {
 		s = &stored{Observation: e.Observation}
@@ -95,20 +93,23 @@ func (r *Recorder) store(e Entry) (s *stored, err error) {
 		}
 		return s, err
 	}
-	s = &stored{
-		Class: x.Query.Class, Query: x.Query.Values().Encode(),
-		Due: x.Due, Sent: x.Sent, Received: x.Received, Error: x.Error, Headers: x.Headers,
-	}
+	s = x.storeBare()
 	if x.Answer != nil {
-		head := *x.Answer
-		head.Subregions, head.Gaps, head.Pending, head.Readings = nil, nil, nil, nil
-		r.packed = export.AppendPacked(r.packed[:0], x.Answer)
-		s.Answer, s.Packed = &head, r.packed
+		s.Answer = new(*x.Answer)
+		s.takeGaps()
 	}
 	return s, err
 }
 
-func (s *stored) entry() (Entry, error) {
+// storeBare leaves out the answer.
+func (x *Exchange) storeBare() *stored {
+	return &stored{
+		Class: x.Query.Class, Query: x.Query.Values().Encode(),
+		Due: x.Due, Sent: x.Sent, Received: x.Received, Error: x.Error, Headers: x.Headers,
+	}
+}
+
+func (s *stored) entry(phrases *phraseReader) (Entry, error) {
 	if s.Observation != nil {
 		return Entry{Observation: s.Observation}, nil
 	}
@@ -125,9 +126,13 @@ func (s *stored) entry() (Entry, error) {
 		x.Query.Query, err = api.ParseQuery(values)
 	}
 	switch {
-	case err != nil || x.Answer == nil:
-	case s.Packed != nil:
-		err = export.ReadPacked(s.Packed, x.Answer)
+	case err != nil:
+	case s.Body != nil:
+		var body []byte
+		if body, err = phrases.read(s.Body); err == nil {
+			x.decode(body, new(api.Answer))
+		}
+	case x.Answer == nil:
 	case s.Banded != nil:
 		var b banded
 		err = json.Unmarshal(s.Banded, &b)
@@ -143,7 +148,7 @@ type Recorder struct {
 	file       *os.File
 	compressor *zstd.Encoder
 	encoder    *gob.Encoder
-	packed     []byte
+	phrases    phraseWriter
 }
 
 // NewRecorder creates a recording.
@@ -166,10 +171,17 @@ func NewRecorder(path string, h Header) (*Recorder, error) {
 
 // Write adds an entry.
 func (r *Recorder) Write(e Entry) error {
-	s, err := r.store(e)
+	s, err := e.store()
 	if err != nil {
 		return err
 	}
+	return r.encoder.Encode(s)
+}
+
+// writeBody adds an exchange whose answer is left for the playback to decode.
+func (r *Recorder) writeBody(x *Exchange, body []byte) error {
+	s := x.storeBare()
+	s.Body = r.phrases.write(body)
 	return r.encoder.Encode(s)
 }
 
@@ -183,6 +195,7 @@ func (r *Recorder) Close() error { return errors.Join(r.compressor.Close(), r.fi
 type Playback struct {
 	Header  Header
 	decoder *gob.Decoder
+	phrases phraseReader
 }
 
 // NewPlayback reads a recording's Header.
@@ -213,5 +226,5 @@ func (p *Playback) Next() (Entry, error) {
 	} else if err != nil {
 		return Entry{}, err
 	}
-	return s.entry()
+	return s.entry(&p.phrases)
 }

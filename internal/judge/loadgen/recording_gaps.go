@@ -6,11 +6,18 @@ import (
 	"example.com/levee/api"
 )
 
-// Recordings of version 2 have gaps and pending entries in this form, since gob would turn a pointer to zero into nil.
+// Gob would turn a pointer to zero into nil. JSON would not, but took two thirds of the check of an outage, whose answers have thousands of gaps.
 
 type optional struct {
 	Set   bool
 	Value float64
+}
+
+func optionalOf(p *float64) optional {
+	if p == nil {
+		return optional{}
+	}
+	return optional{true, *p}
 }
 
 func (o optional) pointer() *float64 {
@@ -33,7 +40,25 @@ type storedPending struct {
 	Low, High, KM     optional
 }
 
-// returnGaps puts them, and the pending entries, in the Answer.
+// takeGaps moves them, and the pending entries, out of the Answer.
+func (s *stored) takeGaps() {
+	a := s.Answer
+	s.Gaps, s.Pending = make([]storedGap, len(a.Gaps)), make([]storedPending, len(a.Pending))
+	for i, g := range a.Gaps {
+		kept := &s.Gaps[i]
+		if kept.KM, kept.Value = optionalOf(g.KM), optionalOf(g.Value); g.Band != nil {
+			kept.Band = []optional{optionalOf(g.Band[0]), optionalOf(g.Band[1])}
+		}
+		g.Band, g.KM, g.Value = nil, nil, nil
+		kept.Gap = g
+	}
+	for i, p := range a.Pending {
+		s.Pending[i] = storedPending{p.Sensor, p.Subregion, p.Time, optionalOf(p.Band[0]), optionalOf(p.Band[1]), optionalOf(p.KM)}
+	}
+	a.Gaps, a.Pending = nil, nil
+}
+
+// returnGaps undoes takeGaps.
 func (s *stored) returnGaps() {
 	a := s.Answer
 	a.Gaps, a.Pending = slices.Grow(a.Gaps, len(s.Gaps)), slices.Grow(a.Pending, len(s.Pending))

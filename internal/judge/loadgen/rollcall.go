@@ -74,11 +74,12 @@ func (r *runner) callRoll(ctx context.Context, pool []*client.Client, out chan<-
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 				defer cancel()
 				x := &Exchange{Query: round[n], Due: now()}
-				if reply := ask(ctx, pool[n%len(pool)], x); reply != nil {
-					x.read(reply, new(api.Answer))
+				reply := ask(ctx, pool[n%len(pool)], x)
+				if reply != nil {
+					x.decode(reply.Body, new(api.Answer))
 				}
 				r.Roll.Answered(x)
-				out <- arrival{Entry: Entry{Exchange: x}}
+				r.hand(x, reply, out)
 				return nil
 			})
 		}

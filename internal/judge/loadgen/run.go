@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
@@ -152,7 +153,7 @@ func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.
 		}
 		if x.Error != "" {
 			x.Sent, x.Received = now(), now()
-			out <- arrival{Entry: Entry{Exchange: x}}
+			r.hand(x, nil, out)
 			continue
 		}
 		inFlight.Add(1)
@@ -160,11 +161,7 @@ func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.
 			defer inFlight.Add(-1)
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(timeout))
 			defer cancel()
-			reply := ask(ctx, pool[n%len(pool)], x)
-			if reply != nil {
-				r.unrecordedBytes.Add(int64(cap(reply.Body)))
-			}
-			out <- arrival{Entry{Exchange: x}, reply}
+			r.hand(x, ask(ctx, pool[n%len(pool)], x), out)
 		})
 	}
 }
@@ -177,6 +174,7 @@ func ask(ctx context.Context, c *client.Client, x *Exchange) *client.Reply {
 		x.Error = err.Error()
 		return nil
 	}
+	x.Headers = &Headers{reply.Header.Get(api.LabelHeader), reply.Header.Get(api.WatermarkHeader), reply.Status}
 	return reply
 }
 

@@ -30,6 +30,13 @@ func readOwnJSON(text []byte, a *api.Answer) bool {
 	if *a = (api.Answer{}); gojson.Unmarshal(append(head[:len(head):len(head)], "]}"...), a) != nil {
 		return false
 	}
+	if cap(gaps)+cap(readings) == 0 { // growing new lists would take as long as reading them
+		rows := 0
+		for next := 0; next >= 0; next = bytes.IndexByte(rest[rows:], '[') { // many times as fast as LastIndexByte
+			rows = min(len(rest), rows+next+1)
+		}
+		gaps, readings = make([]api.Gap, 0, bytes.Count(rest[:rows], []byte("}"))), make([]api.Reading, 0, bytes.Count(rest[rows:], []byte("}")))
+	}
 	var r entryReader
 	a.Gaps, rest = readList(rest, gaps, r.gap)
 	a.Pending, rest = readList(past(rest, `,"pending":`), pending, r.pending)
@@ -114,6 +121,9 @@ type entryReader struct {
 	hourText [len("2006-01-02T15:")]byte
 	// hour is 0 until there has been one.
 	hour api.Time
+	// whyText spells the last cause and reason.
+	whyText       []byte
+	cause, reason string
 	// strings has those that have been read, by their spelling.
 	strings map[string]string
 	// numbers and bands are room for what entries point to.
@@ -157,7 +167,7 @@ func (r *entryReader) string(text []byte, to *string) []byte {
 	if end < 2 {
 		return nil
 	}
-	known := false
+	var known bool
 	if *to, known = r.strings[string(text[:end])]; !known {
 		if json.Unmarshal(text[:end], to) != nil {
 			return nil
@@ -168,6 +178,16 @@ func (r *entryReader) string(text []byte, to *string) []byte {
 		r.strings[string(text[:end])] = *to
 	}
 	return text[end:]
+}
+
+func (r *entryReader) why(text []byte, g *api.Gap) (rest []byte) {
+	if len(r.whyText) > 0 && bytes.HasPrefix(text, r.whyText) {
+		rest = text[len(r.whyText):]
+	} else if rest = r.string(past(r.string(text, &r.cause), `,"reason":`), &r.reason); rest != nil {
+		r.whyText = text[:len(text)-len(rest)]
+	}
+	g.Cause, g.Reason = api.Cause(r.cause), r.reason
+	return rest
 }
 
 func (r *entryReader) optional(text []byte, key string, to **float64) []byte {
@@ -198,8 +218,7 @@ func readPlace(text []byte, sensor, subregion *int) []byte {
 func (r *entryReader) gap(text []byte, g *api.Gap) []byte {
 	text = r.time(past(readPlace(text, &g.Sensor, &g.Subregion), `,"from":"`), &g.From)
 	text = r.time(past(text, `","to":"`), &g.To)
-	text = r.string(past(text, `","cause":`), (*string)(&g.Cause))
-	text = r.string(past(text, `,"reason":`), &g.Reason)
+	text = r.why(past(text, `","cause":`), g)
 	if rest := past(text, `,"band":`); rest != nil {
 		g.Band = takeRoom(&r.bands)
 		text = r.band(rest, g.Band)

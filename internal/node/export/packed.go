@@ -10,7 +10,7 @@ import (
 	"example.com/levee/api"
 )
 
-// The packed form carries an answer's label and lists between control processes of one release, and in the load's recordings.
+// The packed form carries an answer's label and lists between control processes of one release. It is never stored.
 // It has none of Arrow's fixed cost, and takes a quarter of its bytes.
 
 // finest is the parts of a km to which places are usually rounded.
