@@ -41,7 +41,11 @@ func (s *Server) awaitTurn(c *call) error {
 	if err := s.shareLoad(c); err != nil {
 		return err
 	}
-	turn, err := s.shedder.Admit(c.client)
+	ask := s.shedder.Admit
+	if c.standing {
+		ask = s.shedder.AdmitRound
+	}
+	turn, err := ask(c.client)
 	if turn == nil {
 		return err
 	}

@@ -27,8 +27,8 @@ const (
 type Shedder struct {
 	mu sync.Mutex
 	// lags are the latest samples. Their median counts, so that a pause is no shortage.
-	lags       [5]time.Duration
-	duty, rest throttle
+	lags               [5]time.Duration
+	duty, rounds, rest throttle
 }
 
 // throttle is for the clients of one priority.
@@ -60,6 +60,16 @@ func (s *Shedder) Admit(who Client) (<-chan struct{}, error) {
 	return s.rest.admit(who.Name, restWait)
 }
 
+// AdmitRound is Admit for a round of a stream that has begun. It serves all the stream's readers, so it does not queue with a crowd.
+func (s *Shedder) AdmitRound(who Client) (<-chan struct{}, error) {
+	if who.Duty {
+		return s.Admit(who)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rounds.admit(who.Name, restWait)
+}
+
 // Observe takes how long a message has just waited to be read, about 20 times a second.
 func (s *Shedder) Observe(lag time.Duration) {
 	s.mu.Lock()
@@ -69,17 +79,21 @@ func (s *Shedder) Observe(lag time.Duration) {
 	sorted := s.lags
 	slices.Sort(sorted[:])
 	short := min(lag, sorted[len(sorted)/2]) > mostLag
-	// Those on duty give way last, and never to a crowd of others.
-	othersGone := s.rest.limit == 1 || s.rest.demand < s.duty.demand
-	s.duty.step(short && othersGone && Outnumbered*s.duty.demand > s.rest.demand)
+	s.duty.step(short && s.duty.givesWayAfter(&s.rest) && s.duty.givesWayAfter(&s.rounds))
+	s.rounds.step(short && s.rounds.givesWayAfter(&s.rest))
 	s.rest.step(short)
+}
+
+// givesWayAfter reports whether some others have given way, as they must first. It is never so for a crowd of them.
+func (t *throttle) givesWayAfter(others *throttle) bool {
+	return (others.limit == 1 || others.demand < t.demand) && Outnumbered*t.demand > others.demand
 }
 
 // Shedding reports whether there is a limit.
 func (s *Shedder) Shedding() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.duty.limit+s.rest.limit > 0
+	return s.duty.limit+s.rounds.limit+s.rest.limit > 0
 }
 
 func (t *throttle) admit(client string, mostWait int) (<-chan struct{}, error) {

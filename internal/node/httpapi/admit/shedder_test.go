@@ -113,3 +113,36 @@ func TestAGreedyClientLeavesRoomInTheLine(t *testing.T) {
 		t.Error("a process that goes on lagging answers nobody")
 	}
 }
+
+func TestACrowdIsShedBeforeAStream(t *testing.T) {
+	var s Shedder
+	for sample := range 100 {
+		for i := range 150 {
+			_, _ = s.Admit(Client{Name: string(rune(i))})
+		}
+		if turn, err := s.AdmitRound(Client{}); turn != nil || err != nil {
+			t.Fatalf("after %d samples a round was held back: %v", sample, err)
+		}
+		s.Observe(time.Second)
+	}
+	if _, err := s.Admit(Client{}); !s.Shedding() {
+		t.Errorf("the crowd is not shed: %v", err)
+	}
+}
+
+func TestACrowdOfStreamsIsShedBeforeThoseOnDuty(t *testing.T) {
+	var s Shedder
+	var refusal error
+	for sample := range 100 {
+		for range 150 {
+			_, refusal = s.AdmitRound(Client{})
+		}
+		if turn, err := s.Admit(Client{Duty: true}); turn != nil || err != nil {
+			t.Fatalf("after %d samples one on duty was held back: %v", sample, err)
+		}
+		s.Observe(time.Second)
+	}
+	if refusal == nil {
+		t.Error("the streams are not shed")
+	}
+}
