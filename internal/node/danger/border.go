@@ -46,15 +46,18 @@ func (r *Rule) Reaches(readings []Reading, side int) bool {
 	return r.span > 0 && r.reachable(r.fromBorder(readings, side)[min(r.span-1, cells)].beyond)
 }
 
-// Adjoining keeps those of the other side's readings that are beyond the limit, and can lie in such a length.
-func (r *Rule) Adjoining(beside []Reading, side int) []Reading {
-	return slices.DeleteFunc(beside, func(h Reading) bool {
-		depth := int(h.X)
+// Adjoining returns a copy of those of the other side's readings that are beyond the limit, and can lie in such a length.
+func (r *Rule) Adjoining(beside []Reading, side int) (near []Reading) {
+	for i := range beside {
+		h, depth := &beside[i], int(beside[i].X)
 		if side < 0 {
 			depth = cells - 1 - depth
 		}
-		return !h.Placed || depth >= r.span-1 || r.tallyOf(&h).beyond == 0
-	})
+		if h.Placed && depth < r.span-1 && r.tallyOf(h).beyond > 0 {
+			near = append(near, *h)
+		}
+	}
+	return near
 }
 
 // meet reports whether the two sides of a border meet the rule together, for the first.

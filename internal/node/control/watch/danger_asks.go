@@ -120,8 +120,9 @@ func (e *evidence) locked(do func()) {
 	do()
 }
 
-// heard is danger.Case.Heard. It reads each time only once, and at least enough for all the windows with some ends.
-func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []danger.Reading {
+// uncounted is heard for a caller that goes by values and places alone: Among and Stray are not set.
+// It reads each time only once, and at least enough for all the windows with some ends.
+func (e *evidence) uncounted(side int, kind roster.Kind, during, ends alarm.Span) []danger.Reading {
 	o, s, kept := e.monitor, e.subregion+side, &e.kept[side+1][kind]
 	if !o.ledger.Covers(s) {
 		return nil
@@ -146,8 +147,13 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 		i, _ := slices.BinarySearchFunc(kept.readings, t+1, func(h danger.Reading, t roster.Time) int { return cmp.Compare(h.Taken, t) })
 		return i
 	}
-	readings := kept.readings[after(during.From):after(during.To)]
-	if kept.carried && slices.ContainsFunc(readings, isCarried) {
+	return kept.readings[after(during.From):after(during.To)]
+}
+
+// heard is danger.Case.Heard.
+func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []danger.Reading {
+	o, s, readings := e.monitor, e.subregion+side, e.uncounted(side, kind, during, ends)
+	if e.kept[side+1][kind].carried && slices.ContainsFunc(readings, isCarried) {
 		readings = slices.Clone(readings)
 		o.ledger.CountUnheard(readings, s, kind, during.From)
 		e.locked(func() {

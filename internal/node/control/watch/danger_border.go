@@ -18,7 +18,7 @@ type beyondBorder struct {
 
 // beyondBorders returns those of some time, for a look at the windows with some ends. Those that a neighbour's own alarm follows are left to it.
 func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, during, ends alarm.Span) (all []beyondBorder) {
-	s, own := l.subregion, l.seen.heard(0, r.Measures, during, ends)
+	s, own := l.subregion, l.seen.uncounted(0, r.Measures, during, ends)
 	for _, side := range []int{-1, +1} {
 		var widest *danger.Rule
 		for _, other := range e.In(s) {
@@ -27,7 +27,7 @@ func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, 
 			}
 		}
 		if widest != nil && o.ledger.Covers(s+side) {
-			readings := widest.Adjoining(slices.Clone(l.seen.heard(side, r.Measures, during, ends)), side)
+			readings := widest.Adjoining(l.seen.uncounted(side, r.Measures, during, ends), side)
 			if len(readings) > 0 {
 				all = append(all, beyondBorder{s + side, l.seen.unfollowed(side, r, readings, during.Join(ends))})
 			}
@@ -65,7 +65,7 @@ func (e *evidence) unfollowed(side int, r *danger.Rule, readings []danger.Readin
 
 // peakOf returns that of a subregion's own readings of some time, and of those beyond its borders.
 func (o *dangerMonitor) peakOf(l evaluation, e *edition, r *danger.Rule, during alarm.Span) *api.Peak {
-	peak := r.Peak(o.plan, l.subregion, l.seen.heard(0, r.Measures, during, during))
+	peak := r.Peak(o.plan, l.subregion, l.seen.uncounted(0, r.Measures, during, during))
 	for _, b := range o.beyondBorders(l, e, r, during, during) {
 		if p := r.Peak(o.plan, b.subregion, b.readings); p.Beats(peak) {
 			peak = p
