@@ -90,6 +90,7 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
 		})
 		l.setCarried(d.Subregion, d.Period, slices.Concat(digests[:i], []report.Digest{d}, digests[i:]))
+		l.endLists(d.Slot)
 		if l.Retired(d.Slot) {
 			l.weighAgain(d.Subregion, d.Period)
 		}
@@ -129,11 +130,16 @@ func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
 	return versions
 }
 
+// adds reports whether a carried digest tells more than the logs do.
+func (l *Ledger) adds(d *report.Digest) bool {
+	return !l.Revoked(d.Sensor) && (!l.heardOf(d.Slot) || !l.logged(d.Claim))
+}
+
 // eachCarried visits those of a subregion and kind, taken in from < time <= to, that still add something.
 func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visit func(d report.Digest, taken roster.Time)) {
 	for _, digests := range l.carriedIn(s, run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
 		for _, d := range digests {
-			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && !l.Revoked(d.Sensor) && (!l.heardOf(d.Slot) || !l.logged(d.Claim)) {
+			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && l.adds(&d) {
 				visit(d, taken)
 			}
 		}
@@ -144,44 +150,28 @@ func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visi
 func (t *partBuilder) readCarried(periods run) {
 	plan := t.ledger.plan
 	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
-	t.eachCarriedNear(from, to, func(d report.Digest, taken roster.Time, contradicts bool) {
-		if contradicts {
+	t.eachCarriedNear(from, to, func(d *carriedEntry) {
+		if d.disputed {
 			t.equivocator, t.conflicted = new(d.Sensor), append(t.conflicted, d.Slot)
 		}
-		if band := plan.Scales[t.Kind].Range(d.Band); d.Subregion == t.part.Subregion && band.Overlaps(t.Values) {
-			t.listCarried(d, taken, t.ledger.bands[t.Kind][d.Band])
+		if d.Subregion == t.part.Subregion && plan.Scales[t.Kind].Range(d.Band).Overlaps(t.Values) {
+			t.listCarried(d)
 		}
 	})
 }
 
-// eachCarriedNear visits the digests that can bear on a part, and says of each whether it is a second version of one of its slots.
-func (t *partBuilder) eachCarriedNear(from, to roster.Time, visit func(d report.Digest, taken roster.Time, contradicts bool)) {
-	l, s := t.ledger, t.part.Subregion
-	for near := range l.plan.Widen(roster.Span{First: s, Last: s}, 2*l.plan.Reach).All {
-		if len(l.subregion(near).Carried) == 0 {
-			continue
-		}
-		l.eachCarried(near, t.Kind, from, to, func(d report.Digest, taken roster.Time) {
-			// An excused slot shows once its retirement is void, which every replica then learns.
-			if !t.Filter.Wants(d.Sensor) || l.concerns(d.Slot) && !l.Owes(d.Slot) {
-				return
-			}
-			heard := l.heardOf(d.Slot)
-			visit(d, taken, near == s && (heard || len(l.carriedVersions(d.Slot)) > 1) ||
-				heard && l.read(s, d.Period).versions(t.Kind, slotKeyOf(l.plan, d.Sensor)) > 0)
-		})
+func (t *partBuilder) listCarried(d *carriedEntry) {
+	sensor, at, km, band := int(d.Sensor), d.taken.Stamp(), d.km, &t.ledger.bands[t.Kind][d.Band]
+	if km == unplaced {
+		km = t.places.lastKnown(d.Slot)
 	}
-}
-
-func (t *partBuilder) listCarried(d report.Digest, taken roster.Time, band api.Band) {
-	sensor, at, km := int(d.Sensor), taken.Stamp(), t.places.lastKnown(d.Slot)
-	if taken > t.gapsUpTo() {
-		t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: d.Subregion, Time: at, Band: band, KM: km})
+	if d.taken > t.gapsUpTo() {
+		t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: d.Subregion, Time: at, Band: *band, KM: km})
 		return
 	}
 	t.countWitnessed(d.Slot, true)
 	t.carried = append(t.carried, d.Slot)
-	t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: &band, KM: km,
+	t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: band, KM: km,
 		Cause: api.Undetermined, Reason: reasonCarried})
 }
 
@@ -214,20 +204,24 @@ func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, 
 // countUnheard has each carried reading bring those since the one before, so any part of a long
 // window has its own. Digests are still on their way for the time after the newest.
 func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time) {
-	var logged []roster.Time
-	var carried []*danger.Reading
+	logged, newest := make([]roster.Time, 0, 512), roster.Time(0)
 	for i := range all {
 		if all[i].Carried {
-			carried = append(carried, &all[i])
+			newest = all[i].Taken
 		} else if all[i].Taken > from {
 			logged = append(logged, all[i].Taken)
 		}
 	}
 	slices.Sort(logged)
-	unheard, inService := 0, l.shareInService(s, kind, l.plan.PeriodAt(carried[len(carried)-1].Taken))
-	for i, reading := range carried {
+	carried, unheard, inService := 0, 0, l.shareInService(s, kind, l.plan.PeriodAt(newest))
+	for i := range all {
+		reading := &all[i]
+		if !reading.Carried {
+			continue
+		}
+		carried++
 		heard, _ := slices.BinarySearch(logged, reading.Taken+1)
-		sofar := max(0, int(inService*danger.Usual(l.plan, s, kind, reading.Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-i-1)
+		sofar := max(0, int(inService*danger.Usual(l.plan, s, kind, reading.Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-carried)
 		reading.Among, unheard = int32(sofar-unheard), sofar
 	}
 }

@@ -21,7 +21,11 @@ type carriedPage struct {
 	period  roster.Period
 	digests []report.Digest
 	dirty   bool
+	// lists is nil unless the page is held.
+	lists *carriedLists
 }
+
+type carriedLists = [roster.Kinds]atomic.Pointer[carriedList]
 
 // carriedPages is a subregion's pages in memory.
 type carriedPages struct {
@@ -74,7 +78,7 @@ func (l *Ledger) setCarried(s int, period roster.Period, digests []report.Digest
 	if !sub.carried.held[period].dirty {
 		l.dirtyPages++
 	}
-	sub.carried.held[period], sub.dirty = carriedPage{period, digests, true}, true
+	sub.carried.held[period], sub.dirty = carriedPage{period, digests, true, new(carriedLists)}, true
 	sub.carried.lastRead.Store(nil)
 	if len(digests) == 0 {
 		sub.Carried.forget(period)
@@ -107,7 +111,7 @@ func (l *Ledger) saveCarried(changes []disk.Change, s int) []disk.Change {
 // saved lets go of the pages that are empty or before a period. The caller holds the write lock.
 func (c carriedPages) saved(oldest roster.Period) {
 	for period, p := range c.held {
-		if c.held[period] = (carriedPage{period, p.digests, false}); period < oldest || len(p.digests) == 0 {
+		if c.held[period] = (carriedPage{period, p.digests, false, new(carriedLists)}); period < oldest || len(p.digests) == 0 {
 			delete(c.held, period)
 		}
 	}
@@ -124,6 +128,6 @@ func (l *Ledger) loadCarried(s int, oldest roster.Period) {
 		})
 	}
 	for period, digests := range l.carriedIn(s, run{oldest, roster.MaxPeriods}) {
-		sub.carried.held[period] = carriedPage{period: period, digests: digests}
+		sub.carried.held[period] = carriedPage{period: period, digests: digests, lists: new(carriedLists)}
 	}
 }

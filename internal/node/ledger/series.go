@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/rate"
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -161,9 +160,9 @@ func (tt *trendBuilder) addBand(step *stepCounts, band roster.Band) {
 func (tt *trendBuilder) addCarried(from, to roster.Time) {
 	t := &tt.tally
 	t.carried = t.carried[:0]
-	t.eachCarriedNear(from, to, func(d report.Digest, _ roster.Time, contradicts bool) {
+	t.eachCarriedNear(from, to, func(d *carriedEntry) {
 		step := tt.step(d.Period)
-		if contradicts {
+		if d.disputed {
 			step.equivocator = new(d.Sensor)
 		}
 		if d.Subregion == t.part.Subregion {

@@ -23,8 +23,8 @@ type silentGaps struct {
 
 // cutRoom is scratch space.
 type cutRoom struct {
-	runs        []excerpt.Silence
-	cuts, dealt []excerpt.Cut
+	runs, ordered []excerpt.Silence
+	cuts, dealt   []excerpt.Cut
 	// begins has the period of each of cuts, counted from the window's first.
 	begins []roster.Period
 	ends   []int32
@@ -168,7 +168,8 @@ func (t *partBuilder) carriedInOrder() []excerpt.Silence {
 	if len(t.carried) == 0 {
 		return nil
 	}
-	slots := make([]excerpt.Silence, len(t.carried))
+	t.ordered = slices.Grow(t.ordered[:0], len(t.carried))
+	slots := t.ordered[:len(t.carried)]
 	for i, slot := range t.carried {
 		slots[i] = excerpt.Silence{Sensor: int32(slot.Sensor), Phase: t.phaseOf(slot.Sensor), First: slot.Period}
 	}
