@@ -191,6 +191,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 		return nil, err
 	}
 	n.clock.monotonic = o.Monotonic
+	n.ledger.TimeBy(o.Monotonic)
 	n.revoker.Start()
 	n.clock.start(now, plan, n.ledger, &n.layout)
 	err = n.office.EnterEra(func() error {
@@ -233,6 +234,9 @@ func (n *Node) Synced(now roster.Time, ticket uint64) {
 
 // LockTimes returns how long the process's lock has been held and waited for. It does not need the lock.
 func (n *Node) LockTimes() *budget.Times { return &n.mu.Times }
+
+// HeldUp returns how long the lock's holders have waited for readers of the ledger. It does not need the lock.
+func (n *Node) HeldUp() time.Duration { return n.ledger.HeldUp() }
 
 // AwaitTurn returns once it has had the process's lock.
 func (n *Node) AwaitTurn() {

@@ -13,6 +13,7 @@ type lockCollector struct{ s *Server }
 
 var (
 	lockHeldDesc  = prometheus.NewDesc("levee_lock_held_seconds", "Turns at the process's lock, by what they were for. Probes and their replies wait meanwhile.", []string{"cause"}, nil)
+	heldUpDesc    = prometheus.NewDesc("levee_lock_held_up_seconds_total", "Time that the holder of the process's lock has waited for queries. They are slowed to keep it under a quarter.", nil, nil)
 	unwrittenDesc = prometheus.NewDesc("levee_disk_unwritten_bytes", "Writes that wait in memory for the process's disk.", nil, nil)
 	lockWaitDesc  = prometheus.NewDesc("levee_lock_wait_seconds", "Waits for the process's lock while it was held.", nil, nil)
 )
@@ -20,6 +21,7 @@ var (
 func (lockCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- lockHeldDesc
 	out <- lockWaitDesc
+	out <- heldUpDesc
 	out <- unwrittenDesc
 }
 
@@ -29,6 +31,7 @@ func (c lockCollector) Collect(out chan<- prometheus.Metric) {
 		out <- histogramOf(lockHeldDesc, &times.Held[cause], cause.String())
 	}
 	out <- histogramOf(lockWaitDesc, &times.Waited)
+	out <- prometheus.MustNewConstMetric(heldUpDesc, prometheus.CounterValue, c.s.Node.HeldUp().Seconds())
 	if unwritten := c.s.Node.Unwritten; unwritten != nil {
 		out <- prometheus.MustNewConstMetric(unwrittenDesc, prometheus.GaugeValue, float64(unwritten()))
 	}

@@ -135,6 +135,7 @@ func New(o Options) (*Server, error) {
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
+	o.Limits.HeldUp = o.Node.HeldUp
 	o.Plan = o.Plan.Following(o.Node.Revisions.Amendments)
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
 	s.life, s.longFrom, s.pieceRows, s.mostToCut = rand.Uint64(), longFrom, pieceRows, mostToCut

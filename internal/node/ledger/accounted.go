@@ -14,12 +14,14 @@ import (
 // Soundness does not depend on it: whatever the watermark, AppendPart lists every gap up to
 // it.
 func (l *Ledger) AccountedFor(q *query.Query, limit roster.Time, subregions ...int) roster.Time {
-	for some := range slices.Chunk(subregions, warmParts) {
-		l.mu.RLock()
-		for _, s := range some {
-			limit = l.accountedFor(q, s, limit)
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range subregions {
+		if l.mu.wanted.Load() {
+			l.mu.RUnlock()
+			l.mu.RLock()
 		}
-		l.mu.RUnlock()
+		limit = l.accountedFor(q, s, limit)
 	}
 	return limit
 }

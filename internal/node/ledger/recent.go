@@ -25,7 +25,7 @@ func (l *Ledger) AppendRecent(a *api.Answer, shared *excerpt.List, q *query.Quer
 	defer l.mu.RUnlock()
 	subregions = subregions[:min(len(subregions), warmParts)]
 	t.places = locator{Ledger: l}
-	for most := t.entries() + entriesAtOnce; added < len(subregions) && t.entries() < most; added++ {
+	for most := t.entries() + entriesAtOnce; added < len(subregions) && t.entries() < most && (added == 0 || !l.mu.wanted.Load()); added++ {
 		if t.begin(subregions[added]); !t.hasExcerpts(periods) {
 			break
 		}

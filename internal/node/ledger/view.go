@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,20 +17,6 @@ import (
 
 // viewAhead is how far beyond its first query's window a view goes.
 const viewAhead = 2 * time.Second
-
-// epochLock counts the times that it is taken for writing, and each ends every view.
-type epochLock struct {
-	sync.RWMutex
-	epoch uint64
-}
-
-func (m *epochLock) Lock() {
-	m.RWMutex.Lock()
-	m.epoch++
-}
-
-// lockKeepingViews is for a frequent change that bears on no silence, but through reindex.
-func (m *epochLock) lockKeepingViews() { m.RWMutex.Lock() }
 
 // views holds those of one subregion and kind. Readers make them under the read lock.
 type views struct {

@@ -41,6 +41,8 @@ type Limits struct {
 	Backlog time.Duration
 	// MakeWay, if set, returns once the process has looked at its sockets.
 	MakeWay func()
+	// HeldUp, if set, returns how long the readings have waited in all for those who read the ledger.
+	HeldUp func() time.Duration
 }
 
 // Client is whose share a request counts against.
@@ -57,6 +59,7 @@ type Gate struct {
 	mu         sync.Mutex
 	duty, rest fairQueue
 	memory     memory
+	hindrance  hindrance
 	queued     atomic.Int64
 }
 
@@ -65,6 +68,9 @@ const dutyPatience = 8
 
 // New returns a gate with everything free.
 func New(l Limits) *Gate {
+	if l.HeldUp == nil {
+		l.HeldUp = func() time.Duration { return 0 }
+	}
 	return &Gate{limits: l, duty: newFairQueue(l, dutyPatience*l.Backlog), rest: newFairQueue(l, l.Backlog), memory: newMemory(l)}
 }
 
@@ -93,14 +99,15 @@ func (g *Gate) dispatch() {
 		return
 	}
 	cores := g.limits.Cores()
-	for g.duty.waiting() && g.duty.busy < cores {
+	duty, rest := g.mayWork()
+	for duty && g.duty.waiting() && g.duty.busy < cores {
 		g.duty.next().start()
 	}
 	if g.duty.cost > 0 {
 		// A query is woken several times, and with every core busy each time is a long wait.
 		cores = max(1, cores/2)
 	}
-	for g.rest.waiting() && !g.duty.waiting() && g.rest.busy < cores {
+	for rest && g.rest.waiting() && !g.duty.waiting() && g.rest.busy < cores {
 		g.rest.next().start()
 	}
 }

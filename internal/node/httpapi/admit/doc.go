@@ -16,8 +16,9 @@
 //
 // A query that has queued for a core, and then finds that others' answers fill the memory, waits up to 10 s for it.
 //
-// A process that is short of CPU keeps it for the readings. Queries then wait or are refused, those on duty last,
-// while alarms, status and actions go on. levee_shedding is 1 until about 10 s after the load has gone.
+// A process that is short of CPU keeps it for the readings. Queries then wait or are refused, open streams and
+// those on duty last, while alarms, status and actions go on. levee_shedding is 1 until about 10 s after the load has gone.
+// With cores to spare, queries still wait if they have kept new readings from the ledger for a quarter of the time.
 //
 // The header Levee-Load says busy while queries wait for a core. The Go client then shares its queries among the
 // shard's replicas for a minute. It says leading while the process probes storage for three or more busy replicas.

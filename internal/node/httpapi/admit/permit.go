@@ -133,6 +133,7 @@ func (p *Permit) release() {
 		p.hasCore, p.worked = false, true
 		took := time.Since(p.since)
 		p.lane.settle(p, took)
+		p.gate.chargeHindrance()
 		p.unbroken += took
 	}
 }
