@@ -67,14 +67,15 @@ type Verdict struct {
 
 	// These count what was checked. Unchecked counts rows and gaps that were
 	// older than the truth that was kept.
-	Answers             int `json:"answers"`
-	StreamLabels        int `json:"stream_labels"`
-	Rows                int `json:"rows"`
-	Withheld            int `json:"withheld_gaps"`
-	PartsWhileDown      int `json:"parts_while_down"`
-	PartsBesidePoorSite int `json:"parts_beside_poor_site"`
-	DangerChecks        int `json:"danger_checks"`
-	Unchecked           int `json:"unchecked"`
+	Answers                   int `json:"answers"`
+	StreamLabels              int `json:"stream_labels"`
+	Rows                      int `json:"rows"`
+	Withheld                  int `json:"withheld_gaps"`
+	PartsWhileDown            int `json:"parts_while_down"`
+	PartsBesidePoorSite       int `json:"parts_beside_poor_site"`
+	UnavailableBesidePoorSite int `json:"unavailable_beside_poor_site"`
+	DangerChecks              int `json:"danger_checks"`
+	Unchecked                 int `json:"unchecked"`
 }
 
 func newVerdict() Verdict { return Verdict{Broken: map[Rule]int{}, Violations: []Violation{}} }
@@ -89,6 +90,7 @@ func (v *Verdict) merge(o *Verdict) {
 	v.Withheld += o.Withheld
 	v.PartsWhileDown += o.PartsWhileDown
 	v.PartsBesidePoorSite += o.PartsBesidePoorSite
+	v.UnavailableBesidePoorSite += o.UnavailableBesidePoorSite
 	v.DangerChecks += o.DangerChecks
 	v.Unchecked += o.Unchecked
 }

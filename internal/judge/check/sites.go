@@ -63,6 +63,7 @@ func (j *judge) besidePoorSite(p *part) {
 	if tally.asked[p.received/second] = true; p.Label != api.Unavailable {
 		return
 	}
+	j.verdict.UnavailableBesidePoorSite++
 	if tally.unavailable[p.received/second] = true; len(tally.unavailable) > luckless+len(tally.asked)/lucklessAmong {
 		j.broke(poorSiteIsHidden, p, "%s, though only control %d's site has been poor, since %v", p.Reason, poor.control, poor.from)
 	}
