@@ -82,6 +82,8 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 		}
 	})
 	defer unlabelled.Stop()
+	overdue := f.watchOverdue(ctx, s, func() { cancel(errUnlabelled) })
+	defer overdue.timer.Stop()
 	opening := time.AfterFunc(api.FirstAnswerPatience, func() { cancel(errTooLarge) })
 	defer opening.Stop()
 	lines := bufio.NewReader(watchedReader{body, quiet, patience})
@@ -102,13 +104,16 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 		}
 	}()
 	for {
+		overdue.reading.Store(true)
 		e, err := readEvent(lines)
-		if err != nil {
+		if overdue.reading.Store(false); err != nil {
 			switch cause := context.Cause(ctx); {
 			case errors.Is(cause, errTooLarge):
 				return cause
 			case errors.Is(cause, errQuiet):
 				f.leftQuiet = time.Now()
+			case errors.Is(cause, errUnlabelled):
+				f.leftUnlabelled = time.Now()
 			}
 			return fmt.Errorf("the stream broke: %w", err)
 		}
@@ -146,6 +151,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 			if !f.handLabel(ctx, e.Label, lateLabel-late) {
 				continue
 			}
+			overdue.labelled()
 		} else if !f.hand(ctx, arrival{event: e}) {
 			return context.Cause(ctx)
 		}

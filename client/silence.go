@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"example.com/levee/api"
 )
 
 // A server may stay degraded for days, because it cannot tell what its dead replica has. Where that one's packets are
@@ -22,8 +24,9 @@ const (
 // silence has times in Unix nanoseconds.
 type silence struct {
 	// heardAt is when the server last replied, or a check failed without a wait. unheardAt is when one last timed out.
-	checkedAt, heardAt, unheardAt atomic.Int64
-	lagged                        atomic.Bool
+	// roomAt is when a check last found it ready, prompt and not busy.
+	checkedAt, heardAt, unheardAt, roomAt atomic.Int64
+	lagged                                atomic.Bool
 }
 
 func since(at *atomic.Int64) time.Duration { return time.Since(time.Unix(0, at.Load())).Abs() }
@@ -47,12 +50,14 @@ func (c *Client) check(s *server) {
 				s.shun()
 			}
 		})
-		_, err := c.attempt(ctx, s, request{method: http.MethodGet, path: "/readyz"}, newProgress())
+		reply, err := c.attempt(ctx, s, request{method: http.MethodGet, path: "/readyz"}, newProgress())
 		if ctx.Err() == nil && inTime() {
 			s.heardAt.Store(time.Now().UnixNano())
 		}
 		if err == nil && time.Since(began) <= c.patience {
-			s.recheckAt.Store(0)
+			if s.recheckAt.Store(0); reply.Header.Get(api.LoadHeader) == "" {
+				s.roomAt.Store(time.Now().UnixNano())
+			}
 		}
 	}()
 }

@@ -129,8 +129,8 @@ type follower struct {
 	arrivals   chan arrival
 	// failures counts the connections in a row that gave no label.
 	failures int
-	// These are when it last moved on from a server that had lost its storage nodes, or gone quiet.
-	leftDegraded, leftQuiet time.Time
+	// These are when it last moved on from a server that had lost its storage nodes, gone quiet, or sent no labels.
+	leftDegraded, leftQuiet, leftUnlabelled time.Time
 	// leftServer is the degraded one, unless it has failed since, and leftDoubts were its doubts.
 	leftServer *server
 	leftDoubts api.Doubts

@@ -248,6 +248,7 @@ func (f *feed) finish(r round) error {
 		_, refused := errors.AsType[*admit.Refusal](err)
 		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
 		if (refused || overloadIn(err) != nil) && f.labelled {
+			f.feeds.server.refusals.last.Store(new(time.Now()))
 			return nil
 		}
 		return err

@@ -36,6 +36,9 @@ func (s *Server) readiness(c *call) error {
 	if err := s.describeReadiness(c.header()); err != nil {
 		return err
 	}
+	if s.spared.Load() || s.refusals.lately(time.Now()) {
+		c.header().Set(api.LoadHeader, api.LoadBusy)
+	}
 	return c.text("text/plain", "ready\n")
 }
 

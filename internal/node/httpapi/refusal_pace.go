@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,14 +28,22 @@ type refusalPace struct {
 	// refused has the clients that have been refused since a time, which is under retryAfter ago.
 	refused map[admit.Client]bool
 	since   time.Time
+	// last is when a request, or a stream's round, was last refused.
+	last atomic.Pointer[time.Time]
 }
 
 func newRefusalPace() *refusalPace {
 	return &refusalPace{repeats: rate.NewLimiter(repeatsPerCore, repeatsPerCore/4)}
 }
 
+func (p *refusalPace) lately(now time.Time) bool {
+	last := p.last.Load()
+	return last != nil && now.Sub(*last) < retryAfter
+}
+
 // delay returns how long a refusal is to be held back. overload is as in Options.
 func (p *refusalPace) delay(now time.Time, who admit.Client, overload float64) time.Duration {
+	p.last.Store(&now)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now.Sub(p.since) >= retryAfter {

@@ -55,3 +55,14 @@ func TestOnlyClientsThatIgnoreRetryAfterArePaced(t *testing.T) {
 		}
 	}
 }
+
+func TestReadinessSaysBusyAfterARefusal(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.servers[0].refusals.delay(time.Now().Add(time.Hour), admit.Client{}, 1)
+	for control, want := range []string{api.LoadBusy, ""} {
+		if resp, _ := w.requestAt(control, "GET", "/readyz", "", ""); resp.Header.Get(api.LoadHeader) != want {
+			t.Errorf("control %d: %s %v", control, resp.Status, resp.Header)
+		}
+	}
+}
