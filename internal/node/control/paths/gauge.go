@@ -23,7 +23,7 @@ const (
 	// Links count as poor for poorFor after they last measured so. A narrow one measures well once its
 	// process has stood back, so while that still hears its replica late it is idleFor.
 	poorFor, idleFor = 10 * Round, 10 * steady.Seldom
-	// But they have mended after so many Rounds in a row with prompt words, and probes within evenWith of the
+	// But they have mended after so many Rounds in a row with prompt words, no queue, and probes within evenWith of the
 	// replica's. The other site may be the next to fail, and this one must not then follow it.
 	mendedAfter, evenWith = 3, 120 * time.Millisecond
 )
@@ -40,17 +40,19 @@ func Panel[T any](nodes []T) (panel []T) {
 // Replica is another process of the shard that has been heard lately.
 type Replica struct {
 	message.OwnLinks
-	Late, Prompt bool
+	Late, Prompt, Queued, Clogged bool
 }
 
 // Gauge measures the process's own links, and holds them against its replicas'.
 type Gauge struct {
 	// OwnLinks is what it has found, for the replicas.
 	message.OwnLinks
+	// OnTrial is set while links that count as poor are to be used all the same: see try.
+	OnTrial bool
 
-	doubtedAt, worseAt, roundAt steady.Time
-	probes                      []probe
-	evenRounds                  int
+	doubtedAt, worseAt, roundAt, failedAt steady.Time
+	probes                                []probe
+	evenRounds, clearRounds               int
 }
 
 type probe struct {
@@ -70,7 +72,8 @@ func (g *Gauge) Review(now steady.Time, replicas []Replica) (measure bool) {
 		g.Samples = min(g.Samples+1, mostSamples)
 		g.Wait += (p.took - g.Wait) / time.Duration(g.Samples)
 	}
-	if g.evenRounds++; !slices.ContainsFunc(replicas, func(r Replica) bool { return r.Prompt && latest <= r.Wait+evenWith }) {
+	g.try(now, latest, replicas)
+	if g.evenRounds++; !slices.ContainsFunc(replicas, func(r Replica) bool { return r.Prompt && !r.Queued && latest <= r.Wait+evenWith }) {
 		g.evenRounds = 0
 	}
 	if g.Poor && g.evenRounds >= mendedAfter {
@@ -98,6 +101,18 @@ func (g *Gauge) Review(now steady.Time, replicas []Replica) (measure bool) {
 		g.Wait, g.Samples = 0, 0
 	}
 	return measure
+}
+
+// try puts poor links on trial if their probes stay prompt while a replica's words are seconds old. The queue is then left over
+// from before a repair, or is at the other site. But a link that drops its excess looks the same, so a trial that fails is seldom repeated.
+func (g *Gauge) try(now steady.Time, latest time.Duration, replicas []Replica) {
+	if g.clearRounds++; !g.Poor || !slices.ContainsFunc(replicas, func(r Replica) bool { return r.Clogged && latest <= r.Wait+evenWith }) {
+		g.clearRounds = 0
+	}
+	if g.OnTrial && slices.ContainsFunc(replicas, func(r Replica) bool { return r.Samples > 0 && latest > r.Wait+lateAfter }) {
+		g.failedAt = now
+	}
+	g.OnTrial = g.Poor && (g.OnTrial || g.clearRounds >= mendedAfter) && (g.failedAt == 0 || now.Sub(g.failedAt) >= idleFor)
 }
 
 // Sent takes a probe of this Round.

@@ -66,3 +66,56 @@ func TestOnlyClearlyWorseLinksArePoor(t *testing.T) {
 		}
 	}
 }
+
+// poorSite has a gauge that has measured poor beside a sound replica.
+type poorSite struct {
+	Gauge
+	way Way
+	now steady.Time
+}
+
+func newPoorSite() *poorSite {
+	s := &poorSite{now: steady.Start}
+	s.rounds(1, 90*time.Millisecond, 45*time.Millisecond)
+	s.rounds(4, Round, time.Second)
+	return s
+}
+
+func (s *poorSite) rounds(count int, probe, word time.Duration) {
+	for range count {
+		for node := range panelSize {
+			s.Sent(node, 7)
+			s.Answered(s.now.Add(probe), node, 7)
+		}
+		for range 20 {
+			s.now = s.now.Add(Round / 20)
+			s.way.Time(s.now, word)
+		}
+		r := Replica{Late: s.way.Late, Prompt: s.way.Prompt(s.now), Queued: s.way.Queued(s.now), Clogged: s.way.Clogged(s.now)}
+		r.Wait, r.Samples = 150*time.Millisecond, mostSamples
+		s.Review(s.now, []Replica{r})
+	}
+}
+
+func TestALinkThatJustCarriesAFollowerHasNotMended(t *testing.T) {
+	s := newPoorSite()
+	if s.rounds(6, 250*time.Millisecond, 220*time.Millisecond); !s.Poor {
+		t.Error("it has mended, though its words stand in a queue")
+	}
+	if s.rounds(mendedAfter+1, 90*time.Millisecond, 75*time.Millisecond); s.Poor {
+		t.Error("it is still poor after the repair")
+	}
+}
+
+func TestPromptProbesBesideOldWordsGetOneTrial(t *testing.T) {
+	s := newPoorSite()
+	if s.rounds(mendedAfter, 90*time.Millisecond, 6*time.Second); !s.OnTrial || !s.Poor {
+		t.Errorf("after the repair: %+v", s.Gauge)
+	}
+	if s.rounds(1, Round, 6*time.Second); s.OnTrial {
+		t.Error("the trial goes on, though the link is full again")
+	}
+	if s.rounds(60, 90*time.Millisecond, 6*time.Second); s.OnTrial {
+		t.Error("a link that drops its excess is tried again within a minute")
+	}
+}

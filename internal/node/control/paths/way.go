@@ -15,6 +15,8 @@ const (
 	amends, mostOwed = 10, 1500 * time.Millisecond
 	// cloggedAfter is more than a satellite link's round trip explains.
 	cloggedAfter = 1500 * time.Millisecond
+	// A word that takes queuedAfter longer than the quickest has stood in a queue.
+	queuedAfter = lateAfter / 2
 )
 
 // Way is the connection to one peer. The peer's words queue behind its replies and batches, so their round trip is that of all it delivers.
@@ -24,8 +26,8 @@ type Way struct {
 	// Late is set while the peer should not be waited for.
 	Late bool
 
-	timedAt, lateAt steady.Time
-	owed            time.Duration
+	timedAt, lateAt, queuedAt steady.Time
+	owed, quickest            time.Duration
 }
 
 // Time takes the round trip of a word that has just come.
@@ -35,6 +37,12 @@ func (w *Way) Time(now steady.Time, trip time.Duration) {
 		passed /= -amends
 	} else {
 		w.lateAt = now
+	}
+	if w.timedAt == 0 || trip < w.quickest {
+		w.quickest = trip
+	}
+	if trip > w.quickest+queuedAfter {
+		w.queuedAt = now
 	}
 	w.Trip, w.timedAt, w.owed = trip, now, min(max(w.owed+passed, 0), mostOwed)
 	w.Late = w.owed >= lateFor || w.Late && w.owed > 0
@@ -52,6 +60,9 @@ func (w *Way) Clogged(now steady.Time) bool {
 func (w *Way) Prompt(now steady.Time) bool {
 	return now.Sub(w.lateAt) >= Round && now.Sub(w.timedAt) < lateAfter
 }
+
+// Queued reports whether a word has stood in a queue within a Round. That is the only sign of a link that can just carry a follower.
+func (w *Way) Queued(now steady.Time) bool { return now.Sub(w.queuedAt) < Round }
 
 // Troubled reports whether the way is late, or may be about to count so. One that stalls for seconds at a time is slow to.
 func (w *Way) Troubled(now steady.Time) bool { return w.Late || !w.Prompt(now) }
