@@ -238,7 +238,7 @@ func (ps *peers) tick() {
 // announce tells the peers which nodes are answering this process.
 func (ps *peers) announce() {
 	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8), Links: ps.gauge.OwnLinks}
-	yields := ps.probes.isolated.Load() && ps.mayBePoor() && !ps.gauge.OnTrial // or it would keep its narrow link too full to reach its replica again
+	yields := ps.probes.isolated.Load() && ps.mayBePoor() // or it would keep its narrow link too full to reach its replica again
 	for _, node := range ps.layout.nodes {
 		timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)
 		if bit := node.addr.Index - ps.me.owned.First; timely && ps.me.owned.Contains(node.addr.Index) {

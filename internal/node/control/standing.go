@@ -55,7 +55,7 @@ func (ps *peers) reviewPaths() {
 	now := ps.clock.Steady()
 	var replicas []paths.Replica
 	for _, p := range ps.heardWithin(steady.Seldom) {
-		replicas = append(replicas, paths.Replica{OwnLinks: p.last.Links, Late: p.way.Late, Prompt: p.way.Prompt(now), Queued: p.way.Queued(now), Clogged: p.way.Clogged(now)})
+		replicas = append(replicas, paths.Replica{OwnLinks: p.last.Links, Late: p.way.Late, Prompt: p.way.Prompt(now), Queued: p.way.Queued(now)})
 		if silence := now.Sub(p.heardAt); silence > heartbeat/2 && silence < steady.Lapse {
 			ps.gauge.Doubt(now) // a lossy link can hold up every word for seconds
 		}
@@ -75,7 +75,7 @@ func (ps *peers) reviewPaths() {
 		}
 	}
 	sound := slices.DeleteFunc(ps.heardWithin(steady.Stall), func(p *peer) bool { return !p.sound() })
-	limping := ps.gauge.Poor && !ps.gauge.OnTrial && len(sound) > 0 && !slices.ContainsFunc(sound, func(p *peer) bool { return !p.way.Late })
+	limping := ps.gauge.Poor && len(sound) > 0 && !slices.ContainsFunc(sound, func(p *peer) bool { return !p.way.Late })
 	if ps.limping.Swap(limping) != limping {
 		ps.probes.log.Warn("this process's standing has changed", "limping", limping, "probes take", ps.gauge.Wait)
 	}

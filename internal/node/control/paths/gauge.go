@@ -40,19 +40,17 @@ func Panel[T any](nodes []T) (panel []T) {
 // Replica is another process of the shard that has been heard lately.
 type Replica struct {
 	message.OwnLinks
-	Late, Prompt, Queued, Clogged bool
+	Late, Prompt, Queued bool
 }
 
 // Gauge measures the process's own links, and holds them against its replicas'.
 type Gauge struct {
 	// OwnLinks is what it has found, for the replicas.
 	message.OwnLinks
-	// OnTrial is set while links that count as poor are to be used all the same: see try.
-	OnTrial bool
 
-	doubtedAt, worseAt, roundAt, failedAt steady.Time
-	probes                                []probe
-	evenRounds, clearRounds               int
+	doubtedAt, worseAt, roundAt steady.Time
+	probes                      []probe
+	evenRounds                  int
 }
 
 type probe struct {
@@ -72,7 +70,6 @@ func (g *Gauge) Review(now steady.Time, replicas []Replica) (measure bool) {
 		g.Samples = min(g.Samples+1, mostSamples)
 		g.Wait += (p.took - g.Wait) / time.Duration(g.Samples)
 	}
-	g.try(now, latest, replicas)
 	if g.evenRounds++; !slices.ContainsFunc(replicas, func(r Replica) bool { return r.Prompt && !r.Queued && latest <= r.Wait+evenWith }) {
 		g.evenRounds = 0
 	}
@@ -101,18 +98,6 @@ func (g *Gauge) Review(now steady.Time, replicas []Replica) (measure bool) {
 		g.Wait, g.Samples = 0, 0
 	}
 	return measure
-}
-
-// try puts poor links on trial if their probes stay prompt while a replica's words are seconds old. The queue is then left over
-// from before a repair, or is at the other site. But a link that drops its excess looks the same, so a trial that fails is seldom repeated.
-func (g *Gauge) try(now steady.Time, latest time.Duration, replicas []Replica) {
-	if g.clearRounds++; !g.Poor || !slices.ContainsFunc(replicas, func(r Replica) bool { return r.Clogged && latest <= r.Wait+evenWith }) {
-		g.clearRounds = 0
-	}
-	if g.OnTrial && slices.ContainsFunc(replicas, func(r Replica) bool { return r.Samples > 0 && latest > r.Wait+lateAfter }) {
-		g.failedAt = now
-	}
-	g.OnTrial = g.Poor && (g.OnTrial || g.clearRounds >= mendedAfter) && (g.failedAt == 0 || now.Sub(g.failedAt) >= idleFor)
 }
 
 // Sent takes a probe of this Round.

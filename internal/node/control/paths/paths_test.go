@@ -91,7 +91,7 @@ func (s *poorSite) rounds(count int, probe, word time.Duration) {
 			s.now = s.now.Add(Round / 20)
 			s.way.Time(s.now, word)
 		}
-		r := Replica{Late: s.way.Late, Prompt: s.way.Prompt(s.now), Queued: s.way.Queued(s.now), Clogged: s.way.Clogged(s.now)}
+		r := Replica{Late: s.way.Late, Prompt: s.way.Prompt(s.now), Queued: s.way.Queued(s.now)}
 		r.Wait, r.Samples = 150*time.Millisecond, mostSamples
 		s.Review(s.now, []Replica{r})
 	}
@@ -104,18 +104,5 @@ func TestALinkThatJustCarriesAFollowerHasNotMended(t *testing.T) {
 	}
 	if s.rounds(mendedAfter+1, 90*time.Millisecond, 75*time.Millisecond); s.Poor {
 		t.Error("it is still poor after the repair")
-	}
-}
-
-func TestPromptProbesBesideOldWordsGetOneTrial(t *testing.T) {
-	s := newPoorSite()
-	if s.rounds(mendedAfter, 90*time.Millisecond, 6*time.Second); !s.OnTrial || !s.Poor {
-		t.Errorf("after the repair: %+v", s.Gauge)
-	}
-	if s.rounds(1, Round, 6*time.Second); s.OnTrial {
-		t.Error("the trial goes on, though the link is full again")
-	}
-	if s.rounds(60, 90*time.Millisecond, 6*time.Second); s.OnTrial {
-		t.Error("a link that drops its excess is tried again within a minute")
 	}
 }
