@@ -65,3 +65,32 @@ With that, and `SUBREGIONS=200`, each fault struck each site once, on three busy
 The starved site's stream misses its target. The likely cause is `unlabelledStay`: a client stays for 5 to 15 s with a server that sends keep-alives and no labels. The runs in turn with eight subregions were not repeated.
 
 **The console** now disbelieves a first label that took over 1.9 s and two round trips to storage. Unlike the Go client it does not hold that against later labels: a page cannot tell a stalled server from a slow handshake, so on a satellite link it would believe none.
+
+## The starved site's stream, and narrow sites again
+
+These runs had 200 subregions, on four cores of a busy machine. They were not alternated.
+
+A stream now leaves 1.25 s and a round trip after its last label, if the other replica answers `/readyz` promptly and has refused nothing for a second. It does so at most once in 8 s. That was not run in a crowd of streams.
+
+| Longest between labels at a starved site, s | |
+|---|---|
+| Before | 4.7, 1.5, 6.1, 5.7 |
+| Leaving only a connection that is 5 s old. The fault comes after 2 | 5.9, 7.5, 7.7, 2.5 |
+| Kept, in two runs | 1.5, 1.6, 1.9, 1.6; 1.5, 1.6 |
+
+In the last run, of all eight faults, no stream paused for over 1.62 s. The slowest queries took 1.50 s (lossy), 1.02 s (distant) and 0.95 s (narrow).
+An earlier run of that build shared its cores with two drills, tests and a campaign. Queries took up to 1.4 s with no fault, and in the end every answer was `unavailable`.
+
+A site now counts as mended only if its words are within 150 ms of their quickest, since [one that was still narrow passed](three-drills-of-64811.md).
+
+For sites that turn narrow in turn, I let a poor site use its own links once its probes were prompt and its replica's words over 1.5 s old. That gained nothing, and "Put no poor links on trial" removes it.
+
+| Slowest query in four narrow faults, 9 s apart, s | | | | |
+|---|--:|--:|--:|--:|
+| Before | 1.3 | 5.3 | 1.8 | 0.8 |
+| Before | 0.9 | 0.8 | 5.7 | 8.9 |
+| With the trial | 4.2 | 10 | 10 | failed |
+| With the trial | 1.8 | 2.0 | 5.8 | 10 |
+
+In the second row's last two faults, 83 and 91% of answers were `unavailable`. So the miss is larger than 5.6 s, and its limit is not shown: CPU may have run short too.
+A new connection between the replicas was not tried, since the imitated link queues by peer and not by connection.
