@@ -614,7 +614,11 @@ paths:
       summary: Whether the process has caught up and reaches its storage nodes
       security: []
       responses:
-        "200": {$ref: "#/components/responses/Text"}
+        "200":
+          description: It is ready. `Levee-Load` says `busy` if it has just refused work, or asks to be spared. Move no stream there.
+          headers:
+            Levee-Load: {$ref: "#/components/headers/Load"}
+          content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /openapi.yaml:
     get:
