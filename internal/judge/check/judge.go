@@ -16,6 +16,9 @@ type judge struct {
 	stamp uint64
 	// wanted is scratch space for that part.
 	wanted []*reading
+	// So is warmed. warmth only keeps the compiler from dropping the reads of warm.
+	warmed []*sensor
+	warmth uint64
 
 	// sums holds what each stream's events add up to.
 	sums map[string]*api.Answer

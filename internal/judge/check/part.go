@@ -25,6 +25,7 @@ func (j *judge) part(p *part) {
 	j.stamp++
 	j.past(p)
 	j.want(p)
+	j.warm(p)
 	j.rows(p)
 	for i := range p.gaps {
 		j.gap(p, &p.gaps[i])
