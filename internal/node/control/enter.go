@@ -156,11 +156,7 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 		source.direct = leader != nil && source.Pardon() || source.direct && !progress || reply.Declined == message.AskHolder
 		in.follower.endTurn(h)
 	case leader != nil && in.mayShow(leader, node):
-		for _, b := range reply.Batches {
-			if outcome := source.Add(now, message.Control, b); outcome.New() {
-				kept(b, outcome)
-			}
-		}
+		source.TakePassedOn(now, reply.Batches, kept)
 	}
 	if (progress && !reply.Fetch.Tips || added != nil) && !slices.ContainsFunc(reply.Batches, func(b *signedlog.Batch) bool { return in.pinner.mayBeThiefs(h, b) }) {
 		h.progressAt, h.fruitless = now, false

@@ -65,3 +65,31 @@ func TestABatchFromManySealedIntervalsIsReadInStepsAndLosesNothing(t *testing.T)
 	}
 	b.expect(b.ask(2), api.Complete, 1, 0)
 }
+
+// Control 0 leads the primary, and control 1 both backups. No reply to a probe names the batch until one of those has it.
+func TestAFollowerTakesABatchFromSealedIntervalsAsSoonAsItsLeader(t *testing.T) {
+	for _, intervals := range []int{1, 80} {
+		b := running(t, func(c *roster.Config) { c.SealAfter = time.Minute })
+		late := b.skip(21)
+		b.run(time.Duration(intervals)*b.plan.Period + 3*time.Minute)
+		b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+			if to == center(0) && (from == store(1) || from == store(3)) {
+				return nil
+			}
+			return m
+		}
+		b.run(2*b.plan.Period + 5*time.Second)
+
+		for p := range roster.Period(intervals - 1) {
+			b.hear(2, b.reading(23, p, ordinary))
+		}
+		id := b.hear(2, late)
+		b.run(300 * time.Millisecond)
+		if !b.acknowledged(id, late) {
+			t.Errorf("with %d intervals, the reading has no receipt", intervals)
+		}
+		for c := range 2 {
+			b.expect(b.askAt(c, b.above80(2)), api.Complete, 1, 0)
+		}
+	}
+}

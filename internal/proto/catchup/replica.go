@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/message"
@@ -13,7 +14,7 @@ const (
 	Portion = message.Portion
 	// A chain that a copy lacks more than LongRun batches of has a backlog.
 	LongRun = 16
-	// stepsPerReply bounds what one reply has Prepare do. A batch that comes unasked gets none.
+	// stepsPerReply bounds what one reply has Prepare do. A pushed batch gets none.
 	stepsPerReply = 32
 )
 
@@ -252,10 +253,25 @@ func (s *Source) add(now steady.Time, from message.Role, b *signedlog.Batch, ask
 	return outcome
 }
 
-// Expect adds to the claim a batch that the peer pushed before its parent.
+// TakePassedOn adds the batches that another control process has fetched from the peer, calling kept for each new one.
+func (s *Source) TakePassedOn(now steady.Time, batches []*signedlog.Batch, kept func(*signedlog.Batch, signedlog.Outcome)) {
+	steps := stepsPerReply
+	for _, b := range batches {
+		done, ready := s.prepare(b, steps)
+		if steps -= done; !ready {
+			s.Expect(b.Head)
+		} else if outcome := s.add(now, message.Control, b, false); outcome.New() {
+			kept(b, outcome)
+		}
+	}
+}
+
+// Expect adds to the claim a batch that the peer has sent, and that cannot be added yet.
+// The other tips of its chain stay until they are settled, since a query may be waiting for them.
 func (s *Source) Expect(h signedlog.Head) {
-	if len(s.claim.tips) < len(s.Archive.Vector())+pageSize {
-		s.claim.tips, s.claim.matched, s.pushed = s.claim.tips.With(h), 0, h
+	owed := slices.DeleteFunc(slices.Clone(s.claim.tips.Tips(h.Incarnation)), s.settled)
+	if tips := s.claim.tips.With(signedlog.Ordered(append(owed, h))...); len(tips) <= len(s.Archive.Vector())+pageSize {
+		s.claim.tips, s.claim.matched, s.pushed = tips, 0, h
 	}
 }
 
@@ -335,6 +351,7 @@ func (s *Source) takeBatches(now steady.Time, from message.Role, batches []*sign
 		}
 		done, ready := s.prepare(b, steps)
 		if steps -= done; !ready {
+			s.Expect(b.Head)
 			return true
 		}
 		outcome := s.add(now, from, b, true)

@@ -362,3 +362,37 @@ func TestTheParentsOfAPushedBatchAreFetchedBeforeABacklog(t *testing.T) {
 		t.Errorf("it holds %v", f.Archive.Vector())
 	}
 }
+
+// A reply to a probe can overtake pushes. A query relies on that reply once the claim is matched.
+func TestALatePushTakesNothingFromAClaim(t *testing.T) {
+	all := chain(first, 0, 4)
+	f := newFetching(t, nil, all[3])
+	f.Expect(all[1].Head)
+	if f.bring(all[:2]...); f.Matched() {
+		t.Error("two batches match a claim to four")
+	}
+	f = newFetching(t, nil, chain(first, 1, 1)...)
+	f.Expect(all[1].Head)
+	if f.bring(all[:2]...); f.Matched() {
+		t.Error("a branch matches a claim to its rival")
+	}
+}
+
+// A primary's reply to a probe leaves out the batches that no backup has.
+func TestABatchThatIsNotReadyIsFetchedAgainThoughAReplyHasLeftItOut(t *testing.T) {
+	b, f, left := chain(first, 0, 1)[0], newFetching(t, nil), stepsPerReply+1
+	f.Prepare = func(_ *signedlog.Batch, most int) (int, bool) {
+		done := min(most, left)
+		left -= done
+		return done, left == 0
+	}
+	f.Expect(b.Head)
+	reply := &message.Batches{Fetch: f.fetch(), Batches: []*signedlog.Batch{b}}
+	f.Claim(message.Holding{})
+	if f.Take(f.now, message.Storage, reply, nil); f.Matched() {
+		t.Fatal("the batch is forgotten")
+	}
+	if f.bring(b); !f.Archive.Has(b.Head) {
+		t.Error("the next fetch does not add it")
+	}
+}
