@@ -49,8 +49,9 @@ func (t *partBuilder) listOf(period roster.Period, digests []report.Digest) []ca
 		}
 	}
 	if kept != nil {
+		places := locator{Ledger: l}
 		for i := range entries {
-			entries[i].km = t.places.lastKnown(entries[i].Slot)
+			entries[i].km = places.lastKnown(entries[i].Slot)
 		}
 		kept[t.Kind].Store(&carriedList{basis, entries})
 	}
@@ -96,9 +97,10 @@ func (t *partBuilder) disputing(period roster.Period, digests []report.Digest) (
 	if l.subregion(s).pages[period] == nil && l.neverPaged(s, period) {
 		return nil
 	}
+	pages := locator{Ledger: l}
 	for i := range digests {
 		d := &digests[i]
-		if l.plan.Kind(d.Sensor) == t.Kind && l.heardOf(d.Slot) && t.places.page(s, period).versions(t.Kind, slotKeyOf(l.plan, d.Sensor)) > 0 && l.shows(d) {
+		if l.plan.Kind(d.Sensor) == t.Kind && l.heardOf(d.Slot) && pages.page(s, period).versions(t.Kind, slotKeyOf(l.plan, d.Sensor)) > 0 && l.shows(d) {
 			entries = append(entries, carriedEntry{Claim: d.Claim, taken: l.plan.TimeOf(d.Slot), disputed: true})
 		}
 	}

@@ -68,12 +68,13 @@ func TestListsChangeNoCarriedDigest(t *testing.T) {
 			}
 			from, to := l.plan.PeriodStart(0).Add(time.Duration(r.Int64N(1e11))), l.plan.PeriodStart(periods).Add(-time.Duration(r.Int64N(1e11)))
 			for s := range 3 {
-				part := partBuilder{ledger: l, places: locator{Ledger: l}, Query: query.Query{Kind: l.plan.Kind(heard.Sensor)}}
+				// A trend's builder has no more than this.
+				part := partBuilder{ledger: l, Query: query.Query{Kind: l.plan.Kind(heard.Sensor)}}
 				part.part.Subregion = s
 				var got []carriedEntry
 				part.eachCarriedNear(from, to, func(e *carriedEntry) {
 					if got = append(got, *e); e.km == unplaced {
-						got[len(got)-1].km = part.places.lastKnown(e.Slot)
+						got[len(got)-1].km = (&locator{Ledger: l}).lastKnown(e.Slot)
 					}
 					if e.Subregion != s {
 						disputes++
