@@ -513,6 +513,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A campaign from seed 10100000](campaign-from-10100000.md)
 - [The campaign from 63900000: control and storage](campaign-from-63900000.md)
 - [The hurricane at full size](hurricane-full-size.md)
+- [A load that keeps up with a crowd](cheaper-load.md)
 - [Needless asks in a long flood](needless-asks.md)
 - [Switches that are off by default](switches.md)
 - [Drills on real processes](drills.md)
