@@ -302,17 +302,32 @@ func (c *Catalog) allows(now steady.Time, l *link, h holding, n need) bool {
 // obtainable reports whether it falls to this process to fetch the copy across the link.
 func (h held) obtainable() bool { return h.link.led() && h.state >= listed }
 
-// step begins as much work as there is room for. Half of the room is kept for drafts, which sealing waits for.
+// step begins as much work as there is room for. The round of reviews gets what is left, since on a long link it could fill all of that for good.
 func (c *Catalog) step(now steady.Time, l *link) {
 	if !l.Working || now < l.restUntil {
 		return
 	}
-	c.review(now, l)
 	c.resumeRetries(now, l)
+	c.meetNeeds(now, l)
+	c.review(now, l)
+}
+
+// needed counts the requests that are no part of the round of reviews.
+func (l *link) needed() (count int) {
+	for _, r := range l.requests {
+		if r.review == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// meetNeeds keeps half of the room for drafts, which sealing waits for.
+func (c *Catalog) meetNeeds(now steady.Time, l *link) {
 	for len(l.requests) < segment.MaxAtOnce {
 		h, most := c.mostPressing(now, l)
 		switch {
-		case most == nothing, most != delivery && len(l.requests) >= segment.MaxAtOnce/2:
+		case most == nothing, most != delivery && l.needed() >= segment.MaxAtOnce/2:
 			return
 		case most == listing:
 			c.listCopies(now, l)

@@ -232,3 +232,27 @@ func TestACopyThatIsMendedInPassingIsStillReported(t *testing.T) {
 		t.Errorf("%d are stored, and it blames %v", len(s.stored), s.blamed())
 	}
 }
+
+func TestTheRoundOfReviewsOnALongLinkStarvesNoOtherWork(t *testing.T) {
+	s := newSite(t)
+	s.Plan.SealAfter = 10 * time.Second
+	s.small(400, true)
+	s.run(time.Minute)
+	trips := func(count int) {
+		for range count {
+			s.now = s.now.Add(time.Second - step)
+			s.run(step)
+		}
+	}
+	trips(3)
+	e := s.elsewhere(500, 1)
+	s.Add(s.now, e, false)
+	if trips(20); !slices.Contains(s.arrived, e.ID) {
+		t.Fatal("a segment is not fetched")
+	}
+	s.wipe(0)
+	s.Restarted(0, 1)
+	if trips(20); !s.has(0, e) {
+		t.Error("an empty node is not sent the newest segment")
+	}
+}
