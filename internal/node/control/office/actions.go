@@ -32,8 +32,12 @@ func (o *Office) ActOnAlarm(e alarm.Episode, a api.Action, by *revision.Bearer, 
 			return err
 		}
 	}
+	answer := e.Answer(given, step, a)
+	if o.answerWaits(e.Subregion, answer) {
+		return ErrOrderWaits
+	}
 	asker := o.withdrawer.doubtDate(o.withdrawer.asker(by), a)
-	o.Record(o.layout.Subregion(e.Subregion), Record{Action: &a, Event: e.Answer(given, step, a), Asker: asker}, confirmed)
+	o.Record(o.layout.Subregion(e.Subregion), Record{Action: &a, Event: answer, Asker: asker}, confirmed)
 	return nil
 }
 

@@ -53,6 +53,7 @@ type Office struct {
 	incarnation signedlog.Incarnation
 
 	logs        view.Table[operatorLog]
+	bypasses    view.Table[bypass]
 	entries     entries
 	withdrawer  withdrawer
 	endings     endingDater
@@ -68,7 +69,8 @@ type Office struct {
 // New returns an office that has read nothing. Load must come before any record is filed.
 func New(e view.Env, gossip *catchup.Gossip, host Host) *Office {
 	o := &Office{plan: e.Plan, disk: e.Disk, log: e.Log, signer: e.Signer, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, book: e.Revisions,
-		gossip: gossip, peers: message.Controls(e.Plan.PeersOf(e.Index)), host: host, incarnation: e.Incarnation, logs: view.NewTable[operatorLog](e.Layout)}
+		gossip: gossip, peers: message.Controls(e.Plan.PeersOf(e.Index)), host: host, incarnation: e.Incarnation, logs: view.NewTable[operatorLog](e.Layout),
+		bypasses: view.NewTable[bypass](e.Layout)}
 	o.withdrawer = withdrawer{book: e.Revisions, office: o, clock: e.Clock, process: e.Process, saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
 	o.endings = endingDater{book: e.Revisions, signer: e.Signer, clock: e.Clock, disk: e.Disk, office: o, log: e.Log, seen: map[revision.ID]bool{}}
 	o.entries.revised = map[api.Action]bool{}
@@ -163,10 +165,14 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 		r.Event.Stretches = o.plan.InForce().Stretches.Holding(sub.Index)
 		o.placeSuspects(sub.Index, r.Event)
 	}
-	b := sub.Office.Append(o.signer, o.incarnation, [][]byte{codec.Encode(r)})
+	chain := o.incarnation
+	if confirmed != nil {
+		chain = o.clearChain(sub)
+	}
+	b := sub.Office.Append(o.signer, chain, [][]byte{codec.Encode(r)})
 	if r.Action != nil && confirmed != nil {
 		taken, tell := pendingAction{*r.Action, sub.Index, b.Head}, confirmed
-		o.pending.add(taken)
+		o.pending.add(taken, r)
 		confirmed = func() {
 			o.pending.settle(func(a pendingAction) bool { return a == taken })
 			tell()

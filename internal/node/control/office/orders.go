@@ -32,13 +32,6 @@ var verbs = map[string]ledger.Verb{api.VerbRetire: ledger.Retire, api.VerbEnroll
 // process's time may then be late, and an order dated by it would change the past.
 var ErrNoTime = errors.New("this control process cannot tell the time, so it takes no order: ask again, or ask another")
 
-// ErrOrderWaits refuses the repeat of an order that is one of many still on their way to storage. Each repeat is
-// filed again, so on a narrow link they would queue behind each other until none was confirmed in time.
-var ErrOrderWaits = errors.New("the same order is filed already, and waits among many to be confirmed: ask again")
-
-// manyWaiting is more unconfirmed records than an operator causes who gives one order at a time.
-const manyWaiting = 64
-
 // operatorLog is what operators have done in one subregion.
 type operatorLog struct {
 	actions []api.Action
@@ -74,13 +67,6 @@ func dateInTurn(a api.Action, log []api.Action) api.Time {
 		}
 	}
 	return at
-}
-
-// waitsAmongMany reports whether many records are unconfirmed, and one of them orders the same and has not been countermanded.
-func (o *Office) waitsAmongMany(order ledger.Order) bool {
-	return len(o.unconfirmed) >= manyWaiting && slices.ContainsFunc(o.unconfirmed, func(f *pendingRecord) bool {
-		return f.order != nil && f.order.Sensor == order.Sensor && f.order.Verb == order.Verb && !o.ledger.Overtaken(*f.order)
-	})
 }
 
 // recordOrder files an order at its sensor's home. A query waits only for its own subregion's
@@ -148,7 +134,7 @@ func (o *Office) ActOnSensor(id roster.SensorID, a *api.Action, by *revision.Bea
 	} else if *a, order = first, ordered; verb == ledger.Retire && !o.ledger.Excuses(order) {
 		return fmt.Errorf("this request_id has been carried out, and that retirement of sensor %d no longer stands: give a new one to retire it again", id)
 	}
-	if o.waitsAmongMany(order) {
+	if o.orderWaits(order) {
 		return ErrOrderWaits
 	}
 	r := Record{Action: new(*a), Order: &order}

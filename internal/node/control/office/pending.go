@@ -34,31 +34,32 @@ func (p pendingAction) key() []byte {
 // pendingActions has those that this process has taken, and that no other disk is known to have.
 type pendingActions struct {
 	disk disk.Disk
-	all  map[pendingAction]bool
+	// all has the record of each, which is empty if an earlier start filed it.
+	all map[pendingAction]Record
 }
 
 func (p *pendingActions) load(d disk.Disk) (err error) {
-	p.disk, p.all = d, map[pendingAction]bool{}
+	p.disk, p.all = d, map[pendingAction]Record{}
 	d.Scan([]byte(firstPendingKey), []byte(endPendingKey), func(_, blob []byte) bool {
 		var a pendingAction
 		if err = codec.DecodeOwn(blob, &a); err != nil {
 			err = fmt.Errorf("the list of pending actions is damaged: %w", err)
 		}
-		p.all[a] = true
+		p.all[a] = Record{}
 		return err == nil
 	})
 	return err
 }
 
-func (p *pendingActions) add(a pendingAction) {
-	p.all[a] = true
+func (p *pendingActions) add(a pendingAction, r Record) {
+	p.all[a] = r
 	p.disk.Write(disk.Change{Key: a.key(), Value: codec.Encode(a)})
 }
 
 // settle needs no sync: a mark that comes back is taken away again.
 func (p *pendingActions) settle(copied func(pendingAction) bool) {
 	var gone []disk.Change
-	maps.DeleteFunc(p.all, func(a pendingAction, _ bool) bool {
+	maps.DeleteFunc(p.all, func(a pendingAction, _ Record) bool {
 		if !copied(a) {
 			return false
 		}
@@ -105,7 +106,7 @@ func (o *Office) ConfirmRevisions(s *revision.State) {
 }
 
 // NoteRevision marks an action as pending that this process has just made a revision for.
-func (o *Office) NoteRevision(a api.Action) { o.pending.add(pendingAction{Action: a}) }
+func (o *Office) NoteRevision(a api.Action) { o.pending.add(pendingAction{Action: a}, Record{}) }
 
 // peerKeeps reports whether another control process has the revisions of a state on its disk.
 func (o *Office) peerKeeps(s *revision.State) bool {
