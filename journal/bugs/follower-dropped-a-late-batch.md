@@ -12,3 +12,7 @@ The first guess was that the follower had put off a push, and that the next repl
 **Found beside it.** `Source.Expect` made a pushed batch the only claimed tip of its chain. A push that a probe's reply had overtaken so lowered the claim, and that reply could pass for read too soon. No run showed this. Unread tips now stay claimed.
 
 **Tests.** `TestAFollowerTakesABatchFromSealedIntervalsAsSoonAsItsLeader`, `TestABatchThatIsNotReadyIsFetchedAgainThoughAReplyHasLeftItOut`, `TestALatePushTakesNothingFromAClaim`. Each fails without the fix. The drill cannot tell: it passed with that seed before the fix too.
+
+**In the campaign.** Seeds 65002339 and 66000154 ended with rows at only one replica, which the other listed as gaps. The first passes at later commits by chance. At `25d72119` its follower had dropped such a batch 3 s before. In both, the rows were on their primary alone, and had no receipt.
+
+The first guess is mended too: a batch that another replica has entered stays claimed through later replies, until it has come, is asked for in vain, or the node restarts. So a query waits for it. `TestAReplyTakesNoBatchOffTheClaimThatAnotherReplicaHasEntered`.

@@ -72,6 +72,8 @@ type Source struct {
 	secondhand bool
 	// pushed is the latest batch that came before its parent, until it has been fetched towards.
 	pushed signedlog.Head
+	// passedOn is the latest batch that another control process has entered, and that this copy could not take at once.
+	passedOn signedlog.Head
 	// wanted is the tip being fetched towards, or the first to try next. It
 	// moves past one that brings nothing, so that the others are still copied.
 	wanted signedlog.Head
@@ -82,8 +84,15 @@ type Source struct {
 	stride uint64
 }
 
-// Claim takes what the peer says it holds.
-func (s *Source) Claim(h message.Holding) { s.claim.update(h, s.mostTips()) }
+// Claim takes what the peer says it holds. A primary leaves out what no backup has, though a replica may have shown that already.
+func (s *Source) Claim(h message.Holding) {
+	s.claim.update(h, s.mostTips())
+	if s.passedOn.Seq == 0 || s.refuted || s.settled(s.passedOn) {
+		s.passedOn = signedlog.Head{}
+	} else if s.claim.tips.Of(s.passedOn.Incarnation).Seq < s.passedOn.Seq {
+		s.Expect(s.passedOn)
+	}
+}
 
 // mostTips bounds a claim. A page is asked for only once the tips before it are held or barred,
 // and each of an honest peer's is on a branch of its own.
@@ -100,7 +109,10 @@ func (s *Source) Recognise() {
 func (s *Source) Secondhand() { s.claim.changed, s.secondhand = true, true }
 
 // Forget drops what the peer has said, since it may now have another disk.
-func (s *Source) Forget() { s.claim.forget() }
+func (s *Source) Forget() {
+	s.claim.forget()
+	s.passedOn = signedlog.Head{}
+}
 
 // Claimed returns what the peer says it holds.
 func (s *Source) Claimed() signedlog.Vector { return s.claim.tips }
@@ -229,6 +241,9 @@ func (s *Source) aimAt(want signedlog.Head) {
 // Add writes a batch that the peer holds. It has come from a storage node, or from a control process.
 func (s *Source) Add(now steady.Time, from message.Role, b *signedlog.Batch) signedlog.Outcome {
 	if _, ready := s.prepare(b, 0); !ready {
+		if from == message.Control {
+			s.passedOn = b.Head
+		}
 		return signedlog.Orphan
 	}
 	return s.add(now, from, b, false)
@@ -259,6 +274,7 @@ func (s *Source) TakePassedOn(now steady.Time, batches []*signedlog.Batch, kept 
 	for _, b := range batches {
 		done, ready := s.prepare(b, steps)
 		if steps -= done; !ready {
+			s.passedOn = b.Head
 			s.Expect(b.Head)
 		} else if outcome := s.add(now, message.Control, b, false); outcome.New() {
 			kept(b, outcome)

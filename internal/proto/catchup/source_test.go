@@ -396,3 +396,28 @@ func TestABatchThatIsNotReadyIsFetchedAgainThoughAReplyHasLeftItOut(t *testing.T
 		t.Error("the next fetch does not add it")
 	}
 }
+
+func TestAReplyTakesNoBatchOffTheClaimThatAnotherReplicaHasEntered(t *testing.T) {
+	for name, passOn := range map[string]func(*fetching, *signedlog.Batch){
+		"pushed":  func(f *fetching, b *signedlog.Batch) { f.Add(f.now, message.Control, b) },
+		"fetched": func(f *fetching, b *signedlog.Batch) { f.TakePassedOn(f.now, []*signedlog.Batch{b}, nil) },
+	} {
+		for end, then := range map[string]func(*fetching, *signedlog.Batch){
+			"it has come":            func(f *fetching, b *signedlog.Batch) { f.bring(b) },
+			"it was asked in vain":   func(f *fetching, _ *signedlog.Batch) { f.bring() },
+			"the node has restarted": func(f *fetching, _ *signedlog.Batch) { f.Forget() },
+		} {
+			b, f := chain(first, 0, 1)[0], newFetching(t, nil)
+			f.Prepare = func(_ *signedlog.Batch, most int) (int, bool) { return most, false }
+			passOn(f, b)
+			if f.Claim(message.Holding{}); f.Matched() {
+				t.Fatalf("a %s batch is forgotten", name)
+			}
+			f.Prepare = nil
+			then(f, b)
+			if f.Claim(message.Holding{}); !f.Matched() {
+				t.Errorf("a %s batch is still claimed after %s", name, end)
+			}
+		}
+	}
+}
