@@ -17,6 +17,9 @@ import (
 // A view keeps the result of its fourth cut, and then of every 64th. So windows that all differ pay for few.
 const firstKept, keptEvery = 4, 64
 
+// Fewer runs than fewestKept are cut in less time than a kept result takes to come from memory.
+const fewestKept = 3
+
 // cuttings is a view's state for that.
 type cuttings struct {
 	kept atomic.Pointer[cutting]
@@ -56,7 +59,8 @@ func (c *cutting) serves(w *slotWindow) bool {
 
 // cutView is cut for the part's view, and counts the slots. The caller must not change the cuts.
 func (t *partBuilder) cutView(w slotWindow) (source excerpt.Source, cuts []excerpt.Cut) {
-	all, runs, plain := &t.viewed.cuttings, t.viewed.listed.Runs, len(t.carried) == 0 && t.Filter.IsZero()
+	all, runs := &t.viewed.cuttings, t.viewed.listed.Runs
+	plain := len(runs) >= fewestKept && len(t.carried) == 0 && t.Filter.IsZero()
 	source.Silences = &t.viewed.listed
 	if c := all.kept.Load(); plain && c.serves(&w) {
 		source.Cutting, t.part.Silent = &c.text, c.slots

@@ -33,9 +33,15 @@ func (l *Ledger) warm(q *query.Query, subregions []int) {
 		}
 	}
 	excerpts = slices.DeleteFunc(excerpts, func(e *blockExcerpt) bool { return e == nil })
+	kept := make([]*cutting, 0, warmParts)
 	for _, s := range subregions {
 		if v := l.viewsOf(s, q.Kind).silent.Load(); v != nil {
-			sum += int(v.epoch) + len(v.excused)
+			sum, kept = sum+int(v.epoch)+len(v.excused), append(kept, v.cuttings.kept.Load())
+		}
+	}
+	for _, c := range kept {
+		if c != nil && len(c.cuts) > 0 {
+			sum += int(c.periods.First) + int(c.cuts[0].Run+c.cuts[len(c.cuts)/2].Run+c.cuts[len(c.cuts)-1].Run)
 		}
 	}
 	for _, e := range excerpts {
