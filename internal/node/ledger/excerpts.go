@@ -27,7 +27,7 @@ const (
 	// shelfPlaces is how many ranges of bands a block can have excerpts for, for each kind.
 	shelfPlaces = 16
 
-	// A query of fewer periods, or one that already has more rows, makes no excerpt: the
+	// A query of fewer periods, or one that will have more rows, makes no excerpt: the
 	// first is cheap anyway, and the second is an export that no one else is likely to want.
 	fewestPeriods = 3
 	mostRows      = 50_000
@@ -260,10 +260,18 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 	return next
 }
 
+// isExport reports whether the answer has over mostRows, or will have, given so many more in this part. Normal
+// values are spread along the levee, so the first parts tell. Their excerpts would take the room of a flood's.
+func (t *partBuilder) isExport(more int) bool {
+	rows := len(t.answer.Readings) + t.shared.Most()
+	return rows > mostRows ||
+		(rows+more)*len(t.Subregions) > mostRows*(len(t.answer.Subregions)+1) && t.Values.Overlaps(t.ledger.plan.Scales[t.Kind].Normal)
+}
+
 // makeExcerpt returns nil if one would not be worth its time or memory.
 func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range) *blockExcerpt {
 	l := t.ledger
-	if !l.hasRoomFor(0) || len(t.answer.Readings)+t.shared.Most() > mostRows ||
+	if !l.hasRoomFor(0) || t.isExport(0) ||
 		l.plan.PeriodAt(t.To)-l.plan.PeriodAt(t.From)+1 < fewestPeriods || first+blockPeriods <= l.firstRecent(t.Watermark) {
 		return nil
 	}
@@ -286,7 +294,7 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 		for r := range matching(e.rows[i], values) {
 			found = append(found, excerpt.Row{Millis: int32(since + r.key().millis()), Sensor: int32(r.key().sensor()), Value: r.value(), X: r.x()})
 		}
-		if !l.hasRoomFor(len(found)) {
+		if !l.hasRoomFor(len(found)) || t.isExport(len(found)) {
 			return nil
 		}
 	}

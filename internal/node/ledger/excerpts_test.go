@@ -284,3 +284,16 @@ func TestARangeWithNoValueMatchesNoRow(t *testing.T) {
 		t.Errorf("it matches %v", r.value())
 	}
 }
+
+func TestAnExportLeavesTheRoomForExcerptsToOthers(t *testing.T) {
+	l := filled(t, rand.New(rand.NewPCG(1, 2)), 40, 200, blockPeriods, 0)
+	end := l.plan.PeriodStart(blockPeriods) - 1
+	taken := func(subregions int) int64 {
+		q := query.Query{Subregions: api.Span(0, subregions-1), Values: roster.AllValues, To: end, Watermark: end}
+		appendAll(l, q.EmptyAnswer(), &excerpt.List{WantsText: true}, q)
+		return l.excerptBytes.Load()
+	}
+	if wide, narrow := taken(40), taken(16); wide != 0 || narrow == 0 {
+		t.Errorf("every row of 40 subregions left %d bytes of excerpts, and of 16 %d", wide, narrow)
+	}
+}
