@@ -236,8 +236,19 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 		if crowded() {
 			shared.MoveAllTo(a)
 		}
+		makeRoomForRows(a, len(q.Subregions)-i, limit)
 	}
 	return a, check()
+}
+
+// makeRoomForRows grows an answer that has so many parts to come, if the next may not fit. It goes by those so far,
+// up to thrice their rows. append would add a quarter at a time, which was two fifths of a wide answer's work.
+func makeRoomForRows(a *api.Answer, parts, limit int) {
+	rows := len(a.Readings)
+	each := (rows + rows/16) / max(1, len(a.Subregions))
+	if parts > 0 && rows+each > cap(a.Readings) {
+		a.Readings = append(make([]api.Reading, 0, max(rows, min(rows+parts*each, 3*rows, limit+each))), a.Readings...)
+	}
 }
 
 var answers = sync.Pool{New: func() any { return new(api.Answer) }}
