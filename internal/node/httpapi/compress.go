@@ -58,7 +58,7 @@ type compressor struct {
 	out    bytes.Buffer
 }
 
-// compressorFor returns nil unless the client asks for gzip, and there is time for it.
+// compressorFor returns nil unless the client asks for gzip.
 func (s *Server) compressorFor(c *call) *compressor {
 	if !acceptsGzip(c.Request.Header["Accept-Encoding"]) {
 		return nil
@@ -67,11 +67,11 @@ func (s *Server) compressorFor(c *call) *compressor {
 	if conn := c.connection(); conn != nil && transport.LeastRoundTrip(conn) >= distantTrip {
 		share, oneIn = &s.compression.distant, distantShare
 	}
-	if !share.left(time.Now()) {
-		return nil
-	}
 	return &compressor{share: share, oneIn: oneIn}
 }
+
+// hasTime is asked when a response begins. When its request came, a whole crowd may have found the share unused.
+func (z *compressor) hasTime() bool { return z != nil && z.share.left(time.Now()) }
 
 func acceptsGzip(headers []string) bool {
 	for coding := range strings.SplitSeq(strings.ToLower(strings.Join(headers, ",")), ",") {

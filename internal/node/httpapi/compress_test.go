@@ -48,6 +48,23 @@ func TestAnswersAreCompressedForAClientThatAsks(t *testing.T) {
 	}
 }
 
+func TestAnAnswerIsNotCompressedIfOthersTookTheShareWhileItWaited(t *testing.T) {
+	body := make([]byte, leastCompressed)
+	for name, respond := range map[string]func(*call) error{
+		"whole":     func(c *call) error { return c.writeWhole(http.StatusOK, "text/plain", body) },
+		"in pieces": func(c *call) error { c.begin(http.StatusOK, "text/plain"); return c.send(body) },
+	} {
+		s, got := new(Server), httptest.NewRecorder()
+		c := &call{ResponseWriter: got, Request: httptest.NewRequestWithContext(t.Context(), "GET", "/", nil)}
+		c.Request.Header.Set("Accept-Encoding", "gzip")
+		c.gzip = s.compressorFor(c)
+		s.compression.near.spend(time.Now().Add(time.Hour), time.Hour)
+		if err := respond(c); err != nil || got.Header().Get("Content-Encoding") != "" || !bytes.Equal(got.Body.Bytes(), body) {
+			t.Errorf("%s: %d bytes, %v, %v", name, got.Body.Len(), got.Header(), err)
+		}
+	}
+}
+
 func TestCompressionKeepsToItsShare(t *testing.T) {
 	var share timeShare
 	done := 0

@@ -98,7 +98,7 @@ func jsonLine(v any) ([]byte, error) {
 }
 
 func (c *call) writeWhole(status int, contentType string, body []byte) error {
-	if c.gzip != nil && len(body) >= leastCompressed {
+	if len(body) >= leastCompressed && c.gzip.hasTime() {
 		c.markCompressed()
 		body = c.gzip.whole(body)
 	}

@@ -45,7 +45,7 @@ type call struct {
 	pulse *pulse
 	// readerGrace is how much longer than writePatience its client may read nothing.
 	readerGrace time.Duration
-	// gzip is set if the response is to be compressed, unless it is small.
+	// gzip is set if the response is to be compressed, unless it is small or there is no time.
 	gzip *compressor
 	// status is zero until the response has begun.
 	status int
@@ -247,7 +247,7 @@ func (c *call) header() http.Header { return c.ResponseWriter.Header() }
 // begin sends the status line and headers.
 func (c *call) begin(status int, contentType string) {
 	c.header().Set("Content-Type", contentType)
-	if c.gzip != nil {
+	if c.gzip.hasTime() {
 		c.markCompressed()
 		c.gzip.begin()
 	}
