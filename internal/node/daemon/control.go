@@ -91,7 +91,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 		<-d.opened
 		threads.review()
 		d.followUp()
-	})
+	}, d.links.Behind)
 	if err != nil {
 		return nil, err
 	}

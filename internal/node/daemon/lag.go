@@ -20,6 +20,8 @@ const (
 	// that may be short of the same cores. So a reply gets graceFactor times the lag, up to mostGrace.
 	graceFactor = 30
 	mostGrace   = 4 * time.Second
+	// A burst of datagrams may last burstFactor times as long as any of them waits.
+	burstFactor = 8
 )
 
 // lagMeter finds out how long an overloaded process takes to read what has
@@ -32,18 +34,19 @@ type lagMeter struct {
 	due atomic.Int64
 	// worst is the longest that recent ones took.
 	worst atomic.Int64
-	// samples gets how long each took, if it has room.
+	// samples gets how long each took, if it has room. A ring does not queue behind the datagrams, so their arrears count too.
 	samples chan time.Duration
 }
 
 // newLagMeter measures until ctx ends. handle stands for what a reply must wait for once it is read.
-func newLagMeter(ctx context.Context, handle func()) (*lagMeter, error) {
+// behind returns for how long datagrams have been waiting without a break.
+func newLagMeter(ctx context.Context, handle func(), behind func() time.Duration) (*lagMeter, error) {
 	m := &lagMeter{origin: time.Now(), samples: make(chan time.Duration, 1)}
 	var err error
 	m.timer, err = bell.New(ctx, func() time.Duration { return time.Since(m.origin) }, func() {
 		handle()
 		select {
-		case m.samples <- m.overdue():
+		case m.samples <- max(m.overdue(), behind()/burstFactor):
 		default:
 		}
 		worst := min(m.lag(), mostGrace/graceFactor*2) // a pause is soon forgotten
