@@ -225,6 +225,9 @@ func (n *Node) Isolated() bool { return n.probes.isolated.Load() }
 // Rejoining reports whether the process was isolated, and has yet to catch up.
 func (n *Node) Rejoining() bool { return n.startup.rejoining.Load() }
 
+// Trailing is Rejoining, but lasts a second for each subregion that is behind. So it may turn clients away only while a replica is ready.
+func (n *Node) Trailing() bool { return n.startup.trailing.Load() }
+
 // Synced tells the process that its writes up to a Sync are durable.
 func (n *Node) Synced(now roster.Time, ticket uint64) {
 	n.lock(now)

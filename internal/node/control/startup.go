@@ -41,9 +41,9 @@ type startup struct {
 
 	// ready is set once it has caught up. It is read without the lock.
 	ready atomic.Bool
-	// rejoining is set from a cut until it has caught up again. It too is read without the lock.
-	rejoining atomic.Bool
-	began     steady.Time
+	// rejoining is set from a cut until it has caught up again, or for stragglerWait. trailing lasts longer if much is left. Neither needs the lock.
+	rejoining, trailing atomic.Bool
+	began               steady.Time
 	// calledAt is when the first of its own nodes replied, or should have. After a power cut
 	// they keep to their dead sessions for a while, and the process cannot call them.
 	calledAt steady.Time
@@ -84,19 +84,24 @@ func (su *startup) watchIsolation() {
 	if su.probes.isolated.Load() {
 		su.cutOffAt = now
 		su.rejoining.Store(su.ready.Load() && now > su.plan.Start)
+		su.trailing.Store(su.rejoining.Load())
 		return
 	}
 	if su.sharer.peers.knownToBePoor() {
 		su.cutOffAt = now
 	}
-	if !su.rejoining.Load() {
+	if !su.rejoining.Load() && !su.trailing.Load() {
 		return
 	}
-	since := now.Sub(max(su.blindAt, su.cutOffAt))
-	su.rejoining.Store(since < witnessWait && su.assessor.awaitsWitness() || since < stragglerWait && slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool {
+	since, patience := now.Sub(max(su.blindAt, su.cutOffAt)), time.Duration(0)
+	for _, sub := range su.layout.ownedSubregions() {
 		state := availability.Of(su.plan, sub.index, su.assessor.facts(sub), availability.Window{From: now, To: now, Watermark: view.WatermarkAt(su.plan, now)}).State()
-		return state == availability.CatchingUp || state == availability.Down && since < redialWait
-	}))
+		if state == availability.CatchingUp || state == availability.Down && since < redialWait {
+			patience += time.Second // many that are behind are no stragglers
+		}
+	}
+	su.rejoining.Store(since < witnessWait && su.assessor.awaitsWitness() || patience > 0 && since < stragglerWait)
+	su.trailing.Store(su.rejoining.Load() || since < patience)
 }
 
 func (su *startup) checkReady() {

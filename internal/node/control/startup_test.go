@@ -204,3 +204,16 @@ func TestAfterACutAProcessIsRejoiningUntilItHasCaughtUpOrWaitedLongEnough(t *tes
 		}
 	}
 }
+
+func TestAProcessThatIsBehindInManySubregionsTrailsForLongerThanItRejoins(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{10}, 40) })
+	r.probes.isolated.Store(true)
+	r.startup.watchIsolation()
+	r.probes.isolated.Store(false)
+	for _, want := range []bool{true, false} {
+		r.after(2 * stragglerWait)
+		if r.startup.watchIsolation(); r.Trailing() != want || r.Rejoining() {
+			t.Errorf("trailing is not %v, or it is still rejoining", want)
+		}
+	}
+}

@@ -93,9 +93,14 @@ func (s *Server) degraded(a *api.Answer) bool {
 	return s.Node.Limping() || a.Label == api.Unavailable && (s.lacksShard(a) || s.lacksOwn(a))
 }
 
+// behindReplica reports whether the process is cut off or has yet to catch up after that, while a replica is ready.
+func (s *Server) behindReplica() bool {
+	return s.Node.Trailing() && slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), func(c int) bool { return c != s.Index && s.peers.states.isUp(c) })
+}
+
 // lacksOwn reports whether another replica may have more of this shard's parts of an unavailable answer.
 func (s *Server) lacksOwn(a *api.Answer) bool {
-	if s.Node.Stranded() {
+	if s.Node.Stranded() || s.behindReplica() {
 		return true
 	}
 	h := &s.health

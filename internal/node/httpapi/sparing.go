@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A leader that is spared still answers so many queries at a time, for clients that know no other process.
+	// A leader that is spared, or a process that is behind its replica, still answers so many queries at a time, for clients that know no other process.
 	sparedQueries = 8
 	// A process is busy once so many queries wait for a core.
 	busyQueries = 16
@@ -31,9 +31,12 @@ func (s *Server) watchFollowers(ctx context.Context) {
 
 // shareLoad tells a client when its queries are better sent to other replicas. A proxy knows only a refusal.
 func (s *Server) shareLoad(c *call) error {
+	crowd := !c.client.Duty && !c.standing && s.awaiting.rest.Load() >= sparedQueries
 	switch {
+	case crowd && s.behindReplica():
+		return admit.ErrBehind
 	case s.spared.Load():
-		if c.header().Set(api.LoadHeader, api.LoadLeading); !c.client.Duty && !c.standing && s.awaiting.rest.Load() >= sparedQueries {
+		if c.header().Set(api.LoadHeader, api.LoadLeading); crowd {
 			return admit.ErrLeading
 		}
 	case s.gate.Queued() >= busyQueries:

@@ -47,3 +47,28 @@ func TestASparedLeaderGoesOnLabellingItsStreams(t *testing.T) {
 		t.Errorf("a new standing query: %s", resp.Status)
 	}
 }
+
+func TestAProcessThatIsBehindLeavesACrowdToAReadyReplica(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s := w.servers[0]
+	w.cut[0].Store(true)
+	w.eventually("control 0 knows it", w.controls[0].Rejoining)
+	for _, tc := range []struct {
+		replica api.ControlState
+		waiting int64
+		token   string
+		refused bool
+	}{
+		{api.ControlUp, sparedQueries, viewerToken, true},
+		{api.ControlUp, sparedQueries, operatorToken, false},
+		{api.ControlUp, 0, viewerToken, false},
+		{api.ControlNotReady, sparedQueries, viewerToken, false},
+	} {
+		s.peers.states.note(api.Control{Control: 1, State: tc.replica}, time.Now())
+		s.awaiting.rest.Store(tc.waiting)
+		if resp, body := w.request("GET", "/v1/readings?"+alarming(0, 1).Values().Encode(), tc.token, ""); (resp.Header.Get(api.LabelHeader) == "") != tc.refused {
+			t.Errorf("%+v: %s, %s", tc, resp.Status, body)
+		}
+	}
+}

@@ -23,6 +23,7 @@ var (
 	ErrBusy    = &Refusal{false, "the server has more requests than it can answer"}
 	ErrShort   = &Refusal{false, "the server is short of CPU, and keeps it for the readings"}
 	ErrLeading = &Refusal{false, "the server probes storage for the other replicas, and leaves the queries to them"}
+	ErrBehind  = &Refusal{false, "the server has been cut off from storage, and leaves the queries to a replica"}
 	ErrFull    = &Refusal{false, "other clients' answers fill the server's memory"}
 )
 

@@ -23,5 +23,6 @@
 // The header Levee-Load says busy while queries wait for a core. The Go client then shares its queries among the
 // shard's replicas for a minute. It says leading while the process probes storage for three or more busy replicas.
 // That process answers eight queries at a time, and gives 503 to more unless they are on duty. Open streams go on.
-// The Go client then also leaves it out for a second.
+// The Go client then also leaves it out for a second. One that is cut off, or catching up after that, has the same
+// limit while a replica is ready.
 package admit
