@@ -1,11 +1,11 @@
 """The rules for one answer: its label, watermark, rows, gaps and counts."""
 
 import collections
-import functools
 import re
 from typing import Any
 
 from common import INF, Json, duration
+from judging.growth import added_part
 from judging.query import Query
 from judging.record import LAG, LOST_TIME, RANK, Record
 from judging.sums import choices, fits
@@ -53,9 +53,9 @@ def head(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> d
         rec.must("P13", "no suspect without an attacker", p["label"] != "suspect" or rec.attacked(n), lambda: here("part %d: %s" % (n, p.get("reason"))))
         if rec.proven.get(n, INF) + 15000 < sent and ms(a["to"]) > rec.proven[n] and sent < rec.first_clear:
             rec.must("P25", "a proven cheat's subregion is suspect", RANK[p["label"]] >= 2, lambda: here("part %d is %s" % (n, p["label"])))
+        if n >= rec.first_subregions:
+            added_part(rec, e, a, p, bool(asked))
         for window, label in [(step, step["label"]) for step in p["steps"]] if q.route == "/v1/series" else [(a, p["label"])]:
-            if n >= rec.first_subregions and ms(window["to"]) + 2000 < first_growth(rec):
-                rec.must("P15", "an added subregion vouches for no earlier time", label == "unavailable", lambda: here("part %d is %s" % (n, label)))
             if sent > rec.restored > ms(window["from"]) and min(ms(window["to"]), mark) > rec.saved_until(n):
                 text = lambda: here("part %d, up to %d ms after the backup" % (n, min(ms(window["to"]), mark) - rec.saved_until(n)))
                 rec.must("P140", "nothing is complete between a backup and its restore", label != "complete", text)
@@ -77,11 +77,6 @@ def head(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) -> d
         if ms(a["to"]) < rec.start or ms(a["from"]) >= mark:
             rec.must("P15", "no slot to speak for", p["label"] == "unavailable", lambda: here(p))
     return parts
-
-
-@functools.lru_cache(1)
-def first_growth(rec: Record) -> float:
-    return float(min((e["s"] for e in rec.of("command") if e["line"].startswith("grow")), default=0))
 
 
 def holds(band: list[float | None] | None, value: float) -> bool:
@@ -159,6 +154,8 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
                 listed[g["subregion"]].append(g)
         elif g["subregion"] in parts and parts[g["subregion"]]["label"] != "unavailable":
             rec.must("P5", "what is pending has a band, and is after the watermark", "band" in g and first > mark, lambda: here(g))
+        elif not rec.any_touched("control", sent - 5000, got, ("skew-clock",)):
+            rec.must("P5", "nothing is pending for longer than the lag", "band" in g and first > min(mark, sent - LAG - 5), lambda: here(g))
         if "band" in g:
             true = truth.read.get((g["sensor"], first))
             meant = [v for v in truth.versions((g["sensor"], first)) if holds(g["band"], v)]

@@ -8,6 +8,7 @@ from typing import Any
 
 from common import INF, Json, millis, stamp
 from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, readiness, recovery, resuming, streams, watches, webhook
+from judging.growth import beginnings
 from judging.record import LOST_TIME, Record
 from judging.truth import within
 
@@ -110,6 +111,22 @@ def a_gap_is_after_the_watermark(c: Record) -> Spoiled:
     for e, a, row in answers_with_a_row(c):
         a["watermark"] = stamp(millis(row["time"]) - 1)
         return [edited(e, as_gap(a, row))]
+    return None
+
+
+@doctor("P5", queries.answers)
+def an_old_reading_is_pending(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c):
+        return [edited(e, dict(a, pending=[dict(row, band=[None, None])]))]
+    return None
+
+
+@doctor("P15", queries.answers)
+def an_added_subregion_hides_its_beginning(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/readings") if beginnings(c) else ():
+        for p in a["subregions"]:
+            if p["label"] != "unavailable" and "started" in p and millis(a["from"]) + 1 < millis(p.pop("started")) == beginnings(c).get(p["subregion"]):
+                return [edited(e, a), *(settings for settings, _ in c.lists("/v1/settings"))]
     return None
 
 

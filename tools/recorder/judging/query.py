@@ -49,6 +49,8 @@ def from_csv(text: str) -> Json:
         place = dict(subregion=int(row["subregion"] or -1), sensor=int(row["sensor"] or -1))
         if row["record"] == "subregion":
             a["subregions"].append(dict(place, label=row["label"], reason=row["reason"], **{k: int(row[k]) for k in counts + ("retired",)}))
+            if row["started"]:
+                a["subregions"][-1]["started"] = row["started"]
         elif row["record"] == "gap":
             a["gaps"].append(
                 dict(
