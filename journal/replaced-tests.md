@@ -514,4 +514,43 @@ The reader made these changes. Another model has read the first two.
 | `TestConsole` counts streams with its polling tabs in step | The server counts a tab that has hung up until a write fails. The count was 2 in 9 of 300 looks, and in 210 with the tabs in step. It must still be exactly 2 |
 | P81 lets a `refusing-backup` node's own subregion be `suspect` | That accusation is true. It must be of refusing alarming readings, name that node alone, and claim no proof |
 | Three of `tools/audit`'s 31 rules are back | The recorder lacked them: pending entries are after the watermark (P5), what was acknowledged since it is a row (P4), and an added subregion vouches for no earlier time (P15). The rest were matched by their wording. Nothing checks an added part's `started` |
-| Three planted bugs were mended | Of 44, 41 were run and 38 caught. `judged-by-a-time-that-ran-ahead` fails a test of `run/sim`, and is now held to that. `a-late-leader-is-followed` loses a third guard, and `filter-drops-silence` edits the filter that gaps now use. Those two have not been run since |
+| Three planted bugs were mended | Of 44, 41 were run and 38 caught. `judged-by-a-time-that-ran-ahead` fails a test of `run/sim`, and is now held to that. `a-late-leader-is-followed` loses a third guard, and `filter-drops-silence` edits the filter that gaps now use. [Both have been run since](#two-planted-bugs) |
+
+## Since `6f922075`
+
+A model that wrote none of these changes read them. Nobody else has read its tightenings.
+
+| Change | Verdict |
+|---|---|
+| A boil on a border must ask again after a calm (`9ade9e3b`) | Stricter. It asks more often, and two new cases hold the border's one spell |
+| The known issue of a dispute that 0.2.0 sealed became a test (`966a3089`) | Stricter. It is given the accusation that 0.2.0 left, without which nothing is marked |
+| `refuseRevisions` waits for a save in progress | As strict. Only the setting up waits, and a file that stays for two minutes still fails the test |
+| The recorder's restored P15 | **Looser than the rule of `tools/audit`, and tightened.** It went by the first `grow` of any kind, which in `grow-faults` is three minutes before two of the subregions begin. It now goes by each one's beginning, and demands the part's `started`, also in CSV and Arrow |
+| Its restored P5 | **Looser, and tightened.** It passed over `unavailable` parts. Nothing may be pending there for longer than the lag. Neither rule had a doctored record, and each now has one |
+| Its restored P4 | **Still looser.** It passes over a sensor that is ever given an order, and a slot with two versions |
+| The load records bodies, and the check decodes them | As strict. Each has a checksum, and one that cannot be decoded is a failed query, as before. The direct reader is held to `encoding/json` for changes of each byte |
+| The checker's `crowds`, and its index of sensors | The same rule, term by term |
+| The model of a list of alarms keeps one that has ever named a process | Stricter: more lists must have it |
+| Tests of proofs, the detector and carried digests follow new types | No assertion changed |
+
+### Test files that have shrunk since `ae4e4300`
+
+Each test function of those files was matched by name, and compared. The rigs that they call were not read again.
+
+| Files | Verdict |
+|---|---|
+| `control`: `hindsight`, `audit`, `collector`, `sealer`, `agreement` | Every test is still there or has moved, with its assertions. One gained a case |
+| `control/flood` | As strict. Two were renamed, and checks of the words "Their mean rose" went with those words. The rate's direction is demanded instead |
+| `control/danger_changed` | Five were renamed, and demand an exact level. The sixth went with its rule. **One expectation fell on purpose:** an edit no longer raises a hidden danger's level |
+| `ledger/excerpts` | The check of the watermark moved to `TestViewsChangeNoSilence`. The other two are listed above |
+| `campaign/known` | Stricter. The same eight seeds must now break no rule |
+| `query/breaks`, `cmd/levee/console_stale` | Covered by the tests of resuming, [as listed above](#since-599d3a69) |
+| `control`: `restore`, `revoked_strays`. `cmd/levee`: `outlived`, `restore`, `practice`. `transport/era`. `deploy`: `era`, `outlived` | **Not all as strict.** The losses [listed above](#after-040) stand. One more: the revoked sensor's test no longer restarts the control processes while the readings come in |
+| `tools/audit/judge` | It went with its program. **Looser:** it broke 17 rules one by one in a made-up record. The recorder's doctor spoils only what a drill has recorded, and takes any breach of that promise |
+
+### Two planted bugs
+
+| Plant | Result at `a59565db` |
+|---|---|
+| `filter-drops-silence` | Caught by seed 1 |
+| `a-late-leader-is-followed` | **Not caught by its rule in 200 seeds,** so the full run of planted bugs fails on it. Seed 83 breaks the rule about a poor site's alarms instead, and six cases of `TestAPoorSiteIsNoWorseThanADeadOne` fail with it. The plant was left as it is, since the campaign has not been shown to notice a poor site that holds up the others' answers |
