@@ -85,7 +85,10 @@ func wholeList(events []PlacedEvent, q Query) (all []api.Alarm) {
 	for _, in := range Incidents(Replay(events)) {
 		a := in.Alarm()
 		a.History = in.History()
-		here := q.Subregions == nil || len(a.Processes) > 0 || len(a.Affected) == 0 || len(without(a.Affected, q.Subregions)) < len(a.Affected)
+		ofProcess := slices.ContainsFunc(in, func(e Episode) bool {
+			return slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.Process != "" })
+		})
+		here := q.Subregions == nil || ofProcess || len(a.Affected) == 0 || len(without(a.Affected, q.Subregions)) < len(a.Affected)
 		if q.Window.Sees(&a) && here && (q.ID == "" || a.ID == q.ID || slices.Contains(a.Includes, q.ID)) {
 			all = append(all, a)
 		}

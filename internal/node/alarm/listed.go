@@ -22,12 +22,13 @@ type Listed struct {
 
 func listed(in Incident, turn int) *Listed {
 	a := in.Alarm()
-	l := &Listed{Incident: in, turn: turn, place: place{in.Closed(), a.ID}, began: a.Opened, closed: in.Closed().Stamp(), affected: a.Affected, ofProcess: len(a.Processes) > 0 || len(a.Affected) == 0}
+	l := &Listed{Incident: in, turn: turn, place: place{in.Closed(), a.ID}, began: a.Opened, closed: in.Closed().Stamp(), affected: a.Affected, ofProcess: len(a.Affected) == 0}
 	if a.During != nil {
 		l.began = min(l.began, a.During.From)
 	}
 	for i := range in {
-		l.end = max(l.end, in[i].Lasted().To)
+		_, processes := in[i].places(true) // an open alarm names only those that are still out
+		l.end, l.ofProcess = max(l.end, in[i].Lasted().To), l.ofProcess || len(processes) > 0
 	}
 	switch {
 	case a.Closed == nil:

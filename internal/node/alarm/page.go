@@ -121,7 +121,7 @@ func (l *Listed) SeenIn(w api.Window) bool {
 	return (w.To == 0 || l.began <= w.To) && (l.Open() || w.From < l.closed)
 }
 
-// touches reports whether it has covered one of some subregions, or is about a control process.
+// touches reports whether it has covered one of some subregions, or has ever been about a control process.
 func (l *Listed) touches(subregions []int) bool {
 	return l.ofProcess || slices.ContainsFunc(l.affected, func(s int) bool {
 		_, found := slices.BinarySearch(subregions, s)
