@@ -365,6 +365,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A flood was called falling as it drowned its sensors](bugs/falling-as-sensors-drown.md) | Fixed |
 | [The Go client believed a label that had been held up](bugs/held-up-label-believed.md) | Fixed |
 | [Three routine steps deleted the last copy of a kept answer](bugs/last-copy-of-a-kept-answer.md) | Fixed |
+| [An open alarm left a list when its control process came back](bugs/alarm-left-a-list-with-its-process.md) | Fixed |
+| [A gap newer than `lag`, under another replica's watermark](bugs/watermark-of-another-replica.md) | Fixed |
 | [A narrow link never recovered from an outage](bugs/narrow-link-never-recovers.md) | Fixed |
 | [A stream kept a stretch's old subregions](bugs/stream-of-a-redefined-stretch.md) | Fixed |
 | [A stream's id from fast clocks hid a backlog](bugs/stream-ids-from-fast-clocks.md) | Fixed |

@@ -82,8 +82,8 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, lim
 		s.date(c, &q)
 		return s.gather(c, q, shared, limit)
 	}
-	dated := false
-	return query.Settle(s.Plan, q, func(again query.Query) (*api.Answer, error) {
+	dated, earliest := false, q.Watermark
+	ask := func(again query.Query) (*api.Answer, error) {
 		if q.Sparing = again.Sparing; !dated {
 			if dated = true; s.mayBatch(&q, cost) {
 				return s.answerBatched(c, &q, limit)
@@ -91,7 +91,13 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, lim
 			s.date(c, &q)
 		}
 		return s.answerAcross(c, q, cost, limit)
-	})
+	}
+	a, err := query.Settle(s.Plan, q, ask)
+	if err != nil || !s.hasty(a, earliest) {
+		return a, err
+	}
+	q.Watermark = earliest
+	return query.Settle(s.Plan, q, ask)
 }
 
 // answerAcross merges the answers of the query's shards.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type tapped struct {
 	// served counts the replies that have been made.
 	served map[endpoint]int
 	held   map[endpoint]chan struct{}
+	// diverted, if set, is served by the next process, as when the caller has turned to that.
+	diverted atomic.Pointer[endpoint]
 }
 
 // endpoint is a path at a control process.
@@ -54,6 +57,9 @@ func (w *tapped) serve(control int, rw http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	reply, at := httptest.NewRecorder(), endpoint{control, r.URL.Path}
+	if from := w.diverted.Load(); from != nil && *from == at {
+		control++
+	}
 	w.servers[control].ServeHTTP(reply, r)
 	w.mu.Lock()
 	w.served[at]++

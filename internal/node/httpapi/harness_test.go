@@ -48,6 +48,8 @@ const (
 	deadSensor = 261
 	// Storage 3 leaves hiddenSensor's readings out of what it signs.
 	hiddenSensor = 131
+	// strayingSensor is of subregion 5.
+	strayingSensor = 201
 )
 
 func valueOf(slot roster.Slot) roster.Value {
@@ -82,6 +84,8 @@ type world struct {
 	apart atomic.Bool
 	// unaudited loses every statement, so that a process which starts does not catch up.
 	unaudited atomic.Bool
+	// strayed has strayingSensor report in subregion 6, and keeps that log's batches from control 3.
+	strayed atomic.Bool
 	// skew is how far each control process's clock is ahead.
 	skew [4]atomic.Int64
 
@@ -112,7 +116,7 @@ type port struct {
 }
 
 func (p port) Send(to message.Addr, m *message.Message) {
-	if m.Answer != nil && p.unaudited.Load() {
+	if m.Answer != nil && p.unaudited.Load() || p.strayed.Load() && to == message.ControlAddr(3) && hasBatchesOf(m, 6) {
 		return
 	}
 	counted := m.Inquiry != nil && p.from.Index == 0 && to == message.StorageAddr(0)
@@ -129,6 +133,13 @@ func (p port) Send(to message.Addr, m *message.Message) {
 			p.node(p.from).Disconnected(p.timeAt(p.from), to)
 		}
 	})
+}
+
+func hasBatchesOf(m *message.Message, subregion int) bool {
+	if m.Relay != nil {
+		m = m.Relay.Message
+	}
+	return m.Push != nil && m.Push.Log.Subregion == subregion || m.Batches != nil && m.Batches.Fetch.Log.Subregion == subregion
 }
 
 func (w *world) reachable(a message.Addr) bool {
@@ -310,6 +321,9 @@ func delivered(slot roster.Slot) bool {
 
 func (w *world) measure(slot roster.Slot) {
 	home, _ := w.plan.Home(slot.Sensor)
+	if slot.Sensor == strayingSensor && w.strayed.Load() {
+		home++
+	}
 	r := report.Report{Header: report.Header{Slot: slot, Subregion: home, X: 128, HasReading: true, Value: valueOf(slot)}}
 	if slot.Sensor == lostSensor && !delivered(slot) {
 		r.Earlier, r.HasReading, r.Value = []report.Claim{r.Claim(w.plan)}, false, 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -69,6 +70,18 @@ func (s *Server) watermarkFor(c *call, q *query.Query) roster.Time {
 		watermark = min(watermark, sh.out)
 	}
 	return watermark
+}
+
+// hasty reports whether an answer has a gap only because its watermark has moved up from the earliest. One replica of a shard
+// may have made the offer and another the parts, without the log next door in which a sensor has turned up.
+func (s *Server) hasty(a *api.Answer, earliest roster.Time) bool {
+	overdue := max(earliest, s.Node.Watermark(s.Now())).Stamp()
+	for i := range a.Gaps {
+		if a.Gaps[i].To > overdue {
+			return true
+		}
+	}
+	return false
 }
 
 // ownsAll reports whether the ascending subregions are all this shard's.
