@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
@@ -16,7 +18,7 @@ const entriesAtOnce = 1000
 // standing sets that of the i-th. It returns how many it has added, which may be none.
 func (l *Ledger) AppendRecent(a *api.Answer, shared *excerpt.List, q *query.Query, subregions []int, standing func(i int, into *Standing)) (added int) {
 	periods := run{max(0, l.plan.PeriodAt(q.From)), l.lastPeriod(q)}
-	if periods.empty() || periods.Last-periods.First >= chunkPeriods || q.From < q.Watermark.Add(-Recent) || len(q.Bordering) > 0 {
+	if periods.empty() || periods.Last-periods.First >= chunkPeriods || q.From < q.Watermark.Add(-Recent) || slices.Contains(q.Bordering, subregions[0]) {
 		return 0
 	}
 	t := l.takeBuilder(a, shared, q)
@@ -26,7 +28,7 @@ func (l *Ledger) AppendRecent(a *api.Answer, shared *excerpt.List, q *query.Quer
 	subregions = subregions[:min(len(subregions), warmParts)]
 	t.places = locator{Ledger: l}
 	for most := t.entries() + entriesAtOnce; added < len(subregions) && t.entries() < most && (added == 0 || !l.mu.wanted.Load()); added++ {
-		if t.begin(subregions[added]); !t.hasExcerpts(periods) {
+		if t.begin(subregions[added]); t.bordering || !t.hasExcerpts(periods) {
 			break
 		}
 		if added == 0 {

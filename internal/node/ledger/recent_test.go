@@ -38,7 +38,7 @@ func appendAll(l *Ledger, a *api.Answer, shared *excerpt.List, q query.Query) (m
 
 func TestPartsThatAreReadTogetherAreAsEachAlone(t *testing.T) {
 	const periods, sensors, subregions = 40, 6, 4
-	together, labels := 0, map[api.Label]int{}
+	together, besideBorder, labels := 0, 0, map[api.Label]int{}
 	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		l := filled(t, r, subregions, sensors, periods-5, 0.01)
@@ -68,6 +68,16 @@ func TestPartsThatAreReadTogetherAreAsEachAlone(t *testing.T) {
 			}
 			together += appendAll(l, got, shared, q) / subregions
 			shared.MoveAllTo(got)
+			bordered := q
+			bordered.Bordering = []int{step % subregions}
+			inOneGo, apart := q.EmptyAnswer(), q.EmptyAnswer()
+			besideBorder = max(besideBorder, appendAll(l, inOneGo, nil, bordered))
+			for s := range subregions {
+				l.AppendPart(apart, bordered, s, standingOf(s))
+			}
+			if !reflect.DeepEqual(inOneGo, apart) {
+				t.Fatalf("seed %d, step %d, with a border: got\n%+v, not\n%+v", seed, step, inOneGo, apart)
+			}
 			q.Filter.Sensors = api.SensorSet{{0, 1000}} // so that the pages themselves are read
 			for s := range subregions {
 				l.AppendPart(want, q, s, standingOf(s))
@@ -80,6 +90,9 @@ func TestPartsThatAreReadTogetherAreAsEachAlone(t *testing.T) {
 				t.Fatalf("seed %d, step %d: got\n%+v, not\n%+v", seed, step, got, want)
 			}
 		}
+	}
+	if besideBorder != subregions-1 {
+		t.Errorf("beside a bordering part, at most %d were read in one go", besideBorder)
 	}
 	if together < 2000 || len(labels) != 4 {
 		t.Errorf("%d answers were read in one go, with the labels %v", together, labels)
