@@ -429,3 +429,12 @@ Six of about 3,000 seeds failed at `25d72119`. The four that are open all begin 
 | 65001139, 65001971 | Open. Over a 600 ms link, with `seal_after: 1m`, copies were not back in time after a wipe. In the first the campaign then wiped further disks. An old row was missing from an `unavailable` part meanwhile |
 | 65002043 | Open. A confirmed acknowledgement was lost as the only control process and one of two storage nodes had their stores damaged 2 s apart. Sealing was late too |
 | 65002339 | Open, untraced. Only one replica had a row at the end |
+
+## The campaign from 66000000
+
+One of 1,200 seeds failed at `d3aab1f2`, and one of 600 from 66200000 at `b3761ddd`.
+
+| Seed | What failed |
+|---|---|
+| 66000154 | Only one replica had a late row. [Fixed](bugs/follower-dropped-a-late-batch.md) |
+| 66200373 | The checker was wrong. A process that had moved took an enrolment, never confirmed it, and was wiped 2 s later. The rule held the empty disk to it |

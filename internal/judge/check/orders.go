@@ -91,10 +91,11 @@ func (h *history) mayBeUnknown(s *sensor, subregion int, given api.Time, flight 
 }
 
 // mayBeStuck reports whether an enrolment was taken by a process that was shut out or behind a poor link, and so may not have left it.
-// That process itself knows of it. The server is the one that answers, or nil if unknown.
+// That process itself knows of it, for as long as it has its disk. The server is the one that answers, or nil if unknown.
 func (h *history) mayBeStuck(s *sensor, given api.Time, flight interval, server *int) bool {
 	taker, known := s.orders.takenBy[given]
-	return known && (server == nil || *server != taker) && slices.ContainsFunc(h.controls, func(f *fault) bool {
+	forgot := slices.ContainsFunc(h.controls, func(f *fault) bool { return f.empties(taker) && given <= f.from && f.from <= flight.to })
+	return known && (server == nil || *server != taker || forgot) && slices.ContainsFunc(h.controls, func(f *fault) bool {
 		shutOut := f.what == string(scenario.Move) || f.what == string(scenario.Rekey)
 		// One that has moved comes back on another disk. Any other hands the order on once it has recovered.
 		lasts := f.what == string(scenario.Move) || f.unrecovered().overlaps(flight)

@@ -600,3 +600,33 @@ func TestAnUnconfirmedEnrolmentMayBeStuckOnlyInTheProcessThatTookIt(t *testing.T
 		}
 	}
 }
+
+func TestAStuckEnrolmentMayGoOnlyWithTheDiskThatHasIt(t *testing.T) {
+	enrolment := api.Action{At: timeOf(unheard) - 3*second, What: "enroll", Subject: "sensor 14"}
+	for _, c := range []struct {
+		name, fault, struck string
+		at                  api.Time
+		confirmed, binds    bool
+	}{
+		{"wiped afterwards", truth.Wipe, "control 0", 2 * second, false, false},
+		{"wiped once it had confirmed", truth.Wipe, "control 0", 2 * second, true, true},
+		{"wiped before", truth.Wipe, "control 0", -9 * second, false, true},
+		{"only killed", truth.Kill, "control 0", 2 * second, false, true},
+		{"its twin was wiped", truth.Wipe, "control 1", 2 * second, false, true},
+	} {
+		w := newWorld()
+		w.Server = new(0)
+		w.excuse(start - minute)
+		w.fault("move", "control 0", 0, enrolment.At-second)
+		w.fault(c.fault, c.struck, 0, enrolment.At+c.at)
+		w.repair(c.struck, 0, enrolment.At+c.at+second)
+		checker := w.checker(Options{})
+		if checker.Taken(enrolment, 0); c.confirmed {
+			checker.Confirmed(enrolment, enrolment.At+50)
+		}
+		checker.Exchange(&w.Exchange)
+		if r := checker.Result(); (r.Broken[slotsAccounted] > 0) != c.binds {
+			t.Errorf("%s: %s", c.name, r.Details())
+		}
+	}
+}
