@@ -93,6 +93,12 @@ func (f *follower) endTurn(h *holder) {
 	f.takeTurns()
 }
 
+// fillsWay reports whether a process that catches up after a cut has fetches out by a leader whose words stand in a queue.
+func (f *follower) fillsWay() bool {
+	queued := func(h *holder) bool { return h.node.leader != nil && h.node.leader.way.Queued(f.clock.Steady()) }
+	return f.startup.trailing.Load() && slices.ContainsFunc(f.backlog.taken, queued)
+}
+
 // renewTurns must be called once a beat.
 func (f *follower) renewTurns() {
 	f.backlog.taken = nil

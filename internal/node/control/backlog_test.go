@@ -121,3 +121,17 @@ func TestAProcessThatIsBehindRenewsItsTurnsOnlyOnceAHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+func TestFetchesThatQueueAtALeaderKeepTheirTurns(t *testing.T) {
+	for trip, kept := range map[time.Duration]int{50 * time.Millisecond: 0, time.Second: 1} {
+		r := newRig(t)
+		r.primary.leader = newPeer(r.Plan, 0)
+		r.primary.leader.way.Time(r.steady(), 40*time.Millisecond)
+		r.primary.leader.way.Time(r.steady(), trip)
+		r.startup.trailing.Store(true)
+		r.follower.backlog.taken = []*holder{r.sub.holders[0]}
+		if r.beginBeat(); len(r.follower.backlog.taken) != kept {
+			t.Errorf("with a round trip of %v, %d turns are taken", trip, len(r.follower.backlog.taken))
+		}
+	}
+}

@@ -95,8 +95,8 @@ func (n *Node) beginBeat() {
 	n.step()
 	n.auditor.FailOverdue()
 	n.office.Confirm()
-	// A fetch that is late because its reply lies unread keeps its turn. More would bury the replies to probes.
-	if n.Behind == nil || n.Behind() == 0 || n.schedule.beat%beats == 0 {
+	// A fetch that is late because its reply lies unread, or in a queue, keeps its turn. More would bury the replies to probes.
+	if (n.Behind == nil || n.Behind() == 0) && !n.follower.fillsWay() || n.schedule.beat%beats == 0 {
 		n.follower.renewTurns()
 	}
 	n.startup.watchIsolation()
