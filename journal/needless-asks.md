@@ -21,4 +21,21 @@ The checker goes by an ask's words, so the new reason alone moves some doubts am
 
 ## What is left
 
-Water that lingers at the limit, as a front comes or goes, still ends a rule and meets it again. So does the start of a flood inside an outage. Ending those would need a longer calm, which hides a second boil for as long.
+Since then, [no ask covers a reading across a calm](bugs/strays-hide-a-return.md). That took seed 64021 to 13 needless asks of 68 in 12 hours. With only that rule switched off, it has 1 of 53.
+A throwaway build printed the earlier asks, spells and readings behind each return and doubt. It ran that seed and 67002 for 12 hours, and 67003 for 20 minutes on 100 subregions of the default density.
+
+| Cause | 12 hours, of 144 asks | 20 minutes, of 115 | Why it stays |
+|---|--:|--:|---|
+| A calm by chance: 14 as the front comes, 10 as it goes, and 4 among an outage's few readings | 28 | 0 | With 15 pressure sensors, four high readings in two minutes can meet the local rule. Water near the limit gives about two a minute, so it falls under half the threshold now and then. A real calm and a second flood give the same readings |
+| No earlier ask was still in force, and the strip's spell was new | 2 | 0 | A standing danger would have reminded by then |
+| Readings from an outage have no place, and the last ask had not covered every strip, or was under another rule | 2 | 8 | They may be from a place that nobody was shown. A front meets the sudden and the local rule within a minute, and only an ask under the same rule, or a wider one, covers such readings |
+
+The last row's cause was read from six of its traces. So the rule is unchanged. Two changes were considered, and neither was built:
+
+- **A longer calm** hides a second flood for just as long.
+- **Letting any ask about the whole subregion cover readings with no place** would end most doubts. But inside an outage even a local rule's ask has the whole subregion for its place, so a boil would cover a flood.
+
+On real processes, three small runs also had asks that no simulated one did. None of these was traced further:
+
+- Three `node-down` returns, within 4 s of the narrow site's repair. Its process gave sound nodes up.
+- Three asks that repeated an alarm's words, two for a danger and one for a proven cheat. Each came while that site was poor or just after, which fits a replica that raised the alarm before it had read the other's record.
