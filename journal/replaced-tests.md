@@ -531,6 +531,7 @@ A model that wrote none of these changes read them. Nobody else has read its tig
 | The load records bodies, and the check decodes them | As strict. Each has a checksum, and one that cannot be decoded is a failed query, as before. The direct reader is held to `encoding/json` for changes of each byte |
 | The checker's `crowds`, and its index of sensors | The same rule, term by term |
 | The model of a list of alarms keeps one that has ever named a process | Stricter: more lists must have it |
+| An unconfirmed enrolment may go with its taker's disk (seed 66200373) | Looser, and stands. The taker must have been shut out or poor when it took the order, and have lost its disk since, so it is excused only as its twin already was. One that was confirmed still binds |
 | Tests of proofs, the detector and carried digests follow new types | No assertion changed |
 
 ### Test files that have shrunk since `ae4e4300`
