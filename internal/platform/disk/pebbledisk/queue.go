@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/btree"
@@ -14,8 +15,16 @@ import (
 // Pebble makes a writer wait for a sync whenever its memtable is full, and for compactions when those are behind.
 // A queue takes that wait off the writer: one goroutine gives Pebble the writes in order, and reads see them meanwhile.
 
-// changeRoom is about the memory that a queued change takes, beyond its bytes.
-const changeRoom = 160
+const (
+	// changeRoom is about the memory that a queued change takes, beyond its bytes.
+	changeRoom = 160
+	// Writes go to Pebble as one until they take groupRoom.
+	groupRoom = 128 << 10
+	// Most writes leave before anything is read, and need no index. mostUnindexed bounds the work that is left to a reader.
+	mostUnindexed = 512
+	// A write that comes within burstGap of the last waits gatherFor for more.
+	burstGap, gatherFor = 100 * time.Microsecond, time.Millisecond
+)
 
 // queue has the writes that Pebble has yet to take.
 type queue struct {
@@ -26,9 +35,9 @@ type queue struct {
 	moved  sync.Cond
 	writes [][]disk.Change
 	bytes  int
-	// Writes are numbered from 1. Those up to taken have left the queue.
-	added, taken uint64
-	closed       bool
+	// Writes are numbered from 1. Those up to taken have left the queue, and the others up to indexed are in values and deletions.
+	added, indexed, taken uint64
+	closed                bool
 	// chores has the work that stands in place of a write, by its number.
 	chores map[uint64]func()
 
@@ -57,28 +66,66 @@ func roomFor(changes []disk.Change) (room int) {
 	return room
 }
 
+// copyOf takes two allocations, however many changes there are.
+func copyOf(changes []disk.Change) []disk.Change {
+	all := make([]byte, 0, roomFor(changes)-len(changes)*changeRoom)
+	keep := func(b []byte) []byte {
+		if b == nil {
+			return nil
+		}
+		all = append(all, b...)
+		return slices.Clip(all[len(all)-len(b):])
+	}
+	changes = slices.Clone(changes)
+	for i := range changes {
+		c := &changes[i]
+		c.Key, c.Value, c.End = keep(c.Key), keep(c.Value), keep(c.End)
+	}
+	return changes
+}
+
 // add waits only while the queue is full.
 func (q *queue) add(changes []disk.Change) {
-	changes = slices.Clone(changes)
+	changes = copyOf(changes)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for q.bytes >= q.room {
 		q.moved.Wait()
 	}
-	q.added++
 	q.writes, q.bytes = append(q.writes, changes), q.bytes+roomFor(changes)
-	for i := range changes {
-		c := &changes[i]
-		if c.Key, c.Value, c.End = bytes.Clone(c.Key), bytes.Clone(c.Value), bytes.Clone(c.End); c.End == nil {
-			q.values.ReplaceOrInsert(queued{c, q.added})
-			continue
-		}
-		for _, v := range valuesIn(q.values, c.Key, c.End) {
-			q.values.Delete(v)
-		}
-		q.deletions = append(q.deletions, queued{c, q.added})
+	if q.added++; q.added-q.indexed >= mostUnindexed {
+		q.index()
 	}
 	q.moved.Broadcast()
+}
+
+// index brings values and deletions up to date.
+func (q *queue) index() {
+	for _, changes := range q.writes[q.indexed-q.taken:] {
+		q.indexed++
+		for i := range changes {
+			c := &changes[i]
+			if c.End == nil {
+				q.values.ReplaceOrInsert(queued{c, q.indexed})
+				continue
+			}
+			for _, v := range valuesIn(q.values, c.Key, c.End) {
+				q.values.Delete(v)
+			}
+			q.deletions = append(q.deletions, queued{c, q.indexed})
+		}
+	}
+}
+
+// lockToRead returns with every write indexed, and the lock that it holds.
+func (q *queue) lockToRead() sync.Locker {
+	if q.mu.RLock(); q.indexed == q.added {
+		return q.mu.RLocker()
+	}
+	q.mu.RUnlock()
+	q.mu.Lock()
+	q.index()
+	return &q.mu
 }
 
 func valuesIn(tree *btree.BTreeG[queued], from, to []byte) (values []queued) {
@@ -89,32 +136,63 @@ func valuesIn(tree *btree.BTreeG[queued], from, to []byte) (values []queued) {
 	return values
 }
 
-// feed passes each write to commit, until the queue is closed and empty.
+// feed passes the writes to commit, several as one if they are small, until the queue is closed and empty.
 func (q *queue) feed(commit func([]disk.Change)) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for len(q.writes) > 0 || !q.closed {
 		if len(q.writes) == 0 {
-			q.moved.Wait()
+			q.awaitWrites()
 			continue
 		}
-		changes, chore := q.writes[0], q.chores[q.taken+1]
+		group, chore := q.nextGroup(), q.chores[q.taken+1]
 		delete(q.chores, q.taken+1)
 		if q.mu.Unlock(); chore != nil {
 			chore()
-		} else {
-			commit(changes)
+		}
+		if chore == nil || len(group) > 1 {
+			commit(slices.Concat(group...))
 		}
 		q.mu.Lock()
-		q.writes[0], q.writes, q.bytes, q.taken = nil, q.writes[1:], q.bytes-roomFor(changes), q.taken+1
-		for i := range changes {
-			if c := &changes[i]; c.End != nil {
-				q.deletions[0], q.deletions = queued{}, q.deletions[1:]
-			} else if v, _ := q.values.Get(queued{Change: c}); v.write == q.taken {
-				q.values.Delete(v)
-			}
+		for range group {
+			q.dropFirst()
 		}
 		q.moved.Broadcast()
+	}
+}
+
+// awaitWrites lets a burst gather, so that its writer need not wake this goroutine for each write.
+func (q *queue) awaitWrites() {
+	began := time.Now()
+	if q.moved.Wait(); time.Since(began) < burstGap {
+		q.mu.Unlock()
+		time.Sleep(gatherFor)
+		q.mu.Lock()
+	}
+}
+
+// nextGroup returns the oldest writes. Only the first can stand for a chore.
+func (q *queue) nextGroup() [][]disk.Change {
+	n, room := 1, roomFor(q.writes[0])
+	for ; n < len(q.writes) && room < groupRoom && q.chores[q.taken+1+uint64(n)] == nil; n++ {
+		room += roomFor(q.writes[n])
+	}
+	return q.writes[:n]
+}
+
+func (q *queue) dropFirst() {
+	changes := q.writes[0]
+	q.writes[0], q.writes, q.bytes, q.taken = nil, q.writes[1:], q.bytes-roomFor(changes), q.taken+1
+	if q.indexed < q.taken {
+		q.indexed = q.taken
+		return
+	}
+	for i := range changes {
+		if c := &changes[i]; c.End != nil {
+			q.deletions[0], q.deletions = queued{}, q.deletions[1:]
+		} else if v, _ := q.values.Get(queued{Change: c}); v.write == q.taken {
+			q.values.Delete(v)
+		}
 	}
 }
 
@@ -146,8 +224,7 @@ func (q *queue) get(key []byte) (value []byte, decided bool) {
 	if q == nil {
 		return nil, false
 	}
-	q.mu.RLock()
-	defer q.mu.RUnlock()
+	defer q.lockToRead().Unlock()
 	if len(q.writes) == 0 {
 		return nil, false
 	}
@@ -159,8 +236,8 @@ func (q *queue) get(key []byte) (value []byte, decided bool) {
 
 // scan visits a range of the store as it will be after the queued writes.
 func (q *queue) scan(db *pebble.DB, from, to []byte, visit func(key, value []byte) bool) error {
-	// Both are as of one moment. Pebble may have the oldest write already, which changes nothing.
-	q.mu.RLock()
+	// Both are as of one moment. Pebble may have the oldest writes already, which changes nothing.
+	lock := q.lockToRead()
 	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	values := valuesIn(q.values, from, to)
 	var deletions []queued
@@ -169,7 +246,7 @@ func (q *queue) scan(db *pebble.DB, from, to []byte, visit func(key, value []byt
 			deletions = append(deletions, d)
 		}
 	}
-	q.mu.RUnlock()
+	lock.Unlock()
 	if err != nil {
 		return err
 	}

@@ -64,6 +64,38 @@ func TestReadsSeeEveryWriteHoweverFarTheQueueIsBehind(t *testing.T) {
 	}
 }
 
+func TestAReadSeesWritesThatNobodyHasReadBefore(t *testing.T) {
+	d, want, random := openQueued(t, "store", Options{FS: vfs.NewMem()}), disk.NewMemory(), rand.New(rand.NewPCG(3, 4))
+	key := func() []byte { return []byte{'k', byte(random.IntN(200))} }
+	for round := range 200 {
+		if round%2 == 0 {
+			d.writing.Lock()
+		}
+		for range random.IntN(1 + mostUnindexed*2>>random.IntN(10)) {
+			change := disk.Change{Key: key(), Value: key()}
+			if random.IntN(30) == 0 {
+				change = disk.Change{Key: key(), End: key()}
+				d.InTurn(func() {})
+			}
+			d.Write(change)
+			want.Write(change)
+		}
+		var seen [2][]byte
+		for i, store := range []disk.Disk{d, want} {
+			store.Scan([]byte("k"), []byte("l"), func(key, value []byte) bool {
+				seen[i] = slices.Concat(seen[i], key, value)
+				return true
+			})
+		}
+		if round%2 == 0 {
+			d.writing.Unlock()
+		}
+		if !bytes.Equal(seen[0], seen[1]) {
+			t.Fatalf("round %d: it reads %x, not %x", round, seen[0], seen[1])
+		}
+	}
+}
+
 func TestAFrozenDiskHoldsUpNoWriteAndASyncCoversAllThatWereQueued(t *testing.T) {
 	var frozen sync.RWMutex
 	fs, afterPowerCut := vfs.NewCrashableMem(), make(chan vfs.FS, 1)
