@@ -122,7 +122,10 @@ func (t *Trail) parse(in *reader, sender *Header) {
 
 // TellsOfAlarm reports whether r carries a claim, unchecked, that some other reading was alarming.
 func (r *Report) TellsOfAlarm(plan *roster.Plan) bool {
-	alarming := func(c Claim) bool { return c.Possible(plan) && plan.Scale(c.Sensor).Alarming(c.Band) }
+	alarming := func(c Claim) bool {
+		scale := plan.Scale(c.Sensor)
+		return int(c.Band) < scale.Bands() && scale.Alarming(c.Band) && c.Possible(plan) // the costliest last
+	}
 	return slices.ContainsFunc(r.Earlier, alarming) || slices.ContainsFunc(r.Block.aggregate.members, alarming) ||
 		slices.ContainsFunc(r.Block.Plain, func(d Digest) bool { return alarming(d.Claim) })
 }

@@ -18,13 +18,31 @@ type numberedPage[T any] struct {
 
 // At returns the sensor's entry, which is zero at first and never moves.
 func (t *Table[T]) At(id SensorID) *T {
-	number := id / pageSize
-	if len(t.recent) > 0 {
-		if r := t.recent[int(number)&(len(t.recent)-1)]; r.page != nil && r.number == number {
-			return &r.page[id%pageSize]
+	page := t.recentPage(id / pageSize)
+	if page == nil {
+		page = t.load(id / pageSize)
+	}
+	return &page[id%pageSize]
+}
+
+// Get returns the entry's value, and takes no memory for an id that is new.
+func (t *Table[T]) Get(id SensorID) (value T) {
+	page := t.recentPage(id / pageSize)
+	if page == nil {
+		if page = t.pages[id/pageSize]; page == nil {
+			return value
 		}
 	}
-	return &t.load(number)[id%pageSize]
+	return page[id%pageSize]
+}
+
+func (t *Table[T]) recentPage(number SensorID) *[pageSize]T {
+	if len(t.recent) > 0 {
+		if r := t.recent[int(number)&(len(t.recent)-1)]; r.number == number {
+			return r.page
+		}
+	}
+	return nil
 }
 
 func (t *Table[T]) load(number SensorID) *[pageSize]T {

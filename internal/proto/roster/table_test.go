@@ -11,6 +11,10 @@ func TestATablesEntriesAreApartAndNeverMove(t *testing.T) {
 	for range 20_000 {
 		// The pages' numbers often end alike.
 		id := SensorID(random.IntN(16)<<20 | random.IntN(1000))
+		pages, got := len(table.pages), table.Get(id)
+		if len(table.pages) != pages || got != *table.At(id) {
+			t.Fatalf("Get took memory for sensor %d, or gave it %d", id, got)
+		}
 		e := table.At(id)
 		if entries[id] == nil && *e == 0 {
 			entries[id], *e = e, id+1

@@ -1,7 +1,7 @@
 package clock
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -17,7 +17,9 @@ const (
 // heard has the newest report of each sensor that has been heard lately, however few those are.
 // It does in an outage what a poll does for the whole roster.
 type heard struct {
-	newest map[roster.SensorID]arrival
+	newest []*arrival
+	// of holds those same reports, by sensor.
+	of roster.Table[arrival]
 	// latest is the latest of their dates that the wall clock had reached.
 	latest roster.Time
 	// Of those reports, so many came before their dates by over Tolerance, and so many others were not overdue.
@@ -39,24 +41,26 @@ type heard struct {
 type arrival struct {
 	taken, wall roster.Time
 	// direct is set if nothing is known to have held the report up.
-	direct   bool
+	direct bool
+	// known is set unless the sensor has no report.
+	known    bool
 	restarts int
 }
 
 func (a arrival) lead() time.Duration { return a.taken.Sub(a.wall) }
 
 func (h *heard) note(id roster.SensorID, taken, wall roster.Time, direct bool) {
-	before, known := h.newest[id]
-	if known && (taken < before.taken || taken == before.taken && (!direct || before.direct)) {
+	before := h.of.At(id)
+	if before.known && (taken < before.taken || taken == before.taken && (!direct || before.direct)) {
 		return
 	}
-	if known {
-		h.count(before, -1)
-	} else if h.newest == nil {
-		h.newest = map[roster.SensorID]arrival{}
+	if before.known {
+		h.count(*before, -1)
+	} else {
+		h.newest = append(h.newest, before)
 	}
-	a := arrival{taken, wall, direct, h.restarts}
-	h.newest[id], h.latest = a, max(h.latest, min(taken, wall))
+	a := arrival{taken, wall, direct, true, h.restarts}
+	*before, h.latest = a, max(h.latest, min(taken, wall))
 	if h.count(a, +1); a.lead() <= Tolerance && a.lead() >= -overdueAfter {
 		h.lastInTime, h.overtaken = wall, false
 	}
@@ -76,11 +80,11 @@ func (h *heard) restart() { h.restarts, h.onTime = h.restarts+1, 0 }
 
 // forget drops what arrived before the wall clock read a time.
 func (h *heard) forget(before roster.Time) {
-	maps.DeleteFunc(h.newest, func(_ roster.SensorID, a arrival) bool {
-		if a.wall < before {
-			h.count(a, -1)
+	h.newest = slices.DeleteFunc(h.newest, func(a *arrival) bool {
+		if a.known = a.wall >= before; !a.known {
+			h.count(*a, -1)
 		}
-		return a.wall < before
+		return !a.known
 	})
 }
 

@@ -63,7 +63,7 @@ func TestTheCensusCountsEachFirstSendingOnce(t *testing.T) {
 			k.take(couriered(first, 0), r)
 		}, counts{plain: {1, 1}}},
 		"an erratic sensor": {func(k desk) {
-			k.detector.sensors[gauge].misses = 10
+			k.detector.sensors.Get(gauge).misses = 10
 			k.take(reading(gauge, 1, false, 0))
 			k.take(reading(gauge, 2, true, 1))
 			k.take(reading(gauge, 3, false, 1))
@@ -101,7 +101,7 @@ func TestTheCensusCountsEachFirstSendingOnce(t *testing.T) {
 			}
 		}, counts{plain: {1, 1}, courier: {5, 3}}},
 		"an erratic courier": {func(k desk) {
-			k.detector.sensors[first] = &sensor{misses: 10}
+			*k.detector.sensors.At(first) = &sensor{misses: 10}
 			k.take(couriered(first, 1), alarm)
 		}, counts{plain: {1, 1}, erraticAlarming: {1, 1}}},
 		"a courier known by its notes": {func(k desk) {
@@ -135,7 +135,7 @@ func TestTheCensusCountsEachFirstSendingOnce(t *testing.T) {
 			k.take(k.noteOfCourier(first, 0, 0))
 		}, counts{plain: {1, 1}}},
 		"a courier's note of a stranger's reading": {func(k desk) {
-			delete(k.detector.sensors, gauge)
+			*k.detector.sensors.At(gauge) = nil
 			k.take(k.noteOfCourier(first, 0, 0))
 		}, counts{plain: {1, 1}}},
 		"a courier's note, then its resend": {func(k desk) {
@@ -189,7 +189,7 @@ func TestASensorIsLeftOutOnlyWhileItLosesFarMoreThanOthers(t *testing.T) {
 	for p := range roster.Period(4) {
 		k.take(reading(gauge, 2*p, false, 0))
 	}
-	s := k.detector.sensors[gauge]
+	s := k.detector.sensors.Get(gauge)
 	if !s.erratic(k.sub()) {
 		t.Errorf("it skips every other period, and has %v misses", s.misses)
 	}

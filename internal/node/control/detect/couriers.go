@@ -66,7 +66,7 @@ func (d *Detector) noteCourierReport(own *reportTrace, from position, eighth uin
 		if r.courier || r.home == nil || r.at < begins.Add(-askedWithin) || r.at > begins.Add(d.plan.Period/8) {
 			return false
 		}
-		origin := d.sensors[r.Sensor]
+		origin := d.sensors.Get(r.Sensor)
 		return origin != nil && math.Abs(origin.along()-from.along())*d.plan.Length < near
 	})
 	if i >= 0 {
@@ -78,7 +78,7 @@ func (d *Detector) addCourierReport(own, reading *reportTrace, from position, lo
 	if len(own.courierReports) == maxCourierReports || !d.owned.Contains(int(from.subregion)) {
 		return
 	}
-	home, s := d.subregion(int(from.subregion)), d.sensors[own.Sensor]
+	home, s := d.subregion(int(from.subregion)), d.sensors.Get(own.Sensor)
 	first := sending{at: reading.at, from: from, class: courier}
 	if s.erratic(home) {
 		first.class = erraticAlarming

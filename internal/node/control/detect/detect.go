@@ -39,7 +39,7 @@ type Detector struct {
 	income     allowance
 	savings    budget
 	subregions []subregion
-	sensors    map[roster.SensorID]*sensor
+	sensors    roster.Table[*sensor]
 	// traceOf and accounts hold the same accounts; the slice gives them an order.
 	traceOf map[traceID]*reportTrace
 	traces  []*reportTrace
@@ -97,7 +97,7 @@ func Open(plan *roster.Plan, owned roster.Span, store disk.Disk, falseAlarms flo
 	d := &Detector{
 		plan: plan, owned: owned, followed: plan.Widen(owned, 2), disk: store,
 		income:  allowance(falseAlarms / (24 * time.Hour).Seconds() / float64(max(fullNetwork, plan.Subregions()))),
-		sensors: map[roster.SensorID]*sensor{}, traceOf: map[traceID]*reportTrace{},
+		traceOf: map[traceID]*reportTrace{},
 	}
 	d.subregions = make([]subregion, d.followed.Len())
 	for s := range d.followed.All {
@@ -116,10 +116,10 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 	if !d.followed.Contains(logger) || !d.followed.Contains(r.Subregion) {
 		return
 	}
-	log, home, s := d.subregion(logger), d.subregion(r.Subregion), d.sensors[r.Sensor]
+	log, home, s := d.subregion(logger), d.subregion(r.Subregion), d.sensors.Get(r.Sensor)
 	if s == nil {
 		s = new(sensor)
-		d.sensors[r.Sensor] = s
+		*d.sensors.At(r.Sensor) = s
 	}
 	if taken > now.Add(skew) {
 		s.early = max(s.early, r.Period+1)

@@ -237,7 +237,7 @@ func TestATrialWaitsForTheWeatherAndKeepsEachSendingsPartsTogether(t *testing.T)
 	k.after(0)
 	lost, r := reading(gauge, 2, true, 2), reading(first, 2, false, 0)
 	k.take(lost)
-	delete(k.detector.sensors, gauge)
+	*k.detector.sensors.At(gauge) = nil
 	for _, attempt := range []uint8{1, 0, 1} {
 		r.Trail.Notes = append(r.Trail.Notes, report.Note{Slot: lost.Slot, Attempt: attempt, To: relay0})
 	}
@@ -386,7 +386,7 @@ func TestATraceIsOfARealSlotAndStaysWhereItWasFirstPlaced(t *testing.T) {
 	r := reading(gauge, -present, true, 0)
 	k.take(r)
 	r.Subregion++
-	k.detector.sensors[gauge].position = position{watched + 1, 100}
+	k.detector.sensors.Get(gauge).position = position{watched + 1, 100}
 	trace := k.detector.claim(k.now, r.Claim(k.plan))
 	if k.detector.open(trace); trace.home != k.sub() || trace.origin != (position{watched, 255}) {
 		t.Errorf("it is in subregion %d, from %v", trace.home.index, trace.origin)

@@ -70,7 +70,7 @@ func (f *refusals) watch(s overheardReport, alarming bool) {
 // asks refused whether to forget those that it has had its time to adopt.
 func (d *Detector) sift(s *subregion, list *[]overheardReport, patience time.Duration, refused func(overheardReport) bool) {
 	*list = slices.DeleteFunc(*list, func(y overheardReport) bool {
-		return d.sensors[y.slot.Sensor].stored(y.slot.Period) || max(s.troubled, y.logger.troubled) >= d.plan.TimeOf(y.slot) ||
+		return d.sensors.Get(y.slot.Sensor).stored(y.slot.Period) || max(s.troubled, y.logger.troubled) >= d.plan.TimeOf(y.slot) ||
 			s.logged >= y.seen.Add(patience) && refused(y)
 	})
 }
@@ -109,7 +109,7 @@ func (d *Detector) refusesAll(now roster.Time, s *subregion, y overheardReport) 
 	taken, known := d.plan.TimeOf(y.slot), s.logged.Add(-settle)
 	run := max(1, s.census.sum(taken, known, 0, strips-1, alarmingReadings).Sent)
 	return s.refusals.accepted < taken &&
-		(!y.inArrears(now, s) || math.Pow(s.census.weather(taken, known, d.sensors[y.slot.Sensor].strip()), float64(run)) < unluckyRun)
+		(!y.inArrears(now, s) || math.Pow(s.census.weather(taken, known, d.sensors.Get(y.slot.Sensor).strip()), float64(run)) < unluckyRun)
 }
 
 func (d *Detector) checkRefusals(now roster.Time, s *subregion) {

@@ -93,7 +93,7 @@ func (d *Detector) claim(now roster.Time, c report.Claim) *reportTrace {
 	if !d.plan.Scale(c.Sensor).Alarming(c.Band) {
 		return nil
 	}
-	if s := d.sensors[c.Sensor]; s != nil && d.followed.Contains(c.Subregion) {
+	if s := d.sensors.Get(c.Sensor); s != nil && d.followed.Contains(c.Subregion) {
 		if first := s.owed(c.Period); first != nil {
 			d.learn(first, alarming, first.from.within(c.Subregion), false)
 		}
@@ -169,7 +169,7 @@ func (d *Detector) open(r *reportTrace) {
 	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, alarmingReadings).Sent
 	r.trial = &trial{At: r.at, Origin: transceiver.OfSensor(r.Sensor), Courier: r.courier, Crowd: int32(1 + crowd)}
 	if !r.courier {
-		if origin := d.sensors[r.Sensor]; origin != nil {
+		if origin := d.sensors.Get(r.Sensor); origin != nil {
 			r.origin = origin.position
 		}
 		r.stake = d.savings.share(1 / float64(usualParts*d.owned.Len()))
