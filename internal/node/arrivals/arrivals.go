@@ -98,6 +98,8 @@ type Log struct {
 	// dated is the latest date that it has given.
 	dated      roster.Time
 	subregions []unsaved
+	// lastRun has where each sensor's latest run was put among the undated. It may be out of date, and only spares sorting.
+	lastRun roster.Table[int32]
 }
 
 type unsaved struct {
@@ -135,7 +137,11 @@ func (l *Log) Note(news []query.News) {
 	defer l.mu.Unlock()
 	for _, n := range news {
 		sub, period := &l.subregions[n.Subregion-l.owned.First], l.plan.PeriodAt(n.Taken)
-		sub.undated = extend(sub.undated, Run{Sensor: n.Sensor, First: period, Last: period, Min: n.Band.Min, Max: n.Band.Max, Sealed: n.Sealed, At: roster.Never})
+		r := Run{Sensor: n.Sensor, First: period, Last: period, Min: n.Band.Min, Max: n.Band.Max, Sealed: n.Sealed, At: roster.Never}
+		if last := l.lastRun.At(n.Sensor); int(*last) >= len(sub.undated) || !sub.undated[*last].absorb(r, 0) {
+			sub.undated = extend(sub.undated, r)
+			*last = int32(len(sub.undated) - 1)
+		}
 	}
 }
 
