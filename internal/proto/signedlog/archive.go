@@ -70,7 +70,7 @@ func Open(plan *roster.Plan, public *keys.Public, d disk.Disk, log Log) (*Archiv
 }
 
 func (a *Archive) key(table byte) []byte {
-	k := binary.BigEndian.AppendUint16(append(make([]byte, 0, 24), table), uint16(a.Log.Subregion))
+	k := binary.BigEndian.AppendUint16(append(make([]byte, 0, 32), table), uint16(a.Log.Subregion))
 	if a.Log.Office {
 		return append(k, 1)
 	}
@@ -163,11 +163,11 @@ func (a *Archive) write(b *Batch) Outcome {
 		a.lastRival.next.Store(rival)
 		a.lastRival = rival
 	}
-	var pruning []disk.Change
+	changes := make([]disk.Change, 0, 4) // a batch seldom tells of over two periods
 	if a.unpruned {
-		pruning = a.pruneIndex()
+		changes = a.pruneIndex()
 	}
-	a.disk.Write(a.index(b, key, append(pruning, disk.Change{Key: key, Value: b.Signed}, a.tips.advance(a.tipBefore(b), b.Head))...)...)
+	a.disk.Write(a.index(b, key, append(changes, disk.Change{Key: key, Value: b.Signed}, a.tips.advance(a.tipBefore(b), b.Head))...)...)
 	return outcome
 }
 

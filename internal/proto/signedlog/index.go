@@ -39,12 +39,12 @@ func (a *Archive) index(b *Batch, batchKey []byte, changes ...disk.Change) []dis
 	}
 	first := len(changes)
 	var periods []roster.Period
-	for _, entry := range b.Entries {
+	for n, entry := range b.Entries {
 		row, own := b.RowOf(a.plan, entry)
 		i := slices.Index(periods, row.Period)
 		if i < 0 {
 			i, periods = len(periods), append(periods, row.Period)
-			changes = append(changes, disk.Change{Key: append(a.indexKey(row.Period), batchKey...), Value: []byte{}})
+			changes = append(changes, disk.Change{Key: append(a.indexKey(row.Period), batchKey...), Value: make([]byte, 0, rowSize*min(len(b.Entries)-n, 16))})
 		}
 		if own {
 			changes[first+i].Value = appendRow(changes[first+i].Value, row)
