@@ -157,6 +157,9 @@ const farther, lossier = 2 * steady.Moment, 0.08
 // chooseWindow cannot go by those two alone. They are learnt from acknowledgements, of which a session
 // that is held up gets few. So a timeout is enough too, while another session finds no queue on the link.
 func (e *End) chooseWindow(now steady.Time, s *session) {
+	if slices.ContainsFunc(e.sessions, s.queuesBeyond) {
+		s.queuedBeyondAt = now
+	}
 	timedOut := now.Sub(s.sent.silentAt) < steady.Stall
 	outruns := func(other *session) bool {
 		return now.Sub(other.heard) < steady.Lapse && other.sent.trip.mean != 0 &&
@@ -164,11 +167,18 @@ func (e *End) chooseWindow(now steady.Time, s *session) {
 				timedOut && other != s && other.sent.delay.queued() < targetQueue)
 	}
 	switch {
-	case !slices.ContainsFunc(e.sessions, outruns):
+	case !slices.ContainsFunc(e.sessions, outruns) && now.Sub(s.queuedBeyondAt) >= steady.Lapse:
 		s.window = &e.window
 	case s.window == &e.window:
 		s.window, e.window.freeAt = new(newWindow()), min(e.window.freeAt, now)
 	}
+}
+
+// queuesBeyond reports whether the session's packets stand in a queue that another's later ones do not, as they do
+// in the socket of a process that is short of CPU. That queue must not narrow the window of both.
+func (s *session) queuesBeyond(other *session) bool {
+	return other.sent.overtakenAt > s.sent.overtakenAt && s.sent.flying > 0 &&
+		other.sent.delay.queued() < targetQueue/2 && s.sent.delay.queued() > other.sent.delay.queued()+targetQueue
 }
 
 // next returns a session whose turn it is and whose window allows it a packet, and when that may go, or Never.
@@ -254,8 +264,9 @@ type session struct {
 	sent      sent
 	received  received
 	in        assembly
-	// window is the End's, unless the peer is much farther than another.
-	window *window
+	// window is the End's, unless the peer is much farther than another, or its packets have lately queued beyond the link.
+	window         *window
+	queuedBeyondAt steady.Time
 }
 
 // turn returns the session's place in the fair queue, if it has a packet to send. A lost one goes first.

@@ -21,6 +21,8 @@ type star struct {
 	arrivals map[int64][]func()
 	// lostBeyond says whether a packet is lost between the backhaul and a control process.
 	lostBeyond func(control int) bool
+	// unread is how long control 0 leaves a packet lying.
+	unread time.Duration
 	// take is given each message that has reached one.
 	take func(control int, m *message.Message)
 }
@@ -48,6 +50,9 @@ func newStar(t *testing.T, l backhaul.Link, sessions int) *star {
 
 func (s *star) carry(way backhaul.Direction, control int, packet []byte, arrive func([]byte)) {
 	at, arrives := s.line.Datagram(roster.Time(s.now), way, len(packet))
+	if control == 0 && way == backhaul.Up {
+		at = at.Add(s.unread)
+	}
 	if ms, packet := time.Duration(at).Milliseconds()+1, bytes.Clone(packet); arrives && !s.lostBeyond(control) {
 		s.arrivals[ms] = append(s.arrivals[ms], func() { arrive(packet) })
 	}
@@ -87,6 +92,33 @@ func TestALossySiteHoldsUpNoOther(t *testing.T) {
 	}
 	if s.run(tolerated); timely < len(sentAt)*95/100 {
 		t.Errorf("%d of %d batches reached the sound site in time", timely, len(sentAt))
+	}
+}
+
+func TestAStarvedSiteHoldsUpNoOther(t *testing.T) {
+	const every, tolerated = 200 * time.Millisecond, 650 * time.Millisecond
+	for _, ms := range []int{100, 150, 200, 250, 300, 350, 400, 500, 1000} {
+		unread := time.Duration(ms) * time.Millisecond
+		s := newStar(t, backhaul.Named["cellular"], 2)
+		var sentAt []steady.Time
+		timely := 0
+		s.take = func(control int, m *message.Message) {
+			if control == 1 && s.now.Sub(sentAt[m.SegmentReply.Serial]) < tolerated {
+				timely++
+			}
+		}
+		for serial := range uint64(150) {
+			if sentAt = append(sentAt, s.now); serial == 50 {
+				s.unread = unread
+			}
+			for i := range s.controls {
+				s.node.Send(message.ControlAddr(i), piece(serial, 6000))
+			}
+			s.run(every)
+		}
+		if s.run(tolerated); timely < len(sentAt)*95/100 {
+			t.Errorf("%v unread: %d of %d batches reached the sound site in time", unread, timely, len(sentAt))
+		}
 	}
 }
 
