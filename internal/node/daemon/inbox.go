@@ -21,7 +21,7 @@ const (
 	// An inbox is full at inboxRoom bytes, of which each frame takes frameRoom more than its own.
 	inboxRoom, frameRoom = 1 << 20, 64
 	// mostFetches at once keep the lock busy, if each has a core to check its reply.
-	mostFetches = 8
+	mostFetches = 12
 )
 
 // inbox passes on one storage node's frames, in order and without loss. One packet can complete megabytes of
