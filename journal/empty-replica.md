@@ -94,7 +94,7 @@ These are `bench/empty/run.sh 4` on a quiet machine with 32 cores. The first fou
 I guessed at the fetches and the garbage collector, and neither mattered. Each of those runs wrote 17 to 18 GB for 1.8 GB of logs, through one compaction at a time.
 In `BenchmarkRefill` a batch took 15.1 µs, and 11.4 once 48 layers of tables might wait, for 12. Writing eight logs to their end before the next gave 10.2. That was not built, since a process calls itself ready 15 s after half its logs are.
 
-**The target of 120 s is missed.** The lock is now held for three quarters of the time, and 105 s is the floor while one lock covers all logs. No part of that dominates: the ledger has 45%, the archive 20% and the detector 10%. A smaller machine is bound by CPU, of which signatures are 40%.
+That missed the target of 120 s. The lock was held for three quarters of the time, and I took 105 s for the floor while one lock covers all logs. No part of that dominates: the ledger has 45%, the archive 20% and the detector 10%. A smaller machine is bound by CPU, of which signatures are 40%.
 The past has a batch each second, where a running node makes 0.4 in `calm` and `storm`, and one in `peak` made 1.6. So an ordinary day has under half these signatures.
 
 | In one of those runs | Present after | All after | Meanwhile |
@@ -102,3 +102,26 @@ The past has a batch each second, where a running node makes 0.4 in `calm` and `
 | From storage | 140 s | 335 s | No alarm. While it fetched segments, 16 of its 615 answers were `unavailable` and 2 took over 3 s. That was not traced; four other networks shared the machine by then |
 | Beside a twin with 3.8 GB | 24 s | 24 s | The twin's 252 answers were all available, with a p99 of 28 ms |
 | Both at once, at the first start | 167 and 176 s | | |
+
+## Less under the lock
+
+That was no floor. A profile of a full shard's refill showed mostly cache misses and allocations, since a reply has only about seven reports of each sensor.
+
+| Under the lock | Share of a reply's time before | Change |
+|---|--:|---|
+| The write queue | 8% | One copy of each write. It is indexed only for a reader, and Pebble takes a burst as one write |
+| Each sensor's newest report, for the clock | 8% | A table in place of a map |
+| The detector | 12% | The same, and a claim's band is tested before its place |
+| The record of late arrivals | 5% | A sensor's runs are joined as they come, so fewer are sorted |
+| The log's index | 6% | Entries are sized first |
+
+Twelve fetches are now out, for eight. These changes were not timed apart. This is `UNTIL=present bench/empty/run.sh 4` on 32 quiet cores, with the two builds in turn on one network:
+
+| | Present after, s | Under the lock, s | CPU, s |
+|---|--:|--:|--:|
+| Before | 135, 143, 145 | 101, 108, 109 | 787, 811, 820 |
+| After | 122, 120, 121 | 90, 89, 91 | 773, 767, 764 |
+
+**The target of 120 s is missed by a second.** With three subregions the lock's time fell from 1.52 to 0.96 s, so I had expected 90 s. A full shard gained under half of that share.
+The limit is still the lock, at 90 s. For about 30 s more it is free, in both builds and with eight fetches or twelve. My guess is that those go in waking its next holder, but that was not traced.
+The next step would be to enter a reply's batches in one call, and different subregions side by side. Neither was built.

@@ -94,3 +94,26 @@ For sites that turn narrow in turn, I let a poor site use its own links once its
 
 In the second row's last two faults, 83 and 91% of answers were `unavailable`. So the miss is larger than 5.6 s, and its limit is not shown: CPU may have run short too.
 A new connection between the replicas was not tried, since the imitated link queues by peer and not by connection.
+
+## With enough cores
+
+Four busy cores cannot carry 200 subregions and both of the script's loads: with no fault at all, the median query took 3.6 s. That casts doubt on the worst figures above.
+These three runs had `SUBREGIONS=200`, eight quiet cores each, and stores in memory. None broke a promise, and no query of the Go client failed.
+
+| Fault | Slowest query in each, s | Longest between labels, s |
+|---|---|--:|
+| None | 0.44, 0.43, 0.46 | 0.70 |
+| Killed; syncs of 4 s | 0.45, 0.44; 0.46, 0.44 | 0.72; 0.64 |
+| Paused; cut off | 0.85, 0.73; 0.75, 0.75 | 1.56; 0.90 |
+| Distant | 0.76, 0.86 | 1.29 |
+| Lossy | 0.76, 0.82, 0.80, 0.84 | 0.91 |
+| Starved | 0.83, 0.85, 0.88, **1.07** | 1.70 |
+| Narrow, 21 s after the last fault | **1.08**, 0.73, 0.82, 0.70 | 1.12 |
+| Narrow in turn, 8 s after | 0.76, **1.09**, 0.71, **1.25** | 2.29 |
+
+So streams meet their target. The slowest of about 3,700 queries misses its second in 4 of 26 faults, and the worst p99 is 1.00 s.
+There is little room: a query waits about 0.45 s before it asks the other site, and with no fault an answer there takes up to 0.46 s. A shorter wait would have sound queries asked twice.
+
+The 1.50 s in a lossy fault did not come again. Six more, with 40 subregions on four busy cores, gave 0.75 to 1.20 s, and a distant one there 2.07 s.
+
+Answers can still be `unavailable` around a fault's start: the Go client had 169 in the worst starved fault, and at most 21 in any other. With those through nginx, two of the three runs missed the guard, with 0.54% and 1.57% of healthy parts. Their faults last 4 s, and the target counts from the fifth.

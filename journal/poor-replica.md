@@ -61,3 +61,27 @@ The narrow and the lossy run still broke the checker's rule, which counts second
 | The client held a limping server's whole answer while it waited for the other. And one short slow answer made it take any trickle for usual | It takes that answer, and forgets the usual pace slowly. These were not timed apart | Worst wait 4.2 s in that run | 1.7 s and 2.6 s |
 | A lossy site learnt its standing only from its replica's measurement, which took up to 9.5 s to come. Clients kept its `unavailable` answers | It marks those once its own probes are well beyond their usual round trip. A replica's silence starts the measurement too | About 10 breaches at full size | 0, though one run before this change had none either |
 | Behind a narrow site, nodes learnt a round trip of 30 s, and kept to it once the link was mended | Beyond 3 s, a session sends an empty packet every 3 s, and one quick sample replaces the mean. A threshold of 1 s wiped a true mean at 48 kbit/s | No records for 25 s, which I had put down to the empty replica | Within 5 s |
+
+## A starved site's socket passed for the link's queue
+
+`drills/site-starved.yaml` at full size on four cores broke 291 promises: 316 of 173,016 parts beside the poor site were `unavailable`, and one alarm named a sound node.
+The whole machine had been short of CPU from 6 s before the fault. But flooded subregions still lagged at the sound site once its queries were quick again.
+
+A starved process leaves packets unread. If they lay for less than the 400 ms that give a session its own window, their delay narrowed the window of both sites.
+A session now also has its own while its packets queue for 80 ms more than another's later ones, and for 3 s after. In `TestAStarvedSiteHoldsUpNoOther`, 100 of 150 batches are sent during the fault:
+
+| Unread for, ms | 100 to 150 | 200 | 250 | 300 to 350 | 400 to 1,000 |
+|---|--:|--:|--:|--:|--:|
+| In time at the sound site, before | 150 | 79 | 105 | 100 | 150 |
+| After | 150 | 150 | 150 | 150 | 150 |
+
+I did not show that this caused that run's failure, and did not run the drill on four cores again. These had eight quiet cores each, at full size, with `--for 1m`. One run each:
+
+| Site 0 is | Parts `unavailable` beside it, of about 190,500 | Time to surface, p99, s | Slowest query, s | Longest between labels, s |
+|---|--:|--:|--:|--:|
+| Slow | 0 | 1.00 | 0.41 | 0.72 |
+| Narrow | 0 | 0.89 | 0.41 | 0.65 |
+| Lossy | 0 | 0.93 | 0.84 | 0.86 |
+| Starved | 0 | 0.93 | 0.72 | 0.66 |
+
+None broke a promise. The times leave out the fault's first few seconds, which [the failover runs](leaving-a-poor-server.md) cover.
