@@ -27,7 +27,7 @@ A throwaway build printed the earlier asks, spells and readings behind each retu
 | Cause | 12 hours, of 144 asks | 20 minutes, of 115 | Why it stays |
 |---|--:|--:|---|
 | A calm by chance: 14 as the front comes, 10 as it goes, and 4 among an outage's few readings | 28 | 0 | With 15 pressure sensors, four high readings in two minutes can meet the local rule. Water near the limit gives about two a minute, so it falls under half the threshold now and then. A real calm and a second flood give the same readings |
-| No earlier ask was still in force, and the strip's spell was new | 2 | 0 | A standing danger would have reminded by then |
+| A return, over 30 minutes after the last ask | 2 | 0 | A standing danger would have reminded by then |
 | Readings from an outage have no place, and the last ask had not covered every strip, or was under another rule | 2 | 8 | They may be from a place that nobody was shown. A front meets the sudden and the local rule within a minute, and only an ask under the same rule, or a wider one, covers such readings |
 
 The last row's cause was read from six of its traces. So the rule is unchanged. Two changes were considered, and neither was built:
