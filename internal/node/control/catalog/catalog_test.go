@@ -26,6 +26,8 @@ type network struct {
 	sites   []*site
 	holders [nodes]*segment.Holder
 	down    [nodes]bool
+	// catchingUp is for each route.
+	catchingUp [nodes]bool
 	// leader leads every node.
 	leader int
 	// tamper may change or drop (nil) each reply of a node.
@@ -135,7 +137,7 @@ func (n *network) run(d time.Duration) {
 		}
 		for i, s := range n.sites {
 			for node := range nodes + 1 {
-				route := Route{Working: !s.dead, Up: node < nodes && !n.down[node]}
+				route := Route{Working: !s.dead, Up: node < nodes && !n.down[node], CatchingUp: node < nodes && n.catchingUp[node]}
 				if i != n.leader {
 					route.Leader = &n.sites[n.leader].addr
 				}

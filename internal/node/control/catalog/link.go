@@ -18,6 +18,8 @@ type Route struct {
 	Leader *message.Addr
 	// Guest is set unless the peers follow this process for the node. While a node is late, none has a leader, and each is a guest.
 	Guest bool
+	// CatchingUp is set while the node lacks a long run of some log's batches.
+	CatchingUp bool
 	// Allowed is how long a reply may take on the node's link before it is late at all.
 	Allowed time.Duration
 }
@@ -45,8 +47,12 @@ func (l *link) pieceOf(id segment.ID, signed []byte, offset int) *segment.Piece 
 
 func (l *link) crowded(took time.Duration) bool { return l.Guest && took > l.Allowed+guestSlack }
 
-// mayDeliver reports whether the link has room for one more draft.
-func (l *link) mayDeliver() bool {
+// mayDeliver reports whether the link has room for one more draft. Sealing only saves space, so while
+// the link brings batches that lack a copy, it takes just enough drafts to keep up with the present.
+func (l *link) mayDeliver(now steady.Time) bool {
+	if l.CatchingUp && now.Sub(l.deliveredAt) < steady.Patience {
+		return false
+	}
 	return l.Up && (!l.Guest || !slices.ContainsFunc(l.requests, func(r *request) bool { return r.to == l.node }))
 }
 
@@ -59,6 +65,8 @@ type link struct {
 	// requests await their replies. They run side by side, or each would cost a round trip.
 	requests  []*request
 	restUntil steady.Time
+	// deliveredAt is when a draft's delivery last began.
+	deliveredAt steady.Time
 	// retries has the copies whose retryAt was set, in the order of that.
 	retries []held
 
@@ -255,6 +263,7 @@ const (
 // transferFor returns what a copy calls for, apart from a delivery or a listing.
 func (it *item) transferFor(c copyOf) need {
 	switch {
+	case it.stage == drafted:
 	case it.stage == unread:
 		return it.fetchFor(c)
 	case c.state == lacking && it.Evidence:
@@ -285,7 +294,7 @@ func (it *item) fetchFor(c copyOf) need {
 func (c *Catalog) allows(now steady.Time, l *link, h holding, n need) bool {
 	switch n {
 	case delivery:
-		return l.mayDeliver()
+		return l.mayDeliver(now)
 	case listing:
 		return l.led() && !l.busyWith(nil)
 	case fetching, fetchingEvidence:
@@ -326,6 +335,9 @@ func (l *link) needed() (count int) {
 func (c *Catalog) meetNeeds(now steady.Time, l *link) {
 	for len(l.requests) < segment.MaxAtOnce {
 		h, most := c.mostPressing(now, l)
+		if most == delivery {
+			l.deliveredAt = now
+		}
 		switch {
 		case most == nothing, most != delivery && l.needed() >= segment.MaxAtOnce/2:
 			return

@@ -256,3 +256,20 @@ func TestTheRoundOfReviewsOnALongLinkStarvesNoOtherWork(t *testing.T) {
 		t.Error("an empty node is not sent the newest segment")
 	}
 }
+
+func TestANodeThatCatchesUpGetsDraftsSlowlyButGetsThem(t *testing.T) {
+	const drafts = 5
+	s := newSite(t)
+	s.catchingUp[0] = true
+	s.run(step)
+	for hour := range drafts {
+		e, signed := s.segment(hour, 1)
+		s.Offer(s.now, e, signed)
+	}
+	if s.run(steady.Patience); len(s.stored) != 1 {
+		t.Errorf("%d drafts have come at once", len(s.stored))
+	}
+	if s.run(drafts * steady.Patience); len(s.stored) != drafts {
+		t.Errorf("%d drafts have come in the end", len(s.stored))
+	}
+}

@@ -170,7 +170,7 @@ func (it *item) marksNow(holders int) marks {
 	for rank, c := range it.copies[:holders] {
 		m &^= isMissed.when(c.missedAt == 0)
 		m |= unproven.of(rank).when(c.state != proven) | unheld.of(rank).when(c.state < listed && it.stage != drafted && !it.lost()) |
-			delivery.of(rank).when(c.state != proven && it.stage == drafted) | listing.of(rank).when(c.state == unasked) |
+			delivery.of(rank).when(c.state != proven && it.stage == drafted) | listing.of(rank).when(c.state == unasked && it.stage != drafted) |
 			asked.of(rank).when(c.state != unasked) | unsupplied.of(rank).when(c.state == lacking && it.stage == unread)
 		if n := it.transferFor(c); n != nothing {
 			m |= n.of(rank)

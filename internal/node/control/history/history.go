@@ -305,8 +305,25 @@ func (hist *History) ReadFrom(s int) roster.Period {
 
 // TendCopies must be called for each storage node once a heartbeat.
 func (hist *History) TendCopies(node int, route catalog.Route) {
+	route.CatchingUp = hist.catchesUp(node)
 	hist.catalog.Tend(hist.clock.Steady(), node, route)
 	hist.watchCopies(node)
+}
+
+// catchesUp reports whether a node lacks a long run of the readings that this process has, in any of its logs.
+func (hist *History) catchesUp(node int) bool {
+	for s := range hist.plan.Widen(roster.Span{First: node, Last: node}, roster.StorageReach).All {
+		rank := slices.Index(hist.plan.Holders(s), node)
+		if rank < 0 || !hist.layout.Followed.Contains(s) {
+			continue
+		}
+		sub := hist.layout.Subregion(s)
+		h := sub.Holders[rank]
+		if !h.IsCopy() && slices.ContainsFunc(sub.Data.Vector(), func(tip signedlog.Head) bool { return catchup.Backlogged(h.Claimed(), tip) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // recordFault raises the alarm about a copy before that is repaired, since after a power cut nothing else would show it.
