@@ -342,6 +342,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A cheat's subregion was "catching up" for good, and did not say why](bugs/withheld-log-called-catching-up.md) | Fixed |
 | [A healed replica was `unavailable` for 18 s, waiting for segments](bugs/segments-awaited-from-a-broken-link.md) | Fixed |
 | [A follower dropped a batch of late readings](bugs/follower-dropped-a-late-batch.md) | Fixed |
+| [A confirmed action waited behind a backlog, and was lost with two disks](bugs/action-behind-a-backlog.md) | Fixed |
+| [Reviews starved a long link of other work](bugs/reviews-starve-a-long-link.md) | Fixed |
+| [Sealing crowded a refill](bugs/sealing-crowds-a-refill.md) | Fixed |
+| [Sealing is late after a long outage](bugs/sealing-late-after-an-outage.md) | Open |
 | [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Fixed |
 | [The round of checks ran over while a backlog was sealed](bugs/round-of-checks-runs-over.md) | Fixed |
 | [Another shard vouched for a window from a clock that had crept ahead](bugs/window-from-a-clock-that-crept-ahead.md) | Fixed |

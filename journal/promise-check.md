@@ -420,15 +420,15 @@ Five of 2,000 seeds failed at `2a5c0cf4`. Other models ran and traced them. The 
 
 ## The campaign from 65000000
 
-Six of about 3,000 seeds failed at `25d72119`. The four that are open all begin with an outage of an hour or more.
+Six of about 3,000 seeds failed at `25d72119`. The last four all begin with an outage of an hour or more.
 
 | Seed | What failed |
 |---|---|
 | 65000360 | A cut-off process set a window a minute ahead. [Fixed](bugs/answer-by-a-made-up-time.md) |
 | 65000355 | The simulated client took a dead process's watermark to its twin. Fixed in the simulator |
-| 65001139, 65001971 | Open. Over a 600 ms link, with `seal_after: 1m`, copies were not back in time after a wipe. In the first the campaign then wiped further disks. An old row was missing from an `unavailable` part meanwhile |
-| 65002043 | Open. A confirmed acknowledgement was lost as the only control process and one of two storage nodes had their stores damaged 2 s apart. Sealing was late too |
-| 65002339 | Open, untraced. Only one replica had a row at the end |
+| 65001139, 65001971 | Over a 600 ms link, with `seal_after: 1m`, copies were not back in time after a wipe. In the first the campaign then wiped further disks. An old row was missing from an `unavailable` part meanwhile. Fixed: [the first](bugs/reviews-starve-a-long-link.md), [the second](bugs/sealing-crowds-a-refill.md) |
+| 65002043 | A confirmed acknowledgement was lost as the only control process and one of two storage nodes had their stores damaged 2 s apart. [Fixed](bugs/action-behind-a-backlog.md). Sealing was late too, which is [open](bugs/sealing-late-after-an-outage.md) |
+| 65002339 | Only one replica had a row at the end. [Fixed](bugs/follower-dropped-a-late-batch.md) |
 
 ## The campaign from 66000000
 
