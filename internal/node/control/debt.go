@@ -27,8 +27,7 @@ type debt struct {
 	awayIn fresh.Round
 	// repliedAt is when its latest reply came, or 0.
 	repliedAt steady.Time
-	// lacked counts the heartbeats for which it has been present, and lacked something.
-	lacked int
+	offers    catchup.Offers
 }
 
 func (sub *subregion) positions() [2]signedlog.Vector {
@@ -45,7 +44,7 @@ func (sub *subregion) callInDebts() {
 
 // wasAway says that replies up to a round no longer show what the holder has.
 func (h *holder) wasAway(in fresh.Round) {
-	h.debt.stale, h.debt.awayIn, h.debt.lacked = true, max(h.debt.awayIn, in), 0
+	h.debt.stale, h.debt.awayIn, h.debt.offers = true, max(h.debt.awayIn, in), 0
 }
 
 func (node *storageNode) wasAway(in fresh.Round) {
@@ -101,10 +100,7 @@ func (f *follower) offer(h *holder) {
 	} else if h.node.standby {
 		return
 	}
-	const prompt, thenEvery = 8, 4 // a node goes on by itself, and offers take from the link that brings its backlog
-	if d.lacked++; lacking == nil {
-		d.lacked = 0
-	} else if d.lacked <= prompt || d.lacked%thenEvery == 0 {
+	if d.offers.Due(lacking != nil) {
 		f.out.Send(to, &message.Message{Offer: lacking})
 	}
 }
