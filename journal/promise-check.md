@@ -346,7 +346,7 @@ The three `known-*` drills failed in both. Each of these failed in one, and no r
 |---|--:|---|---|
 | starved-site | 64811 | P3, P12 | [A bug](bugs/label-beyond-its-window.md), which 0.4.0's code has too. One label vouched for 102 ms that nothing had checked. The same model fixed it |
 | narrow-site | 64811 | P191 | The poor site's alarm opened after 26 s, where the rule allows 20. It still called itself ready after 16 s. The other site answered throughout. Not traced further, and open. 2a5c0cf4 changed when a leader is left, between the two passes |
-| sealing | 64811 | P35 | One replica still listed an old silent gap 0.9 s after its twin had dropped it, and dropped it 3 s after the twin. The `complete` was right, since the sensor was two subregions away. The twin had a batch of that sensor's late readings which this replica took only with the next batch, 2.9 s later. It had no receipt yet, and a primary's reply leaves out unconfirmed batches, so no query waited for it. Probably it was put off as one that touches a sealed interval (`Source.Add`), and the next reply took it off the claim. Not reproduced, and open |
+| sealing | 64811 | P35 | One replica still listed an old silent gap 0.9 s after its twin had dropped it, and dropped it 3 s after the twin. The `complete` was right, since the sensor was two subregions away. The twin had a batch of that sensor's late readings which this replica took only with the next batch, 2.9 s later. It had no receipt yet, and a primary's reply leaves out unconfirmed batches, so no query waited for it. [Fixed since](bugs/follower-dropped-a-late-batch.md) |
 | leader-faults-satellite | 64811 | P63 | A revocation took 4.3 s. A reading from 2.9 s after its date, and 1.5 s before its confirmation, stayed a row. No later one did. Open |
 | short-of-cpu | 64811 | P62 | A revoked token's stream was read for 6.6 s more. Its labels were arriving up to 7 s late, and the last was asked before the revocation. The record cannot tell whether the server or the recorder, with its 800 threads, was behind |
 | sparse-cut | 64811 | P17, P31 | The known issue of a sparse subregion that reaches no sensor |
@@ -361,6 +361,30 @@ Neither notices the bug that prompted it. The first, with the fix for [the hub's
 
 The first draft of `tallies` wanted a note in other shards' lists at once, though the hub's twin had confirmed it only 18 ms after the hub was cut off. It came within 1.2 s, and the lists had no mark meanwhile.
 The manual gives no such time, so that one note is now owed 8 s later. Another model read that change.
+
+## A sample with seeds from 66100
+
+A model played 43 drills in 50 plays, on three cores, with builds from d3aab1f2 to 97854672. It also wrote the one fix. There was no wrong `complete`, lost reading or missed flood, and no breach of the restored rules for P4 and P5.
+
+| Earlier failure | Now |
+|---|---|
+| sealing, P35 | [A bug](bugs/follower-dropped-a-late-batch.md), reproduced in a test and fixed |
+| narrow-site, P191 | Passes with seed 64811 and three others, since 46f86137. One run in three had failed, so that is weak evidence |
+| droppers, leader-faults-satellite | Pass with the seeds that had failed, under their replaced rules |
+| two-crests, which had timed out | Passes, in 648 s |
+
+Six plays failed. The cores were shared with compilers and with campaigns of idle priority. The wrong guess was that those would yield: Linux's autogroups weigh priorities only within a terminal's group of processes.
+
+| Drill | Promise | Cause | Played again, with the same seed and less beside it |
+|---|---|---|---|
+| unseen-floods, merges | P18, and P41 in the first | Refusals for overload, nearly all beside a compiler or tests | Passed |
+| shards | P18, P41, P49 | The same | No |
+| outages | P18, P31, P41 | The same. Probes took 389 ms | Failed, with 2 refusals where there had been 411. See below |
+| short-of-cpu | P18, P23 | Three queries timed out, and storage nodes passed for down or behind for 11 s. Campaigns could use its one core too. Not decided | No core was free |
+
+**A lagging shard outwaits the shard that asks it.** A process that lags gives a node's reply 30 times its lag beyond 10 ms as grace. Another shard waits only 1.2 s and three round trips, and then calls a ready replica overloaded.
+So a lag of about 40 ms and a node that hangs make a 503 of what would be an `unavailable` part. One of the two refusals came just as five nodes were paused, and the other 4 s after they were resumed, with the cores 94 to 99% busy.
+`TestKnownIssueAHungNodeInALaggingShardHasAnotherShardRefuseTheQuery` shows the mechanism. The records have no lags, so they only fit it. The asker could send its deadline along, but a part would then be `unavailable` for load alone, against P23.
 
 ## Where the manual now promises less
 

@@ -78,6 +78,10 @@ type world struct {
 	killed  [4]atomic.Bool
 	// dead has the storage nodes that are cut off.
 	dead [subregions]atomic.Bool
+	// hung has those that take no message, though their links stay up.
+	hung [subregions]atomic.Bool
+	// grace is how much longer each control process waits for them, as if it were short of CPU.
+	grace [4]atomic.Int64
 	// cut has the control processes that reach no storage node and no peer.
 	cut [4]atomic.Bool
 	// apart keeps the control processes' links to each other down.
@@ -117,6 +121,9 @@ type port struct {
 
 func (p port) Send(to message.Addr, m *message.Message) {
 	if m.Answer != nil && p.unaudited.Load() || p.strayed.Load() && to == message.ControlAddr(3) && hasBatchesOf(m, 6) {
+		return
+	}
+	if to.Role == message.Storage && to.Index < len(p.hung) && p.hung[to.Index].Load() {
 		return
 	}
 	counted := m.Inquiry != nil && p.from.Index == 0 && to == message.StorageAddr(0)
@@ -261,7 +268,7 @@ func newWorldOf(t testing.TB, shards int, age time.Duration, adjust ...func(*Opt
 func (w *world) openControl(i, restarts int) *control.Node {
 	return must(control.Open(w.clockOf(i), control.Options{
 		Plan: w.plan, Index: i, Authority: authority, Incarnation: signedlog.Incarnation(i+1)<<40 + signedlog.Incarnation(restarts), Revisions: cmp.Or(w.books[i], newBook()),
-		Disk: w.disks[i], Out: port{w, message.ControlAddr(i)},
+		Disk: w.disks[i], Out: port{w, message.ControlAddr(i)}, Grace: func() time.Duration { return time.Duration(w.grace[i].Load()) },
 	}))
 }
 

@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/known"
+)
+
+// A process that is short of CPU waits up to ten deadlines longer for a node, but another shard waits no longer for that process.
+func TestKnownIssueAHungNodeInALaggingShardHasAnotherShardRefuseTheQuery(t *testing.T) {
+	t.Parallel()
+	const path = "/v1/readings?kind=pressure&above=80&last=1m&subregions="
+	w := newWorld(t, 3*time.Minute)
+	w.hurry.Store(int64(5 * time.Millisecond))
+	w.hung[7].Store(true)
+	w.eventually("with no lag, a hung node costs only its own part", func() bool {
+		head, body := w.requestAt(0, http.MethodGet, path+"7", operatorToken, "")
+		return head.StatusCode == http.StatusOK && strings.Contains(body, `"unavailable"`)
+	})
+
+	w.hurry.Store(0)
+	for c := 2; c < 4; c++ {
+		w.grace[c].Store(int64(10 * w.plan.Deadline))
+	}
+	w.hung[5].Store(true)
+	head, body := w.requestAt(0, http.MethodGet, path+"5", operatorToken, "")
+	found := ""
+	if head.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, "urn:levee:overload") {
+		found = "the query is refused for overload"
+	}
+	known.Issue(t, found)
+}
