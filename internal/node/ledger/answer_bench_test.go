@@ -27,6 +27,7 @@ func BenchmarkAnswer(b *testing.B) {
 		{"dead", 800, func(s roster.Slot) bool { return s.Sensor%23 == 0 && s.Period > roster.Period(s.Sensor%17) }, none},
 		{"witnessed", 800, none, func(s roster.Slot) bool { return (int(s.Sensor)+7*int(s.Period))%163 == 0 }},
 		{"outage", 800, func(s roster.Slot) bool { return s.Period > 3 }, func(s roster.Slot) bool { return s.Sensor%10 == 0 && (int(s.Sensor/10)+int(s.Period))%4 == 0 }},
+		{"carried flood", 800, func(s roster.Slot) bool { return s.Period > 3 }, func(s roster.Slot) bool { return s.Sensor%3 == 0 }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			r := rand.New(rand.NewPCG(1, 2))
