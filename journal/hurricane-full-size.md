@@ -155,3 +155,44 @@ When the narrow site mended, its process gave nodes up 421 times in a minute, an
 
 The whole run was moved to ten cores a minute before this. Recovery then took 68 s at the median and 117 s at worst, and time to surface was 14 s for two minutes. Each replica gave nodes up about 300 times.
 In the third run, also on ten cores, recovery took 13 and 25 s. Whether the move, other work on the machine or a change of code made the difference is not known.
+
+## Keeping a crowd from the readings
+
+The gate gave queries three quarters of the cores, and that was meant to be enough. They had two other ways to starve the readings.
+
+1. **The ledger's lock.** Each batch waits for the slowest reader, and has the process's lock meanwhile. A batch's turn went from 0.2 ms to between 1.5 and 2.5 ms. No limit on cores bounds that.
+2. **The shedder's sample** is a ring that takes one turn at the lock. It does not queue behind the datagrams, which one goroutine reads. So it let 600 to 1,300 queries a second through while `/metrics` waited 6 s for its probes.
+
+| Change | Its own gain |
+|---|---|
+| What a part shows of a page of carried digests is kept, and a neighbour's are tried only against a page that exists | `BenchmarkAnswer/carried_flood`, three times in turn on busy cores: 21 to 32 ms became 7.0 to 8.5, and 21,826 allocations 758. `outage`, which has few digests, showed nothing |
+| A danger's peak is found without copying its window | Such copies and their counts were a quarter of all allocation, and about half of those were for peaks. Not timed apart |
+| The writer's wait is measured, and the gate gives out no core while that is over a quarter of the time. A reader of several parts lets go when the writer waits | Not measured apart. The wait was 7% in the full-size crowd, and at most 26% on starved cores |
+| An eighth of the time for which datagrams have lain unread counts as lag | Rows 4 and 5 below |
+| A stream's rounds have their own line at the shedder | Not measured apart |
+| A process that catches up after a cut marks its `unavailable` answers and refuses a crowd, while a replica is ready | Not shown: see below |
+
+These are single runs of [the four minutes](#the-same-in-four-minutes), with the load and the network on the same eight cores. Other work took a varying part of those, so only large differences mean anything. The load became cheaper after the first.
+
+| | Subregions | Code | Answers a second in the crowd | Breaches | Healthy parts `unavailable` | Time to surface, p99 | Simulator's lag, p99 |
+|---|--:|---|--:|--:|--:|--:|--:|
+| 1 | 80 | Before | 280 to 390 | 0 | 1.0% | 4.0 s | 695 ms |
+| 2 | 80 | `a59565db` | 3,000, on 2.3 cores | 0 | 1.5% | 2.1 s | 51 ms |
+| 3 | 200 | `a59565db` | 2,700 to 3,000, on 2.5 cores | 0 | 8.5% | 11.1 s | 453 ms |
+| 4 | 200 | And the last change above | 600 to 1,300 | **30,070** | 27% | 22.0 s | 2,575 ms |
+| 5 | 200 | And unread datagrams count | 140 to 340 | 0 | 6.5% | 4.6 s | 775 ms |
+
+In rows 2 and 5 the sound process had all its linked nodes up in every sample, and in row 3 until the narrow site mended. **So the guard is still missed where a site mends inside a crowd on full cores.**
+
+### The mended site
+
+- One refusal sent the Go client to the mended process. Its `unavailable` answers were unmarked once half its nodes were up, so the client took them and stayed. They are now marked. But a client that the sound replica refuses still keeps a marked answer, as better than none.
+- It gave up 129 and then all 140 of its nodes within a second, and had them back 4 s later. That is one queue, not 140 links: four more fetches went to its leader each beat, ahead of the replies to its probes. Since `87991af6` they keep their turns while the leader's words are queued. **That was found by reading, and has a test but no measurement.**
+- I first let `/readyz` wait for as long. A review found that a proxy would then have no server, if both replicas had been cut off.
+
+### Limits and wrong guesses
+
+- I expected the lock's share to be the whole cure. Row 4 kept to it, and collapsed.
+- The kept lists first used a locator that a trend's builder lacks, so trends and `/metrics` panicked. The test had supplied one. A run on real processes found it.
+- Those on duty wait for a crowd's debt once a single read holds the writer up for over 25 ms. Queries also pay for background reads that overlap their turns.
+- An answer of over 2 MB still makes a whole gap of each silence before it is encoded. In the full-size crowd those answers were a fifth of the process, and the collector another fifth.
