@@ -37,7 +37,7 @@ type treatment struct {
 	refusals, repeats []time.Duration
 }
 
-// gather has the groups ask control 0 until disperse is called, which says how they fared.
+// gather has the groups ask the replica until disperse is called, which says how they fared.
 // It is an error if any was told that a subregion is unavailable.
 func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (disperse func() ([]string, error)) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -50,7 +50,7 @@ func (l *levee) gather(ctx context.Context, groups []group, data *snapshot) (dis
 				header := http.Header{"Authorization": {"Bearer " + l.info.ViewerToken}, "User-Agent": {fmt.Sprint(g.name, client)}}
 				var refusedAt time.Time
 				for r := rand.New(rand.NewPCG(uint64(i), uint64(client))); ctx.Err() == nil; {
-					req, _ := http.NewRequestWithContext(ctx, http.MethodGet, l.info.Control[0]+g.path+"?"+g.shape(r, data).Values().Encode(), nil)
+					req, _ := http.NewRequestWithContext(ctx, http.MethodGet, l.address()+g.path+"?"+g.shape(r, data).Values().Encode(), nil)
 					req.Header = header
 					got[i].ask(web, req, g.stalls, &refusedAt)
 					if g.every > 0 {
