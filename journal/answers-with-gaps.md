@@ -51,6 +51,23 @@ These are µs in `BenchmarkAnswer`: the median and range of five runs in turn, o
 The machine's speed varied by half, so a step of under a quarter means little. The last change cannot touch the first or third column.
 Switching off only the sharing of text in a running process raised an answer's CPU by 9% (6 to 13). Gaps with bands gained least, since their cause depends on the query's standing and they are still written one by one.
 
+## Keeping the cuts
+
+Two windows cut a view alike unless a silent sensor has a slot between their beginnings, or between their ends. A crowd's windows mostly have one length and end about now.
+So a view keeps the result of its fourth cut, and then of every 64th, with the whole text. A part with a filter or a carried digest never uses it.
+
+`25d72119` and the change ran four times each, in turn, on 4 quiet cores with 256 clients. Answers had 180 to 250 gaps.
+
+| | Before | After |
+|---|---|---|
+| The example, a second | 18,200 (17,800-19,000) | 19,100 (18,900-19,700) |
+| Its parts; its JSON, µs, in one profile | 32; 24 | 22; 13 |
+| Varied windows, which cannot share, a second | 17,300 (16,500-20,700) | 17,000 (15,300-17,800) |
+| `BenchmarkAnswer/dead` on a busy core, µs | 39 (34-45) | 24 (20-29) |
+
+We had guessed 8%, and got 5. Varied windows may lose 2%, which is within the noise. On a calm network, looking for kept cuts took longer than cutting one or two silences, so those keep none.
+Gaps now add 11 µs to the parts and JSON of the example, and 17 to the kernel's copying.
+
 ## Not built
 
 - **Reading views with no lock at all.** Sixteen parts now take it once.

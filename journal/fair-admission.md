@@ -109,5 +109,29 @@ These are two rounds of `go run ./bench/postgres -workloads besieged -each 6s` f
 | Most memory, MB | 939 | 954 |
 
 - **The first version, `1c13adec`, gave up after 500 ms at the head of the line.** Floods' refusals took 20 to 55 ms, but a few wide queries were still refused after 3.7 and 11 s. We took it that their memory was held by queries that waited for a core, and the line now waits for those too.
-- **Two fifths fewer floods were answered.** Wide queries that had been refused now got cores, and about nine of them in line closed the door on everybody. Since `288ca2bb` the line turns away only queries that cost over half as much as those in it. **That has a test, but was not measured.**
+- **Two fifths fewer floods were answered.** Wide queries that had been refused now got cores, and about nine of them in line closed the door on everybody. Since `288ca2bb` the line turns away only queries that cost over half as much as those in it. That [did not cure it](#why-fewer-floods-were-answered).
 - **Some refusals can still come late:** when a client's own answers fill its share, in a call from another shard, for a proof's text, an export or a stream's first answer, when nobody will give memory up, and after 10 s in line.
+
+## Why fewer floods were answered
+
+With `-workloads besieged -each 12s` the loss was still a half. We had blamed the door. A profile showed that the 100 wide queries, which are now all answered, took most of the crowd's CPU, in three ways:
+
+- Each left 5 MB of excerpts before it was known to be an export, in the room that the floods' excerpts need. Since `f4de0005` its first rows foretell its size.
+- Its rows grew by a quarter at a time, which was two fifths of all the work on answers. Since `5741ff5d` they grow up to threefold.
+- Compression's share was looked at when a request came, so a crowd that came together was all compressed. Since `2b9ac56a` it is looked at when the answer begins.
+
+These are all the rounds, on 4 quiet cores. They are from three sittings, in each of which `25d72119` took turns with the others. No query on duty failed.
+
+| | Floods answered a second | A flood's refusal, p99, ms | That of a client that reads nothing | The duty engineer's p99 |
+|---|---|---|---|---|
+| `25d72119`, with no line for memory | 550, 551, 634, 646, 1,454, 1,827, 1,840, 1,912 | 40 to 870 | 585 to 5,335 | 30 to 44 |
+| With the line | 286, 328, 408 | 16 to 30 | None twice; **10,930** | 32 to 45 |
+| **With all three changes** | 1,053, 2,896, 3,350 | 10 to 22 | None | 18 to 32 |
+| Without the first | 840, 1,489 | 11 to 12 | None | 18 to 28 |
+| Without the second | 489, 638 | 17 | None | 32 to 37 |
+| Without the third | 623, 704 | 11 to 41 | None | 21 to 30 |
+
+The rate varies threefold between rounds of one version. That was not traced. On two busy cores, before the third change, wide queries were still refused after 10 s in line.
+In `crowd`, the duty engineer's p99 was 45 and 48 ms, and a refusal's 33 and 35.
+
+**The benchmark had a fault.** Its crowd always asked control 0, while the duty engineer asked the leader. Three rounds gave over 6,000 floods a second, with the measured process's memory at rest. We take it that control 1 led, and left those out. The crowd now asks the replica that is measured. In every round above, that process's CPU or memory shows the crowd.

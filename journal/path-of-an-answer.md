@@ -8,6 +8,71 @@ The benchmark could not show small gains. It asked a replica that might or might
 
 ## Where it stands
 
+This is `2b9ac56a` on a 32-core AMD EPYC that ran nothing else, with 4 cores for each system and PostgreSQL 18's best index. Unless a row says otherwise, 256 clients ask the leader and storage is elsewhere.
+Figures are medians (ranges) of three rounds of 1 s, in turn. No answer failed its check. **Every ratio is a miss.** The *floor* is the roofline behind `net/http`.
+
+```sh
+go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin -each 1s -account -workloads gaps,tls,example:256,follower,varied
+go run ./bench/postgres -postgres /usr/lib/postgresql/18/bin -each 1s -account -workloads example:256:1024 -storage same
+```
+
+| Workload | Answers a second | PostgreSQL | Ratio | Target | Roofline | Floor | That over PostgreSQL |
+|---|---|---|--:|--:|--:|--:|--:|
+| Example | 23,200 (22,600-23,400) | 15,900 (15,100-18,000) | **1.46** | 2.5 | 50,200 | 37,100 | 2.33 |
+| At a follower | 23,500 (23,000-24,200) | 16,500 (14,500-18,600) | **1.43** | 2 | Not measured | | |
+| TLS on both | 21,100 (20,800-22,700) | 16,500 (15,800-16,900) | **1.28** | 2 | 46,400 | 27,900 | 1.69 |
+| Varied | 22,000 (21,500-22,600) | 14,900 (12,800-15,500) | **1.48** | 2 | 64,000 | 41,500 | 2.78 |
+| 187 gaps | 19,500 (18,500-20,600) | 18,900 (18,300-19,200) | **1.03** | 1.5 | 45,100 | 33,900 | 1.79 |
+| Storage on the same cores | 15,400 (13,100-16,400) | 15,600 (14,500-19,300) | **0.99** | 1.5 | 27,300 | 21,700 | 1.39 |
+| The same with 1,024 clients | 19,200 (19,000-22,400) | 15,700 (14,900-19,300) | **1.22** | 2 | 58,100 | 36,600 | 2.33 |
+
+The example's share of the roofline was 89, 80 and **46%** with 8, 32 and 256 clients, for targets of 70, 65 and 65.
+**Only answers with gaps have become cheaper** since [the table before](#before-the-fourth-round), by 5%. The other ratios moved with the machine: PostgreSQL gave a fifth less for the example here, and Levee a twelfth.
+
+A proof took 170 ms (149-207) at the leader and 187 (164-215) at a follower, for a target of 300. The slowest list took 5.0, an overview 10.4, and a stream's first answer 3.6.
+
+### From the floor to the product
+
+`-account` runs each server for 4 s more under Go's profiler, and divides its CPU time by where the samples lie. Each line is Levee's µs less the floor's, so the lines add up but for rounding.
+A column is one round of about 1,500 samples, so a line is good to about 2 µs. That on the same cores was a fifth slower than the median. A follower is set against the leader's floor, though it sends no probes.
+
+| µs | Example | Follower | TLS | Varied | Gaps | Same cores | With 1,024 | What demands it |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| **The floor** | **104** | **104** | **134** | **96** | **134** | **178** | **104** |  |
+| Sealed probes, and the standing that each reply gives | 13 | -6 | 6 | 12 | 14 | 27 | 8 | Promise 4: a reply must be fresh and the node's own |
+| Watermark, parts and totals | 20 | 25 | 21 | 24 | 23 | 25 | 16 | The label, and every gap up to the watermark |
+| JSON | 6 | 9 | 6 | 14 | 14 | 11 | 8 | The answer itself. The floor has ready bytes |
+| Readings, audits and alarms | 6 | 5 | 3 | 5 | 5 | 9 | 3 | The network reports meanwhile |
+| Storage and the twin, beyond echoes | 0 | 0 | 0 | 0 | 0 | 28 | 8 | The same |
+| Token, parameters, clock, headers and metrics | 15 | 17 | 17 | 18 | 15 | 16 | 15 | Revoked tokens, and no window from a wrong clock. Metrics are no promise |
+| The gate, and the watch over a slow reader | 13 | 13 | 14 | 14 | 10 | 11 | 13 | The duty engineer's priority, and bounded memory |
+| `net/http` and TLS, beyond the floor's | 7 | 9 | 3 | 4 | 7 | 11 | 5 | Nothing |
+| Allocating and collecting | 6 | 6 | 6 | 8 | 8 | 11 | 5 | Nothing |
+| Sockets, the scheduler and idle cores | -8 | 2 | -25 | -7 | -20 | 1 | 4 | Nothing |
+| **Levee** | **181** | **183** | **186** | **186** | **210** | **328** | **188** |  |
+| The target allows | 101 | 121 | 121 | 134 | 141 | 171 | 127 |  |
+| That leaves above the floor | -3 | 18 | -13 | 39 | 7 | -7 | 23 |  |
+| The seven lines that something demands | 73 | 62 | 68 | 86 | 81 | 127 | 71 |  |
+
+- **The example, TLS and the same cores** are out of reach behind `net/http`, even with a free answer.
+- **The other four are not shown to be impossible.** Something demands the work of seven lines, but not its price. Their sum would have to fall by a half to three quarters, with the next two lines free.
+- **No line is over a seventh of an answer's time.** Within a line, `perf` showed no function of Levee's with over 3% of the process.
+- Our estimate from a slow load, below, gave the checks and the gate 10 µs. At full speed they take 29, more than the parts and their JSON. A request takes the gate's lock about nine times, and others for the stall detector, the shedder and the table of sockets. That these lines move between cores is a guess, and the next thing to try.
+
+### The fourth round
+
+| Change | Its own gain |
+|---|---|
+| `cdc49b7e`, `dc7ef888`: [a view keeps its cuts and their text](answers-with-gaps.md#keeping-the-cuts) | With gaps, 18,200 (17,800-19,000) a second became 19,100 (18,900-19,700). Parts and JSON fell from 56 µs to 35 |
+| `ef806b11`: a proof reads consecutive batches in one scan | 56 ms of a proof became 49, which includes the index. We had guessed at a third as much: most of it is reading blocks, and not seeking |
+| `6a91b9e0`: one reading's tag is enough to take a batch | Checking tags fell from about 95 ms to 50 |
+| `1f324841`: sixteen slots to a key of the map | The rest of choosing batches fell from about 50 ms to 40 |
+
+The last three are from one profile of 14 proofs before them and one after, on busy cores. Together they took a proof from 351 ms (331-405) to 188 (166-233), in three runs each in turn on quiet ones.
+A proof still runs on one core. More were not tried, since it meets its target and they would be taken from live queries. Nothing was found for varied queries: what they add is waiting for five bands' excerpts to come from memory.
+
+## Before the fourth round
+
 This is `1c13adec` on a 32-core AMD EPYC that ran nothing else, with 4 cores for each system and PostgreSQL 18's best index. Unless a row says otherwise, 256 clients ask the leader and storage is elsewhere.
 Figures are medians (ranges) of three rounds of 1 s, in turn, by [the same commands as before](#on-a-busy-host). No answer failed its check. **Every ratio is a miss.**
 The host was calmer, but not calm: its cores waited a ninth as long as they ran. The table was not measured again after the changes below.
