@@ -55,16 +55,16 @@ A column is one round of about 1,500 samples, so a line is good to about 2 µs. 
 | The seven lines that something demands | 73 | 62 | 68 | 86 | 81 | 127 | 71 |  |
 
 - **The example, TLS and the same cores** are out of reach behind `net/http`, even with a free answer.
-- **The other four are not shown to be impossible.** Something demands the work of seven lines, but not its price. Their sum would have to fall by a half to three quarters, with the next two lines free.
+- **The other four are not shown to be impossible.** Something demands the work of seven lines, but not its price. Their sum would have to fall by 71% at a follower, 55 for varied queries, 91 with gaps and 68 with 1,024 clients, if the last three lines came to nothing.
 - **No line is over a seventh of an answer's time.** Within a line, `perf` showed no function of Levee's with over 3% of the process.
-- Our estimate from a slow load, below, gave the checks and the gate 10 µs. At full speed they take 29, more than the parts and their JSON. A request takes the gate's lock about nine times, and others for the stall detector, the shedder and the table of sockets. That these lines move between cores is a guess, and the next thing to try.
+- Our estimate from a slow load, below, gave the checks and the gate 10 µs. At full speed they take 29, more than the example's parts and JSON. A request takes the gate's lock about nine times, and others for the stall detector, the shedder and the table of sockets. That these lines move between cores is a guess, and the next thing to try.
 
 ### The fourth round
 
 | Change | Its own gain |
 |---|---|
 | `cdc49b7e`, `dc7ef888`: [a view keeps its cuts and their text](answers-with-gaps.md#keeping-the-cuts) | With gaps, 18,200 (17,800-19,000) a second became 19,100 (18,900-19,700). Parts and JSON fell from 56 µs to 35 |
-| `ef806b11`: a proof reads consecutive batches in one scan | 56 ms of a proof became 49, which includes the index. We had guessed at a third as much: most of it is reading blocks, and not seeking |
+| `ef806b11`: a proof reads consecutive batches in one scan | Little: reading them took 56 ms, and now takes 49 together with the index |
 | `6a91b9e0`: one reading's tag is enough to take a batch | Checking tags fell from about 95 ms to 50 |
 | `1f324841`: sixteen slots to a key of the map | The rest of choosing batches fell from about 50 ms to 40 |
 
