@@ -247,11 +247,11 @@ func (p *prober) tick() {
 	p.asks.send(p.out, now)
 }
 
-// beat must be called for each node once a heartbeat.
+// beat must be called for each node once a heartbeat. The caller then sends the asks.
 func (p *prober) beat(node *storageNode) {
 	idle := node.probing.Awaited() == 0 && p.clock.Steady().Sub(node.probing.sentAt) >= heartbeat/2
 	if len(node.holders) > 0 && (node.down || node.leader != nil || idle) {
-		p.probe(node)
+		p.makeProbe(node, false)
 	}
 }
 
