@@ -247,11 +247,11 @@ func (p *prober) tick() {
 	p.asks.send(p.out, now)
 }
 
-// beat must be called for each node once a heartbeat. The caller then sends the asks.
+// beat must be called for each node once a heartbeat.
 func (p *prober) beat(node *storageNode) {
 	idle := node.probing.Awaited() == 0 && p.clock.Steady().Sub(node.probing.sentAt) >= heartbeat/2
-	if len(node.holders) > 0 && (node.down || node.leader != nil || idle) {
-		p.makeProbe(node, false)
+	if len(node.holders) > 0 && node.leader == nil && (node.down || idle) {
+		p.probe(node)
 	}
 }
 
@@ -368,12 +368,15 @@ func (p *prober) countDown() {
 	p.isolated.Store(lead > 0)
 }
 
-// survey must be called once a heartbeat.
+// survey must be called once a heartbeat. It asks each leader about all its nodes in one message.
 func (p *prober) survey() {
 	var longest time.Duration
 	for _, node := range p.nodes {
-		longest = max(longest, node.probing.trip)
+		if longest = max(longest, node.probing.trip); node.leader != nil {
+			p.makeProbe(node, false)
+		}
 	}
+	p.asks.send(p.out, p.clock.Steady())
 	p.longest.Store(int64(longest))
 }
 

@@ -119,13 +119,10 @@ func (n *Node) beginBeat() {
 func (n *Node) step() {
 	first := n.schedule.beat%beats + n.schedule.stepped*beats*stepSize
 	end := first + beats*stepSize
-	// The nodes of a step are neighbours, so that even in a small shard their asks and replies share messages.
-	west := (n.schedule.beat%beats + n.schedule.stepped*beats) * stepSize
 	n.schedule.stepped++
-	for i := west; i < min(west+stepSize, len(n.layout.nodes)); i++ {
+	for i := first; i < min(end, len(n.layout.nodes)); i += beats {
 		n.tendNode(n.layout.nodes[i])
 	}
-	n.probes.asks.send(n.Out, n.clock.Steady())
 	for i := first; i < min(end, len(n.layout.subregions)); i += beats {
 		n.tendSubregion(n.layout.subregions[i])
 	}
