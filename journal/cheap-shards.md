@@ -130,4 +130,51 @@ The earlier border, with three times the calls for parts, would be a quarter of 
 The rest is not traced. Two shards have no hub, and this load had no whole-levee query. Clients' second requests are another suspect: for 305 answers a second, control took 317 requests as one shard and 333 as two.
 Answers to clients are most of the bytes, and the large run's waits were far longer.
 
-One lead for CPU is from the code alone. `AppendRecent` refuses a query with any bordering subregion, so all of a shard's parts of a whole-levee query take the slower path, though only those at its ends must.
+## What width costs a full shard
+
+200 full subregions of `storm` with `--past 15m` ran as one shard and as two, under one kind of `levee load` at a time. Each figure is one sample of 12 s, on 4 cores of a busy machine, so cores are good to about 0.1.
+Bytes are TCP payloads on loopback, where nothing is compressed. Every load also reads the lists from each process once a second.
+
+| Load | Control cores: one shard | two | two, after the change below | KB/s to clients, two shards | KB/s across the border |
+|---|--:|--:|--:|--:|--:|
+| None | 0.43 | 0.34 | | 0 | 42 |
+| Only the lists | 0.32 | 0.26 | 0.26 | 272 | 185 |
+| 300 queries a second and 64 streams | 0.63 | 0.61 | 0.55 | 6,345 | 336 |
+| 40 a second about every subregion: up to 15 minutes | 0.60 | 0.69 | 0.51 | 8,866 | 782 |
+| … as the `watch` queries ask | 0.66 | 0.84 | 0.59 | 4,209 | 531 |
+
+**The change:** `AppendRecent` refused a query with any bordering subregion, and now leaves only those parts to the slower path. A query about 200 subregions in two shards fell from 11 and 15 ms to 6 and 8, which is what it costs in one.
+That is more than I expected, and some may be the machine. In shards of 8, where four parts border, it can gain little: all parts together are 8% of that profile.
+
+Second requests were no factor with room to spare: control took 301 to 308 requests a second for 302 answers. [The large run's entry](million-third.md#what-limits-the-figures) uses these figures.
+
+## On a quiet machine
+
+`PAST= FLAGS='-settle 15s -for 4s' bench/width/run.sh`, on 6 cores of a virtual machine that ran nothing else. Every answer was right.
+
+| Commit | Its cores waited for the host | Idle cores | One client's median | At one process: identical | varied | Spread: identical | varied |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `294362d5` | 0.1 s | 1.06 | 12.7 ms | 1,249 | 1,110 | 846 | 836 |
+| `294362d5` | 0.1 s | 0.83 | 11.4 ms | 1,377 | 1,350 | 888 | 859 |
+| `d3aab1f2` | 66 s | 1.33 | 21 ms | 692 | 637 | 188 | 412 |
+| `294362d5`; 4 answers were `unavailable` | 144 s | 1.64 | 45 ms | 268 | 219 | 38 | 26 |
+
+So most of the earlier miss was the machine's.
+
+**The limit of answers.** A round takes 12 ms when one client has it, and keeps 3.6 cores of control busy meanwhile. 32 clients that each wait for a round that begins after they ask can have at most 2,700 a second.
+At one process a round takes 22 to 27 ms, since each answer adds 0.4 ms for its parts, merging and decoding. Spread, it takes 32 to 35 ms: each query also crosses to the hub and back, and wakes a process of its own. The target needs 32 ms on average.
+The profile of that load is flat: system calls 20%, links 13%, timers 10%, parts 8%, the scheduler 7%.
+
+**Spread queries suffer most from a shortage of CPU.** On 4 busy cores, as a network's first load, they got 9 to 139 answers a second in six runs, and in two of those many were `unavailable`. After other loads they got 424.
+A process that finds the hub 100 ms late asks all 25 shards itself, and then leaves the hub for 2 s, which multiplies the work. That fits, but I did not count the calls, and it is not mended.
+
+**Idle.** These are the messages a second that a process in the middle of five such shards sends, as the mean of its two replicas, counted in the simulator.
+
+| Design | Words | Asks | Replies | All |
+|---|--:|--:|--:|--:|
+| As it was | 52 | 12.7 | 11.8 | 94.6 |
+| A step takes five neighbouring nodes, and sends their asks together (committed, then replaced) | 52 | 5.7 | 11.8 | 87.6 |
+| A follower makes all its asks at once, each heartbeat (kept) | 52 | 3.7 | 11.9 | 85.7 |
+
+I expected the first to gather the replies too. It also moved each probe to another beat, and three tests of faults failed. In turn on 4 busy cores it took 1.11, 0.79 and 1.14 idle cores, against 1.27, 1.11 and 1.13. The kept one has not been timed.
+The words are the floor, since they set how soon a hung leader is left: 20 to the twin, and 4 to each of eight peers. A full shard has only four such peers.

@@ -60,4 +60,10 @@ The simulator's p99 was 13 ms behind, so no resend was held back.
 That is 1.24 times what ten single shards take. Every console lists every node and alarm, and some queries ask every shard, so their work grows with the square. Their shares were not measured apart.
 
 Seven cores were idle, so I do not know what tipped the first run over. Since then control processes have got [cheaper](cheap-shards.md) and more room for garbage, and a refused query is no longer sent again through another shard.
-This run ended before `peak` kills a storage node, and says nothing of 2,000 nodes on one disk.
+That run ended before `peak` kills a storage node. One at `d3aab1f2` had `--seed 66551 --for 270s`, and all its stores on one ext4 disk. It ends as that node comes back.
+
+| Guards; promises | Cores; the load's | GB | Time to surface, p99; with its node down | Query wait: median; p99 | Queries refused for load |
+|---|--:|--:|--:|--:|--:|
+| All held; none broke in 902,817 answers | 21.4; 3.1 | 33 | 0.78; 2.8 s | 19; 258 ms | 1,334, or 0.15% |
+
+It was ready after 109 s, and takes 11 minutes with its check. A second run, in memory and on a busier host, outlasted the 11 minutes that I had allowed, and gave no figures.

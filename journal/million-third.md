@@ -83,8 +83,24 @@ The machines still had no room: their hosts withheld 11% of the time at the medi
 | Healthy parts `unavailable` | 0 | 2.1% |
 | Wrong `complete`s, false rows, false accusations | 0 | 0 |
 
-Three guards missed, and four rules broke. None is traced.
+Three guards missed, and four rules broke.
 
-- Beside the slow site, 36,690 healthy parts were `unavailable`, and alarms blamed sound nodes 64 times. Many examples name the nodes of one storage machine.
-- 144 times, a process no longer listed a `node-down` alarm in a subregion where it had just shown one. The examples are all from 14 to 15 s after that site's repair.
-- Twice, a gap was newer than `lag`.
+- Beside the slow site, 36,690 healthy parts were `unavailable`, and alarms blamed sound nodes 64 times. Many examples name the nodes of one storage machine. This is not traced.
+- 144 times, a process no longer listed a `node-down` alarm in a subregion where it had just shown one. The examples are all from 14 to 15 s after that site's repair. That is [fixed](bugs/alarm-left-a-list-with-its-process.md).
+- Twice, a gap was newer than `lag`. [One cause of that](bugs/watermark-of-another-replica.md) is fixed.
+
+## What limits the figures
+
+This sets [costs measured on one machine](cheap-shards.md#what-width-costs-a-full-shard) against the run at `d121004e`. There a shard's control grew by 0.40 cores and 1.54 MB/s, and the targets allow 0.23 and 0.33.
+
+| For each shard | Cores | MB/s, uncompressed |
+|---|--:|--:|
+| A border, with its lists | Under 0.1 | 0.34 |
+| 1.6 whole-levee queries a second | 0.02 | 0.18 to 0.39 |
+| Not accounted for | About 0.3 | About 0.9 |
+
+- **CPU.** The work that width adds is within the target, as far as two shards show it. The rest is about what a busy host does: one build took from 0.83 to 1.64 idle cores as its host got busier. Ten shards on one machine also cost 1.2 times ten single ones, but they fill it too.
+- **Bytes.** The border and the wide queries give up to 1.2, and the border alone 1.1. The single shard has neither, so this load leaves the target next to no room.
+  For the rest I suspect compression, which gets a 64th of a process's cores on a LAN, counted by the clock. A shard's answers were 6.2 MB/s without it and 0.9 with, so a sixth of them going uncompressed would do. My two tries to show that under a shortage of CPU gave no usable sample.
+- **The whole levee.** Such a query is 0.2 to 0.4 s of CPU over 25 shards, and 2.5 to 5 MB from one process. It waits for the slowest shard, so its p99 is about a shard's p99.96.
+  With room, the slowest of 670 queries about a whole shard took 54 and 69 ms, and the whole levee alone 100 to 157 ms, so 250 ms is within reach. In that run a shard's own p99 was already 420 to 640 ms.
