@@ -250,7 +250,7 @@ func (p *prober) tick() {
 // beat must be called for each node once a heartbeat.
 func (p *prober) beat(node *storageNode) {
 	idle := node.probing.Awaited() == 0 && p.clock.Steady().Sub(node.probing.sentAt) >= heartbeat/2
-	if len(node.holders) > 0 && node.leader == nil && (node.down || idle) {
+	if len(node.holders) > 0 && (node.down || node.leader != nil || idle) {
 		p.probe(node)
 	}
 }
@@ -368,15 +368,12 @@ func (p *prober) countDown() {
 	p.isolated.Store(lead > 0)
 }
 
-// survey must be called once a heartbeat. It asks each leader about all its nodes in one message.
+// survey must be called once a heartbeat.
 func (p *prober) survey() {
 	var longest time.Duration
 	for _, node := range p.nodes {
-		if longest = max(longest, node.probing.trip); node.leader != nil {
-			p.makeProbe(node, false)
-		}
+		longest = max(longest, node.probing.trip)
 	}
-	p.asks.send(p.out, p.clock.Steady())
 	p.longest.Store(int64(longest))
 }
 
