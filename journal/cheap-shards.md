@@ -176,5 +176,5 @@ A process that finds the hub 100 ms late asks all 25 shards itself, and then lea
 | A step takes five neighbouring nodes, and sends their asks together (committed, then replaced) | 52 | 5.7 | 11.8 | 87.6 |
 | A follower makes all its asks at once, each heartbeat (committed, then removed) | 52 | 3.7 | 11.9 | 85.7 |
 
-I expected the first to gather the replies too. It also moved each probe to another beat, and three tests of faults failed. In turn on 4 busy cores it took 1.11, 0.79 and 1.14 idle cores, against 1.27, 1.11 and 1.13. The second passed 36 campaign seeds. It is worth taking up, but is left out until it has been timed and has had a full run of the tests.
+I expected the first to gather the replies too. It also moved each probe to another beat, and three tests of faults failed. In turn on 4 busy cores it took 1.11, 0.79 and 1.14 idle cores, against 1.27, 1.11 and 1.13. The second, at `35ad0a37`, passed the package's tests and 36 campaign seeds. It has not been timed, and its three lines would take `control` over its limit of size, so it is left out for now.
 The words are the floor, since they set how soon a hung leader is left: 20 to the twin, and 4 to each of eight peers. A full shard has only four such peers.
