@@ -196,3 +196,18 @@ In rows 2 and 5 the sound process had all its linked nodes up in every sample, a
 - The kept lists first used a locator that a trend's builder lacks, so trends and `/metrics` panicked. The test had supplied one. A run on real processes found it.
 - Those on duty wait for a crowd's debt once a single read holds the writer up for over 25 ms. Queries also pay for background reads that overlap their turns.
 - An answer of over 2 MB still makes a whole gap of each silence before it is encoded. In the full-size crowd those answers were a fifth of the process, and the collector another fifth.
+
+## The fifth run
+
+This is `b88a1ca2`, with the network on 18 cores and the load on 8, by `/metrics` and the logs.
+
+| | On 28 cores, at `6f922075` | `b88a1ca2` |
+|---|--:|--:|
+| Answers a second in the crowd; the sound process's cores | 1,100 to 1,450; 6 to 8 | 3,000; 8.4 to 8.8 |
+| Share of the time that its lock was held; for batches | 58 to 76%; 25 to 31% | 52 to 56%; 10 to 12% |
+| `/metrics` in the crowd | No reply in 3 s | 0.5 s |
+| The load's cores | 9.6 | 3.8 |
+| Nodes that the mended site gave up | 421 | 19 |
+| Nodes that each replica gave up at the tower's repair | About 300 | 0 |
+
+The sound process refused about 1,400 of the crowd's 180,000 queries. At the tower's repair both replicas shed for a few seconds, and refused about 270 requests each, at the usual load. That is probably the price of counting unread datagrams.
