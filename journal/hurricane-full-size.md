@@ -211,3 +211,18 @@ This is `b88a1ca2`, with the network on 18 cores and the load on 8, by `/metrics
 | Nodes that each replica gave up at the tower's repair | About 300 | 0 |
 
 The sound process refused about 1,400 of the crowd's 180,000 queries. At the tower's repair both replicas shed for a few seconds, and refused about 270 requests each, at the usual load. That is probably the price of counting unread datagrams.
+
+| The verdict, with seed 66012 | At `6f922075` | `b88a1ca2` |
+|---|--:|--:|
+| Broken promises | 18,548 | 0, in 543,755 answers |
+| Time to surface with a link: p99; the worst minute | 14; 17 s | 1.3; 2.1 s |
+| Failed queries | 79,659 | 217 |
+| Recovery after a repair: median; worst | 68; 117 s | 12; 25 s |
+| Readings missing; floods alarmed | 0; 160 | 0; 160 |
+| Needless asks | 32 of 215 | 13 of 174 |
+| Healthy parts `unavailable` | 4.1% | 0.26% |
+
+**Five of seven guards missed, and so did the simulator's lag.** The other four were 98.1% delivered by the watermark, 97.4% with two witnesses, 91.3% `complete`, and 16.6% of natural losses undetermined.
+
+The whole virtual machine stood still for 37 s near the end: a sampler on other cores missed the same 37 s, and an unrelated network timed out then. It did so twice more in the roll call, for 21 and 12 s.
+Readings of 19 of those 37 s are late by that alone, which is 1.6% of all, against the 1.9% that were. The mended site's 19 nodes account for some `unavailable` parts. The shares were not told apart, and the run was not repeated.

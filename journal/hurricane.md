@@ -90,3 +90,16 @@ The price is that growth or a new place, inside an alarmed flood of over ten min
 | Every flood is alarmed | Too lax. A flood in whose time no list was read dropped out of the count. It is now missed |
 
 Within a subregion the checker still goes by the alarm's own words. So it takes some returns for new places, and each return to `action` for a new level.
+
+## Three days again
+
+`levee sim hurricane --subregions 9 --set layout=small --set rate=0.2 --set watch=1 --set census=0.2 --for 3d` at `d3aab1f2`. Seed 64003 is the one that had [missed a flood's return](bugs/strays-hide-a-return.md).
+
+| Seed | 64003 | 66003 |
+|---|--:|--:|
+| Broken promises; missed guards; missing readings | 0 | 0 |
+| Time to surface with a link: p99; the worst minute | 0.57; 3.7 s | 0.56; 3.6 s |
+| Asks; those for a return or in doubt | 355; 140 | 329; 113 |
+| Control MB: halfway; at the end | 12.7; 23.5 | 12.7; 20.6 |
+
+Memory grew for as long as the flood stood, and in seed 64003 stayed within 0.4 MB over the last eleven hours. The verdict compares the two halves, so it is a miss.
