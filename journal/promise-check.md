@@ -456,9 +456,10 @@ Six of about 3,000 seeds failed at `25d72119`. The last four all begin with an o
 
 ## The campaign from 66000000
 
-One of 1,200 seeds failed at `d3aab1f2`, and one of 600 from 66200000 at `b3761ddd`.
+One of 1,200 seeds failed at `d3aab1f2`, and one of 600 from 66200000 at `b3761ddd`. So did one of 30 others at `2b9ac56a`.
 
 | Seed | What failed |
 |---|---|
 | 66000154 | Only one replica had a late row. [Fixed](bugs/follower-dropped-a-late-batch.md) |
+| 66052028 | After an outage of nearly four hours and four wipes, a `node-down` alarm was still open four minutes after the last fault: the audit of a node on 256 kbit/s was behind. No answer was wrong, and no reading lost. Open |
 | 66200373 | The checker was wrong. A process that had moved took an enrolment, never confirmed it, and was wiped 2 s later. The rule held the empty disk to it |
