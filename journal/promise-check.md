@@ -461,5 +461,5 @@ One of 1,200 seeds failed at `d3aab1f2`, and one of 600 from 66200000 at `b3761d
 | Seed | What failed |
 |---|---|
 | 66000154 | Only one replica had a late row. [Fixed](bugs/follower-dropped-a-late-batch.md) |
-| 66052028 | After an outage of nearly four hours and four wipes, a `node-down` alarm was still open four minutes after the last fault: the audit of a node on 256 kbit/s was behind. No answer was wrong, and no reading lost. Open |
+| 66052028 | A `node-down` alarm stayed open for two minutes after its subregion was available again, since a wiped control process took its own catching up for part of a pattern. No answer was wrong, and no reading lost. [Fixed](storage-rules.md#when-that-alarm-closes) |
 | 66200373 | The checker was wrong. A process that had moved took an enrolment, never confirmed it, and was wiped 2 s later. The rule held the empty disk to it |

@@ -18,6 +18,20 @@ silence, which a backup is allowed once an hour.
 
 A subregion that is still catching up after a minute, for any reason, raises a node-down alarm.
 
+### When that alarm closes
+
+One that was raised for several spells, of a minute in all, stays open for two minutes after the last. Campaign seed 66052028 ended with one open, which said that the audit of storage 0 was behind.
+The first guess, that a refill had starved the audit, was wrong: the audit took 0.2 s, and was only the last reason that the alarm had been given.
+A wiped control process had counted 52 s of its own catching up. Then the node was wiped, and took 141 s to fetch 3.5 MB over a full 256 kbit/s. The two passed for a pattern, and the alarm closed 22 s after the campaign's limit.
+
+| Option | Outcome |
+|---|---|
+| Leave a process's first spell out of the sum | Not built. The alarm would have opened 51 s later, against P110 |
+| End the long wait whenever one spell has lasted a minute | Not built. A node that stalls in short and long spells would close its alarm again and again |
+| End it only if the one earlier spell began with the process | Chosen. The alarm opens as before, and closes as it would have without the start. `TestCatchingUpAfterAStartMakesNoPatternOfOneLongSpell` |
+
+Two spells of the node's own, with a refill that ends in a campaign's last two minutes, would still break the campaign's rule.
+
 ## No limit on a log
 
 A log may have any number of chains, branches and rows, because no message has to describe all of it.

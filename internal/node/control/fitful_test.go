@@ -87,6 +87,47 @@ func TestANodeThatKeepsStallingRaisesOneAlarm(t *testing.T) {
 	}
 }
 
+// stallFor has storage 2 keep a batch back for a time.
+func (b *bench) stallFor(spell time.Duration) {
+	b.failInSpells(time.Minute, false)
+	b.run(spell)
+	b.failInSpells(0, false)
+}
+
+func TestCatchingUpAfterAStartMakesNoPatternOfOneLongSpell(t *testing.T) {
+	for name, tc := range map[string]struct {
+		started bool
+		spells  []time.Duration
+		held    bool
+	}{
+		"a start and a long spell":        {true, []time.Duration{90 * time.Second}, false},
+		"a start and a short spell":       {true, []time.Duration{40 * time.Second}, true},
+		"a start, a short and a long one": {true, []time.Duration{40 * time.Second, 90 * time.Second}, true},
+		"a short spell and a long one":    {false, []time.Duration{90 * time.Second}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t)
+			if tc.started {
+				b.start(center(0), disk.NewMemory())
+				b.start(center(1), disk.NewMemory())
+			}
+			b.stallFor(55 * time.Second)
+			for _, spell := range tc.spells {
+				b.run(20 * time.Second)
+				b.stallFor(spell)
+				if alarms := b.alarmsOfKind(api.NodeDown); len(alarms) != 1 || alarms[0].Closed != nil {
+					t.Fatalf("after a spell of %v: %+v", spell, alarms)
+				}
+			}
+			b.run(30 * time.Second)
+			if alarms := b.alarmsOfKind(api.NodeDown); len(alarms) != 1 || (alarms[0].Closed == nil) != tc.held {
+				t.Errorf("30 s after the last spell: %+v", alarms)
+			}
+		})
+	}
+}
+
 func TestADeadReplicaAlarmsWhateverElseHasHappened(t *testing.T) {
 	for name, event := range map[string]func(*bench){
 		"most storage is down": func(b *bench) {

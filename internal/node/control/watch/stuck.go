@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,12 +24,16 @@ type catchingUp struct {
 	// told is when an alarm was last open. fitful says that it was raised for several spells, so that a short break does not end it.
 	told   roster.Time
 	fitful bool
+	// firstLook is when this process began to watch. A spell from then on is its own catching up, and is not likely to recur.
+	// afterStart says that the alarm was raised for that spell and the present one alone.
+	firstLook  roster.Time
+	afterStart bool
 }
 
 // begin starts a new spell.
 func (c *catchingUp) begin(now roster.Time) {
 	c.earlier = slices.DeleteFunc(append(c.earlier, alarm.Span{From: c.first, To: c.last}), func(s alarm.Span) bool { return s.To <= c.told || now.Sub(s.To) > stuckWithin })
-	c.first = now
+	c.first, c.afterStart = now, false
 }
 
 // inAll returns how long all the spells have lasted.
@@ -53,6 +58,7 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 	if !w.process.Ready() || !w.process.Settled() && (open == nil || w.host.KnownToBePoor()) {
 		return
 	}
+	spell.firstLook = cmp.Or(spell.firstLook, now)
 	if spell.fitful = spell.fitful && open != nil; open != nil {
 		spell.told, spell.earlier = now, nil
 	}
@@ -67,10 +73,11 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 	why, lasted := facts.Explain(reason, sub.Index), now.Sub(spell.first)
 	switch {
 	case lasted >= stuckAfter && (open == nil || open.Asks[0].Cause == cause):
+		spell.fitful = spell.fitful && !spell.afterStart
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
 			Reason: fmt.Sprintf("Subregion %d has been unavailable for over a minute: %s.", sub.Index, why)})
 	case open == nil && spell.inAll() >= max(stuckAfter, lasted+stuckAfter/2): // a long spell after a moment's lag is no pattern
-		spell.fitful = true
+		spell.fitful, spell.afterStart = true, len(spell.earlier) == 1 && spell.earlier[0].From == spell.firstLook
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
 			Reason: fmt.Sprintf("Subregion %d keeps becoming unavailable, for over a minute in all: %s.", sub.Index, why)})
 	case open != nil && (lasted >= view.DownAfter || open.Kind == alarm.Isolation):
