@@ -2,11 +2,13 @@ package control_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -126,6 +128,24 @@ func TestCatchingUpAfterAStartMakesNoPatternOfOneLongSpell(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueAnAlarmForSeveralSpellsKeepsItsLastReasonUntilItCloses(t *testing.T) {
+	t.Parallel()
+	b, found := running(t), ""
+	b.stallFor(55 * time.Second)
+	b.run(20 * time.Second)
+	b.stallFor(90 * time.Second)
+	b.run(time.Minute)
+	if node := b.control(0).Nodes(b.now)[2]; node.State != api.StateUp {
+		t.Fatalf("a minute after the last spell: %+v", node)
+	}
+	for _, a := range b.alarmsOfKind(api.NodeDown) {
+		if a.Closed == nil && strings.Contains(a.Reason, "has been unavailable") {
+			found = a.Reason
+		}
+	}
+	known.Issue(t, found)
 }
 
 func TestADeadReplicaAlarmsWhateverElseHasHappened(t *testing.T) {
