@@ -121,7 +121,10 @@ func (t *trial) checkSealing() {
 	}
 	for _, slot := range t.stored[:t.storedEarly] {
 		s, taken := t.produced[slot], t.Plan.TimeOf(slot)
-		if t.Now().Sub(taken) < t.Plan.SealAfter+2*clearBefore {
+		// A segment is sealed whole, so a reading also waits for the last one in it.
+		length := t.Plan.IntervalPeriods()
+		segmentEnd := t.Plan.PeriodStart((slot.Period/length + 1) * length)
+		if t.Now().Sub(max(taken.Add(clearBefore), segmentEnd)) < t.Plan.SealAfter+clearBefore {
 			continue
 		}
 		for _, n := range t.Plan.Holders(s) {
