@@ -1,11 +1,13 @@
 """A network that begins with a past, and answers that are too long to keep."""
 
+import contextlib
 import csv
 import hashlib
 import http.client
 import io
 import json
 import os
+import pathlib
 import shutil
 import subprocess
 import urllib.parse
@@ -71,9 +73,17 @@ def await_past(r: Run, old: Api) -> None:
     r.expect("P210", "every replica comes to answer for the whole past", known)
 
 
+def written(folder: str) -> int:
+    total = 0
+    for path in pathlib.Path(folder).rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
+
+
 def begin(r: Run, old: Api) -> None:
     made = [old.write("scenario.yaml", AGED), "--seed", str(r.seed)]
-    old.levee("up " + " ".join(made) + " --past 35d", kill_after=1.5)
+    old.levee("up " + " ".join(made) + " --past 35d", kill_when=lambda: written(old.dir) > 50e6)
     r.expect("P210", "a past that was interrupted is no network", not os.path.exists(os.path.join(old.dir, "network.json")), old.said)
     old.up(*made)
     await_past(r, old)

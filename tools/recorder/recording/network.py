@@ -82,10 +82,11 @@ class Network(Tape):
         dir: str | None = None,
         may_refuse: bool = False,
         before_yes: Callable[[], object] | None = None,
+        kill_when: Callable[[], object] | None = None,
     ) -> int:
         """Runs a command, and returns its status, which must be 0 unless it `may_refuse`.
 
-        It is killed after so many seconds, or as soon as it prints the word `kill_on`. `before_yes` is done while it waits at its question.
+        It is killed after so many seconds, once it prints the word `kill_on`, or once `kill_when` holds. `before_yes` is done while it waits at its question.
         """
         began, said = now(), ""
         process = subprocess.Popen(
@@ -100,6 +101,10 @@ class Network(Tape):
             for said in process.stdout:
                 if kill_on in said:
                     break
+            process.kill()
+        if kill_when:
+            while process.poll() is None and now() < began + 240000 and not kill_when():
+                time.sleep(0.005)
             process.kill()
         if before_yes:
             while not said.endswith("[y/N] ") and (letter := process.stdout.read(1)):
