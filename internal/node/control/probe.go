@@ -67,8 +67,8 @@ type probing struct {
 	quickest steady.Least
 	sentAt   steady.Time
 	// wholeAt is when to ask for all the holdings again, and timeAt when to tell the time.
-	wholeAt, timeAt steady.Time
-	queued          bool
+	wholeAt, timeAt    steady.Time
+	queued, catchingUp bool
 }
 
 // spacing is none on a link that answers within a timer's grain.
@@ -81,7 +81,7 @@ func (p *probing) spacing() time.Duration {
 
 // allowed returns how long a reply may take, with jitter and the link's queue, before the deadline begins to run.
 func (p *probing) allowed() time.Duration {
-	return min(p.trip+min(2*p.trip, steady.Moment), heartbeat)
+	return min(paths.Allowance(p.trip, p.catchingUp), heartbeat)
 }
 
 // expected returns when a reply could have come to the probes that a query needs, or Never.

@@ -224,8 +224,9 @@ func (n *Node) tendSubregion(sub *subregion) {
 
 // tendCopies tells the catalog of segments how a node can be reached. Segments wait until recent windows can be answered.
 func (n *Node) tendCopies(node *storageNode) {
+	node.probing.catchingUp = n.history.CatchesUp(node.addr.Index)
 	route := catalog.Route{Working: n.Ready() && !n.clock.Checking() && n.unwritten() < unwrittenForSegments, Up: !node.down && node.replied > node.connectedIn,
-		Guest: n.peers.guestOf(node), Allowed: node.probing.allowed()}
+		Guest: n.peers.guestOf(node), CatchingUp: node.probing.catchingUp, Allowed: node.probing.allowed()}
 	if node.leader != nil {
 		route.Leader = &node.leader.addr
 	}

@@ -139,6 +139,24 @@ faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
 	}
 }
 
+func TestANodeWhoseBacklogFillsItsLinkStaysAvailable(t *testing.T) {
+	t.Parallel()
+	sc := small(t, `
+deployment: {backhaul: {round_trip: 150ms, mbits: 0.048}}
+faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
+	sc.Queries = scenario.Mix{}
+	s := tellWith(t, sc, sim.Options{})
+	const from, until = 13 * time.Minute, 14 * time.Minute
+	s.runUntil(from)
+	before := s.Fetched(struck)
+	for at := from; at < until; at += 2 * time.Second {
+		s.expect(at, struck, api.Complete, api.GapsExplained)
+	}
+	if busy := s.Fetched(struck) - before; busy < (until-from)*3/4 {
+		t.Errorf("the link was busy for only %v of the minute", busy)
+	}
+}
+
 // After a power cut the nodes keep to their dead sessions for a while, and no control process can call them.
 func TestAnEmptyProcessIsNotReadyBeforeItsNodesHaveMissedIt(t *testing.T) {
 	t.Parallel()

@@ -305,13 +305,12 @@ func (hist *History) ReadFrom(s int) roster.Period {
 
 // TendCopies must be called for each storage node once a heartbeat.
 func (hist *History) TendCopies(node int, route catalog.Route) {
-	route.CatchingUp = hist.catchesUp(node)
 	hist.catalog.Tend(hist.clock.Steady(), node, route)
 	hist.watchCopies(node)
 }
 
-// catchesUp reports whether a node lacks a long run of the readings that this process has, in any of its logs.
-func (hist *History) catchesUp(node int) bool {
+// CatchesUp reports whether a node lacks a long run of the readings that this process has, in any of its logs.
+func (hist *History) CatchesUp(node int) bool {
 	for s := range hist.plan.Widen(roster.Span{First: node, Last: node}, roster.StorageReach).All {
 		rank := slices.Index(hist.plan.Holders(s), node)
 		if rank < 0 || !hist.layout.Followed.Contains(s) {

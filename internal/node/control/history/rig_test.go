@@ -51,7 +51,7 @@ func (r *rig) deliverSegments() {
 	for range 2 {
 		r.After(time.Second)
 		for node := range r.Plan.Subregions() {
-			r.history.TendCopies(node, catalog.Route{Working: true, Up: true})
+			r.history.TendCopies(node, catalog.Route{Working: true, Up: true, CatchingUp: r.history.CatchesUp(node)})
 		}
 		for ; len(r.Sent) > 0; r.Sent = r.Sent[1:] {
 			r.history.catalog.Take(r.Clock.Steady(), message.StorageAddr(r.Sent[0].To), holder.Serve(r.Sent[0].SegmentRequest))

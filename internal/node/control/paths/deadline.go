@@ -70,3 +70,13 @@ func (d *Deadline) Passed(now, expected steady.Time) bool {
 
 // Due returns when Review must next be called.
 func (d *Deadline) Due() steady.Time { return d.next }
+
+// Allowance returns how long a reply may take on a link with a given round trip, before the deadline begins to run.
+// A node that is catching up gets twice as long, since its backlog keeps the link's queue full. See journal/bugs/down-while-it-refills.md.
+func Allowance(trip time.Duration, catchingUp bool) time.Duration {
+	usual := trip + min(2*trip, steady.Moment)
+	if catchingUp {
+		return 2 * usual
+	}
+	return usual
+}
