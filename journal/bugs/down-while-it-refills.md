@@ -4,14 +4,14 @@
 
 **Cause.** My first guess was that commit's slower offers. But they only moved the moments: the commit before it has as many. The node's link was full for five minutes with its neighbours' logs. Probes queued behind those, and about every 15 s one was late enough for the node to be given up.
 
-**Fix.** A reply gets twice its usual time while the node lacks a long run of some log. The cap of one heartbeat stays, so a captured node gains nothing. On a LAN it adds less than a few round trips.
+**Fix.** A reply gets twice its usual time while the node lacks a long run of some log. The cap of one heartbeat stays, so a captured node gains nothing.
 
 Unavailable answers in 8 seeds, asked every 5 s for nine minutes from the repair:
 
 | Code | In all | After 3 minutes |
 |---|--:|--:|
 | Before the slower offers | 153 | 7 |
-| With them | 144 | 4 |
+| With them | 146 | 4 |
 | **And twice the time** | 117 | 0 |
 
 I first meant to have the test ask over a span, and allow a few failures. That would have hidden this.

@@ -90,11 +90,10 @@ func (p *probing) allowed() time.Duration {
 // it to try for itself, so none calls a node down only because its leader has lost it. A node can
 // make its leader change at will, so changes add only so much to one wait.
 func (p *prober) expected(node *storageNode) steady.Time {
-	since := node.probing.WaitingSince()
+	since, allowed := node.probing.WaitingSince(), node.probing.allowed()
 	if since == 0 {
 		return steady.Never
 	}
-	allowed := node.probing.allowed()
 	rerouted := min(node.routedAt.Add(-p.deadline.Length/2), since.Add(allowed+p.deadline.Length))
 	if node.leader != nil {
 		since = since.Add(p.deadline.Length)
