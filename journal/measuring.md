@@ -247,3 +247,40 @@ The runs above are minutes long, so one `storm` at 46beffd was left for an hour,
 They also shared their machine. `bench/postgres -each 3s` at 41f1d98, on an idle one, gave 4,546, 11,634 and 31,837 example answers a second with 8, 32 and 256 clients in its second round: three times as many,
 and so did PostgreSQL. The ratios were 0.16, 0.38 and 1.11, so they hold across hosts, and with the benchmark's new decoder. The duty engineer's p99 was 41 to 52 ms in two rounds, and that at 300 a second 3.7 and 4.2 ms.
 A time limit ended the third round.
+
+## `13ba4a67` in turn with earlier versions
+
+Each comparison had an idle 32-core machine (virtual, AMD EPYC), and ran the old version and then the new, three times over. Each cell has every run, in order.
+Both were built with `go build -trimpath -o levee ./cmd/levee`, and each is judged by its own checker.
+
+### Against the baseline
+
+The machine ran nothing else, but its host became busy during the last three runs, as the first row shows. Only the first pair is undisturbed on both sides.
+
+| `levee bench peak --seed 66302 --for 100s` | `2130b6e` | `13ba4a67` |
+|---|---|---|
+| The cores waited for the host, s | 1.5, 1.4, 2186 | 0.4, 327, 232 |
+| Broken promises; answers a run | 0, 0, 0; 40,362 | 0, 0, 0; 40,487 |
+| Guards held, of 8 | 8, 8, **6** | 8, 8, 8 |
+| Cores | 5.11, 4.66, 7.80 | 1.90, 2.69, 2.33 |
+| MB | 2979, 2974, 2997 | 2982, 2994, 2990 |
+| … control | 298, 296, 301 | 504, 509, 510 |
+| … radio | 310, 309, 313 | 360, 367, 363 |
+| … storage | 1793, 1790, 1805 | 1533, 1536, 1535 |
+| Time to surface, p50, ms | 204, 200, 432 | 257, 256, 257 |
+| … p99, s | 1.5, 1.3, 1.6 | 0.74, 0.78, 0.72 |
+| … worst, s | 2.2, 2.6, 2.5 | 1.3, 1.3, 1.3 |
+| Query wait, p50, ms | 8.1, 7.1, 410 | 2.5, 5.2, 4.2 |
+| … p99 | 442, 494, about 1000 | 92, 315, 155 |
+| … p99 away from the starved node | 76, 79, 897 | 9.0, 209, 17 |
+| Watermark lag, p50, s | 18.1, 18.1, 18.5 | 3.3, 3.3, 3.4 |
+| … p99 | 18.5, 18.6, 19.0 | 18.1, 18.1, 18.1 |
+| … healthy, p99 | | 5.0, 4.0, 4.8 |
+| Two witnesses, % | 99.87, 99.84, 99.87 | 99.27, 99.15, 99.50 |
+| First `complete`, s | 33.0, 33.0, 33.0 | 34.0, 34.0, 34.4 |
+
+Worse than the baseline: the median time to surface is 55 ms longer than in its undisturbed runs, the first `complete` comes a second later, and 0.4 to 0.7 points fewer readings have two witnesses.
+Control takes 210 MB more and radio 50 MB more, which uses up the 260 MB that storage saves.
+
+The baseline's third run, the most disturbed by far, missed two guards: 73.6% of healthy parts were `complete` (95% wanted), and 25.2% `unavailable` (0.1% allowed). It is no fair measure of the gain.
+In the second run of `13ba4a67`, also disturbed, queries away from the starved node waited longer at p99 than in the undisturbed baseline.
