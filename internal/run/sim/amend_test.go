@@ -111,3 +111,19 @@ func TestALongerRetentionBringsNothingBack(t *testing.T) {
 		}
 	}
 }
+
+// The second order comes before the nodes' calls to the dead replica have ended.
+func TestAReplicaThatIsRemovedAndAddedAgainCountsEveryCopy(t *testing.T) {
+	t.Parallel()
+	s := tell(t, `
+deployment: {replicas: 3}
+faults: [{what: power-loss, who: control 2, at: 5s, for: 40s}]
+changes: [{at: 38s, replicas: 2}, {at: 40s, replicas: 3}]`)
+	for at := 90 * time.Second; at < 100*time.Second; at += time.Second {
+		s.runUntil(at)
+		o, serving := s.Observe(2)
+		if !serving || o.Nodes[1].Copies != 3 {
+			t.Fatalf("at %v the replica has %+v", at, o.Nodes)
+		}
+	}
+}

@@ -76,6 +76,7 @@ func (p *process) dial(to *process, wait time.Duration) {
 		}
 		switch {
 		case p.life != life:
+		case p.sides[to.addr] != nil: // a second call would end the first, and that one the second, for ever
 		case flight > 0 && !to.running && !to.unplugged, resends > maxResends:
 			again()
 		case flight == 2*len(backhaul.Handshake):
