@@ -279,8 +279,48 @@ The machine ran nothing else, but its host became busy during the last three run
 | Two witnesses, % | 99.87, 99.84, 99.87 | 99.27, 99.15, 99.50 |
 | First `complete`, s | 33.0, 33.0, 33.0 | 34.0, 34.0, 34.4 |
 
-Worse than the baseline: the median time to surface is 55 ms longer than in its undisturbed runs, the first `complete` comes a second later, and 0.4 to 0.7 points fewer readings have two witnesses.
+Worse than the baseline: the median time to surface is 55 ms longer than in its undisturbed runs, and the first `complete` comes a second later.
+The share with two witnesses is 0.4 to 0.7 points lower, though of different readings: since `4323bd4e` it counts only healthy parts, about half as many.
 Control takes 210 MB more and radio 50 MB more, which uses up the 260 MB that storage saves.
 
 The baseline's third run, the most disturbed by far, missed two guards: 73.6% of healthy parts were `complete` (95% wanted), and 25.2% `unavailable` (0.1% allowed). It is no fair measure of the gain.
 In the second run of `13ba4a67`, also disturbed, queries away from the starved node waited longer at p99 than in the undisturbed baseline.
+
+### Against release 0.4.0
+
+These runs time 261 or 262 alarming readings each, none of them attacked, so the p99 rests on the slowest three.
+
+| `levee bench peak --seed 66303 --warmup 20s --for 70s` | `ae4e4300` (0.4.0) | `13ba4a67` |
+|---|---|---|
+| The cores waited for the host, s | 23, 0.8, 1.8 | 0.7, 0.6, 0.3 |
+| Broken promises; answers a run | 0, 0, 0; 27,401 | 0, 0, 0; 27,401 |
+| Guards held, of 8 | 8, 8, 8 | 8, 8, 8 |
+| Cores | 2.41, 2.58, 2.54 | 1.93, 2.03, 1.83 |
+| MB | 2901, 2901, 2894 | 2836, 2845, 2839 |
+| … control | 390, 388, 385 | 438, 442, 440 |
+| … sensors | 507, 510, 507 | 567, 569, 569 |
+| Time to surface, p50, ms | 285, 293, 303 | 311, 299, 301 |
+| … p99 | 786, 852, 856 | 795, 856, 746 |
+| Query wait, p50, ms | 2.3, 2.6, 2.6 | 2.4, 2.5, 2.2 |
+| … p99 | 89.6, 90.1, 90.1 | 90.1, 90.1, 90.1 |
+| … p99 away from the starved node | 8.1, 8.5, 10.4 | 9.5, 10.2, 9.0 |
+| … worst | 97, 101, 99 | 111, 129, 108 |
+| Watermark lag, p50, s | 3.2, 3.2, 3.2 | 3.3, 3.3, 3.3 |
+| … p99 | 18.1, 18.1, 18.1 | 18.1, 18.1, 18.1 |
+| … healthy, p99 | 5.1, 4.2, 4.2 | 4.2, 5.0, 4.7 |
+| First battery, days | 460, 465, 463 | 454, 453, 461 |
+| First `complete`, s | 34.5, 34.1, 34.0 | 34.0, 34.0, 34.0 |
+
+At the medians the new version needs 24% fewer cores and 62 MB less. Time to surface and the p99 of query wait differ by less than the runs do.
+
+Worse than 0.4.0: control takes 52 MB more and the sensors 62 MB more, which storage and radio make up for. In every pair the slowest query is 9 to 27 ms slower,
+the median watermark lag is one printed digit longer, and the first battery lasts 2 to 12 days less. The load process, which is outside the total, takes 150 to 164 MB against 122 to 137.
+
+An earlier comparison, at `bb1225ea`, agrees. There control took 57 MB more than in 0.4.0, and the sensors 62 MB more.
+
+| The same with `--seed 66301` | `ae4e4300` (0.4.0) | `bb1225ea` |
+|---|---|---|
+| Broken promises | 0 | 0 |
+| Cores | 2.44, 2.38, 2.48 | 1.93, 1.89, 1.92 |
+| MB, range | 2886 to 2890 | 2831 to 2835 |
+| Time to surface, p99, ms | 811, 803, 786 | 746, 844, 799 |
