@@ -16,7 +16,8 @@ Unavailable answers in 8 seeds, asked every 5 s for nine minutes from the repair
 
 I first meant to have the test ask over a span, and allow a few failures. That would have hidden this.
 
-**Cost.** A node that dies while it refills is given up later, by half a second at most.
+**Cost.** A node that dies while it refills is given up later: by half a second at most at its leader, and by a second at a follower, as another model measured. Its link also counts as crowded less readily.
+That review found that a guest's pieces of segments grew with the allowance, and so took most of it. They keep the usual one now.
 
 **Left.** Such a link still takes one to two and a half minutes to bring the node's own log. It has a fifth of the rate that the manual asks for.
 

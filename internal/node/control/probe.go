@@ -65,10 +65,9 @@ type probing struct {
 	// a heartbeat at most, which bounds what a captured node gains by being slow on purpose.
 	trip     time.Duration
 	quickest steady.Least
-	sentAt   steady.Time
-	// wholeAt is when to ask for all the holdings again, and timeAt when to tell the time.
-	wholeAt, timeAt    steady.Time
-	queued, catchingUp bool
+	// sentAt is when the last probe went, wholeAt when to ask for all the holdings again, and timeAt when to tell the time.
+	sentAt, wholeAt, timeAt steady.Time
+	queued, catchingUp      bool
 }
 
 // spacing is none on a link that answers within a timer's grain.

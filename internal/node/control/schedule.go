@@ -7,6 +7,7 @@ import (
 	"example.com/levee/internal/node/control/budget"
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/paths"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
@@ -226,7 +227,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 func (n *Node) tendCopies(node *storageNode) {
 	node.probing.catchingUp = n.history.CatchesUp(node.addr.Index)
 	route := catalog.Route{Working: n.Ready() && !n.clock.Checking() && n.unwritten() < unwrittenForSegments, Up: !node.down && node.replied > node.connectedIn,
-		Guest: n.peers.guestOf(node), CatchingUp: node.probing.catchingUp, Allowed: node.probing.allowed()}
+		Guest: n.peers.guestOf(node), CatchingUp: node.probing.catchingUp, Allowed: min(paths.Allowance(node.probing.trip, false), heartbeat)}
 	if node.leader != nil {
 		route.Leader = &node.leader.addr
 	}
