@@ -346,6 +346,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Reviews starved a long link of other work](bugs/reviews-starve-a-long-link.md) | Fixed |
 | [Sealing crowded a refill](bugs/sealing-crowds-a-refill.md) | Fixed |
 | [A node passed for down while it refilled](bugs/down-while-it-refills.md) | Fixed |
+| [A revoked sensor's reading was called lost in transit](bugs/revoked-and-called-lost.md) | Fixed |
 | [Sealing is late after a long outage](bugs/sealing-late-after-an-outage.md) | Open |
 | [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Fixed |
 | [The round of checks ran over while a backlog was sealed](bugs/round-of-checks-runs-over.md) | Fixed |

@@ -2,11 +2,13 @@ package ledger_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -46,5 +48,21 @@ func TestOnlyWantedSensorsCountAsRetiredAndAnInterruptedPartIsNone(t *testing.T)
 	stop := func() error { return errors.ErrUnsupported }
 	if _, err := a.Trend(q, stepping, 2, ledger.Standing{}, stop); err == nil || a.AppendLongPart(answer, nil, q, 2, ledger.Standing{}, stop) == nil {
 		t.Error("it went on")
+	}
+}
+
+// The holders may have such a reading, and have given a receipt for it, beyond the revocation's place in the log.
+func TestARevokedSensorsReadingIsNotCalledLostInTransit(t *testing.T) {
+	a := newAccount(t)
+	other := a.id + 2
+	a.Revoke(revision.Revocation{Sensor: a.id, First: 1})
+	for id, want := range map[roster.SensorID]api.Cause{a.id: api.Undetermined, other: api.LostInTransit} {
+		r := reading(id, 0, 2, 400)
+		a.enter(a.digest(r, a.id+1))
+		a.Deny(2, []roster.Slot{r.Slot}, ledger.Denial{ID: 1})
+		gaps := slices.DeleteFunc(a.about(id, 2).Gaps, func(g api.Gap) bool { return g.Band == nil })
+		if len(gaps) != 1 || gaps[0].Cause != want {
+			t.Errorf("sensor %d has %+v, want one that is %s", id, gaps, want)
+		}
 	}
 }

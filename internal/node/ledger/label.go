@@ -15,6 +15,7 @@ const (
 	reasonLost       = "primary and backup both signed that it never reached them"
 	reasonUnanswered = "challenge unanswered: primary and backup have not both signed that it never reached them"
 	reasonSuspicion  = "lost on a path under suspicion"
+	reasonRevoked    = "its sensor was revoked before it was logged"
 )
 
 // doubt returns a misbehaviour alarm's Doubt that covers any time from first to last, or nil.
@@ -33,6 +34,8 @@ func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 	switch {
 	case !n.missing():
 		return api.Withheld, reasonWithheld
+	case t.ledger.Revoked(n.Key.sensor()): // a reply that has its ignored row passes for a denial
+		return api.Undetermined, reasonRevoked
 	case t.doubt(taken, taken) != nil:
 		return api.Undetermined, reasonSuspicion
 	case n.Denial == nil:
