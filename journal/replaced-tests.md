@@ -555,3 +555,17 @@ Each test function of those files was matched by name, and compared. The rigs th
 |---|---|
 | `filter-drops-silence` | Caught by seed 1 |
 | `a-late-leader-is-followed` | **Not caught by its rule in 200 seeds,** so the full run of planted bugs fails on it. Seed 83 breaks the rule about a poor site's alarms instead, and six cases of `TestAPoorSiteIsNoWorseThanADeadOne` fail with it. The plant was left as it is, since the campaign has not been shown to notice a poor site that holds up the others' answers |
+
+## From `b88a1ca2` to `13ba4a67`
+
+A model that wrote none of these changes read them, and the product's changes in that span. It found no loss, wrong answer or missed flood.
+
+| Change | Verdict |
+|---|---|
+| The campaign waits for a segment's end before it demands the seal (seed 66300395) | Looser, and stands. The manual says four to five hours, and the rule allows two minutes more. Nothing changes for a segment of two minutes or less. With sealing put off by 20 minutes, seeds 1 to 4 break it, as does that seed with `--outage 5h`. **At the default `seal_after` it now binds only in a run of over five hours,** which is seldom drawn |
+| `long-answers` interrupts its past at 50 MB, not after 1.5 s | As strict, and surer to fall within the writing. A past that ends first still fails the drill |
+| A process's own catching up is no pattern (`aa243a74`) | Sound. The alarm opens as before, and closes only once the subregion has caught up. A node's own stall passes for the process's if it is under way at the start, which only shortens that wait |
+| Queued writes go to Pebble in groups | Sound. A write counts as taken only after its group's commit, a sync waits for that, and a chore still precedes every later write. The last write, which the check of a control store's copy lets be cut short, is now a whole group |
+| `queuesBeyond`, fetches that keep their turns (`87991af6`), and slower drafts and offers (`239b9cee`) | They change only the pace. A holder that has lacked something for eight heartbeats may wait four for an offer. What counts as a copy is unchanged |
+| Parts beside a border are read together, a hasty answer is asked again, late runs are joined, and tables replace maps | Sound. A bordering part is still read alone, and a joined run can only widen what a stream looks at again |
+| The oracle in `alarm/index_test.go`, and the other changed tests in Go | No assertion went. The oracle demands an alarm in more lists, and takes that from the events, not from the index |
