@@ -386,6 +386,25 @@ Six plays failed. The cores were shared with compilers and with campaigns of idl
 So a lag of about 40 ms and a node that hangs make a 503 of what would be an `unavailable` part. One of the two refusals came just as five nodes were paused, and the other 4 s after they were resumed, with the cores 94 to 99% busy.
 `TestKnownIssueAHungNodeInALaggingShardHasAnotherShardRefuseTheQuery` shows the mechanism. The records have no lags, so they only fit it. The asker could send its deadline along, but a part would then be `unavailable` for load alone, against P23.
 
+## With seed 66911
+
+A model that had written none of the code played all 131 drills at 13ba4a67, once: 1,614 faults, 631,703 answers and 485,148 stream labels. They ran 36 at a time on 28 cores, in 26 minutes, and then `short-of-cpu` on cores of its own.
+There was no wrong `complete`, lost reading or missed flood. 125 passed, as did `upgrade` from 0.4.0. No rule was changed, and no failed drill was played again.
+
+| Drill | Promise | Cause |
+|---|---|---|
+| leader-faults-satellite | P3 | **A bug, which is open.** A revoked sensor's gap has a false cause. See below |
+| retention | P75 | The rule is stricter than the manual, [as before](replaced-tests.md#gaps-in-a-window-that-had-been-complete). 2 s after a pause of five minutes, a replica had yet to read subregion 3's log, and charged its silent slots to 4 too. It said `complete` again 4 s later |
+| sparse-cut | P31 | The known issue of a sparse subregion that reaches no sensor |
+| The three `known-*` | P18, P27, P70, P128 | Known issues |
+
+**A reading that a revocation ignores was called `lost-in-transit`.** With one replica dead, a revocation took 4.7 s. The sensor took a reading 2.5 s into that, which had its receipt 1.2 s after the confirmation. Both control disks were wiped 5 s later.
+That slot is rightly a gap. But to the drill's end, both replicas said that primary and backup had signed that it never reached them.
+By reading, `takeDenial` takes any reply that matches the log for a denial, since the ledger has every authentic row of that log. That is untrue of a revoked sensor's rows.
+Two shorter plays of 24 revocations each, one with no fault and one with a dead replica, did not reproduce it.
+
+An earlier pass, at db5a70b6 with seed 66811, was interrupted after 31 drills had passed and `long-answers` had failed. Its past was finished before the drill could interrupt it, so [that step was replaced](replaced-tests.md#from-b88a1ca2-to-13ba4a67).
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
