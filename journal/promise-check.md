@@ -393,7 +393,7 @@ There was no wrong `complete`, lost reading or missed flood. 125 passed, as did 
 
 | Drill | Promise | Cause |
 |---|---|---|
-| leader-faults-satellite | P3 | **A bug, which is open.** A revoked sensor's gap has a false cause. See below |
+| leader-faults-satellite | P3 | [A bug](bugs/revoked-and-called-lost.md), fixed since by 29bbd5bc. A revoked sensor's gap had a false cause. See below |
 | retention | P75 | The rule is stricter than the manual, [as before](replaced-tests.md#gaps-in-a-window-that-had-been-complete). 2 s after a pause of five minutes, a replica had yet to read subregion 3's log, and charged its silent slots to 4 too. It said `complete` again 4 s later |
 | sparse-cut | P31 | The known issue of a sparse subregion that reaches no sensor |
 | The three `known-*` | P18, P27, P70, P128 | Known issues |

@@ -569,3 +569,5 @@ A model that wrote none of these changes read them, and the product's changes in
 | `queuesBeyond`, fetches that keep their turns (`87991af6`), and slower drafts and offers (`239b9cee`) | They change only the pace. A holder that has lacked something for eight heartbeats may wait four for an offer. What counts as a copy is unchanged |
 | Parts beside a border are read together, a hasty answer is asked again, late runs are joined, and tables replace maps | Sound. A bordering part is still read alone, and a joined run can only widen what a stream looks at again |
 | The oracle in `alarm/index_test.go`, and the other changed tests in Go | No assertion went. The oracle demands an alarm in more lists, and takes that from the events, not from the index |
+
+It also read three changes that came after its drills, and found them sound: a revoked sensor's gaps are `undetermined`, a node that refills gets longer to reply, and a simulated node has one call to each peer. None weakens a test.
