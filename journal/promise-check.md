@@ -388,7 +388,7 @@ So a lag of about 40 ms and a node that hangs make a 503 of what would be an `un
 
 ## With seed 66911
 
-A model that had written none of the code played all 131 drills at 13ba4a67, once: 1,614 faults, 631,703 answers and 485,148 stream labels. They ran 36 at a time on 28 cores, in 26 minutes, and then `short-of-cpu` on cores of its own.
+A model that had written none of the code played all 131 drills against a build of 38b78578, once: 1,614 faults, 631,703 answers and 485,148 stream labels. They ran 36 at a time on 28 cores, in 26 minutes, and then `short-of-cpu` on cores of its own.
 There was no wrong `complete`, lost reading or missed flood. 125 passed, as did `upgrade` from 0.4.0. No rule was changed, and no failed drill was played again.
 
 | Drill | Promise | Cause |
@@ -482,3 +482,13 @@ One of 1,200 seeds failed at `d3aab1f2`, and one of 600 from 66200000 at `b3761d
 | 66000154 | Only one replica had a late row. [Fixed](bugs/follower-dropped-a-late-batch.md) |
 | 66052028 | A `node-down` alarm stayed open for two minutes after its subregion was available again, since a wiped control process took its own catching up for part of a pattern. No answer was wrong, and no reading lost. [Fixed](storage-rules.md#when-that-alarm-closes) |
 | 66200373 | The checker was wrong. A process that had moved took an enrolment, never confirmed it, and was wiped 2 s later. The rule held the empty disk to it |
+
+## The campaigns from 66300000
+
+The first, at `db5a70b6`, was interrupted after about 800 seeds, of which two failed. One of 2,000 from 66400000 failed at `13ba4a67`. None of the three had a wrong answer or lost a reading.
+
+| Seed | What failed |
+|---|---|
+| 66300395 | The checker was wrong. It wanted a seal before its segment had ended. [Another model read the new rule](replaced-tests.md#from-b88a1ca2-to-13ba4a67) |
+| 66300014 | An altered copy was reported 148 s late. A four-hour outage with `seal_after: 1m` had left thousands of copies, and 20 a second are checked. Open, and among the README's limits |
+| 66401758 | The simulator was wrong. After replicas were removed and added again, a node had two calls to each, and each call ended the other, 60 times a second. So it never counted as a copy. A real node has one loop for each peer, as another model confirmed. My first guess was the slower offers |
