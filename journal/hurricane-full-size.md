@@ -225,4 +225,23 @@ The sound process refused about 1,400 of the crowd's 180,000 queries. At the tow
 **Five of seven guards missed, and so did the simulator's lag.** The other four were 98.1% delivered by the watermark, 97.4% with two witnesses, 91.3% `complete`, and 16.6% of natural losses undetermined.
 
 The whole virtual machine stood still for 37 s near the end: a sampler on other cores missed the same 37 s, and an unrelated network timed out then. It did so twice more in the roll call, for 21 and 12 s.
-Readings of 19 of those 37 s are late by that alone, which is 1.6% of all, against the 1.9% that were. The mended site's 19 nodes account for some `unavailable` parts. The shares were not told apart, and the run was not repeated.
+Readings of 19 of those 37 s are late by that alone, which is 1.6% of all, against the 1.9% that were. The mended site's 19 nodes account for some `unavailable` parts. The shares were not told apart.
+
+## The sixth run
+
+This is `29bbd5bc` with seed 66013, the network on 19 cores and the load on 8. A sampler saw the machine stand still at no time. The code, the seed and the host all differ from the fifth run's, so the gain has no one cause.
+
+| Verdict | |
+|---|--:|
+| Broken promises | 0, in 539,311 answers |
+| Guards that hold | 7 of 7 |
+| Delivered by the watermark; healthy parts `unavailable` | 99.95%; 0.0008% |
+| Time to surface with a link: p99; the worst minute | 1.2; 1.5 s |
+| The same where the node was down: median; p99 | 62; 489 s |
+| Recovery after a repair: median; worst | 11; 15 s |
+| Readings missing; gone with 720 dead sensors | 0; 659 of 1,583,554 |
+| Floods alarmed; the slowest | 160 of 160; 109 s |
+| Cores: the network's mean; the load's | 4.2; 0.5 |
+
+Two things missed. The radio simulator was short of CPU for 9 s, which its own guard does not allow, though its lag was 20 ms at p99. And 10 of 181 asks were needless: 7 for readings with no place, 2 for nothing new just after the leader's site turned poor, and 1 return.
+Seven alarming readings from beside a dead node never surfaced. No surviving sensor's reading was missing, so they should be among the 659, but I did not look them up.

@@ -103,3 +103,6 @@ Within a subregion the checker still goes by the alarm's own words. So it takes 
 | Control MB: halfway; at the end | 12.7; 23.5 | 12.7; 20.6 |
 
 Memory grew for as long as the flood stood, and in seed 64003 stayed within 0.4 MB over the last eleven hours. The verdict compares the two halves, so it is a miss.
+
+A third run, with seed 66014 at `865574e9`, broke no promise, held every guard and missed no reading. Time to surface was 0.56 and 3.0 s. It missed the same two verdicts: 139 of 359 asks were needless, and control memory went from 13.0 to 20.5 MB.
+Twelve hours with seeds 66015, at `13ba4a67`, and 66016, at `865574e9`, missed only the asks: 18 of 76, and 17 of 78.
