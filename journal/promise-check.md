@@ -492,3 +492,15 @@ The first, at `db5a70b6`, was interrupted after about 800 seeds, of which two fa
 | 66300395 | The checker was wrong. It wanted a seal before its segment had ended. [Another model read the new rule](replaced-tests.md#from-b88a1ca2-to-13ba4a67) |
 | 66300014 | An altered copy was reported 148 s late. A four-hour outage with `seal_after: 1m` had left thousands of copies, and 20 a second are checked. Open, and among the README's limits |
 | 66401758 | The simulator was wrong. After replicas were removed and added again, a node had two calls to each, and each call ended the other, 60 times a second. So it never counted as a copy. A real node has one loop for each peer, as another model confirmed. My first guess was the slower offers |
+
+## The campaign from 66500000
+
+Five of 2,000 seeds failed at `29bbd5bc`, in 2.7 million answers under 55,973 faults and attackers. None had a wrong `complete`, a lost reading or a missed flood. All five are open, with no test but their seeds, and no cause is confirmed.
+
+| Seed | What failed |
+|---|---|
+| 66500640 | Nine minutes after a node's 4.6 hours without power, it had yet to adopt a reading that a neighbour had logged. The reading was in answers. All three nodes had been out for four of those minutes |
+| 66501042 | A slot that was 6 s old was listed as silent. A clock was 1.3 s slow, its process had just restarted, and the other site had just turned poor. It looks like [another replica's watermark](bugs/watermark-of-another-replica.md), whose fix is in `httpapi`, which the simulator does not run. It fails at `13ba4a67` too |
+| 66501214 | A window ended 3.2 s after its answer came, by a clock that was creeping ahead while three of five nodes were cut off. Its watermark lay in the past. It fails at `13ba4a67` too |
+| 66501447 | Minutes after the last fault, a healthy part was `unavailable`. With eight replicas and straggling messages, three of them in turn gave up all their nodes within a minute, two for 0.2 s. It passes at `13ba4a67`, so the [longer allowance](bugs/down-while-it-refills.md) at least moved the moments |
+| 66501952 | Four minutes after a wipe on 256 kbit/s, with eight replicas, the subregion was available and its `node-down` alarm had yet to close |
