@@ -158,8 +158,9 @@ Second requests were no factor with room to spare: control took 301 to 308 reque
 | `294362d5` | 0.1 s | 0.83 | 11.4 ms | 1,377 | 1,350 | 888 | 859 |
 | `d3aab1f2` | 66 s | 1.33 | 21 ms | 692 | 637 | 188 | 412 |
 | `294362d5`; 4 answers were `unavailable` | 144 s | 1.64 | 45 ms | 268 | 219 | 38 | 26 |
+| `29bbd5bc` | Not recorded | 1.20 | 20 ms | 719 | 533 | 167 | 312 |
 
-So most of the earlier miss was the machine's.
+So most of the earlier miss was the machine's. The last row is from another virtual machine, so it cannot be compared with the first two. In it, all 50 whole-levee streams, one at each process, were refused for overload.
 
 **The limit of answers.** A round takes 12 ms when one client has it, and keeps 3.6 cores of control busy meanwhile. 32 clients that each wait for a round that begins after they ask can have at most 2,700 a second.
 At one process a round takes 22 to 27 ms, since each answer adds 0.4 ms for its parts, merging and decoding. Spread, it takes 32 to 35 ms: each query also crosses to the hub and back, and wakes a process of its own. The target needs 32 ms on average.
