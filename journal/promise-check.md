@@ -405,6 +405,25 @@ Two shorter plays of 24 revocations each, one with no fault and one with a dead 
 
 An earlier pass, at db5a70b6 with seed 66811, was interrupted after 31 drills had passed and `long-answers` had failed. Its past was finished before the drill could interrupt it, so [that step was replaced](replaced-tests.md#from-b88a1ca2-to-13ba4a67).
 
+## With seed 66977
+
+After the last fixes, a model that had written none of the code played all 131 drills against a build of 29bbd5bc, once: 1,581 faults, 609,668 answers and 476,683 stream labels. They ran 36 at a time on 28 cores, in 25 minutes, with `short-of-cpu` on four others.
+There was no wrong `complete`, lost reading or missed danger alarm, but one silence alarm was late. 123 passed. No rule was changed, and no failed drill was played again.
+
+| Drill | Promise | Cause |
+|---|---|---|
+| retention | P72 | A bug. As a replica woke from a pause longer than `retention`, it made a proof, labelled `unavailable`, that fails with `authority.json`: the evidence gives 41 more gaps. The proof has no sightings. By reading, `ExpiredSightings` goes by the ledger's floor, which probably lagged behind what had expired |
+| contradict | P113 | A bug. After both control disks were wiped, an announced alarm became part of a new one. Later events had it in `includes` and the list had it as open, but no `merged` came in the drill's last 45 s |
+| drowned | P50 | The late alarm. See below |
+| drowned | P17 | After 70 sensors drowned, their node twice reached none by radio, for up to about 20 s. By their reported places the first time, none was in range. That is the known issue of a sparse subregion, but with 44 sensors left, where the README says under 40 |
+| grow-faults | P27 | The rule is stricter than the manual. Just after its restart, a process listed a closed alarm as open, in a list marked `unreachable`. The rule held the next list, which was whole and right, to that one |
+| revocations | P35 | The rule is stricter than the manual, [as before](replaced-tests.md#gaps-in-a-window-that-had-been-complete). As it woke from a pause, a replica had three gaps in subregion 4. The one traced was a reading taken in 3. It said `complete` 5 s later |
+| The three `known-*` | P18, P27, P70, P128 | Known issues |
+
+**A mass silence behind a dead node alarmed after 161 s, where the drill allows 82.** That was 79 s after the node's repair, until which `node-down` was open.
+The drill kills 90 of the 100 sensors that began in subregion 6. But 31 of them had walked next door, so of the 88 then there, 59 died. By reading, `detourFallsShort` wants two thirds of the planned 100 where the detour loses reports.
+The manual allows an alarm to wait for the repair. It also says that the loss of nine tenths alarms at once, which holds only of those last heard in that subregion.
+
 ## Where the manual now promises less
 
 These are its changes from 2a44dd6 to b567b781, besides the README's known issues. The saved list keeps the stronger wording.
