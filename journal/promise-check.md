@@ -422,7 +422,7 @@ There was no wrong `complete`, lost reading or missed danger alarm, but one sile
 
 **A mass silence behind a dead node alarmed after 161 s, where the drill allows 82.** That was 79 s after the node's repair, until which `node-down` was open.
 The drill kills 90 of the 100 sensors that began in subregion 6. But 31 of them had walked next door, so of the 88 then there, 59 died. By reading, `detourFallsShort` wants two thirds of the planned 100 where the detour loses reports.
-The manual allows an alarm to wait for the repair. It also says that the loss of nine tenths alarms at once, which holds only of those last heard in that subregion.
+The manual allows an alarm to wait for the repair. At 29bbd5bc it also said that the loss of nine tenths alarms at once, which holds only of those last heard in that subregion.
 
 ## Where the manual now promises less
 
