@@ -324,3 +324,19 @@ An earlier comparison, at `bb1225ea`, agrees. There control took 57 MB more than
 | Cores | 2.44, 2.38, 2.48 | 1.93, 1.89, 1.92 |
 | MB, range | 2886 to 2890 | 2831 to 2835 |
 | Time to surface, p99, ms | 811, 803, 786 | 746, 844, 799 |
+
+### The last code, in turn with 0.4.0
+
+The methods Peak, Load and Speed ran side by side on their own cores of one machine. No run broke a promise or missed a guard.
+
+| | `29bbd5bc` | `ae4e4300` |
+|---|--:|--:|
+| Attacked readings in Peak, the worst of 10 to 18 | 0.77, 2.3, 0.82 s | 0.74, 2.1, 0.79 s |
+| The same in Load, p99 of about 140 | 1.1, 0.98, 1.2 s | 1.9, 1.7, 1.2 s |
+| A hiding node is `suspect` after | 62, 43, 32 ms | 13, 101, 14 ms |
+| Query wait in `calm`, p99 | 9.3, 8.5, 8.6 ms | 10.8, 10.3, 10.4 ms |
+| `levee sim`, times real time | 1.7, 2.1, 1.9 | 1.9, 2.2, 2.2 |
+| Median cores: `peak`; `calm`; with 10,000 streams | 1.90; 1.73; 4.00 | 2.60; 2.38; 4.69 |
+| Median MB in Load: plain; with those streams | 3,069; 3,281 | 3,046; 3,163 |
+
+The simulator is about a tenth slower, and longer runs take more memory. Neither is traced.
