@@ -67,7 +67,7 @@ func Of(plan *roster.Plan, s int, f Facts, w Window) Reason {
 		return ClockWrong
 	case w.To < plan.Start:
 		return BeforeStart
-	case max(w.From, start) < f.Expired:
+	case max(w.From, plan.StartOf(s)) < f.Expired: // a reading that would refute Keyless may be among those deleted
 		return Expired
 	case f.Audited < w.Watermark:
 		return AuditBehind

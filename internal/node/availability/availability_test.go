@@ -26,6 +26,7 @@ func TestOf(t *testing.T) {
 		"node down":                 {func(f *Facts, _ *Window) { f.Storage = NodeDown }, NodeDown},
 		"expired up to the window":  {func(f *Facts, w *Window) { f.Expired = w.From }, Available},
 		"expired into the window":   {func(f *Facts, w *Window) { f.Expired = w.From + 1 }, Expired},
+		"expired before its keys":   {func(f *Facts, w *Window) { f.Expired, f.Keyless = w.From+1, at(15) }, Expired},
 		"audited to the watermark":  {func(f *Facts, w *Window) { f.Audited = w.Watermark }, Available},
 		"audit behind":              {func(f *Facts, w *Window) { f.Audited = w.Watermark - 1 }, AuditBehind},
 		"clock unchecked":           {func(f *Facts, _ *Window) { f.InStep = false }, ClockWrong},

@@ -13,17 +13,43 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
+// growing returns a network whose revisions add subregion 5, and the root's key. Release 0.3.0 took no turn for that.
+func growing(t *testing.T, inTurn bool) (*bench, *ecdsa.PrivateKey) {
+	t.Helper()
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	b := running(t, oneReplica)
+	b.book = revision.NewBook(revision.Signers{Root: &key.PublicKey, Authority: b.authority.Key()})
+	change := revision.Change{Amend: &roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 1, Sensors: perSubregion, From: b.plan.PeriodAt(b.now) + 2}}}
+	if inTurn {
+		change.Turn = new(revision.Turn)
+	}
+	if err := b.book.Revise(key, nil, change); err != nil {
+		t.Fatal(err)
+	}
+	return b, key
+}
+
+// The settlement comes with the first change of a setting, and says what 0.5.0 signed too.
+func TestSettlingTheGrowthOfAnEarlierReleaseChangesNoPastAnswer(t *testing.T) {
+	t.Parallel()
+	b, key := growing(t, false)
+	b.addSubregion5(b.start)
+	b.runGrown(5 * time.Minute)
+	added := b.above80(5)
+	added.From, added.To = b.plan.StartOf(5), b.now.Add(-b.plan.Lag)
+	b.expect(b.askAt(0, added), api.Complete, 0, 0)
+	if err := b.book.Revise(key, nil, b.book.State().Settlement(b.plan, b.now)); err != nil {
+		t.Fatal(err)
+	}
+	b.runGrown(time.Minute)
+	b.expect(b.askAt(0, added), api.Complete, 0, 0)
+}
+
 // Subregion 5 is added, and the command breaks off for five minutes before it settles that.
 func TestAddedSensorsOweNothingUntilTheyHaveKeys(t *testing.T) {
 	t.Parallel()
-	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	b := running(t, oneReplica)
-	book := revision.NewBook(revision.Signers{Root: &key.PublicKey, Authority: b.authority.Key()})
-	growth := roster.Amendment{Edition: 1, Growth: &roster.Growth{Subregions: 1, Sensors: perSubregion, From: b.plan.PeriodAt(b.now) + 2}}
-	if err := book.Revise(key, nil, revision.Change{Amend: &growth}); err != nil {
-		t.Fatal(err)
-	}
-	b.book = book
+	b, key := growing(t, true)
+	book := b.book
 	b.addSubregion5(b.start)
 	b.run(5 * time.Minute)
 	next, added := b.above80(4), b.above80(5)

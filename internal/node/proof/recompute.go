@@ -57,7 +57,7 @@ func (v *verifier) recomputeWith(secret keys.Authority, checked []evidence, with
 			}
 		}
 		for j, n := range s.Subregions {
-			l.AppendPart(again, q, n, s.Standings[j])
+			l.AppendPart(again, q, n, oldrules.Keyless(s.Standings[j], &v.Answer, n))
 		}
 	}
 	// A shard that gave no evidence can have vouched for nothing.
