@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 
 	"example.com/levee/api"
@@ -20,11 +19,9 @@ func (c *Client) Rules(ctx context.Context) (*api.Rules, error) {
 
 // ApplyRules replaces the danger rules, and returns once that is on two disks. None brings back the default ones.
 func (c *Client) ApplyRules(ctx context.Context, rules []api.Rule, note api.Note) (*api.Rules, error) {
-	body, err := json.Marshal(api.RulesChange{Note: note, Rules: append([]api.Rule{}, rules...)})
-	if err != nil {
-		return nil, err
-	}
-	return decoded[api.Rules](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, "/v1/rules/apply", body))
+	note = identified(note)
+	applied, err := revise[api.Rules](ctx, c, "/v1/rules/apply", api.RulesChange{Note: note, Rules: append([]api.Rule{}, rules...)})
+	return applied, namingRequest(err, note)
 }
 
 // Subregions returns those that a text such as "3,Pump house" names. It asks the server only about names.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,22 +21,27 @@ func (c *Client) Tokens(ctx context.Context) (*api.Tokens, error) {
 // AddToken makes a token for one person or program. Only its hash is sent.
 func (c *Client) AddToken(ctx context.Context, r api.TokenRequest) (*api.NewToken, error) {
 	secret := rand.Text()
+	r.Note = identified(r.Note)
 	r.SHA256 = fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))
 	added, err := revise[api.NewToken](ctx, c, "/v1/tokens/add", r)
 	if err == nil {
 		added.Secret = secret
+	} else if !final(err) {
+		err = errors.Join(err, fmt.Errorf("if this has added token %q, nobody has its secret: revoke it, and add it again", r.Name))
 	}
 	return added, err
 }
 
 // RevokeToken ends a named token, and its streams.
 func (c *Client) RevokeToken(ctx context.Context, name string, note api.Note) (*api.Revised, error) {
-	return revise[api.Revised](ctx, c, "/v1/tokens/"+url.PathEscape(name)+"/revoke", note)
+	note = identified(note)
+	revoked, err := revise[api.Revised](ctx, c, "/v1/tokens/"+url.PathEscape(name)+"/revoke", note)
+	return revoked, namingRequest(err, note)
 }
 
 // RevokeSensor is ActOnSensor's "revoke", and also says which control processes have yet to learn of it.
 func (c *Client) RevokeSensor(ctx context.Context, sensor int, note api.Note) (*api.Revised, error) {
-	return revise[api.Revised](ctx, c, fmt.Sprintf("/v1/sensors/%d/%s", sensor, api.VerbRevoke), note)
+	return revise[api.Revised](ctx, c, fmt.Sprintf("/v1/sensors/%d/%s", sensor, api.VerbRevoke), identified(note))
 }
 
 // Revisions returns every change that has been made to the network.
@@ -54,6 +60,15 @@ func revise[T any](ctx context.Context, c *Client, path string, request any) (*T
 		return nil, err
 	}
 	return decoded[T](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, path, body))
+}
+
+// namingRequest adds the request id to an error that leaves open whether a change was made. A repeat
+// without that id would be a new request, and would undo what others have done since.
+func namingRequest(err error, note api.Note) error {
+	if err == nil || final(err) {
+		return err
+	}
+	return errors.Join(err, fmt.Errorf("to repeat this without undoing a later change, give the request id %s", note.RequestID))
 }
 
 // Import gives the control center one part of a salvage file. It is safe to repeat, and is done once the reply has nothing Pending.

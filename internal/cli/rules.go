@@ -50,6 +50,7 @@ may be a scenario. 'danger: []' brings back the default rules.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	note := noteFlags(cmd)
+	requestIDFlag(cmd, note)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		text, err := readUpTo(args[0], scenario.MaxFileSize)
 		if err != nil {

@@ -95,6 +95,7 @@ func revokeTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra
 		Args:    cobra.ExactArgs(1),
 	}
 	note := noteFlags(cmd)
+	requestIDFlag(cmd, note)
 	revoke := withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		revised, err := c.RevokeToken(cmd.Context(), args[0], *note)
 		if err != nil {
@@ -132,6 +133,9 @@ func rotateToken(cmd *cobra.Command, name string, note *api.Note, asJSON bool) e
 	}
 	if cmd.Flag("server").Changed {
 		return usagef("a built-in token is rotated with --dir, in the directory that has operator.json")
+	}
+	if note.RequestID != "" {
+		return usagef("--request-id is for named tokens: each rotation of a built-in one makes a new secret")
 	}
 	var access deploy.Access
 	err = reviseAtRoot(cmd, dirOf(cmd), func(root *deploy.Root) (err error) {

@@ -163,7 +163,7 @@ func (s *State) Sign(key crypto.Signer, action *api.Action, change Change) (Sign
 	}
 	r := Revision{Number: min(s.Number+1, maxNumber), Action: action, Change: change, Era: s.Era}
 	if r.Until = s.until(&r); change.Rules != nil {
-		r.Change.Rules = s.ranked(*change.Rules, r.action().At)
+		r.Change.Rules = s.ranked(*change.Rules, r.action())
 	}
 	if action != nil {
 		action.Revision = r.Number

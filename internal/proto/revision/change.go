@@ -160,4 +160,6 @@ type Rules struct {
 	Literal bool `cbor:",omitempty"`
 	// Rank is when they were applied, or just after all that their author knew if that is later. Earlier releases left it at 0.
 	Rank api.Time `cbor:",omitempty"`
+	// Once says that they count only as their request's first try. Earlier releases left it unset, and every try of theirs counts.
+	Once bool `cbor:",omitempty"`
 }
