@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/local"
 	"example.com/levee/internal/node/httpapi"
 	"example.com/levee/internal/node/httpapi/console"
 	"example.com/levee/internal/node/transport"
@@ -86,6 +87,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	if err != nil {
 		return nil, err
 	}
+	local.SealOldAddress(d.disk, o.Authority.SealWebhook, d.disk.Purge)
 	threads := newThreads(o.Sharing)
 	d.lag, err = newLagMeter(ctx, func() {
 		<-d.opened

@@ -56,8 +56,9 @@ type Options struct {
 	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands. It replaces
 	// the network's once for each WebhookOrder, and without one counts only if the network has none.
 	// One that an amendment has set comes first. Muted turns any off, for this run.
-	Webhook, WebhookOrder string
-	Muted                 bool
+	Webhook      string
+	WebhookOrder revision.WebhookOrder
+	Muted        bool
 	// Wake is called after anything that may have moved Node.Due.
 	Wake func()
 	// Released counts the queries that have their replies from storage and wait for a core. It is called

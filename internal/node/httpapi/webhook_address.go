@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"example.com/levee/internal/node/httpapi/webhook"
 	"example.com/levee/internal/platform/bell"
@@ -16,15 +15,17 @@ import (
 type webhookAddress struct {
 	server *Server
 	// own is what this process was given, now or earlier.
-	own string
-	// ordered is set while own is an operator's order that the network has yet to take.
-	ordered atomic.Bool
+	own   string
+	order revision.WebhookOrder
 }
 
 func (s *Server) newWebhookAddress() (_ *webhookAddress, err error) {
 	record := s.Node.Deliveries()
-	a := &webhookAddress{server: s, own: record.Address(s.Webhook)}
-	a.ordered.Store(s.WebhookOrder != "" && s.WebhookOrder != record.Obeyed() && !s.Node.Revisions.State().HasWebhook(s.WebhookOrder))
+	if s.Webhook != "" {
+		record.SetAddress(s.Authority.SealWebhook(s.Webhook))
+	}
+	a := &webhookAddress{server: s, order: s.WebhookOrder}
+	a.own = a.unseal(record.Address())
 	if sealed := s.Plan.InForce().Webhook(); !s.Muted && sealed != nil {
 		if _, err = s.Authority.OpenWebhook(sealed); err != nil {
 			return nil, fmt.Errorf("the webhook in the revisions: %w", err)
@@ -38,21 +39,42 @@ func (a *webhookAddress) fixed() string {
 	if a.server.Muted {
 		return webhook.None
 	}
-	address, _ := a.server.Authority.OpenWebhook(a.server.Plan.InForce().Webhook()) // with none there is none
-	return address
+	return a.unseal(a.server.Plan.InForce().Webhook())
 }
 
 // networks returns the address in the revisions, or "" if they have none.
 func (a *webhookAddress) networks() string {
-	address, _ := a.server.Authority.OpenWebhook(a.server.Node.Revisions.State().Webhook()) // with none there is none
+	return a.unseal(a.server.Node.Revisions.State().Webhook())
+}
+
+// unseal returns "" for nothing.
+func (a *webhookAddress) unseal(sealed []byte) string {
+	address, _ := a.server.Authority.OpenWebhook(sealed)
 	return address
+}
+
+// ordered reports whether own is an operator's order that the network has yet to take.
+// It goes by the revisions alone, so no loss of a store can make an old order new.
+func (a *webhookAddress) ordered() bool {
+	if a.order == "" {
+		return false
+	}
+	given, changed := a.order.Given()
+	for w := range a.server.Node.Revisions.State().Webhooks() {
+		other, _ := w.Order.Given()
+		overtaken := given < other && other <= a.server.Now() // a date that is yet to come is a wrong clock's
+		if w.Order == a.order || overtaken || !changed && a.unseal(w.Address) == a.own {
+			return false
+		}
+	}
+	return true
 }
 
 // current returns the URL, or "" if nothing is to be posted.
 func (a *webhookAddress) current() string {
 	fixed := a.fixed()
 	address := cmp.Or(fixed, a.networks(), a.own)
-	if fixed == "" && a.ordered.Load() {
+	if fixed == "" && a.ordered() {
 		address = a.own
 	}
 	if address == webhook.None {
@@ -65,7 +87,7 @@ func (a *webhookAddress) current() string {
 // It first hears from a storage node, so that the revision comes after all earlier ones.
 func (a *webhookAddress) share(ctx context.Context) {
 	s := a.server
-	if a.fixed() != "" || !a.ordered.Load() && (a.own == "" || a.own == webhook.None || a.networks() != "") {
+	if a.fixed() != "" || !a.ordered() && (a.own == "" || a.own == webhook.None || a.networks() != "") {
 		return
 	}
 	for level := s.Node.Poll(s.Now()); !s.Node.Ready() || !level(s.Now()); {
@@ -75,20 +97,16 @@ func (a *webhookAddress) share(ctx context.Context) {
 		case <-bell.Next(askReplicaEvery):
 		}
 	}
-	book := s.Node.Revisions
 	change := &revision.Webhook{Address: s.Authority.SealWebhook(a.own)}
-	if a.ordered.Load() && !book.State().HasWebhook(s.WebhookOrder) {
-		change.Order = s.WebhookOrder
+	if a.ordered() {
+		change.Order = a.order
+	} else if a.networks() != "" {
+		return
 	}
-	if networks := a.networks(); networks == "" || change.Order != "" && networks != a.own {
-		if err := s.Node.Revise(nil, revision.Change{Webhook: change}); err != nil {
-			s.Log.Error("the other control processes cannot be told of the webhook", "error", err)
-			return
-		}
-		s.Wake()
-		s.Log.Info("the webhook that this process was given is now the network's")
+	if err := s.Node.Revise(nil, revision.Change{Webhook: change}); err != nil {
+		s.Log.Error("the other control processes cannot be told of the webhook", "error", err)
+		return
 	}
-	if book.SaveAgain(); a.ordered.Swap(false) && book.Saved(book.State()) {
-		s.Node.Deliveries().SetObeyed(s.WebhookOrder)
-	}
+	s.Wake()
+	s.Log.Info("the webhook that this process was given is now the network's")
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -51,7 +52,9 @@ func TestAWebhookThatOneProcessIsGivenIsTheNetworks(t *testing.T) {
 	start := func(c int, given, order, want string) {
 		t.Helper()
 		s := w.servers[c]
-		s.Webhook, s.WebhookOrder = given, order
+		if s.Webhook, s.WebhookOrder = given, ""; order != "" {
+			s.WebhookOrder = revision.NewWebhookOrder(order, 0, true)
+		}
 		address := must(s.newWebhookAddress())
 		if got := address.current(); got != want {
 			t.Errorf("control %d, given %q by order %q, begins with %q", c, given, order, got)
@@ -70,8 +73,49 @@ func TestAWebhookThatOneProcessIsGivenIsTheNetworks(t *testing.T) {
 	start(0, receiver.URL, "fourth", receiver.URL)
 	start(0, receiver.URL, "fifth", receiver.URL)
 	stored := w.controls[0].Revisions.State().Signed()
-	if len(stored) != 4 || slices.ContainsFunc(stored, func(r revision.Signed) bool { return bytes.Contains(r.Body, []byte(receiver.URL)) }) {
+	if len(stored) != 5 || slices.ContainsFunc(stored, func(r revision.Signed) bool { return bytes.Contains(r.Body, []byte(receiver.URL)) }) {
 		t.Errorf("there are %d revisions, or one shows the address", len(stored))
+	}
+}
+
+func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
+	t.Parallel()
+	const first, second, third = "https://alarms.invalid/first", "https://alarms.invalid/second", "https://alarms.invalid/third"
+	w := newWorld(t, settled)
+	order := func(second int, changed bool) revision.WebhookOrder {
+		return revision.NewWebhookOrder("order", w.plan.Start.Add(time.Duration(second)*time.Second), changed)
+	}
+	for _, step := range []struct {
+		name    string
+		control int
+		given   string
+		order   revision.WebhookOrder
+		want    string
+	}{
+		{"an earlier release's order", 0, first, "OLD", first},
+		{"its next", 0, second, "NEXT", second},
+		{"one of those that left no revision", 1, first, "OBEYED", second},
+		{"an order for the address in force", 1, second, order(1, true), second},
+		{"an order to go back", 0, first, order(3, true), first},
+		{"an old order, on a new disk", 2, second, order(1, true), first},
+		{"an order that waited while a later one was given", 2, third, order(2, true), first},
+		{"a new machine with an old setting", 2, second, order(4, false), first},
+		{"a new machine with a new one", 2, third, order(5, false), third},
+		{"an order by a fast clock", 1, first, order(1e6, true), first},
+		{"the next by a right one", 0, second, order(6, true), second},
+	} {
+		s := w.servers[step.control]
+		s.Webhook, s.WebhookOrder = step.given, step.order
+		address := must(s.newWebhookAddress())
+		if address.share(t.Context()); address.current() != step.want {
+			t.Fatalf("after %s, alarms go to %s", step.name, address.current())
+		}
+		w.eventually("every process has the webhook", func() bool {
+			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhookAddress.current() != step.want })
+		})
+		if bytes.Contains(s.Node.Deliveries().Address(), []byte(step.given)) {
+			t.Fatal("the store has the address in the clear")
+		}
 	}
 }
 

@@ -54,11 +54,11 @@ type Launch struct {
 	Controls []string `json:",omitempty"`
 	CA       string   `json:",omitempty"`
 	// API is the owner's certificate, unless that is APIUnread. OwnAPI is the network's, on a single machine.
-	API, OwnAPI  *transport.Identity `json:",omitempty"`
-	APIUnread    bool                `json:",omitempty"`
-	Webhook      string              `json:",omitempty"`
-	WebhookOrder string              `json:",omitempty"`
-	Muted        bool                `json:",omitempty"`
+	API, OwnAPI  *transport.Identity   `json:",omitempty"`
+	APIUnread    bool                  `json:",omitempty"`
+	Webhook      string                `json:",omitempty"`
+	WebhookOrder revision.WebhookOrder `json:",omitempty"`
+	Muted        bool                  `json:",omitempty"`
 }
 
 const apiDescriptor = 3

@@ -20,6 +20,7 @@ import (
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
@@ -42,7 +43,7 @@ type Options struct {
 	Certificate *transport.Identity
 	// CertificateUnread says that one is wanted, and could not be read. The API shows its own until RenewCertificate.
 	CertificateUnread bool
-	// Webhook replaces the network's, for later starts too. webhook.None ends it.
+	// Webhook replaces the network's, for later starts too, unless this machine was last given the same. webhook.None ends it.
 	Webhook string
 	// Record keeps a truth log. deploy.Options.Record says when to.
 	Record bool
@@ -69,7 +70,7 @@ type Cluster struct {
 	// runningProgram, if set, is run under the name of options.Executable.
 	runningProgram string
 	// webhookOrder names the start at which this machine was last given a webhook.
-	webhookOrder string
+	webhookOrder revision.WebhookOrder
 	// muted turns off, for this run, a webhook that was set as a setting.
 	muted bool
 	// dir is replaced when the plan or the placement changes.
@@ -268,7 +269,7 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 	case o.Record && o.Host != "" && !c.Directory().Records():
 		return errors.New("to keep a truth log on several machines, give --record to 'levee init'")
 	}
-	if o.Scenario != nil && c.resumed { // a new network has it in its own scenario
+	if o.Scenario != nil && o.Scenario.Deployment.Webhook != c.scenario.Deployment.Webhook { // the one that it began with is no new order
 		o.Webhook = cmp.Or(o.Webhook, o.Scenario.Deployment.Webhook)
 	}
 	if err := c.keepWebhook(); err != nil {

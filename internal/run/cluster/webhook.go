@@ -5,11 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"time"
 
 	"example.com/levee/internal/node/httpapi/webhook"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
+
+// A service repeats its command line at every start, and so does an upgrade. So a
+// webhook is an operator's order only if it differs from the last that this machine was given.
+
+// webhookOrderFile has Cluster.webhookOrder, so that a later start finishes what this one began, and repeats nothing.
+const webhookOrderFile = "webhook-order.json"
 
 // keepWebhook saves a webhook that this start was given, or else takes up the one that was saved.
 func (c *Cluster) keepWebhook() error {
@@ -21,45 +32,75 @@ func (c *Cluster) keepWebhook() error {
 		c.muted = true
 		c.notify("this is a copy for practice, so no alarm is posted to any webhook")
 		return nil
-	case given == "" && errors.Is(err, fs.ErrNotExist):
-		return nil
-	case given == "" && err != nil:
-		return fmt.Errorf("%w, or give --webhook again", err)
-	case c.Plan().Webhook() != nil && given == webhook.None:
+	case c.Plan().Webhook() != nil && given == webhook.None && given != kept:
 		c.muted = true
 		c.notify("no alarm is posted during this run; 'levee settings set webhook=%s' ends the webhook for good", webhook.None)
 		return nil
 	case c.Plan().Webhook() != nil && given != "": // a service's old setting must not keep it from starting
 		c.notify("the webhook that was given is not used: this network's is the one from 'levee settings set'")
 		return nil
-	case c.Plan().Webhook() != nil:
+	case c.Plan().Webhook() != nil: // the machine no longer has an old setting, so its next none is an order
+		return os.RemoveAll(path)
+	case given == "" && errors.Is(err, fs.ErrNotExist):
 		return nil
-	case given == "":
-		if kept != webhook.None {
-			c.notify("alarms go to the webhook that this network was given earlier; --webhook %s ends that", webhook.None)
-		}
-		c.options.Webhook = kept
-		if err := files.ReadChecked(c.Directory().File(webhookOrderFile), &c.webhookOrder); err == nil {
-			return nil
-		}
-		return c.orderWebhook()
+	case given == "" && err != nil:
+		return fmt.Errorf("%w, or give --webhook again", err)
+	case given != "" && given != kept:
+		return c.changeWebhook(err == nil || errors.Is(err, fs.ErrNotExist) && c.hasControlStore())
+	case given == "" && kept != webhook.None:
+		c.notify("alarms go to the webhook that this network was given earlier; --webhook %s ends that", webhook.None)
+	case given != "" && c.options.Host != "":
+		c.notify("this machine was given the same webhook before, so the network's stays as it is; 'levee settings set webhook=URL' changes that")
 	}
-	if given != webhook.None {
-		if err := webhook.CheckURL(given); err != nil {
+	c.options.Webhook = kept
+	if files.ReadChecked(c.Directory().File(webhookOrderFile), &c.webhookOrder) == nil {
+		return nil
+	}
+	return c.orderWebhook(false)
+}
+
+// changeWebhook saves the one that was given. The old order goes first, so that a crash cannot leave it beside the new address.
+func (c *Cluster) changeWebhook(changed bool) error {
+	if c.options.Webhook != webhook.None {
+		if err := webhook.CheckURL(c.options.Webhook); err != nil {
 			return err
 		}
 	}
-	if err := files.RewriteChecked(path, given); err != nil {
+	if err := os.RemoveAll(c.Directory().File(webhookOrderFile)); err != nil {
 		return err
 	}
-	return c.orderWebhook()
+	if err := files.RewriteChecked(c.Directory().File(deploy.WebhookFile), c.options.Webhook); err != nil {
+		return err
+	}
+	return c.orderWebhook(changed)
 }
 
-// webhookOrderFile has Cluster.webhookOrder, so that a later start finishes what this one began, and repeats nothing.
-const webhookOrderFile = "webhook-order.json"
-
-// orderWebhook has this machine's control processes make its webhook the network's.
-func (c *Cluster) orderWebhook() error {
-	c.webhookOrder = rand.Text()
+// orderWebhook has this machine's control processes make its webhook the network's. Changed is as in revision.WebhookOrder.Given.
+// A machine that has none keeps an empty order, or the first to move there would change the network's webhook.
+func (c *Cluster) orderWebhook(changed bool) error {
+	if len(c.controlsHere()) > 0 {
+		c.webhookOrder = revision.NewWebhookOrder(rand.Text(), roster.TimeOf(time.Now()), changed)
+	} else {
+		c.notify("the webhook that was given is not used: this machine has no control process")
+	}
 	return files.RewriteChecked(c.Directory().File(webhookOrderFile), c.webhookOrder)
+}
+
+func (c *Cluster) controlsHere() (controls []message.Addr) {
+	for _, who := range c.Directory().On(c.options.Host) {
+		if who.Role == message.Control {
+			controls = append(controls, who)
+		}
+	}
+	return controls
+}
+
+// hasControlStore reports whether a control process has run in this directory.
+func (c *Cluster) hasControlStore() bool {
+	for _, who := range c.controlsHere() {
+		if entries, _ := os.ReadDir(c.Directory().DataDir(who)); len(entries) > 0 {
+			return true
+		}
+	}
+	return false
 }

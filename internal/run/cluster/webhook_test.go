@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
@@ -64,5 +65,45 @@ func TestOnlyNoneOverridesAWebhookThatIsASetting(t *testing.T) {
 		if err := c.keepWebhook(); err != nil || c.muted != (given == "none") {
 			t.Errorf("given %q, muted is %t: %v", given, c.muted, err)
 		}
+	}
+}
+
+func TestTheSameWebhookAgainIsNoOrder(t *testing.T) {
+	sc := scenario.Default()
+	if err := sc.Resize(2); err != nil {
+		t.Fatal(err)
+	}
+	d, err := Create(t.TempDir(), sc, deploy.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := func(given string) *Cluster {
+		c := &Cluster{options: Options{Webhook: given}}
+		c.dir.Store(d)
+		if err := c.keepWebhook(); err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	var last revision.WebhookOrder
+	for i, given := range []string{"https://alarms.invalid/first", "none"} {
+		order := start(given).webhookOrder
+		if _, changed := order.Given(); order == last || changed != (i > 0) {
+			t.Errorf("%s makes the order %q, after %q", given, order, last)
+		}
+		for _, again := range []string{given, "", given} {
+			if last = start(again).webhookOrder; last != order {
+				t.Errorf("a start with %q, after %s, is a new order", again, given)
+			}
+		}
+	}
+	if d.Plan, err = d.Plan.Amended(roster.Amendment{Edition: 1, Webhook: []byte("sealed")}); err != nil {
+		t.Fatal(err)
+	}
+	if start("none").muted {
+		t.Error("a service's old none mutes a webhook that was set later")
+	}
+	if start("").muted || !start("none").muted {
+		t.Error("a none that is new does not mute its run alone")
 	}
 }

@@ -21,24 +21,34 @@ const (
 var (
 	deliverSinceKey = []byte("Webhook/since")
 	beganKey        = []byte("Webhook/began")
-	deliverToKey    = []byte("Webhook/address")
-	obeyedKey       = []byte("Webhook/obeyed")
+	deliverToKey    = []byte("Webhook/sealed address")
+	// clearAddressKey is where earlier releases kept the address, unsealed.
+	clearAddressKey = []byte("Webhook/address")
 )
 
 // Deliveries is this process's record of what it has told the webhook. It is
 // on the process's own disk alone. See Began for when that is lost.
 type Deliveries struct{ notes *Notes }
 
-// Address records the webhook that this process was given, unless that is empty, and returns what is on record.
-func (d Deliveries) Address(given string) string {
-	n := d.notes
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if given != "" {
-		n.disk.Write(disk.Change{Key: deliverToKey, Value: []byte(given)})
-		n.sync()
+// Address returns the last that SetAddress was given, or nil.
+func (d Deliveries) Address() (sealed []byte) { return d.notes.disk.Get(deliverToKey) }
+
+// SetAddress records the webhook that this process was given. It is sealed, since any operator can fetch the store.
+func (d Deliveries) SetAddress(sealed []byte) { d.set(deliverToKey, sealed) }
+
+// SealOldAddress migrates a store that has the address in the clear. Purge takes a key's former values
+// out of the store's files. The key stays, blotted, until that is done, so that a crash only has it done again.
+func SealOldAddress(store disk.Disk, seal func(address string) []byte, purge func(key []byte)) {
+	const blot = "-"
+	address := string(store.Get(clearAddressKey))
+	if address == "" {
+		return
 	}
-	return string(n.disk.Get(deliverToKey))
+	if address != blot {
+		store.Write(disk.Change{Key: deliverToKey, Value: seal(address)}, disk.Change{Key: clearAddressKey, Value: []byte(blot)})
+	}
+	purge(clearAddressKey)
+	store.Write(disk.Delete(clearAddressKey))
 }
 
 // Since returns the time before which closed alarms are not told. The first call fixes it.
@@ -89,12 +99,6 @@ func (d Deliveries) Delivered(id string) bool {
 
 // SetDelivered records that the receiver has taken a notice.
 func (d Deliveries) SetDelivered(id string) { d.set([]byte(deliveredPrefix+id), []byte{1}) }
-
-// Obeyed returns the last that SetObeyed was given, or "".
-func (d Deliveries) Obeyed() string { return string(d.notes.disk.Get(obeyedKey)) }
-
-// SetObeyed records that the network's webhook has been as an order wanted.
-func (d Deliveries) SetObeyed(order string) { d.set(obeyedKey, []byte(order)) }
 
 // SetWord replaces the note about an alarm.
 func (d Deliveries) SetWord(alarm string, note []byte) { d.set([]byte(wordPrefix+alarm), note) }

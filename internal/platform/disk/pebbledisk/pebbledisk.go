@@ -289,6 +289,12 @@ func (d *Disk) Snapshot(dir string) error {
 	return d.db.Checkpoint(dir, pebble.WithFlushedWAL())
 }
 
+// Purge rewrites the files that hold a key's former values, so that no later Snapshot has those.
+func (d *Disk) Purge(key []byte) {
+	d.queue.drain()
+	d.must(d.db.Compact(context.Background(), key, disk.Delete(key).End, false))
+}
+
 // Space returns the bytes that the store may still take, and the size of its
 // file system. Both are 0 if that cannot be told.
 func (d *Disk) Space() (free, size int64) {
