@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -58,7 +59,11 @@ func beginBy(t *testing.T, prepare func(program string, args ...string) *exec.Cm
 		close(c.exited)
 	}()
 	t.Cleanup(func() {
-		if c.end(syscall.SIGTERM); t.Failed() {
+		c.end(syscall.SIGTERM)
+		if i := slices.Index(args, "--dir"); i > 0 && args[0] == "up" && c.ProcessState.Success() {
+			requireAllListed(t, args[i+1])
+		}
+		if t.Failed() {
 			t.Logf("levee %s:\n%s", strings.Join(args, " "), &c.output)
 		}
 	})
@@ -184,6 +189,7 @@ func requirePromisesKept(t *testing.T, load *command, dirs ...string) {
 	if status := load.end(syscall.SIGINT); status != 0 {
 		t.Fatalf("levee load ended with status %d", status)
 	}
+	requireAllListed(t, dirs...)
 	var result struct {
 		Answers            int
 		BrokenPromises     int `json:"broken_promises"`

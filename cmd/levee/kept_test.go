@@ -4,27 +4,49 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 )
 
-// An answer that is taken while the store is copied would be a race to test, so a wipe leaves the network short of one.
-func TestALoneControlProcessLeavesItsStoreToSalvageWhileAnAnswerIsLacking(t *testing.T) {
+// An answer that is taken while the store is copied would be a race to test, so the processes move while their machine is off.
+func TestAnOldControlStoreIsDeletedOnlyOnceItsAnswersAreHandedOver(t *testing.T) {
 	t.Parallel()
-	rest := []string{"b 2 storage", "c 3 storage"}
-	s := newSite(t, append([]string{"hq 0 control,radio,sensors", "a 1 storage"}, rest...), "--set", "deployment.replicas=1")
-	decide := func(comment string, status int) {
-		levee(t, 0, "note", comment, "--keep", "pressure", "--dir", s.dir)
-		levee(t, status, "actions", "--save", t.TempDir(), "--dir", s.dir)
-	}
-	decide("lost", 0)
-	levee(t, 0, "fault", "wipe", "control", "0", "--dir", s.shares["hq"])
-	levee(t, 0, "fault", "restart", "control", "0", "--dir", s.shares["hq"])
+	rest := []string{"b 2 storage,radio,sensors", "c 3 storage"}
+	s := newSite(t, append([]string{"hq 0 control", "a 1 storage"}, rest...), "--set", "deployment.replicas=1", "--set", "deployment.shard_size=2")
+	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	s.ups["hq"].end(syscall.SIGTERM)
+	list := s.list(append([]string{"hq 0 radio", "a 1 storage,control"}, rest...)...)
+	s.apply(3, list)
+	s.running = open(t, s.dir)
 	s.awaitComplete()
-	decide("evacuate", 3)
-	s.untilDone("hosts", "apply", s.list(append([]string{"hq 0 radio,sensors", "a 1 storage,control"}, rest...)...), "--dir", s.dir)
+	levee(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
 
-	old := filepath.Join(s.shares["hq"], "control", "0")
-	said := levee(t, 0, "verify", salvaged(t, old)+".kept", "--key", filepath.Join(s.dir, "public.json"))
+	s.start("hq")
+	s.untilDone("hosts", "apply", list, "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	if left, _ := filepath.Glob(filepath.Join(s.shares["hq"], "control", "*")); len(left) > 0 {
+		t.Errorf("the old machine still has %q", left)
+	}
+}
+
+func TestAnAnswerThatOnlyAStoppedReplicaHasIsMissedByABackupAndCanBeSalvaged(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small)
+	r.awaitComplete()
+	r.fault("kill control 0")
+	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", r.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", r.dir)
+	levee(t, 0, "note", "this syncs the answer too", "--dir", r.dir)
+	r.fault("kill control 1")
+	r.fault("restart control 0")
+	r.awaitComplete()
+	if said := levee(t, 3, "backup", filepath.Join(t.TempDir(), "saved"), "--dir", r.dir); !strings.Contains(said, "kept answers") {
+		t.Errorf("the backup says: %s", said)
+	}
+
+	old := filepath.Join(r.dir, "control", "1")
+	said := levee(t, 0, "verify", salvaged(t, old)+".kept", "--key", filepath.Join(r.dir, "public.json"))
 	if !strings.Contains(said, "evacuate") || !strings.Contains(said, "1 of 1 file verified") || strings.Contains(said, "NOT WHOLE") {
 		t.Errorf("of the salvaged answers it says: %s", said)
 	}

@@ -107,6 +107,6 @@ func printBackup(out io.Writer, verb string, c *backup.Contents, where string) {
 		fmt.Fprintf(out, "Shard %d sent no store. "+has+"\n  %s\n", m.Shard, m.Subregions, plain(strings.ReplaceAll(m.Why, "\n", "; ")))
 	}
 	if len(c.Unsure) > 0 {
-		fmt.Fprintf(out, "Subregions %v were unavailable then, or two control processes were out, not ready or on new disks, so some of their readings may be gaps, and the latest actions and revisions may be missing. Keep the last backup too, and make another after the repair.\n", c.Unsure)
+		fmt.Fprintf(out, "Subregions %v were unavailable then, or control processes were out, behind or on new disks, so some of their readings may be gaps, and kept answers or the latest actions and revisions may be missing. Keep the last backup too, and make another after the repair.\n", c.Unsure)
 	}
 }

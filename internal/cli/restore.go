@@ -32,10 +32,10 @@ If the command breaks off, give it again.
 If the storage machines still run, give --authority-only, and lose nothing.
 
 To go back from an upgrade, FROM is the machine's ` + deploy.FallbackDir + ` folder. On many
-machines, name the authority, and that folder of a control machine of each shard.
+machines, name the authority, and that folder of each control machine.
 
-Exit status: 0 restored, 3 restored but for shards that the backup lacks or has
-only from an earlier day, 1 error, 2 usage.`,
+Exit status: 0 restored, 3 restored but for what the backup lacks or has only
+from an earlier time, 1 error, 2 usage.`,
 		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -77,7 +77,10 @@ only from an earlier day, 1 error, 2 usage.`,
 		if len(b.Lacking) > 0 {
 			fmt.Fprintf(out, "The backup has no store for subregions %v, so their readings, alarms and actions are NOT restored. Use another backup if you have one.\n", b.Lacking)
 		}
-		if len(b.Lacking)+len(b.Missed) > 0 {
+		for _, sentence := range b.Shortfalls() {
+			fmt.Fprintln(out, sentence)
+		}
+		if len(b.Lacking)+len(b.Missed)+len(b.Shortfalls()) > 0 {
 			return exitError{status: 3}
 		}
 		return nil

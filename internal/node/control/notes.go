@@ -20,3 +20,10 @@ func (n *Node) KeepAnswer(now roster.Time, r kept.Record, file bool) {
 	defer n.mu.Unlock()
 	n.office.KeepAnswer(r, file)
 }
+
+// AfterSync calls then, under the process's lock, once all that has been written is on its disk.
+func (n *Node) AfterSync(now roster.Time, then func()) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.office.AfterSync(then)
+}

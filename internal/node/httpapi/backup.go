@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -62,17 +61,15 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 	defer s.backingUp.Unlock()
 
 	s.Node.BeginBackup(s.Now())
-	keeping, cancel := context.WithTimeout(c.Context(), backupPatience/2)
+	keeping, cancel := context.WithTimeout(c.Context(), backupPatience+time.Second)
 	defer cancel()
-	var answers sync.WaitGroup
-	answers.Go(func() { s.keeper.CatchUp(keeping) })
 	unreached := s.revisionSync.withAll(c.Context())
 	pending, err := s.catchUpForBackup(c.Context())
-	if answers.Wait(); err != nil {
+	if err != nil {
 		return err
 	}
 	unsure := slices.Sorted(slices.Values(append(pending.Unsure(), pending.Unlevel()...)))
-	if owned := s.Plan.Owned(s.Index); s.mayLackRevisions(unreached) {
+	if owned := s.Plan.Owned(s.Index); !s.gatherKeptAnswers(keeping) || s.mayLackRevisions(unreached) {
 		unsure = api.Span(owned.First, owned.Last)
 	}
 	s.Node.Checkpoint()
@@ -97,6 +94,18 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 		}
 	}
 	return archive.Close()
+}
+
+// gatherKeptAnswers reports whether the store has them all. It must follow the reading of the office logs, which name them.
+func (s *Server) gatherKeptAnswers(ctx context.Context) bool {
+	var actions []api.Action
+	entries, _ := s.Node.Entries()
+	for _, e := range entries {
+		if e.Action != nil {
+			actions = append(actions, *e.Action)
+		}
+	}
+	return s.keeper.CatchUp(ctx, actions, s.Node.RecordsHaveExpired())
 }
 
 // mayLackRevisions reports whether a change may have been confirmed on just two control disks, of which each is unreached or has since been replaced.

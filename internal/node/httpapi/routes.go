@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/revision"
 )
@@ -118,6 +119,7 @@ var privateRoutes = []route{
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
 	{"POST", revision.ProposePath, operator, false, (*Server).takeProposal},
+	{"POST", keeper.HandOverPath, operator, false, (*Server).takeOverKept},
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},

@@ -76,6 +76,17 @@ func (s Store) Describe(id string) api.Kept {
 	return api.Kept{ID: id, State: api.KeptMissing}
 }
 
+// Summaries returns the ids of the answers that had entries, of which the store has only the head.
+func (s Store) Summaries() (ids []string) {
+	s.Disk.Scan([]byte(entryTable), disk.End([]byte(entryTable)), func(key, e []byte) bool {
+		if e[0] == 0 && entry(e).kept().State == api.KeptSummary {
+			ids = append(ids, string(key[len(entryTable):]))
+		}
+		return true
+	})
+	return ids
+}
+
 // Get returns the record of an id.
 func (s Store) Get(id string) (r Record, found bool) {
 	e := s.entry(id)
@@ -124,23 +135,38 @@ func (s Store) Under(prefix string) Digests {
 	return found
 }
 
-// Compare calls fetch with the ids for which another store has something else than this one, the newest first.
-// under gives that store's Under of several prefixes together. The work follows the differences, and not the stores' age.
-func (s Store) Compare(under func(prefixes []string) (Digests, error), fetch func(ids []string) error) error {
+// Listing gives a store's Under of several prefixes together.
+type Listing func(prefixes []string) (Digests, error)
+
+// List is the store's Listing.
+func (s Store) List(prefixes []string) (Digests, error) {
+	all := Digests{}
+	for _, prefix := range prefixes {
+		maps.Copy(all, s.Under(prefix))
+	}
+	return all, nil
+}
+
+// Compare is the function Compare for this store and another.
+func (s Store) Compare(other Listing, fetch func(ids []string) error) error {
+	return Compare(s.List, other, fetch)
+}
+
+// Compare calls fetch with the ids for which another store has something else than one's own, the newest first.
+// The work follows the differences, and not the stores' age.
+func Compare(own, other Listing, fetch func(ids []string) error) error {
 	const atOnce = 32
 	var descend func(prefixes []string) error
 	descend = func(prefixes []string) error {
-		theirs, err := under(prefixes)
+		theirs, err := other(prefixes)
+		if err != nil || len(theirs) == 0 {
+			return err
+		}
+		ours, err := own(prefixes)
 		if err != nil {
 			return err
 		}
-		for _, prefix := range prefixes {
-			for name, digest := range s.Under(prefix) {
-				if bytes.Equal(theirs[name], digest) {
-					delete(theirs, name)
-				}
-			}
-		}
+		maps.DeleteFunc(theirs, func(name string, digest []byte) bool { return bytes.Equal(ours[name], digest) })
 		next, names := descend, slices.Sorted(maps.Keys(theirs))
 		if len(prefixes[0]) >= slices.Max(prefixLengths) {
 			next = fetch

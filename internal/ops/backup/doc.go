@@ -8,7 +8,8 @@
 //
 // If subregions were unavailable or still being read, some readings may be gaps after a restore. A replica gets 8 s
 // to catch up, and then the next is tried. If two control processes were out, not ready or on new disks, the latest
-// actions and revisions may be missing.
+// actions and revisions may be missing. So may kept answers, if the replica lacks one and cannot ask every other process
+// for it in that time. In both cases all its subregions count as unsure.
 //
 // # The stored form
 //

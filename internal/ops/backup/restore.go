@@ -62,7 +62,7 @@ func (b *Backup) Restore(ctx context.Context, path string, field deploy.FieldRea
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		} else if b.copies != nil {
-			return b.copies.fill(ctx, shard, dir)
+			return b.fillFromCopies(ctx, shard, dir)
 		}
 		names := b.storeFiles(shard)
 		if len(names) > 0 && filepath.Ext(names[0]) == pieceSuffix {

@@ -156,7 +156,8 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 	if err := c.awaitControls(ctx, w.Plan, onlyReady); err != nil {
 		return err
 	}
-	err = c.tellNeedy(ctx, w, c.spent(ctx, w))
+	spent, err := c.spent(ctx, w)
+	err = errors.Join(err, c.tellNeedy(ctx, w, spent))
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
@@ -196,11 +197,11 @@ func (c *PlanChange) settle(ctx context.Context, w shareWriter) (_ shareWriter, 
 }
 
 // spent returns the removed replicas whose stores can go.
-func (c *PlanChange) spent(ctx context.Context, w shareWriter) []message.Addr {
-	left := slices.Concat(slices.Collect(maps.Values(c.left))...)
+func (c *PlanChange) spent(ctx context.Context, w shareWriter) ([]message.Addr, error) {
 	if !w.Spread() {
-		left = w.LeftBehind()
+		c.left[""] = w.LeftBehind()
 	}
+	left := slices.Concat(slices.Collect(maps.Values(c.left))...)
 	left = slices.DeleteFunc(left, func(who message.Addr) bool {
 		unheard := !w.Has(who) && !w.handedOver(who.Index)
 		if unheard {
@@ -209,16 +210,19 @@ func (c *PlanChange) spent(ctx context.Context, w shareWriter) []message.Addr {
 		return unheard || w.Has(who)
 	})
 	if len(left) == 0 {
-		return nil
+		return nil, nil
+	}
+	if err := c.handOverAll(ctx, w, left); err != nil {
+		return nil, err
 	}
 	if _, err := c.revise(func(r *Root) error {
 		_, err := r.canvass(ctx, quorum{plan: w.Plan, next: w.Plan, edition: w.Plan.Edition(), shared: true})
 		return err
 	}); err != nil {
 		c.Report("The stores of removed replicas are kept until this command is given again, since %v.", err)
-		return nil
+		return nil, nil
 	}
-	return left
+	return left, nil
 }
 
 // handedOver reports whether a removed replica showed, when it last had to go, that storage had all that it had.

@@ -315,6 +315,9 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err := c.checkSeats(ctx, c.wants); errors.Is(err, ErrUnfinished) { // any other failure shows below
 		return err
 	}
+	if err := c.handOverAll(ctx, w, settled); err != nil {
+		return err
+	}
 	if err := c.forgetDisturbed(ctx, w); err != nil { // while those that are to go still take calls
 		return err
 	}
@@ -333,7 +336,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err != nil {
 		return err
 	}
-	c.tell(ctx, w, c.answering(hosts), c.spent(ctx, w, settled))
+	c.tell(ctx, w, c.answering(hosts), settled)
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}

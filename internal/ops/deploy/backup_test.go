@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"example.com/levee/internal/platform/files"
 )
 
 func TestAPlanIsSavedThroughLinksToOtherDisks(t *testing.T) {
@@ -28,5 +30,25 @@ func TestAPlanIsSavedThroughLinksToOtherDisks(t *testing.T) {
 	}
 	if d.SavePlan(t.TempDir()) == nil {
 		t.Error("a plan was saved without the keys on a disk that is away")
+	}
+}
+
+func TestNoCopyTakesAStrayFile(t *testing.T) {
+	d, saved := planned(t, t.TempDir(), 3, nil), t.TempDir()
+	strays := []string{"passwords.txt", "answer.json", "up.log", "control/0/core.json", "control/notes.yaml", "control/old/" + keysFile}
+	for _, name := range strays {
+		if err := files.Write(d.File(name), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(d.SavePlan(saved), d.PrepareFallback(d.File(ManifestFile), nil), d.KeepFallback()); err != nil {
+		t.Fatal(err)
+	}
+	for _, copied := range []string{saved, d.File(FallbackDir)} {
+		for i, name := range append(strays, ManifestFile+files.ChecksumSuffix, "control/0/"+keysFile) {
+			if want := i >= len(strays); exists(filepath.Join(copied, name)) != want {
+				t.Errorf("%s in %s: want it copied %v", name, copied, want)
+			}
+		}
 	}
 }

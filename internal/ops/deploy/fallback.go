@@ -31,7 +31,7 @@ const (
 // FallbackMark is what a restore needs to know of a fallback. It is a stored format.
 type FallbackMark struct {
 	At api.Time `json:"at"`
-	// CaughtUp lists the control processes whose stores a backup would have taken.
+	// CaughtUp lists the control processes that had caught up since they started. Any may have fallen behind again.
 	CaughtUp []int `json:"caught_up"`
 }
 
@@ -74,7 +74,7 @@ func (d *Directory) fallbackFiles() (map[string][]fs.FileInfo, error) {
 		}
 		all[folder] = nil
 		for _, entry := range entries {
-			wanted := filepath.Base(folder) == StoreDir || entry.Name() != InfoFile && slices.Contains([]string{".json", ".yaml", ".sha256"}, filepath.Ext(entry.Name()))
+			wanted := KindOf(folder) == Data || KindOf(filepath.Join(folder, entry.Name())) == Defining && entry.Name() != InfoFile
 			info, err := os.Stat(filepath.Join(d.Path, folder, entry.Name()))
 			switch {
 			case !wanted || errors.Is(err, fs.ErrNotExist): // a store that runs deletes files

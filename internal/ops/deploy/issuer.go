@@ -52,6 +52,17 @@ func (d *Directory) newIssuer(authority keys.Authority, o Operator, trouble func
 	return i, err
 }
 
+// PublicKeys returns those that check every log, under the directory's revisions and some more.
+func (d *Directory) PublicKeys(more []revision.Signed) (*keys.Public, error) {
+	from, err := d.issuer()
+	if err != nil {
+		return nil, err
+	}
+	public := from.public.Under(d.Plan)
+	public.Later = from.book.Signers.StateOf(append(from.book.State().Signed(), more...)).LaterKeys
+	return public, nil
+}
+
 // FirstKeys returns the keys that the storage nodes had when the network began, by index, and their public halves.
 func (d *Directory) FirstKeys() (all []keys.Storage, _ *keys.Public, err error) {
 	from, err := d.issuer()

@@ -1,19 +1,27 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
-	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/keeper"
+	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )
 
 // Storage holds only the summaries of kept answers, so a control store may have the last copy of their entries.
+// None is deleted or overwritten until its process has stopped, and a running one has all its answers on disk.
 
 // AuthorityKeyIn returns the key that checks the kept answers in a control process's folder.
 func AuthorityKeyIn(folder string) (ed25519.PublicKey, error) {
@@ -28,31 +36,106 @@ func AuthorityKeyIn(folder string) (ed25519.PublicKey, error) {
 	return k.Public.Authority, nil
 }
 
-// spent returns those of some moved processes whose old folders can go. A network's only control
-// process has no other to give it the answers that it took while its store was being copied.
-func (c *HostChange) spent(ctx context.Context, w shareWriter, moved []message.Addr) []message.Addr {
-	controls := w.Plan.ActiveControls()
-	lone := message.ControlAddr(controls[0])
-	for host, left := range c.left {
-		if len(controls) == 1 && slices.Contains(left, lone) && !c.hasKeptAnswers(ctx) {
-			c.Report("The old folder of %s is kept, since it may have the only copy of a kept answer. Give it to 'levee salvage' on %s before you delete it.", lone, host)
-			moved = slices.DeleteFunc(moved, func(who message.Addr) bool { return who == lone })
+// ReadKept answers a request from the store that a control process has left behind here.
+func (d *Directory) ReadKept(who message.Addr, r keeper.Request) (reply keeper.Reply, _ error) {
+	store := d.DataDir(who)
+	if entries, err := os.ReadDir(store); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+		return reply, nil
+	}
+	if slices.Contains(r.Under, "") { // a comparison begins
+		if err := cmp.Or(d.CheckStore(who), pebbledisk.Hidden(store)); err != nil {
+			return reply, err
 		}
 	}
-	return moved
+	err := pebbledisk.ReadDisk(store, func(old disk.Disk) error {
+		reply = keeper.Read(kept.Store{Disk: old}, r)
+		return nil
+	})
+	return reply, err
 }
 
-// hasKeptAnswers reports whether the network is sure to have the entries of every answer that was taken.
-func (c *HostChange) hasKeptAnswers(ctx context.Context) bool {
-	control, err := client.Open(c.Dir)
+// keptStore answers requests about the kept answers in one store.
+type keptStore func(keeper.Request) (keeper.Reply, error)
+
+func (ask keptStore) list(prefixes []string) (kept.Digests, error) {
+	reply, err := ask(keeper.Request{Under: prefixes})
+	return reply.Digests, err
+}
+
+// copyKept gives one store whatever it lacks of another's.
+func copyKept(from, to keptStore) error {
+	return kept.Compare(to.list, from.list, func(ids []string) error {
+		for len(ids) > 0 {
+			found, err := from(keeper.Request{Want: ids})
+			if err != nil {
+				return err
+			}
+			if _, err := to(keeper.Request{Records: found.Records}); err != nil {
+				return err
+			}
+			ids = found.Rest
+		}
+		return nil
+	})
+}
+
+// handOverAll is handOver for every store that some processes have left behind.
+func (c *HostChange) handOverAll(ctx context.Context, w shareWriter, processes []message.Addr) error {
+	for host := range c.left {
+		for _, who := range processes {
+			if err := c.handOver(ctx, w, host, who); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// handOver returns nil once a store that a process has left on a machine has the only copy of no kept answer.
+func (c *HostChange) handOver(ctx context.Context, w shareWriter, host string, who message.Addr) error {
+	if who.Role != message.Control || !slices.Contains(c.left[host], who) {
+		return nil
+	}
+	heir := who.Index
+	if !w.Has(who) {
+		heir = w.Plan.ReplicasOf(w.Plan.Serves(who.Index))[0]
+	}
+	running, err := c.runningStore(ctx, w, heir)
+	if err == nil {
+		err = copyKept(c.leftStore(ctx, w, host, who), running)
+	}
 	if err != nil {
-		return false
+		return fmt.Errorf("the old store of %s may have the only copy of a kept answer, and is kept: %w\n"+
+			"If that store is damaged, give its folder to 'levee salvage', and delete it. Then %w", who, err, ErrUnfinished)
 	}
-	defer control.Close()
-	log, err := control.Actions(ctx)
-	if err != nil || len(log.Unreachable) > 0 {
-		return false
+	return nil
+}
+
+func (c *HostChange) leftStore(ctx context.Context, w shareWriter, host string, who message.Addr) keptStore {
+	return func(r keeper.Request) (keeper.Reply, error) {
+		if !w.Spread() {
+			return w.ReadKept(who, r)
+		}
+		machine, err := c.remoteNamed(w, host)
+		if err != nil {
+			return keeper.Reply{}, err
+		}
+		return machine.readKept(ctx, who, r)
 	}
-	all, err := control.Kept(ctx, api.KeptIDs(log.Actions)...)
-	return err == nil && !slices.ContainsFunc(all, func(k api.Kept) bool { return k.State == api.KeptSummary || k.State == api.KeptMissing })
+}
+
+var errNoHeir = errors.New("cannot take its answers")
+
+func (c *HostChange) runningStore(ctx context.Context, w shareWriter, control int) (keptStore, error) {
+	var config client.Config
+	_, err := c.revise(func(r *Root) (err error) {
+		config, err = r.controlsOf(w.Plan)
+		return err
+	})
+	return func(r keeper.Request) (reply keeper.Reply, _ error) {
+		if err := callControlWithin(ctx, updateTimeout, config, w.Plan, control, posting(keeper.HandOverPath, r, &reply)); err != nil {
+			return reply, fmt.Errorf("control %d %w: %w", control, errNoHeir, err)
+		}
+		return reply, nil
+	}, err
 }

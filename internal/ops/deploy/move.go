@@ -108,14 +108,24 @@ func (c *HostChange) checkControlLoss(w shareWriter, m Move) error {
 		"unless every node has had all its copies since. Put a restored share back in %s. Otherwise: %s", m.From, m.Who, w.SharePath(m.From), lossAdvice)
 }
 
+// makeRoom returns the moves whose stores may overwrite any that the process has left on its new machine before.
+// One that goes back from where it could not run takes up its old store again, and hands over the other.
+func (c *HostChange) makeRoom(ctx context.Context, w shareWriter, round []Move) (copied []Move, _ error) {
+	for _, m := range round {
+		if err := c.handOver(ctx, w, m.To, m.Who); err == nil {
+			copied = append(copied, m)
+		} else if !errors.Is(err, errNoHeir) {
+			return nil, err
+		}
+	}
+	return copied, nil
+}
+
 // copyStores takes each store, or the flash of sensors, from the machine that has it or, if that is silent, as it was restored.
 func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move) error {
-	remote := func(name string) (remote, error) {
-		h, err := w.Host(name)
-		if err != nil {
-			return remote{}, err
-		}
-		return c.remote(w, h)
+	round, err := c.makeRoom(ctx, w, round)
+	if err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, m := range round {
@@ -124,8 +134,8 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 			continue
 		}
 		group.Go(func() error {
-			from, errFrom := remote(m.From)
-			to, errTo := remote(m.To)
+			from, errFrom := c.remoteNamed(w, m.From)
+			to, errTo := c.remoteNamed(w, m.To)
 			if err := errors.Join(errFrom, errTo); err != nil {
 				return err
 			}

@@ -35,6 +35,7 @@ const (
 	LogFile     = "log"
 	StoreDir    = "data"
 	SnapshotDir = "snapshot"
+	outgoingDir = "outgoing"
 	// FlashFile is all that a sensors process has in its StoreDir.
 	FlashFile = "flash"
 )

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/proto/message"
 )
@@ -62,6 +63,14 @@ func (c *HostChange) remote(w shareWriter, h Host) (remote, error) {
 	return r, err
 }
 
+func (c *HostChange) remoteNamed(w shareWriter, host string) (remote, error) {
+	h, err := w.Host(host)
+	if err != nil {
+		return remote{}, err
+	}
+	return c.remote(w, h)
+}
+
 // certificateOf returns the name and generation of the certificate that a machine must show: the newest
 // that it is sure to hold. That is the machine's own, unless one of its processes has been rekeyed,
 // since that process's keys may be all that it has been given since. A share of format 1 has no
@@ -109,26 +118,32 @@ func (r remote) send(ctx context.Context, u Update) ([]message.Addr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return askFor[message.Addr](ctx, r, http.MethodPut, "/share", bytes.NewReader(body))
+	return askFor[[]message.Addr](ctx, r, http.MethodPut, "/share", bytes.NewReader(body))
 }
 
 // running returns the processes that the machine runs, whatever the revisions say.
 func (r remote) running(ctx context.Context) ([]message.Addr, error) {
-	return askFor[message.Addr](ctx, r, http.MethodGet, "/processes", nil)
+	return askFor[[]message.Addr](ctx, r, http.MethodGet, "/processes", nil)
 }
 
-func askFor[T any](ctx context.Context, r remote, method, path string, body io.Reader) (list []T, _ error) {
+func askFor[T any](ctx context.Context, r remote, method, path string, body io.Reader) (answer T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
 	reply, err := r.call(ctx, method, path, body)
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
-	err = json.NewDecoder(reply).Decode(&list)
-	return list, errors.Join(err, reply.Close())
+	err = json.NewDecoder(reply).Decode(&answer)
+	return answer, errors.Join(err, reply.Close())
 }
 
 func storePath(who message.Addr) string { return fmt.Sprintf("/stores/%s/%d", who.Role, who.Index) }
+
+// readKept asks about the kept answers in the store that a control process has left on the machine.
+func (r remote) readKept(ctx context.Context, who message.Addr, request keeper.Request) (keeper.Reply, error) {
+	body, _ := json.Marshal(request) // strings cannot fail
+	return askFor[keeper.Reply](ctx, r, http.MethodPost, storePath(who)+"/kept", bytes.NewReader(body))
+}
 
 // copyStore returns once a copy of a process's store is on the other machine's disk.
 func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) error {

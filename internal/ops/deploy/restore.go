@@ -100,9 +100,7 @@ func (d *Directory) restorePlan(path string, finish func(*Directory) error) (_ *
 		}
 		err = errors.Join(err, left, held.Close())
 	}()
-	wanted := func(name string) bool {
-		return !strings.HasPrefix(name, ManifestFile) && name != fallbackMarkFile && (name != programFile || !IsFallback(d.Path))
-	}
+	wanted := func(name string) bool { return d.defines(name) && !strings.HasPrefix(name, ManifestFile) }
 	if err := d.copyPlan(".", path, wanted); err != nil {
 		return nil, err
 	}

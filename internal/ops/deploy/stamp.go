@@ -72,16 +72,11 @@ func (d *Directory) CheckStore(who message.Addr) error {
 
 // restamp makes a backup's store this directory's.
 func (d *Directory) restamp(dir string, undated bool) error {
-	var damage error
-	store, err := pebbledisk.Open(dir, pebbledisk.Options{Synced: func(uint64) {}, Fail: func(err error) { panic(err) }, SetAside: func(err error, _ string) { damage = err }})
-	if err != nil {
-		return err
-	}
-	store.Write(disk.Delete(disk.StampKey))
-	if undated {
-		store.Write(office.ForgetBackup())
-	}
-	err = d.StampStore(store)
-	store.Sync(1)
-	return errors.Join(err, damage, store.Close())
+	return pebbledisk.Edit(dir, func(store disk.Disk) error {
+		store.Write(disk.Delete(disk.StampKey))
+		if undated {
+			store.Write(office.ForgetBackup())
+		}
+		return d.StampStore(store)
+	})
 }

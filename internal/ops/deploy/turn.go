@@ -210,11 +210,8 @@ func (r *Root) settle(ctx context.Context, plan *roster.Plan, now roster.Time) e
 
 // askEach posts to some of a plan's control processes at once, with the root's pass.
 func askEach[Reply any](ctx context.Context, r *Root, plan *roster.Plan, controls []int, path string, request func(control int) any) (map[int]Reply, map[int]error, error) {
-	config, err := readControls(r.Path, plan)
+	config, err := r.controlsOf(plan)
 	if err != nil {
-		return nil, nil, err
-	}
-	if config.Token, err = r.Token(); err != nil {
 		return nil, nil, err
 	}
 	replies, failures := map[int]Reply{}, map[int]error{}
@@ -223,14 +220,7 @@ func askEach[Reply any](ctx context.Context, r *Root, plan *roster.Plan, control
 	for _, control := range controls {
 		asking.Go(func() {
 			var reply Reply
-			err := callControl(ctx, config, plan, control, func(ctx context.Context, one *client.Client) error {
-				body, _ := json.Marshal(request(control)) // bytes and numbers cannot fail
-				answer, err := one.Do(ctx, http.MethodPost, path, body)
-				if err != nil {
-					return err
-				}
-				return client.Decode(answer.Body, &reply)
-			})
+			err := callControl(ctx, config, plan, control, posting(path, request(control), &reply))
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -244,6 +234,27 @@ func askEach[Reply any](ctx context.Context, r *Root, plan *roster.Plan, control
 	return replies, failures, nil
 }
 
+// posting returns the call that posts a request, and decodes the reply.
+func posting(path string, request, reply any) func(context.Context, *client.Client) error {
+	return func(ctx context.Context, one *client.Client) error {
+		body, _ := json.Marshal(request) // bytes and numbers cannot fail
+		answer, err := one.Do(ctx, http.MethodPost, path, body)
+		if err != nil {
+			return err
+		}
+		return client.Decode(answer.Body, reply)
+	}
+}
+
+// controlsOf returns how to reach the control processes of a plan, with the root's pass.
+func (r *Root) controlsOf(plan *roster.Plan) (client.Config, error) {
+	config, err := readControls(r.Path, plan)
+	if err == nil {
+		config.Token, err = r.Token()
+	}
+	return config, err
+}
+
 // readControls returns how to reach the control processes of a plan.
 func readControls(dir string, plan *roster.Plan) (client.Config, error) {
 	config, err := client.ReadConfig(dir)
@@ -255,7 +266,11 @@ func readControls(dir string, plan *roster.Plan) (client.Config, error) {
 
 // callControl lets call talk with one control process, for a short while.
 func callControl(ctx context.Context, all client.Config, plan *roster.Plan, control int, call func(context.Context, *client.Client) error) error {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	return callControlWithin(ctx, reachTimeout, all, plan, control, call)
+}
+
+func callControlWithin(ctx context.Context, patience time.Duration, all client.Config, plan *roster.Plan, control int, call func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	place := slices.Index(plan.ActiveControls(), control)
 	one, err := client.New(client.Config{Servers: all.Servers[place:][:1], Token: all.Token, CA: all.CA, Era: all.Era, Generations: all.Generations[min(place, len(all.Generations)):]})

@@ -33,6 +33,23 @@ func (s Store) Put(id ID, signed codec.Signed) {
 	s.Disk.Write(disk.Change{Key: id.Key(tableSigned), Value: signed}, disk.Change{Key: id.Key(tableListed), Value: []byte{}})
 }
 
+// AddFrom writes the segments that only another store has. It does not sync.
+func (s Store) AddFrom(other Store) {
+	var lacking [][]byte
+	other.Disk.Scan([]byte{tableListed}, []byte{tableListed + 1}, func(key, _ []byte) bool {
+		if s.Disk.Get(key) == nil {
+			lacking = append(lacking, bytes.Clone(key))
+		}
+		return true
+	})
+	for _, listed := range lacking {
+		key := append([]byte{tableSigned}, listed[1:]...)
+		if signed := other.Disk.Get(key); signed != nil {
+			s.Disk.Write(disk.Change{Key: key, Value: signed}, disk.Change{Key: listed, Value: []byte{}})
+		}
+	}
+}
+
 // Has reports whether something is kept under the id.
 func (s Store) Has(id ID) bool { return s.Disk.Get(id.Key(tableListed)) != nil }
 

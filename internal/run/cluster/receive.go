@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
@@ -65,6 +66,7 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	mux.HandleFunc("PUT /disturbed", c.answerRoot(c.takeDisturbed))
 	mux.HandleFunc("GET /stores/{role}/{index}", c.answerRoot(c.giveStore))
 	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
+	mux.HandleFunc("POST /stores/{role}/{index}/kept", c.answerRoot(c.giveKept))
 	c.serveUpgrades(mux)
 	server := &http.Server{
 		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxRootCallers).Track,
@@ -140,6 +142,20 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 		panic(http.ErrAbortHandler) // so that the part that was sent cannot pass for the whole
 	}
 	return err
+}
+
+// giveKept answers for the store of a control process that has left.
+func (c *Cluster) giveKept(w http.ResponseWriter, r *http.Request) error {
+	var request keeper.Request
+	who, err := c.processIn(r)
+	if err := errors.Join(err, json.NewDecoder(http.MaxBytesReader(w, r.Body, maxUpdate)).Decode(&request)); err != nil {
+		return err
+	}
+	reply, err := c.Directory().ReadKept(who, request)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(reply)
 }
 
 // giveFlash sends the file as it is, since that needs no snapshot.

@@ -44,23 +44,32 @@ func (k *Keeper) Serve(r Request) (Reply, error) {
 		}
 		k.begin(o)
 	}
+	// This comes first, since an answer is stored before its taking ends.
+	taking := slices.DeleteFunc(slices.Clone(r.Want), func(id string) bool { return !k.isTaking(id) })
+	reply := Read(k.store, r)
+	reply.Taking = taking
+	return reply, k.put(r.Records)
+}
+
+// HandOverPath is where the root has a process Serve a request, and sync what that has stored.
+const HandOverPath = "/v1/revisions/kept"
+
+// Read answers a request's Want and Under from a store, whose process need not run.
+func Read(store kept.Store, r Request) Reply {
 	reply, size := Reply{Digests: kept.Digests{}}, 0
 	for i, id := range r.Want {
 		if size >= mostBytes {
 			reply.Rest = r.Want[i:]
 			break
 		}
-		if k.isTaking(id) { // first, since it is stored before it ends
-			reply.Taking = append(reply.Taking, id)
-		}
-		if record, found := k.store.Get(id); found {
+		if record, found := store.Get(id); found {
 			reply.Records, size = append(reply.Records, record), size+sizeOf(record)
 		}
 	}
 	for _, prefix := range r.Under {
-		maps.Copy(reply.Digests, k.store.Under(prefix))
+		maps.Copy(reply.Digests, store.Under(prefix))
 	}
-	return reply, k.put(r.Records)
+	return reply
 }
 
 func sizeOf(r kept.Record) int { return len(r.Head) + len(r.Body) }
@@ -163,8 +172,10 @@ func (k *Keeper) pull(ctx context.Context, peer int) (done bool) {
 	})
 	if err != nil {
 		k.log.Debug("could not compare the kept answers", "with", peer, "error", err)
+		return false
 	}
-	return err == nil
+	k.compared.Store(true)
+	return true
 }
 
 // Behind reports whether the process has been fetching answers for a while, so that another may have their only copy.
@@ -185,11 +196,4 @@ func (k *Keeper) Run(ctx context.Context) {
 		}
 		sleep(ctx, rest)
 	}
-}
-
-// CatchUp is for a backup. It returns once the store has what is being taken and what two peers have, or ctx has ended.
-func (k *Keeper) CatchUp(ctx context.Context) {
-	k.Settle(ctx)
-	peers, _ := k.host.Peers()
-	each(peers[:min(len(peers), 2)], func(peer int) { k.pull(ctx, peer) })
 }

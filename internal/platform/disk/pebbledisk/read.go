@@ -33,6 +33,11 @@ func Read(dir string, read func(disk.Scanner) error) (err error) {
 	return errors.Join(read(func(from, to []byte, visit func(key, value []byte) bool) error { return scan(db, from, to, visit) }), db.Close())
 }
 
+// ReadDisk is Read for code that takes a disk.Disk. It fails if any read has.
+func ReadDisk(dir string, use func(disk.Disk) error) error {
+	return Read(dir, func(scan disk.Scanner) error { return scan.Read(use) })
+}
+
 // Hidden returns any damage behind which Read may have missed writes without noticing. Pebble takes
 // a bad record for the end of its log or manifest, which will do only while other copies are alive.
 func Hidden(dir string) error {

@@ -47,7 +47,7 @@ func (d *Disk) Export(send func(archive io.Reader, size int64) error) error {
 			return err
 		}
 		archive := Packed(dir)
-		return errors.Join(send(archive, sizeOf(dir)), archive.Close())
+		return errors.Join(send(archive, SizeOf(dir)), archive.Close())
 	})
 }
 
@@ -58,7 +58,7 @@ func (d *Disk) Replace(archive io.Reader, size int64, prepare func(disk.Disk) er
 		if err := Unpack(archive, dir); err != nil {
 			return err
 		}
-		if sizeOf(dir) != size { // an archive that ends between two files passes for whole
+		if SizeOf(dir) != size { // an archive that ends between two files passes for whole
 			return io.ErrUnexpectedEOF
 		}
 		if err := Verify(dir); err != nil {
@@ -82,8 +82,8 @@ func (d *Disk) Replace(archive io.Reader, size int64, prepare func(disk.Disk) er
 	return closed, err
 }
 
-// sizeOf adds up the files that can be read.
-func sizeOf(dir string) (size int64) {
+// SizeOf adds up those files of a store that can be read.
+func SizeOf(dir string) (size int64) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {

@@ -1,0 +1,44 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+
+	"example.com/levee/api"
+)
+
+// CatchUp is for a backup. It fetches what other processes have, and reports whether the store is then sure to have all
+// that was kept with some actions, and every answer that it knows by its summary. One that no process has counts as had.
+//
+// If logs have expired, nothing names their answers, and only a comparison since the process started shows that it has those.
+func (k *Keeper) CatchUp(ctx context.Context, actions []api.Action, logsExpired bool) (whole bool) {
+	k.Settle(ctx)
+	ids := append(api.KeptIDs(actions), k.store.Summaries()...)
+	for some := range slices.Chunk(ids, mostSought) {
+		if !k.obtain(ctx, some) {
+			return false
+		}
+	}
+	peers, all := k.host.Peers()
+	if !logsExpired || k.compared.Load() || len(peers) == 0 && all {
+		return true
+	}
+	each(peers[:min(len(peers), 2)], func(peer int) { k.pull(ctx, peer) })
+	return k.compared.Load()
+}
+
+// mostSought bounds the ids in one request.
+const mostSought = 10_000
+
+// obtain reports whether the store has all that any process has under some ids. It waits for those that are being taken.
+func (k *Keeper) obtain(ctx context.Context, ids []string) bool {
+	for {
+		all, sure := k.Describe(ctx, ids)
+		if !slices.ContainsFunc(all, func(about api.Kept) bool { return about.State == api.KeptTaking }) {
+			return sure
+		}
+		if sleep(ctx, pause); ctx.Err() != nil {
+			return false
+		}
+	}
+}
