@@ -314,6 +314,7 @@ paths:
     get:
       operationId: webhookSecret
       summary: The key that signs the webhook's events, each a `Notice`. It needs the operator token.
+      description: A process that may have missed a revocation answers 503.
       responses:
         "200":
           description: The key, as Standard Webhooks libraries take it.

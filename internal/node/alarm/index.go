@@ -29,6 +29,16 @@ func NewIndex() *Index {
 	return &Index{episodes: map[int][]Episode{}, named: map[string]*Listed{}, inTurn: btree.NewG(32, func(a, b *Listed) bool { return a.turn < b.turn })}
 }
 
+// Len returns how many incidents there are.
+func (x *Index) Len() (incidents int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, list := range x.ranked {
+		incidents += len(list)
+	}
+	return incidents
+}
+
 // Update takes the Episodes of some subregions' Logs. It reads them under its lock, so that older ones never follow newer.
 func (x *Index) Update(logs ...iter.Seq2[int, []Episode]) {
 	x.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // revisionsPerSecond is the bytes of revisions that one storage node may have sent to it.
@@ -117,25 +118,27 @@ func (n *Node) KnowsRevisions() bool {
 // Poll returns a test of whether another process has been asked since now, and had no
 // revision that this process lacks. The test also does the asking.
 func (n *Node) Poll(now roster.Time) (answered func(now roster.Time) bool) {
-	n.lock(now)
-	defer n.mu.Unlock()
-	since := n.clock.Steady()
-	return func(now roster.Time) bool {
-		n.lock(now)
-		defer n.mu.Unlock()
-		return n.gossip.LevelSince(n.clock.Steady(), since) && n.gossip.Current()
-	}
+	return n.poll(now, func(now, since steady.Time) bool { return n.gossip.LevelSince(now, since) && n.gossip.Current() })
 }
 
 // PollStorage is Poll, for which no control process will do.
 func (n *Node) PollStorage(now roster.Time) (answered func(now roster.Time) bool) {
+	return n.poll(now, n.gossip.LevelWithStorage)
+}
+
+// PollAllStorage is Poll, which every storage node must answer.
+func (n *Node) PollAllStorage(now roster.Time) (answered func(now roster.Time) bool) {
+	return n.poll(now, n.gossip.LevelWithAllStorage)
+}
+
+func (n *Node) poll(now roster.Time, level func(now, since steady.Time) bool) (answered func(now roster.Time) bool) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	since := n.clock.Steady()
 	return func(now roster.Time) bool {
 		n.lock(now)
 		defer n.mu.Unlock()
-		return n.gossip.LevelWithStorage(n.clock.Steady(), since)
+		return level(n.clock.Steady(), since)
 	}
 }
 

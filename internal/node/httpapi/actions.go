@@ -34,13 +34,14 @@ func (s *Server) actions(c *call) error {
 	}
 	found, show, end, err := s.findActions(c, scope, only)
 	if err != nil {
-		return badRequest(err)
+		return err
 	}
 	return writeList(c, "actions", found, show, end)
 }
 
+// actionsIn is for a call that has been through reserveRecords.
 func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
-	found, show, end, _ := s.findActions(c, listScope{subregions: subregions, window: window}, "") // no such query is bad
+	found, show, end, _ := s.findActions(c, listScope{subregions: subregions, window: window, reserved: true}, "") // no such query is bad
 	log := &api.Actions{Coverage: end.Coverage}
 	for _, a := range found {
 		log.Actions = append(log.Actions, show(a))
@@ -48,7 +49,7 @@ func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Ac
 	return log
 }
 
-// findActions fails only for a bad query. show marks an action as pending, as it is while any shard has it so.
+// findActions fails for a bad query, or one that is not admitted. show marks an action as pending, as it is while any shard has it so.
 func (s *Server) findActions(c *call, scope listScope, only string) (found []*api.Action, show func(*api.Action) api.Action, end listEnd, err error) {
 	doubted, asked := s.inSilentShards(c, scope.subregions), make([]bool, s.Plan.Shards())
 	for _, n := range scope.subregions {
@@ -60,7 +61,16 @@ func (s *Server) findActions(c *call, scope listScope, only string) (found []*ap
 		}
 	}
 	end.Unreachable = s.mayLack(c, slices.Compact(slices.Sorted(slices.Values(doubted))))
-	found, end.More, err = s.operatorLog().Select(oplog.Query{Shards: func(shard int) bool { return asked[shard] }, Window: scope.window, Only: only, Page: scope.page})
+	log := s.operatorLog()
+	if !scope.reserved {
+		if err := c.admitSearch(scope.page, log.Len()); err != nil {
+			return nil, nil, end, err
+		}
+	}
+	found, end.More, err = log.Select(oplog.Query{Shards: func(shard int) bool { return asked[shard] }, Window: scope.window, Only: only, Page: scope.page})
+	if err != nil {
+		return nil, nil, end, badRequest(err)
+	}
 	pending := s.pendingActions()
 	return found, func(a *api.Action) api.Action {
 		shown := *a

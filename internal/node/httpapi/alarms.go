@@ -17,6 +17,11 @@ func (s *Server) alarms(c *call) error {
 	if len(scope.subregions) < s.Plan.Subregions() {
 		q.Subregions = scope.subregions
 	}
+	if id == "" {
+		if err := c.admitSearch(scope.page, s.alarmIndex().Len()); err != nil {
+			return err
+		}
+	}
 	found, more, err := s.alarmIndex().Select(q)
 	if err != nil {
 		return badRequest(err)

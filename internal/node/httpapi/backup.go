@@ -41,6 +41,7 @@ func (s *Server) backupPieces(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
+	c.permit.Exempt() // one backup is sent at a time
 	return s.sendStore(c, func(archive *tar.Writer, dir string) error { return transfer.Send(archive, dir, known) })
 }
 

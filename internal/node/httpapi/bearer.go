@@ -60,7 +60,6 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 
 // unauthorized refuses a call for its token.
 func (c *call) unauthorized() error {
-	c.header().Set("WWW-Authenticate", "Bearer")
 	return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
 }
 
@@ -70,6 +69,23 @@ func (s *Server) checkAgain(c *call) error {
 		return c.unauthorized()
 	}
 	return nil
+}
+
+// mayGet comes before each piece of a reply. It refuses a call whose token would no longer be taken, however long ago
+// that arrived. The reply to a change is not held back, since it says only what has been done.
+func (c *call) mayGet() error {
+	s := c.server
+	if s == nil || c.role == anyone || c.route.needs == anyone || !c.route.reads() {
+		return nil
+	}
+	if absent := s.absent(); absent != c.absentBefore {
+		c.absentBefore = absent
+		c.permit.Rest()
+		if err := s.checkAfterAbsence(c, *c.route); err != nil {
+			return err
+		}
+	}
+	return s.checkAgain(c)
 }
 
 // isPeer reports whether another control process may have made the call. Processes

@@ -22,6 +22,14 @@ func (c *call) connection() *net.TCPConn {
 	return nil
 }
 
+// visitor returns the account of the call's connection, or nil in a test's own server.
+func (c *call) visitor() *visitor {
+	if conn, ok := c.Context().Value(connectionKey{}).(*gatheringConn); ok {
+		return conn.visitor
+	}
+	return nil
+}
+
 // multiplexed reports whether other calls may be using the connection too.
 func (c *call) multiplexed() bool { return c.ProtoMajor > 1 }
 

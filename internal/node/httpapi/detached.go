@@ -9,7 +9,7 @@ import (
 // permit, and what it writes is discarded.
 func (c *call) detached() *call {
 	d := *c
-	d.ResponseWriter, d.Request, d.permit = discardWriter{}, new(http.Request), nil
+	d.ResponseWriter, d.Request, d.permit, d.server = discardWriter{}, new(http.Request), nil, nil
 	return &d
 }
 

@@ -112,6 +112,9 @@ func (s *Server) exportRecords(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.reserveRecords(c, subregions, window); err != nil {
+		return err
+	}
 	unreachable := s.mayLack(c, among(s.collectRecords(c.Context(), c.client), subregions))
 	q := alarm.Query{Window: window}
 	if len(subregions) < s.Plan.Subregions() {

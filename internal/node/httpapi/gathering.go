@@ -19,12 +19,15 @@ const (
 	longestRecord = 17 << 10
 )
 
-type gatheringListener struct{ net.Listener }
+type gatheringListener struct {
+	net.Listener
+	strangers *strangers
+}
 
 func (l gatheringListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if plain, ok := conn.(*net.TCPConn); ok {
-		c := &gatheringConn{TCPConn: plain, quiet: transport.NewQuiet(plain), looks: newLookTimer()}
+		c := &gatheringConn{TCPConn: plain, quiet: transport.NewQuiet(plain), looks: newLookTimer(), visitor: l.strangers.admit(plain)}
 		c.reads.change, c.writes.change = expiring(plain.SetReadDeadline), expiring(plain.SetWriteDeadline)
 		return c, err
 	}
@@ -33,7 +36,8 @@ func (l gatheringListener) Accept() (net.Conn, error) {
 
 type gatheringConn struct {
 	*net.TCPConn
-	quiet *transport.Quiet
+	quiet   *transport.Quiet
+	visitor *visitor
 	// mu is never held while a write waits, since TLS may write from another goroutine, as when it closes.
 	mu sync.Mutex
 	// held lies in room. Both are nil unless writes are being gathered.
@@ -48,7 +52,11 @@ type gatheringConn struct {
 	turn atomic.Pointer[chan struct{}]
 }
 
-func (c *gatheringConn) Read(p []byte) (int, error) { return c.quiet.Read(p) }
+func (c *gatheringConn) Read(p []byte) (int, error) {
+	n, err := c.quiet.Read(p)
+	c.visitor.hasRead(n)
+	return n, err
+}
 
 func (c *gatheringConn) Write(p []byte) (int, error) {
 	c.endTurn()

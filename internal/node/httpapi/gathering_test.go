@@ -20,7 +20,7 @@ func TestGatheredWritesArriveWholeAndInOrder(t *testing.T) {
 		all, _ := io.ReadAll(client)
 		got <- all
 	}()
-	accepted, err := gatheringListener{l}.Accept()
+	accepted, err := gatheringListener{l, newStrangers()}.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,23 @@ const gaugeWindow = 2 * time.Minute
 
 // leveeCollector gives the state of the levee in this shard's subregions. Each
 // scrape is a query, so its labels rest on fresh probes like any other.
-type leveeCollector struct{ s *Server }
+type leveeCollector struct {
+	s *Server
+	// trends has one step for each owned subregion. knowsTime says that the clock was right throughout their query.
+	trends    []api.Trend
+	knowsTime bool
+}
+
+// readLevee makes a scrape's query. It returns holding a core.
+func (s *Server) readLevee(c *call) (leveeCollector, error) {
+	knewTime := s.Node.MayAnswer(s.Now())
+	read := s.awaitLatest()
+	if err := c.permit.Work(c.Context()); err != nil {
+		return leveeCollector{}, err
+	}
+	trends := read()
+	return leveeCollector{s, trends, knewTime && s.Node.MayAnswer(s.Now())}, nil
+}
 
 var (
 	pressureDesc = prometheus.NewDesc("levee_pressure_kpa", "The lowest, mean and highest pressure of the last 2 minutes. It is absent if no reading has arrived.", []string{"subregion", "stat"}, nil)
@@ -46,10 +62,7 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 			levels[e.Subregion] = max(levels[e.Subregion], e.OpenLevel())
 		}
 	}
-	knewTime := c.s.Node.MayAnswer(c.s.Now())
-	trends := c.s.latest()
-	knowsTime := knewTime && c.s.Node.MayAnswer(c.s.Now())
-	for _, trend := range trends {
+	for _, trend := range c.trends {
 		s, step := trend.Subregion, trend.Steps[0]
 		for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
 			gauge(labelDesc, map[bool]float64{true: 1}[step.Label == label], s, string(label))
@@ -62,7 +75,7 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 			continue
 		}
 		gauge(dangerDesc, float64(levels[s]), s)
-		if !knowsTime {
+		if !c.knowsTime {
 			continue // the readings may be of any other two minutes
 		}
 		gauge(readingsDesc, float64(step.Count), s)
@@ -82,8 +95,8 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// latest returns one step for each owned subregion.
-func (s *Server) latest() []api.Trend {
+// awaitLatest waits for the storage nodes. read then gives one step for each owned subregion.
+func (s *Server) awaitLatest() (read func() []api.Trend) {
 	now, owned := s.Now(), s.Plan.Owned(s.Index)
 	watermark := s.Node.Watermark(now)
 	q := query.SeriesOf(s.Plan, query.Query{Kind: roster.Pressure, Values: roster.AllValues, Subregions: api.Span(owned.First, owned.Last),
@@ -94,10 +107,14 @@ func (s *Server) latest() []api.Trend {
 		s.Wake()
 		select {
 		case <-ready:
-			trends, _ := pending.Trends(q.Stepping, func() error { return nil }) // only that could fail
-			return trends
+			return func() []api.Trend {
+				trends, _ := pending.Trends(q.Stepping, func() error { return nil }) // only that could fail
+				return trends
+			}
 		case <-time.After(s.peers.patience + confirmPatience):
 		}
 	}
-	return q.Unanswered(s.Plan, query.ShardSplit{Shard: s.shard, Subregions: q.Subregions}, "")
+	return func() []api.Trend {
+		return q.Unanswered(s.Plan, query.ShardSplit{Shard: s.shard, Subregions: q.Subregions}, "")
+	}
 }

@@ -11,6 +11,7 @@ func handshakeTurns(cores int, makeWay func()) func(*tls.ClientHelloInfo) (*tls.
 	turns := make(chan struct{}, max(1, cores/2))
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if conn, ok := hello.Conn.(*gatheringConn); ok {
+			conn.visitor.saidHello()
 			turns <- struct{}{}
 			conn.turn.Store(&turns)
 			if makeWay != nil {
@@ -29,6 +30,7 @@ func (c *gatheringConn) endTurn() {
 
 func (c *gatheringConn) Close() error {
 	c.endTurn()
+	c.visitor.leave()
 	c.reads.stop()
 	c.writes.stop()
 	c.looks.stop()

@@ -22,7 +22,7 @@ func TestHandshakesTakeTurnsThatNoClientCanKeep(t *testing.T) {
 	t.Parallel()
 	var inTurn atomic.Int32
 	web := httptest.NewUnstartedServer(http.NotFoundHandler())
-	web.Listener, web.Config.ErrorLog = gatheringListener{web.Listener}, log.New(io.Discard, "", 0)
+	web.Listener, web.Config.ErrorLog = gatheringListener{web.Listener, newStrangers()}, log.New(io.Discard, "", 0)
 	web.TLS = &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: handshakeTurns(2, func() {
 		if inTurn.Add(1) > 1 {
 			t.Error("two have a turn at once")

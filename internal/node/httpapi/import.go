@@ -31,6 +31,9 @@ func (s *Server) importSalvage(c *call) error {
 	if err := c.readJSON(salvage.MaxPart, &part); err != nil {
 		return err
 	}
+	if err := s.authorize(c); err != nil {
+		return err
+	}
 	segments, reply, err := salvage.Sifter{Plan: s.Plan.InForce(), Authority: s.Authority, Revisions: s.Node.Revisions, Now: s.Now()}.Sift(part)
 	if err != nil {
 		return problem(http.StatusConflict, "%v", err)

@@ -40,7 +40,7 @@ func TestAConnectionKeepsDeadlinesThatMove(t *testing.T) {
 	defer l.Close()
 	client := must(net.Dial("tcp", l.Addr().String()))
 	defer client.Close()
-	conn := must(gatheringListener{l}.Accept())
+	conn := must(gatheringListener{l, newStrangers()}.Accept())
 	defer conn.Close()
 	began, flood := time.Now(), make([]byte, 64<<20)
 	for _, wait := range []time.Duration{time.Hour, -time.Second, time.Millisecond, 30 * time.Millisecond} {

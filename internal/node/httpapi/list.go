@@ -15,6 +15,8 @@ type listScope struct {
 	subregions []int
 	window     api.Window
 	page       *api.Page
+	// reserved is set if the call has been admitted for all that it selects.
+	reserved bool
 }
 
 // listScope also returns the one parameter that is the path's own.
@@ -38,16 +40,27 @@ type listEnd struct {
 	api.Coverage
 }
 
+const (
+	// A list is sent listPiece entries at a time, of which each takes about listedBytes.
+	listPiece, listedBytes = 1000, 2 << 10
+	// A shortList takes little more than its request's seat stands for, so others' answers cannot keep it from being sent.
+	shortList = 100
+)
+
 // writeList sends a JSON object that has a list under a name. A long one is sent as it is made, so that years of alarms need little memory.
 func writeList[T, Shown any](c *call, name string, list []T, show func(T) Shown, end listEnd) error {
-	const atOnce = 1000
+	if len(list) > shortList {
+		if err := c.permit.Hold(room(list) + int64(min(len(list), listPiece))*listedBytes); err != nil {
+			return err
+		}
+	}
 	// Consoles ask every second, and each collection of their garbage must pass over years of alarms.
 	buf, shown := takeBuffer(2*export.Piece), new(Shown)
 	defer returnBuffer(buf)
 	out := bytes.NewBuffer(append(*buf, `{"`+name+`":[`...))
 	encoder := json.NewEncoder(out)
 	for i := range list {
-		if i%atOnce == 0 && i > 0 {
+		if i%listPiece == 0 && i > 0 {
 			if c.status == 0 {
 				c.begin(http.StatusOK, "application/json")
 			}
@@ -56,7 +69,7 @@ func writeList[T, Shown any](c *call, name string, list []T, show func(T) Shown,
 			}
 			out.Reset()
 		}
-		if i%atOnce == 0 && len(list) > atOnce { // a page need not queue behind queries
+		if i%listPiece == 0 && len(list) > listPiece { // a page need not queue behind queries
 			if err := c.permit.Work(c.Context()); err != nil {
 				return err
 			}

@@ -55,12 +55,7 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 			}
 			return export.AppendSteps(slices.Clip(before), steps[earlier:])
 		}
-	}, func(text []byte) error {
-		if err := s.checkAgain(c); err != nil {
-			return err
-		}
-		return c.send(text)
-	})
+	}, c.send)
 	if err != nil {
 		return err
 	}

@@ -1,18 +1,14 @@
 package httpapi
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/export"
@@ -55,37 +51,17 @@ func (s *Server) onlySubregions(c *call) ([]int, error) {
 	return s.subregions(params)
 }
 
-// readJSON decodes a body of at most limit bytes. An empty one leaves v as it is.
-func (c *call) readJSON(limit int64, v any) error { return c.readJSONWithin(writePatience, limit, v) }
-
-func (c *call) readJSONWithin(patience time.Duration, limit int64, v any) error {
-	deadlines := http.NewResponseController(c.ResponseWriter)
-	_ = deadlines.SetReadDeadline(time.Now().Add(patience))
-	body, err := io.ReadAll(http.MaxBytesReader(c.ResponseWriter, c.Body, limit))
-	if tooBig := new(http.MaxBytesError); errors.As(err, &tooBig) {
-		return problem(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
-	} else if err != nil {
-		return cmp.Or[error](c.Context().Err(), problem(http.StatusBadRequest, "cannot read the body: %v", err))
-	}
-	_ = deadlines.SetReadDeadline(time.Time{})
-	if b, ok := v.(*batch); ok {
-		return b.read(body)
-	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil && !errors.Is(err, io.EOF) {
-		return problem(http.StatusBadRequest, "cannot read the body as JSON: %v", err)
-	}
-	return nil
-}
-
 func (c *call) writeJSON(status int, v any) error {
 	body, err := jsonLine(v)
 	if err != nil {
 		return err
 	}
 	if c.permit != nil {
-		if err := c.permit.Hold(int64(cap(body)) * 2); err != nil { // v may be as large
+		charge := c.permit.Hold
+		if c.route != nil && !c.route.ledger { // its caller cannot ask for less
+			charge = c.permit.Keep
+		}
+		if err := charge(int64(cap(body)) * 2); err != nil { // v may be as large
 			return err
 		}
 	}
@@ -98,6 +74,9 @@ func jsonLine(v any) ([]byte, error) {
 }
 
 func (c *call) writeWhole(status int, contentType string, body []byte) error {
+	if err := c.mayGet(); err != nil {
+		return err
+	}
 	if len(body) >= leastCompressed && c.gzip.hasTime() {
 		c.markCompressed()
 		body = c.gzip.whole(body)
@@ -130,10 +109,14 @@ func (s *Server) refuse(c *call, err error) {
 	s.Log.Debug("request refused", "path", c.URL.Path, "from", c.RemoteAddr, "status", p.Status, "detail", p.Detail)
 	c.header().Del(api.LabelHeader)
 	c.header().Del(api.WatermarkHeader)
+	if p.Status == http.StatusUnauthorized {
+		c.header().Set("WWW-Authenticate", "Bearer")
+	}
 	if p.Temporary() {
 		c.header().Set("Retry-After", "1")
 		s.paceRefusal(c)
 	}
+	c.server = nil             // a refusal needs no token
 	body, _ := json.Marshal(p) // strings and a number cannot fail
 	_ = c.writeWhole(p.Status, "application/problem+json", append(body, '\n'))
 }

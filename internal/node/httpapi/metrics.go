@@ -17,7 +17,7 @@ import (
 )
 
 type metrics struct {
-	handler       http.Handler
+	registry      *prometheus.Registry
 	requests      *prometheus.CounterVec
 	waits         *prometheus.HistogramVec
 	answers       map[api.Label]prometheus.Counter
@@ -27,13 +27,13 @@ type metrics struct {
 
 func newMetrics(s *Server) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), shardCollector{s}, leveeCollector{s}, vitalsCollector{s}, lockCollector{s})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), shardCollector{s}, vitalsCollector{s}, lockCollector{s})
 	add := promauto.With(registry)
 	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return add.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
 	m := &metrics{
-		handler:  promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		registry: registry,
 		requests: counters("levee_http_requests_total", "Requests, by path and status.", "path", "code"),
 		waits: add.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "levee_http_request_duration_seconds", Help: "Time from a request's headers to the end of its response.",
@@ -57,6 +57,23 @@ func newMetrics(s *Server) *metrics {
 		m.deliveries.WithLabelValues(string(outcome)) // so that a rate shows the first
 	}
 	return m
+}
+
+// scrapedBytes is about what a scrape takes for each subregion of the shard.
+const scrapedBytes = 16 << 10
+
+// scrape holds no core while it waits for storage nodes.
+func (s *Server) scrape(c *call) error {
+	if err := c.permit.Keep(writerBytes + int64(s.Plan.Owned(s.Index).Len())*scrapedBytes); err != nil {
+		return err
+	}
+	levee, err := s.readLevee(c)
+	if err != nil {
+		return err
+	}
+	fresh := prometheus.NewRegistry()
+	fresh.MustRegister(levee)
+	return c.delegate(promhttp.HandlerFor(prometheus.Gatherers{s.metrics.registry, fresh}, promhttp.HandlerOpts{}).ServeHTTP)
 }
 
 // route returns the function that counts one path's requests.

@@ -131,9 +131,16 @@ func (c *call) taken() uint64 {
 type sendingWriter struct {
 	http.ResponseWriter
 	call *call
+	// err is that of the first write to fail.
+	err error
 }
 
-func (w sendingWriter) Write(piece []byte) (int, error) { return len(piece), w.call.send(piece) }
+func (w *sendingWriter) Write(piece []byte) (int, error) {
+	if w.err == nil {
+		w.err = w.call.send(piece)
+	}
+	return len(piece), w.err
+}
 
 // ServeHTTP bounds the last write of every response, which net/http makes once the handler has returned.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {

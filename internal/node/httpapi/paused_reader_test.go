@@ -35,7 +35,7 @@ func TestOverHTTP2OnlyALongAnswersReaderMayPause(t *testing.T) {
 				until.Store(time.Now().Add(4 * byteTimeout).UnixNano())
 				_ = (&call{ResponseWriter: w, Request: r, readerGrace: grace}).send(make([]byte, size))
 			}))
-			web.Listener, web.EnableHTTP2 = gatheringListener{web.Listener}, true
+			web.Listener, web.EnableHTTP2 = gatheringListener{web.Listener, newStrangers()}, true
 			web.Config.ConnContext, web.Config.HTTP2 = withConnection, &http.HTTP2Config{WriteByteTimeout: byteTimeout}
 			web.StartTLS()
 			defer web.Close()

@@ -13,6 +13,9 @@ import (
 // reportWindow is a long shift.
 const reportWindow = 12 * time.Hour
 
+// chartBytes is about what a subregion's series takes in a report, with its part of the page.
+const chartBytes = 32 << 10
+
 func (s *Server) report(c *call) error {
 	subregions, window, err := s.subregionsAndWindow(c)
 	if err != nil {
@@ -28,6 +31,12 @@ func (s *Server) report(c *call) error {
 	if window.From >= window.To {
 		return problem(http.StatusBadRequest, "from (%v) must be before now (%v)", window.From, now)
 	}
+	if err := s.reserveRecords(c, subregions, window); err != nil {
+		return err
+	}
+	if err := c.permit.Keep(int64(len(subregions)) * chartBytes); err != nil {
+		return err
+	}
 	shift := handover.Shift{Plan: s.Plan, Window: window, Written: now, Subregions: subregions,
 		Alarms: s.alarmsAround(c, subregions, window), Actions: s.actionsIn(c, subregions, window), Rules: s.Node.Rules(),
 		Watches: s.watchesOver(c, subregions)}
@@ -41,6 +50,9 @@ func (s *Server) report(c *call) error {
 		if err := s.addPeak(c, &shift, q); err != nil {
 			return err
 		}
+	}
+	if err := c.permit.Work(c.Context()); err != nil {
+		return err
 	}
 	var page bytes.Buffer
 	if err := shift.Write(&page); err != nil {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 
@@ -19,7 +18,7 @@ const (
 // asked, carries those that the caller lacks.
 func (s *Server) exchange(c *call) error {
 	var note, reply revision.Note
-	if err := cmp.Or(c.readJSON(maxRevisions, &note), s.checkAgain(c)); err != nil {
+	if err := c.readJSON(maxRevisions, &note); err != nil {
 		return err
 	}
 	if err := s.revisionSync.add(note.Revisions); err != nil {
@@ -43,6 +42,9 @@ func (s *Server) revisions(c *call) error {
 		return err
 	}
 	s.revisionSync.withAll(c.Context())
+	if err := c.takeCore(); err != nil {
+		return err
+	}
 	return c.writeJSON(http.StatusOK, &api.Revisions{Revisions: s.Node.Revisions.State().Signed()})
 }
 

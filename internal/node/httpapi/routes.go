@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -30,7 +31,10 @@ type call struct {
 	http.ResponseWriter
 	*http.Request
 	bearer
-	// client and permit are set on routes that read the ledger.
+	// server and route are set for a request from outside, whose token is checked again as it goes on.
+	server *Server
+	route  *route
+	// client and permit are set on routes that need a token.
 	client admit.Client
 	permit *admit.Permit
 	// admitted is set once the call has been to the shedder, so that it waits there only once.
@@ -42,6 +46,8 @@ type call struct {
 	// revisedBefore is what the process knew when the request was read, and metStall is set if it had just been stalled then.
 	revisedBefore *revision.State
 	metStall      bool
+	// absentBefore counts the process's absences until the token was last checked.
+	absentBefore uint64
 	// pulse is set while a client that has asked for that is told of long work.
 	pulse *pulse
 	// readerGrace is how much longer than writePatience its client may read nothing.
@@ -57,12 +63,15 @@ type call struct {
 type route struct {
 	method, path string
 	needs        role
-	// ledger marks a route that reads the ledger. Its calls queue for a core, and are refused until the
+	// ledger marks a route that reads the ledger. Its calls pass the main gate, and are refused until the
 	// process has caught up.
 	ledger bool
 	// serve returns an *api.Problem to refuse the request.
 	serve func(*Server, *call) error
 }
+
+// reads reports whether the route gives something out, and changes nothing.
+func (r *route) reads() bool { return r.method == http.MethodGet || r.path == "/v1/backup/pieces" }
 
 // routes is the public API. A test holds it to api/openapi.yaml.
 var routes = []route{
@@ -101,7 +110,7 @@ var routes = []route{
 	{"POST", "/v1/tokens/{name}/revoke", operator, true, (*Server).revokeToken},
 	{"GET", "/v1/revisions", operator, false, (*Server).revisions},
 	{"POST", "/v1/revisions/add", operator, false, (*Server).takeRevisions},
-	{"GET", "/metrics", viewer, false, func(s *Server, c *call) error { return c.delegate(s.metrics.handler.ServeHTTP) }},
+	{"GET", "/metrics", viewer, false, (*Server).scrape},
 	{"GET", "/healthz", anyone, false, func(_ *Server, c *call) error { return c.text("text/plain", "ok\n") }},
 	{"GET", "/readyz", anyone, false, (*Server).readiness},
 	{"GET", "/openapi.yaml", anyone, false, func(_ *Server, c *call) error { return c.text("application/yaml", api.OpenAPI) }},
@@ -138,7 +147,9 @@ func (s *Server) newMux() *http.ServeMux {
 	mux.Handle("/v1/", unknown)
 	if s.Console != nil {
 		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-			_ = (&call{ResponseWriter: w, Request: r}).delegate(s.Console.ServeHTTP) // cannot fail
+			c := &call{ResponseWriter: w, Request: r}
+			defer c.visitor().serve(c)()
+			_ = c.delegate(s.Console.ServeHTTP) // only the connection can fail
 		})
 	} else {
 		mux.Handle("/", unknown)
@@ -155,6 +166,8 @@ func (s *Server) handler(r route) http.HandlerFunc {
 		began := time.Now()
 		state := s.Node.Revisions.State()
 		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(state, tokenOf(req)), revisedBefore: state}
+		c.server, c.route, c.absentBefore = s, &r, s.absent()
+		defer c.visitor().serve(c)()
 		c.metStall = s.stalls != nil && s.stalls.draining(began)
 		// A cached answer would keep its label after a node has died.
 		w.Header()["Cache-Control"] = noStore
@@ -184,7 +197,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if !strings.HasSuffix(r.path, "/readings") { // which goes by its cost
 		bell.LongWork()
 	}
-	if err := s.refuseOtherEra(c); err != nil {
+	if err := cmp.Or(c.checkHeader(), s.refuseOtherEra(c)); err != nil {
 		return err
 	}
 	if r.needs > anyone && c.role > anyone {
@@ -197,7 +210,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		c.header().Set("Allow", r.method)
 		return problem(http.StatusMethodNotAllowed, "%s takes %s, not %s", c.URL.Path, r.method, c.Method)
 	case c.root && strings.HasPrefix(r.path, "/v1/revisions"):
-		return r.serve(s, c) // so the root can always replace a token that is lost or stolen
+		return s.serveAside(r, c) // so the root can always replace a token that is lost or stolen
 	case c.role == anyone && r.needs > anyone:
 		if err := s.refuseUnheardOf(c); err != nil {
 			return err
@@ -211,7 +224,7 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return s.notReady() // it may not know yet that the token is revoked
 	case !r.ledger:
 		s.markIfBehind(c, r)
-		return r.serve(s, c)
+		return s.serveAside(r, c)
 	case !s.Node.Ready():
 		return s.notReady()
 	}
@@ -264,6 +277,9 @@ func (c *call) markCompressed() {
 
 // send writes a piece of the body, without holding a core or waiting for ever.
 func (c *call) send(piece []byte) error {
+	if err := c.mayGet(); err != nil {
+		return err
+	}
 	if c.gzip.inPieces() {
 		piece = c.gzip.piece(piece)
 	}
@@ -281,10 +297,15 @@ func (c *call) text(contentType, body string) error {
 	return c.writeWhole(http.StatusOK, contentType, []byte(body))
 }
 
+// delegate fails if a write has, so that a part of the response does not pass for the whole.
 func (c *call) delegate(h http.HandlerFunc) error {
+	if err := c.mayGet(); err != nil {
+		return err
+	}
 	c.status = http.StatusOK
-	h(sendingWriter{c.ResponseWriter, c}, c.Request)
-	return nil
+	w := &sendingWriter{ResponseWriter: c.ResponseWriter, call: c}
+	h(w, c.Request)
+	return w.err
 }
 
 func problem(status int, format string, args ...any) *api.Problem {

@@ -90,7 +90,8 @@ type Server struct {
 	// askingAboutToken is held while other processes are asked about a token, so that strangers can cause one such round at a time.
 	askingAboutToken sync.Mutex
 	peerTokens       peerTokens
-	gate             *admit.Gate
+	gate, sideGate   *admit.Gate
+	strangers        *strangers
 	shedder          admit.Shedder
 	refusals         *refusalPace
 	compression      compression
@@ -140,6 +141,7 @@ func New(o Options) (*Server, error) {
 	o.Plan = o.Plan.Following(o.Node.Revisions.Amendments)
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
 	s.life, s.longFrom, s.pieceRows, s.mostToCut = rand.Uint64(), longFrom, pieceRows, mostToCut
+	s.sideGate, s.strangers = admit.New(sideLimits(o.Limits)), newStrangers()
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
 	s.batches.lanes.Run, s.lists.records.Run, s.lists.nodes.Run = s.runBatch, askOnce[[]shardDoubts], askOnce[nodeList]
@@ -194,7 +196,7 @@ var protocols = []string{"h2", "http/1.1"}
 // Serve answers requests, watches the other control processes and delivers the webhook until ctx ends. The
 // certificate may be nil only on loopback: tokens must not cross a network in the clear.
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
-	if l = (gatheringListener{l}); certificate != nil {
+	if l = (gatheringListener{l, s.strangers}); certificate != nil {
 		l = tls.NewListener(l, &tls.Config{
 			GetCertificate: s.showCertificate(certificate), GetConfigForClient: handshakeTurns(s.Limits.Cores(), s.MakeWay),
 			MinVersion: tls.VersionTLS12, NextProtos: protocols,
@@ -205,7 +207,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	web := &http.Server{
 		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
 		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		HTTP2:     &http.HTTP2Config{WriteByteTimeout: writePatience},
+		// Room for a whole frame is taken as soon as its length has been read, so frames have the least size that HTTP/2 allows.
+		HTTP2:     &http.HTTP2Config{WriteByteTimeout: writePatience, MaxReadFrameSize: 16 << 10},
 		ConnState: s.sockets.Track, ConnContext: withConnection, DisableGeneralOptionsHandler: true,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}

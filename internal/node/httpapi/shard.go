@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -42,7 +41,7 @@ func (op shardCall[In, Out]) route() route {
 			}
 		}
 		var in In
-		if err := cmp.Or(c.readJSON(4<<20, &in), s.checkAgain(c)); err != nil {
+		if err := c.readJSON(4<<20, &in); err != nil {
 			return err
 		}
 		out, err := op.run(s, c, in)
@@ -95,6 +94,12 @@ func (op shardCall[In, Out]) remote(ctx context.Context, p *peers, who admit.Cli
 // on runs the call on one shard: directly if that is this process's own, and otherwise at one of its
 // replicas.
 func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Duration, in In) (Out, error) {
+	if c.server != nil { // the call may have waited since its token was checked
+		if err := s.checkAgain(c); err != nil {
+			var none Out
+			return none, err
+		}
+	}
 	if shard == s.shard {
 		return op.run(s, c, in)
 	}

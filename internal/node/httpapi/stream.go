@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
 	"time"
@@ -97,7 +98,7 @@ func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error)
 	case <-c.Context().Done():
 		return nil, nil, c.Context().Err()
 	}
-	if err := c.permit.Hold(int64(len(o.answer))); err != nil {
+	if err := cmp.Or(c.mayGet(), c.permit.Hold(int64(len(o.answer)))); err != nil {
 		return nil, nil, err
 	}
 	if c.Method == http.MethodHead {
@@ -116,6 +117,9 @@ func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error)
 		if err == nil && len(r.place.owed) > 0 {
 			_ = c.permit.Hold(0) // it fails only if the next write will
 			r.place.await()
+			if err := c.mayGet(); err != nil {
+				return err
+			}
 			err = r.place.writeOwed(conn, func(written int) bool { return written < bytesBeforeLabel })
 		}
 		for err == nil && (next == o.label || next.isReady() && time.Since(next.made) > caughtUp && allowed()) {

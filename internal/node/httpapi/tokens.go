@@ -30,6 +30,9 @@ func (s *Server) tokens(c *call) error {
 	if _, err := c.only(); err != nil {
 		return err
 	}
+	if err := c.admitSearch(nil, len(s.Node.Revisions.State().Tokens)); err != nil {
+		return err
+	}
 	var named []api.Token
 	for _, grant := range s.Node.Revisions.State().Tokens {
 		named = append(named, describe(grant))

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -47,13 +46,6 @@ func (s *Server) trueTime() time.Time {
 		return now.Add(-by).Stamp().UTC()
 	}
 	return time.Now()
-}
-
-func (s *Server) webhookSecret(c *call) error {
-	if _, err := c.only(); err != nil {
-		return err
-	}
-	return c.writeJSON(http.StatusOK, &api.WebhookSecret{Secret: s.Authority.Webhook()})
 }
 
 // incidentNotices keeps the notices of the incidents that touch this shard, until they are over and told. An incident

@@ -65,6 +65,13 @@ func (l *Log) Add(shard int, a *api.Action) {
 	}
 }
 
+// Len returns how many entries there are.
+func (l *Log) Len() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.entries[whole].Len()
+}
+
 // Remove undoes an Add.
 func (l *Log) Remove(shard int, a *api.Action) {
 	l.mu.Lock()

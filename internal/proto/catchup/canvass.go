@@ -40,6 +40,15 @@ func (g *Gossip) LevelWithStorage(now, since steady.Time) bool {
 	return false
 }
 
+// LevelWithAllStorage is LevelWithStorage, for which every storage node must answer.
+func (g *Gossip) LevelWithAllStorage(now, since steady.Time) bool {
+	if !slices.ContainsFunc(g.peers, func(c *contact) bool { return c.addr.Role == message.Storage && c.levelAt < since }) {
+		return true
+	}
+	g.canvass(now, since, steady.Moment)
+	return false
+}
+
 func (g *Gossip) canvass(now, since steady.Time, again time.Duration) {
 	for _, c := range g.peers {
 		if c.levelAt < since && (c.canvassedAt < since || now.Sub(c.canvassedAt) >= again) {

@@ -92,7 +92,8 @@
 //     out, two control processes' will do, except for a rotation or rekey. It names any control process that it did
 //     not reach.
 //   - A control process that reaches no other process refuses every change with 503. If it has kept running it still
-//     answers queries, even for a token that has been revoked meanwhile.
+//     answers queries, even for a token that has been revoked meanwhile. It gives out the webhook's key only if it
+//     reaches every other control process, or else all its storage nodes and a process of each other shard.
 //   - If the power fails during a command, give it again. levee revisions publish sends on whatever the root has
 //     already signed.
 //

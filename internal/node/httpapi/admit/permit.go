@@ -21,6 +21,8 @@ type Permit struct {
 	unbroken time.Duration
 	// bytes is the memory that it has, and wanted what it last asked for. It keeps at least setAside.
 	bytes, wanted, setAside int64
+	// kept is the part of those that Keep has added.
+	kept int64
 	// began is set by Begin, and inLine is how long it has waited for memory.
 	began  time.Time
 	inLine time.Duration
@@ -149,14 +151,41 @@ func (p *Permit) Yield(ctx context.Context) error {
 	return p.work(ctx, true)
 }
 
-// Hold sets the bytes that the request may keep in memory.
+// Keep adds bytes that the request has until it ends, beside whatever it then holds. It is for what a client cannot ask
+// for less of, so it counts for at most a third of all the memory: however large, the request can be served when it is alone.
+func (p *Permit) Keep(bytes int64) error {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if p.cut {
+		return ErrFull
+	}
+	bytes = min(bytes, p.gate.limits.Bytes/3-p.kept)
+	if err := p.gate.memory.hold(p, p.bytes+bytes); err != nil {
+		if p.account.bytes-p.bytes >= p.wanted { // one more of its own is in the way
+			return ErrMemory
+		}
+		return err
+	}
+	p.kept += bytes
+	return nil
+}
+
+// Exempt stops charging for the request's memory, so that no other can cut it off. It is for one that is limited in some other way.
+func (p *Permit) Exempt() {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	p.kept = 0
+	p.gate.memory.set(p, 0)
+}
+
+// Hold sets the bytes that the request may have in memory, beyond those of Keep.
 func (p *Permit) Hold(bytes int64) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	if p.cut {
 		return ErrFull
 	}
-	return p.gate.memory.hold(p, bytes)
+	return p.gate.memory.hold(p, p.kept+bytes)
 }
 
 // Send gives up the core and calls write, which waits for the client to read.
