@@ -241,7 +241,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, due bool) {
 func (o *dangerMonitor) follow(l evaluation, st stand, met, takenAway bool) {
 	r, open, last := st.rule, st.open, st.last
 	silent := o.silentFor(l, r)
-	if !met && l.clear && o.ceased(l, r, last.KM, silent) {
+	if !met && l.clear && o.ceased(l, r, last.KM, silent) && !o.metSinceWatermark(l, st) {
 		o.end(l, last)
 		return
 	}
@@ -269,6 +269,21 @@ func (o *dangerMonitor) silentFor(l evaluation, r *danger.Rule) int {
 
 func (o *dangerMonitor) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
 	return r.Ceased(o.read(l.subregion, r, r.Window(), view.WatermarkAt(o.plan, l.present)), silent) && o.watched(l, r, where) && !o.mayCross(l, r, where, silent)
+}
+
+// metSinceWatermark reports whether a rule has been met in a window that ends after the watermark. A calm at the watermark is then one from
+// before the danger, and the slots that have been silent since do not count yet.
+func (o *dangerMonitor) metSinceWatermark(l evaluation, st stand) bool {
+	r, since := st.rule, alarm.Span{From: view.WatermarkAt(o.plan, l.present), To: l.present}
+	// A window can meet a share only until its calm readings have arrived, so the records count too.
+	if slices.ContainsFunc(st.open.Events, func(ev *alarm.Event) bool {
+		return ev.Step == alarm.Raise && ev.Cause == st.last.Cause && since.Has(ev.Judged()) && ev.Measure != nil && !ev.Measure.Unmet
+	}) {
+		return true
+	}
+	c := o.caseOf(l, o.rules.current(), r, since)
+	spells, _ := r.Spells(c.Heard(0, since.From.Add(-r.Window()), since.To), since.From, since.To, 0, c.Beside(r))
+	return len(spells) > 0
 }
 
 // mayCross reports whether what is unknown could meet a rule across a border that a place is near.
