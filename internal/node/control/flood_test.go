@@ -181,7 +181,7 @@ func TestADangerIsRestatedForANewPeakOrByItsGravestRule(t *testing.T) {
 	r.water(21)
 	r.look()
 	higher := readingOf(23, r.Plan.LastDue(23, r.now())+1)
-	higher.Value = 1200
+	higher.Value, higher.X = 1200, 25 // where sensor 21 is, since a new place would ask at once
 	r.after(5*time.Second - 1)
 	if r.log(higher); r.look() != nil {
 		t.Error("a peak is recorded within 5 s")

@@ -2,7 +2,6 @@ package danger
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -73,6 +72,18 @@ func (s Span) Join(o Span) Span { return Span{min(cmp.Or(s.From, o.From), o.From
 // Has reports whether a time is in the span.
 func (s Span) Has(t roster.Time) bool { return s.From <= t && t <= s.To }
 
+// every yields the times in the span that are multiples of some length.
+func (s Span) every(d time.Duration) iter.Seq[roster.Time] {
+	return func(yield func(roster.Time) bool) {
+		step := roster.Time(d)
+		for t := (s.From + step - 1) / step * step; t <= s.To; t += step {
+			if !yield(t) {
+				return
+			}
+		}
+	}
+}
+
 // Around returns the times of the asks that can bear on some windows.
 func (s Span) Around(remind time.Duration) Span { return s.Widen(overdue(remind)) }
 
@@ -108,23 +119,11 @@ func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool)
 		}
 		if ask != nil {
 			ask.At, ask.Rule, ask.Limit = end, r.Threshold, r.limit()
-			if ask.Marks = ask.marksOf(t.heights(end)); !ask.Reminder {
-				ask.Strips |= t.showing(ask)
-			}
+			ask.Marks = ask.marksOf(t.heights(end))
 			asks, t.asks, t.continued = append(asks, *ask), append(t.asks, *ask), nil
 		}
 	}
 	return asks, unsure
-}
-
-// showing returns the lively strips that an ask puts before operators: those in the length that its alarm
-// gives, and those that adjoin them. A place that is only stirring elsewhere has not been shown.
-func (t *trial) showing(a *Ask) uint64 {
-	km, grid := a.KM, t.spells()
-	for _, place := range t.Places(t.Plan, t.Subregion, t.window(a.At)) {
-		km = km.Join(place)
-	}
-	return adjoining(a.Strips|grid.within(t.Subregion, km), grid.lively(a.At))
 }
 
 // trial is one rule's pass over some windows.
@@ -138,16 +137,20 @@ type trial struct {
 	asks []Ask
 	// lenient is set while a reminder is told from news.
 	lenient bool
+	grid    grid
 	runs    *strips
-	calms   []Span
-	metAt   map[roster.Time]bool
+	// These keep what showedRule, stirringAt and profileAt have found.
+	metAt    map[roster.Time]bool
+	stirring map[ruleAt]uint64
+	profiles map[roster.Time]*profile
 	// continued has each ask's strips that are still in its spell, at the step that ends at continuedAt.
 	continued   []uint64
 	continuedAt roster.Time
 }
 
 func (r *Rule) try(c Case, ends Span) *trial {
-	t := &trial{Rule: r, Case: c, ends: ends, memory: memoryOf(c.Plan, r.Threshold), metAt: map[roster.Time]bool{}}
+	t := &trial{Rule: r, Case: c, ends: ends, memory: memoryOf(c.Plan, r.Threshold), grid: gridOf(c.Plan),
+		metAt: map[roster.Time]bool{}, stirring: map[ruleAt]uint64{}, profiles: map[roster.Time]*profile{}}
 	for _, a := range c.Asks {
 		if SameClass(a.Rule, r.Threshold) && ends.Widen(c.Remind).Has(a.At) {
 			t.asks = append(t.asks, a)
@@ -214,119 +217,15 @@ func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 			return nil, false
 		}
 	}
-	rest := t.rest(end)
+	rest, _ := t.rest(end)
 	if met, unsure := t.counts(rest, end, t.AtLeast, t.beside(end)); !met {
 		return nil, unsure
 	}
-	ask := &Ask{KM: t.Where(t.Plan, t.Subregion, rest)}
-	if t.Rise != nil || t.Within == 0 && t.Share > 0 {
-		// A flood meets such a rule before most of its strips are lively. Operators are shown its whole length.
-		ask.Strips = t.spells().within(t.Subregion, ask.KM)
-	}
+	ask := &Ask{}
+	t.show(ask, rest, end)
 	t.explain(ask, rest, end)
+	ask.Strips |= t.steady(end)
 	return ask, false
-}
-
-// rest returns a window in which the covered readings are calm, or nil if all are covered. A rise is covered as a whole.
-func (t *trial) rest(end roster.Time) []Reading {
-	var placed, unplaced uint64
-	var near []*Ask
-	for a, strips := range t.inForce(end) {
-		// An ask about the last of a flood has not shown the rest of it. That is then reminded of.
-		if a.Unmet || !asGrave(a.Rule, t.Threshold) || !t.lenient && a.At.Sub(end) > t.memory || t.over(a, end) {
-			continue
-		}
-		if placed |= strips; strips&^unplaced != 0 && t.showedRule(a) {
-			unplaced |= strips
-		}
-		if end.Sub(a.At).Abs() <= t.memory {
-			near = append(near, a)
-		}
-	}
-	if t.Rise != nil {
-		if placed != 0 || slices.ContainsFunc(near, func(a *Ask) bool { return end.Sub(a.At).Abs() <= breakAfter }) {
-			return nil
-		}
-		return t.window(end)
-	}
-	grid := t.spells()
-	if unplaced == grid.all() {
-		return nil
-	}
-	return t.Discount(t.window(end), func(h Reading) bool {
-		if h.Placed && placed&grid.of(h) != 0 {
-			return true
-		}
-		return slices.ContainsFunc(near, func(a *Ask) bool {
-			return a.At.Add(-memoryOf(t.Plan, a.Rule)) < h.Taken && h.Taken <= a.At && a.markOf(h.Sensor) >= 0
-		})
-	})
-}
-
-// showedRule reports whether an ask was made by the trial's rule or a wider one, or while that was met too.
-func (t *trial) showedRule(a *Ask) bool {
-	shown, known := t.metAt[a.At]
-	if !known && t.spells().known.Has(a.At) {
-		shown, _ = t.counts(t.window(a.At), a.At, 0, t.beside(a.At))
-		t.metAt[a.At] = shown
-	}
-	return shown || Same(a.Rule, t.Threshold) || t.outspreadBy(a)
-}
-
-// outspreadBy reports whether an ask showed at least the share of the whole subregion that the trial's rule is for, beyond the same limit.
-func (t *trial) outspreadBy(a *Ask) bool {
-	return a.Limit == t.limit() && a.Rule.Within == 0 && t.Within == 0 && 0 < t.Share && t.Share <= a.Rule.Share
-}
-
-// FirstWhy is the Why of a danger that no ask has told of lately.
-const FirstWhy = "A rule is met."
-
-// explain says why some readings were not covered.
-func (t *trial) explain(ask *Ask, rest []Reading, end roster.Time) {
-	c := t.Case
-	c.Remind, c.Asks = overdue(c.Remind), slices.Concat(c.Asks, t.asks)
-	longer := t.try(c, Span{end, end})
-	longer.lenient = true
-	earlier, lesser, goesOn, covered := false, false, false, uint64(0)
-	for a, strips := range longer.inForce(end) {
-		if a.Limit != t.limit() && !asGrave(a.Rule, t.Threshold) {
-			lesser = lesser || a.At < end // this rule's spells cannot show whether there has been a calm since
-		} else {
-			earlier = earlier || a.At < end
-		}
-		if !a.Unmet && strips != 0 && !longer.over(a, end) {
-			if goesOn = true; asGrave(a.Rule, t.Threshold) {
-				covered |= strips
-			}
-		}
-	}
-	switch news, _ := t.counts(longer.rest(end), end, 0, t.beside(end)); {
-	case !news:
-		if grown := longer.grown(end); grown != nil {
-			ask.Why, ask.Grown, ask.Risen = grown.Why, grown.Grown, grown.Risen
-		} else {
-			// It may be one of many in a backlog, so it takes in no place that is only just stirring.
-			ask.Reminder, ask.Strips, ask.Why = true, ask.Strips|covered, "This is a reminder: the danger still stands."
-		}
-	case covered != 0 && t.mostlyUnplaced(rest):
-		ask.Why = "Readings that have no place meet a rule, so the danger may have spread."
-	case covered != 0:
-		ask.Why = fmt.Sprintf("The danger at km %v is new.", &ask.KM)
-	case goesOn:
-		ask.Why = "It now meets a graver rule."
-	case earlier:
-		ask.Why = fmt.Sprintf("A rule is met anew at km %v, after a calm or a time without readings.", &ask.KM)
-	case lesser:
-		ask.Why = fmt.Sprintf("A graver rule is met at km %v.", &ask.KM)
-	default:
-		ask.Why = FirstWhy
-	}
-}
-
-// mostlyUnplaced reports whether most of the readings beyond the limit have no place.
-func (t *trial) mostlyUnplaced(readings []Reading) bool {
-	_, unplaced := t.byCell(readings)
-	return 2*unplaced.beyond > t.tally(readings).beyond
 }
 
 // Answers reports whether one who is shown this ask need not be shown another, which a second replica made about the same time.

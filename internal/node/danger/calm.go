@@ -1,63 +1,83 @@
 package danger
 
 import (
-	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
 )
 
-// Two stray readings keep a strip lively, so a spell can outlast its danger. No ask therefore covers a reading across a calm:
-// a time in which every rule as grave would have ended, but for what is missing.
+// Two stray readings keep a strip lively, so a spell can outlast its danger. No ask therefore covers a reading across a calm
+// of its strip: a time in which every rule as grave would have ended there, but for what is missing.
 
 // CalmFor returns how long a rule must be under half its threshold to end. Even a short window passes over a slot of each sensor in that.
 func CalmFor(plan *roster.Plan) time.Duration { return max(30*time.Second, plan.Period) }
 
-// over reports whether a whole calm parts a window from an ask that is as grave. A rise has no calms but those that end its spells.
-func (t *trial) over(a *Ask, end roster.Time) bool {
-	if t.Rise != nil || !asGrave(a.Rule, t.Threshold) {
-		return false
+// calmed returns those of some strips that have had a whole calm in some time.
+func (t *trial) calmed(strips uint64, during Span) (calmed uint64) {
+	lasts := CalmFor(t.Plan)
+	// Every whole calm has one of these steps.
+	for step := range during.every(lasts.Truncate(Step)) {
+		for calm := t.calmAt(step, strips&^calmed); calm != 0; calm &= calm - 1 {
+			strip, first, last := calm&-calm, step, step
+			for last.Sub(first) < lasts && during.Has(first.Add(-Step)) && t.calmAt(first.Add(-Step), strip) != 0 {
+				first = first.Add(-Step)
+			}
+			for last.Sub(first) < lasts && during.Has(last.Add(Step)) && t.calmAt(last.Add(Step), strip) != 0 {
+				last = last.Add(Step)
+			}
+			if last.Sub(first) >= lasts {
+				calmed |= strip
+			}
+		}
 	}
-	if t.calms == nil {
-		t.calms = t.calmsIn(t.spells().known)
-	}
-	return slices.ContainsFunc(t.calms, func(calm Span) bool {
-		return min(calm.To, max(a.At, end)).Sub(max(calm.From, min(a.At, end))) >= CalmFor(t.Plan)
-	})
+	return calmed
 }
 
-// calmsIn returns runs of calm steps, and never nil. It passes over some that are too short to matter.
-func (t *trial) calmsIn(times Span) []Span {
-	calms := []Span{}
-	for step := stepOf(times.From); step <= times.To; step = step.Add(CalmFor(t.Plan).Truncate(Step)) {
-		if !t.calmAt(step) {
-			continue
-		}
-		first := step
-		for first > times.From && t.calmAt(first.Add(-Step)) {
-			first = first.Add(-Step)
-		}
-		for step < times.To && t.calmAt(step.Add(Step)) {
-			step = step.Add(Step)
-		}
-		calms = append(calms, Span{first, step})
+// calmAt returns those of some strips in which the trial's rule, and each of its class that is as grave, is under half its threshold.
+func (t *trial) calmAt(step roster.Time, strips uint64) uint64 {
+	if strips != 0 {
+		strips &^= t.stirringAt(t.Rule, step)
 	}
-	return calms
+	for _, r := range t.Rules {
+		if strips != 0 && SameClass(r.Threshold, t.Threshold) && asGrave(r.Threshold, t.Threshold) {
+			strips &^= t.stirringAt(r, step)
+		}
+	}
+	return strips
 }
 
-// calmAt reports whether the trial's rule, and each of its class that is as grave, is under half its threshold.
-func (t *trial) calmAt(step roster.Time) bool {
-	stirs := func(r *Rule) bool {
-		window := t.Heard(0, step.Add(-max(r.Window(), Step)), step)
-		return r.halfMet(window) || r.MetWith(window, t.Beside(r)(step))
+type ruleAt struct {
+	rule *Rule
+	step roster.Time
+}
+
+// stirringAt returns the strips that a rule's window does not show to be calm.
+// While the rule is half met anywhere, those include the ones that have too few readings to tell.
+func (t *trial) stirringAt(r *Rule, step roster.Time) uint64 {
+	strips, known := t.stirring[ruleAt{r, step}]
+	if known {
+		return strips
 	}
-	return !stirs(t.Rule) && !slices.ContainsFunc(t.Rules, func(r *Rule) bool {
-		return r != t.Rule && SameClass(r.Threshold, t.Threshold) && asGrave(r.Threshold, t.Threshold) && stirs(r)
-	})
+	over := max(r.Window(), Step)
+	window := t.Heard(0, step.Add(-over), step)
+	if strips = t.grid.metAcross(r, window, t.Beside(r)(step)); strips != 0 || r.halfMet(window) || r.Met(window) {
+		strips |= t.grid.halfMet(r, window)
+		tallies, usual := t.grid.tallies(r, window), Usual(t.Plan, t.Subregion, r.Measures, over)
+		for i := range tallies {
+			if t.grid.deserted(i, int(t.grid.around(tallies, i).heard), usual) {
+				strips |= 1 << i
+			}
+		}
+	}
+	t.stirring[ruleAt{r, step}] = strips
+	return strips
 }
 
 // halfMet takes a reading that has no place to lie wherever it counts most.
 func (r *Rule) halfMet(window []Reading) bool {
-	return 2*int(r.tally(window).beyond) >= r.Count &&
-		r.anywhere(window, func(here, unplaced tally) bool { return r.enough(2*(here.beyond+unplaced.beyond), here.all()) })
+	return 2*int(r.tally(window).beyond) >= r.Count && r.anywhere(window, r.halfEnough)
+}
+
+func (r *Rule) halfEnough(here, unplaced tally) bool {
+	return r.enough(2*(here.beyond+unplaced.beyond), here.all())
 }

@@ -11,31 +11,35 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A boil dies down for five minutes, to one high reading every so often, and returns.
+// A boil dies down for five minutes, to one high reading every so often, and returns: in full, or just enough to meet the rule.
 func TestABoilAsksAgainAfterACalmWithStrayReadings(t *testing.T) {
 	local := rule(t, api.Threshold{Above: new(80.0), Count: 9, Share: 0.25, Within: 50})
 	for _, tc := range []struct {
 		name        string
-		every, asks int
-		others      []*danger.Rule
+		every, then int
+		// why is part of the second ask's, if there is to be one.
+		why    string
+		others []*danger.Rule
 	}{
-		{"under half of the count", 60, 2, nil},
-		{"under half of the share", 10, 2, nil},
-		{"half met throughout", 6, 1, nil},
-		{"another rule goes on", 10, 1, []*danger.Rule{rule(t, api.Threshold{Above: new(80.0), Count: 20})}},
-		{"one about low pressure goes on", 10, 2, []*danger.Rule{rule(t, api.Threshold{Below: new(60.0)})}},
+		{"under half of the count", 60, 1, "after a calm", nil},
+		{"under half of the share", 10, 1, "after a calm", nil},
+		{"under half, and barely back", 10, 4, "after a calm", nil},
+		{"half met throughout", 6, 4, "", nil},
+		{"half met, and then a boil", 6, 1, "far more", nil},
+		{"another rule goes on", 10, 4, "", []*danger.Rule{rule(t, api.Threshold{Above: new(80.0), Count: 20})}},
+		{"one about low pressure goes on", 10, 1, "after a calm", []*danger.Rule{rule(t, api.Threshold{Below: new(60.0)})}},
 	} {
 		var readings []danger.Reading
 		for s := 1; s <= 700; s++ {
 			h := danger.Reading{Taken: second(s), Sensor: roster.SensorID(s % 30), Value: exactly(50), X: 100, Placed: true}
-			if s <= 200 || s > 500 || s%tc.every == 0 {
+			if s <= 200 || s > 500 && s%tc.then == 0 || s <= 500 && s%tc.every == 0 {
 				h.Value = exactly(85)
 			}
 			readings = append(readings, h)
 		}
 		c := caseOf(planOf(t, 60), readings)
 		c.Rules, c.Remind = tc.others, time.Hour
-		if asks, _ := local.Uncovered(c, 0, second(700)); len(asks) != tc.asks || tc.asks == 2 && !strings.Contains(asks[1].Why, "after a calm") {
+		if asks, _ := local.Uncovered(c, 0, second(700)); len(asks) != 1+min(1, len(tc.why)) || !strings.Contains(asks[len(asks)-1].Why, tc.why) {
 			t.Errorf("%s: %d asks, the last since: %s", tc.name, len(asks), asks[len(asks)-1].Why)
 		}
 	}

@@ -66,7 +66,7 @@ func (r *Rule) Where(plan *roster.Plan, s int, readings []Reading) api.KMRange {
 		}
 	}
 	if r.Rise != nil || len(ends) == 0 || !r.shown(readings) && r.mayCrowd(readings) {
-		return api.KMRange{From: plan.KM(s, 0), To: plan.KM(s, cells-1)}
+		return wholeOf(plan, s)
 	}
 	all := before[cells]
 	first, last, best := ends[0], ends[len(ends)-1], all.logLikelihood()+clustered
@@ -82,6 +82,10 @@ func (r *Rule) Where(plan *roster.Plan, s int, readings []Reading) api.KMRange {
 		}
 	}
 	return api.KMRange{From: plan.KM(s, uint8(first)), To: plan.KM(s, uint8(last))}
+}
+
+func wholeOf(plan *roster.Plan, s int) api.KMRange {
+	return api.KMRange{From: plan.KM(s, 0), To: plan.KM(s, cells-1)}
 }
 
 // Places returns the one that stands out most. It adds the next for as long as the

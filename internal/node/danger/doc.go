@@ -9,10 +9,13 @@
 // An ask covers the readings that are:
 //
 //   - of the same measure and direction (above, below or rising), under rules up to its own level;
-//   - in the 25 m strips where it showed the danger, and those that were stirring right beside them, for as long as
-//     that goes on there. A strip's spell ends 30 s after it and its neighbours last had two readings beyond the
-//     limit in 2 minutes, or in the rule's window if that is longer. A calm, an outage, a stop and a restore end it
-//     alike;
+//   - in the 25 m strips where it showed the rule to be met, and those beside them in its km that were half way there;
+//   - until the strip's spell ends. That is 30 s after it and its neighbours last had two readings beyond the limit in
+//     2 minutes, or in the rule's window if that is longer. An outage, a stop and a restore end it too;
+//   - until the strip has had a calm: 30 s, and a period, under half of each rule that is as grave;
+//   - until the strip flares: the share of its readings that are beyond the limit grows by more than chance explains,
+//     from under the rule's share or to two and a half times what it was;
+//   - after an hour, only where the rule has been met in the last hour;
 //   - less than remind after it, which is 30 minutes by default. When one subregion reminds, so do those that are
 //     half way there.
 //

@@ -179,9 +179,23 @@ func (t *trial) grown(end roster.Time) *Ask {
 				ask.KM = ask.KM.Join(api.KMRange{From: km, To: km}) // the ask will cover that place, so it must show it
 			}
 		}
+		ask.Strips = t.within(ask.KM)&lively | t.goingOn(ask.Unmet, end)
 		return ask
 	}
 	return nil
+}
+
+// goingOn returns the strips that an ask about growth takes over from earlier ones. One that is unmet covers no
+// reading, so its strips only say for which spells its sizes stand.
+func (t *trial) goingOn(unmet bool, end roster.Time) uint64 {
+	if !unmet {
+		return t.steady(end)
+	}
+	var km api.KMRange
+	for _, place := range t.Places(t.Plan, t.Subregion, t.window(end)) {
+		km = km.Join(place)
+	}
+	return adjoining(t.within(km), t.spells().lively(end))
 }
 
 // farBeyond returns the readings that can count as growth at some time.

@@ -1,6 +1,7 @@
 package danger
 
 import (
+	"iter"
 	"slices"
 
 	"example.com/levee/internal/node/rate"
@@ -85,21 +86,33 @@ func (r *Rule) byCell(readings []Reading) (placed [cells]tally, unplaced tally) 
 // anywhere reports whether a test holds for some length that the rule judges on
 // its own. The test is also given the readings that may or may not lie there.
 func (r *Rule) anywhere(readings []Reading, test func(here, unplaced tally) bool) bool {
-	if r.cells == cells {
-		return test(r.tally(readings), tally{})
-	}
-	placed, unplaced := r.byCell(readings)
-	var here tally
-	for x := range placed {
-		here = here.plus(placed[x])
-		if x >= r.cells {
-			here = here.minus(placed[x-r.cells])
-		}
-		if x >= r.cells-1 && test(here, unplaced) {
-			return true
-		}
+	for range r.lengthsWhere(readings, test) {
+		return true
 	}
 	return false
+}
+
+// lengthsWhere yields the last cell of each such length.
+func (r *Rule) lengthsWhere(readings []Reading, test func(here, unplaced tally) bool) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if r.cells == cells {
+			if test(r.tally(readings), tally{}) {
+				yield(cells - 1)
+			}
+			return
+		}
+		placed, unplaced := r.byCell(readings)
+		var here tally
+		for x := range placed {
+			here = here.plus(placed[x])
+			if x >= r.cells {
+				here = here.minus(placed[x-r.cells])
+			}
+			if x >= r.cells-1 && test(here, unplaced) && !yield(x) {
+				return
+			}
+		}
+	}
 }
 
 func (r *Rule) enough(beyond, of int32) bool {

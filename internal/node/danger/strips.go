@@ -1,7 +1,6 @@
 package danger
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,23 +16,23 @@ import (
 const (
 	// Step is the grain of a spell, in the readings' own time.
 	Step = 5 * time.Second
-	// A strip is stripLength metres, unless a subregion would then have more than mostStrips.
-	stripLength, mostStrips = 25, 64
 	// A strip becomes lively when it and its neighbours have so many readings beyond the limit, and fewer keep it so.
 	beginsAt, lastsAt = 3, 2
-	// A strip is deserted with under half of its usual readings, and under tellsCalm. Its spell then lasts up to desertedFor longer.
-	tellsCalm, desertedFor = 16, 3 * time.Minute
+	// The spell of a deserted strip lasts up to so much longer.
+	desertedFor = 3 * time.Minute
 	// A spell ends after so long without a lively step.
 	breakAfter = 30 * time.Second
 	// onset is how soon after an ask a spell must begin, in a strip that the ask showed, to be the same danger.
 	onset = time.Minute
-	// followed is how far a spell is followed from a window. One that has lasted so long is taken to reach any ask beyond.
+	// followed is how far a spell is followed from a window. One that has lasted so long reaches an older ask where the rule has been met meanwhile.
 	followed = time.Hour
 )
 
-// memoryOf is long enough for every sensor to be heard in it more than once.
+// shortestMemory is long enough for every sensor to be heard in it more than once.
+func shortestMemory(plan *roster.Plan) time.Duration { return max(defaultOver, 2*plan.Period) }
+
 func memoryOf(plan *roster.Plan, rule api.Threshold) time.Duration {
-	return max(time.Duration(rule.Over), defaultOver, 2*plan.Period)
+	return max(time.Duration(rule.Over), shortestMemory(plan))
 }
 
 // stepOf returns the end of the step that has a time.
@@ -44,33 +43,9 @@ func stepOf(t roster.Time) roster.Time {
 
 // strips has the spells of each strip, as its first and last lively steps, throughout the times that are known.
 type strips struct {
-	plan   *roster.Plan
+	grid
 	spells [][]Span
 	known  Span
-}
-
-func (s *strips) index(x uint8) int { return int(x) * len(s.spells) / cells }
-
-// near returns the bounds of a strip with its neighbours.
-func (s *strips) near(i int) (first, end int) { return max(0, i-1), min(len(s.spells), i+2) }
-
-func (s *strips) all() uint64 { return 1<<len(s.spells) - 1 }
-
-// of returns the strips that a reading may lie in.
-func (s *strips) of(h Reading) uint64 {
-	if !h.Placed {
-		return s.all()
-	}
-	return 1 << s.index(h.X)
-}
-
-func (s *strips) within(subregion int, km api.KMRange) (strips uint64) {
-	for x := range cells {
-		if km.Contains(s.plan.KM(subregion, uint8(x))) {
-			strips |= 1 << s.index(uint8(x))
-		}
-	}
-	return strips
 }
 
 // where returns the strips that have a spell which passes a test.
@@ -85,15 +60,6 @@ func (s *strips) where(test func(Span) bool) (strips uint64) {
 
 func (s *strips) lively(t roster.Time) uint64 {
 	return s.where(func(spell Span) bool { return spell.Has(stepOf(t)) })
-}
-
-// adjoining returns the lively strips among some, and all that lie side by side with those.
-func adjoining(some, lively uint64) uint64 {
-	found := some & lively
-	for before := uint64(0); before != found; {
-		before, found = found, found|(found<<1|found>>1)&lively
-	}
-	return found
 }
 
 // continued returns the strips of an ask that are in the same spell at some step.
@@ -114,7 +80,7 @@ func (t *trial) spells() *strips {
 	for _, a := range t.asks {
 		known = Span{max(most.From, min(known.From, a.At)), min(most.To, max(known.To, a.At))}
 	}
-	s := &strips{t.Plan, make([][]Span, int(min(max(1, math.Round(t.Plan.Length/stripLength)), mostStrips))), known}
+	s := &strips{t.grid, make([][]Span, t.grid), known}
 	begins := beginsAt
 	for begins > 1 && t.reachable(int32(begins-1)) {
 		begins--
@@ -136,7 +102,7 @@ func (t *trial) spells() *strips {
 			}
 		}
 	}
-	usual, crossed := Usual(t.Plan, t.Subregion, t.Measures, t.memory)/float64(len(counts)), t.crossings(s, Span{from, to})
+	usual, crossed := Usual(t.Plan, t.Subregion, t.Measures, t.memory), t.crossings(s, Span{from, to})
 	stirred := make([]roster.Time, len(counts))
 	for step := from; step <= to; step = step.Add(Step) {
 		for ; next < len(heard) && heard[next].Taken <= step; next++ {
@@ -152,7 +118,6 @@ func (t *trial) spells() *strips {
 		}
 		var lively, deserted uint64
 		for i, spells := range s.spells {
-			west, east := s.near(i)
 			switch n := len(spells); {
 			case n == 0 || step.Sub(spells[n-1].To) > breakAfter:
 				if rising || counts[i] >= begins {
@@ -160,7 +125,7 @@ func (t *trial) spells() *strips {
 				}
 			case rising || stirring || counts[i] >= min(begins, lastsAt) || counts[i] > 0 && crossed(i, step):
 				lively, stirred[i] = lively|1<<i, step
-			case t.Rise == nil && float64(seen[i]) < min(tellsCalm, usual*float64(east-west)/2) && step.Sub(stirred[i]) <= desertedFor:
+			case t.Rise == nil && s.deserted(i, seen[i], usual) && step.Sub(stirred[i]) <= desertedFor:
 				deserted |= 1 << i
 			}
 		}

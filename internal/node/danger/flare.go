@@ -1,0 +1,102 @@
+package danger
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// A seep can become a boil with no calm between, and without reading half as high again. Far more of its readings
+// are then beyond the limit. That is a flare, and no ask covers a reading across one.
+
+const (
+	// flareStrips is the most that are judged together.
+	flareStrips = 3
+	// flareEvery is how far apart the earlier times are that a strip is held against.
+	flareEvery = time.Minute
+)
+
+// surge is a growth in the share of a place's readings that are beyond the limit.
+type surge struct {
+	// times is how much the share must grow, where it was already that of the rule.
+	times float64
+	// odds is the log of the likelihood ratio above which chance is not taken to explain that.
+	odds float64
+}
+
+// A place that may be flaring is on its way to a flare, for all that is known.
+var flare, mayBeFlaring = surge{2.5, 6}, surge{1.25, 1}
+
+// flared returns those of an ask's strips that have flared since it was made, by the end of some time.
+func (t *trial) flared(by surge, a *Ask, strips uint64, during Span) (flared uint64) {
+	if strips == 0 {
+		return 0
+	}
+	// What the ask gave as new had only begun to fill the window.
+	var rising uint64
+	if !a.Reminder && a.Grown == 0 {
+		rising = t.within(a.KM)
+	}
+	now := t.profileAt(during.To)
+	since := func(step roster.Time, strips uint64) {
+		if strips &^= flared; strips != 0 {
+			flared |= strips & t.flaresAmong(by, t.profileAt(step), now, strips)
+		}
+	}
+	since(during.From, strips&^rising)
+	if during.From = max(during.From, a.At.Add(onset)); during.From < during.To {
+		since(during.From, strips)
+		for step := range during.every(flareEvery) {
+			since(step, strips)
+		}
+	}
+	return flared
+}
+
+// flaresAmong returns every run of up to flareStrips among some strips that flares as a whole.
+func (t *trial) flaresAmong(by surge, before, now *profile, strips uint64) (flared uint64) {
+	for west := range int(t.grid) {
+		for east := west; east < west+flareStrips && strips&(1<<east) != 0; east++ {
+			// Only the cells from the first high reading to the last count. Sensors that crowd into a narrow boil do not make it grow.
+			first, end := t.grid.firstCell(west), t.grid.firstCell(east+1)
+			for first < end && now[first+1].beyond == now[first].beyond {
+				first++
+			}
+			for first < end && now[end-1].beyond == now[end].beyond {
+				end--
+			}
+			if t.flares(by, before[end].minus(before[first]), now[end].minus(now[first]), now[cells]) {
+				flared |= 2<<east - 1<<west
+			}
+		}
+	}
+	return flared
+}
+
+// profile has the tally of the readings that are placed west of each cell.
+type profile [cells + 1]tally
+
+// profileAt goes by a short window whatever the rule's is, since a long one takes as long to fill.
+func (t *trial) profileAt(end roster.Time) *profile {
+	p := t.profiles[end]
+	if p == nil {
+		p = new(profile)
+		placed, _ := t.byCell(logged(t.Heard(0, end.Add(-shortestMemory(t.Plan)), end)))
+		for x, here := range placed {
+			p[x+1] = p[x].plus(here)
+		}
+		t.profiles[end] = p
+	}
+	return p
+}
+
+func (r *Rule) flares(by surge, before, now, all tally) bool {
+	if r.Within == 0 && r.enough(now.beyond, all.heard) && !r.enough(before.beyond, all.heard) {
+		by.odds /= 2 // chance seldom makes one place meet a rule for the whole subregion by itself
+	}
+	now.heard = max(now.heard, before.heard) // alarming readings arrive first
+	if before.heard == 0 || now.share() <= before.share() || before.share() >= max(r.Share, now.share()/by.times) {
+		return false
+	}
+	return before.logLikelihood()+now.logLikelihood() > before.plus(now).logLikelihood()+by.odds
+}
