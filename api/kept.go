@@ -11,7 +11,7 @@ type KeptState string
 // The states. The first three have a signed file.
 const (
 	KeptWhole KeptState = "whole"
-	// KeptCut lacks some entries, since it had to fit the bound on its size.
+	// KeptCut lacks some entries, since it had to fit the bound on its size, or there was no time to list them.
 	KeptCut KeptState = "cut"
 	// KeptSummary is the label and counts alone, as storage holds them. No control process that answered has the entries.
 	KeptSummary KeptState = "summary"
@@ -37,7 +37,7 @@ type Kept struct {
 	// ID is the action's Kept.
 	ID    string    `json:"id"`
 	State KeptState `json:"state"`
-	// Reason says why it has failed or is missing.
+	// Reason says why it has failed or is missing, or was cut for want of time.
 	Reason string `json:"reason,omitempty"`
 	// Query is the question in its URL form.
 	Query string `json:"query,omitempty"`
@@ -51,6 +51,16 @@ type Kept struct {
 	Watermark Time         `json:"watermark,omitempty"`
 	Had       *EntryCounts `json:"had,omitempty"`
 	LeftOut   *EntryCounts `json:"left_out,omitempty"`
+	// Shown is what the action's maker says that they had before them, if they have said.
+	Shown *ShownAnswer `json:"shown,omitempty"`
+}
+
+// ShownAnswer sums up an answer that somebody has read.
+type ShownAnswer struct {
+	// Query is the question in its URL form, with the answer's from and to. A Kept has its own instead.
+	Query string      `json:"query,omitempty"`
+	Label Label       `json:"label"`
+	Had   EntryCounts `json:"had"`
 }
 
 // EntryCounts counts an answer's entries.
@@ -76,10 +86,24 @@ func (c EntryCounts) String() string {
 
 // String is as in "unavailable, 20 readings, 3 gaps".
 func (k Kept) String() string {
+	switch shown := k.Shown; {
+	case shown == nil || k.Had != nil && shown.Label == k.Label && shown.Had == *k.Had:
+		return k.outcome()
+	case k.Had == nil:
+		return fmt.Sprintf("%s; shown was %s, %v", k.outcome(), shown.Label, shown.Had)
+	default:
+		return fmt.Sprintf("%s; DIFFERS from what was shown: %s, %v", k.outcome(), shown.Label, shown.Had)
+	}
+}
+
+func (k Kept) outcome() string {
 	switch k.State {
 	case KeptWhole:
 		return fmt.Sprintf("%s, %v", k.Label, k.Had)
 	case KeptCut:
+		if k.Reason != "" {
+			return fmt.Sprintf("CUT under load: was %s, %v; lacks %v", k.Label, k.Had, k.LeftOut)
+		}
 		return fmt.Sprintf("CUT to fit: was %s, %v; lacks %v", k.Label, k.Had, k.LeftOut)
 	case KeptSummary:
 		return fmt.Sprintf("SUMMARY ONLY: was %s, %v", k.Label, k.Had)

@@ -473,6 +473,7 @@ paths:
                 request_id: {$ref: "#/components/schemas/RequestID"}
                 subregions: {type: string, description: What it is about; by default the whole levee., example: "3,Pump house"}
                 keep: {type: string, description: "A condition. Its signed answer, for that place and the last 10 minutes, is kept with the note.", example: pressure > 80}
+                shown: {allOf: [{$ref: "#/components/schemas/ShownAnswer"}], description: "In place of `keep`, the answer that the note rests on. Its query is asked again, and the signed answer is kept beside this."}
       responses:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1184,7 +1185,7 @@ components:
           type: string
           enum: [whole, cut, summary, taking, failed, missing]
           description: "`cut` lacks what `left_out` counts, and `summary` lacks every entry. `failed` had no answer in time. Nothing is known of one that is `missing`."
-        reason: {type: string, description: Why it has failed or is missing.}
+        reason: {type: string, description: "Why it has failed or is missing, or was cut for want of time."}
         query: {type: string, description: The parameters of `/v1/readings` that ask the same again.}
         taken: {$ref: "#/components/schemas/Time"}
         control: {type: integer, description: The process that took the answer.}
@@ -1193,6 +1194,15 @@ components:
         watermark: {$ref: "#/components/schemas/Time"}
         had: {$ref: "#/components/schemas/EntryCounts"}
         left_out: {$ref: "#/components/schemas/EntryCounts"}
+        shown: {$ref: "#/components/schemas/ShownAnswer"}
+    ShownAnswer:
+      type: object
+      description: An answer that somebody has read, by their own word.
+      required: [label, had]
+      properties:
+        query: {type: string, description: "The parameters of `/v1/readings`, with the answer's `from` and `to`. Only a request has it."}
+        label: {$ref: "#/components/schemas/Label"}
+        had: {$ref: "#/components/schemas/EntryCounts"}
     KeptList:
       type: object
       required: [kept]

@@ -78,4 +78,6 @@ type PlacedNote struct {
 	Subregions string `json:"subregions,omitempty"`
 	// Keep is a condition such as "pressure > 80". The answer to it, about that place and the last ten minutes, is kept with the note.
 	Keep string `json:"keep,omitempty"`
+	// Shown, in place of Keep, is the answer that the note rests on. Its query is asked again, and that answer is kept beside it.
+	Shown *ShownAnswer `json:"shown,omitempty"`
 }

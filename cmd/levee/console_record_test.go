@@ -29,9 +29,9 @@ func savedProofVerifies(p page, r running) {
 func noteKeepsAnAnswer(p page, r running) {
 	p.click("#handover [aria-label^=Note]")
 	p.enter("#act-comment", "Evacuation ordered")
-	p.enter("#act-keep", "pressure > 80")
+	p.click("#act-keep")
 	p.click("#act-confirm")
-	p.see("#notes", "Evacuation ordered", "Known then: ")
+	p.see("#notes", "Evacuation ordered", "About pressure in subregions 8, from ", " then: ")
 	file := filepath.Join(p.TempDir(), "kept.json")
 	if err := os.WriteFile(file, []byte(p.download("#notes .kept button", "*Z-*.json")), 0o600); err != nil {
 		p.Fatal(err)
@@ -120,5 +120,37 @@ func TestConsoleTakesANewRequestIDOnlyAfterAConflict(t *testing.T) {
 	p.require("!document.querySelector('#act').open")
 	if got := p.await("return [ids[0] === ids[1], ids[1] === ids[2]];"); got != "true,false" {
 		t.Errorf("the id is kept after a 400, and after a 409: %s", got)
+	}
+}
+
+// The page shows an answer whose label has changed since.
+func TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers(t *testing.T) {
+	path := findBrowser(t)
+	t.Parallel()
+	_, r := up(t, t.TempDir(), "testdata/stale.yaml")
+	p := signedIn(openPage(t, path), r, 0)
+	undo := p.alter("v1/readings", "a => (window.shown = {...a, label: 'suspect', readings: [], gaps: [], pending: []})")
+	p.visit("?kind=pressure&above=10&subregions=1&last=1m")
+	p.see("#verdict", "suspect", "in subregion 1.")
+	undo()
+	p.download("#export", "levee-pressure-*.csv")
+	p.see("#export-progress", "Saved levee-pressure-", "DIFFERS", "the page showed suspect")
+	p.download("#proof", "levee-proof-*.json")
+	p.see("#export-progress", "Saved levee-proof-", "DIFFERS", "the page showed suspect")
+	p.lacks("#export-progress", "null")
+
+	p.click("#handover [aria-label^=Note]")
+	p.enter("#act-by", "Anna")
+	p.enter("#act-comment", "Evacuate")
+	p.see("#act-shown", "pressure above 10 kPa in subregions 1", "suspect, 0 readings")
+	p.click("#act-keep")
+	p.click("#act-confirm")
+	p.see("#notes", "About pressure above 10 kPa in subregions 1", "Shown then: suspect, 0 readings, 0 gaps.", "differs: ")
+	kept, err := r.client.Kept(t.Context(), api.KeptIDs(r.logged("Evacuate"))...)
+	if want := p.eval("`above=10&from=${shown.from}&kind=pressure&subregions=1&to=${shown.to}`"); err != nil || kept[0].Query != want {
+		t.Errorf("the page showed %s, and this is kept: %#v, %v", want, kept, err)
+	}
+	if said := levee(t, 0, "actions", "--dir", r.dir); !strings.Contains(said, "DIFFERS from what was shown: suspect, 0 readings") {
+		t.Error(said)
 	}
 }

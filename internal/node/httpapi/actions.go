@@ -231,7 +231,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 				return err
 			}
 		}
-		s.keep(&action, kept.About(s.Plan, members, action.At))
+		s.keep(&action, kept.About(s.Plan, members, action.At), nil)
 		failures := make(chan error, len(members))
 		for _, e := range members {
 			go func() {

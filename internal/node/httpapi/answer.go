@@ -85,7 +85,7 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, lim
 	dated, earliest := false, q.Watermark
 	ask := func(again query.Query) (*api.Answer, error) {
 		if q.Sparing = again.Sparing; !dated {
-			if dated = true; s.mayBatch(&q, cost) {
+			if dated = true; s.mayBatch(&q, cost) && !c.client.Essential { // a batch is refused as a whole
 				return s.answerBatched(c, &q, limit)
 			}
 			s.date(c, &q)

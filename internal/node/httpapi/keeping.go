@@ -26,11 +26,11 @@ func (s *Server) newKeeper() *keeper.Keeper {
 }
 
 // keep has an answer kept with an action that is about to be recorded. A repeat gets that of its first try, since the decision was made then.
-func (s *Server) keep(a *api.Action, q api.Query) {
+func (s *Server) keep(a *api.Action, q api.Query, shown *api.ShownAnswer) {
 	if first := s.operatorLog().FirstTry(*a); first != nil {
 		a.Kept = first.Kept
 	} else {
-		s.keeper.Keep(a, q)
+		s.keeper.Keep(a, q, shown)
 	}
 }
 
@@ -83,11 +83,11 @@ func (h keeperHost) Peers() (indexes []int, all bool) {
 	return indexes, len(indexes) == len(others)
 }
 
-// Answer is a query like any other of a client on duty, so a crowd cannot keep it out.
-func (h keeperHost) Answer(ctx context.Context, question string, use func(*api.Answer)) error {
+// Answer is a query like any other of a client on duty, so a crowd cannot keep it out. A brief one passes even a process that is short of CPU.
+func (h keeperHost) Answer(ctx context.Context, o kept.Order, use func(*api.Answer)) error {
 	s := h.s
 	checkWindow := s.watchWindow()
-	params, err := url.ParseQuery(question)
+	params, err := url.ParseQuery(o.Query)
 	if err != nil {
 		return err
 	}
@@ -95,14 +95,18 @@ func (h keeperHost) Answer(ctx context.Context, question string, use func(*api.A
 	if err != nil {
 		return err
 	}
-	c := (&call{client: admit.Client{Name: "kept answers", Duty: true}}).detached().within(ctx)
+	// If there are far too many rows, only the last two periods' are listed, or none. The rest are counted.
+	who, counts := admit.Client{Name: "kept answers", Duty: true}, []roster.Time{0, q.resolved.To.Add(-2 * s.Plan.Period), q.resolved.To}
+	if o.Brief {
+		who, counts = admit.Client{Name: "brief kept answers", Duty: true, Essential: true}, counts[2:]
+	}
+	c := (&call{client: who}).detached().within(ctx)
 	if c.permit, err = s.gate.Enter(c.client); err != nil {
 		return err
 	}
 	defer c.leave()
-	// If there are far too many rows, only the last two periods' are listed, or none. The rest are counted.
 	var a *api.Answer
-	for _, counted := range [...]roster.Time{0, q.resolved.To.Add(-2 * s.Plan.Period), q.resolved.To} {
+	for _, counted := range counts {
 		c.permit.Rest()
 		q.resolved.CountUpTo = counted
 		if a, err = s.answerSharing(c, q.resolved, nil, s.mostToCut); asProblem(err) == nil || asProblem(err).Type != api.TooManyProblem {

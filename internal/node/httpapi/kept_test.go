@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"net/url"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/node/proof"
 )
@@ -116,6 +119,13 @@ func TestBadRequestsAboutKeptAnswersAreRefused(t *testing.T) {
 			t.Errorf("%q: %s", condition, body)
 		}
 	}
+	window := "&from=" + (w.now().Stamp() - 1000).String() + "&to=" + w.now().Stamp().String()
+	for _, shown := range []api.ShownAnswer{{Query: "kind=pressure&last=1m", Label: api.Complete}, {Query: "kind=wind" + window, Label: api.Complete},
+		{Query: "kind=pressure" + window, Label: "fine"}, {Query: "kind=pressure" + window, Label: api.Complete, Had: api.EntryCounts{Gaps: -1}}} {
+		if _, err := w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "x"}, Shown: &shown}); err == nil || !strings.Contains(err.Error(), "shown: ") {
+			t.Errorf("%+v: %v", shown, err)
+		}
+	}
 	if log := must(w.client(0).Actions(t.Context())).Actions; len(log) > 0 {
 		t.Errorf("the log has %v", log)
 	}
@@ -132,5 +142,25 @@ func TestAVoteShowsWhichAnswersAreKept(t *testing.T) {
 	w.keptAt(0, must(w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "evacuate"}, Keep: "pressure > 80"})))
 	if got, want := w.canvass(newBook()).Kept, (kept.Store{Disk: w.disks[0]}).Under(""); len(got) == 0 || !reflect.DeepEqual(kept.Digests(got), want) {
 		t.Errorf("it has %x, and the store %x", got, want)
+	}
+}
+
+func TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for _, s := range w.servers {
+		for i := range 300 {
+			if _, _ = s.shedder.Admit(admit.Client{Name: strconv.Itoa(i), Duty: true}); i < 100 {
+				s.shedder.Observe(time.Second)
+			}
+		}
+	}
+	note := must(w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "evacuate"}, Keep: "pressure"}))
+	var file struct{ Kept api.Kept }
+	if err := json.Unmarshal(must(w.client(0).KeptAnswer(t.Context(), note.Kept)), &file); err != nil {
+		t.Fatal(err)
+	}
+	if k := file.Kept; k.Label != api.Suspect || k.Had.Readings == 0 || !strings.HasPrefix(k.String(), "CUT under load") {
+		t.Errorf("%v", k)
 	}
 }

@@ -1,7 +1,11 @@
 package httpapi
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 
 	"example.com/levee/api"
@@ -39,7 +43,10 @@ func (s *Server) note(c *call) error {
 	if err != nil {
 		return err
 	}
-	if note.Keep != "" {
+	switch {
+	case note.Keep != "" && note.Shown != nil:
+		return problem(http.StatusBadRequest, "give keep or shown, but not both. The note was not added")
+	case note.Keep != "":
 		q, err := api.ParseCondition(note.Keep)
 		q.Subregions = subregions
 		if q = kept.Until(q, action.At); err == nil {
@@ -48,10 +55,33 @@ func (s *Server) note(c *call) error {
 		if err != nil {
 			return problem(http.StatusBadRequest, "keep: %v. The note was not added", err)
 		}
-		s.keep(&action, q)
+		s.keep(&action, q, nil)
+	case note.Shown != nil:
+		q, err := s.shownQuery(*note.Shown)
+		if err != nil {
+			return problem(http.StatusBadRequest, "shown: %v. The note was not added", err)
+		}
+		s.keep(&action, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
 	}
 	if _, err := shardNote.on(s, c, shard, s.peers.patience+confirmPatience, action); err != nil {
 		return err
 	}
 	return s.confirm(c, action)
+}
+
+// shownQuery checks an answer that a note rests on, and returns its question.
+func (s *Server) shownQuery(shown api.ShownAnswer) (api.Query, error) {
+	params, err := url.ParseQuery(shown.Query)
+	switch {
+	case err != nil:
+		return api.Query{}, err
+	case !params.Has("to"):
+		return api.Query{}, errors.New("its query must have the answer's from and to")
+	case !slices.Contains([]api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable}, shown.Label):
+		return api.Query{}, fmt.Errorf("%.40q is no label", shown.Label)
+	case min(shown.Had.Readings, shown.Had.Gaps, shown.Had.Pending) < 0:
+		return api.Query{}, errors.New("a count is negative")
+	}
+	q, err := s.parseQuery(params)
+	return q.Query, err
 }

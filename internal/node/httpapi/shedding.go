@@ -34,7 +34,7 @@ func (s *Server) admit(c *call, cost time.Duration) error {
 
 // awaitTurn returns at once unless the process is short of CPU.
 func (s *Server) awaitTurn(c *call) error {
-	if c.admitted {
+	if c.admitted || c.client.Essential {
 		return nil
 	}
 	c.admitted = true

@@ -50,6 +50,10 @@ type Order struct {
 	Query string
 	// Taker is the control process that took the action.
 	Taker int
+	// Shown is as in api.Kept.
+	Shown *api.ShownAnswer `json:",omitempty"`
+	// Brief asks for no rows, so that a process which has no time for queries still answers.
+	Brief bool `json:"-"`
 }
 
 // Head is what the Authority signs. It is a stored format.
@@ -73,7 +77,7 @@ type Signer struct {
 }
 
 func (s Signer) head(o Order, taken api.Time) Head {
-	return Head{Action: o.Action, Kept: api.Kept{ID: o.Action.Kept, Query: o.Query, Taken: taken, Control: &s.Control, StandIn: s.Control != o.Taker}}
+	return Head{Action: o.Action, Kept: api.Kept{ID: o.Action.Kept, Query: o.Query, Taken: taken, Control: &s.Control, StandIn: s.Control != o.Taker, Shown: o.Shown}}
 }
 
 // Failure returns the record that no answer could be had.
@@ -98,7 +102,9 @@ func (s Signer) Answer(o Order, taken api.Time, a *api.Answer) Record {
 	}
 	h.Kept.State, h.Kept.Label, h.Kept.Watermark, h.Kept.Had, h.Body = api.KeptWhole, a.Label, a.Watermark, &had, sum[:]
 	if fitted != had {
-		h.Kept.State = api.KeptCut
+		if h.Kept.State = api.KeptCut; o.Brief {
+			h.Kept.Reason = "the control center had no time to list the readings"
+		}
 		h.Kept.LeftOut = &api.EntryCounts{Readings: had.Readings - fitted.Readings, Gaps: had.Gaps - fitted.Gaps, Pending: had.Pending - fitted.Pending}
 	}
 	return Record{codec.Sign(s.Key, kind, h), body}

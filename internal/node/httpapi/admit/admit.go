@@ -51,6 +51,8 @@ type Client struct {
 	Name string
 	// Duty goes before all others, and is never refused on their account.
 	Duty bool
+	// Essential is never refused for want of CPU. It is for small queries of the control center's own, which cannot be asked later.
+	Essential bool
 }
 
 // Gate admits requests. It is safe for concurrent use.

@@ -130,8 +130,8 @@ func TestACrowdDoesNotDelay(t *testing.T) {
 		crowd        int
 		theirs, wait time.Duration
 	}{
-		"a client on duty": {Client{"engineer", true}, 2000, time.Millisecond, time.Millisecond},
-		"a cheap query":    {Client{"modest", false}, 900, time.Second, 8 * time.Millisecond},
+		"a client on duty": {Client{Name: "engineer", Duty: true}, 2000, time.Millisecond, time.Millisecond},
+		"a cheap query":    {Client{Name: "modest"}, 900, time.Second, 8 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -208,7 +208,7 @@ func TestTheSlowestDownloadGivesWay(t *testing.T) {
 			t.Errorf("a slow client cut off another: %v", err)
 		}
 		again.Leave()
-		engineer, _ := g.Enter(Client{"engineer", true})
+		engineer, _ := g.Enter(Client{Name: "engineer", Duty: true})
 		if err := engineer.Hold(900); err != nil {
 			t.Errorf("on duty: %v", err)
 		}

@@ -49,7 +49,7 @@ func (p *Permit) Expect(cost time.Duration) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	p.lane.charge(p, 0)
-	if err := p.lane.checkBacklog(p.account, cost); err != nil && (!p.worked || !p.owed()) {
+	if err := p.lane.checkBacklog(p.account, cost); err != nil && !p.account.Essential && (!p.worked || !p.owed()) {
 		return err
 	}
 	p.lane.charge(p, cost)

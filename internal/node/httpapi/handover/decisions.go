@@ -39,5 +39,11 @@ func (s *Shift) inWords(query string) string {
 	if len(q.Subregions) > 0 {
 		place = s.Place(q.Subregions)
 	}
-	return fmt.Sprintf("%s in %s, since %s", what, place, s.Clock(q.From))
+	if q.KM != nil {
+		place += fmt.Sprintf(", at km %v", q.KM)
+	}
+	if params.Has("sensors") {
+		place += ", from sensors " + params.Get("sensors")
+	}
+	return fmt.Sprintf("%s in %s, from %s to %s", what, place, s.Clock(q.From), s.Clock(q.To))
 }

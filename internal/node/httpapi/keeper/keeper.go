@@ -3,6 +3,7 @@
 // Invariants:
 //   - Keep returns at once and cannot fail.
 //   - An answer is taken within kept.Within of its action, or never.
+//   - Load may leave only a brief answer, which is never refused for it.
 //   - A second process takes one at the same time. That is kept only if the first gives none.
 package keeper
 
@@ -25,8 +26,8 @@ import (
 // Host is what a Keeper needs of its process. It is safe for concurrent use.
 type Host interface {
 	Now() api.Time
-	// Answer puts a query in its URL form, and unless that fails calls use with the answer.
-	Answer(ctx context.Context, query string, use func(*api.Answer)) error
+	// Answer puts an order's query, and unless that fails calls use with the answer.
+	Answer(ctx context.Context, o kept.Order, use func(*api.Answer)) error
 	// Put stores a checked record. With file, its head also goes to storage.
 	Put(r kept.Record, file bool)
 	// Peers returns the other control processes that are not known to be down, the fittest to stand in first, and whether those are all.
@@ -39,6 +40,8 @@ const (
 	// mostAtOnce bounds the queries in progress. They mostly wait for one shared probe.
 	mostAtOnce = 128
 	pause      = 250 * time.Millisecond
+	// briefAfter is how long an answer may take before a brief one is asked for too.
+	briefAfter = time.Second
 	// patience is how long another process may take over a small request.
 	patience = 2 * time.Second
 )
@@ -52,9 +55,9 @@ type Keeper struct {
 	// life ends with Close.
 	life context.Context
 	end  context.CancelFunc
-	// seats has room for mostAtOnce.
-	seats   chan struct{}
-	packing sync.Mutex
+	// Each has room for mostAtOnce.
+	seats, briefSeats chan struct{}
+	packing           sync.Mutex
 	// lackingSince is when the comparison in progress first found an answer that the store lacks.
 	lackingSince atomic.Pointer[time.Time]
 	// compared is set once the store has had all that some other process had.
@@ -69,7 +72,7 @@ type Keeper struct {
 // New starts nothing.
 func New(host Host, store kept.Store, signer kept.Signer, log *slog.Logger) *Keeper {
 	k := &Keeper{host: host, store: store, signer: signer, log: log,
-		seats: make(chan struct{}, mostAtOnce), taking: map[string]chan struct{}{}, outboxes: map[lane]*Request{}}
+		seats: make(chan struct{}, mostAtOnce), briefSeats: make(chan struct{}, mostAtOnce), taking: map[string]chan struct{}{}, outboxes: map[lane]*Request{}}
 	k.life, k.end = context.WithCancel(context.Background())
 	return k
 }
@@ -82,10 +85,10 @@ func (k *Keeper) Authority() ed25519.PublicKey {
 // readable undoes the escapes that a query does not need, since people read it.
 var readable = strings.NewReplacer("%3A", ":", "%2C", ",")
 
-// Keep begins to take the answer for an action that is about to be recorded, and gives the action its id.
-func (k *Keeper) Keep(a *api.Action, q api.Query) {
+// Keep begins to take the answer for an action that is about to be recorded, and gives the action its id. shown may be nil.
+func (k *Keeper) Keep(a *api.Action, q api.Query, shown *api.ShownAnswer) {
 	a.Kept = kept.IDOf(*a)
-	o := kept.Order{Action: *a, Query: readable.Replace(q.Values().Encode()), Taker: k.signer.Control}
+	o := kept.Order{Action: *a, Query: readable.Replace(q.Values().Encode()), Taker: k.signer.Control, Shown: shown}
 	k.begin(o)
 	if peers, _ := k.host.Peers(); len(peers) > 0 {
 		k.send(peers[0], Request{Orders: []kept.Order{o}})
@@ -111,17 +114,41 @@ func (k *Keeper) begin(o kept.Order) {
 	}()
 }
 
-// take asks until it has an answer, or it is too late for one.
-func (k *Keeper) take(o kept.Order) (r kept.Record) {
+// take returns the whole answer if that comes in time. If it is slow or refused, a brief one is taken beside it.
+func (k *Keeper) take(o kept.Order) kept.Record {
 	ctx, cancel := context.WithTimeout(k.life, kept.Within)
 	defer cancel()
+	// Once there is a brief answer, the whole one is not asked for again.
+	trying, settle := context.WithCancel(ctx)
+	defer settle()
+	brief := make(chan kept.Record, 1)
+	go func(o kept.Order) {
+		sleep(ctx, briefAfter)
+		o.Brief = true
+		r := k.answer(ctx, ctx, o, k.briefSeats)
+		if brief <- r; len(r.Body) > 0 {
+			settle()
+		}
+	}(o)
+	whole := k.answer(ctx, trying, o, k.seats)
+	if len(whole.Body) > 0 {
+		return whole
+	}
+	if r := <-brief; len(r.Body) > 0 {
+		return r
+	}
+	return whole
+}
+
+// answer returns a failure if it has none. It begins tries until trying ends, and each may last until ctx does.
+func (k *Keeper) answer(ctx, trying context.Context, o kept.Order, seats chan struct{}) (r kept.Record) {
 	cause := fmt.Errorf("control %d was stopped, or had no answer within %v", k.signer.Control, kept.Within)
-	for ; ctx.Err() == nil; sleep(ctx, pause) {
+	for ; trying.Err() == nil; sleep(trying, pause) {
 		select {
-		case <-ctx.Done():
-		case k.seats <- struct{}{}:
-			err := k.host.Answer(ctx, o.Query, func(a *api.Answer) { r = k.sign(o, a) })
-			if <-k.seats; err == nil {
+		case <-trying.Done():
+		case seats <- struct{}{}:
+			err := k.host.Answer(ctx, o, func(a *api.Answer) { r = k.sign(o, a) })
+			if <-seats; err == nil {
 				return r
 			} else if ctx.Err() == nil {
 				cause = fmt.Errorf("the query was refused for %v: %w", kept.Within, err)

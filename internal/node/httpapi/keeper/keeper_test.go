@@ -24,10 +24,10 @@ import (
 type process struct {
 	all   []*process
 	index int
-	// out loses all that it sends, gets and writes. refusing fails its queries.
-	out, refusing atomic.Bool
-	queryTime     atomic.Int64
-	keeper        atomic.Pointer[Keeper]
+	// out loses all that it sends, gets and writes. refusing fails its queries, and shedding all but the brief ones.
+	out, refusing, shedding atomic.Bool
+	queryTime               atomic.Int64
+	keeper                  atomic.Pointer[Keeper]
 }
 
 // life is one start of a process.
@@ -70,7 +70,7 @@ func (p *process) kill() disk.Disk {
 
 func (p *process) act(subject any) string {
 	a := api.Action{At: api.TimeOf(time.Now()), Subject: fmt.Sprint(subject)}
-	p.keeper.Load().Keep(&a, api.Query{})
+	p.keeper.Load().Keep(&a, api.Query{}, nil)
 	return a.Kept
 }
 
@@ -81,7 +81,10 @@ func (p *process) describe(id string) (api.Kept, bool) {
 
 func (l *life) Now() api.Time { return api.TimeOf(time.Now()) }
 
-func (l *life) Answer(ctx context.Context, _ string, use func(*api.Answer)) error {
+func (l *life) Answer(ctx context.Context, o kept.Order, use func(*api.Answer)) error {
+	if l.shedding.Load() && !o.Brief {
+		return errors.New("it is short of CPU")
+	}
 	if l.refusing.Load() {
 		return errors.New("the clock is unchecked")
 	}
@@ -232,6 +235,23 @@ func TestAProcessIsBehindUntilItHasFetchedWhatItMissed(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			if level := reflect.DeepEqual(back.Digests(), twin.Digests()); level == behind || back.Behind() != behind || twin.Behind() {
 				t.Errorf("level: %v; behind: %v, and its twin %v", level, back.Behind(), twin.Behind())
+			}
+		}
+	})
+}
+
+func TestEveryActionOfACrowdKeepsAnAnswerThoughQueriesAreShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := network(t, 1)[0]
+		p.shedding.Store(true)
+		var ids []string
+		for i := range 400 {
+			ids = append(ids, p.act(i))
+		}
+		time.Sleep(kept.Within / 2)
+		for _, id := range ids {
+			if k, _ := p.describe(id); !k.State.Signed() {
+				t.Fatalf("%v", k)
 			}
 		}
 	})

@@ -22,6 +22,14 @@ const kinds = {
   certificate: ['gaps-explained', '▣ Certificate'],
 };
 
+/** The kinds that may stand until someone clears them, and what that does. @type {Record<string, string>} */
+const clearing = {
+  danger: 'Clear it once the place is known to be safe. It opens again if a rule is still met.',
+  silence: 'Clear it once you know why the sensors are silent. They stay gaps in answers until they are retired.',
+  misbehaviour: 'Clear it once the node has been dealt with. The evidence is kept.',
+  disk: 'Clear it once the disk has been dealt with.',
+};
+
 const closedShown = 20;
 
 /** @param {Alarm} alarm */
@@ -100,8 +108,7 @@ function card(alarm) {
         html('button', { 'data-key': 'readings', onclick: () => askAbout(alarm.subregions, readingsOf(alarm)) }, 'Readings'),
       ],
       !seen && actionButton('Acknowledge', subject, `This records that you have seen it. It ${closed ? 'has closed' : endOf(alarm) ? 'then closes' : 'stays open, and asks again if it spreads or grows'}.`, [`${path}/ack`], shown),
-      seen && !closed && alarm.kind === 'misbehaviour' &&
-        actionButton('Clear', subject, 'Clear it once the node has been dealt with. The evidence is kept.', [`${path}/clear`], shown)));
+      seen && !closed && alarm.kind in clearing && actionButton('Clear', subject, clearing[alarm.kind], [`${path}/clear`], shown)));
 }
 
 export function watchAlarms() {

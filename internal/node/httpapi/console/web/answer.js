@@ -6,23 +6,17 @@ import { download, stamp } from './download.js';
 import { openEvidence } from './evidence.js';
 import { showFollowed, trackOf } from './follow.js';
 import { field } from './form.js';
-import { badge, bandText, clock, count, dated, highestOf, labels, measure, number, places, spanText, unitOf } from './format.js';
+import { badge, bandText, clock, count, dated, highestOf, labels, measure, number, places, spanText } from './format.js';
 import { age, now, status } from './link.js';
 import { followButton } from './navigate.js';
 import { drawPlot } from './plot.js';
+import { asShown, rangeText, setShown } from './shown.js';
 import { descending } from './situation.js';
 import { pagedTable } from './table.js';
 import { stepFor, trendIn } from './trend.js';
 
 /** @import {Column, Occasion} from './table.js' */
 /** @import {Answer, Gap, Label, Part, Pending, Reading} from './types.js' */
-
-/** @param {URLSearchParams} query */
-function rangeText(query) {
-  const words = { above: 'above', min: 'of at least', below: 'below', max: 'of at most' };
-  const bounds = Object.entries(words).filter(([name]) => query.has(name)).map(([name, word]) => `${word} ${query.get(name)}`);
-  return bounds.length ? ` ${bounds.join(' and ').replace('and of ', 'and ')} ${unitOf(query.get('kind'))}` : '';
-}
 
 /** @param {Answer} answer */
 const filterText = ({ query }) => `${query.km ? `, at km ${query.km}` : ''}${query.sensors ? `, from sensors ${query.sensors}` : ''}`;
@@ -67,11 +61,10 @@ function sentence(query, answer) {
  * @param {URLSearchParams} query @param {Answer} answer @param {'csv' | 'proof'} form
  */
 function save(query, answer, form) {
-  const fixed = new URLSearchParams({ ...Object.fromEntries(query), from: answer.from, to: answer.to });
-  fixed.delete('last');
+  const fixed = asShown(query, answer).query;
   const name = `${query.get('kind')}-${stamp(answer.to)}`;
-  if (form === 'csv') download(`v1/readings?${fixed}&format=csv`, `levee-${name}.csv`, byId('export-progress'));
-  else download(`v1/proof?${fixed}`, `levee-proof-${name}.json`, byId('export-progress'));
+  if (form === 'csv') download(`v1/readings?${fixed}&format=csv`, `levee-${name}.csv`, byId('export-progress'), answer.label);
+  else download(`v1/proof?${fixed}`, `levee-proof-${name}.json`, byId('export-progress'), answer.label);
 }
 
 let unit = '';
@@ -183,6 +176,7 @@ addEventListener('show-plot', () => {
 /** @param {URLSearchParams} query @param {Answer} answer @param {Occasion} occasion */
 export function showAnswer(query, answer, occasion) {
   keepHeights(occasion === 'renewed');
+  setShown(asShown(query, answer));
   unit = answer.query.unit;
   byId('verdict').className = answer.label;
   if (occasion === 'new') byId('export-progress').textContent = '';

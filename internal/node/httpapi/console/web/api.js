@@ -78,7 +78,7 @@ async function bodyOf(response, received) {
 const moveWithin = 1500;
 
 /**
- * Returns a reply's whole body, and whether it is marked as degraded. Unless it is for one given process, the request follows the page to another.
+ * Returns a reply's whole body, its label, and whether it is marked as degraded. Unless it is for one given process, the request follows the page to another.
  * @param {string} path @param {number} timeout in milliseconds @param {RequestInit} [init] @param {Progress} [received] @param {string} [from]
  */
 export async function request(path, timeout, init = {}, received = () => {}, from) {
@@ -93,7 +93,7 @@ export async function request(path, timeout, init = {}, received = () => {}, fro
       const response = await send(path, { ...init, signal }, from);
       const body = await bodyOf(response, received);
       // A process that is cut off gives its answer with 503. That stands unless the page finds a better process.
-      if (response.ok || !(await moves())) return { body, degraded: response.headers.has('Levee-Degraded'), doubts: Number(response.headers.get('Levee-Doubts')) };
+      if (response.ok || !(await moves())) return { body, label: response.headers.get('Levee-Label'), degraded: response.headers.has('Levee-Degraded'), doubts: Number(response.headers.get('Levee-Doubts')) };
     } catch (error) {
       if ((error instanceof Problem && error.final) || !(await moves())) throw error;
     }

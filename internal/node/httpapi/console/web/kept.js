@@ -3,9 +3,10 @@
 import { get } from './api.js';
 import { byId, html } from './dom.js';
 import { download } from './download.js';
-import { count } from './format.js';
+import { dated } from './format.js';
+import { entriesText, questionText } from './shown.js';
 
-/** @import {Action, EntryCounts, Kept} from './types.js' */
+/** @import {Action, Kept} from './types.js' */
 
 /** The most ids in one request. */
 const idsAsked = 200;
@@ -28,14 +29,21 @@ export async function describeKept(ids, show, again = true) {
   await describeKept(taking, show, false);
 }
 
-/** @param {EntryCounts} c */
-const entries = (c) => `${count(c.readings, 'reading')}, ${count(c.gaps, 'gap')}${c.pending ? `, ${c.pending} pending` : ''}`;
+/** What the file lacks. @param {Kept} k */
+function lackText({ state, reason, left_out: left }) {
+  if (state === 'summary') return ' Only this summary is at hand.';
+  return left ? ` Cut ${reason ? 'under load' : 'to fit'}: the file lacks ${entriesText(left)}.` : '';
+}
 
 /** @param {Kept} k */
 function inWords(k) {
-  if (!k.had) return k.state === 'taking' ? 'The answer is being taken.' : `No answer is kept: ${k.reason}.`;
-  const lack = k.state === 'summary' ? ' Only this summary is at hand.' : k.left_out ? ` Cut to fit: the file lacks ${entries(k.left_out)}.` : '';
-  return `Known then: ${k.label}, ${entries(k.had)}.${lack} `;
+  if (k.state === 'taking') return 'The answer is being taken.';
+  const about = k.query ? `About ${questionText(k.query)}. ` : '';
+  const shown = k.shown && `${k.shown.label}, ${entriesText(k.shown.had)}`;
+  if (!k.had) return `${about}${shown ? `Shown then: ${shown}. ` : ''}No answer is kept: ${k.reason}.`;
+  const signed = `${k.label}, ${entriesText(k.had)}`;
+  if (!shown || shown === signed) return `${about}Known then: ${signed}.${lackText(k)} `;
+  return `${about}Shown then: ${shown}. The signed answer, taken at ${dated(k.taken ?? '')}, differs: ${signed}.${lackText(k)} `;
 }
 
 /** What was known at an action, if an answer was to be kept. @param {Action} a */

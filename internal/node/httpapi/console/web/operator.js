@@ -3,11 +3,14 @@
 import { messageOf, post, Problem, refresh } from './api.js';
 import { byId, focusOn, html, update } from './dom.js';
 import { status } from './link.js';
+import { entriesText, onPage, questionText } from './shown.js';
+
+/** @import {ShownAnswer} from './types.js' */
 
 const dialog = byId('act', HTMLDialogElement);
 const [by, comment, confirm] = [byId('act-by', HTMLInputElement), byId('act-comment', HTMLTextAreaElement), byId('act-confirm', HTMLButtonElement)];
 
-const condition = byId('act-keep', HTMLInputElement);
+const keeping = byId('act-keep', HTMLInputElement);
 
 /** Ends the action that the dialog was last opened for. */
 let action = new AbortController();
@@ -21,7 +24,7 @@ function limit(field, characters) {
 /**
  * What has been typed for an action that is not yet confirmed. It outlasts the dialog and a reload. While
  * the request stays as it was sent it keeps its id, so the log has it once however often it is repeated.
- * @typedef {{text: string, condition?: string, sent?: string, id?: string}} Draft
+ * @typedef {{text: string, keeps?: boolean, answer?: ShownAnswer, sent?: string, id?: string}} Draft
  */
 
 /** Asks for a name and a comment, and posts them to each path. @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths @param {object} [more] other fields to post */
@@ -41,13 +44,22 @@ function confirmAction(verb, subject, effect, paths, more) {
   // The log takes a named token's name, whatever is sent.
   byId('act-name').hidden = !!status.token_name;
   [by.value, comment.value] = [status.token_name ?? sessionStorage.getItem('name') ?? '', draft.text];
-  byId('act-keeping').hidden = paths[0] !== 'v1/notes';
-  condition.value = draft.condition ?? '';
+  const present = paths[0] === 'v1/notes' ? onPage() : undefined;
+  // A note that has been sent may be in the log, so until it is edited it keeps the answer that it had.
+  let answer = (draft.sent && draft.answer) || present;
+  const offerAnswer = () => {
+    byId('act-keeping').hidden = !answer;
+    byId('act-shown').textContent = answer ? `${questionText(answer.query)}: ${answer.label}, ${entriesText(answer.had)}` : '';
+  };
+  offerAnswer();
+  keeping.checked = !!draft.keeps;
   const checkLengths = () => [limit(by, 100), limit(comment, 1000)];
   checkLengths();
   byId('act-form').oninput = () => {
     checkLengths();
-    keep({ text: comment.value, condition: condition.value });
+    keep({ text: comment.value, keeps: keeping.checked, answer: undefined });
+    answer = present;
+    offerAnswer();
   };
   byId('act-cancel').onclick = () => dialog.close();
   dialog.onclose = () => {
@@ -61,7 +73,8 @@ function confirmAction(verb, subject, effect, paths, more) {
   byId('act-form').onsubmit = async (event) => {
     event.preventDefault();
     sessionStorage.setItem('name', by.value);
-    const note = { ...more, by: by.value.trim(), comment: comment.value, keep: condition.value.trim() || undefined };
+    const note = { ...more, ...(keeping.checked && answer ? { shown: answer } : null), by: by.value.trim(), comment: comment.value };
+    keep({ answer });
     if (draft.sent !== JSON.stringify(note)) keep({ sent: JSON.stringify(note), id: crypto.getRandomValues(new BigUint64Array(1))[0].toString(16) });
     [confirm.disabled, error.textContent] = [true, ''];
     let failure = '';

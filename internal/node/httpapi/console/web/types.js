@@ -45,7 +45,11 @@
  */
 /** @typedef {{at: string, what: string, subject: string, by: string, comment: string, kept?: string, pending?: boolean}} Action */
 /** @typedef {{readings: number, gaps: number, pending: number}} EntryCounts */
-/** @typedef {{id: string, state: string, reason?: string, query?: string, label?: Label, had?: EntryCounts, left_out?: EntryCounts}} Kept */
+/**
+ * @typedef {{id: string, state: string, reason?: string, query?: string, label?: Label, had?: EntryCounts, left_out?: EntryCounts,
+ *   taken?: string, shown?: {label: Label, had: EntryCounts}}} Kept
+ */
+/** @typedef {{query: string, label: Label, had: EntryCounts}} ShownAnswer */
 /**
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
  *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
