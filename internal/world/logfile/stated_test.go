@@ -20,6 +20,13 @@ func TestAUnitIsNoticedHoweverItIsWritten(t *testing.T) {
 		"Lvl_cm_Avg":               {"cm", "0.196133"},
 		"Air (mm Hg)":              {"mmHg", "0.266645"},
 		"Pres [dbar]":              {"dbar", "20"},
+		"Water (m3 m-3)":           {"m3/m3", "200"},
+		"Water [m3.m-3]":           {"m3/m3", "200"},
+		"Water m³ m⁻³":             {"m3/m3", "200"},
+		"Water, m^3 m^-3":          {"m3/m3", "200"},
+		"VWC_m3m-3_avg":            {"m3/m3", "200"},
+		"Water (cm³·cm⁻³)":         {"m3/m3", "200"},
+		"Pore (kN m-2)":            {"kPa", "2"},
 		"VWC m³/m³":                {"m3/m3", "200"},
 	} {
 		text, wrong := `time,"`+column+`"`+oneRow, "psi"
@@ -31,6 +38,9 @@ func TestAUnitIsNoticedHoweverItIsWritten(t *testing.T) {
 	}
 	for _, column := range []string{"Sand Bar well", "bar_pressure", "Ft Smith", "Head (in situ)", "PZ 2 m deep", "Head (ms)", "Head_mod"} {
 		cases[column] = layout{Spec{Column: column}, `time,"` + column + `"` + oneRow, "05-01 10:00=2"}
+	}
+	for _, column := range []string{"Water (% v/v)", "Water v/v %", "Water (%v/v)", "Water (%, v/v)"} {
+		cases[column] = layout{Spec{Column: column, Unit: "percent"}, `time,"` + column + `"` + oneRow, "05-01 10:00=2"}
 	}
 	cases["a row of units"] = layout{Spec{}, "time,p\n,m w.c." + oneRow, "refused: in m w.c."}
 	cases["absolute"] = layout{Spec{Column: "Abs Pres (kPa)"}, "time,Abs Pres (kPa)" + oneRow, "refused: absolute pressure"}

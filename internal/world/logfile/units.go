@@ -41,7 +41,7 @@ var units = []unit{
 	{[]string{"ft", "feet", "foot"}, roster.Pressure, metreOfWater * 0.3048},
 	{[]string{"in", "inch", "inches"}, roster.Pressure, metreOfWater * 0.0254},
 	{[]string{"percent", "%", "vol%", "%vol"}, roster.Moisture, 1},
-	{[]string{"m3/m3", "m^3/m^3", "cm3/cm3", "fraction"}, roster.Moisture, 100},
+	{[]string{"m3/m3", "cm3/cm3", "dm3/dm3", "mm3/mm3", "ft3/ft3", "in3/in3", "L/L", "fraction"}, roster.Moisture, 100},
 }
 
 // afterLength is what may follow a length and leave its size alone: what the
@@ -54,9 +54,20 @@ var reference = lazy.Regexp(`(?i)^(.*(?:pa|bar|psi|psf)) ?[(\[-]?(g|a|d|gauge|ab
 // absolute matches the ways in which a heading says so: "Abs. Pres", "AbsPres", "P_abs", "Pabs", "kPa (a)".
 var absolute = lazy.Regexp(`(?:^|[^\pL])(?i:p?abs)(?:$|[^\p{Ll}]|(?i:olu|pres))|\p{Ll}Abs(?:$|[^\p{Ll}]|olu)|(?i:(?:pa|bar|psi) ?[(\[]a[)\]])`)
 
+// perPower is a divisor that is written with a negative exponent: "m3 m-3", "m3.m-3", "kN·m⁻²".
+var perPower = lazy.Regexp(`(?:[ .·⋅*_]+|([23]))((?:[cdm]?m|ft|in))[-−–]([23])($|[^\pL\pN])`)
+
+// exponentMarks are what may stand between a unit and its exponent.
+var exponentMarks = strings.NewReplacer("^", "", "**", "")
+
+// withPlainPowers writes exponents as the table of units does.
+func withPlainPowers(text string) string {
+	return perPower().ReplaceAllString(exponentMarks.Replace(norm.NFKC.String(text)), "$1/$2$3$4")
+}
+
 // lookUp finds a unit however its name is spaced, raised or lowered: "mm Hg", "m³/m³", "ft H₂O", "Meters".
 func lookUp(name string) (unit, bool) {
-	name = norm.NFKC.String(name)
+	name = withPlainPowers(name)
 	for _, bare := range []string{name, afterLength().ReplaceAllString(name, ""), reference().ReplaceAllString(name, "$1")} {
 		bare = strings.ReplaceAll(strings.TrimSuffix(bare, "."), " ", "")
 		for _, u := range units {
@@ -124,6 +135,11 @@ func unitIn(heading string, kind roster.Kind) mention {
 	// A word among others is less sure. "moisture 10 cm" gives a depth, "P_in" an
 	// inlet, "bar_pressure" the air's, and "PZ_M" and "Sand Bar well" places.
 	all := words(heading)
+	for _, word := range words(withPlainPowers(heading)) { // a quotient is sure, though it was written as two words
+		if u, known := lookUp(word); known && u.kind == kind && strings.Contains(word, "/") {
+			return mention{word, u}
+		}
+	}
 	for i, word := range slices.Backward(all) {
 		u, known := lookUp(word)
 		if !known || u.kind != kind || word == "in" || i == 0 && word == "bar" || i > 0 && startsNumber(all[i-1]) && !setOff(heading, word) {
