@@ -39,10 +39,12 @@ func queryRequest(q api.Query) request {
 
 func (r *Reply) unmet(a *api.Answer) error {
 	if r.Status == http.StatusConflict {
-		return fmt.Errorf("%w: it is %s", ErrNotComplete, a.Label)
+		return notComplete(a.Label)
 	}
 	return nil
 }
+
+func notComplete(label api.Label) error { return fmt.Errorf("%w: it is %s", ErrNotComplete, label) }
 
 // Export returns an answer as the server wrote it, in "json", "csv" or "arrow".
 func (c *Client) Export(ctx context.Context, q api.Query, format string) (*Reply, error) {
@@ -74,9 +76,13 @@ func notJSON(err error) error {
 	return nil
 }
 
-// Overview returns a query's answer with each subregion's entries only counted.
+// Overview returns a query's answer with each subregion's entries only counted. q.RequireComplete has the same effect as in Query.
 func (c *Client) Overview(ctx context.Context, q api.Query) (*api.Overview, error) {
-	return get[api.Overview](ctx, c, "/v1/overview", q.Subregions, q.Values())
+	o, err := get[api.Overview](ctx, c, "/v1/overview", q.Subregions, q.Values())
+	if err == nil && q.RequireComplete && o.Label != api.Complete {
+		err = notComplete(o.Label)
+	}
+	return o, err
 }
 
 // Proof returns a signed answer with its evidence, for `levee verify`.

@@ -13,6 +13,7 @@ type unprinted struct {
 	// Each entry is true once it has been printed.
 	readings map[api.Reading]bool
 	bands    map[slotOf]band
+	gaps     map[silent][]gap
 }
 
 type slotOf struct {
@@ -25,9 +26,34 @@ type band struct {
 	printed bool
 }
 
+// gap is one that has been seen. A run of silence has all the slots that it had as it moved with the window.
+type gap struct {
+	api.Gap
+	// printedTo is the last of its slots that has been printed, or 0.
+	printedTo api.Time
+}
+
+func (u *unprinted) noteGap(g api.Gap, printed bool) {
+	who := silent{g.Sensor, g.Subregion}
+	i := slices.IndexFunc(u.gaps[who], func(seen gap) bool {
+		return seen.From <= g.To && g.From <= seen.To && seen.Cause == g.Cause && (seen.Band == nil) == (g.Band == nil)
+	})
+	if i < 0 {
+		i, u.gaps[who] = len(u.gaps[who]), append(u.gaps[who], gap{Gap: g})
+	}
+	seen := &u.gaps[who][i]
+	seen.From, seen.To = min(seen.From, g.From), max(seen.To, g.To)
+	if printed {
+		seen.printedTo = seen.To
+	}
+}
+
 func (u *unprinted) note(e api.Entries, printed bool) {
 	if u.readings == nil {
-		u.readings, u.bands = map[api.Reading]bool{}, map[slotOf]band{}
+		u.readings, u.bands, u.gaps = map[api.Reading]bool{}, map[slotOf]band{}, map[silent][]gap{}
+	}
+	for _, g := range e.Gaps {
+		u.noteGap(g, printed)
 	}
 	for _, p := range slices.Concat(e.Pending, api.BandsOf(e.Gaps)) {
 		slot := slotOf{p.Sensor, p.Time}
@@ -62,6 +88,16 @@ func (u *unprinted) passed(a *api.Answer) *api.Entries {
 			late.Pending = append(late.Pending, b.Pending)
 		}
 	}
+	for _, seen := range u.gaps {
+		for _, g := range seen {
+			if first := max(g.From, g.printedTo+1); first <= g.To && first <= a.From {
+				late.Gaps = append(late.Gaps, g.Gap)
+			}
+		}
+	}
+	slices.SortStableFunc(late.Gaps, func(a, b api.Gap) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), a.Sensor-b.Sensor, a.Subregion-b.Subregion)
+	})
 	slices.SortFunc(late.Readings, func(a, b api.Reading) int { return cmp.Or(cmp.Compare(a.Time, b.Time), a.Sensor-b.Sensor) })
 	slices.SortFunc(late.Pending, func(a, b api.Pending) int { return cmp.Or(cmp.Compare(a.Time, b.Time), a.Sensor-b.Sensor) })
 	*u = unprinted{}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -140,5 +141,24 @@ func TestATextWatchPrintsOnceWhatNoLabelsAnswerHas(t *testing.T) {
 		if n := strings.Count(out.String(), fmt.Sprintf("sensor %d  172", sensor)); n != 1 {
 			t.Errorf("the reading of sensor %d is printed %d times:\n%s", sensor, n, out)
 		}
+	}
+}
+
+func TestAWatchPrintsTheGapsThatCameAndLeftBetweenTwoLines(t *testing.T) {
+	silence := func(sensor int, from, to api.Time) api.Gap {
+		return api.Gap{Sensor: sensor, From: from, To: to, Cause: api.Undetermined}
+	}
+	withheld := api.Gap{Sensor: 4, From: 55, To: 55, Cause: api.Withheld, Band: new(api.Band), Value: new(90.0)}
+	var u unprinted
+	u.passed(&api.Answer{From: 0, Gaps: []api.Gap{silence(1, 10, 20), silence(2, 20, 20)}})
+	for _, g := range []api.Gap{silence(1, 20, 20), silence(2, 20, 30), silence(3, 40, 40), silence(3, 40, 50), silence(3, 50, 50), withheld, silence(5, 70, 70)} {
+		u.take(api.Event{Change: &api.Change{Entries: api.Entries{Gaps: []api.Gap{g}}}})
+	}
+	got := u.passed(&api.Answer{From: 60, Gaps: []api.Gap{silence(5, 70, 70)}}).Gaps
+	if want := []api.Gap{silence(2, 20, 30), silence(3, 40, 50), withheld}; !slices.Equal(got, want) {
+		t.Errorf("it prints %+v; want %+v", got, want)
+	}
+	if again := u.passed(&api.Answer{From: 90}).Gaps; again != nil {
+		t.Errorf("it prints %+v again", again)
 	}
 }

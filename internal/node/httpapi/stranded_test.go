@@ -54,6 +54,9 @@ func TestAStrandedReplicaGivesItsAnswerWith503(t *testing.T) {
 	if _, err := w.client(0).Query(t.Context(), q); !errors.Is(err, client.ErrNotComplete) {
 		t.Errorf("a query that requires complete gives %v", err)
 	}
+	if o, err := w.client(0).Overview(t.Context(), q); !errors.Is(err, client.ErrNotComplete) || o.Label != api.Unavailable {
+		t.Errorf("an overview that requires complete gives %v", err)
+	}
 }
 
 func TestAReplicaThatHearsNobodyIsTheLastResortInAnOutage(t *testing.T) {

@@ -145,6 +145,8 @@ func (s *Shift) Verdict() Verdict {
 		return Verdict{"warning", "Danger in " + s.Place(all) + ". It stayed at the warning level." + late}
 	case late != "":
 		return Verdict{"warning", "There was danger before this window." + late}
+	case trust.All == 0:
+		return Verdict{"unknown", "Nothing was measured here in this window, which ends before these subregions were added."}
 	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0 || slices.ContainsFunc(s.Series.Subregions, s.wentUnheard):
 		return Verdict{"unknown", "No danger alarm, but part of the levee was out of sight or suspect for some of the time."}
 	case len(s.unwatched()) > 0:

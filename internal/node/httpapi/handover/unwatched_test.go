@@ -64,4 +64,8 @@ func TestNoTimeCountsBeforeASubregionWasAdded(t *testing.T) {
 			t.Errorf("%s once it had begun: %+v, %+v, %+v", label, trust, s.Verdict(), s.Doubts())
 		}
 	}
+	s.Series.Subregions[0].Steps = s.Series.Subregions[0].Steps[:1]
+	if v := s.Verdict(); v.Tone != "unknown" {
+		t.Errorf("before it had begun: %+v", v)
+	}
 }
