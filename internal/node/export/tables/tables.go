@@ -59,9 +59,10 @@ func whole[T, Row any](table string, list []T, row func(*T) Row) (File, error) {
 	return file, errors.Join(failed, err)
 }
 
+// readingRow, like every row here, has only plain and dictionary columns. Some readers decode other encodings wrongly, with no error.
 type readingRow struct {
-	Time      int64   `parquet:"time,timestamp(millisecond),delta"`
-	Subregion int32   `parquet:"subregion,delta"`
+	Time      int64   `parquet:"time,timestamp(millisecond),plain"`
+	Subregion int32   `parquet:"subregion,dict"`
 	Sensor    int32   `parquet:"sensor,dict"`
 	Kind      string  `parquet:"kind,dict"`
 	Value     float64 `parquet:"value,dict"`
