@@ -3,11 +3,14 @@ package api
 // ManifestFile is the name of an export's Manifest in its directory, and PieceFile that of an ExportPiece in its archive.
 const ManifestFile, PieceFile = "manifest.json", "piece.json"
 
+// SupersededDir is where an export keeps, each in a folder with its PieceFile, the pieces that were replaced after some of their rows had expired.
+const SupersededDir = "superseded"
+
 // These are Types of Problem.
 const (
 	// TooManyProblem says that the request would succeed for a shorter window.
 	TooManyProblem = "urn:levee:too-many"
-	// TooSoonProblem says that the watermark has yet to pass the end of an export's window.
+	// TooSoonProblem says that the end of an export's window has yet to pass: by the watermark for readings, and by the clock for records.
 	TooSoonProblem = "urn:levee:too-soon"
 )
 
@@ -21,7 +24,8 @@ type Manifest struct {
 	Subregions string `json:"subregions"`
 	// Label is the worst of the pieces'. It speaks for the whole window.
 	Label Label `json:"label"`
-	// Unreachable is the subregions whose alarms or actions may be lacking.
+	// Unreachable is the subregions whose alarms or actions may be lacking: those that the first piece
+	// names, and those whose readings were signed after it.
 	Unreachable []int `json:"unreachable,omitempty"`
 	// Rows counts those of each table: readings, gaps, labels, alarms and actions.
 	Rows map[string]int `json:"rows"`
@@ -39,7 +43,13 @@ type ExportPiece struct {
 	// Label is the worst of the subregions that had begun by To, and empty if none had. Watermark is never before To.
 	Label     Label `json:"label,omitempty"`
 	Watermark Time  `json:"watermark,omitempty"`
+	// Expired is set if the window reaches into data that is no longer kept. It is the time up to which that is so.
+	Expired Time `json:"expired,omitempty"`
 	Coverage
+	// Unjudged is those of Unreachable whose late readings are about to be judged for danger, so that it is worth asking again.
+	Unjudged []int `json:"unjudged,omitempty"`
+	// Export is the same in all the pieces of one export, and in no other. Release 0.5.0 wrote none.
+	Export  string       `json:"export,omitempty"`
 	Files   []ExportFile `json:"files"`
 	Network string       `json:"network"`
 	Issued  Time         `json:"issued"`

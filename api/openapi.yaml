@@ -174,11 +174,13 @@ paths:
       description: >-
         Both `from` and `to` are required. Over 6,000,000 readings or 200,000 gaps get 400 with the type `urn:levee:too-many`.
         A window that the watermark has yet to pass gets 409 with the type `urn:levee:too-soon`.
+        If it reaches into expired data, `expired` in `piece.json` says up to when.
       parameters:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/subregions"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/export"
       responses:
         "200":
           description: Three Parquet files, and `piece.json` with their hashes and the Authority's signature.
@@ -189,10 +191,15 @@ paths:
     get:
       operationId: exportRecords
       summary: The signed piece of an export that has its alarms and operator log. Both `from` and `to` are required
+      description: >-
+        A window that has yet to end gets 409 with the type `urn:levee:too-soon`. Ask for this piece after the readings.
+        In `piece.json`, `unreachable` has the subregions whose alarms or actions may be lacking, and `unjudged` those of them
+        whose late readings are about to be judged.
       parameters:
         - $ref: "#/components/parameters/subregions"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/export"
       responses:
         "200":
           description: Two Parquet files, and `piece.json` with their hashes and the Authority's signature.
@@ -634,6 +641,7 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: The viewer token may GET. POST needs the operator token.}
   parameters:
+    export: {name: export, in: query, description: A random id that is the same for all the pieces of one export. It is signed with each., schema: {type: string, pattern: "^[A-Za-z0-9_-]{0,64}$"}}
     before: {name: before, in: query, description: The `more.before` of the last page. It needs a `limit`., schema: {type: string}}
     kind: {name: kind, in: query, required: true, schema: {$ref: "#/components/schemas/Kind"}}
     above: {name: above, in: query, description: Strict lower bound., schema: {type: number}}

@@ -1,15 +1,11 @@
 package client
 
 import (
-	"archive/zip"
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
-	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -26,8 +22,8 @@ const (
 	piecesAtOnce                = 4
 	// piecePatience outlasts the restart of a control process.
 	piecePatience = time.Minute
-	// These are in milliseconds. Files are named by the second, and what is within expiresSoon of the retention may be gone when its turn comes.
-	shortestPiece, expiresSoon = 2_000, 60_000
+	// These are in milliseconds. Files are named by the second, and what is within expiresSoon of the retention's edge may be gone when it is asked for.
+	shortestPiece, expiresSoon = 2_000, 2_000
 )
 
 // ExportRequest says what SaveExport is to save. With no Window, it goes on with the export that its directory has.
@@ -44,7 +40,7 @@ func (r ExportRequest) String() string { return r.AddTo(about(r.Subregions)).Enc
 // SaveExport writes a window's readings, gaps, labels, alarms and operator log into dir as Parquet, with a signed manifest.
 //
 // After an error, the same call goes on where it broke off. Called again after it has succeeded, it
-// fetches what was unavailable, and any file that is damaged.
+// fetches what was unavailable, any file that is damaged, and the alarms and the operator log as they now are.
 func (c *Client) SaveExport(ctx context.Context, dir string, r ExportRequest) (*api.Manifest, error) {
 	unlock, err := lockExport(dir)
 	if err != nil {
@@ -59,16 +55,11 @@ func (c *Client) SaveExport(ctx context.Context, dir string, r ExportRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	settings, err := c.Settings(ctx)
+	scope, err := c.scopeFor(ctx, out, r, status)
 	if err != nil {
 		return nil, err
 	}
-	out.expired = status.Now - api.Time(time.Duration(settings.Retention).Milliseconds())
-	scope, err := out.scopeFor(r, status)
-	if err != nil {
-		return nil, err
-	}
-	if head, have := out.pieces[keyOf(scope)]; !have || out.wants(head) {
+	if _, have := out.pieces[keyOf(scope)]; !have { // it fixes the window, for going on after a break
 		if err := c.savePiece(ctx, out, scope); err != nil {
 			return nil, err
 		}
@@ -77,11 +68,11 @@ func (c *Client) SaveExport(ctx context.Context, dir string, r ExportRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, together := errgroup.WithContext(ctx)
 	group.SetLimit(piecesAtOnce)
 	for _, p := range wanted {
 		group.Go(func() error {
-			err := c.savePiece(ctx, out, p)
+			err := c.savePiece(together, out, p)
 			if err == nil && r.Progress != nil {
 				r.Progress(1 / float64(len(wanted)))
 			}
@@ -91,20 +82,67 @@ func (c *Client) SaveExport(ctx context.Context, dir string, r ExportRequest) (*
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if err := c.saveRecords(ctx, out, scope); err != nil {
+		return nil, err
+	}
 	return out.finish()
 }
 
-// scopeOf fixes a request's window and subregions.
-func scopeOf(r ExportRequest, status *api.Status) (api.ExportPiece, error) {
+var errUnjudged = errors.New("some readings have yet to be judged for danger")
+
+// saveRecords comes after the readings, since any of them may have raised an alarm. It waits for those
+// that are still to be judged. If they take too long, the piece says that alarms may be lacking.
+func (c *Client) saveRecords(ctx context.Context, out *exportDir, scope api.ExportPiece) error {
+	fetched, err := retryPiece(ctx, func() ([]fetchedPiece, error) {
+		fetched, err := c.fetchPieces(ctx, scope, expiresSoon)
+		if err != nil {
+			return nil, backoff.Permanent(err)
+		}
+		if len(fetched[0].Unjudged) > 0 || out.hasLater(fetched[0].ExportPiece) {
+			return fetched, errUnjudged
+		}
+		return fetched, nil
+	})
+	if err != nil && !errors.Is(err, errUnjudged) {
+		return err
+	}
+	return out.save(fetched)
+}
+
+// scopeFor returns the window, subregions and id of the export, which are those that it already has, if any.
+func (c *Client) scopeFor(ctx context.Context, e *exportDir, r ExportRequest, status *api.Status) (api.ExportPiece, error) {
+	head, have := e.pieces[pieceKey{}]
+	if have && (r.String() == "" || e.unfinished && r.String() == e.request) {
+		return head.ExportPiece, nil
+	}
+	scope, err := c.scopeOf(ctx, r, status)
+	if err != nil || !have {
+		return scope, err
+	}
+	if scope.From != head.From || scope.To != head.To || scope.Subregions != head.Subregions {
+		err = fmt.Errorf("%s has the export of subregions %s from %v to %v: use another directory, or name no window and no subregions to go on with that one",
+			e.dir, head.Subregions, head.From, head.To)
+	}
+	return head.ExportPiece, err
+}
+
+// scopeOf fixes a request's window and subregions, for a new export.
+func (c *Client) scopeOf(ctx context.Context, r ExportRequest, status *api.Status) (api.ExportPiece, error) {
 	const clocksDiffer = 5_000
-	w, subregions := r.At(status.Now), api.Subregions(slices.Compact(slices.Sorted(slices.Values(r.Subregions))))
+	subregions := api.Subregions(slices.Compact(slices.Sorted(slices.Values(r.Subregions))))
 	if len(subregions) == 0 {
 		subregions = api.Span(0, status.Subregions-1)
 	}
-	scope := api.ExportPiece{From: max(w.From, status.Start-1), To: cmp.Or(w.To, status.Now), Subregions: subregions.String()}
+	// A status has one process's own clock, right or wrong. An answer has the network's checked time.
+	present, err := c.Overview(ctx, api.Query{Kind: manifest.Kinds[0], Subregions: subregions[:1], Last: time.Minute})
+	if err != nil {
+		return api.ExportPiece{}, fmt.Errorf("cannot learn the network's time: %w", err)
+	}
+	now, w := present.To, r.At(present.To)
+	scope := api.ExportPiece{Export: rand.Text(), From: max(w.From, status.Start-1), To: cmp.Or(w.To, now), Subregions: subregions.String()}
 	switch {
-	case scope.To > status.Now+clocksDiffer:
-		return scope, fmt.Errorf("the window ends at %v, and it is only %v: leave its end out to export up to now", scope.To, status.Now)
+	case scope.To > now+clocksDiffer:
+		return scope, fmt.Errorf("the window ends at %v, and it is only %v: leave its end out to export up to now", scope.To, now)
 	case scope.To < status.Start:
 		return scope, fmt.Errorf("the window ends at %v, before the network began at %v", scope.To, status.Start)
 	case scope.From >= scope.To:
@@ -120,12 +158,8 @@ func (e *exportDir) wanted(scope api.ExportPiece, status *api.Status) (wanted []
 		step := pieceLength(float64(status.Sensors*len(some)) / float64(status.Subregions) / status.PeriodSeconds)
 		for _, kind := range manifest.Kinds {
 			begins := e.beginnings(kind, some.String())
-			for p := (api.ExportPiece{Kind: kind, Subregions: some.String(), From: scope.From}); p.From < scope.To; p.From = p.To {
+			for p := (api.ExportPiece{Export: scope.Export, Kind: kind, Subregions: some.String(), From: scope.From}); p.From < scope.To; p.From = p.To {
 				p.To = min(scope.To, p.From-p.From%step+step)
-				// A piece that reaches into expired time is unavailable as a whole, so that one ends soon after.
-				if edge := e.expired + expiresSoon; p.From+shortestPiece <= edge && edge+shortestPiece <= p.To {
-					p.To = edge
-				}
 				if next, _ := slices.BinarySearch(begins, p.From+1); next < len(begins) {
 					p.To = min(p.To, begins[next])
 				}
@@ -133,7 +167,7 @@ func (e *exportDir) wanted(scope api.ExportPiece, status *api.Status) (wanted []
 				if have {
 					p.To = saved.To
 				}
-				if !have || e.wants(saved) {
+				if !have || saved.damaged || saved.Label == api.Unavailable {
 					wanted = append(wanted, p)
 				}
 			}
@@ -152,68 +186,4 @@ func pieceLength(rate float64) api.Time {
 		}
 	}
 	return api.Time(length.Milliseconds())
-}
-
-// fetchedPiece is a piece with its files.
-type fetchedPiece struct {
-	api.ExportPiece
-	files fs.FS
-}
-
-func (c *Client) savePiece(ctx context.Context, out *exportDir, scope api.ExportPiece) error {
-	fetched, err := c.fetchPieces(ctx, scope)
-	if err != nil {
-		return fmt.Errorf("cannot export the %s from %v: %w", cmp.Or(scope.Kind, "alarms"), scope.From, err)
-	}
-	return out.save(fetched)
-}
-
-// fetchPieces returns one piece, or several if one would be too large.
-func (c *Client) fetchPieces(ctx context.Context, scope api.ExportPiece) ([]fetchedPiece, error) {
-	pace := &backoff.ExponentialBackOff{InitialInterval: 200 * time.Millisecond, MaxInterval: time.Second, Multiplier: 2, RandomizationFactor: 0.2}
-	piece, err := backoff.Retry(ctx, func() (fetchedPiece, error) {
-		piece, err := c.fetchPiece(ctx, scope)
-		if final(err) && !ofType(err, api.TooSoonProblem) {
-			err = backoff.Permanent(err)
-		}
-		return piece, err
-	}, backoff.WithBackOff(pace), backoff.WithMaxElapsedTime(piecePatience))
-	if !ofType(err, api.TooManyProblem) || scope.To-scope.From < shortestPiece {
-		return []fetchedPiece{piece}, err
-	}
-	early, late := scope, scope
-	early.To = (scope.From + scope.To) / 2
-	late.From = early.To
-	first, err := c.fetchPieces(ctx, early)
-	if err != nil {
-		return nil, err
-	}
-	second, err := c.fetchPieces(ctx, late)
-	return append(first, second...), err
-}
-
-func ofType(err error, problemType string) bool {
-	p, is := errors.AsType[*api.Problem](err)
-	return is && p.Type == problemType
-}
-
-func (c *Client) fetchPiece(ctx context.Context, scope api.ExportPiece) (piece fetchedPiece, err error) {
-	path, params := "/v1/export/records?", api.Window{From: scope.From, To: scope.To}.AddTo(url.Values{"subregions": {scope.Subregions}})
-	if scope.Kind != "" {
-		path = "/v1/export/readings?"
-		params.Set("kind", scope.Kind)
-	}
-	subregions, _ := api.ParseSubregions(scope.Subregions) // they only say where to ask first
-	reply, err := c.do(ctx, c.balanced(subregions), slowPatience, http.MethodGet, path+params.Encode(), nil)
-	if err != nil {
-		return piece, err
-	}
-	if piece.files, err = zip.NewReader(bytes.NewReader(reply.Body), int64(len(reply.Body))); err != nil {
-		return piece, fmt.Errorf("the server's reply is not a piece of an export: %w", err)
-	}
-	text, err := fs.ReadFile(piece.files, api.PieceFile)
-	if err != nil {
-		return piece, err
-	}
-	return piece, Decode(text, &piece.ExportPiece)
 }

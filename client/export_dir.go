@@ -26,8 +26,6 @@ type exportDir struct {
 	// request is the one that began an unfinished export, or else the one at hand.
 	request    string
 	unfinished bool
-	// expired is the time up to which the network no longer has readings.
-	expired api.Time
 
 	mu     sync.Mutex
 	pieces map[pieceKey]savedPiece
@@ -52,9 +50,14 @@ type savedPiece struct {
 	damaged bool
 }
 
-// wants reports whether a piece is worth asking for again. One that has begun to expire may have the last copy of some readings.
-func (e *exportDir) wants(p savedPiece) bool {
-	return p.damaged || p.Label == api.Unavailable && p.From >= e.expired || len(p.Unreachable) > 0
+// hasLater reports whether a saved piece was signed after this one.
+func (e *exportDir) hasLater(than api.ExportPiece) bool {
+	for _, p := range e.pieces {
+		if p.Issued > than.Issued {
+			return true
+		}
+	}
+	return false
 }
 
 // lockExport takes dir for this export, until unlock is called or the process dies.
@@ -119,20 +122,6 @@ func (e *exportDir) listed() (pieces []api.ExportPiece, err error) {
 	return pieces, nil
 }
 
-// scopeFor returns the window and subregions of the export, which are those that it already has, if any.
-func (e *exportDir) scopeFor(r ExportRequest, status *api.Status) (api.ExportPiece, error) {
-	head, have := e.pieces[pieceKey{}]
-	if have && (r.String() == "" || e.unfinished && r.String() == e.request) {
-		return head.ExportPiece, nil
-	}
-	scope, err := scopeOf(r, status)
-	if err == nil && have && (scope.From != head.From || scope.To != head.To || scope.Subregions != head.Subregions) {
-		err = fmt.Errorf("%s has the export of subregions %s from %v to %v: use another directory, or name no window and no subregions to go on with that one",
-			e.dir, head.Subregions, head.From, head.To)
-	}
-	return scope, err
-}
-
 // beginnings returns those of the saved pieces of a kind and place, in order.
 func (e *exportDir) beginnings(kind, subregions string) (times []api.Time) {
 	for key := range e.pieces {
@@ -163,28 +152,32 @@ func (e *exportDir) save(fetched []fetchedPiece) error {
 	return nil
 }
 
-// enter adds pieces to the journal, unless they would replace one that has more rows, or vouches for more. Its readings may have expired since.
+// enter adds pieces to the journal, unless they would replace a better one.
 func (e *exportDir) enter(fetched []fetchedPiece) (entered bool, err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var lines bytes.Buffer
-	rows, unavailable := 0, false
 	for _, p := range fetched {
 		if head, have := e.pieces[pieceKey{}]; have && p.Network != head.Network {
 			return false, fmt.Errorf("%s has an export of network %s, and this is network %s: use another directory", e.dir, head.Network, p.Network)
 		}
-		rows, unavailable = rows+factsIn(p.ExportPiece), unavailable || p.Label == api.Unavailable
 		if err := json.NewEncoder(&lines).Encode(p.ExportPiece); err != nil {
 			return false, err
 		}
 	}
-	if old := e.pieces[keyOf(fetched[0].ExportPiece)]; factsIn(old.ExportPiece) > rows || unavailable && old.Label != "" && old.Label != api.Unavailable {
+	old, have := e.pieces[keyOf(fetched[0].ExportPiece)]
+	if have && e.isBetter(old, fetched) {
 		if !old.damaged {
 			return false, nil
 		}
 		if _, err := os.Stat(e.path(old.Files[0].Name)); err == nil {
 			return false, fmt.Errorf("the piece from %v is damaged, but the network now gives only a worse one: try later, put back a copy of its files, or move %s away to take what there is",
 				old.From, e.path(old.Files[0].Name))
+		}
+	}
+	if !old.damaged && factsIn(old.ExportPiece) > 0 && fetched[0].Expired > old.Expired {
+		if err := e.setAside(old.ExportPiece); err != nil {
+			return false, err
 		}
 	}
 	if err := e.beginJournal(); err != nil {
@@ -203,16 +196,6 @@ func (e *exportDir) enter(fetched []fetchedPiece) (entered bool, err error) {
 		e.pieces[keyOf(p.ExportPiece)] = savedPiece{ExportPiece: p.ExportPiece}
 	}
 	return true, nil
-}
-
-// factsIn counts a piece's readings, alarms and actions.
-func factsIn(p api.ExportPiece) (rows int) {
-	for _, f := range p.Files {
-		if f.Table != "gaps" && f.Table != "labels" {
-			rows += f.Rows
-		}
-	}
-	return rows
 }
 
 func (e *exportDir) beginJournal() error {
@@ -266,5 +249,5 @@ func (e *exportDir) finish() (*api.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m, e.remove(manifest.UnfinishedFile)
+	return m, errors.Join(e.remove(manifest.UnfinishedFile), files.Sync(e.dir), files.Sync(e.path("..")))
 }

@@ -69,6 +69,14 @@ func TestSavedAnswersVerifyAndWhatIsLackingIsSaid(t *testing.T) {
 	records[whole.Kept] = kept.Record{Head: records[whole.Kept].Head}
 	save("SUMMARY ONLY", "1 of them NOT WHOLE") // the summary has not replaced the last copy
 
+	stripped := filepath.Join(t.TempDir(), "stripped.json")
+	if text, _ = proof.KeptText(records[whole.Kept], public); files.Write(stripped, text) != nil {
+		t.Fatal("cannot save ", stripped)
+	}
+	if said := new(strings.Builder); Main([]string{"verify", stripped, "--key", key}, said, said) != 3 {
+		t.Errorf("an answer without its entries does not give status 3: %s", said)
+	}
+
 	if err := os.Rename(filepath.Join(dir, keptFileName(whole)), filepath.Join(dir, keptFileName(cut))); err != nil {
 		t.Fatal(err)
 	}

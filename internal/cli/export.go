@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,7 +22,8 @@ func exportCommand() *cobra.Command {
 signed manifest that 'levee verify DIR' checks offline. The files hold no secret.
 
 After a break, the same command goes on where it stopped. With only --out, it also
-mends a finished export: it asks again for what was unavailable or is damaged.
+mends a finished export: it asks again for what was unavailable or is damaged, and
+for the alarms and the operator log.
 
 Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 usage.`,
 		Example: `  levee export --from '2027-01-04 06:00' --to '2027-01-07 06:00' --out storm
@@ -75,27 +75,6 @@ func isExport(dir string) bool {
 	return len(tables) > 0 || hasFile(dir, api.ManifestFile) || hasFile(dir, manifest.UnfinishedFile)
 }
 
-func (v *verification) checkExport(dir string) error {
-	m, err := manifest.Verify(dir, v.public)
-	if v.asJSON {
-		outcome := struct {
-			File     string `json:"file"`
-			Verified bool   `json:"verified"`
-			Reason   string `json:"reason,omitempty"`
-			*api.Manifest
-		}{File: dir, Verified: err == nil, Manifest: m}
-		if err != nil {
-			outcome.Reason = plain(err.Error())
-		}
-		return errors.Join(err, printJSON(v.cmd, outcome))
-	}
-	if err == nil {
-		fmt.Fprintf(v.cmd.OutOrStdout(), "verified    the Authority signed every Parquet file in %s, and none is missing\n", plain(dir))
-		printExport(v.cmd.OutOrStdout(), m)
-	}
-	return err
-}
-
 func printExport(out io.Writer, m *api.Manifest) {
 	fmt.Fprintf(out, "export      subregions %s of network %s, from %v to %v\n", m.Subregions, m.Network, m.From, m.To)
 	fmt.Fprintf(out, "label       %s", m.Label)
@@ -105,6 +84,6 @@ func printExport(out io.Writer, m *api.Manifest) {
 	fmt.Fprintf(out, "\ntables      %s, %s, %s, %s\n",
 		count(m.Rows["readings"], "reading"), count(m.Rows["gaps"], "gap"), count(m.Rows["alarms"], "alarm"), count(m.Rows["actions"], "action"))
 	if len(m.Unreachable) > 0 {
-		fmt.Fprintf(out, "lacking     alarms and actions of %s may be missing: their records were out of reach\n", api.Subregions(m.Unreachable).Named(nil))
+		fmt.Fprintf(out, "lacking     alarms and actions of %s may be missing: their records or readings were out of reach, expired or not yet judged\n", api.Subregions(m.Unreachable).Named(nil))
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,8 +24,9 @@ func verifyCommand() *cobra.Command {
 		Use:   "verify FILE|DIR...",
 		Short: "Check saved answers offline",
 		Long: `Check answers that 'levee query --proof FILE' or 'levee actions --save DIR' saved.
-A directory stands for its .json files, or for the export in it, whose every byte is
-checked against the Authority's signatures. No cluster need be running.
+A directory stands for every .json file and export in it, at any depth. An export's
+every byte is checked against the Authority's signatures. Files of other kinds are
+named as not checked. No cluster need be running.
 
 With public.json, this checks the Authority's signature, that the file still says
 what was signed, and each withheld gap against the storage node's own signatures.
@@ -34,7 +34,8 @@ With authority.json, the Authority's secret, it also works out the rows, gaps an
 label again from the sensors' own reports. --dir uses the secret if it is there.
 An answer that was kept with an action has the Authority's signature alone.
 
-Exit status: 0 if every proof holds, whatever its label; 1 if not.`,
+Exit status: 0 if every proof holds, whatever its label; 1 if not; 3 if all hold,
+but a kept answer has only its summary, and not the entries that were signed with it.`,
 		Example: `  levee verify answer.json
   levee verify inquiry/ --key public.json`,
 		Args: cobra.MinimumNArgs(1),
@@ -46,14 +47,16 @@ Exit status: 0 if every proof holds, whatever its label; 1 if not.`,
 		if keyFile == "" {
 			keyFile = deploy.VerifyingKeyFile(dir)
 		}
-		paths, err := savedAnswers(args, keyFile)
+		public, secret, err := readVerifyingKey(keyFile)
 		if err != nil {
 			return err
 		}
-		v := verification{cmd: cmd, asJSON: *asJSON, several: len(paths) > 1 || paths[0] != args[0]}
-		if v.public, v.secret, err = readVerifyingKey(keyFile); err != nil {
+		found, err := findGiven(args, keyFile, public)
+		if err != nil {
 			return err
 		}
+		paths := found.signed
+		v := verification{cmd: cmd, public: public, secret: secret, asJSON: *asJSON, several: len(paths) > 1 || paths[0] != args[0]}
 		var failures []error
 		for _, path := range paths {
 			if err := cmd.Context().Err(); err != nil {
@@ -69,40 +72,15 @@ Exit status: 0 if every proof holds, whatever its label; 1 if not.`,
 				fmt.Fprintf(cmd.OutOrStdout(), "%d of them NOT WHOLE: cut to fit, or only a summary\n", v.short)
 			}
 		}
+		for _, path := range found.unsigned {
+			fmt.Fprintf(cmd.ErrOrStderr(), "NOT CHECKED %s: no such file carries a signature\n", plain(path))
+		}
+		if failures == nil && v.summaries > 0 {
+			return labelStatus(api.GapsExplained)
+		}
 		return errors.Join(failures...)
 	}
 	return cmd
-}
-
-// savedAnswers puts each directory's JSON files in its place, but for the key.
-func savedAnswers(args []string, keyFile string) (paths []string, _ error) {
-	key, _ := os.Stat(keyFile) // reading it will say what is wrong
-	for _, arg := range args {
-		if info, err := os.Stat(arg); err != nil {
-			return nil, err
-		} else if filepath.Base(arg) == api.ManifestFile {
-			paths = append(paths, filepath.Dir(arg))
-			continue
-		} else if !info.IsDir() || isExport(arg) {
-			paths = append(paths, arg)
-			continue
-		}
-		entries, err := os.ReadDir(arg)
-		if err != nil {
-			return nil, err
-		}
-		before := len(paths)
-		for _, e := range entries {
-			path := filepath.Join(arg, e.Name())
-			if info, _ := os.Stat(path); strings.EqualFold(filepath.Ext(path), ".json") && e.Name()[0] != '.' && !os.SameFile(info, key) {
-				paths = append(paths, path)
-			}
-		}
-		if len(paths) == before {
-			return nil, fmt.Errorf("%s has no saved answer: no file in it ends in .json", arg)
-		}
-	}
-	return paths, nil
 }
 
 // verification is one run of the command.
@@ -114,11 +92,15 @@ type verification struct {
 	asJSON, several bool
 	// short counts the kept answers that were printed as not whole.
 	short int
+	// summaries counts those with no entries. Nothing shows whether they were lost or taken out.
+	summaries int
 }
 
 // check verifies one file, and prints the outcome.
 func (v *verification) check(path string) error {
-	if isExport(path) {
+	if isPiece(path) {
+		return v.checkPiece(path)
+	} else if isExport(path) {
 		return v.checkExport(path)
 	}
 	var outcome struct {
@@ -139,6 +121,9 @@ func (v *verification) check(path string) error {
 	}
 	if outcome.Verified = err == nil; err != nil {
 		outcome.Reason = plain(err.Error())
+	}
+	if err == nil && outcome.KeptVerdict != nil && outcome.Kept.State == api.KeptSummary {
+		v.summaries++
 	}
 	if v.several {
 		outcome.File = path

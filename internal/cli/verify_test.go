@@ -2,10 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/levee/internal/platform/files"
 )
 
 func TestVerifyPrintsNoEscapeCodeFromTheFile(t *testing.T) {
@@ -48,4 +51,29 @@ func TestVerifyChecksEveryFileOfADirectory(t *testing.T) {
 	save("a.json", "proof-all.json", "complete")
 	verify(1, "1 of 2 files verified", dir)
 	verify(1, `a.json is NOT verified: the label was changed`, dir, "--json")
+}
+
+func TestVerifySpeaksForEveryFileBesideAndBelowAnExport(t *testing.T) {
+	const stored = "../../testdata/export"
+	for name, want := range map[string]struct {
+		status int
+		words  string
+	}{
+		".hidden.json":          {0, "cannot show that its pieces were made for one export"},
+		"answer.json":           {1, "answer.json is NOT verified"},
+		"piece.json":            {1, "piece.json is NOT verified"},
+		"public.json":           {1, "public.json is NOT verified"},
+		"more/answer.json":      {1, "answer.json is NOT verified"},
+		"more/readings.parquet": {1, "more is NOT verified"},
+		"answer.csv":            {0, "NOT CHECKED"},
+	} {
+		dir := t.TempDir()
+		if err := errors.Join(os.CopyFS(dir, os.DirFS(stored)), files.Write(filepath.Join(dir, name), []byte(`{"readings":[]}`))); err != nil {
+			t.Fatal(err)
+		}
+		var out bytes.Buffer
+		if status := Main([]string{"verify", dir, "--key", stored + "/public.json"}, &out, &out); status != want.status || !strings.Contains(out.String(), want.words) {
+			t.Errorf("with %s: status %d, %s", name, status, &out)
+		}
+	}
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/export/manifest"
 	"example.com/levee/internal/node/export/tables"
@@ -19,13 +19,18 @@ const (
 	exportedRows, exportedBytes = 30, 6
 )
 
+var exportID = regexp.MustCompile(`^[A-Za-z0-9_-]{0,64}$`)
+
 // exportWindow reads a piece's parameters. An export can wait, so from here on the call is not on duty.
 func (s *Server) exportWindow(c *call, others ...string) (subregions api.Subregions, w api.Window, err error) {
-	if subregions, w, err = s.subregionsAndWindow(c, others...); err != nil {
+	if subregions, w, err = s.subregionsAndWindow(c, append(others, "export")...); err != nil {
 		return nil, w, err
 	}
 	if w.From == 0 || w.To == 0 {
 		return nil, w, problem(http.StatusBadRequest, "a piece of an export needs both from and to")
+	}
+	if !exportID.MatchString(c.URL.Query().Get("export")) {
+		return nil, w, problem(http.StatusBadRequest, "export is an id of at most 64 letters, digits, hyphens and underscores")
 	}
 	c.leave()
 	c.keepWaiting()
@@ -56,9 +61,7 @@ func (s *Server) exportReadings(c *call) error {
 		return tooMany(exportedRows * s.longFrom)
 	}
 	if head.Watermark < q.To {
-		p := problem(http.StatusConflict, "readings are accounted for only up to %v: ask again once the watermark has passed %v", head.Watermark, q.To)
-		p.Type = api.TooSoonProblem
-		return p
+		return tooSoon("readings are accounted for only up to %v: ask again once the watermark has passed %v", head.Watermark, q.To)
 	}
 	if err := checkWindow(); err != nil {
 		return err
@@ -68,14 +71,25 @@ func (s *Server) exportReadings(c *call) error {
 	if err != nil {
 		return err
 	}
-	piece := api.ExportPiece{Kind: q.Kind, From: q.From, To: q.To, Subregions: subregions.String(), Watermark: head.Watermark}
+	piece := api.ExportPiece{Kind: q.Kind, From: q.From, To: q.To, Subregions: subregions.String(), Watermark: head.Watermark, Issued: s.Node.Date(s.Now()).Stamp()}
 	for _, p := range head.Subregions {
 		if p.Started <= q.To {
 			piece.Label = manifest.Worst(piece.Label, p.Label)
 		}
 	}
+	if piece.Label == api.Unavailable {
+		c.permit.Rest()
+		judged, _ := s.judgedIn(c, subregions, window)
+		piece.Expired = expiredIn(judged)
+	}
 	suffix := fmt.Sprintf("-%s-%s-%d", q.From.UTC().Format("20060102T150405Z"), q.Kind, subregions[0])
 	return s.sendPiece(c, s.announce(c, &q, head), piece, suffix, files...)
+}
+
+func tooSoon(format string, args ...any) error {
+	p := problem(http.StatusConflict, format, args...)
+	p.Type = api.TooSoonProblem
+	return p
 }
 
 func (s *Server) tablesOf(c *call, head *api.Answer, rows *query.Rows, count int) ([]tables.File, error) {
@@ -106,41 +120,8 @@ func (s *Server) tablesOf(c *call, head *api.Answer, rows *query.Rows, count int
 	return []tables.File{readings, gaps, labels}, cmp.Or(errReadings, errGaps, errLabels)
 }
 
-// exportRecords is the piece that has the alarms and the operator log.
-func (s *Server) exportRecords(c *call) error {
-	subregions, window, err := s.exportWindow(c)
-	if err != nil {
-		return err
-	}
-	if err := s.reserveRecords(c, subregions, window); err != nil {
-		return err
-	}
-	unreachable := s.mayLack(c, among(s.collectRecords(c.Context(), c.client), subregions))
-	q := alarm.Query{Window: window}
-	if len(subregions) < s.Plan.Subregions() {
-		q.Subregions = subregions
-	}
-	found, _, _ := s.alarmIndex().Select(q) // it has no cursor
-	list := make([]api.Alarm, len(found))
-	for i, l := range found {
-		list[i] = *l.Alarm()
-	}
-	log := s.actionsIn(c, subregions, window)
-	if err := c.permit.Work(c.Context()); err != nil {
-		return err
-	}
-	alarms, errAlarms := tables.Alarms(list)
-	actions, errActions := tables.Actions(log.Actions)
-	if err := cmp.Or(errAlarms, errActions); err != nil {
-		return err
-	}
-	piece := api.ExportPiece{From: window.From, To: window.To, Subregions: subregions.String()}
-	piece.Unreachable = slices.Compact(slices.Sorted(slices.Values(slices.Concat(unreachable, log.Unreachable))))
-	return s.sendPiece(c, http.StatusOK, piece, "", alarms, actions)
-}
-
 func (s *Server) sendPiece(c *call, status int, piece api.ExportPiece, suffix string, files ...tables.File) error {
-	piece.Network, piece.Issued = s.Plan.ID(), s.Node.Date(s.Now()).Stamp()
+	piece.Network, piece.Export = s.Plan.ID(), c.URL.Query().Get("export")
 	c.begin(status, "application/zip")
 	return tables.Archive(pieceWriter{c}, piece, s.Authority.Signer(), suffix, files...)
 }

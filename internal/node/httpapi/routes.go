@@ -118,7 +118,7 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardAnswer.route(), shardMissed.route(), shardRows.route(), shardWatermark.route(), shardNodes.route(), shardRecords.route(), shardSensors.route(),
+	shardAnswer.route(), shardMissed.route(), shardRows.route(), shardWatermark.route(), shardNodes.route(), shardJudged.route(), shardRecords.route(), shardSensors.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
 	shardNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(),
 	shardWatermarks.route(), shardAnswers.route(), shardDelegate.route(), shardTallies.route(),

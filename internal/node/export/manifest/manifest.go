@@ -4,6 +4,8 @@
 //   - A control process signs only files that it has written itself.
 //   - The first piece fixes the window and the subregions, and the others must cover those exactly once.
 //     So an export with a piece left out, or given twice, does not verify.
+//   - Every piece is signed with its export's id, so that of another export does not verify either.
+//   - Alarms speak only for the readings that were signed before them.
 package manifest
 
 import (
@@ -69,6 +71,13 @@ func Of(pieces []api.ExportPiece) (*api.Manifest, error) {
 	for _, p := range pieces {
 		if p.Network != m.Network {
 			return nil, fmt.Errorf("the pieces are of two networks, %s and %s", m.Network, p.Network)
+		}
+		if p.Export != head.Export {
+			return nil, fmt.Errorf("the alarms and the operator log belong to another export than the %s readings from %v", p.Kind, p.From)
+		}
+		if p.Export != "" && p.Issued > head.Issued { // a manifest of 0.5.0 does not list them
+			later, _ := api.ParseSubregions(p.Subregions) // checkCover refuses bad ones
+			m.Unreachable = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Unreachable, later))))
 		}
 		m.Label = Worst(m.Label, p.Label)
 		for _, f := range p.Files {

@@ -25,25 +25,20 @@ import (
 // UnfinishedFile is in an export's directory until its manifest has been written.
 const UnfinishedFile = "UNFINISHED"
 
+// earliestSigned is how many milliseconds before its window's end an honest export of release 0.5.0 can have had its records
+// signed: it allowed an end 5 s ahead, by another process's clock. No later release signs any ahead.
+const earliestSigned = 10_000
+
 // maxSize has room for ten years of a shard.
 const maxSize = 512 << 20
 
 // Read returns the manifest in dir, if it says just what its pieces do. It checks no signature and no file.
 func Read(dir string) (*api.Manifest, error) {
 	path := filepath.Join(dir, api.ManifestFile)
-	if info, err := os.Stat(path); err != nil {
-		return nil, err
-	} else if !info.Mode().IsRegular() || info.Size() > maxSize {
-		return nil, fmt.Errorf("%s is not a file of at most %d MiB", path, maxSize>>20)
-	}
-	text, err := os.ReadFile(path)
+	var stated api.Manifest
+	text, err := readJSON(path, &stated)
 	if err != nil {
 		return nil, err
-	}
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
-	var stated api.Manifest
-	if err := json.Unmarshal(text, &stated); err != nil {
-		return nil, fmt.Errorf("%s is not a whole manifest: %.200w", path, err)
 	}
 	if stated.Version != version {
 		return nil, fmt.Errorf("%s has format %d, and this program reads an export of format %d", path, stated.Version, version)
@@ -55,8 +50,26 @@ func Read(dir string) (*api.Manifest, error) {
 	return m, checkText(text, m)
 }
 
+// readJSON decodes a manifest, or that of one piece, and returns its text.
+func readJSON(path string, v any) ([]byte, error) {
+	if info, err := os.Stat(path); err != nil {
+		return nil, err
+	} else if !info.Mode().IsRegular() || info.Size() > maxSize {
+		return nil, fmt.Errorf("%s is not a file of at most %d MiB", path, maxSize>>20)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	if err := json.Unmarshal(text, v); err != nil {
+		return nil, fmt.Errorf("%s is not a whole manifest: %.200w", path, err)
+	}
+	return text, nil
+}
+
 // checkText holds what any JSON reader would see to the manifest. Layout and the order of fields do not matter.
-func checkText(text []byte, m *api.Manifest) error {
+func checkText(text []byte, m any) error {
 	var got, want map[string]any
 	var compact bytes.Buffer
 	right, err := json.Marshal(m)
@@ -88,10 +101,26 @@ func Verify(dir string, authority ed25519.PublicKey) (*api.Manifest, error) {
 			return nil, err
 		}
 	}
+	if head := m.Pieces[0]; head.Issued+earliestSigned < head.To {
+		return nil, fmt.Errorf("the alarms and the operator log were signed at %v, before their window ended at %v: ask for them again with 'levee export --out %s'", head.Issued, head.To, dir)
+	}
 	if err := CheckDirectory(dir, m); err != nil {
 		return nil, err
 	}
 	return m, nil
+}
+
+// VerifyPiece checks a directory that has one piece, with its api.PieceFile.
+func VerifyPiece(dir string, authority ed25519.PublicKey) (*api.ExportPiece, error) {
+	var p api.ExportPiece
+	text, err := readJSON(filepath.Join(dir, api.PieceFile), &p)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(checkSignature(p, authority), checkText(text, p)); err != nil {
+		return nil, err
+	}
+	return &p, CheckDirectory(dir, &api.Manifest{Pieces: []api.ExportPiece{p}})
 }
 
 // CheckDirectory fails unless dir has the manifest's files, and no other that a reader's *.parquet would take in.

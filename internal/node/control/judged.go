@@ -1,0 +1,41 @@
+package control
+
+import (
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/control/view"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Judged says whether a subregion's records have every alarm that the readings of a window give.
+type Judged struct {
+	Subregion int
+	// Unread says that storage may have readings which the process has not read.
+	Unread bool
+	// Waiting says that the process has late readings which it has yet to hold against the danger rules.
+	Waiting bool
+	// Expired, unless it is 0, is the time up to which the window's readings and records may have been deleted.
+	Expired roster.Time
+}
+
+// JudgedIn tells that for some owned subregions and the window from < t <= to.
+func (n *Node) JudgedIn(wall roster.Time, subregions []int, from, to roster.Time) []Judged {
+	n.lock(wall)
+	defer n.mu.Unlock()
+	// A period that is not yet due is judged as the present, at each heartbeat.
+	first, last := n.Plan.PeriodAt(from), min(n.Plan.PeriodAt(to), n.Plan.PeriodAt(view.WatermarkAt(n.Plan, n.clock.Date()))-1)
+	all := make([]Judged, len(subregions))
+	for i, s := range subregions {
+		facts := n.assessor.facts(n.layout.subregion(s))
+		all[i] = Judged{Subregion: s, Unread: facts.Storage != availability.Available || facts.UnreadIn(from, to)}
+		for _, docket := range []ledger.Docket{ledger.Arrived, ledger.Postponed, ledger.Partial} {
+			if _, _, listed := n.ledger.Listed(docket, s, first, last); listed {
+				all[i].Waiting = true
+			}
+		}
+		if max(from, n.Plan.StartOf(s)) < facts.Expired {
+			all[i].Expired = facts.Expired
+		}
+	}
+	return all
+}
