@@ -14,8 +14,6 @@ The process gave its comparison with the others 4 s, and never asked how that ha
 
 Once it has read the office logs, the process looks up every answer that an action or a summary names. It asks all other processes for those that it lacks, and waits for any that is being taken. If one is still lacking and some process has not answered, the store is unsure. The command then tries the next replica, and exits with 3 if that is no better. An answer that every process says it lacks is lost already, and does not spoil each later backup.
 
-Answers outlive the logs that name them. So where a log has expired, the process must also have finished a comparison since it started.
-
 ## Cost
 
 A backup reads the head of each answer that the operator log names. It exits with 3 in more cases while a control process is out.

@@ -51,13 +51,3 @@ func (n *Node) Checkpoint() {
 	defer n.mu.Unlock()
 	n.reader.checkpoint()
 }
-
-// RecordsHaveExpired reports whether any owned office log has let records go.
-func (n *Node) RecordsHaveExpired() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.ContainsFunc(n.layout.ownedSubregions(), func(sub *subregion) bool {
-		horizon, _ := sub.office.Horizon()
-		return len(horizon.Floor) > 0
-	})
-}

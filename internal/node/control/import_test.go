@@ -182,6 +182,25 @@ func TestAnImportIsPendingUntilEveryHolderHasProvedIt(t *testing.T) {
 	}
 }
 
+// Its operator deletes the surviving disk next, and the backup's readings may so far be on control disks alone.
+func TestAnImportOfWhatTheBackupHadIsPendingWhileAHolderLacksThat(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	lost.run(time.Minute)
+	b, survivors := lost.restore(lost.plan, lost.saved())
+	parts := b.salvaged(nil, survivors[store(2)])
+	b.kill(store(3))
+	b.run(10 * time.Second)
+	if !slices.ContainsFunc(parts, func(part api.Salvage) bool { return slices.Contains(b.offer(part).Pending, 2) }) {
+		t.Error("with a holder down, subregion 2 is not pending")
+	}
+	b.startInEra(store(3), disk.NewMemory())
+	b.run(10 * time.Second)
+	if got := b.importParts(parts...); got.New > 0 {
+		t.Errorf("the backup lacked %d", got.New)
+	}
+}
+
 func TestAnImportLeavesTheReadingsOfAddedSensorsAndAccusesNobody(t *testing.T) {
 	for name, wait := range map[string]time.Duration{"in batches": 5 * time.Second, "in segments": sealedWithin} {
 		t.Run(name, func(t *testing.T) {

@@ -7,11 +7,15 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // loseEverywhere has a segment rot on its primary and one backup, and wipes the other backup and the control process.
@@ -90,4 +94,34 @@ func TestLosingASecondVersionMakesNoPartComplete(t *testing.T) {
 	}
 	b.run(time.Second)
 	b.expect(b.askAt(0, b.intervalOf(2, 0)), api.Suspect, 0, 0)
+}
+
+// The other replica had just sealed it. The one whose store is restored had the entry, and had yet to fetch the segment.
+func TestASegmentThatABackupLacksIsNotLostIfThatHasTheOriginals(t *testing.T) {
+	t.Parallel()
+	lost := running(t, sealsSoon)
+	r := lost.skip(21)
+	lost.hear(2, r)
+	lost.run(time.Minute)
+	q, backup := lost.intervalOf(2, r.Period), lost.saved()
+	q.To = lost.plan.TimeOf(r.Slot)
+	log, err := signedlog.Open(lost.plan, new(keys.Public), backup, signedlog.Log{Subregion: 2, Office: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	entry := catalog.Entry{ID: segment.IntervalAt(lost.plan, 2, r.Period).IDOf([]byte("unfetched")), Size: 100, Made: lost.now}
+	log.Append(lost.authority.Signer(), 7, [][]byte{office.EntryRecord(entry)})
+
+	b, _ := lost.restore(lost.plan, backup)
+	for _, when := range []string{"at first", "on an empty disk"} {
+		b.run(sealedWithin + 2*time.Minute)
+		if b.original(store(2), 2, r.Period) {
+			t.Errorf("%s, the originals have not been sealed again", when)
+		}
+		if slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind == api.Disk }) {
+			t.Errorf("%s, the alarms are %+v", when, b.alarms(0))
+		}
+		b.expect(b.askAt(0, q), api.Complete, 1, 0)
+		b.startInEra(center(0), disk.NewMemory())
+	}
 }

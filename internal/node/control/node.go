@@ -197,7 +197,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	err = n.office.EnterEra(func() error {
 		defer func() { n.clock.start(now, plan, n.ledger, &n.layout) }() // the replay may show that it is later
 		return n.reader.replay()
-	})
+	}, n.history.Unneeded)
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func (s *Server) gatherKeptAnswers(ctx context.Context) bool {
 			actions = append(actions, *e.Action)
 		}
 	}
-	return s.keeper.CatchUp(ctx, actions, s.Node.RecordsHaveExpired())
+	return s.keeper.CatchUp(ctx, actions)
 }
 
 // mayLackRevisions reports whether a change may have been confirmed on just two control disks, of which each is unreached or has since been replaced.

@@ -66,6 +66,7 @@ type Catalog struct {
 	turns   turns
 	// firstChecks rations the checks of copies that are only listed so far.
 	firstChecks catchup.Ration
+	forgone     map[segment.ID]bool
 }
 
 // item is what the process knows of one segment.

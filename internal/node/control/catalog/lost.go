@@ -29,12 +29,34 @@ func (c *Catalog) GiveUp(now steady.Time, s int) (lost []Entry) {
 	return lost
 }
 
-// Lost returns a subregion's lost segments, oldest first.
+// Lost returns a subregion's lost segments, oldest first, but for the forgone.
 func (c *Catalog) Lost(s int) (lost []Entry) {
 	for it := range c.list(s).oldest(isLost) {
-		lost = append(lost, it.Entry)
+		if !c.forgone[it.ID] {
+			lost = append(lost, it.Entry)
+		}
 	}
 	return lost
+}
+
+// AbsentAfter returns a subregion's segments that were sealed from its logs after a time, and that the store lacks.
+func (c *Catalog) AbsentAfter(s int, made roster.Time) (ids []segment.ID) {
+	for it := range c.list(s).oldest(isAwaited) {
+		if it.Made > made && !it.Imported && !c.Store.Has(it.ID) {
+			ids = append(ids, it.ID)
+		}
+	}
+	return ids
+}
+
+// Forgo notes that no reading is lost with some segments, since their originals are sealed again.
+func (c *Catalog) Forgo(ids []segment.ID) {
+	if c.forgone == nil {
+		c.forgone = map[segment.ID]bool{}
+	}
+	for _, id := range ids {
+		c.forgone[id] = true
+	}
 }
 
 // FirstMade returns when the first of an interval's segments was made, or roster.Never if it lists none.

@@ -130,6 +130,7 @@ func (hist *History) Apply(sub *view.Subregion, in signedlog.Head, r office.Reco
 			}
 		}
 	}
+	hist.catalog.Forgo(r.Forgone)
 	if r.Segment != nil {
 		hist.readEntry(*r.Segment)
 		if state := hist.sealer.states.Of(sub); r.Segment.Imported {

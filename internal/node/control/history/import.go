@@ -1,8 +1,6 @@
 package history
 
 import (
-	"slices"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/salvage"
@@ -31,7 +29,18 @@ func (hist *History) Import(seg *segment.Segment, reply *api.Imported) {
 		d.entry.Unjudged, d.entry.Imported = true, true
 		hist.sealer.offer(d.sign(hist.sealer.signer))
 	}
-	if len(fresh) > 0 || slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return h.LacksRecords(hist.sealer.states.Of(sub).importRecords) }) {
+	if len(fresh) > 0 || !hist.heldByAll(sub) {
 		reply.Pending = append(reply.Pending, sub.Index)
 	}
+}
+
+// heldByAll reports whether every holder is up, with the subregion's logs and segments. What the ledger
+// knows from a backup may so far be on no storage node.
+func (hist *History) heldByAll(sub *view.Subregion) bool {
+	for rank, h := range sub.Holders {
+		if h.LacksRecords(hist.sealer.states.Of(sub).importRecords) || !hist.catalog.Holds(sub.Index, rank, hist.SealedBy(sub)) {
+			return false
+		}
+	}
+	return allCopies(sub)
 }

@@ -32,6 +32,11 @@ func (hist *History) Doubts(sub *view.Subregion) []alarm.Doubt {
 	return all
 }
 
+// Unneeded returns the segments that the store lacks, and of which it has deleted no original.
+func (hist *History) Unneeded(sub *view.Subregion) []segment.ID {
+	return hist.catalog.AbsentAfter(sub.Index, hist.SealedBy(sub))
+}
+
 // watchLost gives up the segments that no holder has, and tells the operator.
 // The cause names this process, since another replica may still have them.
 func (hist *History) watchLost(sub *view.Subregion) {

@@ -2,10 +2,13 @@ package office
 
 import (
 	"fmt"
+	"slices"
 
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -27,7 +30,8 @@ func MarkNew(d disk.Disk, book *revision.Book) {
 
 // EnterEra has the logs read. A store that was opened before the era is the backup's, even if it holds nothing.
 // It says in the logs how far that went, since a captured node may have kept later records of the lost network.
-func (o *Office) EnterEra(read func() error) error {
+// It also names the segments that it can do without, as unneeded gives them.
+func (o *Office) EnterEra(read func() error, unneeded func(*view.Subregion) []segment.ID) error {
 	era, opened := o.book.State().MarkedEra, revision.Era(0)
 	if blob := o.disk.Get(eraKey); blob != nil {
 		if err := codec.DecodeOwn(blob, &opened); err != nil {
@@ -45,6 +49,11 @@ func (o *Office) EnterEra(read func() error) error {
 		return err
 	}
 	o.dateBackup(era)
+	for _, sub := range o.layout.OwnedSubregions() {
+		for ids := range slices.Chunk(unneeded(sub), segment.MaxListed) {
+			o.Record(sub, Record{Forgone: ids}, nil)
+		}
+	}
 	o.disk.Write(disk.Change{Key: eraKey, Value: codec.Encode(era)})
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/node/control/catalog"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -31,6 +32,8 @@ type Record struct {
 	// Kept is the signed head of a kept answer.
 	Kept    codec.Signed   `cbor:"12,keyasint,omitempty"`
 	Segment *catalog.Entry `cbor:"20,keyasint,omitempty"`
+	// Forgone names segments that an era's backup lacked while it had their originals.
+	Forgone []segment.ID `cbor:"21,keyasint,omitempty"`
 }
 
 // Proof is signed evidence against a primary: a statement with the batches

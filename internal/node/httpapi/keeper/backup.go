@@ -9,9 +9,8 @@ import (
 
 // CatchUp is for a backup. It fetches what other processes have, and reports whether the store is then sure to have all
 // that was kept with some actions, and every answer that it knows by its summary. One that no process has counts as had.
-//
-// If logs have expired, nothing names their answers, and only a comparison since the process started shows that it has those.
-func (k *Keeper) CatchUp(ctx context.Context, actions []api.Action, logsExpired bool) (whole bool) {
+// Office logs keep both for good.
+func (k *Keeper) CatchUp(ctx context.Context, actions []api.Action) (whole bool) {
 	k.Settle(ctx)
 	ids := append(api.KeptIDs(actions), k.store.Summaries()...)
 	for some := range slices.Chunk(ids, mostSought) {
@@ -19,12 +18,7 @@ func (k *Keeper) CatchUp(ctx context.Context, actions []api.Action, logsExpired 
 			return false
 		}
 	}
-	peers, all := k.host.Peers()
-	if !logsExpired || k.compared.Load() || len(peers) == 0 && all {
-		return true
-	}
-	each(peers[:min(len(peers), 2)], func(peer int) { k.pull(ctx, peer) })
-	return k.compared.Load()
+	return true
 }
 
 // mostSought bounds the ids in one request.

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAStoreIsWholeForABackupOnlyWithEveryAnswerThatAnotherMayHave(t *testing.T) {
-	for _, knownBy := range []string{"its action", "its summary", "nothing, since the log has expired"} {
+	for _, knownBy := range []string{"its action", "its summary"} {
 		synctest.Test(t, func(t *testing.T) {
 			all := network(t, 2)
 			store := kept.Store{Disk: all[0].kill()}
@@ -26,12 +26,11 @@ func TestAStoreIsWholeForABackupOnlyWithEveryAnswerThatAnotherMayHave(t *testing
 				store.Put(kept.Record{Head: record.Head})
 			}
 			all[0].start(store.Disk)
-			expired := actions == nil && store.Summaries() == nil
-			if all[0].keeper.Load().CatchUp(t.Context(), actions, expired) {
+			if all[0].keeper.Load().CatchUp(t.Context(), actions) {
 				t.Errorf("it is whole without an answer that it knows by %s", knownBy)
 			}
 			all[1].out.Store(false)
-			if !all[0].keeper.Load().CatchUp(t.Context(), actions, expired) || !store.Describe(id).State.HasEntries() {
+			if !all[0].keeper.Load().CatchUp(t.Context(), actions) || !store.Describe(id).State.HasEntries() {
 				t.Errorf("it has not fetched an answer that it knows by %s", knownBy)
 			}
 		})
@@ -46,10 +45,10 @@ func TestABackupWaitsForAnAnswerThatAnotherIsTakingAndNotForALostOne(t *testing.
 		k, actions := all[0].keeper.Load(), []api.Action{{Kept: all[1].act("a")}, {Kept: lost}}
 		brief, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if k.CatchUp(brief, actions, false) {
+		if k.CatchUp(brief, actions) {
 			t.Error("it is whole before the answer has been taken")
 		}
-		if !k.CatchUp(t.Context(), actions, false) || k.lacks(actions[0].Kept) {
+		if !k.CatchUp(t.Context(), actions) || k.lacks(actions[0].Kept) {
 			t.Error("it is not whole afterwards")
 		}
 	})

@@ -60,8 +60,6 @@ type Keeper struct {
 	packing           sync.Mutex
 	// lackingSince is when the comparison in progress first found an answer that the store lacks.
 	lackingSince atomic.Pointer[time.Time]
-	// compared is set once the store has had all that some other process had.
-	compared atomic.Bool
 
 	mu sync.Mutex
 	// taking has a channel for each order in progress, which is closed once its outcome is stored.

@@ -172,10 +172,8 @@ func (k *Keeper) pull(ctx context.Context, peer int) (done bool) {
 	})
 	if err != nil {
 		k.log.Debug("could not compare the kept answers", "with", peer, "error", err)
-		return false
 	}
-	k.compared.Store(true)
-	return true
+	return err == nil
 }
 
 // Behind reports whether the process has been fetching answers for a while, so that another may have their only copy.
