@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/files"
 )
 
 // backUp waits for a whole backup, since a busy machine may have a subregion unavailable for a moment.
@@ -205,6 +206,46 @@ func TestALostControlSiteNeedsOnlyTheAuthorityRestored(t *testing.T) {
 	if said := levee(t, 0, "tokens", "list", "--dir", s.dir); !strings.Contains(said, "dana") {
 		t.Errorf("the tokens are: %s", said)
 	}
+}
+
+// The operator leaves out the step that brings the growth, as the runbook once allowed.
+func TestAfterALostControlSiteAShardThatWasAddedSinceTheBackupRunsAgain(t *testing.T) {
+	t.Parallel()
+	machines := []string{"hq-1 0 control", "hq-2 1 control", "a 2 storage,radio,sensors", "b 3 storage", "c 4 storage"}
+	s := newSite(t, machines, "--set", "deployment.shard_size=4")
+	saved := backUp(t, s.dir)
+	s.untilDone("grow", "--subregions", "6", "--dir", s.dir)
+	s.dir = filepath.Join(t.TempDir(), "authority")
+	if said := levee(t, 0, "restore", saved, "--authority-only", "--dir", s.dir); !strings.Contains(said, "growth") || !strings.Contains(said, "levee hosts apply") {
+		t.Errorf("the restore says: %s", said)
+	}
+	for _, host := range []string{"hq-1", "hq-2"} {
+		s.ups[host].end(syscall.SIGTERM)
+		s.shares[host] = filepath.Join(t.TempDir(), host)
+		levee(t, 0, "init", "--host", host, "--dir", s.dir, "--out", s.shares[host])
+	}
+	s.start("hq-1", "hq-2")
+	eventually(t, "the added shard", func() bool {
+		<-begin(t, "hosts", "apply", s.list(machines...), "--dir", s.dir).exited
+		status, err := open(t, s.dir).client.Status(t.Context(), 5)
+		return err == nil && status.Nodes[0].Copies == 3
+	})
+}
+
+func TestAStartDeletesTheSnapshotsOfABackupOrMoveThatBrokeOff(t *testing.T) {
+	t.Parallel()
+	first, r := up(t, t.TempDir(), small)
+	first.end(syscall.SIGTERM)
+	for _, folder := range []string{"control/1/outgoing", "storage/2/transit"} {
+		if err := files.Write(filepath.Join(r.dir, folder, "left.sst"), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	up(t, r.dir)
+	eventually(t, "no snapshot", func() bool {
+		left, _ := filepath.Glob(filepath.Join(r.dir, "*/*/*/left.sst"))
+		return len(left) == 0
+	})
 }
 
 func TestTheReadingsOfAnOldBackupStayUntilAnOperatorDecides(t *testing.T) {

@@ -46,7 +46,7 @@ func keptFileName(a api.Action) string {
 
 // save writes a file for each answer that has one, and brings the descriptions up to date.
 func (all keptAnswers) save(ctx context.Context, c *client.Client, actions []api.Action, dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := files.MakeDir(dir); err != nil {
 		return err
 	}
 	seen := map[string]bool{}

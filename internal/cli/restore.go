@@ -58,8 +58,9 @@ from an earlier time, 1 error, 2 usage.`,
 				return err
 			}
 			fmt.Fprintf(out, "Restored the authority of network %s as of %v in %s. The network itself is not changed.\n"+
-				"If machines have been changed or rekeyed since, copy a storage node's revisions.json into it, and run 'levee hosts' there.\n"+
-				"Make a share for each lost machine with:\n  levee init --host NAME --dir %[3]s --out SHARE\n", plain(b.Network), b.Began, dir)
+				"It knows of no later move, rekey or growth. So copy a storage node's revisions.json into it, if that has one, and run 'levee hosts' there.\n"+
+				"Make a share for each lost machine with:\n  levee init --host NAME --dir %[3]s --out SHARE\n"+
+				"Once those run, give 'levee hosts apply' with the present list, which starts any process that they lack.\n", plain(b.Network), b.Began, dir)
 			return nil
 		}
 		posts := postsAlarms(b.Directory)

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -34,7 +33,7 @@ func salvageKept(store, dir string, written map[string]bool) error {
 				return nil
 			}
 			text, err := proof.KeptText(r, authority)
-			if err := cmp.Or(err, os.MkdirAll(dir, 0o700)); err != nil {
+			if err := cmp.Or(err, files.MakeDir(dir)); err != nil {
 				return err
 			}
 			if err := files.Write(filepath.Join(dir, keptFileName(action)), text); err != nil {

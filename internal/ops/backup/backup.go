@@ -14,6 +14,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -40,7 +41,7 @@ func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.MkdirAll(parent, 0o700), os.Mkdir(to, 0o700)); err != nil {
+	if err := errors.Join(files.MakeDir(parent), os.Mkdir(to, 0o700)); err != nil {
 		return nil, fmt.Errorf("a backup needs a new folder: %w", err)
 	}
 	defer func() {
@@ -75,7 +76,7 @@ func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func
 	if d.Plan.Shards() != plan.Shards() || !slices.Equal(d.Plan.ActiveControls(), plan.ActiveControls()) {
 		return nil, errors.New("the network has other control processes than the backup began with: give the command again")
 	}
-	return contents, contents.write(to)
+	return contents, errors.Join(contents.write(to), files.Sync(parent))
 }
 
 // fetchAll fails if no shard sends its store.

@@ -143,7 +143,7 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 			if c.answers(m.From) {
 				err = from.copyStore(ctx, m.Who, to)
 			} else {
-				err = to.giveStore(ctx, m.Who, pebbledisk.Packed(restored))
+				err = to.giveStore(ctx, m.Who, pebbledisk.Packed(restored), pebbledisk.SizeOf(restored))
 			}
 			if err != nil {
 				return fmt.Errorf("cannot copy the store of %s: %w", m.Who, err)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -93,6 +94,14 @@ var errSilent = errors.New("does not answer")
 
 // call returns the body of the reply, which the caller closes.
 func (r remote) call(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	response, err := r.do(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+func (r remote) do(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+r.addresses[0]+path, body)
 	if err != nil {
 		return nil, err
@@ -109,7 +118,7 @@ func (r remote) call(ctx context.Context, method, path string, body io.Reader) (
 		refusal, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusal))
 		return nil, errors.Join(fmt.Errorf("%s: %s", r.name, strings.TrimSpace(string(refusal))), response.Body.Close())
 	}
-	return response.Body, nil
+	return response, nil
 }
 
 // send gives the machine its share, and returns the processes that have left data there.
@@ -137,6 +146,9 @@ func askFor[T any](ctx context.Context, r remote, method, path string, body io.R
 	return answer, errors.Join(err, reply.Close())
 }
 
+// StoreSize names the header in which a machine says how large a store is, and the parameter in which the next is told.
+const StoreSize = "Levee-Size"
+
 func storePath(who message.Addr) string { return fmt.Sprintf("/stores/%s/%d", who.Role, who.Index) }
 
 // readKept asks about the kept answers in the store that a control process has left on the machine.
@@ -147,17 +159,18 @@ func (r remote) readKept(ctx context.Context, who message.Addr, request keeper.R
 
 // copyStore returns once a copy of a process's store is on the other machine's disk.
 func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) error {
-	store, err := r.call(ctx, http.MethodGet, storePath(who), nil)
+	store, err := r.do(ctx, http.MethodGet, storePath(who), nil)
 	if err != nil {
 		return err
 	}
-	return to.giveStore(ctx, who, store)
+	size, _ := strconv.ParseInt(store.Header.Get(StoreSize), 10, 64) // without it, the other machine stops only once it is nearly full
+	return to.giveStore(ctx, who, store.Body, size)
 }
 
 // giveStore returns once a packed store is on the machine's disk. It closes the store.
-func (r remote) giveStore(ctx context.Context, who message.Addr, store io.ReadCloser) error {
+func (r remote) giveStore(ctx context.Context, who message.Addr, store io.ReadCloser, size int64) error {
 	defer func() { _ = store.Close() }()
-	reply, err := r.call(ctx, http.MethodPut, storePath(who), store)
+	reply, err := r.call(ctx, http.MethodPut, fmt.Sprintf("%s?%s=%d", storePath(who), StoreSize, size), store)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,28 @@ func (d *Directory) CheckStore(who message.Addr) error {
 		d.DataDir(who), ErrOtherStore)
 }
 
+// CheckSpent is CheckStore for a store that is about to be deleted or overwritten since its process runs elsewhere.
+// Release 0.4.0 let a surviving store join a restored network. That one may run on, but no other need have its readings.
+func (d *Directory) CheckSpent(who message.Addr) error {
+	if err := d.CheckStore(who); err != nil || !d.survived(who) {
+		return err
+	}
+	return fmt.Errorf("%s is %w, and is left as it is: read it with 'levee salvage' and 'levee import', and then delete %s",
+		d.DataDir(who), ErrOtherStore, d.File(ProcessDir(who)))
+}
+
+// survived reports whether a storage node's folder is from before a restore by 0.4.0, which has yet to sort out the machine's folders.
+// Its keys are then the lost network's, or else it was marked when a share was copied over them.
+func (d *Directory) survived(who message.Addr) bool {
+	era := d.KnownEra()
+	if who.Role != message.Storage || d.manifest.Stamped || !exists(d.DataDir(who)) || !exists(d.FileOf(who, keysFile)) ||
+		exists(d.File(fmt.Sprintf("lost-network/%d/sorted", era))) {
+		return false
+	}
+	k, _ := d.ReadKeys(who) // damaged ones count as the lost network's
+	return revision.LastEra(k.Revisions) < era || exists(d.FileOf(who, fmt.Sprintf("before-era-%d", era)))
+}
+
 // restamp makes a backup's store this directory's.
 func (d *Directory) restamp(dir string, undated bool) error {
 	return pebbledisk.Edit(dir, func(store disk.Disk) error {

@@ -82,3 +82,22 @@ func TestAStoreOfAnotherEraIsNotDiscarded(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.4.0 has let it in, so its folder has the restored network's revisions. It may have run under this release too.
+func TestASurvivorsStoreIsNotDiscardedAfterAnUpgradeInTheMiddleOfARestore(t *testing.T) {
+	lost, restored := acrossARestore(t)
+	who, hosts := message.StorageAddr(0), machines(4)
+	share := restored.share(hosts[slices.IndexFunc(hosts, func(h Host) bool { return h.Name != restored.now().HostOf(who) })].Name)
+	share.manifest.Stamped = false
+	for _, stamper := range []*Directory{nil, share} {
+		for _, keyedBy := range []authority{lost, restored} {
+			lost.runIn(share, who, stamper)
+			k, err := keyedBy.now().keysOf(who, keyedBy.now().issuer)
+			lost.must(errors.Join(err, files.RewriteChecked(share.FileOf(who, keysFile), k),
+				files.WriteJSON(share.FileOf(who, revisionsFile), restored.now().issuer.book.State().Signed())))
+			if err := share.DiscardFolders([]message.Addr{who}); exists(share.DataDir(who)) != (keyedBy == lost) || (err != nil) != (keyedBy == lost) {
+				t.Errorf("a survivor's: %v, stamped: %v: %v", keyedBy == lost, stamper != nil, err)
+			}
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (d *Directory) LeftBehind() (left []message.Addr) {
 func (d *Directory) DiscardFolders(processes []message.Addr) (err error) {
 	for _, who := range d.LeftBehind() {
 		if slices.Contains(processes, who) {
-			refusal := d.CheckStore(who)
+			refusal := d.CheckSpent(who)
 			if err = errors.Join(err, refusal); refusal == nil {
 				err = errors.Join(err, os.RemoveAll(d.File(ProcessDir(who))))
 			}

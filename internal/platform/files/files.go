@@ -3,6 +3,7 @@
 package files
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,4 +54,16 @@ func Sync(path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// MakeDir is os.MkdirAll for directories that are their owner's alone, and that outlast a power cut.
+func MakeDir(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || path == filepath.Dir(path) {
+		return os.MkdirAll(path, 0o700)
+	}
+	if err := cmp.Or(MakeDir(filepath.Dir(path)), os.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	return Sync(filepath.Dir(path))
 }

@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/node/transport"
 	"example.com/levee/internal/ops/deploy"
@@ -31,8 +33,6 @@ import (
 const (
 	maxUpdate      = 256 << 20
 	maxRootCallers = 128
-	// transitDir holds a store while it is sent or received.
-	transitDir = "transit"
 )
 
 // listenForRoot opens the machine's port, in place of any that it had.
@@ -130,6 +130,7 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 	if m == nil {
 		return fmt.Errorf("%s does not run here", who)
 	}
+	w.Header().Set(deploy.StoreSize, strconv.FormatInt(pebbledisk.SizeOf(c.Directory().DataDir(who)), 10))
 	if who.Role == message.Sensors {
 		return giveFlash(w, filepath.Join(c.Directory().DataDir(who), deploy.FlashFile))
 	}
@@ -190,12 +191,14 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if c.member(who) != nil {
 		return fmt.Errorf("%s already runs here", who)
 	}
-	if err := c.Directory().CheckStore(who); err != nil {
+	if err := c.Directory().CheckSpent(who); err != nil {
 		return err
 	}
 	arriving, store := c.Directory().FileOf(who, transitDir), c.Directory().DataDir(who)
 	defer func() { _ = os.RemoveAll(arriving) }()
-	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), unpack(who, r.Body, arriving)); err != nil {
+	size, _ := strconv.ParseInt(r.URL.Query().Get(deploy.StoreSize), 10, 64) // it may be unknown
+	sent := &fitting{Reader: r.Body, left: size, space: func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(filepath.Dir(arriving)) }}
+	if err := errors.Join(os.RemoveAll(arriving), os.MkdirAll(filepath.Dir(arriving), 0o700), unpack(who, sent, arriving)); err != nil {
 		return err
 	}
 	if files, _ := os.ReadDir(arriving); len(files) == 0 {

@@ -253,6 +253,7 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 		return err
 	}
 	c.dir.Store(dir)
+	c.discardTransit()
 	if err := dir.NoteRunsHere(); err != nil {
 		c.notify("a copy of this directory will not know that it is one: %v", err) // the disk may be full
 	}

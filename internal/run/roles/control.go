@@ -19,6 +19,9 @@ import (
 
 func runControl(ctx context.Context, p *cluster.Process) error {
 	pages.ForSensors(sensorsIn(p.Plan, p.Plan.Followed(p.Self.Index)))
+	if err := os.RemoveAll(p.BackupDir(p.Self)); err != nil {
+		p.Log.Warn("cannot delete the snapshot of a backup that broke off", "error", err)
+	}
 	d, err := daemon.OpenControl(ctx, daemon.ControlOptions{
 		Process: forDaemon(p), Authority: *p.Keys.Authority, Sharing: p.Launch.Sharing,
 		Now: func() roster.Time {
@@ -71,7 +74,7 @@ func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ 
 		CA: p.Launch.CA, Webhook: p.Launch.Webhook, WebhookOrder: p.Launch.WebhookOrder, Muted: p.Launch.Muted,
 		CopyStore: func() (string, error) {
 			dir := p.BackupDir(p.Self)
-			if err := os.RemoveAll(dir); err != nil { // a crash may have left one
+			if err := os.RemoveAll(dir); err != nil { // the last one may not have been deleted
 				return "", err
 			}
 			return dir, d.Snapshot(dir)
