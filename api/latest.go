@@ -178,7 +178,8 @@ type Place struct {
 	Label  Label  `json:"label"`
 	Census Census `json:"census"`
 	// Mean and Highest are of the reporting sensors' newest readings, and SilentMean of the silent
-	// ones'. A band counts as its middle. Each is nil if there are none.
+	// ones'. A band counts as its middle. Each is nil if there are none. If most are silent, readings
+	// that got out only because they are alarming, as in an outage, count in SilentMean and not in Mean.
 	Mean       *float64 `json:"mean"`
 	Highest    *float64 `json:"highest"`
 	SilentMean *float64 `json:"silent_mean"`

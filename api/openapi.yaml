@@ -1055,7 +1055,7 @@ components:
         census: {$ref: "#/components/schemas/Census"}
         mean: {type: number, nullable: true, description: Of the reporting sensors' newest readings.}
         highest: {type: number, nullable: true}
-        silent_mean: {type: number, nullable: true, description: Of the silent sensors' last readings.}
+        silent_mean: {type: number, nullable: true, description: "Of the silent sensors' last readings. Where most are silent, readings that got out only because they are alarming, as in an outage, count here and not in `mean`."}
         direction: {type: string, enum: [rising, falling, steady, unclear], description: That of the `rate`. It is unclear if there is none.}
         rate: {$ref: "#/components/schemas/Rate"}
     Proof:
@@ -1440,7 +1440,7 @@ components:
         retired: {type: integer, description: Sensors with slots that are excused.}
         started: {type: string, format: date-time, description: Present if the subregion was added after the series begins. Steps that end before then are `unavailable`.}
         steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
-        rate: {allOf: [{$ref: "#/components/schemas/Rate"}], description: "The rate at the end of the series, whatever its step. It is absent if there are too few readings."}
+        rate: {allOf: [{$ref: "#/components/schemas/Rate"}], description: "The rate at the end of the series, whatever its step. It is absent if the last minutes have too few readings, which may hide a rise."}
     Step:
       description: The readings after `from`, up to and including `to`. Its label is that of a query for all of them.
       type: object

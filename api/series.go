@@ -79,7 +79,7 @@ func (s *Series) Caveat() string {
 	return a.Caveat()
 }
 
-// Worst returns the trend whose Rate beats all others, or nil if none has one.
+// Worst returns the trend whose Rate beats all others, or nil if none has one. It may be worse in those that are Unrated.
 func (s *Series) Worst() (worst *Trend) {
 	for i := range s.Subregions {
 		if t := &s.Subregions[i]; t.Rate != nil && (worst == nil || t.Rate.Beats(worst.Rate)) {
@@ -87,6 +87,16 @@ func (s *Series) Worst() (worst *Trend) {
 		}
 	}
 	return worst
+}
+
+// Unrated returns the subregions whose readings show no rate at the end, as when they have stopped.
+func (s *Series) Unrated() (all Subregions) {
+	for i := range s.Subregions {
+		if t := &s.Subregions[i]; t.Rate == nil {
+			all = append(all, t.Subregion)
+		}
+	}
+	return all
 }
 
 // Trend is one subregion's share of a Series. All have the same steps.

@@ -106,6 +106,9 @@ func placeOfWorst(s *api.Series, worst *api.Trend) string {
 	if len(s.Subregions) == 1 {
 		return "At the end, the mean"
 	}
+	if s.Unrated() != nil {
+		return fmt.Sprintf("At the end, the worst known trend was in subregion %d. Its mean", worst.Subregion)
+	}
 	return fmt.Sprintf("At the end, the worst trend was in subregion %d. Its mean", worst.Subregion)
 }
 
@@ -132,6 +135,9 @@ func printSeries(out io.Writer, s *api.Series) error {
 	}
 	if worst := s.Worst(); worst != nil {
 		fmt.Fprintf(out, "%s was %s.\n", placeOfWorst(s, worst), worst.Rate.Text(s.Query.Unit))
+	}
+	if unrated := s.Unrated(); unrated != nil {
+		fmt.Fprintf(out, "The trend at the end is unknown in %s: too few readings have arrived to rule out a rise.\n", unrated.Named(nil))
 	}
 	fmt.Fprintf(out, "OVER is readings %s. RISE is the mean's gain in a minute, and the time that it was measured over.\n\n", s.Query.Limits())
 	t := newTable(out, "SUBREGION", "UP TO", "COUNT", "LOWEST", "MEAN", "HIGHEST", "RISE", "OVER", "MISSING", "LABEL")

@@ -126,6 +126,10 @@ func (t *PendingQuery) standing(i int) ledger.Standing {
 	}
 	// After a start the date is late until the clock has been checked, but the query's watermark is not.
 	s.Overdue = max(s.Overdue, view.WatermarkAt(t.node.Plan, t.arrived))
+	// A silent sensor's last reading may lie anywhere in the history before the window.
+	if f := &s.Facts; t.query.Latest != nil && f.UnreadIn(0, t.query.To) && t.node.ledger.SilentSince(&t.query, t.query.Subregions[i], f.UnreadUntil) {
+		f.UnreadUntil = roster.Never
+	}
 	return s
 }
 

@@ -19,6 +19,9 @@ const (
 // fitHourCost is about what the rates take for an hour of one subregion that is not yet sealed.
 const fitHourCost = 400 * time.Microsecond
 
+// lastRateCost is about what it takes to read one subregion's last rows again, for the rate at the end.
+const lastRateCost = 150 * time.Microsecond
+
 // sealedEndsCost is about what one subregion's first and last steps take if they are sealed, since those need their rows.
 const sealedEndsCost = 700 * time.Microsecond
 
@@ -68,7 +71,7 @@ func (s *Server) announceSeries(c *call, series *api.Series) (status int) {
 
 // expectSeries refuses a series for which the server has no time or memory.
 func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
-	cost := s.costOf(&q.Query)
+	cost := s.costOf(&q.Query) + time.Duration(len(q.Subregions))*lastRateCost
 	all, old := s.window(&q.Query)
 	cost += time.Duration((all - old).Hours() * float64(len(q.Subregions)) * float64(fitHourCost))
 	if old > 0 {

@@ -50,6 +50,9 @@ func joinShares(plan *roster.Plan, q *query.Query, packed [][]byte) (*Share, err
 		if err := codec.DecodeOwn(blob, &sh); err != nil {
 			return nil, fmt.Errorf("cannot read a shard's latest readings: %w", err)
 		}
+		for i, chosen := range sh.Chosen {
+			sh.Places[i].chosen = chosen
+		}
 		shard := plan.ShardOf(sh.Places[0].Subregion)
 		whole.Places, whole.Listed, answered[shard] = append(whole.Places, sh.Places...), append(whole.Listed, sh.Listed...), true
 		for _, r := range sh.Border {
@@ -95,12 +98,14 @@ func (m merger) place(p *Place) api.Place {
 		return math.Round((float64(p.Subregion)+float64(cell)/Cells)*m.plan.Length) / 1000
 	}
 	place := api.Place{KM: api.KMRange{From: edge(int(p.First)), To: edge(int(p.Last) + 1)}, Subregion: p.Subregion, Stretches: m.plan.InForce().Stretches.Holding(p.Subregion),
-		Label: m.part(p.Subregion).Label, Census: p.Census, Mean: p.Reporting.mean(), SilentMean: p.Silent.mean(), Direction: api.Unclear, Rate: p.Rate}
+		Label: m.part(p.Subregion).Label, Census: p.Census, Direction: api.Unclear}
+	place.Mean, place.SilentMean = p.means()
 	if place.Mean != nil {
 		place.Highest = new(p.Reporting.Highest.Float())
 	}
-	if p.Rate != nil {
-		place.Direction = p.Rate.Direction
+	// Where readings may be missing unseen, nothing rules out a rise.
+	if p.Rate != nil && (p.Rate.Direction != api.Steady || place.Label != api.Unavailable) {
+		place.Direction, place.Rate = p.Rate.Direction, p.Rate
 	}
 	return place
 }

@@ -29,6 +29,8 @@ type Place struct {
 	Census      api.Census
 	// Reporting and Silent are the newest values of the sensors in those states.
 	Reporting, Silent tally
+	// chosen is those of Reporting whose readings are Chosen. It travels in the Share.
+	chosen tally
 }
 
 // tally sums up some values.
@@ -52,14 +54,30 @@ func (t *tally) mean() *float64 {
 	return new(roster.Value(math.Round(float64(t.Sum) / float64(t.Count))).Float())
 }
 
+// means returns those of the reporting and of the silent sensors. Where most are silent, readings
+// that got out because they are alarming are no sample of the present. They count among the last known.
+func (p *Place) means() (present, lastKnown *float64) {
+	var moved tally
+	if p.Census.Blind() {
+		moved = p.chosen
+		if 2*moved.Count >= p.Reporting.Count {
+			moved = p.Reporting // the few others may well have been picked too
+		}
+	}
+	reporting := tally{Count: p.Reporting.Count - moved.Count, Sum: p.Reporting.Sum - moved.Sum}
+	silent := tally{Count: p.Silent.Count + moved.Count, Sum: p.Silent.Sum + moved.Sum}
+	return reporting.mean(), silent.mean()
+}
+
 // level is what places are ranked by. One does not get better by losing its sensors.
 func (p *Place) level() float64 {
 	level := math.Inf(-1)
-	if mean := p.Reporting.mean(); mean != nil {
-		level = *mean
+	present, lastKnown := p.means()
+	if present != nil {
+		level = *present
 	}
-	if mean := p.Silent.mean(); mean != nil && p.Census.Blind() {
-		level = max(level, *mean)
+	if lastKnown != nil && p.Census.Blind() {
+		level = max(level, *lastKnown)
 	}
 	return level
 }
@@ -78,20 +96,23 @@ func worst(places []Place, top int) []Place {
 
 // count adds a sensor to the place.
 func (p *Place) count(r *Reading, scale *roster.Scale) {
-	values, known := r.values(scale)
+	level, known := r.level(scale)
 	switch r.State {
 	case Reporting:
 		p.Census.Reporting++
 		if known {
-			p.Reporting.add(middle(values))
+			p.Reporting.add(level)
 		}
-		if known && !values.Overlaps(scale.Normal) {
+		if known && r.Chosen {
+			p.chosen.add(level)
+		}
+		if r.Alarming(scale) {
 			p.Census.Over++
 		}
 	case Silent:
 		p.Census.Silent++
 		if known {
-			p.Silent.add(middle(values))
+			p.Silent.add(level)
 		}
 	case Retired:
 		p.Census.Retired++

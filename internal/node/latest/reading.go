@@ -42,6 +42,15 @@ type Reading struct {
 	Band      roster.Band
 	Witnessed bool
 	State     State
+	// Chosen is set if the reading is known only because it is alarming: it was carried along the levee, or sent ahead of
+	// a backlog. Brief is then set too, unless something shows that the ground was alarming for more than a moment.
+	Chosen, Brief bool
+}
+
+// Alarming reports whether the newest reading is known to be beyond an alarm limit.
+func (r *Reading) Alarming(scale *roster.Scale) bool {
+	values, known := r.values(scale)
+	return known && !values.Overlaps(scale.Normal)
 }
 
 // values returns those that the newest reading can have, if it is known.
@@ -124,7 +133,7 @@ func (all readings) MarshalBinary() ([]byte, error) {
 		r := &all[i]
 		b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, uint32(r.Heard-None)), uint32(r.Delivered-None)), uint32(r.Sensor))
 		b = le.AppendUint16(le.AppendUint16(le.AppendUint16(b, r.Subregion), uint16(r.Value)), r.PlacedIn)
-		b = append(b, r.X, bit(r.Placed), byte(r.Band), bit(r.Witnessed), byte(r.State), 0)
+		b = append(b, r.X, bit(r.Placed), byte(r.Band), bit(r.Witnessed), byte(r.State), bit(r.Chosen)|bit(r.Brief)<<1)
 	}
 	return b, nil
 }
@@ -140,6 +149,7 @@ func (all *readings) UnmarshalBinary(b []byte) error {
 			Heard: roster.Period(le.Uint32(b)) + None, Delivered: roster.Period(le.Uint32(b[4:])) + None, Sensor: roster.SensorID(le.Uint32(b[8:])),
 			Subregion: le.Uint16(b[12:]), Value: roster.Value(le.Uint16(b[14:])), PlacedIn: le.Uint16(b[16:]),
 			X: b[18], Placed: b[19] != 0, Band: roster.Band(b[20]), Witnessed: b[21] != 0, State: State(b[22]),
+			Chosen: b[23]&1 != 0, Brief: b[23]&2 != 0,
 		})
 	}
 	return nil

@@ -17,6 +17,8 @@ type Share struct {
 	// Border are the sensors that another shard follows too, wherever they are. Two shards may
 	// differ on that for a moment, so neither can say whose they are.
 	Border readings
+	// Chosen has that tally of each place. It is apart from them, since 0.5.0 takes only a Place of its own length.
+	Chosen []tally
 }
 
 // NewShare takes the newest reading of every sensor that can be in the subregions of a query, which are one shard's. The places have no rates yet.
@@ -24,13 +26,16 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 	sh, scale := new(Share), &plan.Scales[q.Kind]
 	first := q.Subregions[0]
 	samples := make([][]sample, q.Subregions[len(q.Subregions)-1]-first+1)
+	if q.Latest.ByPlace {
+		bearOut(all)
+	}
 	inner := readings(all[:0])
 	for _, r := range all {
 		asked := covers(plan, q, &r)
 		// Silent sensors count here, so that a boil stays a place once it has drowned them.
-		if values, known := r.values(scale); q.Latest.ByPlace && asked && known && r.Placed && r.State <= Silent {
+		if level, known := r.levelAtPosition(plan, scale); q.Latest.ByPlace && asked && known && r.Placed && r.State <= Silent {
 			here := &samples[int(r.Subregion)-first]
-			*here = append(*here, sampleOf(r.cell(), middle(values)))
+			*here = append(*here, sampleOf(r.cell(), level))
 		}
 		if spansShards(plan, plan.Territory(r.Sensor)) {
 			sh.Border = append(sh.Border, r)
@@ -43,6 +48,9 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 		sh.Places = divide(sh.Places, wholeOf(plan, q, s), samples[s-first])
 	}
 	sh.count(inner, scale)
+	for i := range sh.Places {
+		sh.Chosen = append(sh.Chosen, sh.Places[i].chosen)
+	}
 	switch top := q.Latest.Top; {
 	case q.Latest.ByPlace:
 	case top == 0:
@@ -103,9 +111,6 @@ func covers(plan *roster.Plan, q *query.Query, r *Reading) bool {
 	if _, asked := slices.BinarySearch(q.Subregions, int(r.Subregion)); !asked || q.Filter.KM == nil || !r.Placed {
 		return asked
 	}
-	km, moved := plan.KM(int(r.PlacedIn), r.X), 0.0
-	if r.Witnessed {
-		moved = plan.TopSpeed * plan.Period.Seconds() * float64(r.Heard-r.Delivered) / 1000
-	}
+	km, moved := plan.KM(int(r.PlacedIn), r.X), r.walked(plan)/1000
 	return q.Filter.KM.From <= km+moved && km-moved <= q.Filter.KM.To
 }

@@ -90,6 +90,7 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
 		})
 		l.setCarried(d.Subregion, d.Period, slices.Concat(digests[:i], []report.Digest{d}, digests[i:]))
+		l.subregion(d.Subregion).noteCarried(d.Claim)
 		l.endLists(d.Slot)
 		if l.Retired(d.Slot) {
 			l.weighAgain(d.Subregion, d.Period)

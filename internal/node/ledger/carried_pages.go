@@ -85,6 +85,9 @@ func (l *Ledger) setCarried(s int, period roster.Period, digests []report.Digest
 	} else {
 		sub.Carried.hear(fix{Period: period})
 	}
+	if len(sub.Carried) == 0 {
+		sub.Trails = nil
+	}
 }
 
 // expireCarried empties the pages before the floor. The caller holds the write lock.
@@ -127,6 +130,7 @@ func (l *Ledger) loadCarried(s int, oldest roster.Period) {
 			return true
 		})
 	}
+	l.loadTrails(s)
 	for period, digests := range l.carriedIn(s, run{oldest, roster.MaxPeriods}) {
 		sub.carried.held[period] = carriedPage{period: period, digests: digests, lists: new(carriedLists)}
 	}

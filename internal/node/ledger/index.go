@@ -48,7 +48,7 @@ func (s source) key(c column, last roster.Period) []byte {
 	return binary.BigEndian.AppendUint32(append(key(tableIndex, s.subregion), byte(s.kind)<<4|byte(c)), uint32(last))
 }
 
-// indexVersion goes into every checksum. Raise it with any change to the records, and the old ones are made again.
+// indexVersion goes into every checksum. Raise it with any change that a reader cannot see in the records, and the old ones are made again.
 const indexVersion = 3
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

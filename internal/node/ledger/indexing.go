@@ -76,7 +76,7 @@ func (x *indexer) total() (record []byte) {
 	var fit rate.Fit
 	for i, sum := range each {
 		x.sum.add(sum)
-		fit.Add(x.fitTotals(x.plan, x.seg.First+roster.Period(i), sum))
+		fit.Add(fitTotals(x.plan, x.seg.First+roster.Period(i), sum))
 		record = sum.appendTo(record)
 	}
 	x.sum.fit = fit.Store()

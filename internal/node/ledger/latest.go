@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/node/latest"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/codec"
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -53,8 +52,6 @@ func (l *Ledger) AppendLatest(a *api.Answer, q query.Query, between func() error
 type lastFinder struct {
 	*Ledger
 	q *query.Query
-	// carried has each member's newest digest that came along the levee, or nil.
-	carried []*report.Digest
 	// fetched has the pages that are not in memory, by subregion and period.
 	fetched map[[2]int]*page
 }
@@ -63,7 +60,7 @@ func (f *lastFinder) appendHome(all []latest.Reading, home int) []latest.Reading
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	clear(f.fetched)
-	f.findCarried(home)
+	carried := trailFinder{Ledger: f.Ledger, to: f.q.To}
 	sub := f.subregion(home)
 	for i := range sub.index[f.q.Kind] {
 		w := &sub.index[f.q.Kind][i]
@@ -73,8 +70,11 @@ func (f *lastFinder) appendHome(all []latest.Reading, home int) []latest.Reading
 		}
 		due := f.plan.LastDue(w.id, f.q.To)
 		r := f.newestLogged(home, w, due)
-		if c := f.carried[w.member]; c != nil && c.Period >= r.Heard {
-			f.takeBand(&r, c.Period, c.Subregion, c.Band)
+		f.markFirstHeard(&r, sub.Tracks[w.member])
+		if c, s := carried.newest(w.id); c != nil && c.Last >= r.Heard {
+			r.Chosen = r.Chosen || c.Last > r.Heard
+			r.Brief = r.Chosen && !c.lasting()
+			f.takeBand(&r, c.Last, s, c.Band)
 		}
 		switch slot := (roster.Slot{Sensor: w.id, Period: owed}); {
 		case f.revokedBy(w.id, f.q.To):
@@ -98,24 +98,30 @@ func (l *Ledger) revokedBy(id roster.SensorID, t roster.Time) bool {
 	return len(l.revoked) > 0 && l.lockedOut(roster.Slot{Sensor: id, Period: l.plan.LastDue(id, t) + 1})
 }
 
-// findCarried looks back for as long as Recent, whatever the window. A digest may take minutes to be carried, and its sensor may drown after it.
-func (f *lastFinder) findCarried(home int) {
-	f.carried = append(f.carried[:0], make([]*report.Digest, len(f.subregion(home).Tracks))...)
-	periods := run{max(f.floor, f.firstRecent(f.q.To)), f.plan.PeriodAt(f.q.To)}
-	for s := range f.plan.Around(home).All {
-		for period, digests := range f.carriedIn(s, periods) {
-			for i := range digests {
-				d := &digests[i]
-				from, member := f.plan.Home(d.Sensor)
-				if from != home || period == periods.Last && f.plan.TimeOf(d.Slot) > f.q.To || f.Revoked(d.Sensor) {
-					continue
-				}
-				if known := f.carried[member]; known == nil || d.Period > known.Period || d.Period == known.Period && d.Band > known.Band {
-					f.carried[member] = d
-				}
+// markFirstHeard marks an alarming reading that has ended a silence. It was sent ahead of those before and after it.
+func (f *lastFinder) markFirstHeard(r *latest.Reading, t track) {
+	if len(t) > 1 && r.Heard != latest.None && r.Alarming(&f.plan.Scales[f.q.Kind]) {
+		i := t.from(r.Heard)
+		r.Chosen = i > 0 && t[i].First.Period == r.Heard
+		r.Brief = r.Chosen
+	}
+}
+
+// SilentSince reports whether the last word of a sensor that a query may list in subregion s is from before some time, or lacking.
+func (l *Ledger) SilentSince(q *query.Query, s int, since roster.Time) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for home := range l.plan.Around(s).All {
+		sub := l.subregion(home)
+		for _, w := range sub.index[q.Kind] {
+			owed := roster.Slot{Sensor: w.id, Period: l.plan.LastDue(w.id, min(q.To, q.Watermark))}
+			heard, _ := sub.Tracks[w.member].newestUpTo(l.plan.LastDue(w.id, q.To))
+			if heard < min(owed.Period, l.plan.PeriodAt(min(since, q.To))) && q.Filter.Wants(w.id) && l.Owes(owed) {
+				return true
 			}
 		}
 	}
+	return false
 }
 
 // newestLogged returns the newest that the logs tell of a sensor, up to a slot. It goes by when readings were taken, so no backlog can displace a later one.

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/latest"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/rate"
@@ -21,6 +23,8 @@ type placeRater struct {
 	placeOf  [latest.Cells]uint8
 	// numbers has each sensor's in a place's panel, from 1, or 0 if it is revoked. The key is sensor*Cells + place.
 	numbers map[uint32]int32
+	// thin has the periods that wait to be judged fair.
+	thin thinRun
 	// recent has some of those at hand. Most rows then need no look in the map.
 	recent [1024]struct {
 		key    uint32
@@ -75,24 +79,41 @@ func (pr *placeRater) readAll(from source) {
 	pr.mu.RLock()
 	defer pr.mu.RUnlock()
 	for periods := (run{max(0, pr.plan.PeriodAt(pr.from)), pr.plan.PeriodAt(pr.to)}); !periods.empty(); {
-		add := func(period roster.Period, p *page) { pr.addRows(from, period, p.Rows[from.kind]) }
+		add := func(period roster.Period, p *page) { pr.addPeriod(from, period, p.Rows[from.kind]) }
 		if next := pr.readSealedKind(from, periods, add); next > periods.First {
 			periods.First = next
 		} else {
 			periods.First = pr.readPages(from, periods, add)
 		}
 	}
+	pr.addThin(from)
 }
 
-func (pr *placeRater) addRows(where source, period roster.Period, rs rows) {
+func (pr *placeRater) addPeriod(where source, period roster.Period, rs rows) {
 	start := pr.plan.PeriodStart(period)
 	from, to := max(pr.from, start-1), min(pr.to, pr.plan.PeriodStart(period+1)-1)
 	window := partBuilder{ledger: pr.Ledger}
 	rs = rs[window.upTo(rs, start, from):window.upTo(rs, start, to)]
-	if !where.fair(pr.plan, totalsOf(rs, pr.plan.Scales[where.kind].Normal), to.Sub(from)) {
+	if 2*float64(len(rs)) < danger.Usual(pr.plan, where.subregion, where.kind, to.Sub(from)) {
+		pr.thin = append(pr.thin, thinPeriod{period, slices.Clone(rs), pr.plan.PeriodAt(to.Add(time.Millisecond)) > period})
 		return
 	}
-	began := start.Stamp()
+	pr.addThin(where)
+	pr.addRows(where, period, rs)
+}
+
+// addThin ends a run of thin periods.
+func (pr *placeRater) addThin(where source) {
+	for i, p := range pr.thin {
+		if pr.thin.fair(i, pr.plan.Scales[where.kind].Normal) {
+			pr.addRows(where, p.period, p.rows)
+		}
+	}
+	pr.thin = pr.thin[:0]
+}
+
+func (pr *placeRater) addRows(where source, period roster.Period, rs rows) {
+	began := pr.plan.PeriodStart(period).Stamp()
 	for _, r := range narrow(&pr.q.Filter, pr.plan, where.subregion, rs) {
 		place := pr.placeOf[r.x()]
 		if number := pr.number(r.key().sensor(), place); number > 0 {

@@ -154,9 +154,9 @@ func TestALifeOfOneSensorInTheLatestReadings(t *testing.T) {
 	is(120, "{0 0 1 0 0} silent up to 105 in period 6 after 50")
 
 	a.Checkpoint(a.plan.PeriodStart(week))
-	is(week, "{0 0 1 0 0} silent up to 95 in period 5 after 50")
+	is(week, "{0 0 1 0 0} silent up to 105 in period 6 after 50")
 	a.enter(reading(id, 4, 2, 600))
-	is(week, "{0 0 1 0 0} silent up to 95 in period 5 after 60")
+	is(week, "{0 0 1 0 0} silent up to 105 in period 6 after 60")
 	a.enter(reading(id, 6, 3, 1010))
 	is(week, "{0 0 1 0 0} silent up to 101 in period 6")
 	a.Checkpoint(a.plan.PeriodStart(week))

@@ -137,6 +137,8 @@ type saved struct {
 	Sealed track `cbor:",omitempty"`
 	// Carried is the periods that have carried digests.
 	Carried track `cbor:",omitempty"`
+	// Trails has one for each sensor that has a digest among them.
+	Trails carriedTrails `cbor:",omitempty"`
 	// Dockets are the periods that have yet to be judged for danger.
 	Dockets [dockets]track
 	// Dropped has the highest count of dropped readings that each home sensor has given.

@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/latest"
 	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
@@ -15,37 +13,40 @@ import (
 // fitPage adds a page's rows to the rates. Wanted is those of them that the query is for.
 func (tt *trendBuilder) fitPage(period roster.Period, all, wanted rows) {
 	t := &tt.tally
-	start := t.ledger.plan.PeriodStart(period)
-	from, to := max(t.From, start-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(period+1)-1)
-	heard := totalsOf(all[t.upTo(all, start, from):t.upTo(all, start, to)], t.ledger.plan.Scales[t.Kind].Normal)
-	if !tt.ahead.fair(t.ledger.plan, heard, to.Sub(from)) {
-		return
-	}
 	// A sealed period gives the same rate whether or not its page had to be read.
 	if len(wanted) == len(all) && t.ledger.onlySealed(t.part.Subregion, run{period, period}) && !t.filters() && !tt.wholePeriods().within(run{period, period}).empty() {
-		tt.addFit(period, tt.ahead.fitTotals(t.ledger.plan, period, heard))
+		tt.addFit(period, fitTotals(t.ledger.plan, period, totalsOf(all, roster.AllValues)))
 		return
 	}
 	var sums rate.Sums
 	for _, r := range wanted {
 		sums.Add(r.key().millis(), r.value())
 	}
-	tt.addFit(period, sums.Fit(start))
+	tt.addFit(period, sums.Fit(t.ledger.plan.PeriodStart(period)))
 }
 
 // fitTotals returns what a sealed period adds to the rates.
-func (s source) fitTotals(plan *roster.Plan, period roster.Period, sum totals) rate.Fit {
-	if sum.count == 0 || !s.fair(plan, sum, plan.Period) {
+func fitTotals(plan *roster.Plan, period roster.Period, sum totals) rate.Fit {
+	if sum.count == 0 {
 		return rate.Fit{}
 	}
 	return rate.OfTotals(plan.PeriodStart(period), plan.PeriodStart(period+1).Add(-time.Millisecond),
-		sum.count, sum.lowest.Float(), float64(sum.sum)/float64(10*sum.count), sum.highest.Float())
+		sum.count, sum.lowest.Float(), sum.mean(), sum.highest.Float())
 }
 
-// fair reports whether a subregion's readings of some time can stand for all. After an outage
-// the alarming ones arrive first, and beside whole periods those alone would fake a rise.
-func (s source) fair(plan *roster.Plan, heard totals, over time.Duration) bool {
-	return 2*heard.over <= heard.count || 2*float64(heard.count) >= danger.Usual(plan, s.subregion, s.kind, over)
+// addAbsence tells the rates of some slots that have no reading. One that reaches an end of the series has no edge there.
+func (tt *trendBuilder) addAbsence(id roster.SensorID, slots run) {
+	t := &tt.tally
+	if slots.empty() || !t.Filter.Wants(id) {
+		return
+	}
+	all := t.ledger.slotsOf(id, t.From, min(t.To, t.Watermark))
+	if slots.First > all.First {
+		tt.absences = append(tt.absences, rate.Edge{At: t.ledger.plan.PeriodStart(slots.First), Sensor: id})
+	}
+	if slots.Last < all.Last {
+		tt.absences = append(tt.absences, rate.Edge{At: t.ledger.plan.PeriodStart(slots.Last + 1), Sensor: id, Starts: true})
+	}
 }
 
 func (tt *trendBuilder) addFit(period roster.Period, fit rate.Fit) {
@@ -53,16 +54,26 @@ func (tt *trendBuilder) addFit(period roster.Period, fit rate.Fit) {
 	tt.latest.Add(fit)
 }
 
-// lastRate returns the rate at the end of the series. If sensors have come or gone, it reads the rows again to compare like with like.
+// lastRate returns the rate at the end of the series. It reads the rows again, to compare like with like.
+// Only sealed totals will do instead, if no sensor has come or gone.
 func (tt *trendBuilder) lastRate() *api.Rate {
-	if !tt.latest.Uneven() {
-		return tt.latest.Rate()
-	}
 	t := &tt.tally
+	from, to := max(tt.latest.From(), t.From), min(t.To, t.Watermark)
+	if tt.sealedAt(to) && !tt.latest.Uneven() && len(tt.absences.Between(from, to)) == 0 {
+		return tt.latest.PresentRate(nil, t.ledger.plan.Period, nil)
+	}
 	pr, whole := t.ledger.raterFor(new(t.Query)), []latest.Place{{Subregion: t.part.Subregion, Last: latest.Cells - 1}}
-	pr.from = max(pr.from, t.From)
+	pr.from = from
 	pr.rate(whole)
-	return cmp.Or(whole[0].Rate, tt.latest.Rate())
+	return whole[0].Rate
+}
+
+func (tt *trendBuilder) sealedAt(at roster.Time) bool {
+	l := tt.tally.ledger
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	period := l.plan.PeriodAt(at)
+	return l.onlySealed(tt.tally.part.Subregion, run{period, period})
 }
 
 // rateSteps gives each step its rate, which takes a microsecond or two.
@@ -90,5 +101,11 @@ func (tt *trendBuilder) rateUpTo(steps []api.Step) *api.Rate {
 		}
 		latest.Add(tt.steps[i].fit)
 	}
-	return latest.Rate()
+	return latest.PresentRate(tt.absences, tt.tally.ledger.plan.Period, func(from roster.Time) float64 {
+		var all totals
+		for i := last; i >= 0 && steps[i].To >= from.Stamp(); i-- {
+			all.add(tt.steps[i].totals)
+		}
+		return max(all.highest.Float()-all.mean(), all.mean()-all.lowest.Float())
+	})
 }

@@ -52,7 +52,7 @@ func TestASliverOfAStepHasTheRateOfTheLastMinutes(t *testing.T) {
 
 func TestAlarmingReadingsThatArriveFirstAreNoRise(t *testing.T) {
 	trend := watered(t, func(float64) float64 { return 73 }, func(minute, value float64) bool { return minute < 4 || value > 80 })(5*time.Minute-time.Millisecond, 2)
-	if last := trend.Steps[4]; last.Count == 0 || last.Rate != nil || trend.Rate.Direction != api.Steady || trend.Rate.To > last.From {
+	if last := trend.Steps[4]; last.Count == 0 || last.Rate != nil && last.Rate.Direction != api.Unclear || trend.Rate != nil {
 		t.Errorf("the last step has %+v, and the trend %+v", last.Rate, trend.Rate)
 	}
 }

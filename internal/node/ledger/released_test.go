@@ -40,7 +40,7 @@ func withMarginsOf(trends, released []api.Trend) []api.Trend {
 	allow := func(r, old *api.Rate) {
 		switch {
 		case r == nil || old == nil || r.Margin <= old.Margin:
-		case r.Direction == api.Unclear && old.Direction == api.Steady && r.From > old.From && r.To == old.To:
+		case r.Direction == api.Unclear && old.Direction == api.Steady && r.From > old.From && max(r.To-old.To, old.To-r.To) < 5000: // rows end before their period does
 			*r = *old
 		case math.Abs(r.PerMinute-old.PerMinute) < 0.6*math.Pow10(-api.RateDecimals(r.Margin)):
 			r.PerMinute, r.Margin, r.Direction = old.PerMinute, old.Margin, old.Direction
@@ -74,7 +74,7 @@ func TestHistoryThatWasSealedInColumnsGivesTheSameAnswers(t *testing.T) {
 		trends := p.trends()
 		text, _ := json.Marshal(trends)
 		p.same("the trends", query.Query{}, withMarginsOf(trends, released.Trends), released.Trends)
-		if got := fmt.Sprintf("%.8x", sha256.Sum256(text)); got != "9f6a5f1d48a62be5" {
+		if got := fmt.Sprintf("%.8x", sha256.Sum256(text)); got != "cdb4346f1dd4c94f" {
 			t.Fatalf("the rates that allow for sensors that come and go have changed, to %s", got)
 		}
 		p.compare(p.sealing)
@@ -82,7 +82,7 @@ func TestHistoryThatWasSealedInColumnsGivesTheSameAnswers(t *testing.T) {
 	for p.sealing.IndexOldHistory() {
 		p.sealing.restart()
 	}
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, p.sealing.table('I')))); got != "a222f6ef111f8745" {
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, p.sealing.table('I')))); got != "ec05f8b0c948e51b" {
 		t.Errorf("the index is %s. If its records have changed, raise indexVersion", got)
 	}
 	if len(p.sealing.table('U'))+len(p.sealing.table('X')) > 0 {

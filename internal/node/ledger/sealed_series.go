@@ -29,8 +29,9 @@ func (tt *trendBuilder) together(first, last roster.Period) bool {
 
 func (tt *trendBuilder) choose(f *fetched) bool {
 	_, settled := tt.recount(f.totals)
+	fit := f.fit.Fit() // up to 0.5.0 it left out the periods in which few sensors stood in a flood
 	switch filters := tt.tally.filters(); {
-	case filters || f.periods != run{f.First, f.Last} || !tt.together(f.First, f.Last):
+	case filters || fit.Count() != f.count || f.periods != run{f.First, f.Last} || !tt.together(f.First, f.Last):
 		f.counts.column, f.values.column, f.scan = periodTotals, tt.tally.presence(), filters || !settled
 	case !settled:
 		f.values.column = histograms
@@ -70,8 +71,8 @@ func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err
 			one.over = s.periods[period-f.First].over
 		}
 		if !filters {
-			one.fit = tt.ahead.fitTotals(plan, period, stored)
-		} else if tt.ahead.fair(plan, stored, plan.Period) {
+			one.fit = fitTotals(plan, period, stored)
+		} else {
 			one.fit = s.periods[period-f.First].sums.Fit(plan.PeriodStart(period))
 		}
 		if n := len(f.stretches) - 1; n >= 0 && tt.together(f.stretches[n].first, period) {

@@ -12,8 +12,15 @@ func (l *Ledger) Sensors(home int, watermark roster.Time) []api.Sensor {
 	defer l.mu.RUnlock()
 	sub := l.subregion(home)
 	var all []api.Sensor
+	carried := trailFinder{Ledger: l, to: watermark.Add(l.plan.Lag)}
 	for _, id := range l.plan.Members(home) {
-		all = append(all, l.describe(sub, id, watermark))
+		s := l.describe(sub, id, watermark)
+		if c, _ := carried.newest(id); c != nil {
+			if taken := l.plan.TimeOf(roster.Slot{Sensor: id, Period: c.Last}).Stamp(); s.LastHeard == nil || taken > *s.LastHeard {
+				s.LastHeard = &taken
+			}
+		}
+		all = append(all, s)
 	}
 	return all
 }

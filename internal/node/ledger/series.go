@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -29,6 +30,8 @@ type trendBuilder struct {
 	first  int
 	ahead  prefetcher
 	latest rate.Latest
+	// absences are of the slots that have no row.
+	absences rate.Absences
 }
 
 // Trend returns the steps of subregion s, which the ledger must own. The query
@@ -104,7 +107,11 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
 	if from < to {
 		t.silent = t.ledger.silencesWhere(t.silent[:0], t.charge, t.part.Subregion, t.Kind, from, to)
+		earlier := len(t.excused)
 		t.excused = t.ledger.excusedSilences(t.excused, t.part.Subregion, t.Kind, from, to)
+		for _, absent := range slices.Concat(t.silent, t.excused[earlier:]) {
+			tt.addAbsence(absent.sensor, absent.run)
+		}
 		tt.addCarried(from, to)
 		t.cutCarried()
 		for _, silent := range t.silent {
@@ -135,6 +142,7 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 		case !covered || taken > t.Watermark || !t.counts(n, taken):
 		case n.missing():
 			tt.addGap(step, n.Band)
+			tt.addAbsence(n.Key.sensor(), run{period, period})
 		default:
 			step.withheld++
 			if t.Filter.KM != nil && len(rs.at(n.Key)) == 0 { // it is no row, so only its gap shows it
@@ -176,6 +184,7 @@ func (tt *trendBuilder) trend() api.Trend {
 	t := &tt.tally
 	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.ledger.plan, t.From, t.To)}
 	trend.Started = query.StartedAfter(t.ledger.plan, trend.Subregion, t.From)
+	tt.absences.Sort()
 	trend.Rate = tt.lastRate()
 	tt.rateSteps(trend.Steps)
 	figures := make([][3]float64, len(tt.steps))

@@ -43,6 +43,9 @@ func (t *totals) add(o totals) {
 	}
 }
 
+// mean is in the readings' unit. There must be some.
+func (t totals) mean() float64 { return float64(t.sum) / float64(10*t.count) }
+
 // recounted returns the totals for another range of normal values, if their lowest and highest settle that.
 func (t totals) recounted(normal roster.Range) (_ totals, settled bool) {
 	switch {

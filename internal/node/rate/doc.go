@@ -6,5 +6,6 @@
 // A rate is a fitted slope. It covers the last 2 minutes, or a longer step. If that shows no change, the window is
 // doubled up to three times, while the readings lie on one line. It speaks for the sensors that still report, and
 // those that drown fake no fall: a reading is compared with others of its ground or sensor. A single step's rate
-// gets a wider margin instead.
+// gets a wider margin instead, by the most that the absent sensors can have tilted it. There is no rate unless
+// the last 2 minutes have a minute of readings, up to their end.
 package rate

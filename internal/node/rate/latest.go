@@ -21,8 +21,8 @@ const (
 type Latest struct {
 	end      roster.Time
 	shortest time.Duration
-	// least is the window that the readings must cover. Less is a sliver, in which each sensor reports once at most.
-	least time.Duration
+	// period is the longest that may pass between the last reading and the end.
+	period time.Duration
 	// parts has the readings that each window adds to the one before.
 	parts [windows]Fit
 	// wary demands that the shortest window rules a new rise out by itself, and not just that it has no sign of one.
@@ -31,7 +31,7 @@ type Latest struct {
 
 // Until returns a Latest with no readings, for a network with the given reporting period.
 func Until(end roster.Time, period time.Duration) Latest {
-	return Latest{end: end, shortest: max(Window, Periods*period), least: min(Window, Periods*period)}
+	return Latest{end: end, shortest: max(Window, Periods*period), period: period}
 }
 
 // From returns the time after which readings count.
@@ -47,12 +47,16 @@ func (l *Latest) Add(f Fit) {
 	}
 }
 
-// Rate returns nil if no window has a rate.
-func (l *Latest) Rate() *api.Rate {
+// Rate returns nil if the readings of the shortest window cover under a minute, or stop short of the end. No older rate stands in.
+func (l *Latest) Rate() *api.Rate { return l.rateAllowing(func(*Fit) float64 { return 0 }) }
+
+// rateAllowing adds a tilt to each window's margin.
+func (l *Latest) rateAllowing(tilt func(*Fit) float64) *api.Rate {
 	var sofar Fit
 	return l.choose(func(i int) (newer, older, both Fit) {
 		newer = sofar
 		sofar.Add(l.parts[i])
+		sofar.tilt = tilt(&sofar)
 		return newer, l.parts[i], sofar
 	})
 }
@@ -74,8 +78,11 @@ func (l *Latest) choose(widen func(i int) (newer, older, both Fit)) (found *api.
 	var mayHaveBegun bool
 	for i := range windows {
 		newer, older, window := widen(i)
+		if i == 0 && (!window.Covers(Window) || window.last <= l.end.Add(-l.period)) {
+			return nil
+		}
 		r := window.Rate()
-		if r == nil || !window.Covers(l.least) {
+		if r == nil {
 			continue
 		}
 		// One wild sensor widens the scatter until no bend shows, so the figures are compared too.

@@ -18,6 +18,9 @@ type Panel struct {
 	from           int64
 	starts         [windows]int64
 	spots, sensors []group
+	// newest has each spot's readings after newestFrom.
+	newest     [spots]Sums
+	newestFrom int64
 }
 
 // group is readings that share a level.
@@ -32,6 +35,7 @@ type group struct {
 func (p *Panel) Reset(end roster.Time, period time.Duration) {
 	p.latest, p.period, p.spots, p.sensors = Until(end, period), period, p.spots[:0], p.sensors[:0]
 	p.from = p.latest.From().Millis()
+	p.newest, p.newestFrom = [spots]Sums{}, end.Add(-p.newestFor()).Millis()-p.from
 	for i := range p.starts {
 		p.starts[i] = end.Add(-p.latest.shortest<<i).Millis() - p.from
 	}
@@ -39,6 +43,9 @@ func (p *Panel) Reset(end roster.Time, period time.Duration) {
 
 // spotCells make a spot of ground, over which the pressure is taken to be even. By default that is 16 m.
 const spotCells = 8
+
+// spots is how many a subregion has.
+const spots = (math.MaxUint8 + 1) / spotCells
 
 // Add takes in a reading from up to the end, unless it is too old to count. The caller numbers sensors from 0.
 func (p *Panel) Add(cell uint8, sensor int, taken api.Time, value roster.Value) {
@@ -57,25 +64,26 @@ func (p *Panel) Add(cell uint8, sensor int, taken api.Time, value roster.Value) 
 	}
 	p.spots[spot].parts[part].Add(millis, value)
 	p.sensors[sensor].parts[part].Add(millis, value)
+	if millis > p.newestFrom {
+		p.newest[spot].Add(millis, value)
+	}
 }
 
-// Rate may be called once. It returns nil if no window has a rate, or the readings have stopped.
+// Rate may be called once. It returns nil when a Latest would.
 func (p *Panel) Rate() *api.Rate {
-	r := p.latest.choose(func(i int) (newer, older, both Fit) {
+	return p.latest.choose(func(i int) (newer, older, both Fit) {
 		groups, both := p.surer(i)
 		newer, older = levelled(groups, &both)
 		return newer, older, both
 	})
-	if r == nil || r.To <= p.latest.end.Add(-p.period).Stamp() {
-		return nil
-	}
-	return r
 }
 
-// PresentRate is Rate for a reader who takes "steady" to mean the last minutes. With few sensors it is then mostly unclear.
+// PresentRate is Rate for a reader who takes "steady" to mean the last minutes, and all the ground. With few sensors it is then mostly unclear.
 func (p *Panel) PresentRate() *api.Rate {
 	p.latest.wary = true
-	return p.Rate()
+	r := p.Rate()
+	p.allowForOnset(r)
+	return r
 }
 
 // Newest may be called once, in place of Rate. It returns the fit of the shortest window.
@@ -110,9 +118,9 @@ func (p *Panel) widen(groups []group, i int) (shared Fit) {
 	return shared
 }
 
-// doubt returns the margin of a fit's rate.
+// doubt returns the margin of a fit's rate. A sliver, in which each sensor reports once at most, has none.
 func (p *Panel) doubt(f *Fit) float64 {
-	if f.count-f.levels < fewest || !f.Covers(p.latest.least) {
+	if f.count-f.levels < fewest || !f.Covers(min(Window, Periods*p.period)) {
 		return math.Inf(1)
 	}
 	_, standardError := f.Slope()

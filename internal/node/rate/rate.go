@@ -29,6 +29,8 @@ type Fit struct {
 	// levels is how many more than one were fitted. Only a Panel sets these, in a fit that it adds nothing to.
 	levels   int
 	levelled bool
+	// tilt is how far absent sensors can have changed the slope.
+	tilt float64
 }
 
 // Of returns the fit of one reading.
@@ -113,7 +115,8 @@ func (f *Fit) Rate() *api.Rate {
 		return nil
 	}
 	slope, standardError := f.Slope()
-	margin := standardError * studentErrors(f.freedom()) * max(1, 1+f.lean()-usualLean)
+	margin := standardError * studentErrors(f.freedom())
+	margin += max(f.tilt, margin*(f.lean()-usualLean))
 	scale := math.Pow10(api.RateDecimals(margin))
 	r := &api.Rate{PerMinute: math.Round(slope*scale)/scale + 0, From: f.first.Stamp(), To: f.last.Stamp(), Readings: f.count}
 	setMargin(r, margin)

@@ -47,5 +47,5 @@ func (f *Fit) Store() Stored {
 // Fit undoes Store.
 func (s *Stored) Fit() Fit {
 	float := math.Float64frombits
-	return Fit{int(s[0]), roster.Time(s[1]), roster.Time(s[2]), float(s[3]), float(s[4]), float(s[5]), float(s[6]), float(s[7]), 0, false}
+	return Fit{int(s[0]), roster.Time(s[1]), roster.Time(s[2]), float(s[3]), float(s[4]), float(s[5]), float(s[6]), float(s[7]), 0, false, 0}
 }

@@ -10,9 +10,9 @@ import { status } from './link.js';
 
 const height = 170;
 
-/** How the window ends. The rate names its own times, since neither the window nor its readings need reach to now. @param {Series} series */
+/** How the window ends. The rate names its own times, since the window need not reach to now. @param {Series} series */
 function riseText({ subregions: [{ rate, steps }], query }) {
-  if (!rate) return 'There are too few readings for a rate.';
+  if (!rate) return 'There are too few readings for a rate at the end.';
   const doubt = steps.some((s) => s.to > rate.from && s.label === 'unavailable') ? ', but readings may be missing' : '';
   return `The mean was ${rateText(rate, query.unit)}${doubt}.`;
 }

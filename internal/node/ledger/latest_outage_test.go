@@ -1,0 +1,111 @@
+package ledger_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// outage is four subregions whose sensors walk at 1 m/s. From period outageBegins on, only their alarming digests are carried out.
+type outage struct {
+	field
+	t    *testing.T
+	disk disk.Disk
+}
+
+const outageBegins = 10
+
+// outageOf calls after at the end of each period, with the number of the next.
+func outageOf(t *testing.T, periods roster.Period, mean func(metres float64, p roster.Period) float64, after func(*outage, roster.Period)) *outage {
+	o := &outage{t: t, disk: disk.NewMemory()}
+	o.plan, _ = roster.NewPlan(roster.DefaultConfig(1e15, 4))
+	o.open(0)
+	random, at := rand.New(rand.NewPCG(4, 4)), make([]float64, o.plan.Enrolled())
+	for p := range periods {
+		for id := roster.SensorID(1); int(id) < len(at); id += 2 {
+			at[id] += 30 * float64(2*random.IntN(2)-1)
+			s, x := int(id/200), math.Mod(2.5*float64(id)+at[id]+5000, 500)
+			value := mean(500*float64(s)+x, p) + 13*random.NormFloat64()
+			if math.IsNaN(value) {
+				continue
+			}
+			r := reading(id, p, s, roster.ValueOf(value))
+			if r.X = uint8(x / 500 * 256); p < outageBegins {
+				o.Enter([]ledger.Verified{r})
+			} else if value > 80.1 {
+				o.EnterCarried([]report.Digest{o.DigestOf(r.Claim(o.plan))})
+			}
+		}
+		after(o, p+1)
+	}
+	return o
+}
+
+func (o *outage) open(p roster.Period) {
+	var err error
+	if o.Ledger, err = ledger.Open(o.plan.PeriodStart(p), o.plan, o.disk, keys.Authority{}, roster.Span{Last: 3}); err != nil {
+		o.t.Fatal(err)
+	}
+}
+
+func (o *outage) before(p roster.Period, byPlace bool) *api.Latest {
+	q := latestAt(o.plan, o.plan.PeriodStart(p)-1e6, api.Span(0, 3), query.Latest{ByPlace: byPlace})
+	q.Kind = roster.Pressure
+	return latestOf(o.t, o.plan, q, o.Ledger)
+}
+
+func TestAnOutageMakesNoCalmPlaceTheWorst(t *testing.T) {
+	boilAndFlood := func(metres float64, _ roster.Period) float64 {
+		return 50 + when(math.Abs(metres-730) < 20, 60) + when(metres >= 1500, 30)
+	}
+	outageOf(t, 150, boilAndFlood, func(o *outage, p roster.Period) {
+		if p < outageBegins {
+			return
+		}
+		places := o.before(p, true).Places
+		if !places[0].KM.Contains(0.73) || places[0].KM.To-places[0].KM.From > 0.08 || places[1].Subregion != 3 {
+			t.Fatalf("before period %d, the worst places are %+v", p, places[:2])
+		}
+		for _, place := range places {
+			for _, mean := range []*float64{place.Mean, place.SilentMean} {
+				if place.Subregion%2 == 0 && mean != nil && *mean > 58 {
+					t.Fatalf("before period %d, calm subregion %d has a mean of %v", p, place.Subregion, *mean)
+				}
+			}
+		}
+	})
+}
+
+func TestAPlaceThatDrownsInAnOutageKeepsItsRankForGood(t *testing.T) {
+	const floods, week = 20, 7 * 2880
+	for _, lasts := range []roster.Period{1, 8} {
+		live := map[roster.Period][]*api.Latest{}
+		o := outageOf(t, 32, func(metres float64, p roster.Period) float64 {
+			return 50 + when(metres >= 1500 && p >= floods, 90+when(p >= floods+lasts, math.NaN()))
+		}, func(o *outage, p roster.Period) { live[p] = []*api.Latest{o.before(p, true), o.before(p, false)} })
+		o.Checkpoint(o.plan.PeriodStart(week))
+		o.open(week)
+		if worst := o.before(week, true).Places[0]; worst.Subregion != 3 || math.Abs(*worst.SilentMean-140) > 5 {
+			t.Errorf("a week after a flood of %d periods, the worst is subregion %d, last at %v", lasts, worst.Subregion, *worst.SilentMean)
+		}
+		for _, s := range o.Sensors(3, o.plan.PeriodStart(week)) {
+			if s.LastHeard != nil && *s.LastHeard < o.plan.PeriodStart(floods).Stamp() {
+				t.Fatalf("sensor %d was last heard before the flood", s.Sensor)
+			}
+		}
+		for p, then := range live {
+			if !reflect.DeepEqual(o.before(p, true).Places, then[0].Places) || !reflect.DeepEqual(o.before(p, false).Silent, then[1].Silent) {
+				t.Errorf("asked afterwards about the start of period %d, it says otherwise than at the time", p)
+			}
+		}
+	}
+}
