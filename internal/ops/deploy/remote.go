@@ -163,6 +163,7 @@ func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) erro
 	if err != nil {
 		return err
 	}
+	defer func() { _ = store.Body.Close() }()
 	size, _ := strconv.ParseInt(store.Header.Get(StoreSize), 10, 64) // without it, the other machine stops only once it is nearly full
 	return to.giveStore(ctx, who, store.Body, size)
 }
