@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/scenario"
 )
@@ -85,7 +86,7 @@ func (m machine) copyStore(ctx context.Context, name string) error {
 	if _, err := os.Stat(m.path(deploy.StoreDir)); errors.Is(err, fs.ErrNotExist) {
 		return os.Mkdir(dir, 0o700)
 	}
-	return os.CopyFS(dir, os.DirFS(m.path(deploy.StoreDir)))
+	return pebbledisk.Copy(m.path(deploy.StoreDir), dir)
 }
 
 func (m machine) HasSnapshot() bool {
@@ -98,7 +99,7 @@ func (m machine) Wipe() error {
 	if err := m.cluster.Directory().CheckStore(m.member.who); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(m.path(deploy.StoreDir)), os.RemoveAll(m.revisions()))
+	return errors.Join(pebbledisk.Remove(m.path(deploy.StoreDir)), os.RemoveAll(m.revisions()))
 }
 
 func (m machine) Rollback() error {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -271,5 +273,23 @@ func TestSteppedLeavesTheSameFilesEachTime(t *testing.T) {
 		if again := files(); again != first {
 			t.Fatalf("first:\n%s\nthen:\n%s", first, again)
 		}
+	}
+}
+
+func TestAStoreWithAnUnreadableSectorIsSetAside(t *testing.T) {
+	memory := vfs.NewMem()
+	live(t, memory, 0, 70, 60)
+	var bad atomic.Bool
+	failing := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if bad.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	if _, failure := survivors(t, failing, func(*Stepped) { bad.Store(true) }); !errors.Is(failure, ErrDamaged) {
+		t.Errorf("the read fails with %v", failure)
+	}
+	if d := openStepped(t, memory); len(d.SetAside()) != 1 || d.Close() != nil {
+		t.Error("the next start does not set the store aside")
 	}
 }

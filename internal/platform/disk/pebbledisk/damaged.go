@@ -34,12 +34,18 @@ func blamesMachine(err error) bool {
 	return ok && !slices.Contains(damageErrnos, errno) || errors.Is(err, fs.ErrPermission)
 }
 
-// must stops the node on any error from an open store. EIO may be a failed
-// write, so alone it condemns nothing: the next start and its scrub decide.
+// unreadable reports whether an error is that of a bad sector.
+func unreadable(err error) bool {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return ok && failed.Op == "read" && slices.ContainsFunc(damageErrnos, func(errno syscall.Errno) bool { return errors.Is(failed, errno) })
+}
+
+// must stops the node on any error from an open store. A failed write condemns
+// nothing, but a failed read does: the next start would only meet it again.
 func (s store) must(err error) {
 	switch {
 	case err == nil:
-	case pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist):
+	case pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || unreadable(err):
 		s.Damaged(err)
 	default:
 		s.fail(err)
@@ -77,15 +83,26 @@ func (s store) syncDir(dir string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// setAside renames the store. Only a person deletes it, since other copies may be gone too.
+// asideIn returns the folder that takes damaged stores.
+func (s store) asideIn() string {
+	if s.fs == vfs.Default && ownDisk(s.dir) {
+		return s.dir
+	}
+	return s.fs.PathDir(s.dir)
+}
+
+// setAside moves the store away. Only a person deletes it, since other copies may be gone too.
 func (s store) setAside(damage error) error {
 	aside, taken := "", s.SetAside()
 	for n := 1; aside == "" || slices.Contains(taken, aside); n++ {
 		aside = s.fs.PathBase(s.dir) + asideSuffix + strconv.Itoa(n)
 	}
-	parent := s.fs.PathDir(s.dir)
+	parent, move := s.asideIn(), s.fs.Rename
+	if parent == s.dir {
+		move = moveInside
+	}
 	aside = s.fs.PathJoin(parent, aside)
-	if err := s.fs.Rename(s.dir, aside); err != nil {
+	if err := move(s.dir, aside); err != nil {
 		return fmt.Errorf("%w, and cannot be set aside (%w): move it away to have it rebuilt", damage, err)
 	}
 	if s.onSetAside != nil {
@@ -94,8 +111,8 @@ func (s store) setAside(damage error) error {
 	return s.syncDir(parent)
 }
 
-// SetAside names the damaged stores that lie beside this one.
+// SetAside names the damaged stores that lie Near this one.
 func (s store) SetAside() []string {
-	names, _ := s.fs.List(s.fs.PathDir(s.dir))
+	names, _ := s.fs.List(s.asideIn())
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, s.fs.PathBase(s.dir)+asideSuffix) })
 }

@@ -19,9 +19,10 @@ func (s store) prepare() (lastWrite uint64, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
+	aside := s.SetAside()
 	// All of Pebble's files but the lock have a number in their names. Its first manifest alone is a store that was never finished.
 	if !slices.ContainsFunc(names, func(name string) bool {
-		return strings.ContainsAny(name, "0123456789") && name != "MANIFEST-000001" || name == damageNote
+		return strings.ContainsAny(name, "0123456789") && name != "MANIFEST-000001" && !slices.Contains(aside, name) || name == damageNote
 	}) {
 		return 0, nil
 	}
@@ -50,6 +51,9 @@ func (s store) inspect() (_ uint64, err error) {
 	}
 	if note, err := s.readNote(); err == nil {
 		return 0, fmt.Errorf("%w: %s", ErrDamaged, note)
+	}
+	if _, err := s.fs.Stat(s.fs.PathJoin(s.dir, unwantedFile)); err == nil {
+		return 0, fmt.Errorf("%w: it was being replaced or removed", ErrDamaged)
 	}
 	if !found.Exists {
 		return 0, fmt.Errorf("%w: no marker names its manifest", ErrDamaged)

@@ -11,7 +11,7 @@ import (
 // Pack writes the files of a store that is not open, as a tar archive.
 func Pack(w io.Writer, dir string) error {
 	archive := tar.NewWriter(w)
-	if err := archive.AddFS(os.DirFS(dir)); err != nil {
+	if err := archive.AddFS(filesFS{os.DirFS(dir), dir}); err != nil {
 		return err
 	}
 	return archive.Close()

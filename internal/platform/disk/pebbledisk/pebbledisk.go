@@ -55,6 +55,7 @@ type Disk struct {
 	store
 	db     *pebble.DB
 	origin uint64
+	synced *syncedMark
 
 	// queue may be nil.
 	queue *queue
@@ -85,7 +86,7 @@ type store struct {
 func Open(dir string, o Options) (*Disk, error) {
 	s := store{dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Log, slog.New(slog.DiscardHandler)), o.Fail, o.SetAside}
 	if o.FS == nil {
-		if err := dropCopiedOrigin(dir); err != nil {
+		if err := errors.Join(dropUnwanted(dir), dropCopiedOrigin(dir)); err != nil {
 			return nil, fmt.Errorf("opening %s: %w", dir, err)
 		}
 	}
@@ -114,7 +115,10 @@ func Open(dir string, o Options) (*Disk, error) {
 		if d.origin, err = originOf(dir); err == nil && o.NoteOrigin {
 			d.origin, err = noteOrigin(dir, d.origin, s.log)
 		}
-		if err != nil {
+		if err == nil {
+			d.synced, err = openSyncedMark(dir)
+		}
+		if err := errors.Join(err, d.synced.set(d.lastWrite)); err != nil {
 			return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, d.Close()))
 		}
 	}
@@ -181,7 +185,7 @@ func (d *Disk) Close() error {
 		d.queue.close()
 	}
 	d.background.Wait()
-	return d.db.Close()
+	return errors.Join(d.db.Close(), d.synced.close())
 }
 
 // Get implements disk.Disk.
@@ -281,7 +285,13 @@ func (d *Disk) keepSyncing(synced func(ticket uint64)) {
 // syncLog appends a synced, empty record to the write-ahead log. That covers
 // every earlier write: they precede it in this log file, or are in an older
 // one, which Pebble syncs before it opens the next.
-func (d *Disk) syncLog() { d.must(d.db.LogData(nil, pebble.Sync)) }
+func (d *Disk) syncLog() {
+	d.writing.Lock()
+	covered := d.lastWrite
+	d.writing.Unlock()
+	d.must(d.db.LogData(nil, pebble.Sync))
+	d.must(d.synced.set(covered))
+}
 
 // Snapshot copies the store, as of now, into a directory that does not exist yet.
 func (d *Disk) Snapshot(dir string) error {

@@ -46,6 +46,9 @@ func Hidden(dir string) error {
 	if err != nil {
 		return err
 	}
+	if synced := lastSynced(dir); synced > last {
+		return fmt.Errorf("%w: its log has lost its end, with at least %d writes that were on the disk", ErrDamaged, synced-last)
+	}
 	logs, err := fs.Glob(os.DirFS(dir), "*.log")
 	if len(logs) == 0 {
 		return errors.Join(err, fmt.Errorf("%w: its log is missing", ErrDamaged))

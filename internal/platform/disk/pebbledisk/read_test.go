@@ -1,6 +1,7 @@
 package pebbledisk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -33,7 +34,7 @@ func TestNoHarmHidesWritesFromAReaderUnnoticed(t *testing.T) {
 		t.Fatalf("unharmed, %d of %d writes are found: %v", found, written, err)
 	}
 	for _, harm := range everyHarm(t, whole) {
-		// A log that has only lost its end is like one that was never longer.
+		// A store in memory has no syncedFile, to show that a log has only lost its end.
 		if strings.HasSuffix(harm.File, ".log") && (harm.Kind != damage.Flip && harm.Kind != damage.Blank || harm.At > 0.8) {
 			continue
 		}
@@ -43,6 +44,28 @@ func TestNoHarmHidesWritesFromAReaderUnnoticed(t *testing.T) {
 		}
 		if found, err := read(harmed); found < written && err == nil {
 			t.Errorf("%v leaves %d of %d writes, and no error", harm, found, written)
+		}
+	}
+}
+
+func TestALogThatHasLostItsEndIsNoticed(t *testing.T) {
+	path, synced := t.TempDir(), make(chan uint64)
+	d, err := Open(path, Options{Synced: func(ticket uint64) { synced <- ticket }, Fail: func(err error) { panic(err) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range 20 {
+		d.Write(disk.Change{Key: key(i), Value: valueOf(i)})
+		d.Sync(1)
+		<-synced
+	}
+	if err := errors.Join(d.Close(), Hidden(path)); err != nil {
+		t.Fatal(err)
+	}
+	logs, _ := filepath.Glob(filepath.Join(path, "*.log"))
+	for _, size := range []int64{19 * 600, 600, 0} {
+		if err := errors.Join(os.Truncate(logs[0], size), Hidden(path)); !errors.Is(err, ErrDamaged) {
+			t.Errorf("a log that is cut to %d bytes gives %v", size, err)
 		}
 	}
 }

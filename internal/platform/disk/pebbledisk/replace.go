@@ -14,7 +14,7 @@ import (
 	"example.com/levee/internal/platform/files"
 )
 
-// A store can be replaced by a copy of another machine's. The copy gets the store's name only once it is whole,
+// A store can be replaced by a copy of another machine's. The copy takes the store's place only once it is whole,
 // checked and durable, so a crash leaves the old store, none, or all of the new one.
 
 const (
@@ -24,19 +24,21 @@ const (
 	copiedFile = "COPIED"
 )
 
+func (d *Disk) transit() string { return Near(d.dir, filepath.Base(d.dir)+transitSuffix) }
+
 // DiscardCopies deletes the copies that were on their way when the process last stopped.
-func (d *Disk) DiscardCopies() error { return os.RemoveAll(d.dir + transitSuffix) }
+func (d *Disk) DiscardCopies() error { return os.RemoveAll(d.transit()) }
 
 // inTransit gives use a path for a store, and then deletes whatever is there.
 func (d *Disk) inTransit(use func(dir string) error) error {
-	if err := os.MkdirAll(d.dir+transitSuffix, 0o700); err != nil {
+	if err := os.MkdirAll(d.transit(), 0o700); err != nil {
 		return err
 	}
-	parent, err := os.MkdirTemp(d.dir+transitSuffix, "")
+	parent, err := os.MkdirTemp(d.transit(), "")
 	if err != nil {
 		return err
 	}
-	defer func() { _ = os.Remove(d.dir + transitSuffix) }() // unless another copy is in it
+	defer func() { _ = os.Remove(d.transit()) }() // unless another copy is in it
 	return errors.Join(use(filepath.Join(parent, "store")), os.RemoveAll(parent))
 }
 
@@ -74,17 +76,17 @@ func (d *Disk) Replace(archive io.Reader, size int64, prepare func(disk.Disk) er
 			return err
 		}
 		closed = true
-		if err := errors.Join(d.Close(), os.Rename(d.dir, dir+".old")); err != nil {
+		if err := d.Close(); err != nil {
 			return err
 		}
-		return errors.Join(os.Rename(dir, d.dir), files.Sync(filepath.Dir(d.dir)))
+		return Install(dir, d.dir)
 	})
 	return closed, err
 }
 
 // SizeOf adds up those files of a store that can be read.
 func SizeOf(dir string) (size int64) {
-	entries, _ := os.ReadDir(dir)
+	entries, _ := FilesOf(dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
 			size += info.Size()
@@ -106,7 +108,7 @@ func syncFiles(dir string) error {
 // CopyProvedDamaged reports whether a store has been set aside that Replace put there within some time.
 func (d *Disk) CopyProvedDamaged(within time.Duration) bool {
 	return slices.ContainsFunc(d.SetAside(), func(name string) bool {
-		info, err := os.Stat(filepath.Join(filepath.Dir(d.dir), name, copiedFile))
+		info, err := os.Stat(filepath.Join(Near(d.dir, name), copiedFile))
 		return err == nil && time.Since(info.ModTime()).Abs() < within
 	})
 }
