@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,9 +38,22 @@ func TestABacklogMovesWithItsSensors(t *testing.T) {
 	levee(t, 0, "fault", "kill", "radio", "0", "--dir", s.shares["hq"])
 	from := time.Now()
 	time.Sleep(7 * time.Second)
-	s.apply(0, list("new 5 sensors"))
+	s.ups["old"].end(syscall.SIGTERM)
+	if said := s.apply(1, list("new 5 sensors")); !strings.Contains(said, "the flash of sensors 0") {
+		t.Errorf("with their machine off, it says: %s", said)
+	}
+	s.start("old")
+	var afterCopy time.Time
+	change := s.change(list("new 5 sensors"), func() {
+		afterCopy = time.Now()
+		time.Sleep(7 * time.Second)
+	})
+	if err := change.Apply(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	levee(t, 0, "fault", "restart", "radio", "0", "--dir", s.shares["hq"])
 	s.awaitReadingsOf(from)
+	s.awaitReadingsOf(afterCopy)
 }
 
 // awaitReadingsOf waits until the first seconds of an outage are complete.

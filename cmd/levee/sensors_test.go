@@ -45,3 +45,15 @@ func TestSensorsObeyTheCommandLine(t *testing.T) {
 		r.reports(stranded, true)
 	})
 }
+
+func TestAFaultStrikesEverySubregionOfARun(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small, "--set", "mobility.roam=0")
+	r.awaitComplete()
+	r.fault("kill subregion 1-2")
+	struck := api.TimeOf(time.Now())
+	eventually(t, "a window in which nothing is heard from either", func() bool {
+		a := r.ask(recent(1, 2))
+		return a.From > struck && len(a.Readings) == 0
+	})
+}

@@ -20,6 +20,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/run/cluster"
 )
@@ -38,7 +39,10 @@ func init() {
 	if _, err := fmt.Fscanf(program, "release %s fails %s", &name, &role); err != nil {
 		return
 	}
-	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role {
+	if name == "spoiling" && os.Args[1] == "up" {
+		_ = os.Chmod(filepath.Join(os.Args[slices.Index(os.Args, "--dir")+1], deploy.FallbackDir, "levee"), 0o600)
+	}
+	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role || os.Args[1] == role {
 		os.Exit(9)
 	} else if os.Args[1] == "run" && "mute-"+os.Args[2] == role {
 		release.Name = "mute" // it starts, and nobody talks with it
@@ -367,4 +371,32 @@ func TestOneMachineIsUpgradedAndGoesBack(t *testing.T) {
 	levee(t, 0, "restore", moved, "--dir", restored)
 	_, r := up(t, restored)
 	r.requireRows(before)
+}
+
+// On a noexec mount, or without the file's capabilities, the copy of the old program cannot take its place.
+func TestAFailedUpgradeGoesBackThoughTheCopyOfTheProgramCannotRun(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetMachines...)
+	f.startOld()
+	f.install("spoiling", "control", append(fleetHosts, "desk")...)
+	f.upgrade(1, "The old program is answering again")
+	f.requireRelease("old")
+}
+
+func TestKnownIssueASupervisorThatCrashesAfterItsTrialDoesNotGoBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.install("old", "none", "desk")
+	supervisor := f.begin("desk", "up", small, "--dir", f.dir, "--listen", "127.0.0.1:0")
+	awaitReady(t, supervisor, f.dir)
+	open(t, f.dir).awaitComplete()
+	f.install("crashing", "up", "desk")
+	upgrade, found := f.begin("desk", "upgrade", "--dir", f.dir), ""
+	select {
+	case <-supervisor.exited:
+		found = "'levee up' has ended, and nothing runs"
+		upgrade.end(syscall.SIGKILL)
+	case <-upgrade.exited:
+	}
+	known.Issue(t, found)
 }

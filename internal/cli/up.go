@@ -112,6 +112,7 @@ func (f *upFlags) supervise(ctx context.Context, cmd *cobra.Command, args []stri
 	if f.certFile != "" {
 		_, absent := os.Stat(filepath.Join(f.options.Dir, deploy.ManifestFile))
 		if f.options.Certificate, err = watch.first(time.Now(), absent == nil); err != nil {
+			f.options.Succession.FallBack(err)
 			return err
 		}
 		f.options.CertificateUnread = f.options.Certificate == nil

@@ -8,6 +8,6 @@ Found by a model that read the code. Only the changelog warned of it.
 
 **Fix.** Before a storage node's store is deleted or overwritten, its folder is judged as 0.4.0 judged it: by the era of its keys, and by that release's marks. A survivor's is left, and the command names `levee salvage`.
 
-**Cost.** Twenty lines, for networks that 0.4.0 restored.
+**Cost.** Twenty lines, for networks that 0.4.0 restored. Peers that have seen the survivor's later certificate still refuse the restored node until they restart. The command waits for that, and then exits with 3.
 
 **Test.** `TestASurvivorsStoreIsNotDiscardedAfterAnUpgradeInTheMiddleOfARestore`.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +52,7 @@ type PlanChange struct {
 
 // Apply returns once every process has what it needs of the plan.
 func (c *PlanChange) Apply(ctx context.Context) error {
-	held, err := Lock(filepath.Join(c.Dir, applyLockDir))
+	held, err := lockChanges(c.Dir)
 	if err != nil {
 		return fmt.Errorf("the network is being changed already: %w", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -76,7 +75,7 @@ func (d *Directory) CheckHosts(hosts []Host) error {
 
 // Apply returns once every process runs on a wanted machine, with all its copies, and the subregions that were up are up again.
 func (c *HostChange) Apply(ctx context.Context) error {
-	held, err := Lock(filepath.Join(c.Dir, applyLockDir))
+	held, err := lockChanges(c.Dir)
 	if err != nil {
 		return fmt.Errorf("the machines are being changed already: %w", err)
 	}

@@ -79,23 +79,8 @@ func copyKept(from, to keptStore) error {
 	})
 }
 
-// handOverAll is handOver for every store that some processes have left behind.
-func (c *HostChange) handOverAll(ctx context.Context, w shareWriter, processes []message.Addr) error {
-	for host := range c.left {
-		for _, who := range processes {
-			if err := c.handOver(ctx, w, host, who); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// handOver returns nil once a store that a process has left on a machine has the only copy of no kept answer.
-func (c *HostChange) handOver(ctx context.Context, w shareWriter, host string, who message.Addr) error {
-	if who.Role != message.Control || !slices.Contains(c.left[host], who) {
-		return nil
-	}
+// handOverKept returns nil once a store that a process has left on a machine has the only copy of no kept answer.
+func (c *HostChange) handOverKept(ctx context.Context, w shareWriter, host string, who message.Addr) error {
 	heir := who.Index
 	if !w.Has(who) {
 		heir = w.Plan.ReplicasOf(w.Plan.Serves(who.Index))[0]
@@ -123,8 +108,6 @@ func (c *HostChange) leftStore(ctx context.Context, w shareWriter, host string, 
 		return machine.readKept(ctx, who, r)
 	}
 }
-
-var errNoHeir = errors.New("cannot take its answers")
 
 func (c *HostChange) runningStore(ctx context.Context, w shareWriter, control int) (keptStore, error) {
 	var config client.Config

@@ -79,8 +79,11 @@ const lossAdvice = "Bring a machine back, or give --force to go on without the s
 
 // checkLoss refuses to leave a store behind if that may hold the only copy of a reading.
 func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error {
-	if c.answers(m.From) || !HasStore(m.Who) || c.Force {
+	if c.answers(m.From) || m.Who.Role == message.Radio || c.Force {
 		return nil
+	}
+	if m.Who.Role == message.Sensors {
+		return fmt.Errorf("%s does not answer, and the flash of %s there may hold the only copies of some readings. %s", m.From, m.Who, lossAdvice)
 	}
 	if m.Who.Role == message.Control {
 		return c.checkControlLoss(w, m)

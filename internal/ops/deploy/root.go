@@ -55,7 +55,7 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 	} else if err := RefuseFallback(d.Path); err != nil {
 		return nil, err
 	}
-	r.lock, err = os.OpenFile(d.File(rootLockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	r.lock, err = openLock(d.File(rootLockFile))
 	if err != nil {
 		return nil, err
 	}

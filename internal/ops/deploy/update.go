@@ -47,7 +47,7 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		if held, err := d.ReadKeys(who); err == nil && !k.replaces(held) {
 			continue
 		}
-		if err := files.RewriteChecked(d.FileOf(who, keysFile), k); err != nil {
+		if err := errors.Join(makeFolder(d.Path, ProcessDir(who)), files.RewriteChecked(d.FileOf(who, keysFile), k)); err != nil {
 			return nil, err
 		}
 		rekeyed = append(rekeyed, who)

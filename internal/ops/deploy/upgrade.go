@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -46,7 +45,7 @@ func (u *Upgrade) withHosts(ctx context.Context, do func([]Host) error) error {
 	if _, err := Open(u.Dir); err != nil {
 		return err
 	}
-	held, err := Lock(filepath.Join(u.Dir, applyLockDir))
+	held, err := lockChanges(u.Dir)
 	if err != nil {
 		return fmt.Errorf("the machines are being changed already: %w", err)
 	}
@@ -109,7 +108,7 @@ func (u *Upgrade) Run(ctx context.Context) error {
 		if u.owed = u.found(); !u.IgnoreDown {
 			u.owed.add(earlier)
 		}
-		if err := errors.Join(os.MkdirAll(record, 0o700), u.owed.Write(record)); err != nil {
+		if err := errors.Join(makeFolder(u.Dir, filepath.Join(applyLockDir, owedDir)), u.owed.Write(record)); err != nil {
 			return err
 		}
 		if len(due) > 0 {

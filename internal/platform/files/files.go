@@ -44,6 +44,7 @@ func Write(path string, data []byte) error {
 	if err := errors.Join(os.WriteFile(path+".new", data, 0o600), Sync(path+".new")); err != nil {
 		return err
 	}
+	Cede(path+".new", path, filepath.Dir(path))
 	return os.Rename(path+".new", path)
 }
 

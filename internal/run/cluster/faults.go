@@ -72,6 +72,13 @@ func (c *Cluster) Apply(f scenario.Fault) error {
 	if err := CheckCommand(c.Directory().Layout, f); err != nil {
 		return err
 	}
+	if f.Who.InField() && f.Who.More > 0 { // the field takes one subregion's at a time, as from a scenario
+		var err error
+		for _, one := range f.Each() {
+			err = errors.Join(err, c.Apply(one))
+		}
+		return err
+	}
 	targets, err := c.targets(f)
 	if err != nil {
 		return err

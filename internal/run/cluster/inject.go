@@ -96,14 +96,14 @@ func InjectEach(ctx context.Context, d *deploy.Directory, f scenario.Fault) (els
 	var group errgroup.Group
 	group.SetLimit(maxFaultCallers / 2)
 	for _, one := range f.Each() {
-		if runsHere(d, one.Who.Process()) {
+		if runsHere(d, struckBy(d.Layout, one)[0]) {
 			group.Go(func() error { return Inject(ctx, d.Path, one) })
 		} else {
 			elsewhere = append(elsewhere, one.Who)
 		}
 	}
 	if len(elsewhere) > f.Who.More {
-		return nil, fmt.Errorf("none of %s runs on this machine: give the command on theirs, such as %s", f.Who, d.HostOf(f.Who.Process()))
+		return nil, fmt.Errorf("none of %s runs on this machine: give the command on theirs, such as %s", f.Who, d.HostOf(struckBy(d.Layout, f)[0]))
 	}
 	return elsewhere, group.Wait()
 }

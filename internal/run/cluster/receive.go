@@ -67,6 +67,7 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	mux.HandleFunc("GET /stores/{role}/{index}", c.answerRoot(c.giveStore))
 	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
 	mux.HandleFunc("POST /stores/{role}/{index}/kept", c.answerRoot(c.giveKept))
+	mux.HandleFunc("POST /stores/{role}/{index}/flash", c.answerRoot(c.takeOldFlash))
 	c.serveUpgrades(mux)
 	server := &http.Server{
 		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxRootCallers).Track,
@@ -127,7 +128,7 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	m := c.member(who)
-	if m == nil {
+	if m == nil && who.Role != message.Sensors { // a flash is sent again once its sensors have left
 		return fmt.Errorf("%s does not run here", who)
 	}
 	w.Header().Set(deploy.StoreSize, strconv.FormatInt(pebbledisk.SizeOf(c.Directory().DataDir(who)), 10))

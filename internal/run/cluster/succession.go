@@ -23,6 +23,9 @@ const handoverVariable = "LEVEE_HANDOVER"
 type handover struct {
 	// Fallback is the program to go back to if the start fails, and Failure why that was done.
 	Fallback, Failure string `json:",omitempty"`
+	// Held, if not 0, is an open descriptor of the very file that Fallback is a copy of. Unlike the copy,
+	// that has its capabilities, and is on a file system from which programs may run.
+	Held int `json:",omitempty"`
 	// API has the addresses of a single machine's control processes.
 	API map[int]string `json:",omitempty"`
 }
@@ -41,6 +44,8 @@ type Succession struct {
 	// Inherited is set if another program was the supervisor before this one.
 	Inherited bool
 	inherited handover
+	// last is inherited.Held, or nil.
+	last *os.File
 
 	// taking is held while an order is prepared, or the fallback tidied.
 	taking sync.Mutex
@@ -58,7 +63,27 @@ func NewSuccession(stop func()) *Succession {
 		showName()
 		_ = os.Unsetenv(handoverVariable) // the name is valid
 	}
+	if fd := s.inherited.Held; fd != 0 {
+		syscall.CloseOnExec(fd)
+		s.last = os.NewFile(uintptr(fd), heldPath(fd))
+	}
 	return s
+}
+
+// heldPath names an open file, even one that has been deleted.
+func heldPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
+
+// FallBack has the last program take over again after a start that has failed. It reports whether there is one.
+func (s *Succession) FallBack(cause error) bool {
+	if s.inherited.Fallback == "" {
+		return false
+	}
+	s.next = &successor{s.inherited.Fallback, handover{Failure: cause.Error(), API: s.inherited.API}}
+	if s.last != nil {
+		s.next.path = s.last.Name()
+	}
+	s.ordered.Store(s.next)
+	return true
 }
 
 // Pass becomes the next program, if there is one and no signal has ended ctx. It returns only otherwise.
@@ -70,6 +95,11 @@ func (s *Succession) Pass(ctx context.Context) error {
 	signal.Ignore(syscall.SIGHUP)
 	if signal.Reset(os.Interrupt, syscall.SIGTERM); ctx.Err() != nil {
 		return nil //nolint:nilerr // it was asked to stop
+	}
+	if s.next.Fallback != "" {
+		if fd, err := syscall.Open(runningProgram, syscall.O_RDONLY, 0); err == nil { // or else the copy must do
+			s.next.Held = fd
+		}
 	}
 	err := s.next.exec()
 	return (&successor{runningProgram, handover{Failure: err.Error(), API: s.next.API}}).exec()
@@ -89,14 +119,6 @@ func (c *Cluster) inherit() {
 			defer s.taking.Unlock()
 			_ = c.Directory().TidyFallback() // or else the next order does
 		}()
-	}
-}
-
-// fallBack has the last program take over again after a start that has failed.
-func (c *Cluster) fallBack(cause error) {
-	if s := c.options.Succession; s != nil && s.inherited.Fallback != "" {
-		c.notify("going back to the last program: %v", cause)
-		s.ordered.Store(&successor{s.inherited.Fallback, handover{Failure: cause.Error()}})
 	}
 }
 
@@ -122,9 +144,7 @@ func (c *Cluster) handOver() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if m.child.running() {
-			if err := m.give(ctx, order{Halt: true}); err != nil {
-				c.notify("%s may miss the readings of this moment: %v", m.who, err)
-			}
+			c.halt(ctx, m)
 		}
 	}, message.Sensors)
 }

@@ -133,8 +133,8 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c.running.Store(new([]*member))
 	if err := c.start(ctx); err != nil {
 		c.abandoned = c.Directory() != nil && !c.resumed
-		if ctx.Err() == nil {
-			c.fallBack(err)
+		if ctx.Err() == nil && o.Succession != nil && o.Succession.FallBack(err) {
+			c.notify("going back to the last program: %v", err)
 		}
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -230,6 +230,9 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 		}
 	}
 	if err := deploy.RefuseFallback(o.Dir); err != nil {
+		return err
+	}
+	if err := deploy.RefuseRoot(o.Dir); err != nil {
 		return err
 	}
 	c.lock, err = deploy.Lock(o.Dir)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -56,10 +57,36 @@ func Trial(o Options, format string) (_ release.Program, err error) {
 	if err == nil {
 		_, err = ReadScenario(d)
 	}
+	if err == nil {
+		err = mayListen(o, d)
+	}
 	if err != nil {
 		return release.Program{}, err
 	}
 	return OwnProgram()
+}
+
+// mayListen fails if this program is not allowed one of a machine's ports. The kernel checks that before whether the port is free.
+func mayListen(o Options, d *deploy.Directory) error {
+	addresses := []string{o.Listen}
+	if d.Spread() {
+		for _, who := range d.On(o.Host) {
+			if deploy.HasPort(who.Role) {
+				addresses = append(addresses, bindAddress(d.Address(who)))
+			}
+		}
+	}
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		if listener, err := net.Listen("tcp", address); err == nil {
+			_ = listener.Close()
+		} else if errors.Is(err, os.ErrPermission) {
+			return fmt.Errorf("%w: give it the old program's capability, with 'setcap cap_net_bind_service=ep'", err)
+		}
+	}
+	return nil
 }
 
 // serveUpgrades adds the calls of `levee upgrade`.
@@ -132,6 +159,9 @@ func (c *Cluster) prepare(order deploy.UpgradeOrder) (*successor, error) {
 	name := os.Args[0] // not the executable's path, since a link may now lead to another
 	if order.Back {
 		name = d.FallbackProgram()
+		if last := c.options.Succession.last; last != nil {
+			name = last.Name()
+		}
 	}
 	path, err := exec.LookPath(name)
 	if err != nil {
@@ -164,6 +194,9 @@ func (c *Cluster) try(path string) (found release.Program, _ error) {
 	ctx, cancel := context.WithTimeout(c.ctx, trialTimeout)
 	defer cancel()
 	trial := exec.CommandContext(ctx, path, slices.Concat([]string{"--" + TrialFlag + "=" + disk.Format}, os.Args[1:])...)
+	if last := c.options.Succession.last; last != nil && path == last.Name() {
+		trial.Path, trial.ExtraFiles = heldPath(3), []*os.File{last}
+	}
 	var said strings.Builder
 	trial.Stderr, trial.WaitDelay = &said, time.Second
 	out, err := trial.Output()

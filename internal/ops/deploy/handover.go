@@ -1,0 +1,64 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.com/levee/internal/proto/message"
+)
+
+// A process goes on working while its store is copied. Whatever a storage node takes meanwhile is on its
+// backups too. But the old store may have the only copy of a kept answer, and the old flash of a reading.
+
+// handOverAll is handOver for every folder that some processes have left behind.
+func (c *HostChange) handOverAll(ctx context.Context, w shareWriter, processes []message.Addr) error {
+	for host := range c.left {
+		for _, who := range processes {
+			if err := c.handOver(ctx, w, host, who); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// handOver must succeed before a folder that a process has left on a machine is deleted or overwritten.
+func (c *HostChange) handOver(ctx context.Context, w shareWriter, host string, who message.Addr) error {
+	switch {
+	case !slices.Contains(c.left[host], who):
+	case who.Role == message.Control:
+		return c.handOverKept(ctx, w, host, who)
+	case who.Role == message.Sensors:
+		if err := c.handOverFlash(ctx, w, host, who); err != nil {
+			return fmt.Errorf("the old flash of %s on %s may have the only copy of some readings, and is kept: %w\nOnce that is over, %w", who, host, err, ErrUnfinished)
+		}
+	}
+	return nil
+}
+
+// errNoHeir means that a process cannot take what it has left behind, where it now is.
+var errNoHeir = errors.New("cannot take it over")
+
+func (c *HostChange) handOverFlash(ctx context.Context, w shareWriter, host string, who message.Addr) error {
+	if !c.answers(w.HostOf(who)) {
+		return fmt.Errorf("%s %w", w.HostOf(who), errNoHeir)
+	}
+	from, errFrom := c.remoteNamed(w, host)
+	to, errTo := c.remoteNamed(w, w.HostOf(who))
+	if err := errors.Join(errFrom, errTo); err != nil {
+		return err
+	}
+	old, err := from.call(ctx, http.MethodGet, storePath(who), nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = old.Close() }()
+	reply, err := to.call(ctx, http.MethodPost, storePath(who)+"/flash", old)
+	if err != nil {
+		return err
+	}
+	return reply.Close()
+}
