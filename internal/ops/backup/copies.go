@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"example.com/levee/internal/node/kept"
@@ -101,7 +100,7 @@ func (b *Backup) takeStores(given []*deploy.Directory) (err error) {
 func (c *copies) take(d *deploy.Directory, index int) error {
 	who := message.ControlAddr(index)
 	c.revisions = append(c.revisions, deploy.KeptRevisions(d.File(deploy.ProcessDir(who)))...)
-	if entries, _ := os.ReadDir(d.DataDir(who)); len(entries) == 0 { // it may be on another machine
+	if entries, _ := pebbledisk.FilesOf(d.DataDir(who)); len(entries) == 0 { // it may be on another machine
 		return nil
 	}
 	mark, err := d.ReadFallbackMark()

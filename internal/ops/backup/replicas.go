@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"example.com/levee/api"
@@ -76,7 +75,7 @@ func (r *replica) count(plan *roster.Plan) error {
 
 // copyTo leaves the store as it is.
 func (r replica) copyTo(ctx context.Context, dir string) error {
-	entries, err := os.ReadDir(r.dir)
+	entries, err := pebbledisk.FilesOf(r.dir)
 	if err != nil {
 		return err
 	}

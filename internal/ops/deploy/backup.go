@@ -5,12 +5,15 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )
 
 // BackupDir returns where a process puts the copy of its store that it is sending.
-func (d *Directory) BackupDir(who message.Addr) string { return d.FileOf(who, outgoingDir) }
+func (d *Directory) BackupDir(who message.Addr) string {
+	return pebbledisk.Near(d.DataDir(who), outgoingDir)
+}
 
 // SavePlan copies all that defines the network, and none of its data: the
 // plan, the scenario and the keys. Machines' shares can be made again from it.

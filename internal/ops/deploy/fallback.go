@@ -1,18 +1,21 @@
 package deploy
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 )
 
@@ -24,6 +27,8 @@ const (
 	nextFallback    = FallbackDir + ".new"
 	earlierFallback = FallbackDir + ".old"
 	programFile     = "levee"
+	// farFallback begins the name of the copy of a store on another disk. That stays on its disk, and the fallback has a link to it.
+	farFallback = StoreDir + "." + FallbackDir + "-"
 	// fallbackMarkFile tells a fallback from a directory that may run, wherever it is moved.
 	fallbackMarkFile = "only-for-restore"
 )
@@ -105,11 +110,9 @@ func (d *Directory) PrepareFallback(program string, caughtUp []int) error {
 			}
 		}
 		if i := slices.IndexFunc(infos, func(info fs.FileInfo) bool { return isTable(info.Name()) }); i >= 0 {
-			if err := os.Link(filepath.Join(d.Path, folder, infos[i].Name()), copied); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			probe := pebbledisk.Near(d.File(folder), farFallback)
+			if err := tryLink(filepath.Join(d.Path, folder, infos[i].Name()), probe); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("the copy to go back to needs hard links: %w", err)
-			}
-			if err := os.RemoveAll(copied); err != nil {
-				return err
 			}
 		}
 	}
@@ -137,7 +140,7 @@ func (d *Directory) KeepFallback() error {
 	group.SetLimit(256) // syncs that wait together share the disk's flushes
 	for folder, infos := range all {
 		from, to := d.File(folder), filepath.Join(d.Path, nextFallback, folder)
-		err = errors.Join(err, os.MkdirAll(to, 0o700))
+		err = errors.Join(err, makeFallbackFolder(from, to, infos))
 		for _, info := range infos {
 			group.Go(func() error {
 				from, to := filepath.Join(from, info.Name()), filepath.Join(to, info.Name())
@@ -163,9 +166,40 @@ func (d *Directory) KeepFallback() error {
 	return errors.Join(os.Rename(d.File(nextFallback), d.File(FallbackDir)), files.Sync(d.Path))
 }
 
+// makeFallbackFolder makes a folder in which another's tables can be linked.
+func makeFallbackFolder(from, to string, infos []fs.FileInfo) error {
+	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(infos, func(info fs.FileInfo) bool { return isTable(info.Name()) })
+	if i < 0 || tryLink(filepath.Join(from, infos[i].Name()), to) == nil {
+		return os.MkdirAll(to, 0o700)
+	}
+	far, err := filepath.Abs(pebbledisk.Near(from, farFallback+rand.Text()))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Symlink(far, to), files.MakeDir(far))
+}
+
+// tryLink leaves no link.
+func tryLink(from, to string) error { return errors.Join(os.Link(from, to), os.RemoveAll(to)) }
+
 // TidyFallback removes one that was not finished or has been replaced, which may take a while.
 func (d *Directory) TidyFallback() error {
-	return errors.Join(os.RemoveAll(d.File(nextFallback)), os.RemoveAll(d.File(earlierFallback)))
+	return errors.Join(removeFallback(d.File(nextFallback)), removeFallback(d.File(earlierFallback)))
+}
+
+func removeFallback(path string) error {
+	stores, _ := fs.Glob(os.DirFS(path), "*/*/"+StoreDir) // the pattern is valid
+	for _, store := range stores {
+		if far, _ := os.Readlink(filepath.Join(path, store)); strings.HasPrefix(filepath.Base(far), farFallback) {
+			if err := os.RemoveAll(far); err != nil {
+				return err
+			}
+		}
+	}
+	return os.RemoveAll(path)
 }
 
 // DiscardFallback removes the fallback, if there is one.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -39,7 +38,7 @@ func AuthorityKeyIn(folder string) (ed25519.PublicKey, error) {
 // ReadKept answers a request from the store that a control process has left behind here.
 func (d *Directory) ReadKept(who message.Addr, r keeper.Request) (reply keeper.Reply, _ error) {
 	store := d.DataDir(who)
-	if entries, err := os.ReadDir(store); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+	if entries, err := pebbledisk.FilesOf(store); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
 		return reply, nil
 	}
 	if slices.Contains(r.Under, "") { // a comparison begins

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
@@ -161,7 +162,7 @@ func (d *Directory) commit() error {
 func (d *Directory) Discard() error {
 	err := errors.Join(os.Remove(d.File(ManifestFile)), os.RemoveAll(d.TruthDir()), os.RemoveAll(d.File(WebhookFile)))
 	for _, who := range d.On("") {
-		err = errors.Join(err, os.RemoveAll(d.FileOf(who, StoreDir)), os.RemoveAll(d.FileOf(who, revisionsFile)))
+		err = errors.Join(err, pebbledisk.Remove(d.DataDir(who)), os.RemoveAll(d.FileOf(who, revisionsFile)))
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -10,9 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -114,11 +117,28 @@ func (d *Directory) DiscardFolders(processes []message.Addr) (err error) {
 		if slices.Contains(processes, who) {
 			refusal := d.CheckSpent(who)
 			if err = errors.Join(err, refusal); refusal == nil {
-				err = errors.Join(err, os.RemoveAll(d.File(ProcessDir(who))))
+				err = errors.Join(err, d.removeFolder(who))
 			}
 		}
 	}
 	return err
+}
+
+// removeFolder leaves nothing of a process, but for the mount point if its store has a disk of its own.
+func (d *Directory) removeFolder(who message.Addr) error {
+	entries, err := os.ReadDir(d.File(ProcessDir(who)))
+	if err = cmp.Or(err, pebbledisk.Remove(d.DataDir(who))); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.Name() != StoreDir {
+			err = errors.Join(err, os.RemoveAll(d.FileOf(who, entry.Name())))
+		}
+	}
+	if mounted := errors.Is(os.Remove(d.DataDir(who)), syscall.EBUSY); err != nil || mounted {
+		return err
+	}
+	return os.RemoveAll(d.File(ProcessDir(who)))
 }
 
 // refreshShare keeps the copy of a machine's share in this directory up to date,

@@ -1,16 +1,6 @@
 package files
 
-import (
-	"os"
-	"syscall"
-)
-
-// Owner returns a file's user and group, or root's if it cannot be found.
-func Owner(path string) (user, group int) {
-	var stat syscall.Stat_t
-	_ = syscall.Stat(path, &stat)
-	return int(stat.Uid), int(stat.Gid)
-}
+import "os"
 
 // Cede gives a file that root has made to the owner of the first of some others that is not root's. So a
 // command that is given with sudo leaves nothing that a service's own user cannot read.

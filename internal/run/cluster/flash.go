@@ -36,7 +36,7 @@ func (c *Cluster) takeOldFlash(_ http.ResponseWriter, r *http.Request) error {
 
 // readFlash returns the readings in a flash that write gives it a copy of.
 func (c *Cluster) readFlash(who message.Addr, write func(io.Writer) error) (flash.Holdings, error) {
-	path := c.Directory().FileOf(who, transitDir)
+	path := c.transit(who)
 	copied, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err

@@ -56,7 +56,7 @@ const snapshotRevisions = deploy.SnapshotDir + "-revisions.json"
 func (m machine) revisions() string { return m.cluster.Directory().RevisionsOf(m.member.who) }
 
 func (m machine) Snapshot(ctx context.Context) error {
-	if err := m.copyStore(ctx, deploy.SnapshotDir); err != nil {
+	if err := m.copyStore(ctx, m.path(deploy.SnapshotDir)); err != nil {
 		return err
 	}
 	return mirror(m.path(snapshotRevisions), m.revisions())
@@ -74,8 +74,8 @@ func mirror(to, from string) error {
 	return os.WriteFile(to, text, 0o600)
 }
 
-func (m machine) copyStore(ctx context.Context, name string) error {
-	dir, err := filepath.Abs(m.path(name))
+func (m machine) copyStore(ctx context.Context, to string) error {
+	dir, err := filepath.Abs(to)
 	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
 		return err
 	}

@@ -135,10 +135,10 @@ func (c *Cluster) giveStore(w http.ResponseWriter, r *http.Request) error {
 	if who.Role == message.Sensors {
 		return giveFlash(w, filepath.Join(c.Directory().DataDir(who), deploy.FlashFile))
 	}
+	copied := c.transit(who)
 	m.mu.Lock()
-	err = machine{c, m}.copyStore(r.Context(), transitDir)
+	err = machine{c, m}.copyStore(r.Context(), copied)
 	m.mu.Unlock()
-	copied := c.Directory().FileOf(who, transitDir)
 	defer func() { _ = os.RemoveAll(copied) }()
 	if err == nil && pebbledisk.Pack(w, copied) != nil {
 		panic(http.ErrAbortHandler) // so that the part that was sent cannot pass for the whole
@@ -195,7 +195,7 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if err := c.Directory().CheckSpent(who); err != nil {
 		return err
 	}
-	arriving, store := c.Directory().FileOf(who, transitDir), c.Directory().DataDir(who)
+	arriving, store := c.transit(who), c.Directory().DataDir(who)
 	defer func() { _ = os.RemoveAll(arriving) }()
 	size, _ := strconv.ParseInt(r.URL.Query().Get(deploy.StoreSize), 10, 64) // it may be unknown
 	sent := &fitting{Reader: r.Body, left: size, space: func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(filepath.Dir(arriving)) }}
@@ -211,7 +211,7 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(err, files.SyncFilesystem(arriving)); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(store), os.Rename(arriving, store), files.Sync(filepath.Dir(store)))
+	return pebbledisk.Install(arriving, store)
 }
 
 // takeUpdate installs a share, runs what that says, and replies with the processes that have left data here.

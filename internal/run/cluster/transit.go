@@ -6,16 +6,21 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/message"
 )
 
-// transitDir holds a store while it is sent or received.
-const transitDir = "transit"
+// transit returns where a process's store is while it is sent or received.
+func (c *Cluster) transit(who message.Addr) string {
+	return pebbledisk.Near(c.Directory().DataDir(who), "transit")
+}
 
 // discardTransit deletes the stores that were on their way when the last supervisor died.
 func (c *Cluster) discardTransit() {
 	d := c.Directory()
 	for _, who := range append(d.LeftBehind(), d.On(d.Share())...) {
-		if err := os.RemoveAll(d.FileOf(who, transitDir)); err != nil {
+		if err := os.RemoveAll(c.transit(who)); err != nil {
 			c.notify("an unfinished copy of a store takes up space: %v", err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/internal/node/httpapi/webhook"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -98,7 +99,7 @@ func (c *Cluster) controlsHere() (controls []message.Addr) {
 // hasControlStore reports whether a control process has run in this directory.
 func (c *Cluster) hasControlStore() bool {
 	for _, who := range c.controlsHere() {
-		if entries, _ := os.ReadDir(c.Directory().DataDir(who)); len(entries) > 0 {
+		if entries, _ := pebbledisk.FilesOf(c.Directory().DataDir(who)); len(entries) > 0 {
 			return true
 		}
 	}
