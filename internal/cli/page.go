@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -22,7 +21,7 @@ func pageFlags(cmd *cobra.Command, what string) func(api.Window, bool) *api.Page
 	cmd.MarkFlagsMutuallyExclusive("all", "limit")
 	cmd.MarkFlagsMutuallyExclusive("all", "before")
 	return func(window api.Window, asJSON bool) *api.Page {
-		out, isFile := cmd.OutOrStdout().(*os.File)
+		out, isFile := fileOf(cmd.OutOrStdout())
 		switch {
 		case cmd.Flags().Changed("limit"):
 			return &api.Page{Limit: int(*limit), Before: *before}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,9 +119,14 @@ func Main(args []string, stdout, stderr io.Writer) int {
 
 	root := rootFor(args)
 	root.SetArgs(args)
-	root.SetOut(stdout)
+	out := &checkedOutput{to: stdout}
+	root.SetOut(out)
 	root.SetErr(stderr)
 	cmd, started, err := execute(ctx, root)
+	// A label's status speaks of an answer that was printed. A network outlives the reader of its log.
+	if exit, isStatus := errors.AsType[exitError](err); cmd.Name() != "up" && (err == nil || isStatus && exit.err == nil) {
+		err = cmp.Or(out.failure(), err)
+	}
 	if err == nil {
 		return 0
 	}
