@@ -13,6 +13,6 @@
 // levee sensors --state any and the metric levee_readings_dropped_total show it.
 //
 // A simulated sensor's flash is in data/flash in its process's folder, at 10 bytes a reading. That outlasts a kill
-// and moves with the process, but is neither synced nor backed up. If the file is lost or cut short, its readings
+// and moves with the process, and is synced each second, but not backed up. If the file is lost or cut short, its readings
 // stay gaps and are not counted as dropped.
 package flash

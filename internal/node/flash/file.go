@@ -6,18 +6,26 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/platform/files"
 )
 
 // File holds the chips of the sensors that one process simulates, and ends at the last page in use. Each write goes
-// straight to the kernel, so it outlasts the process. Nothing is synced, but no page straddles a disk's sectors, so a
+// straight to the kernel, so it outlasts the process, and is synced within syncAfter. No page straddles a disk's sectors, so a
 // power cut leaves each as it once was, and so does a copy made while it is in use. It is safe for concurrent use, and each of its chips for one goroutine's.
 //
 // The file is a row of pages. Each begins with its owner (8 bytes), or is all zeros if it is free.
 type File struct {
 	file *os.File
 	fail func(error)
+	// sync makes the file durable. syncDue is set from a write until the sync that covers it begins.
+	sync    func() error
+	syncDue atomic.Bool
 
 	mu sync.Mutex
 	// found has the slots that each owner had when the file was opened.
@@ -30,6 +38,9 @@ type File struct {
 // slot is a page's place in the file, from 1.
 type slot int32
 
+// syncAfter lets one sync serve the writes of many sensors, none of which may wait for a disk.
+const syncAfter = time.Second
+
 const ownerSize = PageSize - PageData
 
 func (s slot) offset() int64 { return int64(s-1) * PageSize }
@@ -40,7 +51,10 @@ func OpenFile(path string, fail func(error)) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{file: file, fail: fail, found: map[uint64][]slot{}, taken: []bool{true}}
+	if err := errors.Join(files.Sync(filepath.Dir(path)), files.Sync(filepath.Dir(filepath.Dir(path)))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f := &File{file: file, fail: fail, sync: file.Sync, found: map[uint64][]slot{}, taken: []bool{true}}
 	in, page := bufio.NewReaderSize(file, 1<<16), make([]byte, PageSize)
 	for {
 		if _, err := io.ReadFull(in, page); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -82,7 +96,7 @@ func (f *File) take() slot {
 }
 
 func (f *File) free(s slot) {
-	f.check(writeAt(f.file, make([]byte, PageSize), s.offset()))
+	f.write(make([]byte, PageSize), s.offset())
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	end := len(f.taken)
@@ -92,6 +106,18 @@ func (f *File) free(s slot) {
 	if f.lowest = min(f.lowest, s, slot(end)); end < len(f.taken) {
 		f.taken = f.taken[:end]
 		f.check(0, f.file.Truncate(slot(end).offset()))
+	}
+}
+
+func (f *File) write(data []byte, at int64) {
+	f.check(writeAt(f.file, data, at))
+	if f.syncDue.CompareAndSwap(false, true) {
+		time.AfterFunc(syncAfter, func() {
+			f.syncDue.Store(false)
+			if err := f.sync(); !errors.Is(err, os.ErrClosed) {
+				f.check(0, err)
+			}
+		})
 	}
 }
 
@@ -111,12 +137,12 @@ func (c *fileChip) Begin(data []byte) Page {
 	s, page := c.in.take(), make([]byte, PageSize)
 	binary.BigEndian.PutUint64(page, c.owner)
 	copy(page[ownerSize:], data)
-	c.in.check(writeAt(c.in.file, page, s.offset()))
+	c.in.write(page, s.offset())
 	return c.add(s)
 }
 
 func (c *fileChip) Write(p Page, offset int, data []byte) {
-	c.in.check(writeAt(c.in.file, data, c.kept[p].offset()+ownerSize+int64(offset)))
+	c.in.write(data, c.kept[p].offset()+ownerSize+int64(offset))
 }
 
 func (c *fileChip) Read(p Page) (data [PageData]byte) {

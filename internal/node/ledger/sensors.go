@@ -28,7 +28,7 @@ func (l *Ledger) Sensors(home int, watermark roster.Time) []api.Sensor {
 func (l *Ledger) describe(sub *subregionState, id roster.SensorID, watermark roster.Time) api.Sensor {
 	home, member := l.plan.Home(id)
 	kind := l.plan.Kind(id)
-	s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: api.SensorReporting, Home: home, Subregion: home, Dropped: int(sub.Dropped[id])}
+	s := api.Sensor{Sensor: int(id), Kind: kind.String(), State: api.SensorReporting, Home: home, Subregion: home, Dropped: sub.droppedBy(id)}
 	seen, across := l.wholeOf(home, 0), 0.5
 	last := sub.Tracks[member].last()
 	if last != nil {

@@ -67,12 +67,13 @@ func (s *Sensor) hasKept(p roster.Period) bool {
 // tellDroppedEvery is the periods between reminders of an old count, for a control process that has lost it.
 const tellDroppedEvery = 16
 
-// droppedFor returns the count of dropped readings that a report is to tell, or 0. It can have grown only while there is a backlog.
-func (s *Sensor) droppedFor(e *entry) uint32 {
+// droppedFor returns the count of dropped readings that a report is to tell, if any. It can have grown only while there is a backlog.
+func (s *Sensor) droppedFor(e *entry) report.Drops {
 	if e.from == nil && e.header.HasReading && (s.flash.Len() > 1 || (e.header.Period+roster.Period(s.id))%tellDroppedEvery == 0) {
-		return uint32(min(s.flash.Dropped(), roster.MaxPeriods))
+		total, since := s.flash.TellDropped(e.header.Period)
+		return report.Drops{Count: uint32(min(total, roster.MaxPeriods)), Since: since}
 	}
-	return 0
+	return report.Drops{}
 }
 
 func (s *Sensor) headerOf(r flash.Reading) report.Header {
