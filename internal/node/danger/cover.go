@@ -44,12 +44,12 @@ func (t *trial) worstPlace(readings []Reading, end roster.Time) (km api.KMRange,
 	if t.Within == 0 && t.Share > 0 { // a flood meets such a rule before most of its strips are lively
 		return km, t.within(km)
 	}
-	strips = t.spells().lively(end)
 	for i, here := range t.grid.tallies(t.Rule, readings) {
 		if here.beyond > 0 {
 			strips |= 1 << i
 		}
 	}
+	strips |= strips << 1 & (strips >> 1) // one between two may have no sensor just now
 	return km, strips & joined & t.within(km)
 }
 

@@ -12,8 +12,8 @@ import (
 const (
 	// flareStrips is the most that are judged together.
 	flareStrips = 3
-	// flareEvery is how far apart the earlier times are that a strip is held against.
-	flareEvery = time.Minute
+	// flareEvery is the grain of the earlier windows that a strip is held against.
+	flareEvery = 30 * time.Second
 )
 
 // surge is a growth in the share of a place's readings that are beyond the limit.
@@ -25,7 +25,7 @@ type surge struct {
 }
 
 // A place that may be flaring is on its way to a flare, for all that is known.
-var flare, mayBeFlaring = surge{2.5, 6}, surge{1.25, 1}
+var flare, mayBeFlaring = surge{2.5, 7}, surge{1.25, 1}
 
 // flared returns those of an ask's strips that have flared since it was made, by the end of some time.
 func (t *trial) flared(by surge, a *Ask, strips uint64, during Span) (flared uint64) {
@@ -37,18 +37,22 @@ func (t *trial) flared(by surge, a *Ask, strips uint64, during Span) (flared uin
 	if !a.Reminder && a.Grown == 0 {
 		rising = t.within(a.KM)
 	}
-	now := t.profileAt(during.To)
-	since := func(step roster.Time, strips uint64) {
-		if strips &^= flared; strips != 0 {
-			flared |= strips & t.flaresAmong(by, t.profileAt(step), now, strips)
-		}
+	// The present is held against the last few minutes, and then against ever more. Any one window of them may be low by chance.
+	now, length, settled := t.profileAt(during.To), shortestMemory(t.Plan), max(during.From, a.At.Add(onset))
+	var before profile
+	add := func(end roster.Time, strips uint64) {
+		before.add(t.profileAt(end))
+		flared |= t.flaresAmong(by, &before, now, strips)
 	}
-	since(during.From, strips&^rising)
-	if during.From = max(during.From, a.At.Add(onset)); during.From < during.To {
-		since(during.From, strips)
-		for step := range during.every(flareEvery) {
-			since(step, strips)
-		}
+	end := during.To.Add(flareEvery - length)
+	for end -= end % roster.Time(flareEvery); end > settled.Add(length/2); end = end.Add(-length) {
+		add(end, strips)
+	}
+	if strips&rising != 0 && settled < during.To {
+		add(settled, strips)
+	}
+	if strips&^rising != 0 {
+		add(during.From, strips&^rising)
 	}
 	return flared
 }
@@ -65,7 +69,7 @@ func (t *trial) flaresAmong(by surge, before, now *profile, strips uint64) (flar
 			for first < end && now[end-1].beyond == now[end].beyond {
 				end--
 			}
-			if t.flares(by, before[end].minus(before[first]), now[end].minus(now[first]), now[cells]) {
+			if t.flares(by, before[end].minus(before[first]), now[end].minus(now[first])) {
 				flared |= 2<<east - 1<<west
 			}
 		}
@@ -75,6 +79,12 @@ func (t *trial) flaresAmong(by surge, before, now *profile, strips uint64) (flar
 
 // profile has the tally of the readings that are placed west of each cell.
 type profile [cells + 1]tally
+
+func (p *profile) add(o *profile) {
+	for x := range p {
+		p[x] = p[x].plus(o[x])
+	}
+}
 
 // profileAt goes by a short window whatever the rule's is, since a long one takes as long to fill.
 func (t *trial) profileAt(end roster.Time) *profile {
@@ -90,10 +100,7 @@ func (t *trial) profileAt(end roster.Time) *profile {
 	return p
 }
 
-func (r *Rule) flares(by surge, before, now, all tally) bool {
-	if r.Within == 0 && r.enough(now.beyond, all.heard) && !r.enough(before.beyond, all.heard) {
-		by.odds /= 2 // chance seldom makes one place meet a rule for the whole subregion by itself
-	}
+func (r *Rule) flares(by surge, before, now tally) bool {
 	now.heard = max(now.heard, before.heard) // alarming readings arrive first
 	if before.heard == 0 || now.share() <= before.share() || before.share() >= max(r.Share, now.share()/by.times) {
 		return false

@@ -198,14 +198,15 @@ func TestRandomStoriesShowEachPlaceThatMeetsARule(t *testing.T) {
 						}
 					}
 				}
-				// With or without a calm before it, a boil asks by the time that it has filled the window, unless its seep met the rule or had an ask to itself.
+				// With or without a calm before it, a boil asks by the time that it has filled the window, unless its seep met the rule,
+				// had an ask to itself, or was shown in the last two minutes.
 				for _, w := range s.weather {
 					full := w.from + max(over, 120)
 					seeps := s.at(w.from - 1).from
 					if seeps > 0 {
 						seeps += over // the boil before it is then out of the window
 					}
-					if w.share == 1 && full <= st.seconds && !s.shown(c, w.from-60, full) && !s.shownAlone(c, seeps, w.from) &&
+					if w.share == 1 && full <= st.seconds && !s.shown(c, w.from-120, full) && !s.shownAlone(c, seeps, w.from) &&
 						!slices.ContainsFunc(met, func(m int) bool { return seeps < m && m <= w.from }) {
 						t.Errorf("%v, noise %.3f, %d sensors: nobody is shown the boil at cell %d from %d s, after %+v", threshold, st.noise, st.sensors, s.west, w.from, s.at(w.from-1))
 					}
