@@ -38,7 +38,8 @@ func (a Action) Repeats(earlier Action) bool {
 
 // WithoutRepeats keeps the first entry of each request in a log that is oldest first. A request that
 // was sent to a hung process and then to another may be recorded by both. A repeat is kept
-// if another sort of action on its subject came between, since it then changed something.
+// if another sort of action on its subject came between, since it then changed something. To acknowledge and
+// to clear are one sort: a repeat of either covers only what its first try did.
 func WithoutRepeats(log []Action) []Action {
 	type run struct {
 		what     string
@@ -46,14 +47,18 @@ func WithoutRepeats(log []Action) []Action {
 	}
 	bySubject := map[string]run{}
 	return slices.DeleteFunc(log, func(a Action) bool {
-		if bySubject[a.Subject].what != a.What {
+		what := a.What
+		if what == VerbClear {
+			what = VerbAck
+		}
+		if bySubject[a.Subject].what != what {
 			delete(bySubject, a.Subject)
 		}
 		if a.RequestID == "" {
 			return false
 		}
 		if _, begun := bySubject[a.Subject]; !begun {
-			bySubject[a.Subject] = run{a.What, map[Action]bool{}}
+			bySubject[a.Subject] = run{what, map[Action]bool{}}
 		}
 		a.At, a.Revision, a.Kept = 0, 0, ""
 		repeat := bySubject[a.Subject].requests[a]

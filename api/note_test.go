@@ -25,3 +25,11 @@ func TestARepeatedRequestIsLoggedOnceUnlessItChangedSomething(t *testing.T) {
 		t.Errorf("kept %d", kept)
 	}
 }
+
+func TestARepeatedAnswerToAnAlarmIsLoggedOnceWhateverAnswerCameBetween(t *testing.T) {
+	answer := func(id, what string) Action { return Note{RequestID: id}.Action(0, what, "danger-1-1") }
+	log := []Action{answer("a", VerbAck), answer("b", VerbClear), answer("a", VerbAck), answer("", VerbAck), answer("b", VerbClear)}
+	if got := WithoutRepeats(log); len(got) != 3 {
+		t.Errorf("kept %+v", got)
+	}
+}
