@@ -29,6 +29,8 @@ type Measure struct {
 	Rule *api.Threshold `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`
+	// GoesOn says that a late danger has lasted until after its alarm last asked, so that its reminder is no part of one backlog.
+	GoesOn bool `cbor:",omitempty" json:"-"`
 }
 
 // Hold is how silence keeps a rule from ending. It is a stored format.
@@ -92,14 +94,7 @@ func byGravity(a, b Finding) int {
 }
 
 // Peak returns the gravest that the episode has recorded, or nil.
-func (e *Episode) Peak() (peak *api.Peak) {
-	for i := range e.Events {
-		if m := e.Events[i].Measure; m != nil && m.Peak.Beats(peak) {
-			peak = m.Peak
-		}
-	}
-	return peak
-}
+func (e *Episode) Peak() *api.Peak { return e.summary().peak }
 
 // Peak returns the gravest of any of the episodes, or nil.
 func (in Incident) Peak() (peak *api.Peak) {
@@ -217,7 +212,6 @@ func (in Incident) History() (stages []api.Stage) {
 			e := &replayed[steps[0].episode]
 			was := e.DangerLevel()
 			e.apply(steps[0].Event)
-			e.Events = e.Events[:0] // only what stands is wanted
 			changed = changed || e.DangerLevel() != was
 			if m := steps[0].Measure; m != nil && m.Peak.Beats(peak) {
 				peak, changed = m.Peak, true

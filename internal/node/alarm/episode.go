@@ -39,6 +39,7 @@ type Episode struct {
 	Suspects, Proven []message.Name
 	Weights          map[message.Name]float64
 	Reason           string
+	sum              summary
 }
 
 // ID names the episode, and the alarm that it begins.
@@ -79,6 +80,7 @@ func (e *Episode) advance(all []*Event, t roster.Time) {
 
 func (e *Episode) apply(ev *Event) {
 	e.Events = append(e.Events, ev)
+	defer func() { e.sum = e.summary() }() // once it is known whether the event asks
 	if e.Kind == LateDanger {
 		e.applyLate(ev)
 		return
@@ -203,36 +205,49 @@ func (e *Episode) end(ev *Event) {
 // Answer returns the event by which an operator acknowledges or clears the episode as it was shown.
 func (e *Episode) Answer(now roster.Time, step Step, a api.Action) *Event {
 	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Shown: e.shown(), Action: &a,
-		OnlyShown: step == Clear}
+		OnlyShown: step == Clear, AndReminders: true}
 }
 
 // listedAgain is how many of the latest asks an action lists though they have been answered, in case that answer is withdrawn.
-const listedAgain = 8
+// listedWhole is how many of those that wait it lists with their contents, by which it answers another replica's too.
+const listedAgain, listedWhole = 8, 32
 
-// shown returns the asks that an action lists. A danger of days has hundreds, so it has the contents only of those that wait.
-func (e *Episode) shown() []Ask {
+// shown returns the asks that an action lists. A danger of days has hundreds, so it has the contents only of the latest that wait.
+func (e *Episode) shown() (shown []Ask) {
 	_, waiting := e.acknowledgements()
-	var answered []Ask
 	for _, a := range e.Asks[max(0, len(e.Asks)-listedAgain):] {
 		if !slices.ContainsFunc(waiting, func(w Ask) bool { return w.At == a.At && w.Cause == a.Cause }) {
 			a.Shows = nil
-			answered = append(answered, a)
+			shown = append(shown, a)
 		}
 	}
-	return append(answered, waiting...)
+	older := max(0, len(waiting)-listedWhole)
+	for _, a := range waiting[:older] {
+		if !a.reminds() {
+			a.Shows = nil
+			shown = append(shown, a)
+		}
+	}
+	return append(shown, waiting[older:]...)
 }
 
-// acknowledgements returns the operators' actions that acknowledged the episode, and
-// the asks that none of them covers. To clear what nobody had acknowledged acknowledges it.
-func (e *Episode) acknowledgements() (actions []*api.Action, unanswered []Ask) {
-	unanswered = slices.Clone(e.Asks)
-	for i := range e.Events {
-		if ev := e.Events[i]; ev.Step == Acknowledge || ev.Step == Clear && len(unanswered) > 0 {
-			actions = append(actions, ev.Action)
-			unanswered = slices.DeleteFunc(unanswered, ev.covers)
+// ToAnswer returns as little of the episode as gives the same Answer, and says when it last had news. That does not grow with its age.
+func (e *Episode) ToAnswer() Episode {
+	brief := e.unopened()
+	brief.During, brief.Asks = e.During, e.shown()
+	for _, ev := range slices.Backward(e.Events) {
+		if ev.Step == Raise {
+			brief.Events = []*Event{{At: ev.At, Step: Raise}, {At: e.Events[len(e.Events)-1].At, Step: Amend}}
+			break
 		}
 	}
-	return actions, unanswered
+	return brief
+}
+
+// acknowledgements returns the operators' actions that acknowledged the episode, and the asks that none of them covers.
+func (e *Episode) acknowledgements() (actions []*api.Action, unanswered []Ask) {
+	s := e.summary()
+	return s.actions, s.unanswered
 }
 
 // findings returns those that stand, or all that were ever raised.
@@ -251,14 +266,21 @@ func (e *Episode) findings(ever bool) (findings []Finding) {
 // places returns the subregion and the processes that the episode is about,
 // now or at any time.
 func (e *Episode) places(ever bool) (subregions []int, processes []string) {
-	for _, f := range e.findings(ever) {
-		if f.Process == "" {
-			subregions = []int{e.Subregion}
-		} else {
-			processes = append(processes, f.Process)
-		}
+	w := e.whereabouts(ever)
+	if w.subregion {
+		subregions = []int{e.Subregion}
 	}
-	return subregions, processes
+	return subregions, w.processes
+}
+
+func (e *Episode) whereabouts(ever bool) (w whereabouts) {
+	if ever {
+		return e.summary().ever
+	}
+	for i := range e.Standing {
+		w.add(&e.Standing[i])
+	}
+	return w
 }
 
 // lastAsk returns the latest ask. Every episode has at least its first.

@@ -68,6 +68,11 @@ type Ask struct {
 	Shows []danger.Ask `cbor:",omitempty"`
 }
 
+// reminds reports whether a danger's ask had nothing new.
+func (a Ask) reminds() bool {
+	return a.Shows != nil && !slices.ContainsFunc(a.Shows, func(shown danger.Ask) bool { return !shown.Reminder })
+}
+
 // Step is what an Event does.
 type Step uint8
 
@@ -130,11 +135,16 @@ type Event struct {
 	Action *api.Action `cbor:",omitempty"`
 	// OnlyShown says that a Clear is a mere acknowledgement if the episode has asked for more than was shown.
 	OnlyShown bool `cbor:",omitempty"`
+	// AndReminders says that the action also covers the reminders from before the asks that it lists whole, if those are as many as it may.
+	AndReminders bool `cbor:",omitempty" json:"-"`
 }
 
 // covers reports whether an operator's action answers an ask. It compares
 // contents, since the replica that took the action may not have known of every
 // earlier ask, or may have known the same one by another time.
 func (ev *Event) covers(ask Ask) bool {
+	if n := len(ev.Shown); ev.AndReminders && n >= listedWhole && ask.reminds() && ask.At <= ev.Shown[n-listedWhole].At {
+		return true
+	}
 	return ask.At <= ev.At && (len(ev.Shown) == 0 || slices.ContainsFunc(ev.Shown, func(shown Ask) bool { return shown.tells(ask) }))
 }

@@ -247,9 +247,7 @@ func (in Incident) Alarm() api.Alarm {
 		if len(subregions) > 0 {
 			a.Stretches = union(a.Stretches, e.Events[0].Stretches)
 		}
-		for _, f := range e.findings(a.Closed != nil) {
-			km = km.Join(f.KM)
-		}
+		km = km.Join(e.whereabouts(a.Closed != nil).km)
 		a.Raised = max(a.Raised, e.lastAsk().At.Stamp())
 	}
 	a.Subregions, a.Processes, a.Affected = sortedSet(a.Subregions), sortedSet(a.Processes), sortedSet(a.Affected)
@@ -301,11 +299,19 @@ func (in Incident) neighboursDown() bool {
 // covered by its own. None is borrowed, so none is lost if the incident splits.
 func (in Incident) acknowledgements() (all []api.Action, latest *api.Action) {
 	all = []api.Action{}
-	whole := true
+	whole, places := true, map[api.Action]int{}
 	for i := range in {
 		actions, unanswered := in[i].acknowledgements()
+		// Most episodes have the same ones in the same order, and need none looked up.
+		next := 0
 		for _, a := range actions {
-			all = union(all, []api.Action{*a})
+			if next == len(all) || all[next] != *a {
+				var known bool
+				if next, known = places[*a]; !known {
+					next, places[*a], all = len(all), len(all), append(all, *a)
+				}
+			}
+			next++
 		}
 		whole = whole && len(unanswered) == 0
 	}

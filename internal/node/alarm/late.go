@@ -64,7 +64,7 @@ func (e *Episode) applyLate(ev *Event) {
 		e.During = e.During.Join(ev.During)
 		graver := !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !markedlyHigher(ev.Size, a.Size) })
 		// The reminders that a backlog's danger would have sent are one ask.
-		reminds := ev.Asks != nil && !slices.ContainsFunc(ev.Asks, func(a danger.Ask) bool { return !a.Reminder })
+		reminds := ev.ask().reminds() && (ev.Measure == nil || !ev.Measure.GoesOn)
 		switch {
 		case graver || ev.Round > 0 && !reminds && !e.hasTold(ev):
 			e.Asks, e.Closed, e.Standing = append(e.Asks, ev.ask()), roster.Never, e.findings(true)
@@ -89,7 +89,7 @@ func (in Incident) describeLate(a *api.Alarm) {
 		if size := DangerExtent("", e.Peak()).Size; e.Kind == LateDanger {
 			found, where, foundSize = found.Join(e.During), append(where, e.Subregion), max(foundSize, size)
 		} else {
-			onTime, shownSize = onTime.Join(e.met()), max(shownSize, size)
+			onTime, shownSize = onTime.Join(e.summary().met), max(shownSize, size)
 		}
 	}
 	if where == nil {
@@ -105,16 +105,6 @@ func (in Incident) describeLate(a *api.Alarm) {
 		found = found.Join(onTime)
 	}
 	a.During = &api.Interval{From: found.From.Stamp(), To: found.To.Stamp()}
-}
-
-// met returns the ends of the first and the last window in which an episode that was raised on time has recorded a rule as met.
-func (e *Episode) met() (during Span) {
-	for i := range e.Events {
-		if ev := e.Events[i]; ev.Step == Raise && (ev.Measure == nil || !ev.Measure.Unmet && ev.Measure.Hold == NotHeld || i == 0) {
-			during = during.Join(Span{From: ev.Judged(), To: ev.Judged()})
-		}
-	}
-	return during
 }
 
 // asItHappened returns the episode's events. Those of a late one are made

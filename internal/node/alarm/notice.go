@@ -1,7 +1,6 @@
 package alarm
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -9,44 +8,12 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 )
 
 // Gather is how long after an event the next ones still go in the same notice.
 // A process looks at each subregion once a second, so one failure shows within it.
 const Gather = 1500 * time.Millisecond
-
-// Notices tells the incident's story, in order. It is replayed from the events,
-// so there is no queue to lose, and every replica tells the same story.
-//
-// A notice's id ends in a hash of its body and of the alarm's notice before it.
-// So if a late event changes the story, after a partition say, it is told again
-// from there under new ids, and the last that a receiver hears is the present.
-func (in Incident) Notices(networkID string) (notices []api.Notice) {
-	before, lastID := map[string]api.Alarm{}, map[string]string{}
-	var then []Episode
-	for _, moment := range in.moments() {
-		for len(then) < len(in) && in[len(then)].Opened <= moment {
-			then = append(then, in[len(then)].unopened())
-		}
-		for i := range then {
-			then[i].advance(in[i].Events, moment)
-		}
-		now := map[string]api.Alarm{}
-		for _, a := range Group(then) {
-			for _, c := range changes(before, &a) {
-				n := api.Notice{Network: networkID, Event: c.event, Text: c.text(&a), Alarm: a}
-				sum := sha256.Sum256(append(codec.Encode(n), lastID[a.ID]...))
-				n.ID = fmt.Sprintf("%s/%s/%s/%x", networkID, a.ID, c.event, sum[:8])
-				notices, lastID[a.ID] = append(notices, n), n.ID
-			}
-			now[a.ID] = a
-		}
-		before = now
-	}
-	return notices
-}
 
 // Edition changes whenever the Notices do, and costs far less. A long flood
 // has many events that only renew its figures.
@@ -77,14 +44,17 @@ var editionSeed = maphash.MakeSeed()
 func (in Incident) moments() (moments []roster.Time) {
 	var times []roster.Time
 	for i := range in {
-		levels := map[string]int{}
+		levels, asks := map[string]int{}, in[i].Asks
 		for _, ev := range in[i].Events {
 			// A danger's figures are often renewed, which is no news unless it asks, or its rule has been given a lower level.
 			lowered := false
 			if ev.Step == Raise {
 				lowered, levels[ev.Cause] = ev.Level < levels[ev.Cause], ev.Level
 			}
-			if ev.Measure == nil || lowered || slices.ContainsFunc(in[i].Asks, func(a Ask) bool { return a.At == ev.At }) {
+			for len(asks) > 1 && asks[0].At < ev.At {
+				asks = asks[1:]
+			}
+			if ev.Measure == nil || lowered || asks[0].At == ev.At {
 				times = append(times, ev.At)
 			}
 		}

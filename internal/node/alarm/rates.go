@@ -2,25 +2,48 @@ package alarm
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/levee/api"
 )
+
+// rates is what an episode has recorded of how fast one measure changes.
+type rates struct {
+	kind          string
+	rise          float64
+	fastest, last *api.LocalRate
+}
+
+// withRatesOf returns a copy of a list, which has taken in a Measure with a peak.
+func withRatesOf(m *Measure, all []rates) []rates {
+	all = slices.Clone(all)
+	i := slices.IndexFunc(all, func(r rates) bool { return r.kind == m.Peak.Kind })
+	if i < 0 {
+		i, all = len(all), append(all, rates{kind: m.Peak.Kind})
+	}
+	r := &all[i]
+	r.rise, r.fastest = max(r.rise, m.Rise), faster(r.fastest, m.Rate)
+	if m.Rate != nil && (r.last == nil || m.Rate.To >= r.last.To) {
+		r.last = m.Rate
+	}
+	return all
+}
+
+// faster returns the fastest rise so far, given one more rate. Either may be nil.
+func faster(fastest, r *api.LocalRate) *api.LocalRate {
+	if r != nil && r.Direction == api.Rising && (fastest == nil || r.Beats(&fastest.Rate)) {
+		return r
+	}
+	return fastest
+}
 
 // describeRates fills in the rates of an alarm that has a peak, and adds them to its reason.
 func (in Incident) describeRates(a *api.Alarm) {
 	for i := range in {
 		var last *api.LocalRate
-		for _, ev := range in[i].Events {
-			m := ev.Measure
-			if m == nil || m.Peak == nil || m.Peak.Kind != a.Peak.Kind {
-				continue
-			}
-			a.Rise = max(a.Rise, m.Rise)
-			if r := m.Rate; r != nil && r.Direction == api.Rising && (a.Fastest == nil || r.Beats(&a.Fastest.Rate)) {
-				a.Fastest = r
-			}
-			if m.Rate != nil && (last == nil || m.Rate.To >= last.To) {
-				last = m.Rate
+		for _, r := range in[i].summary().rates {
+			if r.kind == a.Peak.Kind {
+				a.Rise, a.Fastest, last = max(a.Rise, r.rise), faster(a.Fastest, r.fastest), r.last
 			}
 		}
 		// A danger that is over, or was found late, does not say how the water stands.

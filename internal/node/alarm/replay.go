@@ -101,8 +101,8 @@ func (r *replaying) take(ev *Event) {
 func (r *replaying) apply(i int, ev *Event) {
 	e := &r.all[i]
 	if !r.own[i] {
-		r.own[i], e.Standing, e.Doubts = true, slices.Clone(e.Standing), slices.Clone(e.Doubts)
-		e.Events, e.Asks, e.Suspects, e.Proven = slices.Clip(e.Events), slices.Clip(e.Asks), slices.Clip(e.Suspects), slices.Clip(e.Proven)
+		r.own[i] = true
+		e.detach()
 	}
 	e.apply(ev)
 }

@@ -235,7 +235,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		failures := make(chan error, len(members))
 		for _, e := range members {
 			go func() {
-				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e, action, c.by})
+				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
 				failures <- err
 			}()
 		}

@@ -67,9 +67,9 @@ type incidentNotices struct {
 	// turn is how far the index has been read. past has closed incidents that may have yet to be told, the newest last.
 	turn int
 	past []*alarm.Listed
-	// telling has the incidents of the last stories, in their order, and written their notices.
+	// telling has the incidents of the last stories, in their order, and tellers what has written those, by their first events.
 	telling []*alarm.Listed
-	written map[alarm.Edition][]api.Notice
+	tellers map[*alarm.Event]*alarm.Teller
 }
 
 func (s *Server) newIncidentNotices() *incidentNotices {
@@ -126,17 +126,16 @@ func (st *incidentNotices) dangers(ctx context.Context) [][]api.Notice {
 	return st.write()
 }
 
-// write returns the stories. Only an incident with news is written again.
+// write returns the stories. Only an incident's news is written.
 func (st *incidentNotices) write() (stories [][]api.Notice) {
-	before := st.written
-	st.written = map[alarm.Edition][]api.Notice{}
+	before := st.tellers
+	st.tellers = map[*alarm.Event]*alarm.Teller{}
 	for _, l := range st.telling {
-		edition := l.Edition()
-		story := before[edition]
-		if story == nil {
-			story = l.Incident.Notices(st.server.Plan.ID())
+		first := l.Incident[0].Events[0]
+		if st.tellers[first] = before[first]; st.tellers[first] == nil {
+			st.tellers[first] = new(alarm.Teller)
 		}
-		stories, st.written[edition] = append(stories, story), story
+		stories = append(stories, st.tellers[first].Story(l, st.server.Plan.ID()))
 	}
 	return stories
 }

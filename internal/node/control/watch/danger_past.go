@@ -321,6 +321,9 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	if waits {
 		return false
 	}
+	m.GoesOn = slices.ContainsFunc(log.OfKind(alarm.LateDanger), func(e alarm.Episode) bool {
+		return e.Lasted().Overlaps(during) && slices.ContainsFunc(asks, func(a danger.Ask) bool { return a.At > e.AskedAt() })
+	})
 	places := r.Places(o.plan, s, spell.Worst)
 	m.Rate = r.RateAt(o.plan, s, spell.Worst, places...)
 	o.reviews[s-o.owned.First].askedLate[levelOf(r)] = l.now
