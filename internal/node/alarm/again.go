@@ -48,6 +48,16 @@ func (e *Episode) NextRound() int {
 // AskedAt returns when the episode last asked for attention.
 func (e *Episode) AskedAt() roster.Time { return e.lastAsk().At }
 
+// AskingEvents returns the Raises that made the episode's Asks.
+func (e *Episode) AskingEvents() (asking []*Event) {
+	for _, ev := range e.Events {
+		if len(asking) < len(e.Asks) && ev.Step == Raise && ev.At == e.Asks[len(asking)].At {
+			asking = append(asking, ev)
+		}
+	}
+	return asking
+}
+
 // ShownAt returns the time of the latest finding that an operator had before them, or that one would have now if the episode is still asking.
 func (e *Episode) ShownAt() (shown roster.Time) {
 	var raised roster.Time

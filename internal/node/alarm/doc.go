@@ -19,7 +19,7 @@
 //   - gains a cause, such as another proven cheat;
 //   - gets graver, as when an impaired node goes down;
 //   - counts a quarter more silent sensors than it did, and at least three more;
-//   - loses another cluster of sensors. Until someone acknowledges it, it asks for that only every 5 minutes;
+//   - loses another cluster of sensors. Until someone acknowledges it, it asks for that only every 5 minutes, unless no ask has shown the place;
 //   - is a danger with readings that no ask covers.
 //
 // A clear, too, covers only what was shown: if another replica had raised more by then, it only acknowledges.

@@ -38,9 +38,9 @@ const SilenceLooksBack = patchTime + driftTime
 // Clustered reports whether the silent sensors last heard in subregion s call
 // for an alarm, and not just for maintenance. A cluster may lie across a border, so
 // beside has those of the neighbouring subregions.
-func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.Sensor) bool {
-	all := plan.Sensors[s]
-	if plan.InRange(s) < enoughInRange && len(silent)*sparseOneIn < all {
+func Clustered(sensors roster.Density, now roster.Time, s int, silent, beside []api.Sensor) bool {
+	all := max(1, sensors.In(s))
+	if sensors.InRange(s) < enoughInRange && len(silent)*sparseOneIn < all {
 		drifting := func(o api.Sensor) bool { return o.LastHeard != nil && now.UTC().Sub(o.LastHeard.UTC()) < driftTime }
 		silent, beside = slices.DeleteFunc(slices.Clone(silent), drifting), slices.DeleteFunc(slices.Clone(beside), drifting)
 	}
@@ -49,7 +49,7 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 	}
 	around := slices.Concat(silent, beside)
 	return crowded(around, s, burstSensors, burstTime) || slices.ContainsFunc(around, func(west api.Sensor) bool {
-		apart := func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+plan.Range }
+		apart := func(o api.Sensor) bool { return o.X < west.X || o.X > west.X+sensors.Plan.Range }
 		// The place of one that was last heard by a digest is a guess. It is taken to be with any that fell silent with it.
 		knownApart := func(o api.Sensor) bool { return apart(o) && (o.Placed || o.Subregion != west.Subregion) }
 		return crowded(slices.DeleteFunc(slices.Clone(around), apart), s, patchSensors, patchTime) ||
@@ -58,8 +58,8 @@ func Clustered(plan *roster.Plan, now roster.Time, s int, silent, beside []api.S
 }
 
 // BreakLasts returns for how long the chain of sensors through a subregion can stay broken with nothing wrong.
-func BreakLasts(plan *roster.Plan, s int) time.Duration {
-	if plan.Thin(s) {
+func BreakLasts(sensors roster.Density, s int) time.Duration {
+	if sensors.Thin(s) {
 		return driftTime
 	}
 	return 0
@@ -78,12 +78,12 @@ func CrowdedOutFinding(s, unheard int) Finding {
 
 // SilenceFinding says what is known of a cluster of sensors in subregion s. So many are unheard, and
 // of those so many stayed silent while others' reports were getting through.
-func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) Finding {
+func SilenceFinding(sensors roster.Density, s, unheard, stopped int, clearPath bool) Finding {
 	f := Finding{Kind: api.Silence, Extent: Extent{Size: unheard}}
 	switch {
 	case stopped == 0 && !clearPath:
 		f.Reason = fmt.Sprintf(either, unheard, s, "The radio there is losing living sensors' reports too")
-	case plan.Thin(s):
+	case sensors.Thin(s):
 		f.Reason = fmt.Sprintf(either, unheard, s, "Sensors there are few enough to walk out of contact")
 	case stopped == 0:
 		f.Reason = fmt.Sprintf(either, unheard, s, "No radio path to them is known to work")
@@ -100,8 +100,8 @@ func SilenceFinding(plan *roster.Plan, s, unheard, stopped int, clearPath bool) 
 // SilenceHold returns the least time for which a silence episode, which may be nil, stays
 // open. Where sensors are sparse, groups come and go, and each would otherwise be a new alarm.
 // The loss of nearly all of them is no such drift.
-func SilenceHold(plan *roster.Plan, e *Episode) time.Duration {
-	if e != nil && plan.InRange(e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*plan.Sensors[e.Subregion] {
+func SilenceHold(sensors roster.Density, e *Episode) time.Duration {
+	if e != nil && sensors.InRange(e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*sensors.In(e.Subregion) {
 		return 2 * driftTime
 	}
 	return 0
@@ -123,7 +123,7 @@ func crowded(sensors []api.Sensor, s, n int, d time.Duration) bool {
 
 // RadioPatience returns how long a storage node may hear nothing on its radio
 // before that is a fault. With few sensors, there is at times none in its range.
-func RadioPatience(plan *roster.Plan, s int) time.Duration {
-	shortfall := max(0, enoughInRange/plan.InRange(s)-1)
+func RadioPatience(sensors roster.Density, s int) time.Duration {
+	shortfall := max(0, enoughInRange/sensors.InRange(s)-1)
 	return time.Duration(shortfall * float64(driftTime) / 2)
 }

@@ -64,7 +64,7 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		own := slices.DeleteFunc(slices.Clone(tc.silent), func(s api.Sensor) bool { return s.Subregion != 1 })
-		if got := Clustered(plan, now, 1, own, without(tc.silent, own)); got != tc.want {
+		if got := Clustered(plan.AsPlanned(), now, 1, own, without(tc.silent, own)); got != tc.want {
 			t.Errorf("%s: got %v", tc.name, got)
 		}
 	}
@@ -78,9 +78,9 @@ func TestOnlyDriftInASparseStretchHoldsASilenceOpen(t *testing.T) {
 		t.Fatal(err)
 	}
 	hold := func(s, size int) time.Duration {
-		return SilenceHold(plan, &Episodes(s, []Event{{Step: Raise, Finding: silence(size)}})[0])
+		return SilenceHold(plan.AsPlanned(), &Episodes(s, []Event{{Step: Raise, Finding: silence(size)}})[0])
 	}
-	if got := []time.Duration{hold(0, 29), hold(0, 30), hold(1, 5), SilenceHold(plan, nil)}; !slices.Equal(got, []time.Duration{2 * driftTime, 0, 0, 0}) {
+	if got := []time.Duration{hold(0, 29), hold(0, 30), hold(1, 5), SilenceHold(plan.AsPlanned(), nil)}; !slices.Equal(got, []time.Duration{2 * driftTime, 0, 0, 0}) {
 		t.Errorf("they are held for %v", got)
 	}
 }
@@ -89,7 +89,7 @@ func TestSparseSensorsAreNeverSaidToHaveStopped(t *testing.T) {
 	c := roster.DefaultConfig(1, 2)
 	c.Sensors = []int{70, 200}
 	plan := &roster.Plan{Config: c}
-	if sparse, dense := SilenceFinding(plan, 0, 28, 28, true), SilenceFinding(plan, 1, 28, 28, true); sparse.Level != 0 || dense.Level != levelStopped {
+	if sparse, dense := SilenceFinding(plan.AsPlanned(), 0, 28, 28, true), SilenceFinding(plan.AsPlanned(), 1, 28, 28, true); sparse.Level != 0 || dense.Level != levelStopped {
 		t.Errorf("got %+v and %+v", sparse, dense)
 	}
 }

@@ -46,7 +46,7 @@ func TestANodesAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing.T) {
 		tc.fail(r)
 		want := 5 * time.Second
 		if r.primary.trouble == message.RadioQuiet {
-			want += alarm.RadioPatience(r.Plan, 2)
+			want += alarm.RadioPatience(r.Plan.AsPlanned(), 2)
 		}
 		r.watcher.WatchNode(r.sub.view)
 		r.after(want - 1)

@@ -39,6 +39,8 @@ type Ask struct {
 type Case struct {
 	Plan      *roster.Plan
 	Subregion int
+	// OutOfService is how many fewer sensors of the rule's measure the subregion has than were planned.
+	OutOfService int
 	// Heard returns the readings of the rule's measure in from < time <= to, oldest first. They are the
 	// subregion's own for a side of 0, and otherwise a neighbour's. Nobody changes them.
 	Heard func(side int, from, to roster.Time) []Reading

@@ -62,7 +62,7 @@ func (t *trial) stirringAt(r *Rule, step roster.Time) uint64 {
 	window := t.Heard(0, step.Add(-over), step)
 	if strips = t.grid.metAcross(r, window, t.Beside(r)(step)); strips != 0 || r.halfMet(window) || r.Met(window) {
 		strips |= t.grid.halfMet(r, window)
-		tallies, usual := t.grid.tallies(r, window), Usual(t.Plan, t.Subregion, r.Measures, over)
+		tallies, usual := t.grid.tallies(r, window), t.usualIn(over)
 		for i := range tallies {
 			if t.grid.deserted(i, int(t.grid.around(tallies, i).heard), usual) {
 				strips |= 1 << i

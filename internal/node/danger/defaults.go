@@ -69,7 +69,7 @@ func fitted(plan *roster.Plan, kind roster.Kind, rule api.Rule) (rules []api.Rul
 	var where []api.Subregions
 	for s := range plan.Subregions() {
 		r := rule
-		r.Count, r.Over = fit(plan, s, kind, rule.Threshold)
+		r.Count, r.Over = fit(plan, plan.SensorsOf(s, kind), rule.Threshold)
 		i := slices.Index(rules, r)
 		if i < 0 {
 			i, rules, where = len(rules), append(rules, r), append(where, nil)
@@ -88,26 +88,28 @@ func fitted(plan *roster.Plan, kind roster.Kind, rule api.Rule) (rules []api.Rul
 	return rules
 }
 
-// fit returns the count and the window for one subregion. With very few sensors, even a flood cannot
+// fit returns the count and the window for a subregion with so many sensors. With very few, even a flood cannot
 // reach a count that chance does not. The rules for the whole subregion then look further back.
-func fit(plan *roster.Plan, s int, kind roster.Kind, t api.Threshold) (count int, _ api.Duration) {
+func fit(plan *roster.Plan, sensors int, t api.Threshold) (count int, _ api.Duration) {
 	part, over := 1.0, time.Duration(t.Over)
 	if t.Within > 0 {
 		part = min(1, t.Within/plan.Length)
 	}
-	for stretches := t.Within == 0 && over == defaultOver; ; over += defaultOver {
-		usual := Usual(plan, s, kind, over) * part
+	for ; ; over += defaultOver {
+		usual := UsualOf(plan, sensors, over) * part
 		count = unlikelyCount(calmShare*usual, byChance*part)
-		if !stretches || float64(count) <= reachable*usual {
+		if !stretches(t) || float64(count) <= reachable*usual {
 			return count, api.Duration(over)
 		}
 	}
 }
 
-// Usual returns how many readings of a kind subregion s has in some time, by the roster.
-// If none of its own sensors is of that kind, one may still visit.
+// stretches reports whether a default rule is one of those.
+func stretches(t api.Threshold) bool { return t.Within == 0 && time.Duration(t.Over) >= defaultOver }
+
+// Usual returns how many readings of a kind subregion s has in some time, with all its sensors in service.
 func Usual(plan *roster.Plan, s int, kind roster.Kind, over time.Duration) float64 {
-	return max(1, float64(plan.SensorsOf(s, kind))) * over.Seconds() / plan.Period.Seconds()
+	return UsualOf(plan, plan.SensorsOf(s, kind), over)
 }
 
 // unlikelyCount returns the least count, above the mean, that a Poisson variable takes with less than this chance.

@@ -102,7 +102,7 @@ func (t *trial) spells() *strips {
 			}
 		}
 	}
-	usual, crossed := Usual(t.Plan, t.Subregion, t.Measures, t.memory), t.crossings(s, Span{from, to})
+	usual, crossed := t.usualIn(t.memory), t.crossings(s, Span{from, to})
 	stirred := make([]roster.Time, len(counts))
 	for step := from; step <= to; step = step.Add(Step) {
 		for ; next < len(heard) && heard[next].Taken <= step; next++ {

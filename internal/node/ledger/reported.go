@@ -62,3 +62,18 @@ func (l *Ledger) Beyond(id roster.SensorID, t roster.Time) bool {
 	home, member := l.plan.Home(id)
 	return l.homes.Contains(home) && !l.Revoked(id) && l.lastReported(id, l.subregion(home).Tracks[member]) > t
 }
+
+// MostBeyond is Beyond for most of an owned subregion's own sensors in service.
+func (l *Ledger) MostBeyond(home int, t roster.Time) bool {
+	lead := 0
+	for _, watches := range l.subregion(home).index {
+		for _, w := range watches {
+			if l.Beyond(w.id, t) {
+				lead++
+			} else if w.nextDue != roster.Never {
+				lead--
+			}
+		}
+	}
+	return lead > 0
+}

@@ -60,23 +60,30 @@ func (l *Ledger) Strike(d Docket, s int, first, last roster.Period) {
 }
 
 // ReportedIn returns the time of the newest slot that over a third of an owned subregion's own
-// sensors have reported, or 0. It is in the past whatever any clock says, unless so many are captured.
+// sensors in service have reported, or 0. It is in the past whatever any clock says, unless so many are captured.
 func (l *Ledger) ReportedIn(home int) roster.Time {
 	third, _ := l.NewestSlotsIn(home)
 	return third
 }
 
-// NewestSlotsIn returns ReportedIn, and the time of the newest slot that any of those sensors has reported.
+// NewestSlotsIn returns ReportedIn, and the time of the newest slot that any of its own has reported, but for the revoked.
 func (l *Ledger) NewestSlotsIn(home int) (third, latest roster.Time) {
 	var newest []roster.Time
-	for member, id := range l.plan.Members(home)[:l.plan.Sensors[home]] {
-		if !l.Revoked(id) {
-			newest = append(newest, l.lastReported(id, l.subregion(home).Tracks[member]))
+	sub := l.subregion(home)
+	for _, watches := range sub.index {
+		for _, w := range watches {
+			if l.Revoked(w.id) {
+				continue
+			}
+			reported := l.lastReported(w.id, sub.Tracks[w.member])
+			if latest = max(latest, reported); w.nextDue != roster.Never {
+				newest = append(newest, reported)
+			}
 		}
 	}
 	if len(newest) == 0 {
-		return 0, 0
+		return 0, latest
 	}
 	slices.Sort(newest)
-	return newest[len(newest)-1-len(newest)/3], newest[len(newest)-1]
+	return newest[len(newest)-1-len(newest)/3], latest
 }

@@ -101,7 +101,7 @@ func (r *Router) furthestStop() int { return 1 + int(2*r.plan.Range/r.plan.Lengt
 // patienceAt returns how late a train may be in a subregion.
 func (r *Router) patienceAt(subregion int) time.Duration {
 	for s := range r.plan.Widen(roster.Span{First: subregion, Last: subregion}, roster.CarryReach).All {
-		if r.plan.Thin(s) {
+		if r.plan.AsPlanned().Thin(s) {
 			return thinLate
 		}
 	}

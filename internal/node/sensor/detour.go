@@ -50,7 +50,7 @@ func (s *Sensor) reviewDetour(now roster.Time, h *report.Header) {
 	s.crowded = false
 	// Receipts on their way to others show that the primary is alive, or back.
 	if in := s.standIn; in.known && !s.router.ReceiptsPass(now) && in.dead == h.Subregion && s.unanswered >= deadAfter && s.unheard <= detourTries {
-		load := s.plan.DetourLoad(in.dead, in.node, s.plan.BetweenBackups(in.dead) && !s.twoAreOut(now))
+		load := s.plan.AsPlanned().DetourLoad(in.dead, in.node, s.plan.BetweenBackups(in.dead) && !s.twoAreOut(now))
 		s.crowded = load > 1 || load > floodedLoad && s.gauge.flood()
 	}
 }

@@ -7,17 +7,18 @@ const relayingTime = 25 * time.Millisecond
 
 // DetourLoad returns how many transmit budgets the sensors beside a backup's node need, if it stands in for primary s. They carry half of
 // their own subregion, and all of any in between. Of s they carry half if its other backup takes the rest, and otherwise all.
-func (p *Plan) DetourLoad(s, backup int, shared bool) float64 {
+func (d Density) DetourLoad(s, backup int, shared bool) float64 {
+	p := d.Plan
 	if p.TransmitBudget <= 0 {
 		return 0
 	}
-	reports := -float64(p.Sensors[backup]) / 2
+	reports := -float64(d.In(backup)) / 2
 	for n := range (Span{min(s, backup), max(s, backup)}).All {
-		reports += float64(p.Sensors[n])
+		reports += float64(d.In(n))
 	}
 	if shared {
-		reports -= float64(p.Sensors[s]) / 2
+		reports -= float64(d.In(s)) / 2
 	}
-	relays := float64(p.Sensors[backup]) * min(1, p.Range/p.Length)
+	relays := float64(max(1, d.In(backup))) * min(1, p.Range/p.Length)
 	return reports / relays * relayingTime.Seconds() / (p.Period.Seconds() * p.TransmitBudget)
 }

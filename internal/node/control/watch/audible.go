@@ -74,7 +74,7 @@ func (w *Watcher) audible(sub *view.Subregion) bool {
 func (w *Watcher) loopsUnaided(sub *view.Subregion) bool {
 	loops := func(node view.Node) bool { return node.KeepsRestarting(w.clock.Steady()) }
 	return loops(sub.Primary()) &&
-		(detourLoad(w.plan, sub.Index) > patientLoad || slices.ContainsFunc(sub.Holders[1:], func(h view.Holder) bool { return h.Node().Down() || loops(h.Node()) }))
+		(detourLoad(w.density(), sub.Index) > patientLoad || slices.ContainsFunc(sub.Holders[1:], func(h view.Holder) bool { return h.Node().Down() || loops(h.Node()) }))
 }
 
 func (w *Watcher) replyLasts() time.Duration { return max(steady.Lapse, w.plan.Lag) }
@@ -117,7 +117,7 @@ func (w *Watcher) strained(sub *view.Subregion) bool { return w.strainedSince(su
 
 func (w *Watcher) strainedSince(sub *view.Subregion, since roster.Time) bool {
 	times := time.Duration(1)
-	if detourLoad(w.plan, sub.Index) > promptLoad {
+	if detourLoad(w.density(), sub.Index) > promptLoad {
 		times = 3
 	}
 	return w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) || slices.ContainsFunc(sub.Alarms.OfKind(api.NodeDown), func(e alarm.Episode) bool {

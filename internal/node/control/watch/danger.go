@@ -32,6 +32,7 @@ const (
 type dangerMonitor struct {
 	plan   *roster.Plan
 	ledger *ledger.Ledger
+	census *census
 	owned  roster.Span
 	rules  rulebook
 	logOf  func(s int) *alarm.Log
@@ -122,7 +123,7 @@ func (o *dangerMonitor) complete(l evaluation) evaluation {
 // watch judges a subregion, for the turn-th time.
 func (o *dangerMonitor) watch(l evaluation, turn int) {
 	l = o.complete(l)
-	rules := o.rules.current().In(l.subregion)
+	rules := o.rulesIn(o.rules.current(), l.subregion, l.present)
 	for _, r := range gravestFirst(rules) {
 		every := max(1, min(int(r.Step()/view.Heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat))
 		if (turn+l.subregion)%every == 0 {
@@ -137,7 +138,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	}
 	for _, st := range o.standing(l.subregion) {
 		if !hasRule(rules, st.rule) {
-			o.follow(l, st, o.metNow(l, st.rule), true)
+			o.follow(l, st, o.metNow(l, st.rule), !o.rules.current().Fits(l.subregion, st.rule.Threshold))
 		}
 	}
 }
@@ -151,17 +152,11 @@ func (o *dangerMonitor) present(l evaluation) (likelier, other roster.Time) {
 	switch reported := o.ledger.ReportedIn(l.subregion); {
 	case reported <= l.date:
 		return l.date, 0
-	case l.inStep && !o.mostBeyond(l.subregion, l.date):
+	case l.inStep && !o.ledger.MostBeyond(l.subregion, l.date):
 		return l.date, reported
 	default:
 		return reported, l.date
 	}
-}
-
-// mostBeyond reports whether most of a subregion's own sensors have reported for a later time.
-func (o *dangerMonitor) mostBeyond(s int, t roster.Time) bool {
-	own := slices.Clone(o.plan.Members(s)[:o.plan.Sensors[s]])
-	return 2*len(slices.DeleteFunc(own, func(id roster.SensorID) bool { return o.ledger.Beyond(id, t) })) < o.plan.Sensors[s]
 }
 
 // where moves a look to the other time that may be the present, if the rule is met only there.
@@ -301,11 +296,15 @@ func (o *dangerMonitor) mayCross(l evaluation, r *danger.Rule, where api.KMRange
 }
 
 // watched reports whether a place is still heard from: retired sensors owe
-// nothing, so without them a flooded subregion would look calm.
+// nothing, so without them a flooded subregion would look calm. Only those that were retired before the alarm opened are not missed.
 func (o *dangerMonitor) watched(l evaluation, r *danger.Rule, where api.KMRange) bool {
+	opened := o.plan.Start
+	if open := o.openDanger(l.subregion); open != nil {
+		opened = open.Opened
+	}
 	window := max(r.Window(), o.plan.Period)
 	heard := o.read(l.subregion, r, window, view.WatermarkAt(o.plan, l.present))
-	usual := danger.Usual(o.plan, l.subregion, r.Measures, window)
+	usual := danger.UsualOf(o.plan, o.ledger.InService(l.subregion, o.plan.PeriodAt(opened)).Usual[r.Measures], window)
 	near := api.KMRange{From: where.From - o.plan.Range/1000, To: where.To + o.plan.Range/1000}
 	return float64(len(heard)) >= usual/3 &&
 		slices.ContainsFunc(heard, func(h danger.Reading) bool { return h.Placed && near.Contains(o.plan.KM(l.subregion, h.X)) })

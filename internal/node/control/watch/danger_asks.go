@@ -15,8 +15,9 @@ import (
 // caseOf returns what a rule of some edition is tried on, for the windows that end in some time.
 func (o *dangerMonitor) caseOf(l evaluation, e *edition, r *danger.Rule, ends alarm.Span) danger.Case {
 	s, log := l.subregion, o.logOf(l.subregion)
-	c := danger.Case{Plan: o.plan, Subregion: s, Rules: e.In(s), Remind: o.plan.InForce().Remind, Restored: o.restored(ends.To), Asks: log.DangerAsks(ends.Around(o.plan.InForce().Remind))}
-	c.Stood = log.Stood(ends, func(ev *alarm.Event) bool { return o.follows(s, e, r, ev) })
+	c := danger.Case{Plan: o.plan, Subregion: s, Rules: o.rulesIn(e, s, ends.To), Remind: o.plan.InForce().Remind, Restored: o.restored(ends.To), Asks: log.DangerAsks(ends.Around(o.plan.InForce().Remind))}
+	c.OutOfService = o.plan.SensorsOf(s, r.Measures) - o.census.in(s, ends.To).Usual[r.Measures]
+	c.Stood = log.Stood(ends, func(ev *alarm.Event) bool { return o.follows(s, c.Rules, r, ev) })
 	c.Heard = func(side int, from, to roster.Time) []danger.Reading {
 		return l.seen.heard(side, r.Measures, alarm.Span{From: from, To: to}, ends)
 	}

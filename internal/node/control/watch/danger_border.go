@@ -21,7 +21,7 @@ func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, 
 	s, own := l.subregion, l.seen.uncounted(0, r.Measures, during, ends)
 	for _, side := range []int{-1, +1} {
 		var widest *danger.Rule
-		for _, other := range e.In(s) {
+		for _, other := range o.rulesIn(e, s, ends.To) {
 			if *likeOf(other) == *likeOf(r) && (widest == nil || other.Within > widest.Within) && other.Reaches(own, side) {
 				widest = other
 			}

@@ -66,7 +66,7 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 	}
 	k := &look{evaluation: l, first: first, last: last, readFrom: o.readFrom(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
 	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
-		for _, r := range gravestFirst(e.In(s)) {
+		for _, r := range gravestFirst(o.rulesIn(e, s, min(to, until))) {
 			to := min(to, until.Add(r.Window()))
 			if to > watermark {
 				// The windows that have yet to end are judged with the next period, even if that stays empty.
@@ -76,7 +76,7 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 				t := trial{edition: *e, rule: r, ends: ends, from: from}
 				if !o.onTime(l, from) {
 					if t.from = max(from.Add(-reviewAtOnce), began); k.patient {
-						t.atLeast = int(mostlyHeard * danger.Usual(o.plan, s, r.Measures, r.Window()))
+						t.atLeast = int(mostlyHeard * danger.UsualOf(o.plan, o.census.in(s, until).Usual[r.Measures], r.Window()))
 					}
 				}
 				// The last few readings of a window that has mostly expired can meet any share. The first whole one holds them too.

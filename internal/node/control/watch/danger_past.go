@@ -304,7 +304,7 @@ func (o *dangerMonitor) onTime(l evaluation, t roster.Time) bool {
 // tell records a spell's asks, and whatever else it adds to the subregion's alarms. It reports false if a late one has to wait.
 func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell, asks []danger.Ask, waits bool) bool {
 	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
-	if l.present.Sub(spell.Last) <= o.lateAfter() && hasRule(o.rules.current().In(s), r) { // it is recent enough to stand
+	if l.present.Sub(spell.Last) <= o.lateAfter() && o.rules.current().Fits(s, r.Threshold) { // it is recent enough to stand
 		fresh, then := take(&asks, func(a danger.Ask) bool { return o.onTime(l, a.At) }), l
 		if then.present = spell.Last; fresh != nil || log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
 			o.raise(then, r, fresh)

@@ -87,8 +87,8 @@ func (o *dangerMonitor) judgedBy(s int, ev *alarm.Event) *api.Threshold {
 }
 
 // follows reports whether a rule watches the growth of the danger that a Raise has shown. That is its own, or one of its class whose rule has been taken away.
-func (o *dangerMonitor) follows(s int, e *edition, r *danger.Rule, ev *alarm.Event) bool {
+func (o *dangerMonitor) follows(s int, inForce []*danger.Rule, r *danger.Rule, ev *alarm.Event) bool {
 	t := o.judgedBy(s, ev)
 	return t != nil && danger.SameClass(*t, r.Threshold) &&
-		(danger.Same(*t, r.Threshold) || !slices.ContainsFunc(e.In(s), func(o *danger.Rule) bool { return danger.Same(*t, o.Threshold) }))
+		(danger.Same(*t, r.Threshold) || !slices.ContainsFunc(inForce, func(o *danger.Rule) bool { return danger.Same(*t, o.Threshold) }))
 }

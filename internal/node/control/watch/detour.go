@@ -26,21 +26,23 @@ const (
 )
 
 // detoured reports whether a subregion is inaudible, but its neighbours hear enough of it to notice a mass silence.
-func (w *Watcher) detoured(sub *view.Subregion, path *passages) bool {
+func (w *Watcher) detoured(sub *view.Subregion) bool {
 	// With an unread log the node works, and sensors that have their receipts try no neighbour.
 	return !w.audible(sub) && w.host.Condition(sub) != availability.LogUnread &&
-		w.neighboursListen(sub) && path.besideClear && w.plan.Subregions() > 1
+		w.neighboursListen(sub) && w.plan.Subregions() > 1
 }
 
 // crowdedOut reports whether a subregion's node is out, and its detour so overloaded that any living sensor may stay unheard.
 func (w *Watcher) crowdedOut(sub *view.Subregion) bool {
-	return !w.audible(sub) && detourLoad(w.plan, sub.Index) > patientLoad
+	return !w.audible(sub) && detourLoad(w.density(), sub.Index) > patientLoad
 }
 
 // detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.
 func (w *Watcher) detourFallsShort(sub *view.Subregion, h *hearing, silent []api.Sensor, path *passages) bool {
 	silent = slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return w.behindBreak(sub, h, path, s) })
-	all, listened, long := w.plan.Sensors[sub.Index], h.now.Sub(h.regainedBeside(sub.Index)), 0
+	// The dead stay where they are while the living walk in, so more than usual may have been last heard there.
+	count := w.census.in(sub.Index, h.now)
+	all, listened, long := max(1, min(count.Present, count.All())), h.now.Sub(h.regainedBeside(sub.Index)), 0
 	for _, sensor := range silent {
 		if min(listened, h.now.Sub(h.lastHeard(sensor))) >= relayRecovery+w.plan.Lag {
 			long++
@@ -50,19 +52,24 @@ func (w *Watcher) detourFallsShort(sub *view.Subregion, h *hearing, silent []api
 	if listened >= h.twoSlots() && 10*len(silent) >= 9*all {
 		return true
 	}
+	worn := w.states.Of(sub).health.outFor(w.clock.Now(), wearTime)
 	// Carried digests add to the load. Each is also a living sensor whose report did not get through, and so stands for others that had nothing to carry.
 	switch {
+	case worn && !path.besideClear: // relays that cannot carry their own subregion's reports may take none of the detour's
+		return false
 	case w.crowdedOut(sub):
 		return 2*long >= all+path.carried
-	case detourLoad(w.plan, sub.Index)+carryingLoad*float64(path.carried)/float64(2*all) > promptLoad:
+	case detourLoad(w.density(), sub.Index)+carryingLoad*float64(path.carried)/float64(2*all) > promptLoad:
 		return 3*long >= all+path.carried
 	}
-	thirds := 1
-	// A detour that is seen to lose reports loses more than is seen: a node that is only cut off keeps the witnesses.
-	if w.states.Of(sub).health.outFor(w.clock.Now(), wearTime) || !path.ownClear {
-		thirds = 2
+	sixths := 2
+	switch {
+	case worn:
+		sixths = 4
+	case !path.clear(): // it loses more than is seen, since a node that is only cut off keeps the witnesses
+		sixths = 3
 	}
-	return 3*long >= all || listened >= h.twoSlots() && 3*len(silent) >= thirds*all
+	return 3*long >= all || listened >= h.twoSlots() && 6*len(silent) >= sixths*all
 }
 
 // behindBreak reports whether a silent sensor may be alive beyond a break in its subregion's detour. With both backups on one side there is
@@ -71,14 +78,14 @@ func (w *Watcher) behindBreak(sub *view.Subregion, h *hearing, path *passages, s
 	backup := w.plan.Backups(sub.Index)[0]
 	asFarOut := func(x float64) bool { return (x-sensor.X)*float64(sub.Index-backup) >= 0 }
 	return !w.plan.BetweenBackups(sub.Index) && (!sensor.Placed || !slices.ContainsFunc(path.through, asFarOut)) &&
-		h.now.Sub(h.lastHeard(sensor)) < max(alarm.BreakLasts(w.plan, sub.Index), alarm.BreakLasts(w.plan, backup))
+		h.now.Sub(h.lastHeard(sensor)) < max(alarm.BreakLasts(w.density(), sub.Index), alarm.BreakLasts(w.density(), backup))
 }
 
-// detourLoad returns Plan.DetourLoad for the busiest backup that stands in for node s while the other works too.
-func detourLoad(plan *roster.Plan, s int) float64 {
-	backups := plan.Backups(s)
-	if !plan.BetweenBackups(s) {
-		return plan.DetourLoad(s, backups[0], false)
+// detourLoad returns Density.DetourLoad for the busiest backup that stands in for node s while the other works too.
+func detourLoad(sensors roster.Density, s int) float64 {
+	backups := sensors.Plan.Backups(s)
+	if !sensors.Plan.BetweenBackups(s) {
+		return sensors.DetourLoad(s, backups[0], false)
 	}
-	return max(plan.DetourLoad(s, backups[0], true), plan.DetourLoad(s, backups[1], true))
+	return max(sensors.DetourLoad(s, backups[0], true), sensors.DetourLoad(s, backups[1], true))
 }

@@ -27,7 +27,7 @@ func TestADetoursLoadFollowsFromTheLayout(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := detourLoad(plan, tc.out); math.Round(100*got)/100 != tc.want {
+		if got := detourLoad(plan.AsPlanned(), tc.out); math.Round(100*got)/100 != tc.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -21,8 +21,9 @@
 //
 // An outage never closes a silence alarm. It can put one off. In each case, an alarm opens for these sensors:
 //
-//   - One node is out, and reports take a detour to its neighbours: Nine tenths of its sensors after two slots, or a
-//     third after 5 minutes and the lag.
+//   - One node is out, and reports take a detour to its neighbours: Of the sensors in service that were last
+//     heard there, a third after two slots. That is half if reports are being lost, and two thirds once the outage has
+//     lasted 2 minutes. It is a third after 5 minutes and the lag, unless the neighbours lose reports too. Nine tenths always do.
 //   - That detour is crowded: the subregion is over 900 m, or 600 m at an end of the levee: Half, and says that they
 //     may be alive. A flood's carried readings raise these shares.
 //   - Behind a dead end node, with under 100 sensors in 500 m: Sensors beyond the furthest that is heard, after 10

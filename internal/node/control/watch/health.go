@@ -52,7 +52,7 @@ func (w *Watcher) WatchNode(sub *view.Subregion) {
 	w.states.Of(sub).health.observe(now, state == availability.Up)
 	patience := view.DownAfter
 	if facts.Storage == availability.RadioCut {
-		patience += alarm.RadioPatience(w.plan, sub.Index)
+		patience += alarm.RadioPatience(w.density(), sub.Index)
 	}
 	cause, level := w.states.Of(sub).outage.observe(now, facts.Storage, patience), levelImpaired
 	if cause.State() == availability.Down {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -20,6 +21,8 @@ type silence struct {
 	lost []api.Sensor
 	// stopped are those of them that stayed silent while they had a clear path.
 	stopped []api.Sensor
+	// dead are those that were lost while the subregion's node listened and its path stayed clear.
+	dead []api.Sensor
 	// clustered is when the silent ones, audible or not, last made a cluster.
 	clustered roster.Time
 	// clearFrom is when a path that was out or not clear will count as clear, if it stays so.
@@ -48,13 +51,14 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		sub.Alarms.Recall(date, api.Silence, "")
 	}
 	silent, clustered := w.SilentIn(date, sub.Index)
+	state.dead = among(state.dead, silent)
 	if !clustered {
 		state.lost, state.stopped = among(silent, state.lost), among(silent, state.stopped)
 		// While sensors come back one by one, a cluster can break up and form again.
 		if w.mayHaveForgotten(sub) {
 			state.clustered = now
 		} else if now.Sub(state.clustered) >= view.UpAfter {
-			w.office.EndAfter(sub, api.Silence, "", max(view.UpAfter, alarm.SilenceHold(w.plan, sub.Alarms.Standing(api.Silence, ""))))
+			w.office.EndAfter(sub, api.Silence, "", max(view.UpAfter, w.silenceHold(sub)))
 		}
 		return
 	}
@@ -63,37 +67,40 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		return // what the log holds is judged once it has been read
 	}
 	path := w.passages(date, sub.Index)
-	audible := w.audible(sub) || w.detoured(sub, path)
+	audible := w.audible(sub) || w.detoured(sub)
 	// The living need two slots to be heard again. Where most are silent, too few are left to show that relays have recovered.
 	if state.clustered = now; !audible || w.crowdedOut(sub) || !path.clear() {
 		state.clearFrom = now.Add(2 * w.plan.Period)
-		if 2*len(silent) > w.plan.Sensors[sub.Index] && !path.clear() {
+		if 2*len(silent) > w.density().In(sub.Index) && !path.clear() {
 			state.clearFrom = now.Add(relayRecovery)
 		}
 	}
 	state.lost = w.lostAmong(sub, silent, path)
 	hearing := w.hearing(sub.Index)
 	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
+	if w.audible(sub) && w.stayedClear(sub) {
+		state.dead = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return hearing.judge(s) != certain })
+	}
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
-		return alarm.Clustered(w.plan, date, sub.Index, of(state), w.beside(sub.Index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
+		return alarm.Clustered(w.density(), date, sub.Index, of(state), w.beside(sub.Index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
 	}
 	if !audible || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
-	count := len(w.lostAmong(sub, w.ledger.SilentIn(sub.Index, view.WatermarkAt(w.plan, date)), path))
-	stopped := 0
+	missedOne := w.lostAmong(sub, w.ledger.SilentIn(sub.Index, view.WatermarkAt(w.plan, date)), path)
+	count, stopped := len(missedOne), 0
 	if makeCluster(func(s *silence) []api.Sensor { return s.stopped }) {
 		stopped = len(state.stopped)
 		if stopped == len(state.lost) && path.clear() {
 			stopped = count
 		}
 	}
-	f := alarm.SilenceFinding(w.plan, sub.Index, count, stopped, w.stayedClear(sub))
+	f := alarm.SilenceFinding(w.density(), sub.Index, count, stopped, w.stayedClear(sub))
 	if stopped == 0 && (w.crowdedOut(sub) || sub.Primary().Down() && !path.ownClear) {
 		f = alarm.CrowdedOutFinding(sub.Index, count)
 	}
-	f.KM = view.LastHeardAt(state.lost)
+	f.KM = w.placeOf(sub, missedOne)
 	if newly := w.newlyLost(sub, path); newly != nil {
 		f.Reason += fmt.Sprintf(" At least %d have fallen silent since operators were last asked, at km %v.", len(newly), new(view.LastHeardAt(newly)))
 		w.recordSilence(sub, sub.Alarms.RaiseAgain(date, f))
@@ -106,10 +113,30 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		}
 		// What is graver is told at once, and keeps the standing count and place.
 		km := f.KM.Join(last.KM)
-		f = alarm.SilenceFinding(w.plan, sub.Index, last.Size, stopped, w.stayedClear(sub))
+		f = alarm.SilenceFinding(w.density(), sub.Index, last.Size, stopped, w.stayedClear(sub))
 		f.KM = km
 	}
 	w.recordSilence(sub, sub.Alarms.Raise(date, f))
+}
+
+// deadIn returns the sensors of a subregion that are known to have taken no reading since some time.
+func (w *Watcher) deadIn(s int, since roster.Time) map[roster.SensorID]bool {
+	dead := map[roster.SensorID]bool{}
+	if w.layout.Owned.Contains(s) {
+		for _, sensor := range w.states.Of(w.layout.Subregion(s)).silence.dead {
+			if sensor.LastHeard == nil || roster.TimeOf(sensor.LastHeard.UTC()) < since {
+				dead[roster.SensorID(sensor.Sensor)] = true
+			}
+		}
+	}
+	return dead
+}
+
+// silenceHold goes by the sensors in service when the alarm opened, so that to retire its own does not prolong it.
+func (w *Watcher) silenceHold(sub *view.Subregion) time.Duration {
+	open := sub.Alarms.Standing(api.Silence, "")
+	then := func(s int) int { return w.ledger.InService(s, w.plan.PeriodAt(open.Opened)).All() }
+	return alarm.SilenceHold(roster.Density{Plan: w.plan, In: then}, open)
 }
 
 // knowsLess reports whether a finding would take back some of the standing one, only because an
@@ -149,7 +176,7 @@ func (w *Watcher) silenceBeside(sub *view.Subregion, s int, path *passages) *sil
 	if w.layout.Owned.Contains(s) {
 		other := w.layout.Subregion(s)
 		// Those that were lost behind a crowded detour may all be alive, so they make no cluster here until they have had time to be heard.
-		if detourLoad(w.plan, s) > patientLoad && w.clock.Date().Sub(w.states.Of(other).audibility.regained) < 2*w.plan.Period+w.plan.Lag {
+		if detourLoad(w.density(), s) > patientLoad && w.clock.Date().Sub(w.states.Of(other).audibility.regained) < 2*w.plan.Period+w.plan.Lag {
 			return &silence{lost: w.states.Of(other).silence.stopped, stopped: w.states.Of(other).silence.stopped}
 		}
 		return &w.states.Of(other).silence
@@ -189,7 +216,7 @@ func listed(sensor api.Sensor, earlier []api.Sensor) bool {
 func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *passages) []api.Sensor {
 	silent = slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return path.alive[roster.SensorID(s.Sensor)] })
 	hearing := w.hearing(sub.Index)
-	if w.detoured(sub, path) && w.detourFallsShort(sub, hearing, silent, path) {
+	if w.detoured(sub) && w.detourFallsShort(sub, hearing, silent, path) {
 		return silent
 	}
 	var lost, doubted []api.Sensor
@@ -202,10 +229,10 @@ func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *pass
 		}
 	}
 	thirds := 1
-	if detourLoad(w.plan, sub.Index) > promptLoad {
+	if detourLoad(w.density(), sub.Index) > promptLoad {
 		thirds = 2
 	}
-	if 3*(len(lost)+len(doubted)) >= thirds*w.plan.Sensors[sub.Index] {
+	if 3*(len(lost)+len(doubted)) >= thirds*w.density().In(sub.Index) {
 		return append(lost, doubted...)
 	}
 	return lost
@@ -223,11 +250,11 @@ func (w *Watcher) SilentIn(now roster.Time, s int) (silent []api.Sensor, cluster
 	silent = w.ledger.SilentIn(s, since)
 	if len(silent) == 0 {
 		return nil, false
-	} else if alarm.Clustered(w.plan, now, s, silent, nil) { // in an outage, which spares listing the neighbours' hundreds
+	} else if alarm.Clustered(w.density(), now, s, silent, nil) { // in an outage, which spares listing the neighbours' hundreds
 		return silent, true
 	}
 	beside := w.beside(s, func(other int) []api.Sensor { return w.ledger.SilentIn(other, since) })
-	return silent, alarm.Clustered(w.plan, now, s, silent, beside)
+	return silent, alarm.Clustered(w.density(), now, s, silent, beside)
 }
 
 // beside joins some sensors of each neighbour of subregion s.

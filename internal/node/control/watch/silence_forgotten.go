@@ -39,7 +39,7 @@ func (w *Watcher) bystanders(sub *view.Subregion, now roster.Time) (ids []int) {
 	in := func(subregion int) []api.Sensor {
 		return slices.DeleteFunc(slices.Clone(old), func(s api.Sensor) bool { return s.Subregion != subregion })
 	}
-	cluster := alarm.Clustered(w.plan, now, sub.Index, in(sub.Index), w.beside(sub.Index, in))
+	cluster := alarm.Clustered(w.density(), now, sub.Index, in(sub.Index), w.beside(sub.Index, in))
 	for _, s := range old {
 		if s.LastHeard == nil || !cluster {
 			ids = append(ids, s.Sensor)

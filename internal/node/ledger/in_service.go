@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"example.com/levee/internal/proto/roster"
+)
+
+// Headcount is a subregion's sensors in service: neither retired nor revoked, and spares once they are enrolled or heard.
+// Whatever goes by a subregion's number of sensors takes it from here, and never from the plan.
+type Headcount struct {
+	// Usual has, for each kind, how many its readings come from. They are its own, so that walking does not
+	// change the number. Visitors count only as far as they make up for own ones that are out of service.
+	Usual [roster.Kinds]int
+	// Present is how many were last heard there.
+	Present int
+}
+
+// All is Usual for every kind together.
+func (h Headcount) All() (all int) {
+	for _, n := range h.Usual {
+		all += n
+	}
+	return all
+}
+
+// InService counts a subregion's sensors in a period. Of the homes that the ledger does not follow, it takes all to be in service and at home.
+func (l *Ledger) InService(s int, p roster.Period) Headcount {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.headcount(s, p, nil)
+}
+
+// headcount is InService without the sensors that are known to be dead. The caller holds a lock.
+func (l *Ledger) headcount(s int, p roster.Period, dead map[roster.SensorID]bool) (h Headcount) {
+	for kind := range roster.Kind(roster.Kinds) {
+		own, present, planned := 0, 0, l.plan.SensorsOf(s, kind)
+		if !l.homes.Contains(s) {
+			own, present = planned, planned
+		}
+		for home := range l.plan.Around(s).All {
+			if !l.homes.Contains(home) {
+				continue
+			}
+			sub := l.subregion(home)
+			for _, w := range sub.index[kind] {
+				if dead[w.id] || !l.serves(sub, roster.Slot{Sensor: w.id, Period: p}) {
+					continue
+				}
+				if home == s {
+					own++
+				}
+				if sub.Tracks[w.member].subregionNear(p, home) == s {
+					present++
+				}
+			}
+		}
+		h.Usual[kind], h.Present = max(own, min(present, planned)), h.Present+present
+	}
+	return h
+}
+
+// serves reports whether a sensor, whose home is given, is in service in a slot.
+func (l *Ledger) serves(home *subregionState, slot roster.Slot) bool {
+	if l.plan.Spare(slot.Sensor) {
+		return l.Owes(slot)
+	}
+	return home.orders[slot.Sensor] == nil || !l.Retired(slot) && !l.lockedOut(slot)
+}
+
+// subregionNear returns where a sensor was last heard by a period, or its home. Inside a run, only the ends are known, and the nearer counts.
+func (t track) subregionNear(p roster.Period, home int) int {
+	switch i := t.from(p); {
+	case i < len(t) && t[i].First.Period <= p && p-t[i].First.Period < t[i].Last.Period-p:
+		return int(t[i].First.Subregion)
+	case i < len(t) && t[i].First.Period <= p:
+		return int(t[i].Last.Subregion)
+	case i > 0:
+		return int(t[i-1].Last.Subregion)
+	}
+	return home
+}

@@ -1,0 +1,49 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+)
+
+func TestRetiredSensorsMuteNoDrowningBehindADeadNode(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.4, 0.7} {
+		s := watch(t, fmt.Sprintf(`
+layout: {subregions: 5, sensors: 60, length: 150, width: 40}
+mobility: {roam: 0}
+deployment: {replicas: 1}
+faults:
+  - {what: retire, who: subregion 2, share: %v, at: 1m}
+  - {what: kill, who: storage 2, at: 3m}
+  - {what: kill, who: subregion 2, at: 7m}`, share)).story
+		if early := s.alarmsAt(7*time.Minute, api.Silence); len(early) > 0 {
+			t.Errorf("with %v retired and nobody drowned: %+v", share, early)
+		}
+		if alarms := s.alarmsAt(7*time.Minute+80*time.Second, api.Silence); len(alarms) != 1 {
+			t.Errorf("with %v retired and the rest drowned: %+v", share, alarms)
+		}
+	}
+}
+
+// A third of the subregion's own have walked next door by then, and visitors have come in.
+func TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce(t *testing.T) {
+	for _, seed := range []int{66977, 1, 2, 3} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := watch(t, fmt.Sprintf(`
+seed: %d
+layout: {subregions: 8, sensors: 100}
+deployment: {replicas: 1}
+faults:
+  - {what: kill, who: storage 6, at: 170s}
+  - {what: kill, who: subregion 6, share: 0.9, at: 3m}`, seed)).story
+			if alarms := s.alarmsAt(3*time.Minute+80*time.Second, api.Silence); !slices.ContainsFunc(alarms, func(a api.Alarm) bool { return slices.Contains(a.Subregions, 6) }) {
+				t.Errorf("got %+v", alarms)
+			}
+		})
+	}
+}
