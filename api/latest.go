@@ -13,7 +13,7 @@ import (
 
 // LatestQuery asks where one kind's readings are highest now.
 type LatestQuery struct {
-	// Query takes no bounds. With no window, or only a To, it covers two minutes or four periods, whichever is longer.
+	// Query takes no bounds. With no window, or only a To, it covers the longest of two minutes, four periods, and a period with the lag.
 	Query
 	// Top, unless it is 0, keeps so many of each list.
 	Top int

@@ -21,7 +21,6 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		name string
 		run  func(page, running)
 	}{
-		{"a trend names its time", trendNamesItsTime},
 		{"an old answer keeps its window", oldAnswerKeepsItsWindow},
 		{"a flood's trend is of its worst place", trendIsOfTheWorstPlace},
 		{"what was recovered outside the km is counted", recoveredOutsideTheKMIsCounted},
@@ -31,6 +30,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"the foot of the page stays still", footStaysStill},
 		{"two files are saved at once", twoFilesAreSavedAtOnce},
 		{"a stream resumes, and tells only of what it never showed", streamResumesFromItsLastLabel},
+		{"a trend names its time", trendNamesItsTime},
 		{"retired sensors leave their place out of sight", retiredSensorsLeaveTheirPlaceOutOfSight},
 		{"a stream that begins in a break has missed it", streamThatBeginsInABreakHasMissedIt},
 		{"a late label is not believed", lateLabelIsNotBelieved},
@@ -86,7 +86,7 @@ func (r running) bothControls(what string) {
 
 func trendNamesItsTime(p page, r running) {
 	start := r.awaitComplete(7).Started
-	from, to := start+1999, start+7999 // three periods
+	from, to := start+1999, start+65999 // a rate needs a minute
 	eventually(p.T, "the window in the past", func() bool { return r.awaitComplete(7).Watermark > to })
 	p.visit(fmt.Sprintf("?kind=pressure&subregions=7&from=%v&to=%v&live=on", from, to))
 	var want string

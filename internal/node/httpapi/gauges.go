@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
@@ -108,8 +109,7 @@ func (s *Server) awaitLatest() (read func() []api.Trend) {
 		select {
 		case <-ready:
 			return func() []api.Trend {
-				trends, _ := pending.Trends(q.Stepping, func() error { return nil }) // only that could fail
-				return trends
+				return s.gaugeTrends(pending, q, now)
 			}
 		case <-time.After(s.peers.patience + confirmPatience):
 		}
@@ -117,4 +117,22 @@ func (s *Server) awaitLatest() (read func() []api.Trend) {
 	return func() []api.Trend {
 		return q.Unanswered(s.Plan, query.ShardSplit{Shard: s.shard, Subregions: q.Subregions}, "")
 	}
+}
+
+// gaugeTrends takes the labels and the missing slots up to the watermark. The readings
+// end no more than a period ago, or a long lag would hide a flood for as long.
+func (s *Server) gaugeTrends(pending *control.PendingQuery, q query.Series, now roster.Time) []api.Trend {
+	carryOn := func() error { return nil } // only that could fail
+	trends, _ := pending.Trends(q.Stepping, carryOn)
+	if end := now.Add(-s.Plan.Period); end > q.To {
+		q.EndAt(end)
+		q.Watermark = end
+		fresh, _ := pending.For(q.Query).Trends(q.Stepping, carryOn)
+		for i := range trends {
+			accounted, step := trends[i].Steps[0], fresh[i].Steps[0]
+			step.Label, step.Missing = accounted.Label, accounted.Missing
+			trends[i].Steps[0], trends[i].Rate = step, fresh[i].Rate
+		}
+	}
+	return trends
 }

@@ -72,7 +72,9 @@ func (s *Server) parseLatest(params url.Values) (wanted api.LatestQuery, q asked
 	if q.To >= s.Now().Stamp() {
 		q.To = 0 // ages count up to it
 	}
-	switch usual := max(rate.Window, rate.Periods*s.Plan.Period); {
+	// In a shorter window a silent sensor might owe no slot, and the label would not speak for the list.
+	least := s.Plan.Period + s.Plan.Lag
+	switch usual := max(rate.Window, rate.Periods*s.Plan.Period, least); {
 	case q.Last != 0 || q.From != 0:
 	case q.To == 0:
 		q.Last = usual
@@ -83,8 +85,7 @@ func (s *Server) parseLatest(params url.Values) (wanted api.LatestQuery, q asked
 		return wanted, q, err
 	}
 	r := &q.resolved
-	// Otherwise a silent sensor might owe no slot in it, and the label would not speak for the list.
-	if least := s.Plan.Period + s.Plan.Lag; r.To.Sub(r.From) < least {
+	if r.To.Sub(r.From) < least {
 		return wanted, q, problem(http.StatusBadRequest, "a window of %v is too short to hear every sensor: use %v or more, or give none", r.To.Sub(r.From), least)
 	}
 	r.CountUpTo, r.Latest = r.To, &query.Latest{Top: wanted.Top, ByPlace: wanted.ByPlace}

@@ -95,8 +95,12 @@ func worst(places []Place, top int) []Place {
 }
 
 // count adds a sensor to the place.
-func (p *Place) count(r *Reading, scale *roster.Scale) {
+func (p *Place) count(r *Reading, plan *roster.Plan, scale *roster.Scale) {
 	level, known := r.level(scale)
+	// A calm band from a sensor that may have walked out of a boil does not show that the boil has ended.
+	if cells := int(p.Last-p.First) + 1; cells < Cells && r.Delivered != None && !r.Alarming(scale) && r.walked(plan) > plan.Length*float64(cells)/Cells {
+		level = max(level, r.Value)
+	}
 	switch r.State {
 	case Reporting:
 		p.Census.Reporting++

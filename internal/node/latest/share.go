@@ -25,17 +25,15 @@ type Share struct {
 func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 	sh, scale := new(Share), &plan.Scales[q.Kind]
 	first := q.Subregions[0]
-	samples := make([][]sample, q.Subregions[len(q.Subregions)-1]-first+1)
+	grounds := make([]ground, q.Subregions[len(q.Subregions)-1]-first+1)
 	if q.Latest.ByPlace {
 		bearOut(all)
 	}
 	inner := readings(all[:0])
 	for _, r := range all {
 		asked := covers(plan, q, &r)
-		// Silent sensors count here, so that a boil stays a place once it has drowned them.
-		if level, known := r.levelAtPosition(plan, scale); q.Latest.ByPlace && asked && known && r.Placed && r.State <= Silent {
-			here := &samples[int(r.Subregion)-first]
-			*here = append(*here, sampleOf(r.cell(), level))
+		if q.Latest.ByPlace && asked {
+			grounds[int(r.Subregion)-first].add(&r, plan, scale)
 		}
 		if spansShards(plan, plan.Territory(r.Sensor)) {
 			sh.Border = append(sh.Border, r)
@@ -44,10 +42,9 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 		}
 	}
 	for _, s := range q.Subregions {
-		slices.Sort(samples[s-first])
-		sh.Places = divide(sh.Places, wholeOf(plan, q, s), samples[s-first])
+		sh.Places = divide(sh.Places, wholeOf(plan, q, s), grounds[s-first].samples(plan))
 	}
-	sh.count(inner, scale)
+	sh.count(inner, plan, scale)
 	for i := range sh.Places {
 		sh.Chosen = append(sh.Chosen, sh.Places[i].chosen)
 	}
@@ -80,7 +77,7 @@ func spansShards(plan *roster.Plan, span roster.Span) bool {
 }
 
 // count adds each sensor to the place of its subregion that is nearest to it.
-func (sh *Share) count(all readings, scale *roster.Scale) {
+func (sh *Share) count(all readings, plan *roster.Plan, scale *roster.Scale) {
 	first := sh.Places[0].Subregion
 	lastOf := make([]int, sh.Places[len(sh.Places)-1].Subregion-first+1)
 	for i := range sh.Places {
@@ -92,7 +89,7 @@ func (sh *Share) count(all readings, scale *roster.Scale) {
 		for at > 0 && sh.Places[at-1].Subregion == int(r.Subregion) && r.cell() < sh.Places[at].First {
 			at--
 		}
-		sh.Places[at].count(r, scale)
+		sh.Places[at].count(r, plan, scale)
 	}
 }
 

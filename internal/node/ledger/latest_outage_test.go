@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/ledger"
@@ -107,5 +108,42 @@ func TestAPlaceThatDrownsInAnOutageKeepsItsRankForGood(t *testing.T) {
 				t.Errorf("asked afterwards about the start of period %d, it says otherwise than at the time", p)
 			}
 		}
+	}
+}
+
+func (f field) places(t *testing.T, lag time.Duration) []api.Place {
+	q := latestAt(f.plan, f.plan.Start.Add(20*time.Minute-time.Millisecond), []int{0}, query.Latest{ByPlace: true})
+	q.Kind, q.Watermark = roster.Pressure, q.To.Add(-lag)
+	q.From = q.Watermark.Add(-time.Minute)
+	return latestOf(t, f.plan, q, f.Ledger).Places
+}
+
+func TestDeadSensorsOldValuesHideNoNewBoil(t *testing.T) {
+	f := fieldOf(t, 30*time.Second, func(sensor int, minute float64) float64 {
+		scatter := float64(sensor*7%11)*4 - 20
+		return 50 + scatter + when(minute > 5 && sensor%3 != 0, math.NaN()) + when(minute > 10 && sensor >= 39 && sensor <= 51, 60)
+	})
+	if p := f.places(t, 0)[0]; p.KM.To-p.KM.From > 0.07 || p.Mean == nil || *p.Mean < 95 {
+		t.Errorf("the worst place is km %v, with %+v", p.KM, p.Census)
+	}
+}
+
+func TestALongLagMakesNoTrendOld(t *testing.T) {
+	f := fieldOf(t, 30*time.Second, func(_ int, minute float64) float64 { return 50 + 20*max(0, minute-18) })
+	if p := f.places(t, 3*time.Minute)[0]; p.Direction != api.Rising {
+		t.Errorf("two minutes into a flood it is %s", p.Direction)
+	}
+}
+
+func TestTheFirstBandsAfterAnOutageDoNotEndABoil(t *testing.T) {
+	const ends = outageBegins + 6
+	o := outageOf(t, ends, func(metres float64, _ roster.Period) float64 { return 50 + when(math.Abs(metres-730) < 20, 60) }, func(*outage, roster.Period) {})
+	for id := roster.SensorID(201); id < 400; id += 2 {
+		witness := ledger.Verified{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: 200, Period: ends}, Subregion: 1}}}
+		witness.Witnessed = []report.Claim{reading(id, ends, 1, 500).Claim(o.plan)}
+		o.Enter([]ledger.Verified{witness})
+	}
+	if p := o.before(ends+1, true).Places[0]; !p.KM.Contains(0.73) || *p.Mean < 95 {
+		t.Errorf("the worst place is km %v, at %v", p.KM, *p.Mean)
 	}
 }

@@ -33,7 +33,8 @@ type placeRater struct {
 }
 
 func (l *Ledger) raterFor(q *query.Query) *placeRater {
-	end := min(q.To, q.Watermark)
+	// One silent sensor holds the watermark back by the whole lag, and a trend must not be as old as a long one.
+	end := min(q.To, max(q.Watermark, q.To.Add(-l.plan.Period)))
 	longest := rate.Until(end, l.plan.Period)
 	return &placeRater{Ledger: l, q: q, from: longest.From(), to: end, numbers: map[uint32]int32{}}
 }

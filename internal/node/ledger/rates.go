@@ -63,7 +63,7 @@ func (tt *trendBuilder) lastRate() *api.Rate {
 		return tt.latest.PresentRate(nil, t.ledger.plan.Period, nil)
 	}
 	pr, whole := t.ledger.raterFor(new(t.Query)), []latest.Place{{Subregion: t.part.Subregion, Last: latest.Cells - 1}}
-	pr.from = from
+	pr.from, pr.to = from, to
 	pr.rate(whole)
 	return whole[0].Rate
 }

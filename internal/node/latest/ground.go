@@ -1,0 +1,42 @@
+package latest
+
+import (
+	"slices"
+
+	"example.com/levee/internal/proto/roster"
+)
+
+// ground gathers the samples by which one subregion is divided into places. Silent sensors count, so that a boil stays
+// a place once it has drowned them. But where others now report, their old calm values would hide a new one.
+type ground struct {
+	// stale has the silent sensors' calm values, and sure all the others.
+	sure, stale []sample
+	// reporting has the cells of the sensors that still report.
+	reporting []uint8
+}
+
+func (g *ground) add(r *Reading, plan *roster.Plan, scale *roster.Scale) {
+	level, known := r.levelAtPosition(plan, scale)
+	if !known || !r.Placed || r.State > Silent {
+		return
+	}
+	present := r.State == Reporting && r.walked(plan) <= samePlace
+	if present {
+		g.reporting = append(g.reporting, r.cell())
+	}
+	if present || !scale.Normal.Contains(level) {
+		g.sure = append(g.sure, sampleOf(r.cell(), level))
+	} else {
+		g.stale = append(g.stale, sampleOf(r.cell(), level))
+	}
+}
+
+// samples returns those that count, sorted.
+func (g *ground) samples(plan *roster.Plan) []sample {
+	reach := int(samePlace * Cells / plan.Length)
+	all := slices.Concat(g.sure, slices.DeleteFunc(g.stale, func(s sample) bool {
+		return slices.ContainsFunc(g.reporting, func(cell uint8) bool { return int(max(cell, s.cell())-min(cell, s.cell())) <= reach })
+	}))
+	slices.Sort(all)
+	return all
+}
