@@ -86,7 +86,7 @@ func (r running) bothControls(what string) {
 
 func trendNamesItsTime(p page, r running) {
 	start := r.awaitComplete(7).Started
-	from, to := start+1999, start+65999 // a rate needs a minute
+	from, to := start+1999, start+73999 // a rate needs a minute
 	eventually(p.T, "the window in the past", func() bool { return r.awaitComplete(7).Watermark > to })
 	p.visit(fmt.Sprintf("?kind=pressure&subregions=7&from=%v&to=%v&live=on", from, to))
 	var want string

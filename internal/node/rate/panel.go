@@ -72,7 +72,7 @@ func (p *Panel) Add(cell uint8, sensor int, taken api.Time, value roster.Value) 
 // Rate may be called once. It returns nil when a Latest would.
 func (p *Panel) Rate() *api.Rate {
 	return p.latest.choose(func(i int) (newer, older, both Fit) {
-		groups, both := p.surer(i)
+		groups, both := p.surer(i, Window)
 		newer, older = levelled(groups, &both)
 		return newer, older, both
 	})
@@ -88,14 +88,14 @@ func (p *Panel) PresentRate() *api.Rate {
 
 // Newest may be called once, in place of Rate. It returns the fit of the shortest window.
 func (p *Panel) Newest() Fit {
-	_, shared := p.surer(0)
+	_, shared := p.surer(0, min(Window, Periods*p.period)) // less is a sliver, in which each sensor reports once at most
 	return shared
 }
 
-// surer goes on to window i, and returns the spots or the sensors, with what they share.
-func (p *Panel) surer(i int) ([]group, Fit) {
+// surer goes on to window i, and returns the spots or the sensors, with what they share. They should cover the least window.
+func (p *Panel) surer(i int, least time.Duration) ([]group, Fit) {
 	bySpot, bySensor := p.widen(p.spots, i), p.widen(p.sensors, i)
-	if p.doubt(&bySensor) < p.doubt(&bySpot) {
+	if doubt(&bySensor, least) < doubt(&bySpot, least) {
 		return p.sensors, bySensor
 	}
 	return p.spots, bySpot
@@ -118,9 +118,9 @@ func (p *Panel) widen(groups []group, i int) (shared Fit) {
 	return shared
 }
 
-// doubt returns the margin of a fit's rate. A sliver, in which each sensor reports once at most, has none.
-func (p *Panel) doubt(f *Fit) float64 {
-	if f.count-f.levels < fewest || !f.Covers(min(Window, Periods*p.period)) {
+// doubt returns the margin of a fit's rate.
+func doubt(f *Fit, least time.Duration) float64 {
+	if f.count-f.levels < fewest || !f.Covers(least) {
 		return math.Inf(1)
 	}
 	_, standardError := f.Slope()
