@@ -4,7 +4,7 @@ Found by a model that tested the operator's tools.
 
 ## How it showed
 
-`levee hosts apply` moved two shards of one replica each, or one replica while its twin was off. Each answer that had been kept between the snapshot and the cut-over was `SUMMARY ONLY` for good.
+`levee hosts apply` moved two shards of one replica each, or one replica while its twin was off. Each answer that had been kept between the snapshot and the cut-over was `SUMMARY ONLY` for good. Another such model lost them with one process too: it interrupted the move and applied the earlier list, which overwrote the store that had been kept.
 
 ## Cause
 
