@@ -1232,7 +1232,7 @@ components:
           description: The control processes that do not have the change on disk yet.
           type: array
           items: {type: integer}
-        unstored: {type: boolean, description: "Storage is out, so only control processes have the change. Only `/v1/revisions/add` gives it."}
+        unstored: {type: boolean, description: "Storage is out, so only control processes have the change. `/v1/revisions/add` and `/v1/tokens/add` give it. Revocations and rules then get 503 with the type `urn:levee:unstored`, though they are in force."}
     Revised:
       allOf: [{$ref: "#/components/schemas/Action"}, {$ref: "#/components/schemas/Reach"}]
     Revisions:

@@ -16,7 +16,8 @@ type Reach struct {
 	// Unreached are the control processes that do not have it yet. Each learns it
 	// from the first storage node or control process that it can reach.
 	Unreached []int `json:"unreached_controls,omitempty"`
-	// Unstored says that storage is out, so that only control processes have it. It is given only for the root's changes.
+	// Unstored says that storage is out, so that only control processes have it. It is given for a new token and the root's changes.
+	// Revocations and rules get an UnstoredProblem instead.
 	Unstored bool `json:"unstored,omitempty"`
 }
 
@@ -69,3 +70,6 @@ type Revised struct {
 	Action
 	Reach
 }
+
+// UnstoredProblem is the Type of a Problem which says that a change is in force, but is not confirmed until a storage node has it.
+const UnstoredProblem = "urn:levee:unstored"

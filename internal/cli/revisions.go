@@ -75,6 +75,22 @@ func isPending(err error) bool {
 	return ok && exit.status == statusPending
 }
 
+// pendingIfUnstored gives statusPending to a change that any of the control processes that were asked has put in force.
+func pendingIfUnstored(err error) error {
+	if saysUnstored(err) {
+		return exitError{statusPending, err}
+	}
+	return err
+}
+
+func saysUnstored(err error) bool {
+	if tries, several := err.(interface{ Unwrap() []error }); several { //nolint:errorlint // errors.As would stop at the first problem
+		return slices.ContainsFunc(tries.Unwrap(), saysUnstored)
+	}
+	p, refused := errors.AsType[*api.Problem](err)
+	return refused && p.Type == api.UnstoredProblem
+}
+
 // rootClient shows the root's pass, and tries each control process, not only those of one shard.
 func rootClient(root *deploy.Root) (*client.Client, error) {
 	config, err := client.ReadConfig(root.Path)

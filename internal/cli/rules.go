@@ -66,7 +66,7 @@ may be a scenario. 'danger: []' brings back the default rules.`,
 		}
 		applied, err := c.ApplyRules(cmd.Context(), rules, *note)
 		if err != nil {
-			return err
+			return pendingIfUnstored(err)
 		}
 		warnUnreached(cmd, applied.Reach)
 		return printRules(cmd, c, *asJSON, applied)

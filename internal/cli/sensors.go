@@ -103,7 +103,7 @@ func actOnSensor(cmd *cobra.Command, c *client.Client, id int, what string, note
 	}
 	revised, err := c.RevokeSensor(cmd.Context(), id, note)
 	if err != nil {
-		return nil, err
+		return nil, pendingIfUnstored(err)
 	}
 	warnUnreached(cmd, revised.Reach)
 	return &revised.Action, nil

@@ -78,6 +78,9 @@ func addTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra.Co
 			return err
 		}
 		warnUnreached(cmd, added.Reach)
+		if added.Unstored {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Storage is out, so only control processes have the token until it is back.")
+		}
 		return printToken(cmd, *asJSON, added, fmt.Sprintf("The %s token of %s is shown only this once:", added.Role, added.Name))
 	})
 	return cmd
@@ -99,7 +102,7 @@ func revokeTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra
 	revoke := withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		revised, err := c.RevokeToken(cmd.Context(), args[0], *note)
 		if err != nil {
-			return err
+			return pendingIfUnstored(err)
 		}
 		warnUnreached(cmd, revised.Reach)
 		return printActions(cmd, *asJSON, []api.Action{revised.Action})

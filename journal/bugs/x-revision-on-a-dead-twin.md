@@ -15,9 +15,9 @@ One failure costs nothing, and nor does an upgrade. The store has the key `Saved
 **Rejected.** Refusing the built-in tokens too would hide a flood from everybody. Storage cannot testify that it was never out, since a cut just before the two failures leaves no trace on it.
 
 **No fix is possible** for danger rules. The wiped process sees the same whether or not its twin took new rules in the last moment, and no disk in reach has them. It judges by those that it has, and marks them and its alarms.
-Only a refusal to confirm rules in an outage would change the promise, and it would put no rule in force. `TestKnownIssueAWipedReplicaLacksRulesThatOnlyItsDeadTwinHas`.
+Only a refusal to confirm rules in an outage would change the promise, and it would put no rule in force. That last was wrong: such rules are now [in force, but not confirmed](confirmed-on-control-disks-alone.md).
 
-**Not closed, by reading.** A process that is wiped before its own subregions have begun takes itself for new.
+**Not closed, by reading.** A process that is wiped before its own subregions have begun takes itself for new. It has since been [fixed](new-shard-forgot-a-revocation.md).
 
 **Tests.** `TestAReplicaThatHasLostItsRevisionsTakesNoNamedTokenUntilItHasMetItsTwin`, `TestOneFailureCostsNoNamedToken`, and on real processes `TestARotationIsConfirmedOnlyOnceStorageHasIt`.
 

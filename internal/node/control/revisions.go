@@ -142,9 +142,9 @@ func (n *Node) poll(now roster.Time, level func(now, since steady.Time) bool) (a
 	}
 }
 
-// ConfirmRevisions tells the process that the revisions of a state are on a second disk.
-func (n *Node) ConfirmRevisions(s *revision.State) {
+// ConfirmRevisions tells the process that the revisions of a state are on a second disk, and whether that is a storage node's.
+func (n *Node) ConfirmRevisions(s *revision.State, stored bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.office.ConfirmRevisions(s)
+	n.office.ConfirmRevisions(s, stored)
 }

@@ -7,8 +7,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
-	"example.com/levee/internal/proto/revision"
 )
 
 func (w *world) storageOut(out bool) {
@@ -144,24 +142,6 @@ func TestOneFailureCostsNoNamedToken(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestKnownIssueAWipedReplicaLacksRulesThatOnlyItsDeadTwinHas(t *testing.T) {
-	t.Parallel()
-	w := lostWithADeadTwin(t, wipeFirst, func(w *world) {
-		rules := &revision.Rules{List: []api.Rule{{Name: "stricter", Threshold: api.Threshold{Above: new(95.0)}}}}
-		if err := w.controls[0].Revise(&api.Action{At: w.now().Stamp(), What: api.VerbRules}, revision.Change{Rules: rules}); err != nil {
-			t.Fatal(err)
-		}
-	})
-	if w.controls[1].Rules().Rules[0].Name != "stricter" {
-		t.Fatal("the twin lacks the rules")
-	}
-	found := ""
-	if name := w.controls[0].Rules().Rules[0].Name; name != "stricter" {
-		found = "it judges by the rule " + name
-	}
-	known.Issue(t, found)
 }
 
 func TestAReplicaThatWasAwayTakesNoNamedTokenUntilItHearsAnother(t *testing.T) {

@@ -3,9 +3,11 @@ package httpapi
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
 )
 
 // Both control disks may be lost a moment later.
@@ -30,16 +32,65 @@ func TestWhileStorageIsUpARevisionIsConfirmedOnlyOnceStorageHasIt(t *testing.T) 
 	}
 }
 
-func TestWhileStorageIsOutTwoControlDisksConfirmARevision(t *testing.T) {
+// One of the two may be wiped or rolled back while the other is down.
+func TestWhileStorageIsOutRevocationsAndRulesAreInForceButNotConfirmed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	for s := range w.dead {
 		w.dead[s].Store(true)
 	}
 	w.eventually("control 0 knows it", w.controls[0].Isolated)
+	added := must(w.client(0).AddToken(t.Context(), api.TokenRequest{Name: "eve", Role: api.RoleViewer}))
+	if !added.Unstored {
+		t.Error("a new token is not marked as unstored")
+	}
+	changes := map[string]string{"/v1/rules/apply": `{"rules": [], "request_id": "a"}`, "/v1/tokens/eve/revoke": `{"request_id": "b"}`}
+	for path, body := range changes {
+		if status, reply := w.post(path, operatorToken, body, nothing); status != http.StatusServiceUnavailable || !strings.Contains(reply, api.UnstoredProblem) {
+			t.Errorf("%s got %d %s", path, status, reply)
+		}
+	}
+	if twin := w.controls[1]; twin.Rules().Applied == nil || len(twin.Revisions.State().Tokens) > 0 {
+		t.Error("they are not in force at the other replica")
+	}
+	w.storageOut(false)
+	for path, body := range changes {
+		w.eventually("a repeat is confirmed", func() bool {
+			status, _ := w.post(path, operatorToken, body, nothing)
+			return status == http.StatusOK
+		})
+	}
+	if logged := w.controls[0].Revisions.State().Actions; len(logged) != 3 {
+		t.Errorf("the log has %v", logged)
+	}
+}
+
+func TestAReplicaWithoutLinksConfirmsRulesThroughItsPeers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.controls[0].Revisions.Watch(func(*revision.State) { w.cut[0].Store(true) })
 	if status, reply := w.post("/v1/rules/apply", operatorToken, `{"rules": []}`, nothing); status != http.StatusOK {
 		t.Errorf("got %d %s", status, reply)
 	}
+}
+
+func TestAReplicaWhoseDiskHangsRefusesAChange(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	stolen := w.operator("eve")
+	book := w.controls[0].Revisions
+	book.SaveAside(func(save func()) { go save() })
+	book.SaveBy(func(*revision.State) error {
+		<-t.Context().Done()
+		return nil
+	})
+	var status atomic.Int64
+	go func() {
+		got, _ := w.post("/v1/tokens/eve/revoke", operatorToken, `{}`, nothing)
+		status.Store(int64(got))
+	}()
+	w.eventually("it is refused", func() bool { return status.Load() == http.StatusServiceUnavailable })
+	w.expect("/v1/settings", stolen, http.StatusUnauthorized)
 }
 
 func TestAPeerMayVouchThatStorageHasARevision(t *testing.T) {

@@ -27,7 +27,7 @@ func (s *Server) exchange(c *call) error {
 	reply.Current = s.knowsRevisions()
 	book := s.Node.Revisions
 	state := reply.Stamp(book)
-	book.SaveAgain()
+	s.saveRevisions(c.Context())
 	if reply.Unsaved = !book.Saved(state); reply.Digest != note.Digest {
 		reply.Have, reply.InStorage = state.IDs(), s.Node.Spread(state)
 		if note.List {
@@ -61,11 +61,9 @@ func (s *Server) takeRevisions(c *call) error {
 	if err := s.revisionSync.add(given.Revisions); err != nil {
 		return badRequest(err)
 	}
-	state := s.Node.Revisions.State()
 	reach, err := s.publish(c)
 	if err != nil {
 		return err
 	}
-	reach.Unstored = !s.Node.Spread(state) && !s.revisionSync.storedByAny(c.Context(), state)
 	return c.writeJSON(http.StatusOK, &reach)
 }

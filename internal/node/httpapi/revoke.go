@@ -28,7 +28,7 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 		}
 		revised.Action = o.action
 	}
-	if revised.Reach, err = s.publish(c); err != nil {
+	if revised.Reach, err = s.publishToStorage(c); err != nil {
 		return revised, err
 	}
 	if !c.await(2*confirmPatience, func() bool { return !s.Node.Revoking(in.Sensor) }) {

@@ -45,8 +45,8 @@ func (s *Server) applyRules(c *call) error {
 	if err := s.commitRules(c, &action, book); err != nil {
 		return err
 	}
-	reach, err := s.confirmRevision(c, action)
-	if err != nil {
+	reach, err := s.publishToStorage(c)
+	if err := cmp.Or(s.checkHonoured(c, action), err); err != nil {
 		return err
 	}
 	return c.writeJSON(http.StatusOK, &api.Rules{Rules: book.Rules(), Applied: &action, Unwatched: book.Unwatched(), Reach: reach})

@@ -124,6 +124,8 @@ type Server struct {
 	alarmed atomic.Pointer[[]string]
 	// granting is held while a token is added.
 	granting sync.Mutex
+	// saving is full while a goroutine saves the revisions, so that a disk which hangs keeps only one.
+	saving chan struct{}
 	// backingUp is held while a copy of the store exists.
 	backingUp sync.Mutex
 }
@@ -142,6 +144,7 @@ func New(o Options) (*Server, error) {
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
 	s.life, s.longFrom, s.pieceRows, s.mostToCut = rand.Uint64(), longFrom, pieceRows, mostToCut
 	s.sideGate, s.strangers = admit.New(sideLimits(o.Limits)), newStrangers()
+	s.saving = make(chan struct{}, 1)
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
 	s.batches.lanes.Run, s.lists.records.Run, s.lists.nodes.Run = s.runBatch, askOnce[[]shardDoubts], askOnce[nodeList]

@@ -104,7 +104,7 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 		return op.run(s, c, in)
 	}
 	out, err := op.remote(c.Context(), s.peers, c.client, shard, patience, in)
-	if p := asProblem(err); err != nil && (p == nil || p.Temporary()) {
+	if p := asProblem(err); err != nil && (p == nil || p.Temporary() && p.Type != api.UnstoredProblem) {
 		outcome := "could do this"
 		if slices.Contains(shardOrders, op.name) {
 			outcome = "has confirmed this; if one had begun it may still take effect, and it is safe to repeat"

@@ -91,8 +91,8 @@ func (s *Server) addToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	reach, err := s.confirmRevision(c, grant.Added)
-	if err != nil {
+	reach, err := s.publish(c)
+	if err := cmp.Or(s.checkHonoured(c, grant.Added), err); err != nil {
 		return err
 	}
 	return c.writeJSON(http.StatusOK, &api.NewToken{Token: describe(grant), Secret: secret, Reach: reach})
@@ -138,7 +138,7 @@ func (s *Server) revokeToken(c *call) error {
 	if err := s.commitRevocation(c, &action, name); err != nil {
 		return err
 	}
-	reach, err := s.publish(c) // a revocation counts, whatever has become of the caller's token
+	reach, err := s.publishToStorage(c) // a revocation counts, whatever has become of the caller's token
 	if err != nil {
 		return err
 	}

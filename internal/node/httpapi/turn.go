@@ -37,7 +37,7 @@ func (s *Server) vote(c *call) error {
 		return badRequest(err)
 	}
 	vote := revision.Vote{Control: s.Index, Life: s.life, Storage: s.Node.LevelStorage(revision.IDsOf(canvass.Revisions)), Unshared: s.Node.Unshared(s.Now())}
-	state, err := s.savedState()
+	state, err := s.savedState(c.Context())
 	if err != nil {
 		return err
 	}
@@ -46,11 +46,11 @@ func (s *Server) vote(c *call) error {
 	return c.writeJSON(http.StatusOK, &vote)
 }
 
-func (s *Server) savedState() (*revision.State, error) {
+func (s *Server) savedState(ctx context.Context) (*revision.State, error) {
 	book := s.Node.Revisions
 	state := book.State()
-	if book.SaveAgain(); !book.Saved(state) {
-		return nil, problem(http.StatusServiceUnavailable, "control %d cannot write the revisions to its disk, which may be full", s.Index)
+	if s.saveRevisions(ctx); !book.Saved(state) {
+		return nil, problem(http.StatusServiceUnavailable, "control %d cannot write the revisions to its disk, which may be full or stalled", s.Index)
 	}
 	return state, nil
 }
@@ -68,12 +68,15 @@ func (s *Server) takeProposal(c *call) error {
 		return problem(http.StatusConflict, "%v", err)
 	}
 	err := s.Node.Revisions.AddInTurn(proposal.Amendment, s.checkNotice)
-	s.Node.Revisions.SaveAgain()
+	ended := s.saveRevisions(c.Context())
 	s.Wake()
 	if errors.Is(err, revision.ErrSignature) {
 		return badRequest(err)
 	} else if err != nil {
 		return problem(http.StatusConflict, "%v", err)
+	}
+	if !ended {
+		return problem(http.StatusServiceUnavailable, "control %d has taken the change, but its disk is not taking writes", s.Index)
 	}
 	return c.writeJSON(http.StatusOK, &api.Reach{})
 }
@@ -109,7 +112,9 @@ func (s *Server) lapseClaim(ctx context.Context) {
 	if now, err := s.checkedNow(); err != nil || s.Plan.PeriodStart(from).Sub(now) > leastNotice/2 || len(s.revisionSync.withAll(ctx)) > 0 {
 		return
 	}
-	book.SaveAgain() // it waits for an amendment that this process is taking
+	if !s.saveRevisions(ctx) { // it waits for an amendment that this process is taking
+		return
+	}
 	if still, _ := book.State().Undecided(); still == claim {
 		if err := s.Node.Revise(nil, revision.Change{Lapse: &claim}); err != nil {
 			s.Log.Error("cannot end the claim of a growth that broke off", "error", err)

@@ -89,8 +89,8 @@
 // # When a command succeeds
 //
 //   - A command succeeds once its revision is on a control process's disk and a storage node's. While storage is
-//     out, two control processes' will do, except for a rotation or rekey. It names any control process that it did
-//     not reach.
+//     out, two control processes' will do, except for a revocation, rules, a rotation or a rekey: those are then in
+//     force, but not confirmed. It names any control process that it did not reach.
 //   - A control process that reaches no other process refuses every change with 503. If it has kept running it still
 //     answers queries, even for a token that has been revoked meanwhile. It gives out the webhook's key only if it
 //     reaches every other control process, or else all its storage nodes and a process of each other shard.
@@ -114,5 +114,5 @@
 // A control process refuses named tokens until it has caught up. With a new disk it may also lack danger rules, so
 // look at levee rules, and apply them again if they are old. If the other process is gone for good, replace it, or
 // wipe and restart it. Whatever only the two lost disks had is then lost, so first repeat the revocations and rules
-// that were given while storage was out.
+// that were never confirmed.
 package revision

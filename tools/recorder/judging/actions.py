@@ -128,9 +128,13 @@ def tokens(rec: Record) -> None:
         if change and s["c"] not in (json.loads(change["body"]).get("unreached_controls") or ()):
             rec.must("P62", "a revoked token's stream ends", last < change["r"] + 1500, lambda: "%s went on for %d ms" % (rec.at(s), last - change["r"]))
     applied = [e for e in rec.of("post") if e["path"] == "/v1/rules/apply" and e.get("status") == 200]
+    # Rules that storage has yet to take are in force too, though not confirmed.
+    ids = {p["sent"]["request_id"] for p in applied}
+    unstored = [e for e in rec.of("post") if e["path"] == "/v1/rules/apply" and "urn:levee:unstored" in e.get("body", "")]
+    in_force = sorted(applied + [e for e in unstored if e["sent"]["request_id"] not in ids], key=lambda p: p["r"])
     for e, body in rec.lists("/v1/rules"):
         before = [p for p in applied if p["r"] < e["s"] and not rec.forgotten(p["r"], e["s"])]
-        if before and told(before[-1], e) and before[-1] is [p for p in applied if p["s"] < e["r"]][-1]:
+        if before and told(before[-1], e) and before[-1] is [p for p in in_force if p["s"] < e["r"]][-1]:
             rec.must("P62", "confirmed rules are in force", [x["name"] for x in body["rules"]] == [x["name"] for x in before[-1]["sent"]["rules"]], rec.at(e))
     for e in rec.of("denied"):
         rec.must("P61", "refused", e.get("status") == e["want"], "%s: %s" % (rec.at(e), e.get("status")))

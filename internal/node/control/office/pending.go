@@ -88,7 +88,7 @@ func (o *Office) ReviewPending() {
 	o.pending.settle(func(a pendingAction) bool {
 		if a.Action.Revision != 0 {
 			state := o.book.State()
-			return o.gossip.Spread(state) || o.peerKeeps(state)
+			return o.gossip.Spread(state) || !needsStorage(a.Action) && o.peerKeeps(state)
 		}
 		if !o.layout.Followed.Contains(a.Subregion) {
 			return true // its growth was void
@@ -100,9 +100,16 @@ func (o *Office) ReviewPending() {
 	})
 }
 
-// ConfirmRevisions takes the news that the revisions of a state are on a second disk.
-func (o *Office) ConfirmRevisions(s *revision.State) {
-	o.pending.settle(func(a pendingAction) bool { return slices.Contains(s.Actions, a.Action) })
+// ConfirmRevisions takes the news that the revisions of a state are on a second disk, and whether that is a storage node's.
+func (o *Office) ConfirmRevisions(s *revision.State, stored bool) {
+	o.pending.settle(func(a pendingAction) bool {
+		return (stored || !needsStorage(a.Action)) && slices.Contains(s.Actions, a.Action)
+	})
+}
+
+// needsStorage reports whether a revision's action is one that two control disks cannot confirm.
+func needsStorage(a api.Action) bool {
+	return a.What == api.VerbRules || a.What == api.VerbRevokeToken || a.What == api.VerbRevoke
 }
 
 // NoteRevision marks an action as pending that this process has just made a revision for.
