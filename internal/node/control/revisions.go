@@ -3,6 +3,7 @@ package control
 import (
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/keys"
@@ -77,6 +78,13 @@ func (n *Node) Spread(s *revision.State) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.gossip.Spread(s)
+}
+
+// Crossing returns how much longer than a small revision those of a state may take to reach a storage node.
+func (n *Node) Crossing(s *revision.State) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.gossip.Crossing(s)
 }
 
 // Copies returns how many storage nodes are known to have the revisions of a state on their disks, and how many more are up and could.

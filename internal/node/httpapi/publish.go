@@ -10,8 +10,11 @@ import (
 	"example.com/levee/internal/proto/revision"
 )
 
-// askPeersEvery spaces out the questions to other control processes, while storage can be reached only through them.
+// askPeersEvery is the least time between questions to other control processes, while storage can be reached only through them.
 const askPeersEvery = 100 * time.Millisecond
+
+// longestCrossing bounds the wait for long rules on a narrow link, so that a reply comes within the minute that proxies allow.
+const longestCrossing = 45 * time.Second
 
 // publish spreads the revisions that this process has, and waits until they are on its disk and in storage.
 // While storage is out, another control process's disk will do, and the result is marked Unstored.
@@ -58,21 +61,27 @@ func unstored() error {
 // It waits a while for a second node, since the first may be lying.
 func (s *Server) awaitStorage(c *call, state *revision.State) bool {
 	began, prompt := time.Now(), min(confirmPatience, s.peers.patience+3*s.Node.RoundTrip())
+	crossing := min(s.Node.Crossing(state), longestCrossing)
+	if crossing > 0 {
+		c.keepWaiting()
+	}
 	c.await(prompt, func() bool {
+		c.pulse.beat()
 		kept, awaited := s.Node.Copies(state)
 		return kept > 1 || awaited == 0
 	})
 	spread := func() bool { return s.Node.Spread(state) }
 	// This process's own links may be broken, and the nodes up only through a peer.
 	for !spread() && !s.revisionSync.storedByAny(c.Context(), state) {
-		patience := confirmPatience
+		c.pulse.beat()
+		patience := confirmPatience + crossing
 		if _, awaited := s.Node.Copies(state); awaited == 0 {
 			patience = prompt
 		}
 		if time.Since(began) >= patience || c.Context().Err() != nil {
 			return false
 		}
-		c.await(askPeersEvery, spread)
+		c.await(min(askPeersEvery+time.Since(began)/8, time.Second), spread)
 	}
 	return true
 }

@@ -42,9 +42,9 @@ type contact struct {
 	said *summary
 	// first is what its first note since this node's start told.
 	first *summary
-	// sentUpTo is how many revisions it will have once those that went at sentAt arrive.
+	// sentUpTo is how many revisions it will have once those that last went arrive, which should be by dueBy.
 	sentUpTo int
-	sentAt   steady.Time
+	dueBy    steady.Time
 	// told says that it has told all it knew, and heard that this has counted.
 	told, heard bool
 	// met says that any other message has come from it.
@@ -293,6 +293,9 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 		return
 	}
 	added := g.book.Add(note.Revisions...) == nil
+	if note.Bulky() && c.said != nil && note.Count < c.said.count {
+		return // a later note has overtaken it, and says better what the peer has
+	}
 	state := g.book.State()
 	level, behind := note.Digest == state.Digest, state.Lacks(note.Have)
 	extends := state.Extends(note)
@@ -337,9 +340,9 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	case !note.Ask:
 		return
 	case level:
-	case extends && (note.Count >= c.sentUpTo || now.Sub(c.sentAt) >= steady.Lapse):
+	case extends && (note.Count >= c.sentUpTo || now >= c.dueBy):
 		reply.Revisions, reply.All = state.Beyond(state.IDs()[:note.Count], Portion/4)
-		c.sentUpTo, c.sentAt = note.Count+len(reply.Revisions), now
+		c.sentUpTo, c.dueBy = note.Count+len(reply.Revisions), now.Add(steady.Lapse+crossing(&reply))
 	case extends: // they are on their way
 	case note.Count > state.Len():
 		reply.Ask = true // the peer can probably tell what is lacking, without a list
@@ -350,6 +353,28 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 		reply.Have = state.IDs()
 	}
 	g.send(now, c, &reply)
+}
+
+// bulkPerSecond is the bytes that a bulky note can count on: a quarter of the narrowest link, which other replicas send to as well.
+const bulkPerSecond = 8 << 10
+
+// crossing returns how much longer than a small one a note may take to arrive.
+func crossing(note *revision.Note) time.Duration {
+	if !note.Bulky() {
+		return 0
+	}
+	return time.Duration(note.Size()) * time.Second / bulkPerSecond
+}
+
+// Crossing returns how long the bulk of a state's revisions may yet take to reach the storage node that has most of them.
+func (g *Gossip) Crossing(s *revision.State) time.Duration {
+	most := 0
+	for _, c := range g.peers {
+		if c.addr.Role == message.Storage && c.kept != nil {
+			most = max(most, c.keptCount)
+		}
+	}
+	return crossing(&revision.Note{Revisions: s.Signed()[min(most, s.Len()):]})
 }
 
 // hear takes a peer's word that it knows of no other revision.

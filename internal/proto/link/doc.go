@@ -16,7 +16,7 @@
 // # Classes and their shares of a full link
 //
 // Fresh has new batches, shares and receipts, and a weight of 8. Records has office logs, audits, challenges and
-// revisions, and 4. Backlog has fetched batches, and 2. Segments has 1.
+// revisions, and 4. Backlog has fetched batches, and 2. Segments has 1, and so have notes of revisions over 8 KB.
 //
 // All streams keep to a window that narrows once packets queue for 80 ms. Each control process has its own window,
 // so one that does not lead a node sends it segments in small pieces, one at a time, and rests while they queue.

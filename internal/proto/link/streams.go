@@ -57,7 +57,7 @@ type waiting struct {
 // Records are left alone, since a later one may undo an earlier.
 func (q *queue) repeats(frame []byte) bool {
 	class := message.Class(q.stream / lanes)
-	return (class == message.Fresh || class == message.Backlog) &&
+	return (class == message.Fresh || class == message.Backlog || q.stream == streamOf(message.Segments, message.RevisionsLane)) &&
 		slices.ContainsFunc(q.waiting, func(w waiting) bool { return bytes.Equal(w.frame, frame) })
 }
 

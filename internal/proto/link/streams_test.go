@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 )
 
 // drained returns how many frames come out of the queues.
@@ -43,5 +44,22 @@ func TestARepeatOfABatchOrAReplyIsDroppedOnlyWhileTheFirstIsWaiting(t *testing.T
 		if qs.add(s, small, 0); drained(t, &qs, &got) != 2 {
 			t.Errorf("class %d: a message that has gone cannot be sent again", class)
 		}
+	}
+}
+
+func TestLongRulesHoldUpNoAuditAndCrossOnce(t *testing.T) {
+	rules := &message.Message{Revisions: &revision.Note{Revisions: []revision.Signed{{Body: make([]byte, 100<<10)}}}}
+	audit := &message.Message{Inquiry: new(message.Inquiry)}
+	var qs queues
+	var got assembly
+	for range 2 {
+		qs.add(streamOf(rules.Class()), rules.Revisions.Revisions[0].Body, 0)
+	}
+	qs.add(streamOf(audit.Class()), []byte{1}, 0)
+	if frames, _ := got.add(qs.fill(new(int64))); len(frames) != 1 {
+		t.Error("the audit is not in the first packet")
+	}
+	if count := drained(t, &qs, &got); count != 1 {
+		t.Errorf("%d more messages cross", count)
 	}
 }

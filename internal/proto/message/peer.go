@@ -110,14 +110,18 @@ const (
 	// Fresh is new batches, and what makes their receipts. A batch with an alarming
 	// reading needs no class of its own: it can count only after its parent, which is here.
 	Fresh
-	// Records is office logs, audits, revisions and all small requests.
+	// Records is office logs, audits, small revisions and all small requests.
 	Records
 	Backlog
+	// Segments has them in lane 0, and bulky notes of revisions in RevisionsLane.
 	Segments
 	Classes
 )
 
-// Class returns the message's class, and the storage node whose log or shares it carries, or else 0.
+// RevisionsLane keeps a long list of rules from holding up audits, confirmations or segments.
+const RevisionsLane = 1
+
+// Class returns the message's class, and its lane in that: the storage node whose log or shares it carries, if any.
 func (m *Message) Class() (_ Class, subregion int) {
 	of := func(log signedlog.Log, readings Class) (Class, int) {
 		if log.Office {
@@ -138,6 +142,8 @@ func (m *Message) Class() (_ Class, subregion int) {
 		return Backlog, m.Batches.Fetch.Log.Subregion
 	case m.SegmentRequest != nil, m.SegmentReply != nil:
 		return Segments, 0
+	case m.Revisions != nil && m.Revisions.Bulky():
+		return Segments, RevisionsLane
 	}
 	return Records, 0
 }

@@ -52,6 +52,9 @@ func (n *Note) Size() int {
 	return size
 }
 
+// Bulky reports whether the note would hold up a narrow link for over a quarter of a second. Other notes may overtake it.
+func (n *Note) Bulky() bool { return n.Size() > 8<<10 }
+
 // Lacks reports whether any of these revisions is not in the set.
 func (s *State) Lacks(ids []ID) bool {
 	return slices.ContainsFunc(ids, func(id ID) bool { return !s.known[id] })
