@@ -13,4 +13,6 @@
 
 **Limit.** A confirmation still promises two disks. Alarms' own events stay in one chain, since a peer's audit relies on their order. Repeats of a note are not limited.
 
+The seed later failed for [another reason](wiped-process-ready-too-soon.md).
+
 **Tests.** `TestAnActionReachesAHolderAheadOfItsBacklogOfRecords`, `TestRepeatsDuringALongOutageLeaveNoBacklogOfRecords`.

@@ -8,7 +8,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 )
 
-// While storage is out, any two control processes confirm a revision between them. One that has since lost its
+// While storage is out, a revision may be in force at just two control processes. One that has since lost its
 // revisions cannot take storage's word that it has them all again. It must have had those of every other control process.
 
 var (
@@ -44,7 +44,8 @@ func (c *comparer) loadExchanged() {
 func (c *comparer) saveExchanged() {
 	// A share's plan may be from before a second replica was added.
 	alone := c.startup.plan.Controls() == 1 && c.startup.ready.Load() && c.gossip.HeardMostNodes() && c.startup.reopening.latest() == c.startup.plan
-	if c.startup.sawBeginning(c.layout.keeper()) || alone {
+	// Revisions are the whole network's, so it may have confirmed some before its own subregions began.
+	if c.startup.startedBy(c.startup.plan.Start) || alone {
 		c.noteExchanged()
 	}
 	book := c.gossip.Book()

@@ -73,8 +73,10 @@ func (su *startup) Age() time.Duration {
 }
 
 // sawBeginning reports whether the process started no later than a subregion.
-func (su *startup) sawBeginning(sub *subregion) bool {
-	return su.clock.Verdict() == clock.InStep && su.clock.Steady().Sub(su.began) >= su.clock.Now().Sub(su.plan.StartOf(sub.index))
+func (su *startup) sawBeginning(sub *subregion) bool { return su.startedBy(su.plan.StartOf(sub.index)) }
+
+func (su *startup) startedBy(t roster.Time) bool {
+	return su.clock.Verdict() == clock.InStep && su.clock.Steady().Sub(su.began) >= su.clock.Now().Sub(t)
 }
 
 // watchIsolation keeps the process from calling clients back the moment that a cut
@@ -175,11 +177,17 @@ func (su *startup) recordsComing() bool {
 		slices.ContainsFunc(su.layout.ownedSubregions(), func(sub *subregion) bool { return slices.ContainsFunc(sub.holders, claimsMore) })
 }
 
+// mayYetCall reports whether a sound node may still be keeping to its session with the process's last start. Another
+// node's early call says nothing about that. It is worth the wait only for a process that has lost its records.
+func (su *startup) mayYetCall(node *storageNode) bool {
+	return su.beganEmpty && node.replied == 0 && su.clock.Steady().Sub(su.began) < steady.Lapse+steady.Stall && !su.startedBy(su.plan.Start)
+}
+
 // unread reports whether a holder may have something that this process has
 // not read since it started. Links take a moment to come up, so a node counts
 // as down only after redialWait.
 func (su *startup) unread(h *holder) bool {
-	givenUp := h.node.down && su.calledAt != 0 && su.clock.Steady().Sub(su.calledAt) > redialWait+4*su.probes.roundTrip() ||
+	givenUp := h.node.down && !su.mayYetCall(h.node) && su.calledAt != 0 && su.clock.Steady().Sub(su.calledAt) > redialWait+4*su.probes.roundTrip() ||
 		h.lagging && h.queuedAt() == 0 && su.clock.Steady().Sub(max(h.progressAt, h.reading.BehindSince().Add(h.waited))) > steady.Patience
 	return h.reading.Round() == 0 && !givenUp
 }
