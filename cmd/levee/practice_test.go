@@ -48,8 +48,27 @@ func TestACopyRestoredForPracticeCannotTouchTheRealNetwork(t *testing.T) {
 	if d, err := deploy.Open(practice); err != nil || d.Era() == 0 {
 		t.Errorf("the copy does not know its era: %v", err)
 	}
+	requireOwnTokens(t, saved, s.dir)
 	s.requireRows(before)
 	s.apply(0, machines)
+}
+
+// requireOwnTokens checks that a request which names no era, as from curl, cannot reach the real network with a copy's token.
+func requireOwnTokens(t *testing.T, backup, realDir string) {
+	t.Helper()
+	dir := filepath.Join(t.TempDir(), "copy")
+	levee(t, 0, "restore", backup, "--practice", "--dir", dir)
+	copied, errCopy := deploy.ReadInfo(dir)
+	original, errOriginal := deploy.ReadInfo(realDir)
+	if errCopy != nil || errOriginal != nil {
+		t.Fatal(errCopy, errOriginal)
+	}
+	if copied.Token == original.Token || copied.ViewerToken == original.ViewerToken {
+		t.Error("the copy has a token of the real network")
+	}
+	if said := levee(t, 1, "sensors", "retire", "3", "--dir", dir); !strings.Contains(said, "restored") {
+		t.Errorf("the copy's command says: %s", said)
+	}
 }
 
 // A supervisor that is killed leaves its cluster.json, whose address the real network may then have.

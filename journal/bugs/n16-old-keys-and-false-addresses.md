@@ -12,4 +12,4 @@ Until then, at most three bytes go there for each that has come, and 16 KiB more
 
 **Tests.** `TestARebootedSensorStillRefusesAReplacedKey`, `TestLittleGoesToANewAddressUntilTheNodeHasShownThatItIsThere`, `TestMovingAgainAndAgainEarnsNoMore`.
 
-**What is left.** A sensor takes the old key until it has had one receipt under the new. The simulator holds the sensors' lasting memory in their process, so restarting that process is like replacing them.
+**What is left.** A sensor takes the old key until it has had one receipt under the new. A restart of the sensors' process also forgot the rekeys, until [they went into flash](sensors-forgot-rekeys.md).

@@ -9,3 +9,6 @@
 **Cost.** The new sensor stays revoked, since it has the same key as the captured one. The manual says so.
 
 **Tests.** `TestARevocationThatNamesOtherLogsTakesNoRowBack`, `TestOnlyAnIDThatTheBackupLackedIsGivenOutAgain`.
+
+**Still open.** If no disk that knows of the revocation survives, the new sensor is in service under the captured key. A model that audited the journal listed that again. It is the case of any revocation after the backup, except that the id now names another sensor.
+Mixing the era into the keys of added sensors would end it. That changes how storage nodes, stamps and `import` derive keys, and has not been tried. `TestKnownIssueGrowthAfterARestoreGivesOutARevokedSensorsKey`.

@@ -33,6 +33,7 @@ type Backlog struct {
 	chip    Chip
 	shelves []*shelf
 	dropped dropCount
+	rekeys  []rekey
 	// damaged has the readings that have failed their checksum since the last Add.
 	damaged []Place
 }
@@ -51,7 +52,7 @@ func Open(chip Chip) *Backlog {
 	var damaged []Place
 	for _, at := range chip.Used() {
 		data := chip.Read(at)
-		if data[0] == countPage && b.dropped.found(chip, at, &data) {
+		if data[0] == countPage && b.dropped.found(chip, at, &data) || data[0] == rekeyPage && b.foundRekey(at, &data) {
 			continue
 		}
 		p, in, bad := parsePage(at, &data)
@@ -206,15 +207,23 @@ func (b *Backlog) tidy(p *page) {
 
 // begin finds room on the chip for a new page.
 func (b *Backlog) begin(p *page) bool {
+	if !b.makeRoom(p.alarming) {
+		return false
+	}
+	p.at = b.chip.Begin(p.header())
+	b.turnTo(p)
+	return true
+}
+
+// makeRoom gives up pages until one can be begun. Alarming readings go only for what is urgent.
+func (b *Backlog) makeRoom(urgent bool) bool {
 	for b.chip.Blank() <= b.dropped.spare() {
 		least := b.least()
-		if least == nil || least.alarming && !p.alarming && least.held() != 0 {
+		if least == nil || least.alarming && !urgent && least.held() != 0 {
 			return false
 		}
 		b.drop(least)
 	}
-	p.at = b.chip.Begin(p.header())
-	b.turnTo(p)
 	return true
 }
 

@@ -23,6 +23,8 @@ const (
 	alarmingPage
 	// countPage holds the number of readings dropped (8 bytes) and a checksum (2), and then the count's name (4) and another (2).
 	countPage
+	// rekeyPage holds a storage node (2 bytes), the generation of its key (1), and a checksum (2).
+	rekeyPage
 )
 
 // Marks is what a sensor has learnt about a reading that has no receipt.

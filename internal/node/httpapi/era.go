@@ -9,10 +9,10 @@ import (
 )
 
 // refuseOtherEra keeps out a copy of this network that was restored for practice, which has its addresses and
-// tokens. A client of a network that this one descends from is served, so that programs need no new cluster.json.
+// may have its tokens. A client of a network that this one descends from is served, so that programs need no new cluster.json.
 func (s *Server) refuseOtherEra(c *call) error {
 	named := c.Request.Header.Get(api.EraHeader)
-	if named == "" || c.role == anyone && !c.root {
+	if named == "" || tokenOf(c.Request) == "" {
 		return nil
 	}
 	switch era, err := strconv.Atoi(named); {

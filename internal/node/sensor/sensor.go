@@ -48,9 +48,11 @@ type Sensor struct {
 
 // New returns a sensor that starts work at its first Wake.
 func New(plan *roster.Plan, id roster.SensorID, k keys.Sensor, port transceiver.Port, instruments transceiver.Instruments, chip flash.Chip, seed uint64) *Sensor {
+	backlog := flash.Open(chip)
+	k.Rekeys = backlog
 	s := &Sensor{
 		plan: plan, id: id, port: port, instruments: instruments, source: *rand.NewPCG(seed, uint64(id)),
-		own: k.MAC(), receipts: keys.NewPairs(k), stamper: k.Stamper(id), flash: flash.Open(chip),
+		own: k.MAC(), receipts: keys.NewPairs(k), stamper: k.Stamper(id), flash: backlog,
 	}
 	s.random = rand.New(&s.source)
 	s.router = *routing.NewRouter(plan, id, port, (*routed)(s), s.random)

@@ -119,8 +119,16 @@ func (how Restoring) beginEra(r *Root) error {
 	change := revision.NewRestore(r.State(), now)
 	change.Restore.Lacking = how.Lacking
 	r.manifest.Era, r.manifest.Stamped, r.manifest.Practice = change.Restore.Era, true, r.Practice() || how.Practice
-	if err := r.Revise(nil, change); err != nil || how.Retention == 0 {
+	if err := r.Revise(nil, change); err != nil {
 		return err
+	}
+	if how.Practice { // a request that names no era must not reach the real network with the copy's token
+		if _, err := r.Rotate(nil, revision.OperatorToken, revision.ViewerToken); err != nil {
+			return err
+		}
+	}
+	if how.Retention == 0 {
+		return nil
 	}
 	action := &api.Action{At: now, What: api.VerbSettings, Subject: fmt.Sprintf("retention from %v to %v", api.Duration(r.Plan.Retention), api.Duration(how.Retention)),
 		By: "restore", Comment: "keeps the readings of an old backup until an operator decides"}

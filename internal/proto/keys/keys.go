@@ -35,7 +35,7 @@ type Sensor struct {
 	// Growth is the same for all the sensors of a process, so its keys have it once.
 	Growth *Notices `json:"-"`
 	// Rekeys is where the sensor keeps what it learns of them. It may be nil.
-	Rekeys *Rekeys `json:"-"`
+	Rekeys Rekeys `json:"-"`
 	// derive stands in for Receipt where there is a cache.
 	derive func(node int) Secret
 	cache  *cache

@@ -20,23 +20,11 @@ type pairKey struct {
 
 // Rekeys is the generation of each rekeyed node, as far as one sensor has learnt. It belongs with the
 // sensor's keys, in memory that outlasts a reboot, and is written at most MaxGeneration times for a node.
-type Rekeys map[int]int
-
-func (r *Rekeys) of(node int) int {
-	if r == nil {
-		return 0
-	}
-	return (*r)[node]
-}
-
-func (r *Rekeys) note(node, generation int) {
-	if r == nil || generation <= (*r)[node] {
-		return
-	}
-	if *r == nil {
-		*r = Rekeys{}
-	}
-	(*r)[node] = generation
+type Rekeys interface {
+	// Generation is 0 for a node that has not been rekeyed.
+	Generation(node int) int
+	// KeepGeneration ignores one that is not above the node's last.
+	KeepGeneration(node, generation int)
 }
 
 // NewPairs starts with the keys that the sensor knew last.
@@ -49,8 +37,8 @@ func (p *Pairs) of(node int) *pairKey {
 		}
 	}
 	k := pairKey{node: node, mac: p.keys.cache.mac(p.keys.receipt(node))}
-	if g := p.keys.Rekeys.of(node); g > 0 {
-		k = p.later(node, g)
+	if kept := p.keys.Rekeys; kept != nil && kept.Generation(node) > 0 {
+		k = p.later(node, kept.Generation(node))
 	}
 	p.current = append(p.current, k)
 	return &p.current[len(p.current)-1]
@@ -63,7 +51,9 @@ func (p *Pairs) later(node, generation int) pairKey {
 // adopt refuses the node's earlier keys from now on.
 func (p *Pairs) adopt(k pairKey) {
 	*p.of(k.node) = k
-	p.keys.Rekeys.note(k.node, k.generation)
+	if kept := p.keys.Rekeys; kept != nil {
+		kept.KeepGeneration(k.node, k.generation)
+	}
 }
 
 // candidates returns a node's latest key and, if wanted, those that may have followed it.

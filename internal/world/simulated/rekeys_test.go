@@ -30,16 +30,20 @@ func TestARebootedSensorStillRefusesAReplacedKey(t *testing.T) {
 	plan, _ := sc.Plan(0)
 	authority, root := keys.Authority{}, keys.RootOf([]byte("ca"))
 	// listed reports whether the sensor says of any reading that it lacks a receipt.
-	listed := func(generationAfter int) (lacks bool) {
+	listed := func(generationAfter int, newProcess bool) (lacks bool) {
 		o := &outgoing{}
 		w, err := New(sc, plan, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		sensors := w.Sensors([]roster.SensorID{0}, func(id roster.SensorID) keys.Sensor { return authority.Sensor(plan, id) }, ChipsInMemory(), o)
+		own, chips := func(id roster.SensorID) keys.Sensor { return authority.Sensor(plan, id) }, ChipsInMemory()
+		sensors := w.Sensors([]roster.SensorID{0}, own, chips, o)
 		for sensors.Start(0); o.wake < roster.Time(300*time.Second); {
-			if sensors.Due() <= o.wake {
-				sensors.Tick(sensors.Due())
+			if due := sensors.Due(); due <= o.wake && newProcess {
+				sensors = w.Sensors([]roster.SensorID{0}, own, chips, o)
+				sensors.Start(due)
+			} else if due <= o.wake {
+				sensors.Tick(due)
 			}
 			now, generation := o.wake, 1
 			if now >= roster.Time(100*time.Second) {
@@ -58,10 +62,12 @@ func TestARebootedSensorStillRefusesAReplacedKey(t *testing.T) {
 		}
 		return lacks
 	}
-	if listed(1) {
-		t.Error("it takes no receipt under the present key")
-	}
-	if !listed(0) {
-		t.Error("it drops its readings for receipts under the replaced key")
+	for _, newProcess := range []bool{false, true} {
+		if listed(1, newProcess) {
+			t.Errorf("it takes no receipt under the present key; in a new process: %v", newProcess)
+		}
+		if !listed(0, newProcess) {
+			t.Errorf("it drops its readings for receipts under the replaced key; in a new process: %v", newProcess)
+		}
 	}
 }

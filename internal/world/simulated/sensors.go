@@ -32,9 +32,8 @@ type Sensors struct {
 	keys  func(roster.SensorID) keys.Sensor
 	ids   []roster.SensorID
 	state map[roster.SensorID]*sensorState
-	// rekeys and chips are what each sensor keeps through a reboot.
-	rekeys map[roster.SensorID]*keys.Rekeys
-	chips  map[roster.SensorID]flash.Chip
+	// chips are what each sensor keeps through a reboot.
+	chips map[roster.SensorID]flash.Chip
 	// steps are the faults and repairs still to come.
 	steps agenda.Queue[step]
 }
@@ -77,9 +76,9 @@ const install scenario.Action = "install"
 // Sensors prepares some sensors, with the scenario's faults. They are off until Start.
 func (w *World) Sensors(ids []roster.SensorID, own func(roster.SensorID) keys.Sensor, chips Chips, on Air) *Sensors {
 	s := &Sensors{world: w, air: on, keys: own, ids: ids, state: make(map[roster.SensorID]*sensorState, len(ids)),
-		rekeys: make(map[roster.SensorID]*keys.Rekeys, len(ids)), chips: make(map[roster.SensorID]flash.Chip, len(ids))}
+		chips: make(map[roster.SensorID]flash.Chip, len(ids))}
 	for _, id := range ids {
-		s.rekeys[id], s.chips[id] = new(keys.Rekeys), &meteredChip{chips(id, w.flashSize), on, transceiver.OfSensor(id)}
+		s.chips[id] = &meteredChip{chips(id, w.flashSize), on, transceiver.OfSensor(id)}
 		s.state[id] = &sensorState{shelved: w.Plan.Spare(id)}
 	}
 	for _, f := range w.timeline {
@@ -170,9 +169,7 @@ func (s *Sensors) change(now roster.Time, id roster.SensorID, was sensorState) {
 		s.air.Detach(addr)
 	}
 	if is.on() && (reboots || !was.on()) {
-		own := s.keys(id)
-		own.Rekeys = s.rekeys[id]
-		s.air.Attach(now, addr, s.world.sensor(id, own, s.air.Port(addr), s.chips[id], is.boots))
+		s.air.Attach(now, addr, s.world.sensor(id, s.keys(id), s.air.Port(addr), s.chips[id], is.boots))
 	}
 }
 
