@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/catalog"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -70,6 +73,21 @@ func (u upgraded) hears(control int, subregions []int, periods roster.Period) {
 	})
 }
 
+// sealed gives a replica the entry of a segment whose originals are gone, and perhaps the segment.
+func (u upgraded) sealed(control int, fetched bool) {
+	u.edit(control, func(d disk.Disk) {
+		key, made := u.authority.Signer(), u.Plan.PeriodStart(5)
+		id, signed := (&segment.Segment{Interval: segment.IntervalAt(u.Plan, 2, 0)}).Sign(key)
+		u.log(d, 2, true).Append(key, 1, [][]byte{office.EntryRecord(catalog.Entry{ID: id, Made: made})})
+		log := u.log(d, 2, false)
+		floor := log.Next(signedlog.Head{Incarnation: 1, Seq: 1}, 1)[0].Head
+		log.Expire(signedlog.Horizon{Log: log.Log, Floor: signedlog.Vector{floor}, Sealed: made}.Sign(key))
+		if fetched {
+			segment.Store{Disk: d}.Put(id, signed)
+		}
+	})
+}
+
 // goBack marks both replicas as having been ready, restores the copy, and shows each restored store.
 func (u upgraded) goBack(check func(disk.Disk)) *Backup {
 	must(u.T, u.PrepareFallback(u.File(deploy.ManifestFile), nil))
@@ -100,7 +118,7 @@ func TestGoingBackRestoresAllThatAnyReplicaHad(t *testing.T) {
 		u.hears(control, half, upgradedIn)
 		u.hears(1-control, half, 2)
 		u.edit(control, func(d disk.Disk) {
-			u.log(d, 0, true).Append(u.authority.Signer(), signedlog.Incarnation(control+1), [][]byte{{1}})
+			u.log(d, 0, true).Append(u.authority.Signer(), signedlog.Incarnation(control+1), [][]byte{codec.Encode(office.Record{Action: new(api.Action)})})
 			kept.Store{Disk: d}.Put(answers[control])
 			id, signed := (&segment.Segment{Interval: segment.IntervalAt(u.Plan, control, 0)}).Sign(u.authority.Signer())
 			segment.Store{Disk: d}.Put(id, signed)
@@ -140,6 +158,16 @@ func TestGoingBackSaysWhatTheCopiesMayLack(t *testing.T) {
 				u.hears(control, []int{5}, 3)
 			}
 		}, "subregions 5 only up to"},
+		"one copy, of a replica that was refilling": {func(u upgraded) {
+			u.hears(0, all, upgradedIn)
+			u.sealed(0, false)
+		}, "lack sealed history of subregions 2"},
+		"both copies, of which one was refilling": {func(u upgraded) {
+			for control := range 2 {
+				u.hears(control, all, upgradedIn)
+				u.sealed(control, control == 1)
+			}
+		}, ""},
 		"one copy, which lacks an answer": {func(u upgraded) {
 			u.hears(0, all, upgradedIn)
 			u.edit(0, func(d disk.Disk) { kept.Store{Disk: d}.Put(kept.Record{Head: u.answer("a").Head}) })

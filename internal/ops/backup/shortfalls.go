@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -56,6 +58,12 @@ func (c *copies) judge(store disk.Disk, from replica, apart []int) (shortfalls [
 		shortfalls = append(shortfalls, fmt.Sprintf("These copies have subregions %v only up to some time before the upgrade, so later readings and actions may be missing. "+
 			"'levee salvage' reads what their storage nodes have.", behind))
 	}
+	unfetched, err := c.unfetched(store, from.index)
+	if err != nil {
+		return nil, 0, err
+	} else if len(unfetched) > 0 {
+		shortfalls = append(shortfalls, fmt.Sprintf("These copies lack sealed history of subregions %v. 'levee salvage' reads what their storage nodes have.", unfetched))
+	}
 	if len(absent) > 0 && len(shortfalls) > 0 {
 		shortfalls = append(shortfalls, nameAlso(absent))
 	}
@@ -63,6 +71,36 @@ func (c *copies) judge(store disk.Disk, from replica, apart []int) (shortfalls [
 		shortfalls = append(shortfalls, fmt.Sprintf("These copies have only the summary of %d of the kept answers. %s", len(summaries), nameAlso(absent)))
 	}
 	return shortfalls, date, nil
+}
+
+// unfetched returns the owned subregions of which a store lacks a segment that it needs, as that of a process does while it refills.
+func (c *copies) unfetched(store disk.Disk, control int) (subregions api.Subregions, _ error) {
+	var sealed, expired roster.Time
+	var offices []*signedlog.Archive
+	err := eachLog(c.plan, c.public, store, control, func(log *signedlog.Archive) error {
+		horizon, _ := log.Horizon()
+		sealed, expired = max(sealed, horizon.Sealed), max(expired, horizon.Time)
+		if log.Log.Office && c.plan.Owned(control).Contains(log.Log.Subregion) {
+			offices = append(offices, log)
+		}
+		return nil
+	})
+	for _, log := range offices {
+		var lacking, forgone []segment.ID
+		for b := range log.Since(nil) {
+			for _, r := range office.RecordsOf(b) {
+				forgone = append(forgone, r.Forgone...)
+				e := r.Segment
+				if e != nil && (e.Made <= sealed || e.Imported) && e.ID.Last >= c.plan.PeriodAt(expired) && !(segment.Store{Disk: store}).Has(e.ID) {
+					lacking = append(lacking, e.ID)
+				}
+			}
+		}
+		if slices.ContainsFunc(lacking, func(id segment.ID) bool { return !slices.Contains(forgone, id) }) {
+			subregions = append(subregions, log.Log.Subregion)
+		}
+	}
+	return subregions, err
 }
 
 func nameAlso(controls []int) string {

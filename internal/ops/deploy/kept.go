@@ -29,10 +29,10 @@ func AuthorityKeyIn(folder string) (ed25519.PublicKey, error) {
 	if err := files.ReadChecked(path, &k); err != nil {
 		return nil, err
 	}
-	if k.Public == nil || len(k.Public.Authority) != ed25519.PublicKeySize {
+	if k.Authority == nil {
 		return nil, fmt.Errorf("%s is damaged: a key is missing", path)
 	}
-	return k.Public.Authority, nil
+	return k.Authority.Key(), nil
 }
 
 // ReadKept answers a request from the store that a control process has left behind here.
