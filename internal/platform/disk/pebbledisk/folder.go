@@ -20,12 +20,11 @@ const unwantedFile = "UNWANTED"
 
 // ownDisk reports whether a store's folder is a mount point or a link.
 func ownDisk(dir string) bool {
-	var own, parent unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, dir, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_TYPE, &own) != nil || unix.Statx(unix.AT_FDCWD, filepath.Dir(dir), 0, 0, &parent) != nil {
+	var own, parent unix.Stat_t
+	if unix.Lstat(dir, &own) != nil || unix.Stat(filepath.Dir(dir), &parent) != nil {
 		return false
 	}
-	return own.Mode&unix.S_IFMT == unix.S_IFLNK || own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 ||
-		own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor
+	return own.Mode&unix.S_IFMT == unix.S_IFLNK || own.Dev != parent.Dev || isMountRoot(dir)
 }
 
 // Near returns a path with the given name on the disk of the store in dir: beside that folder, or else in it.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package pebbledisk
+
+func isMountRoot(string) bool { return false }
