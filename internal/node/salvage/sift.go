@@ -109,11 +109,22 @@ func (s *sifting) readRevisions(signed []revision.Signed) error {
 		made[[2]string{a.What, a.Subject}]++
 	}
 	for _, a := range lost.Actions {
-		if made[[2]string{a.What, a.Subject}]--; made[[2]string{a.What, a.Subject}] < 0 {
+		if made[[2]string{a.What, a.Subject}]--; made[[2]string{a.What, a.Subject}] < 0 && (a.What != api.VerbRevokeToken || takesEndedToken(own, lost, a.Subject)) {
 			s.Unrepeated = append(s.Unrepeated, a)
 		}
 	}
 	return nil
+}
+
+// takesEndedToken reports whether this network still takes a secret that the lost one ended under that subject.
+// Another token of the same name is not the one that was revoked.
+func takesEndedToken(own, lost *revision.State, subject string) bool {
+	for hash, grant := range own.Tokens {
+		if _, good := lost.Tokens[hash]; "token "+grant.Name == subject && !good && lost.HasIssued(hash) {
+			return true
+		}
+	}
+	return false
 }
 
 // readBatch needs no signature, since each report has its sensor's tag, and the hash shows where the batch leads.
