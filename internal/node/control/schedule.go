@@ -95,6 +95,7 @@ func (n *Node) beginBeat() {
 	n.links.deadline.Beat()
 	n.step()
 	n.auditor.FailOverdue()
+	n.carried.ShowOverdue()
 	n.office.Confirm()
 	// A fetch that is late because its reply lies unread, or in a queue, keeps its turn. More would bury the replies to probes.
 	if (n.Behind == nil || n.Behind() == 0) && !n.follower.fillsWay() || n.schedule.beat%beats == 0 {

@@ -74,12 +74,12 @@ func (l *Ledger) weighAgain(s int, from roster.Period) {
 	l.subregion(s).unweighed = min(l.subregion(s).unweighed, from)
 }
 
-// EnterCarried records carried digests that are Vouched.
+// EnterCarried records carried digests that are Vouched, and that some process took before it knew their sensors to be revoked.
 func (l *Ledger) EnterCarried(all []report.Digest) {
 	l.mu.lockKeepingViews()
 	defer l.mu.Unlock()
 	for _, d := range all {
-		if !l.concerns(d.Slot) || l.logged(d.Claim) || l.Revoked(d.Sensor) {
+		if !l.concerns(d.Slot) || l.logged(d.Claim) {
 			continue
 		}
 		if versions := l.carriedVersions(d.Slot); len(versions) >= MaxCarriedVersions || slices.Contains(versions, d) {
@@ -131,9 +131,13 @@ func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
 	return versions
 }
 
-// adds reports whether a carried digest tells more than the logs do.
+// adds reports whether a carried digest tells more than the logs do. A revocation takes
+// back no band of an earlier slot, unless that only disputes what a log has.
 func (l *Ledger) adds(d *report.Digest) bool {
-	return !l.Revoked(d.Sensor) && (!l.heardOf(d.Slot) || !l.logged(d.Claim))
+	if l.heardOf(d.Slot) {
+		return !l.Revoked(d.Sensor) && !l.logged(d.Claim)
+	}
+	return !l.lockedOut(d.Slot)
 }
 
 // eachCarried visits those of a subregion and kind, taken in from < time <= to, that still add something.

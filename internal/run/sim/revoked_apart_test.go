@@ -109,13 +109,15 @@ faults:
 	} else if rows != 1 {
 		t.Errorf("with control %d cut off at %v, the slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
 	}
-	if rows, gaps, label := slot(128*time.Second, 160*time.Second); rows+gaps > 0 || label == api.Unavailable {
+	excused := !strings.Contains(more, "storage") // otherwise that waits for the dead replica
+	if rows, gaps, label := slot(128*time.Second, 160*time.Second); rows > 0 || gaps > 0 && excused || label == api.Unavailable {
 		t.Errorf("with control %d cut off at %v, a later slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
 	}
 	return apart, gap
 }
 
-// The dead replica may have read on from the dead node, so the slots are gaps until one of the two is back.
+// The dead replica may have read on from the dead node, so the slots are gaps until it is back. The node's return is too late
+// to learn what it showed, and a row that was dated ahead may be among that.
 func TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares(t *testing.T) {
 	t.Parallel()
 	const sensor = 2 // its home is subregion 0
@@ -129,7 +131,7 @@ func TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares(t *testing.T) {
 			s.runUntil(at)
 			return slices.ContainsFunc(s.since(s.Plan.Kind(sensor).String(), at-time.Minute).Subregions, func(p api.Part) bool { return p.Retired > 0 })
 		}
-		if during, after := excused(160*time.Second), excused(260*time.Second); during || !after {
+		if during, after := excused(160*time.Second), excused(260*time.Second); during || after != (back == "control 1") {
 			t.Errorf("it is excused during the outage: %v, and once %s is back: %v", during, back, after)
 		}
 	}

@@ -21,7 +21,7 @@ const perMessage = 128
 
 // Office syncs the disk, and files orders.
 type Office interface {
-	Sync() uint64
+	AfterSync(then func())
 	RecordOrder(ledger.Order)
 }
 
@@ -39,6 +39,8 @@ type Receiver struct {
 	repeats report.Repeats
 	// loads numbers what is saved between checkpoints.
 	loads uint64
+	// unshown are the loads that wait for the disk, oldest first.
+	unshown []load
 	// linked is the other control processes within a digest's journey. It is fixed.
 	linked []*peer
 	me     *peer
@@ -98,7 +100,7 @@ func (t *Receiver) take(from *peer, load []report.Carried) {
 	var news []report.Digest
 	for _, c := range load {
 		for _, now := range presents {
-			if d, ok := c.Digest(t.plan, now); ok && !t.repeats.Has(c) && t.timely(now, d) && t.ledger.Vouched(d) {
+			if d, ok := c.Digest(t.plan, now); ok && !t.repeats.Has(c) && !t.ledger.Revoked(d.Sensor) && t.timely(now, d) && t.ledger.Vouched(d) {
 				t.repeats.Note(c)
 				news = append(news, d)
 			}
@@ -128,8 +130,6 @@ func (t *Receiver) enter(vouched []report.Digest) {
 		t.heard(t.plan.TimeOf(d.Slot))
 	}
 	t.save(vouched)
-	t.ledger.EnterCarried(t.owed(vouched))
-	t.VoidRetirements()
 }
 
 // owed leaves out the digests of slots that are not owed. A replica that missed one would have no gap in its place.

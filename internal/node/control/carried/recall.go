@@ -39,6 +39,7 @@ func (t *Receiver) takeRecall(p *peer, m *message.Recall) {
 			return
 		}
 	} else {
+		t.showWhile(func(load) bool { return true }) // the peer may have missed those too
 		next.Digests, next.Left, next.From = t.page(p, m.Left, m.From)
 	}
 	t.out.Send(p.addr, &message.Message{Recall: &next})

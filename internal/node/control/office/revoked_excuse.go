@@ -20,6 +20,7 @@ import (
 //
 // In the second case the process that took the order also reads the logs once more, and keeps what another may have
 // shown. It does so only before the order is confirmed, since nothing that the sensor claims after that may count.
+// If it misses that turn, only the first case will do: a row that was dated ahead could lie among the excused slots.
 
 // takersTurn is how long the process that took an order has for that, once the order has left it. The others wait as long.
 const takersTurn = 5 * time.Second
@@ -30,7 +31,8 @@ type lockout struct {
 	state *revision.State
 	since steady.Time
 	// taken is set if this process took the order, reading while it reads the logs again, and read once it has.
-	taken, reading, read bool
+	// kept is set if that was within its turn.
+	taken, reading, read, kept bool
 	// resumed is set if an earlier start took it, after so many revisions as before.
 	resumed bool
 	before  int
@@ -81,8 +83,12 @@ func (r *Revoker) excuse(order revision.Revocation, l *lockout) {
 			r.logs.ReadAfresh(r.clock.Now(), logs, func() {
 				if l.reading, l.read = false, true; !l.turnOver(r.clock.Steady()) && r.lockouts[order.Sensor] == l {
 					r.keepRead(order)
+					l.kept = true
 				}
 			})
+			return
+		}
+		if !l.kept {
 			return
 		}
 	}
