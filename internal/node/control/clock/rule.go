@@ -10,7 +10,7 @@ import "time"
 //     in the clock's favour, and not against a peer that is in step.
 //  3. Without such a majority, the nodes that answer have a vote each, and the peers have one between them.
 //     A tie is no verdict, unless the peers agree with the clock. The sensors that are heard outweigh
-//     those votes: for the clock if their reports come on time and no peer finds it slow,
+//     those votes: for the clock if their reports come on time and no peer finds it slow, or slightly fast,
 //     and against it if most come early, or all that have come for some seconds.
 //  4. When another clock leaps ahead, this one may have stopped. What was said for it until then must be said again.
 //  5. When another clock falls behind by more than this one has advanced, or a peer's does so while it is silent, that is its own fault.
@@ -92,7 +92,7 @@ func (k *Keeper) weighFew(peers voice) Verdict {
 		return Unchecked
 	case agree+against == 0:
 		return k.verdict
-	case !contested && peers.verdict != Slow && (waited || k.checked) && k.heard.vouches(k.votes[InStep] > 0 || peers.sure):
+	case !contested && peers.verdict != Slow && !k.slightlyFast(peers) && (waited || k.checked) && k.heard.vouches(k.votes[InStep] > 0 || peers.sure):
 		return InStep
 	case !contested && (agree > against || agree == against && peers.agree && waited) && k.mayTrustFew(peers, waited):
 		return InStep
@@ -106,6 +106,16 @@ func (k *Keeper) weighFew(peers voice) Verdict {
 		return Fast
 	}
 	return Unchecked
+}
+
+// slightlyFast reports whether the peers and every node that answers find the clock fast, by too little for reports to show.
+// It takes two nodes, since one may be captured, and tell the time of a peer that is slow.
+func (k *Keeper) slightlyFast(peers voice) bool {
+	if peers.verdict != Fast || k.votes[Fast] < 2 || k.votes[InStep]+k.votes[Slow] > 0 {
+		return false
+	}
+	lead, _ := k.peersLead()
+	return lead >= -promptWithin
 }
 
 // mayTrustFew reports whether servers that are no majority can put the clock in step without the sensors.

@@ -267,3 +267,21 @@ func TestTheRuleHoldsForEveryWrongClockInEverySmallNetwork(t *testing.T) {
 	}
 	t.Logf("%d mishaps", played)
 }
+
+func TestInAnOutageReportsDoNotVouchForAClockThatAllServersFindSlightlyFast(t *testing.T) {
+	const fastBy = 2500 * time.Millisecond
+	m := &model{mishap: mishap{nodes: 5}, plan: &roster.Plan{Config: roster.Config{Start: 1.8e18, Period: sensorsANode * time.Second}}}
+	m.reported = m.time()
+	k := NewKeeper(m.time().Add(fastBy), m.reported, m.nodes, m.nodes)
+	for id := range roster.SensorID(2 * sensorsANode) {
+		m.elapsed += beat
+		k.Read(m.time().Add(fastBy))
+		k.ComparePeer(0, k.Now(), m.time(), Standing{Verdict: InStep})
+		k.Compare(0, k.Now(), m.time())
+		k.Compare(1, k.Now(), m.time())
+		k.Hear(id, m.time().Add(-beat))
+		if k.Review(m.plan, m); k.Verdict() == InStep {
+			t.Fatalf("after %v it is in step", m.elapsed)
+		}
+	}
+}
