@@ -136,6 +136,7 @@ type Counted struct {
 	// Missing says that they are WitnessedOnly and not Delivered, and OutOfRange that they count as that too.
 	Missing, OutOfRange bool `json:",omitempty"`
 	// Heard says only that the part's shard knows of them. They are sealed, and it has not looked up which of them it counted.
+	// Together with Missing, it says that they are excused: neither counted nor gaps.
 	Heard bool `json:",omitempty"`
 }
 

@@ -36,6 +36,8 @@ const (
 	AfterBackup
 	// LogWithheld is LogUnread, where the primary stands accused.
 	LogWithheld
+	// NearUnread stands in the way of one query.
+	NearUnread
 )
 
 // State is how status shows a storage node.
@@ -70,6 +72,7 @@ var reasons = map[Reason]struct {
 	Expired:       {Up, "the window reaches into expired data: readings up to {expired} are no longer kept"},
 	AuditBehind:   {CatchingUp, "the audit of storage {n} is behind"},
 	HistoryUnread: {Up, "this control process has not yet read all the sealed history that bears on the window"},
+	NearUnread:    {CatchingUp, "this control process was held up, and has yet to read the logs next to subregion {n}, where its silent sensors may have been heard"},
 	NoSlot:        {Up, "the window has no slot at or before the watermark, so nothing in it is accounted for yet"},
 	BeforeStart:   {Up, "the window ends before the network began: check its dates"},
 	BeforeAdded:   {Unknown, "subregion {n} was added to the network later, and had not begun by then"},

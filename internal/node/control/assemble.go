@@ -64,7 +64,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker}
 	n.carried = carried.New(env, n.office, func(taken roster.Time) { n.clock.HearCarried(taken) })
 
-	n.assessor = assessor{plan: plan, ledger: n.ledger, office: n.office, revoker: n.revoker, auditor: n.auditor, book: n.Revisions, clock: &n.clock, follower: &n.follower, history: n.history}
+	n.assessor = assessor{plan: plan, layout: &n.layout, ledger: n.ledger, office: n.office, revoker: n.revoker, auditor: n.auditor, book: n.Revisions, clock: &n.clock, follower: &n.follower, history: n.history}
 }
 
 // assembleRevisions has the process learn of changes from its peers and storage nodes, and check signatures by them.

@@ -106,6 +106,7 @@ func (n *Node) lock(wall roster.Time) {
 	}
 	if n.clock.read(wall) {
 		n.comparer.wasAway(n.probes.nextRound())
+		n.assessor.waking = waking{n.clock.Steady(), n.probes.nextRound()}
 		for _, node := range n.layout.holding() {
 			node.answering = false // the process may have been paused, and lost its links
 			n.probes.want(node)

@@ -22,6 +22,7 @@ type assessor struct {
 	plan     *roster.Plan
 	book     *revision.Book
 	clock    *timekeeping
+	layout   *layout
 	follower *follower
 	ledger   *ledger.Ledger
 	office   *office.Office
@@ -29,6 +30,7 @@ type assessor struct {
 	auditor  *audit.Auditor
 	history  *history.History
 	wipes    *wipes
+	waking   waking
 }
 
 // condition returns what the latest replies say of a subregion's storage.
@@ -120,6 +122,8 @@ func (a *assessor) settle(sub *subregion) {
 		return
 	}
 	found := &assessment{Standing: ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.Doubts(sub.view), Overdue: view.WatermarkAt(a.plan, a.clock.Date())}}
+	horizon, _ := sub.data.Horizon()
+	found.Deleted, found.nearUnread = horizon.Time, a.unreadNear(sub)
 	found.lull = found.Facts.Storage == availability.RadioCut && a.condition(sub) == availability.Available
 	released, ready := 0, make([]*PendingQuery, 0, 16)
 	for _, w := range sub.waiting {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/excerpt"
@@ -44,6 +45,8 @@ type assessment struct {
 	ledger.Standing
 	// lull is set if it is unavailable only for a lull of its radio.
 	lull bool
+	// nearUnread is set if the process has just woken, and has yet to read a log in which a silent sensor may have been heard.
+	nearUnread bool
 }
 
 // Begin admits a query. It calls ready, perhaps at once, when each subregion
@@ -126,6 +129,9 @@ func (t *PendingQuery) standing(i int) ledger.Standing {
 	}
 	// After a start the date is late until the clock has been checked, but the query's watermark is not.
 	s.Overdue = max(s.Overdue, view.WatermarkAt(t.node.Plan, t.arrived))
+	if t.parts[i].nearUnread && s.Facts.Storage == availability.Available && t.node.ledger.HasSilence(&t.query, t.query.Subregions[i]) {
+		s.Facts.Storage = availability.NearUnread
+	}
 	// A silent sensor's last reading may lie anywhere in the history before the window.
 	if f := &s.Facts; t.query.Latest != nil && f.UnreadIn(0, t.query.To) && t.node.ledger.SilentSince(&t.query, t.query.Subregions[i], f.UnreadUntil) {
 		f.UnreadUntil = roster.Never

@@ -92,3 +92,16 @@ func TestTheDashboardAsksOnlyForWhatIsExported(t *testing.T) {
 		t.Errorf("only %d queries were found", len(queries))
 	}
 }
+
+func TestALongLagNeitherRefusesTheLatestReadingsNorEmptiesTheGauges(t *testing.T) {
+	t.Parallel()
+	config := worldConfig(2)
+	config.Lag = 3 * time.Minute
+	w := newWorldWith(t, config, config.Lag+config.Period)
+	if _, body := w.request("GET", "/metrics", viewerToken, ""); !strings.Contains(body, `levee_pressure_readings{subregion="2"} 80`) {
+		t.Error("the gauges lack readings of the last minutes")
+	}
+	if _, body := w.request("GET", "/v1/latest?kind=pressure", viewerToken, ""); !strings.Contains(body, `"census"`) {
+		t.Error(body)
+	}
+}

@@ -213,12 +213,21 @@ func newWorld(t testing.TB, age time.Duration, adjust ...func(*Options)) *world 
 // newWorldOf divides the four control processes among so many shards.
 func newWorldOf(t testing.TB, shards int, age time.Duration, adjust ...func(*Options)) *world {
 	t.Helper()
+	return newWorldWith(t, worldConfig(shards), age, adjust...)
+}
+
+func worldConfig(shards int) roster.Config {
 	config := roster.DefaultConfig(start, subregions)
 	config.Sensors, config.ShardSize, config.Deadline = slices.Repeat([]int{40}, subregions), subregions/shards, 2*time.Second
 	config.Replicas = 4 / shards
 	// Half of the readings are above 80 kPa, which is usual here.
 	config.Danger = []api.Rule{{Name: "high", Threshold: api.Threshold{Above: new(100.0)}}}
 	config.Stretches = api.Stretches{{Name: "Pump house", Subregions: api.Span(3, 4)}}
+	return config
+}
+
+func newWorldWith(t testing.TB, config roster.Config, age time.Duration, adjust ...func(*Options)) *world {
+	t.Helper()
 	w := &world{TB: t, plan: must(roster.NewPlan(config)), ring: authority.Ring()}
 	w.clock.Store(int64(start))
 	public := authority.Public(roster.Span{Last: subregions - 1})

@@ -85,24 +85,14 @@ func (s *Server) proof(c *call) error {
 	if err := s.reserveProof(c, &q.resolved); err != nil {
 		return err
 	}
+	earliest := q.resolved.Watermark
 	s.date(c, &q.resolved)
-	statement := proof.Attestation{
-		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.InForce().Config,
+	statement, err := s.attest(c, &q)
+	if err == nil && s.hasty(&statement.Answer, earliest) {
+		q.resolved.Watermark = earliest
+		statement, err = s.attest(c, &q)
 	}
-	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) query.Query {
-		return s.partOf(q.resolved, subregions)
-	}) {
-		if sh.out.Answer != nil {
-			sh.out.Answer.Counted = sh.out.Counted
-		}
-		if err := s.merge(&statement.Answer, splitCall[*api.Answer]{sh.ShardSplit, sh.out.Answer, sh.err}); err != nil {
-			return err
-		}
-		if sh.err == nil {
-			statement.Sections = append(statement.Sections, sh.out.Section)
-		}
-	}
-	if err := c.permit.Work(c.Context()); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, n := range prove.AllSources(s.Plan, q.resolved.Subregions) {
@@ -113,7 +103,7 @@ func (s *Server) proof(c *call) error {
 	}
 	statement.Issued = s.Now()
 	query.Conclude(s.Plan, q.Query, &statement.Answer)
-	text, err := proof.Sign(&statement, s.Authority)
+	text, err := proof.Sign(statement, s.Authority)
 	if errors.Is(err, proof.ErrTooLarge) {
 		return problem(http.StatusBadRequest, "%v: ask for fewer subregions or a shorter window", err)
 	} else if err != nil {
@@ -124,4 +114,25 @@ func (s *Server) proof(c *call) error {
 		return err
 	}
 	return c.writeWhole(status, "application/json", text)
+}
+
+// attest gathers the parts and the evidence of all the shards. It returns holding a core.
+func (s *Server) attest(c *call, q *asked) (*proof.Attestation, error) {
+	statement := &proof.Attestation{
+		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.InForce().Config,
+	}
+	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) query.Query {
+		return s.partOf(q.resolved, subregions)
+	}) {
+		if sh.out.Answer != nil {
+			sh.out.Answer.Counted = sh.out.Counted
+		}
+		if err := s.merge(&statement.Answer, splitCall[*api.Answer]{sh.ShardSplit, sh.out.Answer, sh.err}); err != nil {
+			return nil, err
+		}
+		if sh.err == nil {
+			statement.Sections = append(statement.Sections, sh.out.Section)
+		}
+	}
+	return statement, c.permit.Work(c.Context())
 }

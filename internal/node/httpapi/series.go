@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
 )
 
 // About what a step takes of a core and of memory, until it is sent.
@@ -151,8 +152,15 @@ func (s *Server) divide(c *call, asked api.SeriesQuery) (q query.Series, err err
 	if err != nil {
 		return q, err
 	}
+	if (asked.Above != nil || asked.Below != nil) && resolved.Values == roster.AllValues {
+		return q, problem(http.StatusBadRequest, "every reading would be beyond this limit: values are from %v to %v", roster.MinValue.Float(), roster.MaxValue.Float())
+	}
 	q = query.SeriesOf(s.Plan, resolved)
-	s.date(c, &q.Query)
+	// Steps do not say when a missing slot was due, so a hasty one of another shard would not show. Such a series keeps the earliest watermark.
+	if s.ownsAll(q.Subregions) {
+		q.Watermark = s.watermarkFor(c, &q.Query)
+	}
+	q.Unchecked = s.Node.Unchecked(s.Now())
 	q.Divide(s.Plan, asked.Step)
 	return q, nil
 }

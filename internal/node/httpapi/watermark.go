@@ -72,16 +72,9 @@ func (s *Server) watermarkFor(c *call, q *query.Query) roster.Time {
 	return watermark
 }
 
-// hasty reports whether an answer has a gap only because its watermark has moved up from the earliest. One replica of a shard
-// may have made the offer and another the parts, without the log next door in which a sensor has turned up.
+// hasty is query.Hasty, for a query that came with the earliest watermark.
 func (s *Server) hasty(a *api.Answer, earliest roster.Time) bool {
-	overdue := max(earliest, s.Node.Watermark(s.Now())).Stamp()
-	for i := range a.Gaps {
-		if a.Gaps[i].To > overdue {
-			return true
-		}
-	}
-	return false
+	return query.Hasty(a, max(earliest, s.Node.Watermark(s.Now())))
 }
 
 // ownsAll reports whether the ascending subregions are all this shard's.

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,5 +29,46 @@ func TestNoGapIsNewerThanLagIfAnotherReplicaOfferedTheWatermark(t *testing.T) {
 	}
 	if a.Label == api.Unavailable || a.Watermark < a.To-api.Time(w.plan.Lag.Milliseconds()) {
 		t.Errorf("the answer is %s up to %v, with the watermark %v", a.Label, a.To, a.Watermark)
+	}
+}
+
+func TestNoProofOrSeriesHasAGapThatIsNewerThanLag(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 2)
+	q := standing(5, 5).Query
+	w.strayed.Store(true)
+	taken := w.plan.TimeOf(roster.Slot{Sensor: strayingSensor, Period: w.plan.LastDue(strayingSensor, w.now()) + 1})
+	w.hurry.Store(int64(20 * time.Millisecond))
+	w.eventually("the sensor has reported next door", func() bool { return w.now() > taken })
+	w.hurry.Store(0)
+	w.eventually("one replica has accounted for that", func() bool { return must(w.client(2).Query(t.Context(), q)).Watermark > taken.Stamp() })
+	overdue := func() api.Time { return w.now().Add(-w.plan.Lag).Stamp() }
+
+	w.diverted.Store(&endpoint{2, shardPrefix + shardProof.name})
+	var proven api.Answer
+	if err := json.Unmarshal(must(w.client(0).Proof(t.Context(), q)).Body, &proven); err != nil || proven.Label == api.Unavailable {
+		t.Fatal(err, proven.Label)
+	}
+	for _, g := range proven.Gaps {
+		if g.To > overdue() {
+			t.Errorf("at %v the proof has %+v", w.now().Stamp(), g)
+		}
+	}
+	w.diverted.Store(&endpoint{2, shardPrefix + shardTrends.name})
+	for _, step := range must(w.client(0).Series(t.Context(), api.SeriesQuery{Query: q})).Subregions[0].Steps {
+		if step.Missing > 0 && taken.Stamp() > overdue() {
+			t.Errorf("at %v the series has %+v", w.now().Stamp(), step)
+		}
+	}
+}
+
+func TestASeriesRefusesALimitBeyondAllValues(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 2)
+	for _, q := range []api.Query{{Above: new(-4000.0)}, {Below: new(4000.0)}} {
+		q.Kind, q.Last = "pressure", time.Minute
+		if _, err := w.client(0).Series(t.Context(), api.SeriesQuery{Query: q}); err == nil || !strings.Contains(err.Error(), "3276.7") {
+			t.Errorf("%v gives %v", q.Values(), err)
+		}
 	}
 }

@@ -129,6 +129,19 @@ func (t *partBuilder) nameHeard() {
 	}
 }
 
+// nameExcused gives the excused slots of a part whose rows are read again later. Their readings may have arrived by then.
+func (t *partBuilder) nameExcused() {
+	if t.CountUpTo == 0 || t.Latest != nil {
+		return
+	}
+	for _, s := range t.excused {
+		at := func(p roster.Period) api.Time {
+			return t.ledger.plan.TimeOf(roster.Slot{Sensor: s.sensor, Period: p}).Stamp()
+		}
+		t.named = append(t.named, api.Counted{Sensor: int(s.sensor), From: at(s.First), To: at(s.Last), Missing: true, Heard: true})
+	}
+}
+
 func (t *partBuilder) nameRows(period roster.Period) {
 	plan, s := t.ledger.plan, t.part.Subregion
 	rs, start := narrow(&t.Filter, plan, s, t.ledger.read(s, period).Rows[t.Kind]), plan.PeriodStart(period)

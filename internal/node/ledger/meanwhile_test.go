@@ -77,3 +77,40 @@ func TestKnownIssueASecondVersionBetweenTwoPartsIsInTheTotalsTwice(t *testing.T)
 	}
 	known.Issue(t, found)
 }
+
+func TestKnownIssueALateReadingIsARowAndAlsoASilentGapNextDoor(t *testing.T) {
+	l, found := threeSubregions(t), ""
+	q := query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, From: l.plan.PeriodStart(9), To: l.plan.PeriodStart(12), Watermark: l.plan.PeriodStart(20), Meanwhile: l.Changes()}
+	a := q.EmptyAnswer()
+	l.AppendPart(a, q, 0, Standing{})
+	l.Enter(lateReadingIn(1))
+	l.AppendPart(a, q, 1, Standing{})
+	query.Conclude(l.plan, api.Query{}, a)
+	for _, g := range a.Gaps {
+		if row := a.Readings[0]; g.Sensor == row.Sensor && g.From <= row.Time && row.Time <= g.To {
+			found = fmt.Sprintf("%+v is also a gap of subregion %d", row, g.Subregion)
+		}
+	}
+	known.Issue(t, found)
+}
+
+func TestALongAnswerLeavesOutTheLateReadingsOfARetiredSensor(t *testing.T) {
+	l := threeSubregions(t)
+	later := lateReadingIn(1)
+	later[0].Slot = roster.Slot{Sensor: 2, Period: 11}
+	l.Enter(later)
+	l.Obey(Order{Sensor: 0, Verb: Retire, First: 5})
+	end := l.plan.PeriodStart(20)
+	q := query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, Subregions: []int{1}, From: l.plan.PeriodStart(9), To: end, Watermark: end, CountUpTo: end}
+	head := q.EmptyAnswer()
+	m, _ := l.CountPart(head, q, 1, Standing{}, func() error { return nil })
+	head.Tallies = []api.Tally{{Subregion: 1, Readings: m.Count, Newest: m.Newest}}
+	all, count := query.NewRows(l.plan, q, head, 1000)
+
+	l.Enter(lateReadingIn(1))
+	slice, _ := all.Next()
+	found, reached := l.AppendRows(nil, slice.Query, 1, 1000)
+	if err := slice.Count(len(slice.Keep(found, reached)), reached); err != nil || count != 1 || len(found) != 2 {
+		t.Errorf("%d rows were counted, and %d are found: %v", count, len(found), err)
+	}
+}

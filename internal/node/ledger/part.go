@@ -113,6 +113,7 @@ func (t *partBuilder) begin(s int) {
 func (t *partBuilder) finish() {
 	a := t.answer
 	t.nameHeard()
+	t.nameExcused()
 	a.Counted = append(a.Counted, t.named...)
 	for i := t.firstGap + 1; i < len(a.Gaps); i++ {
 		if a.Gaps[i-1].From > a.Gaps[i].From {
@@ -166,7 +167,7 @@ func (t *partBuilder) readLocked(periods run) (next roster.Period) {
 	periods.Last = next - 1
 	t.readCarried(periods)
 	t.nameCounted(periods)
-	from := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1)
+	from := max(t.From, t.Deleted-1, t.ledger.plan.PeriodStart(periods.First)-1)
 	to := min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
 		t.readSilences(from, to)
@@ -271,7 +272,7 @@ func (t *partBuilder) counts(n *note, taken roster.Time) bool {
 		return true
 	}
 	if taken <= t.Watermark {
-		t.excused = append(t.excused, silence{sensor: slot.Sensor})
+		t.excused = append(t.excused, silence{sensor: slot.Sensor, run: run{slot.Period, slot.Period}})
 	}
 	return false
 }

@@ -124,7 +124,7 @@ func hiddenBoils(t *testing.T, age time.Duration) (steady int) {
 }
 
 func TestAYoungBoilSeldomLeavesItsSubregionSteady(t *testing.T) {
-	for age, most := range map[time.Duration]int{time.Minute: 30, 80 * time.Second: 5} {
+	for age, most := range map[time.Duration]int{time.Minute: 20, 80 * time.Second: 5} {
 		steady := hiddenBoils(t, age)
 		if t.Logf("after %v, %d of 100 lie in a steady place", age, steady); steady > most {
 			t.Fail()

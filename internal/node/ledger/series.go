@@ -104,15 +104,15 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	default:
 		next = t.ledger.readPages(tt.ahead.source, periods, tt.addPage)
 	}
-	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
+	from, to := max(t.From, t.Deleted-1, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
 	if from < to {
-		t.silent = t.ledger.silencesWhere(t.silent[:0], t.charge, t.part.Subregion, t.Kind, from, to)
+		t.silent = t.ledger.silencesWhere(t.silent[:0], t.charge, t.part.Subregion, t.Kind, from, min(to, t.gapsUpTo()))
 		earlier := len(t.excused)
 		t.excused = t.ledger.excusedSilences(t.excused, t.part.Subregion, t.Kind, from, to)
 		for _, absent := range slices.Concat(t.silent, t.excused[earlier:]) {
 			tt.addAbsence(absent.sensor, absent.run)
 		}
-		tt.addCarried(from, to)
+		tt.addCarried(from, min(to, t.gapsUpTo()))
 		t.cutCarried()
 		for _, silent := range t.silent {
 			tt.addSilence(silent)
@@ -139,7 +139,7 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 	for i := range p.Notes {
 		n := &p.Notes[i]
 		switch taken, covered := t.covers(start, n.Key); {
-		case !covered || taken > t.Watermark || !t.counts(n, taken):
+		case !covered || !t.counts(n, taken) || taken > t.gapsUpTo():
 		case n.missing():
 			tt.addGap(step, n.Band)
 			tt.addAbsence(n.Key.sensor(), run{period, period})

@@ -176,3 +176,13 @@ func TestOneStepCanStandForTheLabelsOfMany(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepMissesNoSlotThatItsQueryHasPending(t *testing.T) {
+	a := newAccount(t)
+	id, end := a.id+1, a.plan.PeriodStart(10)-1e6
+	a.enter(a.digest(reading(id, 9, 2, 920), a.id))
+	a.carry(reading(id+2, 9, 2, 920))
+	standing := ledger.Standing{Facts: availability.Facts{Storage: availability.NodeDown}, Overdue: end.Add(-a.plan.Period)}
+	q := query.Query{Kind: a.plan.Kind(id), From: a.plan.Start, To: end, Watermark: end}
+	checkSeries(t, a.Ledger, a.plan, q, query.Stepping{Periods: 2, Normal: a.plan.Scales[q.Kind].Normal}, 2, standing)
+}

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -34,6 +35,13 @@ func (l *Ledger) slotsOf(id roster.SensorID, from, to roster.Time) run {
 // have been taken in subregion s and that no retirement excuses.
 func (l *Ledger) silences(found []silence, s int, kind roster.Kind, from, to roster.Time) []silence {
 	return l.silencesWhere(found, l.reachable, s, kind, from, to)
+}
+
+// HasSilence reports whether a query's part for subregion s would have a silent slot.
+func (l *Ledger) HasSilence(q *query.Query, s int) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.ContainsFunc(l.silences(nil, s, q.Kind, q.From, min(q.To, q.Watermark)), func(found silence) bool { return q.Filter.Wants(found.sensor) })
 }
 
 // charge returns the periods of a sensor's silence that count in subregion s, within a window.

@@ -15,4 +15,7 @@ type Standing struct {
 	// Overdue is lag before now, or 0. While storage is not available, no later slot is
 	// a gap: another replica may have set the watermark by readings that this one cannot fetch.
 	Overdue roster.Time
+	// Deleted is the time before which the subregion's log has expired. A ledger that was filled
+	// since has not heard of those slots, and they are no gaps. No proof reaches before it.
+	Deleted roster.Time `cbor:"-" json:"-"`
 }

@@ -44,3 +44,14 @@ func Append(whole, more *api.Answer) {
 	whole.Tallies = append(whole.Tallies, more.Tallies...)
 	whole.Latest = append(whole.Latest, more.Latest...)
 }
+
+// Hasty reports whether an answer has a gap that is not yet overdue, and so must be asked for again at the earliest watermark.
+// One replica of a shard may have offered the watermark and another made the parts, without the log next door in which a sensor has turned up.
+func Hasty(a *api.Answer, overdue roster.Time) bool {
+	for i := range a.Gaps {
+		if a.Gaps[i].To > overdue.Stamp() {
+			return true
+		}
+	}
+	return false
+}

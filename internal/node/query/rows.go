@@ -12,7 +12,7 @@ import (
 
 // Rows goes through the rows that the head of a long answer has only counted, and sees to it that they are
 // those of the head's moment. The network goes on reporting meanwhile, but whatever arrives late was a gap
-// then, and stays one. Any other change shows in the count.
+// or excused then, and stays so. Any other change shows in the count.
 type Rows struct {
 	plan *roster.Plan
 	// left has what is still to be read of each part.
@@ -30,7 +30,7 @@ type Slice struct {
 type partRows struct {
 	api.Tally
 	end roster.Time
-	// missing are the slots that the head has as gaps or pending, and twice those that it has counted as rows all the same. Both are in order.
+	// missing are the slots that the head has as gaps, pending or excused, and twice those that it has counted as rows all the same. Both are in order.
 	missing, twice []slotRun
 	// listed are the newest rows, which the head has itself.
 	listed []api.Reading
@@ -63,8 +63,15 @@ func NewRows(plan *roster.Plan, q Query, head *api.Answer, each int) (_ *Rows, c
 	// A sensor that gave two versions of a slot can have one as a gap, and the other as a row.
 	var twice []slotRun
 	for _, c := range head.Counted {
-		if !c.Missing && !c.Heard {
-			twice = append(twice, slotRun{sensor: c.Sensor, from: c.From, to: c.To})
+		switch slots := (slotRun{sensor: c.Sensor, from: c.From, to: c.To}); {
+		case !c.Missing && !c.Heard:
+			twice = append(twice, slots)
+		case c.Missing && c.Heard:
+			for s := range plan.Territory(roster.SensorID(c.Sensor)).All {
+				if part := parts[s]; part != nil {
+					part.missing = append(part.missing, slots)
+				}
+			}
 		}
 	}
 	twice = joinRuns(twice)

@@ -55,7 +55,7 @@ func Settle(plan *roster.Plan, q Query, ask func(Query) (*api.Answer, error)) (*
 func disputed(plan *roster.Plan, a *api.Answer) []roster.Period {
 	var runs []slotRun
 	for _, c := range a.Counted {
-		if c.Heard {
+		if c.Heard && !c.Missing {
 			runs = append(runs, slotRun{sensor: c.Sensor, from: c.From, to: c.To})
 		}
 	}

@@ -95,6 +95,8 @@ type exchange struct {
 	entry    *controlHost
 	whole    query.Query
 	requests []*request
+	// earliest is the watermark that it came with.
+	earliest roster.Time
 	// unanswered counts the requests that are still out.
 	unanswered int
 	done       func(*loadgen.Exchange)
@@ -156,10 +158,16 @@ func (x *exchange) begin(entry *controlHost) {
 	for _, share := range query.Split(s.Plan, x.whole.Subregions) {
 		x.requests = append(x.requests, &request{exchange: x, ShardSplit: share})
 	}
-	x.whole.Watermark, x.whole.Unchecked = x.watermark(now), entry.control.Unchecked(now)
-	x.whole.Sent = now
+	x.earliest = x.whole.Watermark
+	x.sendAll(x.watermark(now), now)
+}
+
+// sendAll asks each shard for its parts.
+func (x *exchange) sendAll(watermark, now roster.Time) {
+	x.whole.Watermark, x.whole.Unchecked, x.whole.Sent = watermark, x.entry.control.Unchecked(now), now
 	x.unanswered = len(x.requests)
 	for _, r := range x.requests {
+		r.answer = nil
 		r.send()
 	}
 }
@@ -241,8 +249,20 @@ func (x *exchange) answered() {
 	for _, r := range x.requests {
 		r.Merge(x.Answer, r.answer, "")
 	}
+	if x.hasty() {
+		x.sendAll(x.earliest, x.entry.time())
+		return
+	}
 	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 	x.finish()
+}
+
+// hasty reports whether the process that took the query would ask its shards again.
+func (x *exchange) hasty() bool {
+	if !x.entry.serving() || len(x.requests) == 1 && x.requests[0].Shard == x.entry.shard() || x.whole.Watermark == x.earliest {
+		return false
+	}
+	return query.Hasty(x.Answer, max(x.earliest, x.entry.control.Watermark(x.entry.time())))
 }
 
 func (x *exchange) finish() {

@@ -93,7 +93,7 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 		primary := p.layout.Subregion(s).Holders[0]
 		return primary.Lagging() || !primary.HasBeenRead()
 	}
-	if slices.ContainsFunc(c.logs, unread) || p.history.DeletedAhead(c.logs) || p.ledger.Inherits(section.Span()) {
+	if slices.ContainsFunc(c.logs, unread) || p.history.DeletedAhead(c.logs) || p.ledger.Inherits(section.Span()) || p.outlived(refs, q, c.logs) {
 		drafts = p.ledger.DraftsFor(q, section.Span(), refs)
 	}
 	latest := p.plan.PeriodAt(p.clock.Date())
@@ -132,6 +132,18 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 		}
 	}
 	return section
+}
+
+// outlived reports whether the logs may have lost a report that the ledger has yet to expire, as after a long pause.
+func (p *Prover) outlived(refs []ledger.Reference, q query.Query, logs []int) bool {
+	expired := max(p.clock.Date(), q.Watermark).Add(-p.plan.InForce().Retention) // a horizon may come while the reports are gathered
+	for _, s := range logs {
+		horizon, _ := p.layout.Subregion(s).Data.Horizon()
+		expired = max(expired, horizon.Time)
+	}
+	return slices.ContainsFunc(refs, func(r ledger.Reference) bool {
+		return p.ledger.Floor() <= r.Period && r.Period <= p.plan.PeriodAt(expired)
+	})
 }
 
 // AllSources adds to view.Sources the logs that can tell of a sensor which might have come to the subregions, and was elsewhere.

@@ -1,0 +1,74 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/message"
+)
+
+// sleep stops a process for a while, with its memory.
+func (b *bench) sleep(who message.Addr, d time.Duration) {
+	node := b.nodes[who]
+	b.kill(who)
+	b.run(d)
+	b.nodes[who] = node
+	b.connect(who)
+}
+
+func TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead(t *testing.T) {
+	b := running(t)
+	b.sleep(center(0), 5*time.Minute)
+	q := b.above80(2)
+	q.From, q.To = b.now.Add(-time.Minute), b.now.Add(-b.plan.Lag)
+	b.kill(center(1))
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if log, ok := logIn(m); ok && to == center(0) && !log.Office && log.Subregion == 3 {
+			return nil
+		}
+		return m
+	}
+	for range 10 {
+		b.run(time.Second)
+		if a := b.askAt(0, q); a.Label != api.Unavailable {
+			t.Fatalf("every reading has arrived, and it says %+v", a.Subregions)
+		}
+	}
+	b.heal()
+	b.run(3 * time.Second)
+	b.expect(b.askAt(0, q), api.Complete, 0, 0)
+}
+
+func TestAProofHoldsAfterAPauseOfLongerThanTheRetention(t *testing.T) {
+	b := running(t, keepsOneMinute)
+	far := b.skip(11)
+	far.X, far.Value, b.mute[11] = 0, ordinary, true
+	b.hear(1, far)
+	b.run(b.plan.Period)
+	b.sleep(center(0), 3*time.Minute)
+	for end := b.now.Add(15 * time.Second); b.now < end; b.run(step) {
+		b.proven(b.now.Add(-30*time.Second), b.now)
+	}
+}
+
+// Only the reports said where the sensor fell silent, and those have expired.
+func TestKnownIssueANewDiskChargesALongSilentSensorToMoreSubregions(t *testing.T) {
+	b := running(t, keepsOneMinute, oneReplica)
+	far := b.skip(11)
+	far.X, far.Value, b.mute[11] = 0, ordinary, true
+	b.hear(1, far)
+	b.run(3 * time.Minute)
+	q := b.above80(2)
+	q.From, q.To = b.now.Add(-30*time.Second), b.now.Add(-b.plan.Lag)
+	b.expect(b.askAt(0, q), api.Complete, 0, 0)
+	b.start(center(0), disk.NewMemory())
+	b.run(15 * time.Second)
+	found := ""
+	if a := b.askAt(0, q); a.Label == api.GapsExplained {
+		found = "a window that was complete has a silent gap"
+	}
+	known.Issue(t, found)
+}
