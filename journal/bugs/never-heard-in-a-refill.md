@@ -1,0 +1,13 @@
+# In a refill, `latest` said that silent sensors were never heard
+
+**Found by** a model that tested history and its figures.
+
+**How it showed.** With a new control disk the reply was `gaps-explained`, and six long-silent sensors had no last reading.
+
+**Cause.** The label asked only whether the window was unread. A last reading can lie anywhere before it.
+
+**Fix.** A part of `latest` is `unavailable` while a silent sensor that can be in it has no word after the unread history.
+
+**Cost.** Near a long-dead sensor that lasts until the refill has gone back to its last reading.
+
+**Tests.** `TestTheLatestReadingsAreUnavailableWhileASilentSensorsLastMayBeUnread`.
