@@ -59,6 +59,9 @@ func (tt *trendBuilder) addFit(period roster.Period, fit rate.Fit) {
 func (tt *trendBuilder) lastRate() *api.Rate {
 	t := &tt.tally
 	from, to := max(tt.latest.From(), t.From), min(t.To, t.Watermark)
+	if from >= to {
+		return nil
+	}
 	if tt.sealedAt(to) && !tt.latest.Uneven() && len(tt.absences.Between(from, to)) == 0 {
 		return tt.latest.PresentRate(nil, t.ledger.plan.Period, nil)
 	}

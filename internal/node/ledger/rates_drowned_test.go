@@ -140,3 +140,12 @@ func TestKnownIssueABoilHidesInASteadySubregionForItsFirstMinute(t *testing.T) {
 	}
 	known.Issue(t, found)
 }
+
+func TestAWindowAfterTheWatermarkHasNoRate(t *testing.T) {
+	f := fieldOf(t, 30*time.Second, func(int, float64) float64 { return 50 })
+	at := f.plan.PeriodStart(10)
+	q := query.Query{Kind: roster.Pressure, Values: roster.AllValues, Watermark: at.Add(5 * time.Second), From: at.Add(15 * time.Second), To: at.Add(18 * time.Second)}
+	if trend, _ := f.Trend(q, query.Stepping{Periods: 2}, 0, ledger.Standing{Facts: availability.Sound()}, carryOn); trend.Rate != nil || trend.Label != api.Unavailable {
+		t.Errorf("%+v", trend)
+	}
+}
