@@ -16,7 +16,7 @@ func (b *Book) Stored() *revision.Rules {
 	if b.defaults {
 		return &revision.Rules{Literal: true}
 	}
-	return &revision.Rules{List: b.rules, Literal: true}
+	return &revision.Rules{List: b.rules, Literal: true, Chosen: true}
 }
 
 // First returns the rules that the network began with.
@@ -27,13 +27,20 @@ func First(plan *roster.Plan) (*Book, error) {
 // Read returns the rules that were stored at some time. It takes whatever Stored has given, under any edition of the plan.
 func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, error) {
 	b, err := newBook(plan, stored.List, false)
-	if err != nil || stored.Literal || b.defaults {
+	if err != nil || stored.Chosen || b.defaults {
 		return b, err
 	}
-	// The list may be an expansion, for the subregions of its day.
+	// The list may be a copy of the default rules, or an expansion, for the subregions of its day.
 	had := plan.SubregionsAt(at)
 	meant, err := newBook(plan, nil, false)
-	if err != nil || !b.expands(meant, had) {
+	copied := err == nil && b.expands(meant, had)
+	if stored.Literal {
+		if copied && !slices.ContainsFunc(b.rules, isExtreme) {
+			return meant, nil
+		}
+		return b, nil
+	}
+	if !copied {
 		if meant, err = newBook(plan, append(b.generalized(had), b.continued(plan, had)...), false); err != nil {
 			return nil, err
 		}
@@ -46,6 +53,8 @@ func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, err
 	}
 	return meant, nil
 }
+
+func isExtreme(r api.Rule) bool { return strings.HasPrefix(r.Name, extreme) }
 
 // Mended reports whether a subregion's readings may have gone unjudged by the release that stored the
 // rules. That passed over a list with a long description, and took an expansion literally.
@@ -61,7 +70,7 @@ func (b *Book) expands(other *Book, had int) bool {
 				continue
 			}
 		}
-		earlier := slices.DeleteFunc(slices.Clone(other.in[s]), func(r *Rule) bool { return strings.HasPrefix(r.Name, extreme) })
+		earlier := slices.DeleteFunc(slices.Clone(other.in[s]), func(r *Rule) bool { return isExtreme(r.Rule) })
 		if !slices.EqualFunc(b.in[s], other.in[s], same) && !slices.EqualFunc(b.in[s], earlier, same) {
 			return false
 		}

@@ -188,3 +188,17 @@ func TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfTheOldDefaultRulesGainsTheOneForABoil(t *testing.T) {
+	for _, sensors := range [][]int{{200, 200, 200, 200}, {12, 200, 12, 12}} {
+		plan, _ := beforeAndAfterGrowth(t, sensors...)
+		four := slices.DeleteFunc(slices.Clone(checked(t, plan).Rules()), func(r api.Rule) bool { return strings.HasPrefix(r.Name, "extreme") })
+		edited := slices.Clone(four)
+		edited[0].Count++
+		for stored, want := range map[*revision.Rules]int{{List: four, Literal: true}: 5, {List: edited, Literal: true}: 4, checked(t, plan, four...).Stored(): 4} {
+			if got := len(readBack(t, plan, stored).In(0)); got != want {
+				t.Errorf("%+v gives %d rules", stored, got)
+			}
+		}
+	}
+}

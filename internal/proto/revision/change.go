@@ -158,6 +158,8 @@ type Rules struct {
 	List []api.Rule
 	// Literal says that a list of subregions means just those. Without it, one may stand for all that there were.
 	Literal bool `cbor:",omitempty"`
+	// Chosen says that the list is meant as it is, even if it is just the default rules of an earlier release.
+	Chosen bool `cbor:",omitempty"`
 	// Rank is when they were applied, or just after all that their author knew if that is later. Earlier releases left it at 0.
 	Rank api.Time `cbor:",omitempty"`
 	// Once says that they count only as their request's first try. Earlier releases left it unset, and every try of theirs counts.
