@@ -168,6 +168,38 @@ func (r *Rule) shownAmongAll(readings []Reading) bool {
 	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(here.beyond, here.all()) })
 }
 
+// BeyondLimit returns a copy of the readings that are beyond the limit. For a rise those are all.
+func (r *Rule) BeyondLimit(readings []Reading) (beyond []Reading) {
+	for i := range readings {
+		if r.tallyOf(&readings[i]).beyond > 0 {
+			beyond = append(beyond, readings[i])
+		}
+	}
+	return beyond
+}
+
+// Lacks returns how many more of its own readings beyond the limit a window needs at least, to meet the rule.
+// A rise that is under half way is taken to need a whole window of them.
+func (r *Rule) Lacks(window []Reading) int {
+	if r.Rise != nil && r.Stirring(window) {
+		return 0
+	} else if r.Rise != nil {
+		return len(window)
+	}
+	all := r.tally(window)
+	needs := max(r.Count, int(r.Share*float64(all.heard)))
+	if r.span == 0 {
+		return max(0, needs-int(all.beyond))
+	}
+	// A length across a border needs only half of the count from this side.
+	var most int32
+	r.anywhere(window, func(here, unplaced tally) bool {
+		most = max(most, here.beyond+unplaced.beyond)
+		return false
+	})
+	return max(0, (r.Count+1)/2-int(most))
+}
+
 // Discount returns the readings with some changed to calm ones, so that the rule can be tried on what
 // the others show. To leave them out instead would swell the others' share.
 func (r *Rule) Discount(readings []Reading, which func(Reading) bool) []Reading {

@@ -23,7 +23,7 @@ const (
 	renewSoonest = 20 * time.Second
 	// shortestSilence keeps a silent slot from passing between two looks.
 	shortestSilence = 3 * view.Heartbeat
-	// A long window is tried less often, unless it holds no more readings than this.
+	// A long window is read whole less often, unless it holds no more readings than this.
 	readEachBeat = 400
 )
 
@@ -126,7 +126,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	rules := o.rulesIn(o.rules.current(), l.subregion, l.present)
 	for _, r := range gravestFirst(rules) {
 		every := max(1, min(int(r.Step()/view.Heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat))
-		if (turn+l.subregion)%every == 0 {
+		if every == 1 || o.longWindowDue(l, r, turn, every) {
 			o.judge(o.where(l, r), r, every > 1 || turn%int(danger.Step/view.Heartbeat) == 0)
 		}
 	}

@@ -48,6 +48,8 @@ type review struct {
 	waiting, postponed, arrived roster.Time
 	// askedLate is when it last asked about a late danger of each level.
 	askedLate [3]roster.Time
+	// margins are those of the rules with long windows.
+	margins []margin
 }
 
 // passes gives a docket's recent periods one of their own, so that they wait for no backlog.
