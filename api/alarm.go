@@ -85,10 +85,22 @@ type Shown struct {
 }
 
 // AlarmNote is the body of a request about an alarm. Without Shown, the action
-// covers the alarm as it is when the request arrives.
+// covers the alarm as it is when the request arrives, and a clear is refused if that has AskedAgain.
 type AlarmNote struct {
 	Note
 	Shown *Shown `json:"shown,omitempty"`
+}
+
+// AlarmAction is the reply to an AlarmNote.
+type AlarmAction struct {
+	Action
+	// Alarm is what the action has covered, as it was just before. The reply has it only if the request had no Shown.
+	Alarm *Alarm `json:"alarm,omitempty"`
+}
+
+// AskedAgain reports whether the alarm is open, and has asked for attention since it was last acknowledged.
+func (a *Alarm) AskedAgain() bool {
+	return a.Closed == nil && a.Acknowledged == nil && len(a.Acknowledgements) > 0
 }
 
 // The values of Notice.Event. After Opened, Spread, Grew and Proven the alarm wants an acknowledgement.

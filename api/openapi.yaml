@@ -261,7 +261,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/alarm"}]
       requestBody: {$ref: "#/components/requestBodies/AlarmNote"}
       responses:
-        "200": {$ref: "#/components/responses/Action"}
+        "200": {$ref: "#/components/responses/AlarmAction"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms/{id}/clear:
     parameters: [{$ref: "#/components/parameters/era"}]
@@ -271,7 +271,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/alarm"}]
       requestBody: {$ref: "#/components/requestBodies/AlarmNote"}
       responses:
-        "200": {$ref: "#/components/responses/Action"}
+        "200": {$ref: "#/components/responses/AlarmAction"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules:
     parameters: [{$ref: "#/components/parameters/era"}]
@@ -690,7 +690,7 @@ components:
               comment: {type: string, maxLength: 1000}
               request_id: {$ref: "#/components/schemas/RequestID"}
               shown:
-                description: From the alarm as it was listed. An acknowledgement then covers no more, and clearing one that has grown gives 409.
+                description: From the alarm as it was listed. An acknowledgement then covers no more, and clearing one that has grown gives 409. Without it, so does clearing one that has asked again since it was acknowledged.
                 type: object
                 required: [raised, affected]
                 properties:
@@ -793,6 +793,9 @@ components:
     Action:
       description: The action is on two disks.
       content: {application/json: {schema: {$ref: "#/components/schemas/Action"}}}
+    AlarmAction:
+      description: The action is on two disks.
+      content: {application/json: {schema: {$ref: "#/components/schemas/AlarmAction"}}}
     Text:
       description: Plain text.
       content: {text/plain: {schema: {type: string}}}
@@ -1180,6 +1183,12 @@ components:
         revision: {type: integer, description: "Its number, if it changed the network's keys, tokens or machines."}
         kept: {type: string, description: "The id of the answer that was to be kept with it: see `/v1/kept`."}
         pending: {type: boolean, description: "In the operator log: it is in force but unconfirmed, and may be lost with one disk."}
+    AlarmAction:
+      type: object
+      required: *actionRequired
+      properties:
+        <<: *actionProperties
+        alarm: {allOf: [{$ref: "#/components/schemas/Alarm"}], description: "What the action has covered, if the request had no `shown`."}
     EntryCounts:
       type: object
       required: [readings, gaps, pending]

@@ -21,6 +21,10 @@ func TestEachTryOfAnActionHasTheSameRequestID(t *testing.T) {
 	} {
 		ids := make(chan string, 2)
 		serve := func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet { // an alarm is listed before it is acted on
+				_, _ = io.WriteString(w, "{}")
+				return
+			}
 			var note api.Note
 			_ = json.NewDecoder(r.Body).Decode(&note)
 			if ids <- note.RequestID; len(ids) == 1 {

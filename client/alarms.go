@@ -14,6 +14,34 @@ func (c *Client) Acknowledge(ctx context.Context, shown api.Alarm, note api.Note
 		api.AlarmNote{Note: identified(note), Shown: &api.Shown{Raised: shown.Raised, Affected: shown.Affected}})
 }
 
+// ActOnAlarm does "ack" or "clear" to the alarm as it is now, and returns once that is on two disks.
+// A clear is refused if the alarm has asked again since it was acknowledged.
+func (c *Client) ActOnAlarm(ctx context.Context, id, what string, note api.Note) (*api.Action, error) {
+	done, err := c.AnswerAlarm(ctx, id, what, note)
+	if err != nil {
+		return nil, err
+	}
+	return &done.Action, nil
+}
+
+// AnswerAlarm is ActOnAlarm, and also returns the alarm as the action covered it.
+func (c *Client) AnswerAlarm(ctx context.Context, id, what string, note api.Note) (*api.AlarmAction, error) {
+	request := api.AlarmNote{Note: identified(note)}
+	// With shown, a later try covers no more than the first, even at a replica that has not heard of that.
+	// If the alarm cannot be listed, or may not be cleared, the request says why.
+	var listed *api.Alarm
+	if list, err := c.FindAlarms(ctx, api.AlarmQuery{ID: id}); err == nil && id != "" && len(list.Alarms) == 1 {
+		if a := &list.Alarms[0]; what != api.VerbClear || !a.AskedAgain() {
+			listed, request.Shown = a, &api.Shown{Raised: a.Raised, Affected: a.Affected}
+		}
+	}
+	done, err := postFor[api.AlarmAction](ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, request)
+	if err == nil && listed != nil {
+		done.Alarm = listed
+	}
+	return done, err
+}
+
 // Maintenance returns the lone silent sensors, which raise no alarm, that were
 // last heard in the subregions.
 func (c *Client) Maintenance(ctx context.Context, subregions ...int) (*api.Sensors, error) {

@@ -123,11 +123,6 @@ func (c *Client) Actions(ctx context.Context, subregions ...int) (*api.Actions, 
 	return get[api.Actions](ctx, c, "/v1/actions", subregions, about(subregions))
 }
 
-// ActOnAlarm does "ack" or "clear" to the alarm as it is now, and returns once that is on two disks.
-func (c *Client) ActOnAlarm(ctx context.Context, id, what string, note api.Note) (*api.Action, error) {
-	return post(ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, identified(note))
-}
-
 // ActOnSensor does "retire", "enroll" or "revoke", and returns once that is on two disks.
 func (c *Client) ActOnSensor(ctx context.Context, sensor int, what string, note api.Note) (*api.Action, error) {
 	return post(ctx, c, "/v1/sensors/"+strconv.Itoa(sensor)+"/"+what, identified(note))
@@ -160,11 +155,15 @@ func identified(note api.Note) api.Note {
 }
 
 func post(ctx context.Context, c *Client, path string, note any) (*api.Action, error) {
+	return postFor[api.Action](ctx, c, path, note)
+}
+
+func postFor[T any](ctx context.Context, c *Client, path string, note any) (*T, error) {
 	body, err := json.Marshal(note)
 	if err != nil {
 		return nil, err
 	}
-	return decoded[api.Action](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, path, body))
+	return decoded[T](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, path, body))
 }
 
 func decoded[T any](reply *Reply, err error) (*T, error) {

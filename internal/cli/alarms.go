@@ -65,18 +65,22 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 	note := noteFlags(cmd)
 	requestIDFlag(cmd, note)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
-		act := func() (*api.Action, error) { return c.ActOnAlarm(cmd.Context(), args[0], what, *note) }
-		// An acknowledgement covers what was shown, so show it. If it cannot be
-		// listed, the request says why.
-		if list, err := c.FindAlarms(cmd.Context(), api.AlarmQuery{ID: args[0]}); err == nil && what == api.VerbAck && !*asJSON && args[0] != "" && len(list.Alarms) == 1 {
-			printAlarm(cmd.OutOrStdout(), &list.Alarms[0])
-			act = func() (*api.Action, error) { return c.Acknowledge(cmd.Context(), list.Alarms[0], *note) }
-		}
-		done, err := act()
+		done, err := c.AnswerAlarm(cmd.Context(), args[0], what, *note)
 		if err != nil {
 			return err
 		}
-		return printActions(cmd, *asJSON, []api.Action{*done})
+		// The action covers what was shown, so show it.
+		log := api.Actions{Actions: []api.Action{done.Action}}
+		if *asJSON {
+			return printJSON(cmd, struct {
+				api.Actions
+				Alarm *api.Alarm `json:"alarm,omitempty"`
+			}{log, done.Alarm})
+		}
+		if done.Alarm != nil {
+			printAlarm(cmd.OutOrStdout(), done.Alarm)
+		}
+		return printActions(cmd, false, log.Actions)
 	})
 	return cmd
 }

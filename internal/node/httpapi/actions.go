@@ -221,10 +221,14 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		case len(members) == 0:
 			return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
 		}
+		var covered *api.Alarm
 		if members = members.AsFirstTried(action); note.Shown != nil {
-			if members, err = asShown(members, what, *note.Shown); err != nil {
-				return err
-			}
+			members, err = asShown(members, what, *note.Shown)
+		} else if len(members) > 0 {
+			covered, err = asItIs(members, what)
+		}
+		if err != nil {
+			return err
 		}
 		if what == api.VerbAck {
 			if err := s.mayAcknowledge(members, came); err != nil {
@@ -245,8 +249,20 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		return s.confirm(c, action)
+		s.logAction(c, action)
+		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: action, Alarm: covered})
 	}
+}
+
+// asItIs returns what an action covers that does not say what was shown, for the reply to show.
+// The last that anybody is known to have seen is what was acknowledged, so a clear may close no more.
+func asItIs(members alarm.Incident, what string) (*api.Alarm, error) {
+	a := members.Alarm()
+	if what == api.VerbClear && a.AskedAgain() {
+		return nil, problem(http.StatusConflict, "alarm %q has asked again since it was acknowledged, so acknowledge that before you clear it. It is now %s in %s. %s",
+			a.ID, a.Title(), a.Place(), a.Reason)
+	}
+	return &a, nil
 }
 
 // mayAcknowledge refuses an alarm that has had news since the request came.

@@ -86,6 +86,26 @@ func TestARepeatedAcknowledgementCoversNothingThatCameAfterItsFirstTry(t *testin
 	})
 }
 
+func TestARequestWithoutShownClearsNothingNewAndSaysWhatItAcknowledged(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	c := w.client(0)
+	must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelWarning, "0")}, api.Note{}))
+	warning := w.awaitDanger("it warns", func(api.Alarm) bool { return true })
+	must(c.Acknowledge(t.Context(), warning, api.Note{}))
+	must(c.ApplyRules(t.Context(), []api.Rule{above(api.LevelAction, "0")}, api.Note{}))
+	w.awaitDanger("it has grown", func(a api.Alarm) bool { return a.Level == api.LevelAction })
+	if resp, body := w.request("POST", "/v1/alarms/"+warning.ID+"/clear", operatorToken, "{}"); resp.StatusCode != http.StatusConflict || !strings.Contains(body, "danger (action") {
+		t.Errorf("a clear gets %s: %s", resp.Status, body)
+	}
+	if _, err := c.ActOnAlarm(t.Context(), warning.ID, api.VerbClear, api.Note{}); err == nil {
+		t.Error("the client has cleared it")
+	}
+	if resp, body := w.request("POST", "/v1/alarms/"+warning.ID+"/ack", operatorToken, "{}"); resp.StatusCode != http.StatusOK || !strings.Contains(body, `"level":"action"`) {
+		t.Errorf("an acknowledgement gets %s: %s", resp.Status, body)
+	}
+}
+
 func TestAnAcknowledgementThatWaitedIsRefusedIfNewsCameMeanwhile(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
