@@ -29,8 +29,10 @@ type Measure struct {
 	Rule *api.Threshold `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`
+	// Speaks says that the alarm gives this Raise's words while it is the latest ask. Earlier releases' notices must stay as they were.
+	Speaks bool `cbor:",omitempty"`
 	// GoesOn says that a late danger has lasted until after its alarm last asked, so that its reminder is no part of one backlog.
-	GoesOn bool `cbor:",omitempty" json:"-"`
+	GoesOn bool `cbor:",omitempty"`
 }
 
 // Hold is how silence keeps a rule from ending. It is a stored format.
@@ -154,14 +156,37 @@ func (in Incident) describeDanger(a *api.Alarm) {
 		in.describeRates(a)
 	}
 	in.describeLate(a)
+	a.Reason += in.latestAsk(gravest)
 	if a.Why = in.why(); a.Why != "" && a.Why != danger.FirstWhy {
 		a.Reason += " " + a.Why
 	}
 }
 
+// latestAsk returns the words of the latest ask, if that still stands and the finding which speaks for the alarm is of another
+// place or level. That may be an old one, which only silence holds open.
+func (in Incident) latestAsk(speaking Finding) string {
+	e := in.askedLast()
+	ask := e.lastAsk()
+	if e.Kind != api.Danger || ask.reminds() || e.standing(ask.Cause) < 0 || e.Newest() == speaking && ask.Level == speaking.Level {
+		return ""
+	}
+	for _, ev := range slices.Backward(e.Events) {
+		if ev.At < ask.At {
+			break
+		} else if ev.At == ask.At && ev.Step == Raise && ev.Cause == ask.Cause && ev.Measure != nil && ev.Measure.Speaks {
+			return fmt.Sprintf(" The latest ask is for km %v. %s", &ev.KM, ev.Reason)
+		}
+	}
+	return ""
+}
+
+func (in Incident) askedLast() Episode {
+	return slices.MaxFunc(in, func(a, b Episode) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
+}
+
 // why returns the reason for a danger's latest ask, or nothing if an earlier release made that.
 func (in Incident) why() string {
-	e := slices.MaxFunc(in, func(a, b Episode) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
+	e := in.askedLast()
 	switch why := e.why(); {
 	case why == "":
 		return ""

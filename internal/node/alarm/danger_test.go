@@ -3,6 +3,7 @@ package alarm
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,5 +145,18 @@ func TestAHistoryHasAStageOnlyForAChange(t *testing.T) {
 	}
 	if want := []string{"3", "3-5", "3-6", "4-6"}; !slices.Equal(got, want) {
 		t.Errorf("its stages are in %q", got)
+	}
+}
+
+func TestANewBoilHasItsOwnWordsInAnOldAndGraverAlarm(t *testing.T) {
+	for _, s := range []int{3, 4} {
+		old, boil := met(0, 3, "severe", api.LevelAction, 150), inRound(met(600, s, "local", api.LevelWarning, 100), 2)
+		old.Reason, boil.Reason = "0 of 40 readings.", "18 of 60 readings."
+		boil.KM, boil.Measure.Speaks = api.KMRange{From: 1.9, To: 1.95}, true
+		st := story{3: {old}}
+		st[s] = append(st[s], boil)
+		if a := st.only(t); !strings.Contains(a.Reason, "km 1.9-1.95. "+boil.Reason) || !strings.Contains(a.Reason, old.Reason) {
+			t.Errorf("in subregion %d: %s", s, a.Reason)
+		}
 	}
 }

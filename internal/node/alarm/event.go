@@ -136,7 +136,7 @@ type Event struct {
 	// OnlyShown says that a Clear is a mere acknowledgement if the episode has asked for more than was shown.
 	OnlyShown bool `cbor:",omitempty"`
 	// AndReminders says that the action also covers the reminders from before the asks that it lists whole, if those are as many as it may.
-	AndReminders bool `cbor:",omitempty" json:"-"`
+	AndReminders bool `cbor:",omitempty"`
 }
 
 // covers reports whether an operator's action answers an ask. It compares

@@ -69,6 +69,7 @@ func (o *dangerMonitor) raiseUnmet(l evaluation, r *danger.Rule, asks []danger.A
 
 // recordAsking records a Raise, with its asks if it has any.
 func (o *dangerMonitor) recordAsking(s int, ev *alarm.Event, asks []danger.Ask) {
+	ev.Measure.Speaks = len(asks) > 0
 	for _, a := range asks {
 		ev.Asks, ev.KM, ev.Round = asks, ev.KM.Join(a.KM), o.logOf(s).NextRound()
 	}
