@@ -122,7 +122,7 @@ func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool)
 		if ask != nil {
 			ask.At, ask.Rule, ask.Limit = end, r.Threshold, r.limit()
 			ask.Marks = ask.marksOf(t.heights(end))
-			asks, t.asks, t.continued = append(asks, *ask), append(t.asks, *ask), nil
+			asks, t.asks, t.continued, t.earlier = append(asks, *ask), append(t.asks, *ask), nil, nil
 		}
 	}
 	return asks, unsure
@@ -137,6 +137,8 @@ type trial struct {
 	memory time.Duration
 	// asks are those of the rule's class that may cover any of the windows.
 	asks []Ask
+	// earlier has all that are known, the newest first, once flared has needed them.
+	earlier []Ask
 	// lenient is set while a reminder is told from news.
 	lenient bool
 	grid    grid
@@ -219,14 +221,14 @@ func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 			return nil, false
 		}
 	}
-	rest, _ := t.rest(end)
+	rest, covered := t.rest(end)
 	if met, unsure := t.counts(rest, end, t.AtLeast, t.beside(end)); !met {
 		return nil, unsure
 	}
 	ask := &Ask{}
 	t.show(ask, rest, end)
 	t.explain(ask, rest, end)
-	ask.Strips |= t.steady(end)
+	ask.Strips |= covered // so that a danger has one reminder
 	return ask, false
 }
 

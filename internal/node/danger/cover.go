@@ -77,7 +77,7 @@ func (t *trial) covered(a *Ask, strips uint64, end roster.Time) uint64 {
 		return strips
 	}
 	if a.At < end {
-		strips &^= t.flared(flare, a, strips, between)
+		strips &^= t.flared(a, strips, end)
 	}
 	return strips &^ t.calmed(strips, between)
 }
@@ -86,18 +86,6 @@ func (t *trial) covered(a *Ask, strips uint64, end roster.Time) uint64 {
 func (t *trial) between(a *Ask, end roster.Time) Span {
 	known := t.spells().known
 	return Span{max(min(a.At, end), known.From), min(max(a.At, end), known.To)}
-}
-
-// steady returns the strips that a new ask takes over from earlier ones, so that a danger has one reminder.
-// A flare is measured from the ask, so one that has begun must stay with the earlier.
-func (t *trial) steady(end roster.Time) (steady uint64) {
-	for a, strips := range t.inForce(end) {
-		if a.At <= end {
-			strips = t.covered(a, strips, end)
-			steady |= strips &^ t.flared(mayBeFlaring, a, strips, t.between(a, end))
-		}
-	}
-	return steady
 }
 
 // metDuring returns those of some strips in which the rule was met in some time. They were judged then, and asked if they had
@@ -124,13 +112,16 @@ func (t *trial) rest(end roster.Time) (_ []Reading, placed uint64) {
 		if a.Unmet || !asGrave(a.Rule, t.Threshold) || !t.lenient && a.At.Sub(end) > t.memory {
 			continue
 		}
+		if end.Sub(a.At).Abs() <= t.memory {
+			near = append(near, a)
+		}
+		if strips&^unplaced == 0 {
+			continue // it can add nothing
+		}
 		if strips = t.covered(a, strips, end); strips&^unplaced != 0 && t.showedRule(a) {
 			unplaced |= strips
 		}
 		placed |= strips
-		if end.Sub(a.At).Abs() <= t.memory {
-			near = append(near, a)
-		}
 	}
 	if t.Rise != nil {
 		if placed != 0 || slices.ContainsFunc(near, func(a *Ask) bool { return end.Sub(a.At).Abs() <= breakAfter }) {

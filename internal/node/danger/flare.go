@@ -1,6 +1,8 @@
 package danger
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/proto/roster"
@@ -10,41 +12,52 @@ import (
 // are then beyond the limit. That is a flare, and no ask covers a reading across one.
 
 const (
+	// flareTimes is how much the share of a place's readings that are beyond the limit must grow, where it was already that of the rule.
+	flareTimes = 2.5
+	// flareOdds is the log of the likelihood ratio above which chance is not taken to explain that.
+	flareOdds = 7
 	// flareStrips is the most that are judged together.
 	flareStrips = 3
 	// flareEvery is the grain of the earlier windows that a strip is held against.
 	flareEvery = 30 * time.Second
 )
 
-// surge is a growth in the share of a place's readings that are beyond the limit.
-type surge struct {
-	// times is how much the share must grow, where it was already that of the rule.
-	times float64
-	// odds is the log of the likelihood ratio above which chance is not taken to explain that.
-	odds float64
+// flared returns those of an ask's strips that have flared by some time, each since it was last shown.
+// One that the ask only took over was shown by an earlier one.
+func (t *trial) flared(a *Ask, strips uint64, end roster.Time) (flared uint64) {
+	if t.earlier == nil {
+		t.earlier = slices.Concat(t.Asks, t.asks)
+		slices.SortStableFunc(t.earlier, func(a, b Ask) int { return cmp.Compare(b.At, a.At) })
+	}
+	takenOver := strips &^ t.within(a.KM)
+	for i := 0; i < len(t.earlier) && takenOver != 0; i++ {
+		if b := &t.earlier[i]; b.At <= a.At && !b.Unmet && SameClass(b.Rule, a.Rule) && asGrave(b.Rule, a.Rule) {
+			shown := takenOver & b.Strips & t.within(b.KM)
+			flared |= t.flaredSince(b, shown, end)
+			takenOver, strips = takenOver&^shown, strips&^shown
+		}
+	}
+	return flared | t.flaredSince(a, strips, end)
 }
 
-// A place that may be flaring is on its way to a flare, for all that is known.
-var flare, mayBeFlaring = surge{2.5, 7}, surge{1.25, 1}
-
-// flared returns those of an ask's strips that have flared since it was made, by the end of some time.
-func (t *trial) flared(by surge, a *Ask, strips uint64, during Span) (flared uint64) {
+func (t *trial) flaredSince(a *Ask, strips uint64, now roster.Time) (flared uint64) {
 	if strips == 0 {
 		return 0
 	}
+	during := Span{max(a.At, now.Add(-followed)), now}
 	// What the ask gave as new had only begun to fill the window.
 	var rising uint64
 	if !a.Reminder && a.Grown == 0 {
 		rising = t.within(a.KM)
 	}
 	// The present is held against the last few minutes, and then against ever more. Any one window of them may be low by chance.
-	now, length, settled := t.profileAt(during.To), shortestMemory(t.Plan), max(during.From, a.At.Add(onset))
+	present, length, settled := t.profileAt(during.To), shortestMemory(t.Plan), max(during.From, a.At.Add(onset))
 	var before profile
 	add := func(end roster.Time, strips uint64) {
 		before.add(t.profileAt(end))
-		flared |= t.flaresAmong(by, &before, now, strips)
+		flared |= t.flaresAmong(&before, present, strips)
 	}
-	end := during.To.Add(flareEvery - length)
+	end := during.To.Add(-length)
 	for end -= end % roster.Time(flareEvery); end > settled.Add(length/2); end = end.Add(-length) {
 		add(end, strips)
 	}
@@ -58,7 +71,7 @@ func (t *trial) flared(by surge, a *Ask, strips uint64, during Span) (flared uin
 }
 
 // flaresAmong returns every run of up to flareStrips among some strips that flares as a whole.
-func (t *trial) flaresAmong(by surge, before, now *profile, strips uint64) (flared uint64) {
+func (t *trial) flaresAmong(before, now *profile, strips uint64) (flared uint64) {
 	for west := range int(t.grid) {
 		for east := west; east < west+flareStrips && strips&(1<<east) != 0; east++ {
 			// Only the cells from the first high reading to the last count. Sensors that crowd into a narrow boil do not make it grow.
@@ -69,7 +82,7 @@ func (t *trial) flaresAmong(by surge, before, now *profile, strips uint64) (flar
 			for first < end && now[end-1].beyond == now[end].beyond {
 				end--
 			}
-			if t.flares(by, before[end].minus(before[first]), now[end].minus(now[first])) {
+			if t.flares(before[end].minus(before[first]), now[end].minus(now[first])) {
 				flared |= 2<<east - 1<<west
 			}
 		}
@@ -100,10 +113,10 @@ func (t *trial) profileAt(end roster.Time) *profile {
 	return p
 }
 
-func (r *Rule) flares(by surge, before, now tally) bool {
+func (r *Rule) flares(before, now tally) bool {
 	now.heard = max(now.heard, before.heard) // alarming readings arrive first
-	if before.heard == 0 || now.share() <= before.share() || before.share() >= max(r.Share, now.share()/by.times) {
+	if before.heard == 0 || now.share() <= before.share() || before.share() >= max(r.Share, now.share()/flareTimes) {
 		return false
 	}
-	return before.logLikelihood()+now.logLikelihood() > before.plus(now).logLikelihood()+by.odds
+	return before.logLikelihood()+now.logLikelihood() > before.plus(now).logLikelihood()+flareOdds
 }

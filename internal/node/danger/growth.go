@@ -189,7 +189,8 @@ func (t *trial) grown(end roster.Time) *Ask {
 // reading, so its strips only say for which spells its sizes stand.
 func (t *trial) goingOn(unmet bool, end roster.Time) uint64 {
 	if !unmet {
-		return t.steady(end)
+		_, covered := t.rest(end)
+		return covered
 	}
 	var km api.KMRange
 	for _, place := range t.Places(t.Plan, t.Subregion, t.window(end)) {

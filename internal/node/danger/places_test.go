@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -173,47 +174,60 @@ func anyStory(random *rand.Rand) (story, api.Threshold) {
 	return st, rule
 }
 
+// unshownIn returns the first place of a seed's story that should have been shown and was not, or "".
+func unshownIn(t *testing.T, seed uint64) string {
+	random := rand.New(rand.NewPCG(seed, 4))
+	st, threshold := anyStory(random)
+	c := loneCase(planOf(t, 2*st.sensors), st.readings(random))
+	c.Rules, c.Remind = []*danger.Rule{rule(t, threshold)}, []time.Duration{5 * time.Minute, 30 * time.Minute, 24 * time.Hour}[random.IntN(3)]
+	judgeLive(&c, st.seconds, 5)
+	over := int(c.Rules[0].Window() / time.Second)
+	for _, s := range st.sites {
+		calm, stirred, met := 0, 0, []int{}
+		for now := 5; now <= st.seconds; now += 5 {
+			window := c.Heard(0, second(now-over), second(now))
+			if !s.calm(threshold, window) || s.at(now).drowned || s.at(now-over).drowned {
+				stirred = now
+			} else if now-stirred > 35 {
+				calm = now - 30
+			}
+			if s.meets(threshold, window) {
+				if met = append(met, now); !s.shown(c, calm, now) {
+					return fmt.Sprintf("%v, noise %.3f: cell %d was calm at %d s, meets it at %d s, and has not been shown", threshold, st.noise, s.west, calm, now)
+				}
+			}
+		}
+		// With or without a calm before it, a boil asks by the time that it has filled the window, unless its seep met the rule,
+		// had an ask to itself, or was shown in the last two minutes.
+		for _, w := range s.weather {
+			full := w.from + max(over, 120)
+			seeps := s.at(w.from - 1).from
+			if seeps > 0 {
+				seeps += over // the boil before it is then out of the window
+			}
+			if w.share == 1 && full <= st.seconds && !s.shown(c, w.from-120, full) && !s.shownAlone(c, seeps, w.from) &&
+				!slices.ContainsFunc(met, func(m int) bool { return seeps < m && m <= w.from }) {
+				return fmt.Sprintf("%v, noise %.3f, %d sensors: nobody is shown the boil at cell %d from %d s, after %+v", threshold, st.noise, st.sensors, s.west, w.from, s.at(w.from-1))
+			}
+		}
+	}
+	return ""
+}
+
 func TestRandomStoriesShowEachPlaceThatMeetsARule(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 4))
-			st, threshold := anyStory(random)
-			c := loneCase(planOf(t, 2*st.sensors), st.readings(random))
-			c.Rules, c.Remind = []*danger.Rule{rule(t, threshold)}, []time.Duration{5 * time.Minute, 30 * time.Minute, 24 * time.Hour}[random.IntN(3)]
-			judgeLive(&c, st.seconds, 5)
-			over := int(c.Rules[0].Window() / time.Second)
-			for _, s := range st.sites {
-				calm, stirred, met := 0, 0, []int{}
-				for now := 5; now <= st.seconds; now += 5 {
-					window := c.Heard(0, second(now-over), second(now))
-					if !s.calm(threshold, window) || s.at(now).drowned || s.at(now-over).drowned {
-						stirred = now
-					} else if now-stirred > 35 {
-						calm = now - 30
-					}
-					if s.meets(threshold, window) {
-						if met = append(met, now); !s.shown(c, calm, now) {
-							t.Fatalf("%v, noise %.3f: cell %d was calm at %d s, meets it at %d s, and has not been shown", threshold, st.noise, s.west, calm, now)
-						}
-					}
-				}
-				// With or without a calm before it, a boil asks by the time that it has filled the window, unless its seep met the rule,
-				// had an ask to itself, or was shown in the last two minutes.
-				for _, w := range s.weather {
-					full := w.from + max(over, 120)
-					seeps := s.at(w.from - 1).from
-					if seeps > 0 {
-						seeps += over // the boil before it is then out of the window
-					}
-					if w.share == 1 && full <= st.seconds && !s.shown(c, w.from-120, full) && !s.shownAlone(c, seeps, w.from) &&
-						!slices.ContainsFunc(met, func(m int) bool { return seeps < m && m <= w.from }) {
-						t.Errorf("%v, noise %.3f, %d sensors: nobody is shown the boil at cell %d from %d s, after %+v", threshold, st.noise, st.sensors, s.west, w.from, s.at(w.from-1))
-					}
-				}
+			if missed := unshownIn(t, seed); missed != "" {
+				t.Error(missed)
 			}
 		})
 	}
+}
+
+// A fifth of the calm readings are beyond the limit, and five sensors are too few to tell a boil from that for sure.
+func TestKnownIssueABoilAmongFewSensorsInsideAShownLengthMayWaitForItsReminder(t *testing.T) {
+	known.Issue(t, unshownIn(t, 179))
 }
 
 func TestASecondPlaceAsks(t *testing.T) {

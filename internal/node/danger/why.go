@@ -76,7 +76,7 @@ func (t *trial) hasFlared(strips uint64, end roster.Time) bool {
 	for a, continued := range t.inForce(end) {
 		if t.Rise == nil && !a.Unmet && a.At < end && asGrave(a.Rule, t.Threshold) {
 			since := t.between(a, end)
-			if flared := t.flared(flare, a, strips&continued, since); flared != t.calmed(flared, since) {
+			if flared := t.flared(a, strips&continued, end); flared != t.calmed(flared, since) {
 				return true
 			}
 		}
