@@ -7,9 +7,11 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/office"
+	"example.com/levee/internal/node/control/parttest"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -219,6 +221,32 @@ func TestASegmentThatBringsNoNewReadingIsNotJudged(t *testing.T) {
 	twin.fetchSegments()
 	if _, _, listed := twin.ledger.Listed(ledger.Arrived, 2, 5, 5); listed || twin.ledger.EvidenceFor(readingOf(21, 5).Slot)[0].Denial == nil {
 		t.Errorf("the period is listed: %v; or the segment has brought no denial", listed)
+	}
+}
+
+// A new disk may fetch the later segment first. All that it has is then new.
+func TestASegmentThatOnlyAddsAWitnessLeavesNothingToJudge(t *testing.T) {
+	first := newSealing(t, twoHigh)
+	first.log(first.telling(readingOf(21, 5), 6))
+	first.auditor.Challenge(first.sub.view, first.now())
+	first.answerAll()
+	first.run(3)
+	witness := readingOf(23, 5)
+	witness.HasReading, witness.Block.Plain = false, []report.Digest{readingOf(21, 5).Claim(first.Plan).Digest(first.ring.For(21))}
+	first.log(witness)
+	first.run(1)
+	parttest.Finish(func() (func(), bool) { return first.history.Seal(first.now()) }) // a new round
+	first.run(3)
+	var unjudged []bool
+	for b := range first.sub.office.Since(nil) {
+		for _, r := range office.RecordsOf(b) {
+			if e := r.Segment; e != nil && !e.Evidence && e.ID.First <= 5 && 5 <= e.ID.Last {
+				unjudged = append(unjudged, e.Unjudged)
+			}
+		}
+	}
+	if len(unjudged) != 2 || !unjudged[0] || unjudged[1] {
+		t.Errorf("its segments are unjudged: %v", unjudged)
 	}
 }
 

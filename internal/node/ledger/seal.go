@@ -73,6 +73,13 @@ func (p *page) appendTo(seg *segment.Segment, period roster.Period) {
 	}
 }
 
+// OnlyRemarks reports whether the segments that the ledger has taken in already have every reading and band of a draft.
+func (l *Ledger) OnlyRemarks(seg *segment.Segment) bool {
+	return len(seg.Readings) == 0 && !slices.ContainsFunc(seg.Notes, func(n segment.Note) bool {
+		return l.history.sealedPage(seg.Subregion, n.Slot.Period).noteLike(new(noteOf(l.plan, n))) == nil
+	})
+}
+
 // TellsOfSpare reports whether a segment shows a spare to have been heard before
 // any enrolment. It owes readings from then on, and only that segment may say so.
 func (l *Ledger) TellsOfSpare(seg *segment.Segment) bool {

@@ -30,6 +30,8 @@ type Entry struct {
 	Unjudged bool `cbor:"7,keyasint,omitempty"`
 	// Imported is set if its readings are from a salvage file, so that no log has their originals.
 	Imported bool `cbor:"8,keyasint,omitempty"`
+	// OnlyRemarks is set if earlier segments have all its readings and bands. It adds witnesses or replies, and nothing to judge.
+	OnlyRemarks bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Options is all that a Catalog is given. No callback may call Offer, Tend or Take.

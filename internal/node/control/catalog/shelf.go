@@ -39,8 +39,8 @@ type shelved struct {
 	states [3][]copyState
 }
 
-func (e *Entry) flags() [5]*bool {
-	return [...]*bool{&e.Spare, &e.Evidence, &e.Disputed, &e.Unjudged, &e.Imported}
+func (e *Entry) flags() [6]*bool {
+	return [...]*bool{&e.Spare, &e.Evidence, &e.Disputed, &e.Unjudged, &e.Imported, &e.OnlyRemarks}
 }
 
 const packedEntrySize = 17

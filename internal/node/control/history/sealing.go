@@ -211,8 +211,9 @@ type draft struct {
 
 func (s *sealer) draft(seg *segment.Segment) *draft {
 	evidence := len(seg.Batches) > 0
+	remarks := !evidence && s.ledger.OnlyRemarks(seg)
 	return &draft{Segment: seg, entry: catalog.Entry{Made: s.clock.Now(), Spare: s.ledger.TellsOfSpare(seg), Evidence: evidence, Disputed: disputed(seg),
-		Unjudged: !evidence && s.judgingDuty.leaves(seg.Interval)}}
+		OnlyRemarks: remarks, Unjudged: !evidence && !remarks && s.judgingDuty.leaves(seg.Interval)}}
 }
 
 // sign also compresses it, and needs no lock.

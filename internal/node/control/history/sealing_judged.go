@@ -55,7 +55,7 @@ func (q *judgingDuty) begin(agreed roster.Time) {
 
 // inherits reports whether this process must judge what a segment brings.
 func (q *judgingDuty) inherits(e catalog.Entry) bool {
-	return e.Unjudged || q.from != 0 && e.Made >= q.from
+	return e.Unjudged || !e.OnlyRemarks && q.from != 0 && e.Made >= q.from
 }
 
 // leaves reports whether a segment that is made now may have readings that are yet to be
