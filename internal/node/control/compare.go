@@ -191,13 +191,37 @@ func (c *comparer) unborn(sub *subregion) bool {
 }
 
 // RecordsInDoubt returns those of the subregions whose alarms and actions this process owns, and
-// may lack some of. It must be called before the records are read.
+// may lack some of. It must be called before the records are read. It goes by the latest comparisons, which
+// may be a Lapse old, so a reply to a request uses a Look's.
 func (n *Node) RecordsInDoubt(subregions []int) []int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
 		return !n.layout.owned.Contains(s) || n.comparer.whole(n.layout.subregion(s)) && !n.comparer.mayBeAmongReplicas(n.layout.subregion(s))
 	})
+}
+
+// RecordsInDoubt is the node's, and also has the subregions that may lack a record which was confirmed just before the look.
+func (l *Look) RecordsInDoubt(subregions []int) []int {
+	n, doubted := l.node, l.node.RecordsInDoubt(subregions)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
+		return !n.layout.owned.Contains(s) || l.covers(n.layout.subregion(s)) && !slices.Contains(doubted, s)
+	})
+}
+
+// SureOfActionsSince is the node's, if every replica has been compared since the look began.
+func (l *Look) SureOfActionsSince() api.Time {
+	n, since := l.node, l.node.SureOfActionsSince()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		if slices.ContainsFunc(n.peers.answeringFor(sub), func(p *peer) bool { return !l.levelWith(p, sub) }) {
+			return 0
+		}
+	}
+	return since
 }
 
 // SureOfActionsSince returns a date after which no action is among the RecordsInDoubt, or 0. Whatever a replica has confirmed

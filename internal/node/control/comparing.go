@@ -40,17 +40,40 @@ func (ps *peers) compareClock(from *peer, c message.PeerClock) {
 // askTime spares a list the wait for the replicas' next signs of life. Each has one such question at a time, however many lists wait.
 func (ps *peers) askTime() {
 	for _, p := range ps.all {
-		if p.owned == ps.me.owned && p.timeAsked == 0 {
-			p.timeAsked = ps.clock.Steady()
-			ps.out.Send(p.addr, &message.Message{AskTime: p.timeAsked})
+		if ps.isReplica(p) {
+			ps.askTimeOf(p)
 		}
 	}
 }
 
-func (ps *peers) tellTime(to *peer, asked steady.Time) {
-	own := ps.clock.toPeer(to)
-	own.Echo = asked
-	ps.out.Send(to.addr, &message.Message{Time: &own})
+func (ps *peers) askTimeOf(p *peer) {
+	if p.timeAsked == 0 {
+		p.timeAsked = ps.clock.Steady()
+		ps.out.Send(p.addr, &message.Message{AskTime: &message.TimeAsked{At: p.timeAsked, Records: ps.comparer.ownedDigest()}})
+	}
+}
+
+// tellTime answers that question. If the two have different records, the asker soon hears in which subregions they agree.
+func (ps *peers) tellTime(to *peer, asked message.TimeAsked) {
+	own, records := ps.clock.toPeer(to), ps.comparer.ownedDigest()
+	own.Echo = asked.At
+	ps.out.Send(to.addr, &message.Message{Time: &message.TimeTold{Clock: own, Records: records}})
+	if records != asked.Records {
+		ps.comparer.tellAt = min(ps.comparer.tellAt, ps.clock.Steady().Add(2*tellEvery))
+	}
+}
+
+// takeTime takes the answer.
+func (ps *peers) takeTime(from *peer, told message.TimeTold) {
+	c := told.Clock
+	ps.compareClock(from, c)
+	if c.Echo > ps.clock.Steady() {
+		return // an earlier start of this process asked
+	}
+	from.timeTold = c.Echo
+	if told.Records == ps.comparer.ownedDigest() {
+		from.levelAt = c.Echo
+	}
 }
 
 // toPeer returns what a peer needs for its own comparison.

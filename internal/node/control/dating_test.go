@@ -109,7 +109,7 @@ func TestAPeerThatCannotVouchKeepsNoReplicaInDoubtThatItIsAwake(t *testing.T) {
 func TestListsShareOneQuestionToTheReplicaAndWaitForNoSignOfLife(t *testing.T) {
 	b, asked := running(t), 0
 	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
-		if m.AskTime != 0 {
+		if m.AskTime != nil {
 			asked++
 		}
 		return m

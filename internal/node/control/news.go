@@ -1,12 +1,15 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/arrivals"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/resume"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 )
 
 // Listen has tell called with the news of the owned subregions, as each batch
@@ -53,9 +56,21 @@ func (n *Node) dateArrivals() {
 		}
 	}
 	for _, sub := range n.layout.subregions {
-		if h := sub.holders[0]; !h.node.down && h.data.FarAhead() {
+		if n.mayTrailIn(sub) {
 			behind = append(behind, n.Plan.LogsOf(roster.Span{First: sub.index, Last: sub.index}))
 		}
 	}
 	n.level.Review(n.Arrivals().Date(n.clock.Date()), n.clock.Proven(), n.layout.owned, replicas, behind)
+}
+
+// mayTrailIn reports whether a replica that is in touch may have long had batches of a log that this process lacks. That its
+// words come promptly does not rule this out. It takes a recent reply of the primary that has been read, or else that replica's offer.
+func (n *Node) mayTrailIn(sub *subregion) bool {
+	if h := sub.holders[0]; !h.node.down {
+		return h.lagging || h.data.FarAhead() || n.clock.Steady().Sub(h.debt.repliedAt) >= steady.Lapse
+	}
+	return slices.ContainsFunc(n.peers.answeringFor(sub), func(p *peer) bool {
+		offer := p.sources[sub.data.Log]
+		return n.sharer.hears(p) && (offer == nil || offer.Credible())
+	})
 }

@@ -70,10 +70,10 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 	switch {
 	case m.Leading != nil:
 		n.peers.hear(p, *m.Leading)
-	case m.AskTime != 0:
-		n.peers.tellTime(p, m.AskTime)
+	case m.AskTime != nil:
+		n.peers.tellTime(p, *m.AskTime)
 	case m.Time != nil:
-		n.peers.compareClock(p, *m.Time)
+		n.peers.takeTime(p, *m.Time)
 	case m.Edition != 0:
 		p.edition = m.Edition
 	case m.Asks != nil && current:

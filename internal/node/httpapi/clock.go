@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 )
@@ -91,21 +90,6 @@ func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) (roster.
 	}
 	return 0, problem(http.StatusServiceUnavailable,
 		"no other server vouches for the clock of control %d, so it cannot date the change: nothing was done, so ask again, or ask another", s.Index)
-}
-
-// mayHaveSlept waits for another server to show that the process has not just woken, and reports whether none has.
-// A process with no replica has missed no records.
-func (s *Server) mayHaveSlept(c *call) bool {
-	if s.Plan.Replicas == 1 {
-		return false
-	}
-	check, awake := s.Node.CheckAwake(s.Now()), false
-	c.await(control.PeerWait+s.Plan.Deadline+s.Node.RoundTrip()*3/2, func() (settled bool) {
-		awake, settled = check(s.Now())
-		s.Wake()
-		return settled
-	})
-	return !awake
 }
 
 // setSince reports whether the clock has been set since a reading, which was taken at began by the monotonic clock.

@@ -39,12 +39,14 @@ func (s *Server) markIfBehind(c *call, r route) {
 	if s.Node.DiskStalled() {
 		c.markDoubtful(0)
 	}
+	// News is asked for again and again, so what one reply lacks comes with the next.
+	cutOff := s.Node.MayBeBehind()
+	awake := cutOff || name == "news" || s.catchUpFor(c)
 	switch {
-	case s.Node.MayBeBehind():
+	case cutOff, s.Node.MayBeBehind(): // the wait may have shown it
 		c.markDoubtful(api.CutOff)
 		c.markDoubtful(s.solitude())
-	case name == "news": // it is asked for again and again, so what one reply lacks comes with the next
-	case s.mayHaveSlept(c):
+	case !awake:
 		c.markDoubtful(api.ClockUnconfirmed)
 	}
 	if public && len(s.unheardSinceLoss()) > 0 {

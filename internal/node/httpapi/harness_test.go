@@ -86,6 +86,8 @@ type world struct {
 	cut [4]atomic.Bool
 	// apart keeps the control processes' links to each other down.
 	apart atomic.Bool
+	// twinsApart silently loses what the replicas of a shard send each other.
+	twinsApart atomic.Bool
 	// unaudited loses every statement, so that a process which starts does not catch up.
 	unaudited atomic.Bool
 	// strayed has strayingSensor report in subregion 6, and keeps that log's batches from control 3.
@@ -124,6 +126,9 @@ func (p port) Send(to message.Addr, m *message.Message) {
 		return
 	}
 	if to.Role == message.Storage && to.Index < len(p.hung) && p.hung[to.Index].Load() {
+		return
+	}
+	if p.twinsApart.Load() && p.from.Role == to.Role && p.plan.Serves(p.from.Index) == p.plan.Serves(to.Index) {
 		return
 	}
 	counted := m.Inquiry != nil && p.from.Index == 0 && to == message.StorageAddr(0)
@@ -287,7 +292,7 @@ func (w *world) kill(control int) {
 	w.web[control].CloseClientConnections()
 }
 
-func (w *world) keepRunning() {
+func (w *world) keepRunning() (stop func()) {
 	var stepping sync.WaitGroup
 	w.running.Store(true)
 	stepping.Go(func() {
@@ -296,10 +301,12 @@ func (w *world) keepRunning() {
 			time.Sleep(time.Millisecond)
 		}
 	})
-	w.Cleanup(func() {
+	stop = func() {
 		w.running.Store(false)
 		stepping.Wait()
-	})
+	}
+	w.Cleanup(stop)
+	return stop
 }
 
 func (w *world) step(d time.Duration) {

@@ -96,32 +96,42 @@ type recordCall = shardCall[mirror.Cursors, mirror.News]
 // shardNews is for those who ask again and again. shardRecords is for a list, which goes to another replica if this one may lack something.
 var (
 	shardNews = recordCall{"news", func(s *Server, _ *call, had mirror.Cursors) (mirror.News, error) {
-		news := mirror.News{Control: s.Index, Life: s.life}
-		news.Doubted, news.SureSince = s.ownDoubts()
-		entries, pending := s.Node.Entries()
-		news.Pending = pending
-		news.Fill(entries, had)
-		return news, nil
+		return s.newsAfter(had, s.Node), nil
 	}}
 	shardRecords = recordCall{"records", func(s *Server, c *call, had mirror.Cursors) (mirror.News, error) {
-		news, err := shardNews.run(s, c, had)
+		news := s.newsAfter(had, s.lookFor(c.Context()))
 		if len(news.Doubted) > 0 {
 			c.markDoubtful(api.MayLackRecords)
 		}
-		return news, err
+		return news, nil
 	}}
 )
 
+// doubter is a control.Look, or the node itself where evidence from before the request will do.
+type doubter interface {
+	RecordsInDoubt(subregions []int) []int
+	SureOfActionsSince() api.Time
+}
+
+func (s *Server) newsAfter(had mirror.Cursors, by doubter) mirror.News {
+	news := mirror.News{Control: s.Index, Life: s.life}
+	news.Doubted, news.SureSince = s.ownDoubts(by)
+	entries, pending := s.Node.Entries()
+	news.Pending = pending
+	news.Fill(entries, had)
+	return news
+}
+
 // ownDoubts returns the owned subregions of which the process may lack records, and the News.SureSince. It must be called before those are read.
 // It gives replicas that have just been linked a moment to compare theirs.
-func (s *Server) ownDoubts() (_ []int, sureSince api.Time) {
+func (s *Server) ownDoubts(by doubter) (_ []int, sureSince api.Time) {
 	const moment, poll = 500 * time.Millisecond, 10 * time.Millisecond
 	for waited := time.Duration(0); ; waited += poll {
-		doubted := s.presentDoubts()
+		doubted := by.RecordsInDoubt(slices.Collect(s.Plan.Owned(s.Index).All))
 		if len(doubted) == 0 {
 			return nil, 0
 		} else if waited >= moment || !s.Node.Meeting() {
-			return doubted, s.Node.SureOfActionsSince()
+			return doubted, by.SureOfActionsSince()
 		}
 		time.Sleep(poll)
 	}
@@ -150,7 +160,12 @@ func (s *Server) collectActions(ctx context.Context, who admit.Client, after api
 	if err != nil {
 		return all
 	}
-	for _, d := range doubts {
+	var own shardDoubts
+	own.subregions, own.sureSince = s.ownDoubts(s.lookFor(ctx))
+	for shard, d := range doubts {
+		if shard == s.shard {
+			d = own
+		}
 		if d.sureSince == 0 || after < d.sureSince {
 			unreachable = append(unreachable, d.subregions...)
 		}
@@ -158,19 +173,18 @@ func (s *Server) collectActions(ctx context.Context, who admit.Client, after api
 	return unreachable
 }
 
+// askForRecords returns the doubts of the other shards, by shard.
 func (s *Server) askForRecords(ctx context.Context, who admit.Client) []shardDoubts {
 	shards := query.Split(s.Plan, api.Span(0, s.Plan.Subregions()-1))
 	lacking := make([]shardDoubts, len(shards))
 	var asking sync.WaitGroup
 	unchanged := s.unchanged(ctx, who)
 	for i, sh := range shards {
-		if unchanged[sh.Shard] {
+		if sh.Shard == s.shard || unchanged[sh.Shard] {
 			continue
 		}
 		asking.Go(func() {
-			if sh.Shard == s.shard {
-				lacking[i].subregions, lacking[i].sureSince = s.ownDoubts()
-			} else if news, err := s.readShard(ctx, shardRecords, who, sh.Shard); err != nil {
+			if news, err := s.readShard(ctx, shardRecords, who, sh.Shard); err != nil {
 				lacking[i].subregions = sh.Subregions
 			} else {
 				lacking[i] = shardDoubts{among(sh.Subregions, news.Doubted), news.SureSince}

@@ -148,6 +148,7 @@ func TestAProcessThatHasReachedNobodySaysThatItsListsMayBeShort(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0)
 	lacks := func(control int) []int {
+		defer w.keepRunning()() // a list asks the twin, or storage
 		c := w.client(control)
 		alarms, actions := must(c.Alarms(t.Context(), 1, 2)).Unreachable, must(c.Actions(t.Context(), 1, 2)).Unreachable
 		if !slices.Equal(alarms, actions) {

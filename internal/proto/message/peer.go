@@ -8,7 +8,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
-	"example.com/levee/internal/proto/steady"
 )
 
 // Role is a kind of process.
@@ -72,9 +71,9 @@ type Message struct {
 	Audited *Audited `cbor:"51,keyasint,omitempty"`
 	Denied  *Denied  `cbor:"52,keyasint,omitempty"`
 	Recall  *Recall  `cbor:"53,keyasint,omitempty"`
-	// AskTime has the sender's steady time, and is answered at once by a Time that echoes it.
-	AskTime steady.Time `cbor:"66,keyasint,omitempty"`
-	Time    *PeerClock  `cbor:"67,keyasint,omitempty"`
+	// AskTime is answered at once by a Time.
+	AskTime *TimeAsked `cbor:"66,keyasint,omitempty"`
+	Time    *TimeTold  `cbor:"67,keyasint,omitempty"`
 	// Edition is that of the sender's plan. It is sent when a link comes up, once there is an amendment.
 	Edition int     `cbor:"58,keyasint,omitempty"`
 	Copies  *Copies `cbor:"59,keyasint,omitempty"`

@@ -67,6 +67,22 @@ type PeerClock struct {
 	Jumped  bool
 }
 
+// TimeAsked is a question to another replica, on behalf of the lists that wait.
+type TimeAsked struct {
+	_ struct{} `cbor:",toarray"`
+	// At is the sender's steady time.
+	At steady.Time
+	// Records is a digest of the office logs of the subregions that it answers for.
+	Records uint64
+}
+
+// TimeTold answers a TimeAsked, whose At its Clock echoes.
+type TimeTold struct {
+	_       struct{} `cbor:",toarray"`
+	Clock   PeerClock
+	Records uint64
+}
+
 // OfficeState says how a control process's copy of an office log stands.
 type OfficeState struct {
 	_      struct{} `cbor:",toarray"`
