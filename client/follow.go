@@ -88,6 +88,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	defer opening.Stop()
 	lines := bufio.NewReader(watchedReader{body, quiet, patience})
 	lag := lateness{began: time.Now()}
+	f.heldUp = 0
 	if due := asked.Load().Add(firstWait + 2*f.client.RoundTrip()); due.Before(lag.began) {
 		lag.began = due
 	}
@@ -140,7 +141,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 			f.failures, f.missed, f.id = 0, f.missed.Join(e.Label.Missed), e.Label.ID
 			late := lag.of(e.Label)
 			switch {
-			case late > mostLate+lag.backlog && lag.backlog > mostLate: // behind from the start, and losing ground
+			case late > mostLate+lag.backlog && lag.backlog-f.heldUp > mostLate: // behind from the start by the link's fault, and losing ground
 				return errTooLarge
 			case late > mostLate+lag.backlog, lag.stuck(late):
 				return errBehind

@@ -246,3 +246,50 @@ func TestADegradedReplyLeavesTheOtherReplicaAsLongAsItTook(t *testing.T) {
 		})
 	}
 }
+
+// changing sends a change before each label, as soon as its reader takes them.
+type changing struct{}
+
+func (changing) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, w := io.Pipe()
+	context.AfterFunc(r.Context(), func() { w.CloseWithError(r.Context().Err()) })
+	go func() {
+		made := time.Now()
+		fmt.Fprint(w, "event: answer\ndata: {}\n\n")
+		for r.Context().Err() == nil {
+			fmt.Fprintf(w, "event: change\ndata: {}\n\nevent: label\ndata: {\"asked\":%q}\n\n", made.UTC().Format(time.RFC3339Nano))
+			made = made.Add(500 * time.Millisecond)
+			select {
+			case <-time.After(time.Until(made)):
+			case <-r.Context().Done():
+			}
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func TestACallerThatIsSlowForAWhileDoesNotEndItsStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(Config{Servers: []string{"http://127.0.0.1:1"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.credentials.get().streams = &http.Client{Transport: changing{}}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		began, labels := time.Now(), 0
+		for e, err := range c.Events(ctx, api.StreamQuery{}) {
+			switch {
+			case err != nil && !errors.Is(err, ErrNoLabel):
+				t.Fatal(err)
+			case time.Since(began) < 30*time.Second:
+				time.Sleep(10 * time.Second)
+			case e.Label != nil:
+				labels++
+			}
+		}
+		if labels < 100 {
+			t.Errorf("it got %d labels afterwards", labels)
+		}
+	})
+}

@@ -141,6 +141,8 @@ type follower struct {
 	// began is when it first tried, and broken says that a try has ended since.
 	began  time.Time
 	broken bool
+	// heldUp is how long the present connection has waited for the caller to take its events.
+	heldUp time.Duration
 }
 
 // missStart takes an answer that comes after a break, with no id to resume from. The window has been moving since the first try.
@@ -200,6 +202,8 @@ func (f *follower) run(ctx context.Context) {
 }
 
 func (f *follower) hand(ctx context.Context, a arrival) bool {
+	began := time.Now()
+	defer func() { f.heldUp += time.Since(began) }()
 	select {
 	case f.arrivals <- a:
 		return true
