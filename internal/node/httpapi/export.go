@@ -34,7 +34,8 @@ func (s *Server) exportWindow(c *call, others ...string) (subregions api.Subregi
 	}
 	c.leave()
 	c.keepWaiting()
-	c.client.Duty, c.gzip = false, nil
+	// An export goes ahead of nobody, but that of a client on duty is not refused on account of others.
+	c.client.Duty, c.client.Essential, c.gzip = false, c.client.Duty, nil
 	c.permit, err = s.gate.Enter(c.client)
 	return subregions, w, err
 }

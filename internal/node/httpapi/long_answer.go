@@ -35,10 +35,10 @@ type piece struct {
 // beginPieces returns how many helpers a call may have once it is counted in s.sending. It charges
 // the client for their pieces, and a head of so many bytes. More helpers than its share of the cores would only fill the memory.
 //
-// The rest may take hours, so it is not done ahead of anybody's live queries, even for a client on duty.
+// The rest may take hours, so it is not done ahead of anybody's live queries, even for a client on duty. But it has begun, so no piece is refused for their sake.
 // Its reader may pause, as one does that loads a database. The gate takes the memory back if others need it.
 func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
-	c.client.Duty, c.readerGrace = false, longReaderGrace
+	c.client.Duty, c.client.Essential, c.readerGrace = false, true, longReaderGrace
 	// The helpers do the rest. If the gate still expected work on duty of this call, it would keep half the cores from them.
 	_ = c.permit.Expect(0) // it has been admitted already
 	helpers = max(1, s.helpers()/int(s.sending.Load()))

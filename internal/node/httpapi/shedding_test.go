@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -63,6 +64,32 @@ func TestReadinessSaysBusyAfterARefusal(t *testing.T) {
 	for control, want := range []string{api.LoadBusy, ""} {
 		if resp, _ := w.requestAt(control, "GET", "/readyz", "", ""); resp.Header.Get(api.LoadHeader) != want {
 			t.Errorf("control %d: %s %v", control, resp.Status, resp.Header)
+		}
+	}
+}
+
+// crowd leaves a process short of CPU, with a long queue of viewers.
+func (s *Server) crowd() {
+	for range 100 {
+		s.shedder.Observe(time.Second)
+	}
+	for i := range 100 {
+		_, _ = s.shedder.Admit(admit.Client{Name: strconv.Itoa(i)})
+	}
+}
+
+func TestACrowdBreaksOffNoLongSeriesOrExportOfAClientOnDuty(t *testing.T) {
+	t.Parallel()
+	w := inPieces(t)
+	for _, s := range w.servers {
+		s.crowd()
+	}
+	window := api.Query{Kind: "pressure", From: start.Add(time.Second).Stamp(), To: start.Add(2 * time.Minute).Stamp()}.Values().Encode()
+	for _, path := range []string{"/v1/series?step=30s&", "/v1/export/readings?"} {
+		req := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path+window, nil)
+		req.Header.Set("Authorization", "Bearer "+operatorToken)
+		if text, whole := w.serveWhile(req, func() {}); !whole || strings.Contains(string(text), api.OverloadProblem) {
+			t.Errorf("%s is whole: %v: %.200q", path, whole, text)
 		}
 	}
 }

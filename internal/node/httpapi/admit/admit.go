@@ -51,7 +51,7 @@ type Client struct {
 	Name string
 	// Duty goes before all others, and is never refused on their account.
 	Duty bool
-	// Essential is never refused for want of CPU. It is for small queries of the control center's own, which cannot be asked later.
+	// Essential is never refused for want of CPU. It is for work that cannot be asked for later, such as the rest of an answer that has begun.
 	Essential bool
 }
 
@@ -89,7 +89,7 @@ func (g *Gate) Enter(who Client) (*Permit, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Permit{gate: g, lane: lane, account: account}, nil
+	return &Permit{gate: g, lane: lane, account: account, essential: who.Essential}, nil
 }
 
 // Queued returns about how many requests wait for a core.

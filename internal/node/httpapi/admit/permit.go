@@ -14,6 +14,8 @@ type Permit struct {
 	gate    *Gate
 	lane    *fairQueue
 	account *account
+	// essential is the Client's. An account has requests of both kinds.
+	essential bool
 	// cost is how long it was expected to compute, and left how much of that it has yet to.
 	// mostCost is the highest that cost has been.
 	cost, left, mostCost time.Duration
@@ -49,7 +51,7 @@ func (p *Permit) Expect(cost time.Duration) error {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	p.lane.charge(p, 0)
-	if err := p.lane.checkBacklog(p.account, cost); err != nil && !p.account.Essential && (!p.worked || !p.owed()) {
+	if err := p.lane.checkBacklog(p.account, cost); err != nil && !p.essential && (!p.worked || !p.owed()) {
 		return err
 	}
 	p.lane.charge(p, cost)
