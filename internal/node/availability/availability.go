@@ -91,3 +91,8 @@ func (f Facts) Explain(r Reason, subregion int) string {
 	}
 	return sentence
 }
+
+// SaidBy reports whether a sentence is what Explain makes of a reason other than Expired.
+func (r Reason) SaidBy(sentence string, subregion int) bool {
+	return sentence == Facts{}.Explain(r, subregion)
+}

@@ -47,6 +47,8 @@ type controlStates struct {
 	// kept has those that were ready when last asked, and did not set refilledHeader.
 	// exchanged has those whose revisions this process has had since its start.
 	kept, exchanged map[int]bool
+	// wellRead has those that did not set unreadHeader when they were last ready.
+	wellRead map[int]bool
 	// downAt is when each last stopped answering, or being ready, and reaches has what each last said in unreachedHeader.
 	downAt  map[int]time.Time
 	reaches map[int]reach
@@ -57,7 +59,7 @@ type controlStates struct {
 
 func newControlStates(controls int) *controlStates {
 	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{},
-		kept: map[int]bool{}, exchanged: map[int]bool{}, failedAt: map[int]time.Time{}, board: bulletin.New(controls)}
+		kept: map[int]bool{}, exchanged: map[int]bool{}, wellRead: map[int]bool{}, failedAt: map[int]time.Time{}, board: bulletin.New(controls)}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}
@@ -143,6 +145,7 @@ func (w *controlStates) noteReady(index int, header http.Header, at time.Time) {
 		w.outAt[index] = at
 	}
 	w.starts[index], w.kept[index] = start, header.Get(refilledHeader) == ""
+	w.wellRead[index] = header.Get(unreadHeader) == ""
 }
 
 func (w *controlStates) mayBeRefilled(index int) bool {

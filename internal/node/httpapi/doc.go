@@ -6,6 +6,7 @@
 //     sets.
 //   - A shard that does not answer makes its own subregions unavailable, and no others.
 //   - Overload refuses a whole request. It changes no label, unless a few of a wide query's shards have it alone.
+//   - Silence is not overload. A call that times out counts as refused only if a process says that it is overloaded.
 //   - A response that breaks off ends its connection, so a client cannot take a part for the whole.
 //   - A change is reported as done only once it is on two disks.
 //
@@ -24,7 +25,7 @@
 // # What a list may lack
 //
 // A list names what it may lack in unreachable. That includes subregions whose alarms and actions the process has
-// not compared with their holders, or with every replica, since it was last away. So a subregion is named while a
+// not compared with their holders, or with every replica, since the request arrived. So a subregion is named while a
 // replica and one of its holders, or two replicas, are out of reach. It is also named while one of its holders is
 // out of reach, if a replica has started since that was last read. And it is named while one replica is out of
 // reach, if another has a new disk, or a copy of its files, and has not met it since. The operator log also names
@@ -44,6 +45,9 @@
 // /readyz passes it. If every replica's list is so marked, keep the one whose Levee-Doubts is lowest, as the Go
 // client and the console do. A process that has just started or is cut off answers 503, not 401, to a token that it
 // has never heard of, unless another that has caught up does not know it either.
+//
+// A replica that is ready may still be reading sealed history, as after a new disk. It marks the answers that rest on that, and gives
+// them the status 503 while a ready replica has it all. For a minute after a start or a pause, it also marks a part whose log or audit is behind.
 //
 // # Compression
 //

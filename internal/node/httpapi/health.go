@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -57,18 +58,31 @@ func (s *Server) describeReadiness(h http.Header) error {
 	if troubles := s.ownVitals().Troubles; troubles != 0 {
 		h.Set(troublesHeader, strconv.Itoa(int(troubles)))
 	}
+	if len(s.Node.UnreadHistory()) > 0 {
+		h.Set(unreadHeader, "true")
+	}
 	if s.Node.MayHaveLostRevisions() {
 		h.Set(refilledHeader, "true")
 	}
 	return nil
 }
 
-// health caches for 20 ms whether fewer than half of the shard's storage nodes are up or the links to them may be poor, and of which subregions a peer may have more.
+// health caches the shortcomings for a moment.
 type health struct {
-	mu       sync.Mutex
-	checked  roster.Time
+	mu      sync.Mutex
+	checked roster.Time
+	shortcomings
+}
+
+// shortcomings are the reasons why a replica may have better parts than this process.
+type shortcomings struct {
+	// degraded is set if fewer than half of the shard's storage nodes are up, or the links to them may be poor.
 	degraded bool
-	short    []int
+	// short has the subregions of which a peer may have more readings.
+	short []int
+	// unread and justBack are the node's UnreadHistory and JustBack.
+	unread   map[int]availability.Span
+	justBack bool
 }
 
 // markDegraded tells the client if another replica may have a better answer, and how long to wait for one.
@@ -77,12 +91,15 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 	if s.degraded(a) {
 		c.markDoubtful(s.solitude() | s.severance(a))
 	}
+	if s.lacksHistory(a) { // in a wide outage every replica's is marked, and this one must not pass for as good
+		c.markDoubtful(api.MayLackRecords)
+	}
 }
 
 // statusOf returns the status of an answer that has been through markDegraded. A
 // proxy reads nothing else, and asks another replica on 503.
 func (s *Server) statusOf(c *call, a *api.Answer) int {
-	if a.Label != api.Unavailable || c.header().Get(api.DegradedHeader) == "" || !s.Node.Stranded() && !s.outdone(a) {
+	if a.Label != api.Unavailable || c.header().Get(api.DegradedHeader) == "" || !s.Node.Stranded() && !s.outdone(a) && !s.outread(a) {
 		return http.StatusOK
 	}
 	c.header().Set("Retry-After", "1")
@@ -100,9 +117,14 @@ func (s *Server) behindReplica() bool {
 
 // lacksOwn reports whether another replica may have more of this shard's parts of an unavailable answer.
 func (s *Server) lacksOwn(a *api.Answer) bool {
-	if s.Node.Stranded() || s.behindReplica() {
+	if s.Node.Stranded() || s.behindReplica() || s.lacksHistory(a) || s.trailsAfterAbsence(a) {
 		return true
 	}
+	h := s.presentHealth()
+	return h.degraded || slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return slices.Contains(h.short, p.Subregion) })
+}
+
+func (s *Server) presentHealth() shortcomings {
 	h := &s.health
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -116,6 +138,7 @@ func (s *Server) lacksOwn(a *api.Answer) bool {
 			}
 		}
 		h.checked, h.degraded, h.short = now, 2*up < len(nodes) && (up == 0 || !s.Node.OthersLimp()) || s.Node.MayLimp(), s.Node.MayLackReadings()
+		h.unread, h.justBack = s.Node.UnreadHistory(), s.Node.JustBack()
 	}
-	return h.degraded || slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return slices.Contains(h.short, p.Subregion) })
+	return h.shortcomings
 }

@@ -93,7 +93,7 @@ func (m *metrics) route(path string) func(status int, took time.Duration) {
 type shardCollector struct{ s *Server }
 
 var (
-	readyDesc      = prometheus.NewDesc("levee_ready", "1 once this process has caught up and answers queries.", nil, nil)
+	readyDesc      = prometheus.NewDesc("levee_ready", "1 while this process passes /readyz.", nil, nil)
 	sheddingDesc   = prometheus.NewDesc("levee_shedding", "1 while this process holds queries back, because it is short of CPU.", nil, nil)
 	clockDesc      = prometheus.NewDesc("levee_clock_offset_seconds", "How far this process's clock is ahead, or 0 unless it is out of step.", nil, nil)
 	watermarkDesc  = prometheus.NewDesc("levee_watermark_lag_seconds", "How far an answer's watermark may trail the clock.", nil, nil)
@@ -116,8 +116,8 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	truth := map[bool]float64{true: 1}
 	node, now := c.s.Node, c.s.Now()
-	verdict, by := node.Clock(now)
-	gauge(readyDesc, truth[node.Ready() && !verdict.Wrong()])
+	_, by := node.Clock(now)
+	gauge(readyDesc, truth[c.s.unready() == nil])
 	gauge(sheddingDesc, truth[c.s.shedder.Shedding()])
 	gauge(clockDesc, by.Seconds())
 	gauge(watermarkDesc, now.Sub(node.Watermark(now)).Seconds())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
@@ -125,13 +126,20 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 	return trends, nil
 }}
 
-// labelsOf returns an answer with the labels of the trends' newest steps. An
-// older step may have expired, and no other replica would do better with that.
+// labelsOf returns an answer with the label of one step of each trend: one whose history is unread, or else
+// the newest. Another may have expired, and no other replica would do better with that.
 func labelsOf(trends []api.Trend) *api.Answer {
 	a := new(api.Answer)
 	for _, t := range trends {
-		label := t.Steps[len(t.Steps)-1].Label
-		a.Label, a.Subregions = label.Worse(a.Label), append(a.Subregions, api.Part{Subregion: t.Subregion, Label: label})
+		step := t.Steps[len(t.Steps)-1]
+		a.From, a.To = t.Steps[0].From, step.To
+		unread := func(s api.Step) bool {
+			return s.Reason != "" && availability.HistoryUnread.SaidBy(s.Reason, t.Subregion)
+		}
+		if i := slices.IndexFunc(t.Steps, unread); i >= 0 {
+			step = t.Steps[i]
+		}
+		a.Label, a.Subregions = step.Label.Worse(a.Label), append(a.Subregions, api.Part{Subregion: t.Subregion, Label: step.Label, Reason: step.Reason})
 	}
 	return a
 }
