@@ -384,7 +384,7 @@ Six plays failed. The cores were shared with compilers and with campaigns of idl
 
 **A lagging shard outwaits the shard that asks it.** A process that lags gives a node's reply 30 times its lag beyond 10 ms as grace. Another shard waits only 1.2 s and three round trips, and then calls a ready replica overloaded.
 So a lag of about 40 ms and a node that hangs make a 503 of what would be an `unavailable` part. One of the two refusals came just as five nodes were paused, and the other 4 s after they were resumed, with the cores 94 to 99% busy.
-`TestKnownIssueAHungNodeInALaggingShardHasAnotherShardRefuseTheQuery` shows the mechanism. The records have no lags, so they only fit it. The asker could send its deadline along, but a part would then be `unavailable` for load alone, against P23.
+`TestAHungNodeInALaggingShardCostsOnlyThatShardsParts` shows the mechanism. The records have no lags, so they only fit it. The asker could send its deadline along, but a part would then be `unavailable` for load alone, against P23.
 
 ## With seed 66911
 

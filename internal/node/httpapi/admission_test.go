@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
 )
 
@@ -31,19 +30,27 @@ func TestAFullShardRefusesTheCrowdAndAnswersTheOperator(t *testing.T) {
 	}
 }
 
-func TestAShardThatIsOnlySlowIsNotUnavailable(t *testing.T) {
+func TestAShardThatIsSlowForOverloadIsNotUnavailable(t *testing.T) {
 	t.Parallel()
-	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/readyz" {
-			<-r.Context().Done()
-		}
-	}))
-	defer replica.Close()
-	p := peerShard{client: must(client.New(client.Config{Servers: []string{replica.URL}})), patience: time.Millisecond}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := p.post(ctx, "/shard/answer", nil); overloadIn(err) == nil {
-		t.Errorf("got %v", err)
+	for name, c := range map[string]struct{ theirs, ours bool }{"its own": {true, false}, "the asker's": {false, true}, "nobody's": {}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/healthz" {
+					<-r.Context().Done()
+				} else if c.theirs {
+					w.Header().Set(api.LoadHeader, api.LoadBusy)
+				}
+			}))
+			defer replica.Close()
+			p := shardAt(4*time.Second, replica)
+			p.shortOfCPU = func() bool { return c.ours }
+			ctx, cancel := context.WithTimeout(t.Context(), p.patience)
+			defer cancel()
+			if _, err := p.post(ctx, "/shard/answer", nil); (overloadIn(err) != nil) != (c.theirs || c.ours) {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }
 

@@ -55,8 +55,8 @@ type rider struct {
 type outcome struct {
 	query  query.Query
 	shares []splitCall[[]byte]
-	// degraded is set if a shard has marked its reply so.
-	degraded bool
+	// degraded has the shards that have marked their replies so.
+	degraded []int
 }
 
 type batches struct {
@@ -174,6 +174,11 @@ func (s *Server) runBatch(ctx context.Context, way lane, riders []rider) []*outc
 		}
 		places[i], latest[r.shape] = at, at
 	}
+	for i, r := range riders {
+		if q := &distinct[places[i]]; q.Client != r.Client {
+			q.Client = severalClients
+		}
+	}
 	found, most := make([]outcome, len(distinct)), mostBatched
 	if way.only != "" {
 		most = 1
@@ -216,9 +221,15 @@ func (s *Server) askShards(ctx context.Context, way lane, queries []batched) []o
 		s.dateBatch(queries, shardWatermarks.across(s, c, subregions, watermarkPatience, batchFor))
 		replies, degraded = shardAnswers.acrossNoting(s, c, subregions, patience, batchFor)
 	}
+	var marked []int
+	for _, sh := range replies {
+		if slices.Contains(degraded, sh.Subregions[0]) || sh.Shard == s.shard && c.header().Get(api.DegradedHeader) != "" {
+			marked = append(marked, sh.Shard)
+		}
+	}
 	outcomes := make([]outcome, len(queries))
 	for i, q := range queries {
-		outcomes[i] = outcome{q.Query, make([]splitCall[[]byte], len(replies)), degraded != nil || c.header().Get(api.DegradedHeader) != ""}
+		outcomes[i] = outcome{q.Query, make([]splitCall[[]byte], len(replies)), marked}
 		for j, sh := range replies {
 			share := &outcomes[i].shares[j]
 			if share.ShardSplit, share.err = sh.ShardSplit, sh.err; sh.err == nil && len(sh.out.Packed) == len(queries) {

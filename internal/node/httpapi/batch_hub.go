@@ -47,6 +47,8 @@ type delegatedAnswer struct {
 	// Packed has each shard's answer, and Silent the shards that gave no reply.
 	Packed [][]byte
 	Silent []int
+	// Unasked has the control processes that may have a better reply than a degraded one, and that the hub has not asked or cannot reach.
+	Unasked []int
 }
 
 var (
@@ -73,9 +75,9 @@ var shardDelegate = shardCall[batch, delegated]{"delegate", func(s *Server, c *c
 		return reply, err
 	}
 	for _, o := range outcomes {
-		a := delegatedAnswer{To: o.query.To, Watermark: o.query.Watermark}
+		a := delegatedAnswer{To: o.query.To, Watermark: o.query.Watermark, Unasked: s.unaskedIn(o.degraded)}
 		for _, sh := range o.shares {
-			if a.Packed = append(a.Packed, sh.out); o.degraded || sh.err != nil && (sh.Shard == s.shard || asProblem(sh.err) != nil) {
+			if a.Packed = append(a.Packed, sh.out); sh.err != nil && (sh.Shard == s.shard || asProblem(sh.err) != nil) {
 				return reply, errHubTrouble
 			} else if sh.err != nil {
 				a.Silent = append(a.Silent, sh.Shard)
@@ -86,6 +88,19 @@ var shardDelegate = shardCall[batch, delegated]{"delegate", func(s *Server, c *c
 	reply.RoundTrip = max(s.Node.RoundTrip(), s.peers.roundTrip())
 	return reply, nil
 }}
+
+// unaskedIn returns the delegatedAnswer.Unasked of some shards. A shard that has lost most of its storage
+// marks every reply, and the asker would gain nothing by going through the same replicas again.
+func (s *Server) unaskedIn(shards []int) (unasked []int) {
+	for _, shard := range shards {
+		for _, index := range s.Plan.ReplicasOf(shard) {
+			if index != s.Index && (shard == s.shard || s.peers.states.allDown([]int{index})) {
+				unasked = append(unasked, index)
+			}
+		}
+	}
+	return unasked
+}
 
 // askHubOrShards is askShards, by way of the hub if that is worth it.
 func (s *Server) askHubOrShards(ctx context.Context, way lane, queries []batched) (outcomes []outcome) {
@@ -98,6 +113,9 @@ func (s *Server) askHubOrShards(ctx context.Context, way lane, queries []batched
 	} else {
 		outcomes = s.askShards(ctx, way, queries)
 		s.peers.hubsRoundTrip.Store(0)
+		if d.paused() && slices.ContainsFunc(outcomes, outcome.troubled) {
+			d.failedAt.Store(new(time.Now())) // the hub would fail again, and each try delays a batch
+		}
 	}
 	bytes := 0
 	for _, o := range outcomes {
@@ -110,9 +128,16 @@ func (s *Server) askHubOrShards(ctx context.Context, way lane, queries []batched
 	return outcomes
 }
 
-func (d *delegation) pays() bool {
+func (d *delegation) pays() bool { return d.bytes.Load() <= mostDelegated && !d.paused() }
+
+func (d *delegation) paused() bool {
 	failed := d.failedAt.Load()
-	return d.bytes.Load() <= mostDelegated && (failed == nil || time.Since(*failed) > hubPause)
+	return failed != nil && time.Since(*failed) <= hubPause
+}
+
+// troubled reports whether a shard has refused, or marked its reply.
+func (o outcome) troubled() bool {
+	return o.degraded != nil || slices.ContainsFunc(o.shares, func(sh splitCall[[]byte]) bool { return asProblem(sh.err) != nil })
 }
 
 // raceHub asks the hub, and the shards as well once that has failed or is late.
@@ -127,12 +152,18 @@ func (s *Server) raceHub(ctx context.Context, hub int, way lane, queries []batch
 		}
 		first <- outcomes
 	}
-	late := time.AfterFunc(min(s.Plan.Deadline, hubPatience+2*time.Duration(d.took.Load()))+s.peers.roundTrip()*3/2, direct)
+	late := time.AfterFunc(min(s.Plan.Deadline, hubPatience+2*time.Duration(d.took.Load()))+s.peers.roundTrip()*3/2, func() {
+		s.peers.suspectAll(ctx) // the hub may wait for one that hangs, and that time must not be spent twice
+		direct()
+	})
 	defer late.Stop()
 	go func() {
 		if outcomes, err := s.askHub(ctx, hub, way, queries); err == nil {
 			first <- outcomes
 		} else if late.Stop() {
+			if ctx.Err() == nil {
+				d.failedAt.Store(new(time.Now())) // for the batches that leave meanwhile
+			}
 			direct()
 		}
 	}()
@@ -153,7 +184,7 @@ func (s *Server) askHub(ctx context.Context, hub int, way lane, queries []batche
 	outcomes, shards := make([]outcome, len(queries)), query.Split(s.Plan, queries[0].Subregions)
 	for i, a := range reply.Answers {
 		o := &outcomes[i]
-		if o.query = queries[i].Query; len(a.Packed) != len(shards) || a.To < o.query.To || a.Watermark > s.Now() {
+		if o.query = queries[i].Query; len(a.Packed) != len(shards) || a.To < o.query.To || a.Watermark > s.Now() || !s.peers.states.allDown(a.Unasked) {
 			return nil, errHubTrouble
 		}
 		o.query.EndAt(a.To)

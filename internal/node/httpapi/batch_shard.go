@@ -129,16 +129,20 @@ var shardAnswers = shardCall[batch, packedAnswers]{"answers", func(s *Server, c 
 		calls[i].leave()
 	}
 	if reply.Packed = packed; len(b.Queries) == 1 {
-		return reply, failures[0]
+		return reply, blameNobodyAmong(b.Queries[0].Client, failures[0])
 	}
 	return reply, c.Context().Err()
 }}
 
 // awaitBatchTurn is awaitTurn, but does not blame a client for the others in its batch.
 func (s *Server) awaitBatchTurn(c *call) error {
-	err := s.awaitTurn(c)
-	if errors.Is(err, admit.ErrBacklog) && strings.HasSuffix(c.client.Name, severalClients) {
-		return admit.ErrShort
+	return blameNobodyAmong(c.client.Name, s.awaitTurn(c))
+}
+
+// blameNobodyAmong returns the failure of a client's work. If that stands for several clients, none is told that it asks for too much.
+func blameNobodyAmong(client string, err error) error {
+	if r, refused := errors.AsType[*admit.Refusal](err); refused && r.Greedy && strings.HasSuffix(client, severalClients) {
+		return admit.ErrBusy
 	}
 	return err
 }

@@ -315,6 +315,10 @@ func TestAnOverloadedShardCostsOnlyItsOwnPartsWhileItIsOneOfAFew(t *testing.T) {
 	if _, err := c.Query(t.Context(), alarming(4, 7)); overloadIn(err) == nil {
 		t.Errorf("with one of two: %v", err)
 	}
+	w.servers[0].stragglers.refusedAt[6] = time.Now().Add(time.Hour)
+	if _, err := c.Query(t.Context(), alarming(0, 7)); err != nil {
+		t.Errorf("with one of four, and one that the query does not touch: %v", err)
+	}
 	w.servers[0].stragglers.refusedAt[2] = time.Now().Add(time.Hour)
 	if _, err := c.Query(t.Context(), alarming(0, 7)); overloadIn(err) == nil {
 		t.Errorf("with two of four: %v", err)

@@ -18,7 +18,7 @@ import (
 const (
 	// labelCost is about what it takes to send one reader a label.
 	labelCost = 20 * time.Microsecond
-	// mostHeldUp is how long a round may take beyond its wait for storage.
+	// mostHeldUp is how long a round may take beyond its wait for storage and for other shards.
 	mostHeldUp = 600 * time.Millisecond
 	// leastFeedBytes is about what a feed takes with an empty answer.
 	leastFeedBytes = 8 << 10
@@ -276,17 +276,17 @@ func (f *feed) finish(r round) error {
 	return f.open(r.Round, marked)
 }
 
-// checkFresh refuses an answer that was held up, so that a label has most of its life left when it is sent.
+// checkFresh refuses an answer that was held up in this process, since a label is only as good as it is recent.
 func (f *feed) checkFresh(a *api.Answer) error {
 	s := f.feeds.server
 	if a == nil {
 		return nil
 	}
-	trip := s.Node.RoundTrip()
+	wait := s.Plan.Deadline + 2*s.Node.RoundTrip()
 	if slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return s.Plan.ShardOf(p.Subregion) != s.shard }) {
-		trip = max(trip, s.peers.roundTrip())
+		wait = max(wait, s.peers.patience+storageTrips*s.peers.roundTrip()) // or one shard's trouble would cost every label
 	}
-	if s.Now().Sub(query.Instant(a.To)) > s.Plan.Deadline+2*trip+mostHeldUp {
+	if s.Now().Sub(query.Instant(a.To)) > wait+mostHeldUp {
 		return admit.ErrBusy
 	}
 	return nil

@@ -5,12 +5,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"example.com/levee/internal/platform/known"
 )
 
 // A process that is short of CPU waits up to ten deadlines longer for a node, but another shard waits no longer for that process.
-func TestKnownIssueAHungNodeInALaggingShardHasAnotherShardRefuseTheQuery(t *testing.T) {
+func TestAHungNodeInALaggingShardCostsOnlyThatShardsParts(t *testing.T) {
 	t.Parallel()
 	const path = "/v1/readings?kind=pressure&above=80&last=1m&subregions="
 	w := newWorld(t, 3*time.Minute)
@@ -26,10 +24,8 @@ func TestKnownIssueAHungNodeInALaggingShardHasAnotherShardRefuseTheQuery(t *test
 		w.grace[c].Store(int64(10 * w.plan.Deadline))
 	}
 	w.hung[5].Store(true)
-	head, body := w.requestAt(0, http.MethodGet, path+"5", operatorToken, "")
-	found := ""
-	if head.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, "urn:levee:overload") {
-		found = "the query is refused for overload"
+	head, body := w.requestAt(0, http.MethodGet, path+"0,5", operatorToken, "")
+	if head.StatusCode != http.StatusOK || !strings.Contains(body, `"unavailable"`) || !strings.Contains(body, `"complete"`) {
+		t.Errorf("%s: %.500s", head.Status, body)
 	}
-	known.Issue(t, found)
 }

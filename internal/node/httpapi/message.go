@@ -99,7 +99,9 @@ func (s *Server) refuse(c *call, err error) {
 	switch {
 	case errors.As(err, &p):
 	case errors.As(err, &refusal):
-		p = overloadProblem(refusal)
+		if p = overloadProblem(refusal); !refusal.Greedy {
+			s.refusals.noteOverload()
+		}
 	case errors.Is(err, context.Canceled):
 		p = problem(http.StatusRequestTimeout, "the client stopped waiting")
 	default:

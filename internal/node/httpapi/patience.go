@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/transport"
 )
 
@@ -113,10 +115,22 @@ func (c *call) whileRead(setDeadline func(time.Time) error, latest time.Time, wr
 	if c.permit == nil {
 		return write()
 	}
-	return c.permit.Send(write, func() {
+	err := c.permit.Send(write, func() {
+		c.noteCutOff()
 		restore()
 		w.interrupt()
 	})
+	if errors.Is(err, admit.ErrFull) {
+		c.noteCutOff()
+	}
+	return err
+}
+
+// noteCutOff lets another shard find out that its reply broke off for want of memory.
+func (c *call) noteCutOff() {
+	if c.server != nil {
+		c.server.refusals.noteOverload()
+	}
 }
 
 // taken returns how many bytes of the call's connection its client has acknowledged.

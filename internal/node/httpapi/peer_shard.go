@@ -4,99 +4,135 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
 )
 
+// All waits for another shard come from one patience. A call that has taken a quarter of it, beyond the round trip to storage, is slow,
+// and the shard's replicas are then asked for signs of life. Those take no storage node, and tell the round trip and the load.
+//
+//   - If none comes in the rest of the patience, the shard is silent. Its calls fail at once until it is heard again.
+//   - Otherwise a call has its own patience and three round trips.
+//   - A call that fails counts as refused only if the shard, or this process, says that it is overloaded.
+
 var errSilent = errors.New("its replicas have stopped answering")
 
-// peerShard calls another shard's replicas. Once a request and then a health check have both timed out,
-// further requests fail at once, until a check gets an answer or nobody is asking any more.
+// peerShard calls another shard's replicas.
 type peerShard struct {
+	// client asks whichever answers, and replicas has one for each.
 	client   *client.Client
+	replicas []*client.Client
 	patience time.Duration
+	// shortOfCPU, if set, reports whether this process is.
+	shortOfCPU func() bool
 
 	mu sync.Mutex
-	// checking is set while check runs. silent makes requests fail at once. It is set only while checking
-	// is, so something is always there to clear it.
-	checking, silent bool
-	// wanted says that a request came during the current check.
+	// trip is the shard's longest round trip to a storage node.
+	trip time.Duration
+	// heardAt is when a replica last replied, and overloadedAt when one last said that it refuses requests.
+	heardAt, overloadedAt time.Time
+	// calls says of each that is under way whether it is slow.
+	calls map[*peerCall]bool
+	// watching is set while watch runs. silent is set only then, so something is always there to clear it.
+	watching, silent bool
+	// wanted says that a call has come since watch last looked.
 	wanted bool
-	// asked is when askReady last sent its question, and ready is when it sent the last that a replica said yes to.
-	asked, ready time.Time
 }
 
-func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client.Reply, error) {
+type peerCall struct {
+	giveUp context.CancelCauseFunc
+	// replied is set once a byte of a reply has come. On a narrow link, signs of life may wait behind the rest.
+	replied atomic.Bool
+}
+
+func (p *peerShard) roundTrip() time.Duration {
 	p.mu.Lock()
-	silent := p.silent
-	p.wanted = true
-	p.mu.Unlock()
-	if silent {
+	defer p.mu.Unlock()
+	return p.trip
+}
+
+// post fails with the cause of ctx's end, if it is given up.
+func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client.Reply, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	call, began := &peerCall{giveUp: giveUp}, time.Now()
+	defer p.end(call)
+	if !p.begin(call) {
 		return nil, errSilent
 	}
-	// A request that is slow may have met replicas that hang, or only a crowd. An early sign of life does
-	// not tell which: across a slow backhaul a replica may give one, and hang before its reply is due.
-	began, halfway := time.Now(), p.patience/2
-	if deadline, set := ctx.Deadline(); set {
-		halfway = max(halfway, deadline.Sub(began)/2)
-	}
-	defer time.AfterFunc(halfway, func() { p.askReady(context.WithoutCancel(ctx), halfway) }).Stop()
+	defer time.AfterFunc(p.patience/4+p.roundTrip(), func() { p.noteSlow(ctx, call) }).Stop()
 	do := p.client.Do
 	if slices.Contains(shardOrders, callName(path)) {
 		do = p.client.DoAction
 	}
-	reply, err := do(ctx, http.MethodPost, path, body)
-	if errors.Is(err, context.DeadlineExceeded) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.ready.After(began.Add(halfway - p.patience/2)) {
-			return nil, overloadProblem(admit.ErrBusy)
+	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { call.replied.Store(true) }}
+	reply, err := do(httptrace.WithClientTrace(ctx, trace), http.MethodPost, path, body)
+	switch {
+	case err == nil:
+		p.noteReply(reply)
+		return reply, nil
+	case overloadIn(err) != nil:
+		return nil, err
+	case ctx.Err() != nil:
+		if asProblem(err) == nil {
+			err = context.Cause(ctx)
 		}
-		if !p.checking {
-			p.checking, p.wanted = true, true
-			go p.check(context.WithoutCancel(ctx))
-		}
+	case asProblem(err) == nil && call.replied.Load(): // the reply broke off, perhaps because others needed its memory
+		p.askForLife(ctx, p.patience/4, true)
+	default:
+		return nil, err
 	}
-	return reply, err
+	if p.overloadedSince(began) {
+		return nil, overloadProblem(admit.ErrBusy)
+	}
+	return nil, err
 }
 
-// askReady asks once for all the requests that are slow together. It waits for at least the time that this one has left.
-func (p *peerShard) askReady(ctx context.Context, left time.Duration) {
+// begin reports false if the shard is silent.
+func (p *peerShard) begin(call *peerCall) bool {
 	p.mu.Lock()
-	now := time.Now()
-	due := now.Sub(p.asked) >= p.patience/8
-	if due {
-		p.asked = now
+	defer p.mu.Unlock()
+	if p.calls == nil {
+		p.calls = map[*peerCall]bool{}
+	}
+	p.calls[call], p.wanted = false, true
+	return !p.silent
+}
+
+func (p *peerShard) overloadedSince(t time.Time) bool {
+	short := p.shortOfCPU != nil && p.shortOfCPU()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.silent && (p.overloadedAt.After(t) || short && p.heardAt.After(t))
+}
+
+func (p *peerShard) noteReply(reply *client.Reply) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.heardAt, p.silent = time.Now(), false
+	if reply.Header.Get(api.LabelHeader) != "" || reply.Header.Get(api.RoundTripHeader) != "" {
+		p.trip = p.client.RoundTrip()
+	}
+}
+
+func (p *peerShard) noteSlow(ctx context.Context, call *peerCall) {
+	p.mu.Lock()
+	if _, underWay := p.calls[call]; underWay {
+		p.calls[call] = true
 	}
 	p.mu.Unlock()
-	if !due {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, max(left, p.patience+3*p.client.RoundTrip()))
-	defer cancel()
-	if _, err := p.client.Do(ctx, http.MethodGet, "/readyz", nil); err == nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if now.After(p.ready) {
-			p.ready = now
-		}
-	}
+	p.suspect(ctx)
 }
 
-// check tells replicas that hang from a request that was merely slow, and
-// keeps asking for as long as requests want them.
-func (p *peerShard) check(ctx context.Context) {
-	for again := true; again; {
-		attempt, cancel := context.WithTimeout(ctx, p.patience)
-		_, err := p.client.Do(attempt, http.MethodGet, "/healthz", nil)
-		cancel()
-		p.mu.Lock()
-		again = errors.Is(err, context.DeadlineExceeded) && p.wanted
-		p.checking, p.silent, p.wanted = again, again, false
-		p.mu.Unlock()
-	}
+func (p *peerShard) end(call *peerCall) {
+	call.giveUp(nil)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.calls, call)
 }

@@ -5,13 +5,26 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/admit"
 )
+
+func shardAt(patience time.Duration, replicas ...*httptest.Server) *peerShard {
+	p, all := &peerShard{patience: patience}, client.Config{}
+	for _, r := range replicas {
+		all.Servers = append(all.Servers, r.URL)
+		p.replicas = append(p.replicas, must(client.New(client.Config{Servers: []string{r.URL}})))
+	}
+	p.client = must(client.New(all))
+	return p
+}
 
 func TestRequestsStopWaitingForAShardThatHangsUntilItWakes(t *testing.T) {
 	t.Parallel()
@@ -23,7 +36,7 @@ func TestRequestsStopWaitingForAShardThatHangsUntilItWakes(t *testing.T) {
 		}
 	}))
 	defer replica.Close()
-	p := peerShard{client: must(client.New(client.Config{Servers: []string{replica.URL}})), patience: 100 * time.Millisecond}
+	p := shardAt(100*time.Millisecond, replica)
 	until := func(want error) {
 		(&world{TB: t}).eventually("the shard's state is known", func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), p.patience)
@@ -43,14 +56,14 @@ func TestRequestsThatAreSlowTogetherShareAHealthCheck(t *testing.T) {
 	const requests = 100
 	var checks atomic.Int32
 	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/readyz" {
+		if r.URL.Path == "/healthz" {
 			checks.Add(1)
 		} else if r.Method == http.MethodPost {
 			<-r.Context().Done()
 		}
 	}))
 	defer replica.Close()
-	p := peerShard{client: must(client.New(client.Config{Servers: []string{replica.URL}})), patience: time.Second}
+	p := shardAt(time.Second, replica)
 	ctx, cancel := context.WithTimeout(t.Context(), p.patience)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -71,10 +84,75 @@ func TestAReplicaThatHangsEarlyInALongWaitIsNotCalledBusy(t *testing.T) {
 		}
 	}))
 	defer replica.Close()
-	p := peerShard{client: must(client.New(client.Config{Servers: []string{replica.URL}})), patience: 300 * time.Millisecond}
+	p := shardAt(300*time.Millisecond, replica)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := p.post(ctx, "/shard/nodes", nil); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("it fails with %v", err)
 	}
+}
+
+func TestAShardBehindASlowBackhaulIsWaitedForFromTheFirstCall(t *testing.T) {
+	t.Parallel()
+	const patience = 3 * time.Second
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set(api.RoundTripHeader, "2000"); r.Method == http.MethodPost {
+			time.Sleep(patience + time.Second/2)
+		}
+		_, _ = w.Write([]byte("{}"))
+	}))
+	defer other.Close()
+	w := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{other.URL}, 4) })
+	p := w.servers[0].peers
+	p.patience, p.clients().byShard[1].patience = patience, patience
+	if err := p.askShard(t.Context(), 1, "/shard/nodes", patience, nil, new(struct{})); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAShardStaysSilentUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			panic(http.ErrAbortHandler) // as when its machine is gone, and a new connection finds no route
+		}
+		<-r.Context().Done()
+	}))
+	defer replica.Close()
+	p := shardAt(400*time.Millisecond, replica)
+	(&world{TB: t}).eventually("calls fail at once", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*p.patience)
+		defer cancel()
+		_, err := p.post(ctx, "/shard/nodes", nil)
+		return errors.Is(err, errSilent)
+	})
+}
+
+func TestAReplyThatIsCutOffForMemoryCountsAsOverload(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, 0).servers[2]
+	var forMemory atomic.Bool
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			s.ServeHTTP(w, r)
+			return
+		}
+		gate := gateOf(8, 1000)
+		c := &call{ResponseWriter: w, Request: r, server: s, route: &route{}, permit: must(gate.Enter(admit.Client{}))}
+		_ = errors.Join(c.permit.Hold(700), c.send([]byte("half")))
+		if forMemory.Load() {
+			_ = errors.Join(must(gate.Enter(admit.Client{Duty: true})).Hold(700), c.send([]byte("the rest")))
+		}
+		panic(http.ErrAbortHandler)
+	}))
+	defer replica.Close()
+	overloaded := func() bool {
+		_, err := shardAt(time.Minute, replica).post(t.Context(), "/shard/answers", nil)
+		return overloadIn(err) != nil
+	}
+	if overloaded() {
+		t.Error("a broken connection counts as overload")
+	}
+	forMemory.Store(true)
+	(&world{TB: t}).eventually("load changes no label", overloaded)
 }

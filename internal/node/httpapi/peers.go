@@ -41,6 +41,8 @@ type peers struct {
 	states    *controlStates
 	failures  prometheus.Counter
 	log       *slog.Logger
+	// shortOfCPU reports whether this process is.
+	shortOfCPU func() bool
 
 	// hubsRoundTrip stands for those of the shards while the hub asks them.
 	hubsRoundTrip atomic.Int64
@@ -135,7 +137,10 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		if err != nil {
 			return nil, err
 		}
-		all.byShard[shard] = &peerShard{client: c, patience: p.patience}
+		all.byShard[shard] = &peerShard{client: c, patience: p.patience, shortOfCPU: p.shortOfCPU}
+		for _, i := range replicas {
+			all.byShard[shard].replicas = append(all.byShard[shard].replicas, all.byIndex[i])
+		}
 	}
 	return all, nil
 }
@@ -169,14 +174,23 @@ type markedReply struct {
 	degraded *bool
 }
 
+// storageTrips is how many round trips to its storage nodes another shard may take over a call, beyond the patience.
+const storageTrips = 3
+
 // askShard posts in to whichever replica of another shard answers, and decodes the reply into out.
 func (p *peers) askShard(ctx context.Context, shard int, path string, patience time.Duration, in, out any) error {
 	other := p.clients().byShard[shard]
-	if patience >= p.patience { // the call may wait for that shard's storage nodes
-		patience += 3 * other.client.RoundTrip()
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(patience, func() {
+		if patience >= p.patience { // the call may wait for that shard's storage nodes, whose distance is known by now
+			select {
+			case <-time.After(storageTrips * other.roundTrip()):
+			case <-ctx.Done():
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}).Stop()
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
@@ -230,8 +244,17 @@ func (p *peers) roundTrip() (longest time.Duration) {
 	longest = time.Duration(p.hubsRoundTrip.Load())
 	for _, other := range p.clients().byShard {
 		if other != nil {
-			longest = max(longest, other.client.RoundTrip())
+			longest = max(longest, other.roundTrip())
 		}
 	}
 	return longest
+}
+
+// suspectAll has every other shard asked for a sign of life.
+func (p *peers) suspectAll(ctx context.Context) {
+	for _, other := range p.clients().byShard {
+		if other != nil {
+			other.suspect(ctx)
+		}
+	}
 }

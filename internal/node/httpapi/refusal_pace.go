@@ -30,6 +30,8 @@ type refusalPace struct {
 	since   time.Time
 	// last is when a request, or a stream's round, was last refused.
 	last atomic.Pointer[time.Time]
+	// lastOverload is when one was last refused, or cut off, for everyone's load.
+	lastOverload atomic.Pointer[time.Time]
 }
 
 func newRefusalPace() *refusalPace {
@@ -39,6 +41,13 @@ func newRefusalPace() *refusalPace {
 func (p *refusalPace) lately(now time.Time) bool {
 	last := p.last.Load()
 	return last != nil && now.Sub(*last) < retryAfter
+}
+
+func (p *refusalPace) noteOverload() { p.lastOverload.Store(new(time.Now())) }
+
+func (p *refusalPace) overloaded(now time.Time) bool {
+	last := p.lastOverload.Load()
+	return last != nil && now.Sub(*last) < 2*retryAfter // a crowd that heeds that header comes back within it
 }
 
 // delay returns how long a refusal is to be held back. overload is as in Options.

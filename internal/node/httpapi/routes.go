@@ -111,7 +111,7 @@ var routes = []route{
 	{"GET", "/v1/revisions", operator, false, (*Server).revisions},
 	{"POST", "/v1/revisions/add", operator, false, (*Server).takeRevisions},
 	{"GET", "/metrics", viewer, false, (*Server).scrape},
-	{"GET", "/healthz", anyone, false, func(_ *Server, c *call) error { return c.text("text/plain", "ok\n") }},
+	{"GET", "/healthz", anyone, false, (*Server).liveness},
 	{"GET", "/readyz", anyone, false, (*Server).readiness},
 	{"GET", "/openapi.yaml", anyone, false, func(_ *Server, c *call) error { return c.text("application/yaml", api.OpenAPI) }},
 }

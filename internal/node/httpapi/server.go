@@ -150,6 +150,7 @@ func New(o Options) (*Server, error) {
 	s.batches.lanes.Run, s.lists.records.Run, s.lists.nodes.Run = s.runBatch, askOnce[[]shardDoubts], askOnce[nodeList]
 	s.lists.tallying = tallying{rounds: listLanes[tallies]{Run: askOnce[tallies], Rests: true}, from: tallyFrom, patience: watermarkPatience}
 	s.peers = newPeers(&s.Options)
+	s.peers.shortOfCPU = s.shedder.Shedding
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {
 		if err := s.peers.redial(state); err != nil {

@@ -21,8 +21,8 @@ type stragglers struct {
 	refusedAt map[int]time.Time
 }
 
-// add returns how many there are.
-func (st *stragglers) add(shard int) int {
+// add returns how many of a query's shards are among them.
+func (st *stragglers) add(shard int, shards []query.ShardSplit) (overloaded int) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.refusedAt == nil {
@@ -30,13 +30,20 @@ func (st *stragglers) add(shard int) int {
 	}
 	st.refusedAt[shard] = time.Now()
 	maps.DeleteFunc(st.refusedAt, func(_ int, at time.Time) bool { return time.Since(at) > refusalLasts })
-	return len(st.refusedAt)
+	for _, sh := range shards {
+		if _, refused := st.refusedAt[sh.Shard]; refused {
+			overloaded++
+		}
+	}
+	return overloaded
 }
 
 // excuseStraggler returns the failure of one of a query's shards, as something other than overload if that is the shard's own trouble.
 func (s *Server) excuseStraggler(shard int, failure error, subregions []int) error {
-	if failure == nil || shard == s.shard || overloadIn(failure) == nil ||
-		wideFrom*s.stragglers.add(shard) > len(query.Split(s.Plan, subregions)) {
+	if failure == nil || shard == s.shard || overloadIn(failure) == nil {
+		return failure
+	}
+	if shards := query.Split(s.Plan, subregions); wideFrom*s.stragglers.add(shard, shards) > len(shards) {
 		return failure
 	}
 	return problem(http.StatusServiceUnavailable, "they are too slow, or have too much to do")
