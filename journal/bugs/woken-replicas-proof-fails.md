@@ -8,4 +8,8 @@
 
 **Fix.** If such a report may have expired, the proof has it in a signed segment, as it does for other rows that no batch shows.
 
-**Tests.** `TestAProofHoldsAfterAPauseOfLongerThanTheRetention`.
+**After sealing too.** A model that checked a record against the promises found the same after an absence of 40 s. The replica had deleted batches that its twin had sealed, and had yet to fetch their segments. The rule now covers any report that may have been sealed or expired.
+
+**Cost.** Such a proof checks all its reports' tags once more.
+
+**Tests.** `TestAProofHoldsAfterAPauseOfLongerThanTheRetention` and `TestAProofHoldsWhileAReturningReplicaLacksWhatItsTwinSealed`.

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 // sleep stops a process for a while, with its memory.
@@ -52,6 +53,25 @@ func TestAProofHoldsAfterAPauseOfLongerThanTheRetention(t *testing.T) {
 	for end := b.now.Add(15 * time.Second); b.now < end; b.run(step) {
 		b.proven(b.now.Add(-30*time.Second), b.now)
 	}
+}
+
+func TestAProofHoldsWhileAReturningReplicaLacksWhatItsTwinSealed(t *testing.T) {
+	b := running(t, sealsSoon, func(c *roster.Config) { c.TopSpeed /= 4 })
+	far := b.skip(11)
+	far.X, far.Value, b.mute[11] = 0, ordinary, true
+	b.hear(1, far)
+	b.run(b.plan.Period)
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if to == center(0) && m.SegmentReply != nil {
+			return nil
+		}
+		return m
+	}
+	b.sleep(center(0), 2*sealedWithin)
+	if b.run(30 * time.Second); b.original(center(0), 1, far.Period) {
+		t.Fatal("the report has not been deleted")
+	}
+	b.proven(b.now.Add(-30*time.Second), b.now)
 }
 
 // Only the reports said where the sensor fell silent, and those have expired.

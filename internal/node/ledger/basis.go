@@ -63,6 +63,13 @@ func (r Reference) ToldBy(c report.Claim) bool {
 	return c.Slot == r.Slot && c.Subregion == r.Subregion && (!r.Missing || c.Band == r.Band)
 }
 
+// InPage reports whether the ledger has a page for a reference's period, which no segment of its own has replaced.
+func (l *Ledger) InPage(r Reference) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return r.Period >= l.floor && l.subregion(r.Subregion).hasPage(r.Period)
+}
+
 // Basis returns what a fresh ledger needs, besides the reports of the query's
 // periods and the two after, to give the same answer about subregions in span:
 // the operators' orders, the slots that bound each silence, and the missing

@@ -134,16 +134,17 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 	return section
 }
 
-// outlived reports whether the logs may have lost a report that the ledger has yet to expire, as after a long pause.
+// outlived reports whether the logs may have lost a report that the ledger still has in a page. A replica that
+// was away obeys its twin's horizons before it has expired that page, or fetched the segment that replaces it.
 func (p *Prover) outlived(refs []ledger.Reference, q query.Query, logs []int) bool {
-	expired := max(p.clock.Date(), q.Watermark).Add(-p.plan.InForce().Retention) // a horizon may come while the reports are gathered
+	settings := p.plan.InForce()
+	gone := max(p.clock.Date(), q.Watermark).Add(-min(settings.Retention, settings.SealAfter)) // a horizon may come while the reports are gathered
 	for _, s := range logs {
 		horizon, _ := p.layout.Subregion(s).Data.Horizon()
-		expired = max(expired, horizon.Time)
+		_, unread := p.history.Catalog().Unread(roster.Span{First: s, Last: s}, roster.Never)
+		gone = max(gone, horizon.Time, min(unread, q.Watermark)) // the settings may have been shorter
 	}
-	return slices.ContainsFunc(refs, func(r ledger.Reference) bool {
-		return p.ledger.Floor() <= r.Period && r.Period <= p.plan.PeriodAt(expired)
-	})
+	return slices.ContainsFunc(refs, func(r ledger.Reference) bool { return r.Period <= p.plan.PeriodAt(gone) && p.ledger.InPage(r) })
 }
 
 // AllSources adds to view.Sources the logs that can tell of a sensor which might have come to the subregions, and was elsewhere.
