@@ -39,6 +39,7 @@ func TestAListNamesAShardWhoseOnlyReplicaHasJustBeenCutOff(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	w.cut[2].Store(true)
+	w.eventually("its twin has taken over", func() bool { return w.controls[3].Led() >= w.plan.Owned(3).Len() })
 	w.noteAt(3, "patrol sent")
 	w.kill(3)
 	if log := must(w.client(0).Actions(t.Context())); len(log.Actions)+len(log.Unreachable) == 0 {
