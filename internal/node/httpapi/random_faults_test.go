@@ -180,8 +180,8 @@ func TestRandomFaults(t *testing.T) {
 			anywhere, at := w.clientOf(w.random.Perm(4)...), []*client.Client{w.clientOf(0), w.clientOf(1), w.clientOf(2), w.clientOf(3)}
 			var latest atomic.Pointer[api.Labeling]
 			inBackground(t, func(ctx context.Context) {
-				for e := range anywhere.Events(ctx, standing(0, subregions-1)) {
-					if e.Label != nil {
+				for e, err := range anywhere.Events(ctx, standing(0, subregions-1)) {
+					if err == nil && e.Label != nil {
 						latest.Store(e.Label)
 					}
 				}
