@@ -173,7 +173,7 @@ func (e *Episode) raise(ev *Event) {
 	}
 	e.Suspects = union(union(e.Suspects, ev.Suspects), e.Proven)
 	if len(ev.Proven) > 0 || len(e.Proven) == 0 {
-		e.Reason = ev.Reason
+		e.Reason = ev.Reason + e.lastCluster()
 	}
 	if ev.Kind == api.Misbehaviour {
 		e.doubt(Doubt{ev.Cause, ev.Since, cmp.Or(ev.Until, roster.Never), ev.Reason})
@@ -205,7 +205,7 @@ func (e *Episode) end(ev *Event) {
 // Answer returns the event by which an operator acknowledges or clears the episode as it was shown.
 func (e *Episode) Answer(now roster.Time, step Step, a api.Action) *Event {
 	return &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Shown: e.shown(), Action: &a,
-		OnlyShown: step == Clear, AndReminders: true}
+		OnlyShown: step == Clear, UntilEnd: step == Clear, AndReminders: true}
 }
 
 // listedAgain is how many of the latest asks an action lists though they have been answered, in case that answer is withdrawn.

@@ -128,6 +128,9 @@ type Event struct {
 	// Bystanders is set on the Raise that opens a silence. It has the sensors around that had been silent for too long to be of its cluster.
 	Bystanders []int `cbor:",omitempty"`
 
+	// Newly is set on a Raise by which a silence asks for a further cluster. It says where that is, and stays in the reason until the next.
+	Newly string `cbor:",omitempty"`
+
 	// Of is when the episode that an operator acts on was opened, and Shown is
 	// what it had asked by then. Without Shown, the action covers every earlier ask.
 	Of     roster.Time `cbor:",omitempty"`
@@ -135,6 +138,8 @@ type Event struct {
 	Action *api.Action `cbor:",omitempty"`
 	// OnlyShown says that a Clear is a mere acknowledgement if the episode has asked for more than was shown.
 	OnlyShown bool `cbor:",omitempty"`
+	// UntilEnd says that a Clear holds until an End of its trouble. Earlier releases recorded none after a Clear.
+	UntilEnd bool `cbor:",omitempty"`
 	// AndReminders says that the action also covers the reminders from before the asks that it lists whole, if those are as many as it may.
 	AndReminders bool `cbor:",omitempty"`
 }

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -37,8 +38,10 @@ type Log struct {
 	staleFrom roster.Time
 	// said is the trouble that this process sees. Each is raised once, when first seen. A
 	// replica that sees otherwise may end it, and the two must not then raise and end it in
-	// turn.
+	// turn: see Insist.
 	said map[trouble]*reportedFinding
+	// clears has what cleared has found since the episodes last changed.
+	clears map[trouble]*Event
 	// causes has one copy of each, since the events of a long alarm repeat them thousands of times.
 	causes map[string]string
 	// outlines has those that have been needed since the episodes last changed, by their Events.
@@ -56,11 +59,16 @@ type reportedFinding struct {
 	at roster.Time
 	// wait is how long a change of wording alone must wait before it is recorded.
 	wait time.Duration
+	// overruled is when the process found that another had ended it, or 0. The rest is Insist's.
+	overruled roster.Time
+	retort    time.Duration
+	insists   bool
 }
 
 // NewLog returns an empty log.
 func NewLog(subregion int) *Log {
-	return &Log{subregion: subregion, moved: moves{}, withdrawn: map[api.Action]bool{}, staleFrom: roster.Never, said: map[trouble]*reportedFinding{}, causes: map[string]string{}}
+	return &Log{subregion: subregion, moved: moves{}, withdrawn: map[api.Action]bool{}, staleFrom: roster.Never, said: map[trouble]*reportedFinding{},
+		clears: map[trouble]*Event{}, causes: map[string]string{}}
 }
 
 // Add takes a recorded event, in any order. It returns the log's copy, which must not be changed.
@@ -104,6 +112,7 @@ func (l *Log) Episodes() []Episode {
 	}
 	l.episodes, l.open, l.doubts, l.latest, l.staleFrom = l.replay(l.staleFrom), nil, nil, 0, roster.Never
 	l.outlines = nil
+	clear(l.clears)
 	for i := range l.episodes {
 		e := &l.episodes[i]
 		if l.doubts, l.latest = append(l.doubts, e.Doubts...), max(l.latest, e.Events[len(e.Events)-1].At); e.Open() {
@@ -153,13 +162,24 @@ func (l *Log) Standing(kind api.AlarmKind, cause string) *Episode {
 // or has grown or shrunk markedly, and ever more rarely when only its words have changed.
 func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	key, open := trouble{f.Kind, f.Cause}, l.Standing(f.Kind, f.Cause)
-	said := l.said[key]
+	said, cleared := l.said[key], l.cleared(key)
+	if cleared != nil && (said == nil || said.at < cleared.At) { // another process, or an earlier start, has had the last word
+		said = &reportedFinding{Finding: cleared.Finding, at: max(now, cleared.At), wait: restateAfter}
+		l.said[key] = said
+	}
+	if said != nil && (open != nil || cleared != nil) {
+		said.overruled, said.insists = 0, false
+	} else if said != nil {
+		said.overruled = cmp.Or(said.overruled, now)
+	}
 	switch {
 	case said == nil:
 		said = &reportedFinding{wait: restateAfter}
 		l.said[key] = said
 	case now.Sub(said.at).Abs() < restateAfter:
 		return nil
+	case said.insists:
+		said.overruled, said.insists, said.retort = 0, false, min(max(2*said.retort, restateAfter), longestRetort)
 	case f.exceeds(said.Extent) || f.Carried != said.Carried || open != nil && f != said.Finding && open.outgrownBy(f):
 		said.wait = restateAfter
 	case 2*f.Size <= said.Size && said.exceeds(Extent{said.Level, f.Size}):
@@ -184,14 +204,6 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	return ev
 }
 
-// Recall has a process that has just started take a trouble that was cleared for one that it has raised itself.
-func (l *Log) Recall(now roster.Time, kind api.AlarmKind, cause string) {
-	key, last := trouble{kind, cause}, l.Latest(kind)
-	if l.said[key] == nil && last != nil && last.Cleared() {
-		l.said[key] = &reportedFinding{Finding: last.lastSaid(cause), at: now, wait: restateAfter}
-	}
-}
-
 // RaiseAgain takes a finding that asks for attention whatever has been said, acknowledged or cleared.
 func (l *Log) RaiseAgain(now roster.Time, f Finding) *Event {
 	l.said[trouble{f.Kind, f.Cause}] = &reportedFinding{Finding: f, at: now, wait: restateAfter}
@@ -204,9 +216,10 @@ func (l *Log) RaiseAgain(now roster.Time, f Finding) *Event {
 
 // End takes the news that a cause is over. It leaves alone an episode that
 // opened less than hold ago, since the replica that raised it may see more.
+// The end of a cleared trouble is recorded too, so that no process takes its return for what was cleared.
 func (l *Log) End(now roster.Time, kind api.AlarmKind, cause string, hold time.Duration) *Event {
 	delete(l.said, trouble{kind, cause})
-	if e := l.Standing(kind, cause); e == nil || now.Sub(e.Opened).Abs() < hold {
+	if e := l.Standing(kind, cause); e == nil && l.cleared(trouble{kind, cause}) == nil || e != nil && now.Sub(e.Opened).Abs() < hold {
 		return nil
 	}
 	return &Event{At: now, Step: End, Finding: Finding{Kind: kind, Cause: cause}}

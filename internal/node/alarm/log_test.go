@@ -101,3 +101,52 @@ func TestTheLastRaiseIsOfItsOwnCause(t *testing.T) {
 		t.Errorf("got %+v", last)
 	}
 }
+
+func TestAReplicaRaisesAgainWhatOneThatIsOutHasEnded(t *testing.T) {
+	own, twin := NewLog(1), NewLog(1)
+	keep(own.Raise(at(0), down("")), own, twin)
+	keep(twin.End(at(10), api.NodeDown, "", 0), twin, own)
+	for second := 60; second < 62; second++ {
+		own.Insist(at(second))
+		keep(own.Raise(at(second), down("")), own, twin)
+	}
+	if len(own.Open()) != 1 {
+		t.Fatalf("got %+v", own.Episodes())
+	}
+	for second := 62; second < 3600; second++ { // the twin is only cut off from it, and sees the node
+		own.Insist(at(second))
+		keep(own.Raise(at(second), down("")), own, twin)
+		keep(twin.End(at(second), api.NodeDown, "", 5*time.Second), twin, own)
+	}
+	if turns := len(own.Episodes()); turns > 15 {
+		t.Errorf("they take %d turns in an hour", turns)
+	}
+}
+
+func TestAClearHoldsAtEveryProcessUntilTheTroubleEnds(t *testing.T) {
+	for _, earlierRelease := range []bool{false, true} {
+		own, away := NewLog(1), NewLog(1)
+		keep(own.Raise(at(0), down("")), own, away)
+		answer := own.Open()[0].Answer(at(10), Clear, api.Action{})
+		answer.UntilEnd = !earlierRelease // which left no record of the end
+		keep(answer, own, away)
+		for second := 20; second < 40; second++ {
+			away.Insist(at(second))
+			keep(away.Raise(at(second), down("")), away, own)
+		}
+		if open := len(away.Open()) > 0; open != earlierRelease {
+			t.Errorf("cleared by an earlier release: %v; open again: %v", earlierRelease, open)
+		}
+		keep(own.End(at(50), api.NodeDown, "", 0), own, away)
+		if own.End(at(51), api.NodeDown, "", 0) != nil {
+			t.Error("the end is recorded twice")
+		}
+		for second := 60; second < 62; second++ {
+			away.Insist(at(second))
+			keep(away.Raise(at(second), down("")), away)
+		}
+		if len(away.Open()) != 1 {
+			t.Error("its return passes for what was cleared")
+		}
+	}
+}

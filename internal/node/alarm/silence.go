@@ -127,3 +127,13 @@ func RadioPatience(sensors roster.Density, s int) time.Duration {
 	shortfall := max(0, enoughInRange/sensors.InRange(s)-1)
 	return time.Duration(shortfall * float64(driftTime) / 2)
 }
+
+// lastCluster returns the latest Newly of a silence episode, to follow its reason.
+func (e *Episode) lastCluster() string {
+	for i := len(e.Events) - 1; i >= 0 && e.Kind == api.Silence; i-- {
+		if newly := e.Events[i].Newly; newly != "" {
+			return " " + newly
+		}
+	}
+	return ""
+}

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"strings"
 	"slices"
 	"testing"
 	"time"
@@ -91,5 +92,13 @@ func TestSparseSensorsAreNeverSaidToHaveStopped(t *testing.T) {
 	plan := &roster.Plan{Config: c}
 	if sparse, dense := SilenceFinding(plan.AsPlanned(), 0, 28, 28, true), SilenceFinding(plan.AsPlanned(), 1, 28, 28, true); sparse.Level != 0 || dense.Level != levelStopped {
 		t.Errorf("got %+v and %+v", sparse, dense)
+	}
+}
+
+func TestALaterRecordKeepsTheLatestClustersPlace(t *testing.T) {
+	const place = "The latest cluster was at km 0.29."
+	l := logOf(Event{Step: Raise, Finding: silence(100)}, Event{Step: Raise, Finding: silence(104), Round: 1, Newly: place}, Event{Step: Raise, Finding: silence(104)})
+	if reason := Group(l.Episodes())[0].Reason; !strings.Contains(reason, place) {
+		t.Errorf("it says %q", reason)
 	}
 }

@@ -97,3 +97,17 @@ func TestABatchExpiresOnlyOnceItIsRipeHoweverOftenThatIsAsked(t *testing.T) {
 		t.Errorf("it expired after %v", held)
 	}
 }
+
+func TestNoOutageExcusesALackOfAgreementForGood(t *testing.T) {
+	for dead, lasting := range map[int]time.Duration{1: time.Hour, 2: 25 * time.Hour} {
+		r := newRig(t, keepsFiveMinutes, func(c *roster.Config) { c.Sensors = c.Sensors[:3] })
+		r.allReport(59)
+		for s := range dead {
+			r.office.Raise(r.layout.subregion(s).view, alarm.Finding{Kind: api.NodeDown})
+		}
+		r.after(lasting)
+		if r.history.WatchAgreement(); r.layout.keeper().alarms.Standing(api.Clock, expiryCause) == nil {
+			t.Errorf("no alarm after %v, with %d nodes of three down", lasting, dead)
+		}
+	}
+}

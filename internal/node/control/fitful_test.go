@@ -8,7 +8,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -130,9 +129,9 @@ func TestCatchingUpAfterAStartMakesNoPatternOfOneLongSpell(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnAlarmForSeveralSpellsKeepsItsLastReasonUntilItCloses(t *testing.T) {
+func TestAnAlarmForSeveralSpellsSaysWhenTheLastIsOver(t *testing.T) {
 	t.Parallel()
-	b, found := running(t), ""
+	b := running(t)
 	b.stallFor(55 * time.Second)
 	b.run(20 * time.Second)
 	b.stallFor(90 * time.Second)
@@ -142,10 +141,9 @@ func TestKnownIssueAnAlarmForSeveralSpellsKeepsItsLastReasonUntilItCloses(t *tes
 	}
 	for _, a := range b.alarmsOfKind(api.NodeDown) {
 		if a.Closed == nil && strings.Contains(a.Reason, "has been unavailable") {
-			found = a.Reason
+			t.Error(a.Reason)
 		}
 	}
-	known.Issue(t, found)
 }
 
 func TestADeadReplicaAlarmsWhateverElseHasHappened(t *testing.T) {
@@ -170,6 +168,24 @@ func TestADeadReplicaAlarmsWhateverElseHasHappened(t *testing.T) {
 				t.Errorf("got %+v", b.alarms(0))
 			}
 		})
+	}
+}
+
+func TestACutBetweenTwoOfThreeReplicasKeepsAnAlarm(t *testing.T) {
+	t.Parallel()
+	b := running(t, func(c *roster.Config) { c.Replicas = 3 })
+	for _, cut := range []bool{true, false} {
+		for range 60 {
+			b.run(time.Second)
+			for seer := range 3 {
+				for _, other := range []int{(seer + 1) % 3, (seer + 2) % 3} {
+					b.control(seer).SawControl(b.now, other, !cut || seer+other != 1)
+				}
+			}
+		}
+		if all := b.alarmsOfKind(api.ControlDown); len(all) > 2 || slices.ContainsFunc(all, func(a api.Alarm) bool { return a.Closed == nil }) != cut {
+			t.Errorf("cut: %v; the alarms are %+v", cut, all)
+		}
 	}
 }
 

@@ -156,6 +156,7 @@ func (n *Node) everyHeartbeat() {
 			n.watcher.WatchControl(removed, false) // which ends its alarm
 		}
 	}
+	n.watcher.WatchReplicas()
 	n.office.DateRestore()
 	if n.Ready() {
 		n.later(&n.background.detecting)

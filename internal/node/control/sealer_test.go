@@ -236,6 +236,37 @@ func TestAnOutageAndItsBacklogRaiseNoAlarmAboutSealing(t *testing.T) {
 	}
 }
 
+func TestStalledSealingIsNotExcusedForGood(t *testing.T) {
+	for name, step := range map[string]func(*sealing){
+		"a neighbour stays dead": func(s *sealing) {
+			s.office.Raise(s.layout.subregion(3).view, alarm.Finding{Kind: api.NodeDown})
+			s.after(7 * time.Hour)
+		},
+		"a neighbour is often out": func(s *sealing) {
+			s.office.Raise(s.layout.subregion(3).view, alarm.Finding{Kind: api.NodeDown})
+			s.after(10 * time.Second)
+			s.history.Tend(s.sub.view)
+			s.office.End(s.layout.subregion(3).view, api.NodeDown, "")
+			s.after((stalledAges - 1) * time.Minute)
+		},
+		"another chain is deleted": func(s *sealing) {
+			s.after(stalledAges * time.Minute / 2)
+			s.expireTo(signedlog.Horizon{Floor: signedlog.Vector{{Incarnation: 99, Seq: uint64(s.Plan.PeriodAt(s.now()))}}, Sealed: 1})
+		},
+	} {
+		s := newSealing(t)
+		s.log(readingOf(21, 20))
+		s.history.Tend(s.sub.view)
+		for range 4 {
+			step(s)
+			s.history.Tend(s.sub.view)
+		}
+		if s.sub.alarms.Standing(api.Disk, sealingCause) == nil {
+			t.Errorf("no alarm while %s", name)
+		}
+	}
+}
+
 func TestAnOutageOfMostNodesRaisesNoAlarmAboutSealingAsItEnds(t *testing.T) {
 	s := newSealing(t)
 	s.log(readingOf(21, 20))

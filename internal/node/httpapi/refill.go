@@ -33,7 +33,10 @@ func (s *Server) unheardSinceLoss() []int {
 
 // exchangeWith runs an exchange of revisions, and counts it towards the refill. It returns what the other now has, or nil.
 func (s *Server) exchangeWith(ctx context.Context, index int) *revision.State {
-	shared, _ := s.revisionSync.with(ctx, index)
+	shared, err := s.revisionSync.with(ctx, index)
+	if refusal := asProblem(err); err == nil || refusal != nil && refusal.Status == http.StatusUnauthorized {
+		s.webhookAddress.refused.Store(err != nil)
+	}
 	if shared != nil && s.peers.states.noteExchange(index, s.peers.others()) {
 		s.Node.ExchangedWithAll()
 	}

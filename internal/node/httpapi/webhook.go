@@ -79,6 +79,10 @@ func (s *Server) newIncidentNotices() *incidentNotices {
 func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 	const pastAtOnce = 200 // so that years of them do not hold up a flood's notice after a start
 	s, wasReady := st.server, st.ready
+	if s.disowned() {
+		st.ready = false
+		return nil
+	}
 	if st.ready = s.Node.Ready(); !st.ready {
 		return st.dangers(ctx)
 	}
@@ -106,6 +110,10 @@ func (st *incidentNotices) current(ctx context.Context) [][]api.Notice {
 	st.telling = slices.DeleteFunc(st.telling, func(l *alarm.Listed) bool { return l == nil || l.ReplacedBy(turn) })
 	return st.write()
 }
+
+// disowned reports whether the process has been replaced or removed while it was away. It hears nobody, so
+// it cannot read that in the revisions. Its alarms would be in no other's records, and nothing would end them.
+func (s *Server) disowned() bool { return s.webhookAddress.refused.Load() && s.Node.Alone() }
 
 // told takes the place, among the last stories, of one that is over and needs nothing more.
 func (st *incidentNotices) told(story int) { st.telling[story] = nil }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"example.com/levee/internal/node/httpapi/webhook"
 	"example.com/levee/internal/platform/bell"
@@ -17,6 +18,8 @@ type webhookAddress struct {
 	// own is what this process was given, now or earlier.
 	own   string
 	order revision.WebhookOrder
+	// refused is set from when another control process refuses this one's token, until one takes it.
+	refused atomic.Bool
 }
 
 func (s *Server) newWebhookAddress() (_ *webhookAddress, err error) {

@@ -22,6 +22,14 @@ func (l *Ledger) Reported() roster.Time {
 	return newest[(len(newest)-1)/2]
 }
 
+// NewestReported is Reported for any one of the roster. Dead sensors cannot hold it back, but one that is captured can make it later.
+func (l *Ledger) NewestReported() (newest roster.Time) {
+	for sub, w := range l.owing {
+		newest = max(newest, l.lastReported(w.id, sub.Tracks[w.member]))
+	}
+	return newest
+}
+
 // lastReported returns the time of a sensor's newest slot that was heard, or 0.
 func (l *Ledger) lastReported(id roster.SensorID, t track) roster.Time {
 	if last := t.last(); last != nil {

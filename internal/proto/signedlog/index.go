@@ -175,6 +175,15 @@ func (a *Archive) FirstPeriod() roster.Period {
 	return first
 }
 
+// DeletedOfOldest returns how many batches have expired of the chain that has the report which FirstPeriod goes by.
+func (a *Archive) DeletedOfOldest() (batches uint64) {
+	a.disk.Scan(a.indexKey(0), a.indexKey(roster.MaxPeriods), func(key, _ []byte) bool {
+		batches = a.horizon.Floor.Of(Incarnation(binary.BigEndian.Uint64(key[positionAt:]))).Seq
+		return false
+	})
+	return batches
+}
+
 // chainsIn returns the chains that have a report from a period that overlaps the window.
 func (a *Archive) chainsIn(from, to roster.Time) map[Incarnation]bool {
 	chains := map[Incarnation]bool{}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/api"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
@@ -52,4 +53,16 @@ func TestALossySiteThatIsLeftAloneStillReportsADeadNode(t *testing.T) {
 	if s.runUntil(100 * time.Second); !s.blamesStorage(0) {
 		t.Error("there is no alarm")
 	}
+}
+
+func TestKnownIssueALossySiteThatIsLeftAloneReportsADeadNodeLate(t *testing.T) {
+	t.Parallel()
+	found := ""
+	for seed := range 3 {
+		s := lossySite(t, seed, "cellular", "{what: kill, who: site 1, at: 20s}, {what: kill, who: storage 3, at: 30s}")
+		if s.runUntil(50 * time.Second); !s.blamesStorage(0) {
+			found = "a node has been dead for 20 s, and has no alarm"
+		}
+	}
+	known.Issue(t, found)
 }

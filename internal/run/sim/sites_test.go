@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/api"
 	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/scenario"
@@ -98,6 +99,23 @@ func TestAPoorSiteIsNoWorseThanADeadOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The link can just carry a follower, so its queue takes 19 s to make the site late.
+func TestKnownIssueASiteOnALinkThatIsBarelyTooNarrowGetsItsAlarmLate(t *testing.T) {
+	t.Parallel()
+	found := ""
+	for _, mbits := range []string{"0.2", "0.22"} {
+		s := twoSites(t, "8", "{what: pause, who: site 1, at: 10s, for: 1s}, {what: degrade, who: site 1, at: 40s, mbits: "+mbits+"}")
+		alarmedBy := func(at time.Duration) bool {
+			watchUntil(t, s, at, func() {})
+			return slices.ContainsFunc(s.AlarmsOf(0), func(a api.Alarm) bool { return a.Kind == api.ControlDown })
+		}
+		if !alarmedBy(time.Minute) && alarmedBy(2*time.Minute) {
+			found = "the alarm opens over 20 s after the link fell to " + mbits + " Mbit/s"
+		}
+	}
+	known.Issue(t, found)
 }
 
 func TestAPoorSiteStillAnswersWhenTheSoundOneDies(t *testing.T) {

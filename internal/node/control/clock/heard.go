@@ -128,6 +128,18 @@ func (h *heard) vouches(seconded bool) bool {
 	return h.onTime >= enoughAlone || h.onTime > 0 && seconded
 }
 
+// reached returns a time that most of the sensors which were heard lately have reported, or 0. Most of the roster may be dead.
+func (h *heard) reached(wall roster.Time) roster.Time {
+	var leads []time.Duration
+	for _, a := range h.newest {
+		leads = append(leads, a.taken.Sub(wall))
+	}
+	if lead, known := reachedByMost(leads); known {
+		return wall.Add(lead)
+	}
+	return 0
+}
+
 // lead returns one that most of the reports had, of those that were not overdue.
 func (h *heard) lead() (_ time.Duration, known bool) {
 	var leads []time.Duration

@@ -300,7 +300,7 @@ func (k *Keeper) Review(plan *roster.Plan, s Sensors) {
 		k.reported = s.Reported().Add(plan.Period / 2)
 	}
 	if lead, known := k.othersLead(); k.verdict.Wrong() && known && k.wall.Add(lead).Sub(k.now) > Tolerance {
-		reached := max(s.Reported(), plan.Start).Add(plan.Period)
+		reached := max(s.Reported(), k.heard.reached(k.wall), plan.Start).Add(plan.Period)
 		if peers, known := k.peersLead(); known {
 			reached = max(reached, k.wall.Add(peers))
 		} else if heard, known := k.heard.lead(); known && k.mostNodes() == Unchecked {

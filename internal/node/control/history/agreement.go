@@ -72,17 +72,17 @@ func (x *expirer) watchAgreement() {
 		if a.proposed == 0 {
 			x.office.End(sub, api.Clock, expiryCause)
 		} else if x.clock.Steady().Sub(a.proposedAt) > confirmPatience {
-			x.warnOfKeeping("storage nodes have not confirmed that the settings are the latest")
+			x.warnOfKeeping("storage nodes have not confirmed that the settings are the latest", x.clock.Steady().Sub(a.proposedAt))
 		}
 	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
 	case inStep && x.process.Settled() && x.process.Age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.InForce().Retention:
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
-		x.warnOfKeeping("sensors have not lately confirmed the time")
+		x.warnOfKeeping("sensors have not lately confirmed the time", x.clock.Date().Sub(max(a.reported, x.plan.Start)))
 	}
 }
 
 // wideOutage reports whether a third of the owned subregions have an outage's alarm. With some
-// sensors lost besides, that can leave no majority. A lone dead node of many excuses nothing,
+// sensors lost besides, that can leave no majority. A lone dead node of several excuses nothing,
 // and nor do nodes that only hear no sensor.
 func (x *expirer) wideOutage() bool {
 	owned, out := x.layout.OwnedSubregions(), 0
@@ -91,12 +91,15 @@ func (x *expirer) wideOutage() bool {
 			out++
 		}
 	}
-	return 3*out >= len(owned)
+	return 3*out >= len(owned) && (out > 1 || len(owned) < 3)
 }
 
-// warnOfKeeping leaves a wide outage to its own alarm, and gives nodes and sensors time to be heard after it.
-func (x *expirer) warnOfKeeping(why string) {
-	if at := x.agreement.outageAt; at != 0 && x.clock.Steady().Sub(at) <= steady.Seldom+recentPeriods*x.plan.Period {
+// longestExcuse is for how long an outage's alarm may stand for the disks that fill because of it.
+const longestExcuse = 24 * time.Hour
+
+// warnOfKeeping is told how long the cause has lasted. It leaves a wide outage to its own alarm for a day, and gives nodes and sensors time to be heard after it.
+func (x *expirer) warnOfKeeping(why string, lasted time.Duration) {
+	if at := x.agreement.outageAt; at != 0 && lasted < longestExcuse && x.clock.Steady().Sub(at) <= steady.Seldom+recentPeriods*x.plan.Period {
 		return
 	}
 	x.office.Raise(x.layout.Keeper(), alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(

@@ -210,23 +210,23 @@ func (hist *History) Tend(sub *view.Subregion) {
 	}
 }
 
-// watchSealing raises an alarm while a subregion's originals pile up, unless an outage's alarm accounts for that.
+// watchSealing raises an alarm while a subregion's originals pile up. The time for which an outage's alarm accounts is not counted, up to a day.
 func (hist *History) watchSealing(sub *view.Subregion) {
 	state, from := hist.sealer.states.Of(sub), min(hist.clock.Date(), hist.plan.PeriodStart(sub.Data.FirstPeriod()))
-	// While a backlog drains, the oldest report can stay or grow older for days, though batches are deleted as usual.
-	if deleted := catchup.Expired(sub.Data).Batches; from > state.originalsFrom || deleted > state.deleted {
-		state.deletedAt, state.deleted = hist.clock.Steady(), deleted
+	// While a backlog drains, the oldest report can stay or grow older for days, though its chain is deleted as usual.
+	now := hist.clock.Steady()
+	if deleted := sub.Data.DeletedOfOldest(); from > state.originalsFrom || deleted != state.deleted {
+		state.deletedAt, state.deleted, state.excused = now, deleted, 0
+	} else if hist.outageStopsSealing(sub) { // also one that is too wide for the process to be settled
+		state.excused += now.Sub(state.watchedAt)
 	}
-	state.originalsFrom = from
-	if hist.outageStopsSealing(sub) { // also one that is too wide for the process to be settled
-		state.deletedAt = hist.clock.Steady()
-	}
+	state.originalsFrom, state.watchedAt = from, now
 	patience := stalledAges * hist.plan.InForce().SealAfter
 	switch {
-	case !hist.process.Settled() || patience >= hist.plan.InForce().Retention:
+	case !hist.process.Settled() && state.excused < longestExcuse || patience >= hist.plan.InForce().Retention:
 	case hist.clock.Date().Sub(from) < patience:
 		hist.office.End(sub, api.Disk, sealingCause)
-	case hist.clock.Steady().Sub(state.deletedAt) >= patience:
+	case now.Sub(state.deletedAt)-min(state.excused, longestExcuse) >= patience:
 		hist.office.Raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(
 			"Old readings of subregion %d are not being sealed, so its disks fill some thirty times as fast. That takes all the copies of it "+
 				"and of its neighbours, and most sensors reporting: see `levee status`.", sub.Index)})

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -26,11 +27,15 @@ func (w *Watcher) WatchClock() {
 }
 
 // WatchDates brings back the records that fast clocks have dated ahead. Most of storage must
-// vouch for this clock, and the subregion's sensors must have reported lately by it, and not for any later time.
+// vouch for this clock, and some subregion's sensors must have reported lately by it. This one's must not have for any later time.
 func (w *Watcher) WatchDates(sub *view.Subregion) {
 	now := w.clock.Date()
 	if ev := sub.Alarms.Redating(now); ev != nil && w.clock.Seconded() && w.clock.MayOutdate(ev.Ahead[len(ev.Ahead)-1]) {
-		if age := now.Sub(w.ledger.ReportedIn(sub.Index)); age >= 0 && age <= w.plan.Period+w.plan.Lag {
+		lately := func(other *view.Subregion) bool {
+			age := now.Sub(w.ledger.ReportedIn(other.Index))
+			return age >= 0 && age <= w.plan.Period+w.plan.Lag
+		}
+		if w.ledger.ReportedIn(sub.Index) <= now && slices.ContainsFunc(w.layout.OwnedSubregions(), lately) {
 			w.office.RecordEvent(sub, ev)
 		}
 	}

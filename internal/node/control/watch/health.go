@@ -59,7 +59,11 @@ func (w *Watcher) WatchNode(sub *view.Subregion) {
 		level = levelDown
 	}
 	switch {
-	case !w.layout.Owned.Contains(sub.Index) || !w.process.Settled():
+	case !w.layout.Owned.Contains(sub.Index):
+	case !w.process.Settled():
+		if w.sees(sub) { // it has been repaired in a wide outage, whose alarm will tell of a relapse
+			w.office.End(sub, api.NodeDown, "")
+		}
 	case w.states.Of(sub).health.well:
 		w.closeOutage(sub)
 	case w.states.Of(sub).health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired) && !w.mayBeOwnFault(sub):
@@ -83,21 +87,29 @@ func (w *Watcher) Explain(facts availability.Facts, reason availability.Reason, 
 }
 
 // WatchIsolation records that the process cannot reach most of its storage nodes.
-// A process that can ends the alarm, whichever raised it.
+// A process that can, or that sees this one to be well, ends the alarm, whichever raised it.
 func (w *Watcher) WatchIsolation(sub *view.Subregion) {
 	switch {
 	case !w.process.Isolated():
 		if w.states.Of(sub).health.well || w.process.Settled() { // until then, the node's link may only be slow to come back
 			w.office.EndAfter(sub, alarm.Isolation, "", 0)
 		}
+	case w.states.Of(sub).health.well && w.sees(sub):
+		w.office.EndAfter(sub, alarm.Isolation, "", 0)
 	case w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) && w.process.Age() >= view.SettleAfter && !w.host.MayBePoor() &&
-		sub.Alarms.Standing(api.NodeDown, "") == nil && sub.Alarms.Standing(alarm.Isolation, "") == nil:
+		!saidToBeOut(sub) && sub.Alarms.Standing(alarm.Isolation, "") == nil:
 		w.office.Raise(sub, alarm.Finding{Kind: alarm.Isolation, Extent: alarm.Extent{Level: levelImpaired},
 			First: sub.Index == w.layout.Owned.First, Last: sub.Index == w.layout.Owned.Last,
 			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", w.index)})
 	default:
 		w.restateHeard(sub)
 	}
+}
+
+// saidToBeOut reports whether a subregion has an alarm about its own node, which has not since been called available again.
+func saidToBeOut(sub *view.Subregion) bool {
+	open := sub.Alarms.Standing(api.NodeDown, "")
+	return open != nil && !open.LastRaise("").Sequel
 }
 
 // observeControl dates a silence from the process's last answer, or from its last word on a link if that came later.
@@ -125,6 +137,11 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 	case !w.watchesControls():
 	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), view.UpAfter):
 		w.office.End(keeper, api.ControlDown, who)
+		for _, seer := range w.plan.EverIn(w.plan.Serves(w.index)) {
+			if third := w.controls[seer]; seer == w.index || !w.plan.HasControl(seer) || third != nil && third.outFor(w.clock.Now(), view.DownAfter) {
+				w.office.End(keeper, api.ControlDown, cutCause(who, seer))
+			}
+		}
 	case other.outFor(w.clock.Now(), view.DownAfter) && !w.host.KnownToBePoor():
 		owned := w.plan.Owned(index)
 		reason := fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))
@@ -137,8 +154,15 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 			reason += fmt.Sprintf(" Or else control %d is, which says so: it cannot reach most of its storage nodes either.", w.index)
 		}
 		w.office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who, Reason: reason})
+		if keeper.Alarms.Overruled(api.ControlDown, who) <= w.clock.Date().Add(-view.SettleAfter) {
+			w.office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: cutCause(who, w.index), Process: who,
+				Reason: fmt.Sprintf("Control %d cannot reach control %d, though another process has.", w.index, index)})
+		}
 	}
 }
+
+// cutCause is for a process that only some of the others cannot reach. Those that can must not end it.
+func cutCause(who string, seer int) string { return fmt.Sprintf("%s for control %d", who, seer) }
 
 // watchesControls reports whether another control process is to blame if it does not answer. That needs no storage,
 // and only downAfter since this one's own start or pause, unless others are starting too: with the network, or under a new plan.

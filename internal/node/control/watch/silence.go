@@ -27,29 +27,28 @@ type silence struct {
 	clustered roster.Time
 	// clearFrom is when a path that was out or not clear will count as clear, if it stays so.
 	clearFrom roster.Time
-	// looked is set from the first look since the start.
-	looked bool
 }
 
-// AheadOfSensors reports whether a clock that is out of step, or has just raced, has taken the date past what most sensors have reported. All would then seem silent.
+// AheadOfSensors reports whether a clock that is out of step, or has just raced, has taken the date past what the living sensors are reporting.
+// All would then seem silent. If their reports have stopped coming, they are silent by any clock.
 func (w *Watcher) AheadOfSensors() bool {
 	if w.clock.Verdict() == clock.InStep && !w.clock.Raced(3*w.plan.Period) {
 		return false
 	}
-	if now := w.clock.Steady(); now >= w.reportedUntil {
-		w.reported, w.reportedUntil = w.ledger.Reported(), now.Add(min(view.Heartbeat, w.plan.Period/10))
+	now := w.clock.Moment().Steady
+	if now >= w.reportedUntil {
+		if newest := w.ledger.NewestReported(); newest != w.reported {
+			w.reported, w.reportedAt = newest, now
+		}
+		w.reportedUntil = now.Add(min(view.Heartbeat, w.plan.Period/10))
 	}
-	return w.clock.Date().Sub(w.reported) > w.plan.Period
+	return w.clock.Date().Sub(w.reported) > w.plan.Period && (w.reported == 0 || now.Sub(w.reportedAt) <= w.plan.Period+w.plan.Lag)
 }
 
 // WatchSilence raises one alarm for a cluster of lost sensors. Only hearing
 // them again, or retiring them, ends it.
 func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	now, date, state := w.clock.Now(), w.clock.Date(), &w.states.Of(sub).silence
-	if !state.looked {
-		state.looked = true
-		sub.Alarms.Recall(date, api.Silence, "")
-	}
 	silent, clustered := w.SilentIn(date, sub.Index)
 	state.dead = among(state.dead, silent)
 	if !clustered {
@@ -102,8 +101,9 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	}
 	f.KM = w.placeOf(sub, missedOne)
 	if newly := w.newlyLost(sub, path); newly != nil {
-		f.Reason += fmt.Sprintf(" At least %d have fallen silent since operators were last asked, at km %v.", len(newly), new(view.LastHeardAt(newly)))
-		w.recordSilence(sub, sub.Alarms.RaiseAgain(date, f))
+		ev := sub.Alarms.RaiseAgain(date, f)
+		ev.Newly = fmt.Sprintf("The latest cluster to fall silent, of at least %d, was at km %v.", len(newly), new(view.LastHeardAt(newly)))
+		w.recordSilence(sub, ev)
 		return
 	}
 	if w.knowsLess(sub, hearing, silent, f) {

@@ -55,7 +55,7 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 	date := w.clock.Date()
 	reason := availability.Of(w.plan, sub.Index, facts, availability.Window{From: date, To: date, Watermark: view.WatermarkAt(w.plan, date)})
 	open, cause := sub.OpenOutage(), stuckCause(w.index)
-	if !w.process.Ready() || !w.process.Settled() && (open == nil || w.host.KnownToBePoor()) {
+	if !w.process.Ready() || !w.sees(sub) && (open == nil || w.host.KnownToBePoor()) {
 		return
 	}
 	spell.firstLook = cmp.Or(spell.firstLook, now)
@@ -94,6 +94,7 @@ func (w *Watcher) endStuck(sub *view.Subregion, open *alarm.Episode) {
 	steady, last := w.steadyAfter(open), w.states.Of(sub).catchingUp.last
 	if w.states.Of(sub).catchingUp.fitful {
 		steady, last = steadyMost, max(last, w.states.Of(sub).faltering.last)
+		w.restateFitful(sub, last)
 	}
 	for _, control := range w.plan.EverIn(w.plan.Serves(w.index)) {
 		other := w.controls[control]
@@ -101,5 +102,18 @@ func (w *Watcher) endStuck(sub *view.Subregion, open *alarm.Episode) {
 			w.office.End(sub, api.NodeDown, stuckCause(control))
 			w.office.End(sub, alarm.Isolation, stuckCause(control))
 		}
+	}
+}
+
+// restateFitful takes back an alarm's word that the subregion is unavailable, once its last spell is over.
+func (w *Watcher) restateFitful(sub *view.Subregion, lastSpell roster.Time) {
+	cause := stuckCause(w.index)
+	open := sub.Alarms.Standing(api.NodeDown, cause)
+	if open == nil || !w.states.Of(sub).health.well || w.clock.Now().Sub(lastSpell) <= view.UpAfter {
+		return
+	}
+	if said := open.LastRaise(cause); said.Level > 0 || said.Sequel { // that of a faltering node says no such thing
+		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Sequel: true,
+			Reason: fmt.Sprintf("Subregion %d keeps becoming unavailable, and is available again now. The alarm closes once that has lasted.", sub.Index)})
 	}
 }

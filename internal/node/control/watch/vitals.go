@@ -49,6 +49,9 @@ func (w *Watcher) WatchDisks() {
 	}
 }
 
+// mostDamages is how many damaged stores of one process ask for attention, so that a node cannot make causes without end.
+const mostDamages = 8
+
 // watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
 func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
 	v, known := w.vitals[who]
@@ -72,6 +75,12 @@ func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
 		"The disk of %s is nearly full, and the process stops when it is: free some space.")
 	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
 		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
+	for nth := 2; nth <= mostDamages; nth++ { // each is news, whatever operators have said of the last
+		if v.DamagedStores >= nth || keeper.Alarms.Latest(api.Disk) != nil {
+			watch(fmt.Sprint("damage ", nth), v.DamagedStores >= nth, v.DamagedStores < nth,
+				"Another damaged store of %s was set aside and is rebuilt from the other copies: replace its disk, then remove its data.damaged folders.")
+		}
+	}
 	watch("salvage", v.SalvageFile, !v.SalvageFile,
 		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")
 	if who.Role == message.Control {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/message"
 )
@@ -31,6 +32,27 @@ func TestADiskThatFinishesNoSyncRaisesAnAlarmUntilItDoes(t *testing.T) {
 		}
 		if e := r.Layout.Keeper().Alarms.Latest(api.Disk); (e != nil && e.Open()) != step.open {
 			t.Fatalf("%s: the alarm is %+v", step.what, e)
+		}
+	}
+}
+
+func TestEachDamagedStoreAsks(t *testing.T) {
+	for _, answer := range []alarm.Step{alarm.Acknowledge, alarm.Clear} {
+		r := newRig(t)
+		for _, damaged := range []int{1, 2, 3, 0} {
+			r.watcher.TakeVitals(message.StorageAddr(2), api.Vitals{DiskFree: 1 << 40, DiskSize: 1 << 40, DamagedStores: damaged})
+			asks := 0
+			for range 20 {
+				r.After(view.Heartbeat)
+				r.watcher.WatchDisks()
+				if e := r.Sub.Alarms.Latest(api.Disk); e.Open() && !e.Answered() {
+					asks++
+					r.Office.RecordEvent(r.Sub, e.Answer(r.Now(), answer, api.Action{At: r.Now().Stamp()}))
+				}
+			}
+			if asks != min(1, damaged) || damaged == 0 && len(r.Sub.Alarms.Open()) > 0 {
+				t.Errorf("with %d damaged stores it asks %d times, and has %d open", damaged, asks, len(r.Sub.Alarms.Open()))
+			}
 		}
 	}
 }

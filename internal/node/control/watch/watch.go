@@ -75,9 +75,9 @@ type Watcher struct {
 	danger     dangerMonitor
 	states     view.Table[subregionState]
 	starvation starvation
-	// reported is the ledger's Reported, which is too costly to ask for each subregion. It is good until reportedUntil.
-	reported      roster.Time
-	reportedUntil steady.Time
+	// reported is the ledger's NewestReported, which is too costly to ask for each subregion. It last changed at reportedAt, and is good until reportedUntil.
+	reported                  roster.Time
+	reportedAt, reportedUntil steady.Time
 	// vitals are this process's and those of the storage nodes that it answers for.
 	vitals map[message.Addr]api.Vitals
 	// awaitedSync is the office's, and has been for so many heartbeats. A pause of the process counts as one.

@@ -22,11 +22,16 @@ func (ws words) inherited(story []api.Notice, began api.Time, hold time.Duration
 	o := outlineOf(story)
 	for _, n := range o.last {
 		a := &n.Alarm
-		if ws[a.ID].Began == began || began.UTC().Sub(a.Opened.UTC()) < hold || a.Closed != nil && began.UTC().Sub(a.Closed.UTC()) > inheritedFor {
+		if began.UTC().Sub(a.Opened.UTC()) < hold || a.Closed != nil && began.UTC().Sub(a.Closed.UTC()) > inheritedFor {
 			continue
 		}
-		if i := slices.IndexFunc(a.Includes, func(id string) bool { return mergedIn(story, id) }); i >= 0 {
+		// The lost disk may have announced any part by itself, also one that the story never has apart, or that turns up later.
+		told := ws[a.ID].Began == began
+		if i := slices.IndexFunc(a.Includes, func(id string) bool { return !told || !ws[id].Merged }); i >= 0 {
 			run = append(run, restated(n, api.Merged, "has taken in "+a.Includes[i]))
+		}
+		if told {
+			continue
 		}
 		if a.Closed == nil {
 			run = append(run, restated(n, api.Opened, "is still open"))

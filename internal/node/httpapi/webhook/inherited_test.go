@@ -20,6 +20,7 @@ func TestAProcessThatLostItsDiskTakesBackWhatItMayHaveSaid(t *testing.T) {
 		{"a:opened a:spread", "a:opened a:closed", minute, "a opened"},
 		{"a:opened a:grew", "a:opened a:acknowledged", minute, "a opened"},
 		{"a:opened b:opened a:merged+b", "a:opened; b:opened b:eased", minute, "a merged, a opened"},
+		{"a:opened a:spread+b", "b:opened", minute, "a merged, a opened"},
 		{"a:opened a:closed", "a:opened a:closed", 61 * minute, ""},
 		{"a:opened", "", 1, ""}, // too new to have been told
 	} {

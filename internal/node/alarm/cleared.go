@@ -1,0 +1,62 @@
+package alarm
+
+import (
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A trouble that a process sees has an open episode, with two exceptions. An operator has cleared it, and nobody
+// has seen it end since: that follows from the records. Or a replica that sees otherwise has ended it: that holds only while the replica watches.
+
+// cleared returns the last Raise of a trouble, if an operator has cleared that and no End has followed.
+func (l *Log) cleared(key trouble) *Event {
+	episodes := l.OfKind(key.kind)
+	raise, known := l.clears[key]
+	if !known && len(episodes) > 0 && key.kind != api.Misbehaviour { // a clear puts an end to an accusation
+		raise = l.findCleared(episodes, key)
+		l.clears[key] = raise
+	}
+	return raise
+}
+
+func (l *Log) findCleared(episodes []Episode, key trouble) *Event {
+	for i := len(episodes) - 1; i >= 0; i-- {
+		e, lasting := &episodes[i], false
+		for j := len(e.Events) - 1; j >= 0; j-- {
+			switch ev := e.Events[j]; {
+			case ev.Step == Clear && ev.At == e.Closed:
+				lasting = lasting || ev.UntilEnd || key.kind == api.Silence // a silence can tell by its sensors whether it is the same
+			case ev.Cause != key.cause:
+			case ev.Step == Raise && lasting:
+				return ev
+			case ev.Step == Raise, ev.Step == End:
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// Overruled returns when another replica ended a trouble that this process has raised and still sees, or roster.Never.
+func (l *Log) Overruled(kind api.AlarmKind, cause string) roster.Time {
+	if said := l.said[trouble{kind, cause}]; said != nil && said.overruled != 0 {
+		return said.overruled
+	}
+	return roster.Never
+}
+
+// longestRetort bounds how long Insist waits.
+const longestRetort = 10 * time.Minute
+
+// Insist must be called while a replica is out, since that would not raise again what it has ended. The next Raise of such a trouble
+// is then recorded. The replica may only be cut off from this one, and end it again, so each further time waits twice as long.
+func (l *Log) Insist(now roster.Time) {
+	for key, said := range l.said {
+		// A dispute about whether a replica is down is raised under a cause of its own instead.
+		if (key.kind != api.ControlDown || key.cause != said.Process) && said.overruled != 0 && now.Sub(said.overruled).Abs() >= said.retort {
+			said.insists = true
+		}
+	}
+}
