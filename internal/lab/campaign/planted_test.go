@@ -60,7 +60,7 @@ var plants = []plant{
 	}},
 	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/watch/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
 	{"danger/counts-follow-the-largest-subregion", "of any size", []edit{
-		{"node/danger/defaults.go", "fit(plan, s, kind, rule.Threshold)", "fit(plan, slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind, rule.Threshold)"},
+		{"node/danger/defaults.go", "fit(plan, plan.SensorsOf(s, kind),", "fit(plan, plan.SensorsOf(slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind),"},
 	}},
 	{"silence/unheard-is-drowned", "without silent sensors", []edit{
 		{"node/control/watch/silence.go", "return c >= missing ||", "return true ||"},

@@ -60,3 +60,14 @@ func (l *Log) Insist(now roster.Time) {
 		}
 	}
 }
+
+// Unended returns the date that an End of a trouble must not come before: that of its open episode, or of its Raise if it was cleared. It is 0 with neither.
+func (l *Log) Unended(kind api.AlarmKind, cause string) roster.Time {
+	if open := l.Standing(kind, cause); open != nil {
+		return open.Opened
+	}
+	if raise := l.cleared(trouble{kind, cause}); raise != nil {
+		return raise.At
+	}
+	return 0
+}

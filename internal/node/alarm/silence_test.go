@@ -1,8 +1,8 @@
 package alarm
 
 import (
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 

@@ -248,6 +248,18 @@ func TestABorderDoesNotHideAClusterOfSilentSensors(t *testing.T) {
 	}
 }
 
+// A process that wakes from a pause can read the records before it has found that its date is old.
+func TestWhatAProcessKnewBeforeATroubleEndsNoClearOfIt(t *testing.T) {
+	r := newRig(t)
+	r.clock.read(r.now().Add(time.Second))
+	later := r.now().Add(time.Minute)
+	r.office.RecordEvent(r.sub.view, &alarm.Event{At: later, Step: alarm.Raise, Finding: alarm.Finding{Kind: api.Silence}})
+	r.office.RecordEvent(r.sub.view, r.sub.alarms.Open()[0].Answer(later+1, alarm.Clear, api.Action{}))
+	if r.office.End(r.sub.view, api.Silence, ""); len(r.records()) != 2 {
+		t.Errorf("there are %d records", len(r.records()))
+	}
+}
+
 func TestASensorThatWasNeverHeardGivesNoPlace(t *testing.T) {
 	if km := view.LastHeardAt([]api.Sensor{{X: 100}, {X: 700, LastHeard: new(roster.Time(1).Stamp())}}); km.From != 0.7 || km.To != 0.7 {
 		t.Errorf("they are at km %v", km)

@@ -194,21 +194,22 @@ func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, fr
 		}
 	})
 	if len(all) > first {
-		l.countUnheard(all, s, kind, from)
+		l.countUnheard(all, s, kind, from, nil)
 	}
 	return all
 }
 
 // CountUnheard sets Among anew, in the part of what AppendHeard gave that is after some time. It must have a carried reading.
-func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, from roster.Time) {
+// Sensors that are known to be dead have taken no reading, and so are not among the unheard.
+func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, from roster.Time, dead map[roster.SensorID]bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	l.countUnheard(window, s, kind, from)
+	l.countUnheard(window, s, kind, from, dead)
 }
 
 // countUnheard has each carried reading bring those since the one before, so any part of a long
 // window has its own. Digests are still on their way for the time after the newest.
-func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time) {
+func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time, dead map[roster.SensorID]bool) {
 	logged, newest := make([]roster.Time, 0, 512), roster.Time(0)
 	for i := range all {
 		if all[i].Carried {
@@ -218,7 +219,7 @@ func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, fro
 		}
 	}
 	slices.Sort(logged)
-	carried, unheard, inService := 0, 0, l.shareInService(s, kind, l.plan.PeriodAt(newest))
+	carried, unheard, inService := 0, 0, l.headcount(s, l.plan.PeriodAt(newest), dead).Usual[kind]
 	for i := range all {
 		reading := &all[i]
 		if !reading.Carried {
@@ -226,24 +227,9 @@ func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, fro
 		}
 		carried++
 		heard, _ := slices.BinarySearch(logged, reading.Taken+1)
-		sofar := max(0, int(inService*danger.Usual(l.plan, s, kind, reading.Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-carried)
+		sofar := max(0, int(danger.UsualOf(l.plan, inService, reading.Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-carried)
 		reading.Among, unheard = int32(sofar-unheard), sofar
 	}
-}
-
-// shareInService returns how many sensors of a kind a subregion has in service in a period, spares too, as a share of its own.
-func (l *Ledger) shareInService(s int, kind roster.Kind, p roster.Period) float64 {
-	retired := 0
-	for id := range l.subregion(s).orders {
-		switch slot := (roster.Slot{Sensor: id, Period: p}); {
-		case l.plan.Kind(id) != kind:
-		case !l.plan.Spare(id) && (l.Retired(slot) || l.lockedOut(slot)):
-			retired++
-		case l.plan.Spare(id) && l.Owes(slot):
-			retired--
-		}
-	}
-	return 1 - float64(retired)/float64(max(1, l.plan.SensorsOf(s, kind)))
 }
 
 // LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.

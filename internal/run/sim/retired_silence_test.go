@@ -47,3 +47,19 @@ faults:
 		})
 	}
 }
+
+func TestSensorsThatDiedBeforeAnOutageThinNoShare(t *testing.T) {
+	t.Parallel()
+	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {
+		s := watch(t, fmt.Sprintf(`
+layout: {subregions: 7, sensors: 100, length: 100, width: 40}
+mobility: {roam: 0}
+deployment: {replicas: 1}
+danger: [{above: 80, share: 0.6, count: 10}]
+values: {floods: [{subregions: 3, at: 6m, rise: 5s, share: %v}]}
+faults: [{what: kill, who: subregion 3, share: 0.6, at: 1m}, {what: kill, who: storage 2-4, at: 5m}]`, flooded)).story
+		if alarms := s.alarmsAt(10*time.Minute, api.Danger); (len(alarms) > 0) != want {
+			t.Errorf("with %v of the living flooded: %+v", flooded, alarms)
+		}
+	}
+}

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/world/backhaul"
 	"example.com/levee/internal/world/scenario"
 )

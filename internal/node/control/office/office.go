@@ -223,7 +223,7 @@ func (o *Office) End(sub *view.Subregion, kind api.AlarmKind, cause string) {
 
 // EndAfter is End, once the trouble has been gone for a given time.
 func (o *Office) EndAfter(sub *view.Subregion, kind api.AlarmKind, cause string, hold time.Duration) {
-	if open := sub.Alarms.Standing(kind, cause); open != nil && !o.clock.MayOutdate(open.Opened) {
+	if began := sub.Alarms.Unended(kind, cause); began != 0 && !o.clock.MayOutdate(began) {
 		return
 	}
 	if e := sub.Alarms.End(o.clock.Date(), kind, cause, hold); e != nil {

@@ -41,6 +41,8 @@ type dangerMonitor struct {
 	readFrom func(s int) roster.Period
 	// undisturbed is Watcher.undisturbed.
 	undisturbed func(s int, since roster.Time) bool
+	// dead is Watcher.deadIn.
+	dead func(s int, since roster.Time) map[roster.SensorID]bool
 	// restored is Office.RestoredBefore.
 	restored func(roster.Time) roster.Time
 
@@ -189,10 +191,16 @@ func (o *dangerMonitor) read(s int, r *danger.Rule, window time.Duration, end ro
 	return o.heard
 }
 
-// appendWindow is the ledger's AppendHeard, with the strays marked.
+// appendWindow is the ledger's AppendHeard, with the strays marked and the dead left out of the unheard.
 func (o *dangerMonitor) appendWindow(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
 	all = o.ledger.AppendHeard(all, s, kind, from, to)
-	if slices.ContainsFunc(all, isCarried) && o.undisturbed(s, from) {
+	if !slices.ContainsFunc(all, isCarried) {
+		return all
+	}
+	if dead := o.dead(s, from); len(dead) > 0 {
+		o.ledger.CountUnheard(all, s, kind, from, dead)
+	}
+	if o.undisturbed(s, from) {
 		markStrays(all)
 	}
 	return all
@@ -296,15 +304,11 @@ func (o *dangerMonitor) mayCross(l evaluation, r *danger.Rule, where api.KMRange
 }
 
 // watched reports whether a place is still heard from: retired sensors owe
-// nothing, so without them a flooded subregion would look calm. Only those that were retired before the alarm opened are not missed.
+// nothing, so without them a flooded subregion would look calm.
 func (o *dangerMonitor) watched(l evaluation, r *danger.Rule, where api.KMRange) bool {
-	opened := o.plan.Start
-	if open := o.openDanger(l.subregion); open != nil {
-		opened = open.Opened
-	}
 	window := max(r.Window(), o.plan.Period)
 	heard := o.read(l.subregion, r, window, view.WatermarkAt(o.plan, l.present))
-	usual := danger.UsualOf(o.plan, o.ledger.InService(l.subregion, o.plan.PeriodAt(opened)).Usual[r.Measures], window)
+	usual := danger.UsualOf(o.plan, o.census.in(l.subregion, l.present).Usual[r.Measures], window)
 	near := api.KMRange{From: where.From - o.plan.Range/1000, To: where.To + o.plan.Range/1000}
 	return float64(len(heard)) >= usual/3 &&
 		slices.ContainsFunc(heard, func(h danger.Reading) bool { return h.Placed && near.Contains(o.plan.KM(l.subregion, h.X)) })

@@ -157,12 +157,13 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 	o, s, readings := e.monitor, e.subregion+side, e.uncounted(side, kind, during, ends)
 	if e.kept[side+1][kind].carried && slices.ContainsFunc(readings, isCarried) {
 		readings = slices.Clone(readings)
-		o.ledger.CountUnheard(readings, s, kind, during.From)
+		var dead map[roster.SensorID]bool
 		e.locked(func() {
-			if o.undisturbed(s, during.From) {
+			if dead = o.dead(s, during.From); o.undisturbed(s, during.From) {
 				markStrays(readings)
 			}
 		})
+		o.ledger.CountUnheard(readings, s, kind, during.From, dead)
 	}
 	return readings
 }

@@ -19,6 +19,9 @@ func (o *dangerMonitor) holdOf(l evaluation, st stand, silent int) (hold alarm.H
 	}
 	switch {
 	case silent == 0:
+		if l.clear && r.Ceased(o.read(l.subregion, r, r.Window(), l.present), 0) && !o.watched(l, r, st.last.KM) {
+			hold = alarm.HeldThoughCalm
+		}
 	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || o.mayCross(l, r, st.last.KM, silent)):
 		hold = alarm.HeldThoughCalm
 	case silent > len(heard) && !r.Ceased(nil, silent):
@@ -33,6 +36,8 @@ func (o *dangerMonitor) holdOf(l evaluation, st stand, silent int) (hold alarm.H
 func silenceText(silent int, met bool, hold alarm.Hold) string {
 	unknown := fmt.Sprintf(" Nothing is known of %d more, which may hide the danger.", silent)
 	switch {
+	case hold != alarm.NotHeld && silent == 0:
+		return " Too few sensors are heard from that place to show that it is over, which holds the alarm open."
 	case hold != alarm.NotHeld:
 		return unknown + " While it lasts, that silence holds the alarm open."
 	case !met && silent > 0:

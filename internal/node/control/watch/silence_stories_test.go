@@ -148,3 +148,24 @@ func TestTheDefaultRulesCountTheSensorsInService(t *testing.T) {
 		t.Error("sensors that were retired before the flood hold its alarm open")
 	}
 }
+
+func TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard(t *testing.T) {
+	t.Parallel()
+	for _, placeHeard := range []bool{true, false} {
+		f := newField(t)
+		look := func() { f.watchDanger(f.Sub) }
+		f.run(time.Minute, look)
+		f.wet = f.members[:40]
+		f.run(time.Minute, look)
+		for member, id := range f.members {
+			if member%10 > 1 || !placeHeard && member < 100 {
+				f.retire(id)
+			}
+		}
+		f.wet = nil
+		f.run(4*time.Minute, look)
+		if e := f.Sub.Alarms.Latest(api.Danger); e.Open() == placeHeard || e.Open() && !strings.Contains(e.Reason, "Too few sensors") {
+			t.Errorf("its place is heard: %v; it is open: %v; %s", placeHeard, e.Open(), e.Reason)
+		}
+	}
+}

@@ -5,7 +5,7 @@
 // # The URL
 //
 // The URL of levee up --webhook belongs to the network. Give the flag to any control machine: the last start that
-// was given it counts, for every replica and for one that replaces it. It reaches the others once a storage node is
+// changed it counts, for every replica and for one that replaces it. It reaches the others once a storage node is
 // in reach. The URL also stays when the network is resumed or restored, but a copy that you restore with --practice
 // posts nothing. Once the URL has been changed as a setting, the flag takes no other URL, and none holds only for
 // that run. If the URL is a secret, put it in LEVEE_WEBHOOK, since other users of the machine can read a flag.
@@ -32,5 +32,6 @@
 // A lost disk, process or network may have announced an alarm that nobody else can close. So after a new disk, a
 // rekey, a removal or a restore, a replica posts a closed event with "open_alarms": {"as_of": TIME, "ids": […]}.
 // Close every alarm of that network whose raised is before as_of, and whose id is not listed. The event's own alarm
-// is only a stand-in. It waits until every control process is up and all records are in reach.
+// is only a stand-in. It waits until every control process is up and all records are in reach. A replaced process
+// that comes back posts nothing, once another has refused its token.
 package webhook
