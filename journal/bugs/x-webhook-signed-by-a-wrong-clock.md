@@ -4,7 +4,7 @@
 
 **Fix.** While the clock is known to be wrong, the timestamp is corrected by the others. Those can be the wrong ones, so each rejection turns from one time to the other.
 
-**What stays.** A wrong clock that nothing can check has no better time to give. Its events are retried until it is checked or put right.
+**What stayed.** A wrong clock that nothing could check had no better time to give. That was [fixed later](unchecked-clock-stopped-the-webhook.md).
 
 **Cost.** None while the clock is in step.
 

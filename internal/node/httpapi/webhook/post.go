@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -40,9 +39,7 @@ type poster struct {
 	connector *connector
 	inFlight  *semaphore.Weighted
 	attempted func(id string, outcome Outcome, err error)
-	// now may be nil. The guess can be what is wrong, so each failure turns from it to the machine's clock, or back.
-	now       func() time.Time
-	byMachine atomic.Bool
+	stamps    timestamps
 
 	mu sync.Mutex
 	// notBefore follows from the receiver's Retry-After, which holds for every notice.
@@ -63,7 +60,7 @@ func CheckURL(address string) error {
 func newPoster(secret string, now func() time.Time, attempted func(string, Outcome, error)) (*poster, error) {
 	signer, err := standardwebhooks.NewWebhook(secret)
 	connector := newConnector()
-	return &poster{connector: connector, signer: signer, now: now, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
+	return &poster{connector: connector, signer: signer, stamps: timestamps{guess: now}, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
 		Timeout: timeout, Transport: connector,
 		// A redirected POST would arrive as a GET, and count as delivered.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -106,10 +103,7 @@ func (p *poster) attempt(ctx context.Context, to string, n *api.Notice) (Outcome
 		return Failed, err
 	}
 	defer p.inFlight.Release(1)
-	byMachine, now := p.byMachine.Load(), time.Now()
-	if !byMachine && p.now != nil {
-		now = p.now()
-	}
+	now, source := p.stamps.now()
 	req, err := p.request(ctx, to, n, now)
 	if err != nil {
 		return Refused, err
@@ -123,7 +117,7 @@ func (p *poster) attempt(ctx context.Context, to string, n *api.Notice) (Outcome
 	if outcome == Delivered {
 		return outcome, nil
 	}
-	if p.byMachine.Store(!byMachine); outcome == Failed {
+	if p.stamps.rejected(source, resp.Header); outcome == Failed {
 		p.pause(retryAfter(resp.Header))
 	}
 	return outcome, fmt.Errorf("the receiver answered HTTP %d", resp.StatusCode)
