@@ -13,3 +13,5 @@
 **Failed try.** With every reading counted in both windows, a clock that had stepped back raised an old flood as present.
 
 **An independent try** went through a third and most of a subregion dated ahead, with the clock in step and not, and with a flood that then drowns the rest. It found only what [revoked sensors had left behind](n02-revoked-sensor-dated-ahead.md).
+
+**Still open,** as `TestKnownIssueAFloodsAlarmOutlastsItWhereMostSensorsDateAhead` shows.

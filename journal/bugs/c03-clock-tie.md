@@ -19,3 +19,5 @@ three captured ones stop the answers that much sooner. `TestAClockThatStopsWithT
 **What is left.** Until those reports come, a sleep that all the servers share cannot be told from no sleep. Clocks that creep behind together still take up to a period to show.
 
 **An independent try** went through ties with two replicas that sleep together, and found no way to `complete`: that takes two fresh replies, which outvote the peer.
+
+**Still open,** as `TestKnownIssueServersThatSleepTogetherWakeInStep` shows.

@@ -50,3 +50,5 @@ Growth of spares alone needs no lapse, since they owe no slot: `TestSparesThatOn
 ## Tests
 
 `TestGrowthThatIsKilledIsInForceOrNowhere`, on real processes, `TestGrowthIsTakenOnlyFromTheRootInItsTurnAndInGoodTime` and `TestNoAnswerIsVouchedForThatGrowthWhichOneProcessAloneMayHaveTakenWouldChange`.
+
+**Still open,** as `TestKnownIssueGrowthThatBreaksOffAfterItsSettlementLeavesGaps` shows.

@@ -11,3 +11,5 @@
 **Tests.** `TestAProofHoldsWhicheverOfTwoPlacesCameFirst`, `TestAProofHoldsWhicheverOfManyVersionsCameFirst`, `TestJunkAndReplaysAddNothingToAProof`.
 
 **Other tries, and what is left.** A node that also has a captured sensor can still put one new version in each batch of junk, and so can one that replays the report which bounds a silence. Its ration limits both.
+
+**Still open,** as `TestKnownIssueASlotsThirtyThirdVersionTakesARowBack` and `TestKnownIssueACapturedNodeWithACapturedSensorSwellsAProof` show.

@@ -37,3 +37,5 @@ These tries had real sensors and radio, each seed's floods, no faults, and stora
 | No quick resends for ten periods | 3.9 | 3.8 |
 
 The kept one costs those overloaded layouts witnesses: 78% of readings have two, against 83%. In a flood at the default density it is 99.0% either way. Other encodings are untouched.
+
+**Still open,** as `TestKnownIssueFastSensorsWithSleepingRadiosStayBehindAfterAFlood` shows.

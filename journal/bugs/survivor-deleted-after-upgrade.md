@@ -11,3 +11,5 @@ Found by a model that read the code. Only the changelog warned of it.
 **Cost.** Twenty lines, for networks that 0.4.0 restored. Peers that have seen the survivor's later certificate still refuse the restored node until they restart. The command waits for that, and then exits with 3.
 
 **Test.** `TestASurvivorsStoreIsNotDiscardedAfterAnUpgradeInTheMiddleOfARestore`.
+
+**Still open,** as `TestKnownIssueASurvivorsLaterCertificateLocksOutTheRestoredNode` shows.

@@ -64,3 +64,5 @@ The label is right. What a primary logs while no control process listens is on n
 The trace showed a fault, though. A node leaves its chain after an outage, and only a denial about its present chain was held against it. So one that began to hide in the outage was never named.
 A denial now counts for any of the last 16 chains that the same start was seen to write. A control process that has restarted since has not seen those, and raises only `node-down`.
 Test: `TestACheatsBacklogAfterAPauseOfAllReplicas`.
+
+**Still open,** as `TestKnownIssueThePolicyLetsThePageConnectToAnyHost` shows.

@@ -27,3 +27,5 @@ A model tester of that fix had a clock 40 days fast, and a revocation long after
 The cost is that an honest acknowledgement is withdrawn if its token ends between the two clocks' times. `TestAnAcknowledgementThatNoReplicaCanDateIsJudgedByTheLaterClock`.
 
 **Tests.** `TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement` now has each acknowledgement taken. `TestAClockThatWasFoundSlowBeforeAnOutageCastsNoDoubtOnTheRightOne`, `TestARoughDateIsNeverByAClockThatIsKnownToBeBehind`, `TestAnActionOnAnAlarmIsDroppedOnlyForNewsThatItsOperatorDidNotSee`.
+
+**Still open,** as `TestKnownIssueAnHonestAcknowledgementThatNoReplicaCanDateIsWithdrawn` shows.

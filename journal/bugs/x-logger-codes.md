@@ -9,3 +9,5 @@
 **Cost.** A true spike to exactly such a number becomes a gap. A positive code among true values that are near it cannot be told from them: list it under `missing`.
 
 **Test.** `TestALoggersCodeIsAGapUnlessItsNeighboursBearItOut`.
+
+**Still open,** as `TestKnownIssueALoggersCodeAmongValuesNearItIsRead` shows.

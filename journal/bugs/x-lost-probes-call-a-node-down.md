@@ -17,3 +17,5 @@ A link that loses everything for longer than the deadline is cut off, and still 
 **Cost.** The bytes above.
 
 **Tests.** That test, unchanged, and *late repeats go sooner* in `TestWhenProbesGoAndWhenANodeIsGivenUp`.
+
+**Still open,** as `TestKnownIssueAHealthyPartIsAtTimesUnavailableOnALossyLink` shows.

@@ -13,3 +13,5 @@
 **What is left.** A reading whose digest comes over 30 periods late can still wait behind the cheat's, until that sensor is revoked. Its gap stays `undetermined`.
 
 **Who found it.** A model found it while it bounded what a sensor may send.
+
+**Still open,** as `TestKnownIssueOldBandsKeepAnOldGapFromItsChallenge` shows.

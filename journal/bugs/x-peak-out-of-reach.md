@@ -46,3 +46,5 @@ Asks with such a peak hold up to 256 marks of about 6 bytes. An alarm that an ea
 **Cost.** One more pass over those readings. Until the next renewal, the alarm's words are of that past moment.
 
 **Test.** `TestADangerThatStandsUnmetAsksOnceWhenABacklogShowsGrowth`.
+
+**Still open,** as `TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed` shows.

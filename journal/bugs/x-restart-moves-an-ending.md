@@ -15,3 +15,5 @@ A model tester of that fix published a rotation long after its signing, at a rep
 A clock that is fast by less than the time until the restart makes the end late by that much. Nothing can tell that from the other clock being slow.
 
 **Tests.** `TestARestartDoesNotMoveAnUndatedEndLater`, with each clock an hour off either way, and `TestAWrongClockAndItsRestartDoNotMoveAnEndBackToItsSigning`.
+
+**Still open,** as `TestKnownIssueAnEndThatAFastClockDatedLetsALaterActionStand` and `TestKnownIssueAnEndThatSlowClocksDatedWithdrawsAnEarlierAction` show.

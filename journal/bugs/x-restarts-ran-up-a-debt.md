@@ -22,3 +22,5 @@ In seed 64101029 a process restarted every 4 s, and the replaced node stayed `un
 | Do so once a second's worth has been spent, or a quarter of the savings | 177 s |
 
 A debt of up to a minute for each other follower can still outlast a cheat, since a process that fetches the junk is forgiven more than one that is sent it. **Test:** `TestADebtOfAShortLifeIsSaved`.
+
+**Still open,** as `TestKnownIssueACheatsDebtKeepsItsReplacementUnavailable` shows.

@@ -10,3 +10,5 @@ So a captured sensor cannot move a right clock's time, nor a wrong clock move it
 **Cost.** A replica whose clock is fast and unchecked can be led ahead by a captured sensor. Its twin still judges the present.
 
 **Test.** `TestAShardThatWasStoppedInAnOutageRaisesItsFloodsAlarmInTime`, after restarts, a pause and a stop of 80 minutes.
+
+**Still open,** as `TestKnownIssueACapturedSensorLeadsAFastUncheckedClockAhead` shows.

@@ -28,3 +28,5 @@ None of 28 columns of three real loggers' files is refused. Of 124 random tears 
 
 **No fix is possible for the rest.** A logger that drops trailing zeros writes `85` for 85.0, and those are the very bytes of 85.7 torn. The same holds for a tear in a column whose true values jump as far.
 `TestKnownIssueARowThatIsTornInItsDecimalsAndThenEndedCanBeRead` shows it.
+
+**Still open,** as `TestKnownIssueAnUnknownUnitInAHeadingIsPassedOver` shows.

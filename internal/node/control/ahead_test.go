@@ -55,7 +55,7 @@ func TestSensorsThatDateAheadLeaveAFloodInThePresent(t *testing.T) {
 	t.Run("most", func(t *testing.T) { floodBesideSensorsDatedAhead(t, 24) })
 }
 
-func floodBesideSensorsDatedAhead(t *testing.T, ahead int) {
+func floodBesideSensorsDatedAhead(t *testing.T, ahead int) *bench {
 	b := newBench(t, func(c *roster.Config) {
 		c.Period, c.Sensors = 30*time.Second, slices.Repeat([]int{40}, 5)
 		c.Danger = []api.Rule{{Name: "severe", Threshold: api.Threshold{Level: api.LevelAction, Above: new(80.0), Share: 0.2, Count: 5}}}
@@ -81,4 +81,5 @@ func floodBesideSensorsDatedAhead(t *testing.T, ahead int) {
 	if !slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind == api.Danger && a.Closed == nil }) {
 		t.Errorf("no danger of the present is open: %+v", b.alarms(0))
 	}
+	return b
 }

@@ -44,13 +44,16 @@ func TestARestartDoesNotMoveAnUndatedEndLater(t *testing.T) {
 	for _, offBy := range []struct{ root, control time.Duration }{{}, {root: -time.Hour}, {root: time.Hour}, {control: -time.Hour}, {control: time.Hour}} {
 		t.Run(fmt.Sprint(offBy), func(t *testing.T) {
 			t.Parallel()
-			restartAfterAnUndatedEnd(t, offBy.root, offBy.control)
+			if got := restartAfterAnUndatedEnd(t, offBy.root, offBy.control); len(got) != 1 || got[0] != "after" {
+				t.Errorf("it has withdrawn %q", got)
+			}
 		})
 	}
 }
 
 // restartAfterAnUndatedEnd has the root's clock, and control 0's until its restart, off by so much.
-func restartAfterAnUndatedEnd(t *testing.T, root, control time.Duration) {
+// It returns which of the token's actions, "before" and "after" its end, are withdrawn.
+func restartAfterAnUndatedEnd(t *testing.T, root, control time.Duration) []string {
 	b := running(t)
 	must := func(err error) {
 		t.Helper()
@@ -89,9 +92,7 @@ func restartAfterAnUndatedEnd(t *testing.T, root, control time.Duration) {
 	b.run(20 * time.Second)
 	b.passRevisions(0, 1)
 	b.run(5 * time.Second)
-	if got := withdrawn(b.control(1).Actions()); len(got) != 1 || got[0] != "after" {
-		t.Errorf("it has withdrawn %q", got)
-	}
+	return withdrawn(b.control(1).Actions())
 }
 
 // The root signs a minute before it can publish. Control 0 then has a wrong clock, which a restart puts right.

@@ -13,3 +13,12 @@ func Issue(t testing.TB, found string) {
 		t.Log("expected failure: " + found)
 	}
 }
+
+// IssueIf is Issue for a test that has a condition, and words for what it means.
+func IssueIf(t testing.TB, shows bool, found string) {
+	t.Helper()
+	if !shows {
+		found = ""
+	}
+	Issue(t, found)
+}

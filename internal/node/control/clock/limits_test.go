@@ -17,13 +17,6 @@ func playedFor(one mishap, d time.Duration) *model {
 	return m
 }
 
-func foundIf(shows bool, words string) string {
-	if shows {
-		return words
-	}
-	return ""
-}
-
 func TestKnownIssueTwoReplicasThatStartFromOneWrongSourceDateChangesByIt(t *testing.T) {
 	const passed = roster.Time(1.8e18)
 	wall := passed.Add(40 * 24 * time.Hour)
@@ -33,7 +26,7 @@ func TestKnownIssueTwoReplicasThatStartFromOneWrongSourceDateChangesByIt(t *test
 		k.Read(wall)
 		k.ComparePeer(0, k.Now(), wall, Standing{})
 	}
-	known.Issue(t, foundIf(k.MayDate(k.Now()), "it dates a change 40 days ahead"))
+	known.IssueIf(t, k.MayDate(k.Now()), "it dates a change 40 days ahead")
 }
 
 func TestAClockThatStopsWithTheOneNodeLeftIsFoundOutByTheNextReports(t *testing.T) {
@@ -41,6 +34,14 @@ func TestAClockThatStopsWithTheOneNodeLeftIsFoundOutByTheNextReports(t *testing.
 	if playedFor(one, -one.by+5*time.Second).keepers[0].Verdict() == InStep {
 		t.Error("5 s after it woke it is still in step")
 	}
+}
+
+// Until early reports come, nothing tells the sleep from no sleep.
+func TestKnownIssueServersThatSleepTogetherWakeInStep(t *testing.T) {
+	one := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, radio: true, control: true, followed: true, how: stopped, by: -10 * time.Minute}
+	m := playedFor(one, -one.by+2*time.Second)
+	k := m.keepers[0]
+	known.IssueIf(t, k.Verdict() == InStep && m.time().Sub(k.Now()) > 9*time.Minute, "2 s after it woke, a clock that is ten minutes behind is in step")
 }
 
 func TestAFewSensorsThatAreDatedAheadPutNoClockOutOfStepInAnOutage(t *testing.T) {
@@ -57,7 +58,28 @@ func TestAFewSensorsThatAreDatedAheadPutNoClockOutOfStepInAnOutage(t *testing.T)
 
 func TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard(t *testing.T) {
 	one := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, how: stepped, by: time.Hour}
-	known.Issue(t, foundIf(playedFor(one, time.Minute).keepers[0].Verdict() != InStep, "its right clock is not in step"))
+	known.IssueIf(t, playedFor(one, time.Minute).keepers[0].Verdict() != InStep, "its right clock is not in step")
+}
+
+// The process has restarted in an outage, an hour fast. Rules are judged at its date, so they then pass over the present.
+func TestKnownIssueACapturedSensorLeadsAFastUncheckedClockAhead(t *testing.T) {
+	const present = roster.Time(1.8e18)
+	dateAfter := func(carried roster.Time) roster.Time {
+		wall := present.Add(time.Hour)
+		k := NewKeeper(wall, present, 3, 3)
+		m := &model{mishap: mishap{nodes: 3}, reported: present, plan: &roster.Plan{Config: roster.Config{Start: present, Period: 30 * time.Second}}}
+		k.HearCarried(carried)
+		for range 60 {
+			wall = wall.Add(time.Second)
+			k.Read(wall)
+			k.Review(m.plan, m)
+		}
+		return k.Date()
+	}
+	if lead := dateAfter(present).Sub(present); lead > time.Minute {
+		t.Fatalf("with honest digests, a minute takes it %v on", lead)
+	}
+	known.IssueIf(t, dateAfter(present.Add(30*time.Minute)).Sub(present) >= 30*time.Minute, "one digest has taken its date half an hour ahead")
 }
 
 func TestARoughDateIsTheSameWhicheverPeerAnswersFirst(t *testing.T) {

@@ -1,0 +1,100 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+)
+
+func TestKnownIssueAFloodsAlarmOutlastsItWhereMostSensorsDateAhead(t *testing.T) {
+	t.Parallel()
+	staysOpen := func(ahead int) bool {
+		b := floodBesideSensorsDatedAhead(t, ahead)
+		clear(b.mute)
+		for range 4 {
+			b.run(5 * time.Minute)
+			b.actOnEveryAlarm(api.VerbAck)
+		}
+		return slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind == api.Danger && a.Closed == nil })
+	}
+	if staysOpen(15) {
+		t.Fatal("it stays open though most sensors are honest")
+	}
+	known.IssueIf(t, staysOpen(24), "the alarm is open 20 minutes after its flood")
+}
+
+// The digest of the lost reading comes 40 periods late.
+func TestKnownIssueOldBandsKeepAnOldGapFromItsChallenge(t *testing.T) {
+	t.Parallel()
+	replies := func(cheat bool) int {
+		b := running(t, func(c *roster.Config) { c.Replicas = 1 })
+		b.run(260 * b.plan.Period)
+		lost := b.skip(23)
+		b.run(40 * b.plan.Period)
+		for i := range 40 {
+			if i == 1 {
+				b.witness(lost, 22, 24)
+			}
+			if cheat {
+				r := b.reading(21, b.plan.PeriodAt(b.now), 0)
+				r.HasReading, r.Earlier = false, []report.Claim{{Slot: roster.Slot{Sensor: 21, Period: roster.Period(i / 8)}, Band: roster.Band(8 + i%8), Subregion: 2}}
+				b.hear(2, r)
+			}
+			b.run(time.Second)
+		}
+		replies, _ := b.replyBytes(0, lost.Slot)
+		return replies
+	}
+	if honest := replies(false); honest != 3 {
+		t.Fatalf("with no cheat, %d holders have signed", honest)
+	}
+	known.IssueIf(t, replies(true) == 0, "no holder has been asked about the lost reading")
+}
+
+func TestKnownIssueASlotsThirtyThirdVersionTakesARowBack(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	r := b.skip(21)
+	for i := range roster.Value(32) {
+		r.Value = alarming + 1 + i
+		b.hear(2, r)
+	}
+	highest := r.Value.Float()
+	shown := func() bool {
+		b.run(time.Minute)
+		return slices.ContainsFunc(b.ask(2).Readings, func(row api.Reading) bool { return row.Value == highest })
+	}
+	if !shown() {
+		t.Fatal("the 32nd version is no row")
+	}
+	r.Value = alarming
+	b.hear(2, r)
+	known.IssueIf(t, !shown(), "a row that was shown is gone")
+	if a := b.ask(2); a.Label != api.Suspect {
+		t.Errorf("the answer is %s", a.Label)
+	}
+}
+
+// Each batch of junk also has a new version of one slot, which a captured sensor has tagged.
+func TestKnownIssueACapturedNodeWithACapturedSensorSwellsAProof(t *testing.T) {
+	t.Parallel()
+	const junk = 5
+	b := running(t)
+	from, to := b.plan.Start, b.now.Add(-b.plan.Lag)
+	_, before := b.proven(from, to)
+	head := signedlog.Head{Incarnation: 1}
+	for i := range roster.Value(junk) {
+		batch := b.signedBy2(head, make([]byte, report.MaxSize), b.seal(b.reading(21, 0, alarming+i)))
+		b.push(batch, center(0))
+		head = batch.Head
+		b.run(time.Second)
+	}
+	_, after := b.proven(from, to)
+	known.IssueIf(t, len(after.Batches) >= len(before.Batches)+junk, "the proof has every batch of junk")
+}
