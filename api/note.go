@@ -32,8 +32,17 @@ func (n Note) Action(at Time, what, subject string) Action {
 
 // Repeats reports whether two actions are tries of one request.
 func (a Action) Repeats(earlier Action) bool {
-	a.At, a.Revision, a.Kept = earlier.At, earlier.Revision, earlier.Kept
-	return a.RequestID != "" && a == earlier
+	return a.RequestID != "" && a.request() == earlier.request()
+}
+
+// request returns what all tries of a request share. Another person may repeat it, in other words.
+// But a note is nothing but its words, so one with others is another note.
+func (a Action) request() Action {
+	shared := Action{RequestID: a.RequestID, What: a.What, Subject: a.Subject}
+	if a.What == VerbNote {
+		shared.Comment = a.Comment
+	}
+	return shared
 }
 
 // WithoutRepeats keeps the first entry of each request in a log that is oldest first. A request that
@@ -60,7 +69,7 @@ func WithoutRepeats(log []Action) []Action {
 		if _, begun := bySubject[a.Subject]; !begun {
 			bySubject[a.Subject] = run{what, map[Action]bool{}}
 		}
-		a.At, a.Revision, a.Kept = 0, 0, ""
+		a = a.request()
 		repeat := bySubject[a.Subject].requests[a]
 		bySubject[a.Subject].requests[a] = true
 		return repeat

@@ -33,3 +33,18 @@ func TestARepeatedAnswerToAnAlarmIsLoggedOnceWhateverAnswerCameBetween(t *testin
 		t.Errorf("kept %+v", got)
 	}
 }
+
+func TestARequestIsKnownWhateverItsLoginOrComment(t *testing.T) {
+	for _, what := range []string{VerbRules, VerbAddToken, VerbRevokeToken, VerbRetire, VerbEnroll, VerbAck, VerbClear, VerbNote} {
+		first := Note{RequestID: "a", By: "ana"}.Action(1, what, "x")
+		for _, note := range []Note{{RequestID: "a", By: "cy"}, {RequestID: "a", By: "ana", Comment: "once more"}} {
+			again, want := note.Action(2, what, "x"), what != VerbNote || note.Comment == ""
+			if once := len(WithoutRepeats([]Action{first, again})) == 1; again.Repeats(first) != want || once != want {
+				t.Errorf("%+v is a repeat: %t, and is logged once: %t", again, again.Repeats(first), once)
+			}
+			if note.Action(2, what, "y").Repeats(first) {
+				t.Errorf("%s of another subject is a repeat", what)
+			}
+		}
+	}
+}

@@ -1167,7 +1167,7 @@ components:
         backhaul_received_bytes: {type: integer, description: The same for what it has received.}
     # In OpenAPI 3.0 no reference can be made nullable, so Alarm repeats this schema through the anchors.
     RequestID:
-      description: Any unique text. If a note or an action on an alarm or a sensor is sent again with the same one, to any control process, the operator log shows it once. A repeat covers no more of an alarm than the first try, and undoes no later rules.
+      description: Any unique text. If a note or an action on an alarm or a sensor is sent again with the same one, to any control process, the operator log shows it once, whatever its `by` and `comment`. Only a note with another comment is another request. A repeat covers no more of an alarm than the first try, and undoes no later rules.
       type: string
       maxLength: 64
     Action:

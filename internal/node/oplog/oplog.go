@@ -86,12 +86,18 @@ func (l *Log) Remove(shard int, a *api.Action) {
 }
 
 // FirstTry returns the first entry of the request that an action repeats, or nil.
-func (l *Log) FirstTry(a api.Action) *api.Action {
+func (l *Log) FirstTry(a api.Action) (first *api.Action) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	for _, a.At = range slices.Sorted(slices.Values(l.tries[a.RequestID])) {
-		if e, found := l.entries[whole].Get(&entry{Action: &a}); found {
-			return e.Action
+	for _, at := range slices.Sorted(slices.Values(l.tries[a.RequestID])) {
+		l.entries[whole].AscendRange(&entry{Action: &api.Action{At: at}}, &entry{Action: &api.Action{At: at + 1}}, func(e *entry) bool {
+			if a.Repeats(*e.Action) {
+				first = e.Action
+			}
+			return first == nil
+		})
+		if first != nil {
+			return first
 		}
 	}
 	return nil

@@ -51,3 +51,12 @@ func TestPagesAddUpToTheWholeLog(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirstTryIsFoundWhateverTheLoginOrCommentOfItsRepeat(t *testing.T) {
+	l, first := New(), api.Note{RequestID: "a", By: "bo"}.Action(1, api.VerbAck, "x")
+	l.Add(0, new(api.Note{RequestID: "b", By: "ana"}.Action(1, api.VerbAck, "x")))
+	l.Add(0, &first)
+	if got := l.FirstTry(api.Note{RequestID: "a", By: "cy", Comment: "once more"}.Action(2, api.VerbAck, "x")); got != &first {
+		t.Errorf("it finds %+v", got)
+	}
+}
