@@ -46,7 +46,7 @@ func TestACommandThatIsGivenAsRootLeavesTheNetworkToItsUser(t *testing.T) {
 	awaitReady(t, service, dir)
 	r := open(t, dir)
 	r.awaitComplete()
-	backUp(t, dir)
+	saved := backUp(t, dir)
 	r.untilDone("grow", "--spares", "6", "--dir", dir)
 	levee(t, 0, "rekey", "storage", "1", "--dir", dir)
 	if status := service.end(syscall.SIGTERM); status != 0 {
@@ -55,6 +55,16 @@ func TestACommandThatIsGivenAsRootLeavesTheNetworkToItsUser(t *testing.T) {
 	if said := levee(t, 1, "up", "--dir", dir, "--listen", "127.0.0.1:0", "--for", "1s"); !strings.Contains(said, "sudo -u") {
 		t.Errorf("to root, 'levee up' says: %s", said)
 	}
+	requireServiceOwns(t, dir)
+	restored := t.TempDir()
+	if err := os.Chown(restored, serviceUser, serviceUser); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 0, "restore", saved, "--dir", restored)
+	requireServiceOwns(t, restored)
+}
+
+func requireServiceOwns(t *testing.T, dir string) {
 	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		if user, _ := files.Owner(path); user != serviceUser {
 			t.Errorf("%s belongs to user %d", path, user)

@@ -54,7 +54,7 @@ func (d *Directory) Restore(ctx context.Context, path string, how Restoring) (*D
 				if err := errors.Join(ctx.Err(), how.Fill(restored.Plan.Serves(index), store)); err != nil {
 					return err
 				}
-				if err := restored.restamp(store, how.Undated); err != nil {
+				if err := errors.Join(restored.restamp(store, how.Undated), files.CedeAll(filepath.Dir(store))); err != nil {
 					return err
 				}
 			}

@@ -62,7 +62,7 @@ func (d *Directory) WriteShare(host, path string, field FieldReader) error {
 	}
 	for _, who := range w.processes[host] {
 		if store := w.restoredStore(who); store != "" {
-			if err := pebbledisk.Copy(store, share.DataDir(who)); err != nil {
+			if err := errors.Join(pebbledisk.Copy(store, share.DataDir(who)), files.CedeAll(share.File(ProcessDir(who)))); err != nil {
 				return err
 			}
 		}

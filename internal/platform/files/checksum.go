@@ -27,7 +27,7 @@ func RewriteChecked(path string, v any) error {
 		return err
 	}
 	data, dir := append(data, '\n'), filepath.Dir(path)
-	if err := errors.Join(os.MkdirAll(dir, 0o700), os.RemoveAll(path+ChecksumSuffix), Sync(dir)); err != nil {
+	if err := errors.Join(MakeCededDir(dir), os.RemoveAll(path+ChecksumSuffix), Sync(dir)); err != nil {
 		return err
 	}
 	if err := errors.Join(Write(path, data), Sync(dir)); err != nil {

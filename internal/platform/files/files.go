@@ -38,7 +38,7 @@ func WriteJSON(path string, v any) error {
 
 // Write replaces a file in one step, readable by its owner only. A power cut leaves the old one or the new.
 func Write(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := MakeCededDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := errors.Join(os.WriteFile(path+".new", data, 0o600), Sync(path+".new")); err != nil {
@@ -63,7 +63,7 @@ func MakeDir(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || path == filepath.Dir(path) {
 		return os.MkdirAll(path, 0o700)
 	}
-	if err := cmp.Or(MakeDir(filepath.Dir(path)), os.MkdirAll(path, 0o700)); err != nil {
+	if err := cmp.Or(MakeDir(filepath.Dir(path)), MakeCededDir(path)); err != nil {
 		return err
 	}
 	return Sync(filepath.Dir(path))
