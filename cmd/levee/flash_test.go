@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,6 +55,23 @@ func TestABacklogMovesWithItsSensors(t *testing.T) {
 	levee(t, 0, "fault", "restart", "radio", "0", "--dir", s.shares["hq"])
 	s.awaitReadingsOf(from)
 	s.awaitReadingsOf(afterCopy)
+}
+
+func TestAnInterruptedMoveOfSensorsGivesUpTheirOldFlashOnlyByForce(t *testing.T) {
+	t.Parallel()
+	rest := []string{"hq 0 control,radio", "a 1 storage,control", "b 2 storage", "c 3 storage"}
+	s := newSite(t, append(rest, "old 4 sensors"))
+	list := s.list(append([]string{"hq 0 control,radio,sensors"}, rest[1:]...)...)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	if err := s.change(list, interrupt).Apply(ctx); err == nil {
+		t.Fatal("the move was not interrupted")
+	}
+	s.ups["old"].end(syscall.SIGTERM)
+	if said := s.apply(3, list); !strings.Contains(said, "the flash of sensors 0") {
+		t.Errorf("with their old machine off, it says: %s", said)
+	}
+	s.untilDone("hosts", "apply", list, "--dir", s.dir, "--force")
 }
 
 // awaitReadingsOf waits until the first seconds of an outage are complete.

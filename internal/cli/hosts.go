@@ -105,7 +105,7 @@ Exit status: 0 done, 3 a listed machine does not answer yet or a subregion is no
 		Args:    cobra.ExactArgs(1),
 	}
 	dirFlag(cmd, &change.Dir)
-	cmd.Flags().BoolVar(&change.Force, "force", false, "move a storage node whose store cannot be copied, even if that may hold the only copy of some readings")
+	cmd.Flags().BoolVar(&change.Force, "force", false, "move a process whose store cannot be copied, even if that may hold the only copy of some readings or kept answers")
 	cmd.Flags().BoolVar(&change.IgnoreDown, "ignore-down", false, "go on while a subregion that was up is not up again; this loses no reading")
 	note := noteFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

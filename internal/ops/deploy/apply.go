@@ -32,7 +32,7 @@ type HostChange struct {
 	Dir    string
 	Wanted []Host
 	Field  FieldReader
-	// Force moves a storage node without its store even if that may lose readings. It gets a
+	// Force moves a process without its store even if that may lose readings or kept answers. It gets a
 	// subregion back without waiting for a silent machine; the time saved was not measured. It is off
 	// because that store may have the only copy of a reading. Turn it on once the disk is known to be
 	// gone for good. See journal/storage-rules.md and journal/bugs/l16-restore-to-new-control-machines.md.
@@ -314,7 +314,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err := c.checkSeats(ctx, c.wants); errors.Is(err, ErrUnfinished) { // any other failure shows below
 		return err
 	}
-	if err := c.handOverAll(ctx, w, settled); err != nil {
+	if err := errors.Join(c.handOverAll(ctx, w, settled), c.checkOwedHandOvers(ctx, w)); err != nil {
 		return err
 	}
 	if err := c.forgetDisturbed(ctx, w); err != nil { // while those that are to go still take calls
@@ -335,7 +335,11 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err != nil {
 		return err
 	}
-	c.tell(ctx, w, c.answering(hosts), settled)
+	told := c.answering(hosts)
+	c.tell(ctx, w, told, settled)
+	if err := c.silenceOf(slices.DeleteFunc(told, func(h Host) bool { return c.wants(h.Name) })); err != nil {
+		c.Report("A machine that is off the list may still have stores: %v", err)
+	}
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}

@@ -32,6 +32,8 @@ type Disturbed struct {
 	Subregions []int
 	// Lacking are links that were missing before either end was disturbed, so the change is not to blame for them.
 	Lacking []Link `json:",omitempty"`
+	// HandOvers are the moves whose old machines have yet to hand over what came after the copy.
+	HandOvers []Move `json:",omitempty"`
 	// Era is the root's, in a record that is sent to a machine.
 	Era revision.Era `json:",omitempty"`
 }
@@ -73,6 +75,11 @@ func (d *Disturbed) add(other Disturbed) {
 	d.Lacking = append(d.Lacking, other.Lacking...)
 	slices.SortFunc(d.Lacking, func(a, b Link) int { return cmp.Or(a.Control-b.Control, a.Storage-b.Storage) })
 	d.Lacking = slices.Compact(d.Lacking)
+	for _, m := range other.HandOvers {
+		if !slices.Contains(d.HandOvers, m) {
+			d.HandOvers = append(d.HandOvers, m)
+		}
+	}
 }
 
 // keepDisturbed writes the change's own record.

@@ -140,7 +140,7 @@ func (d *Directory) KeepFallback() error {
 	group.SetLimit(256) // syncs that wait together share the disk's flushes
 	for folder, infos := range all {
 		from, to := d.File(folder), filepath.Join(d.Path, nextFallback, folder)
-		err = errors.Join(err, makeFallbackFolder(from, to, infos))
+		err = errors.Join(err, d.makeFallbackFolder(from, to, infos))
 		for _, info := range infos {
 			group.Go(func() error {
 				from, to := filepath.Join(from, info.Name()), filepath.Join(to, info.Name())
@@ -167,7 +167,7 @@ func (d *Directory) KeepFallback() error {
 }
 
 // makeFallbackFolder makes a folder in which another's tables can be linked.
-func makeFallbackFolder(from, to string, infos []fs.FileInfo) error {
+func (d *Directory) makeFallbackFolder(from, to string, infos []fs.FileInfo) error {
 	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
 		return err
 	}
@@ -175,12 +175,35 @@ func makeFallbackFolder(from, to string, infos []fs.FileInfo) error {
 	if i < 0 || tryLink(filepath.Join(from, infos[i].Name()), to) == nil {
 		return os.MkdirAll(to, 0o700)
 	}
-	far, err := filepath.Abs(pebbledisk.Near(from, farFallback+rand.Text()))
+	far := pebbledisk.Near(from, farFallback+rand.Text())
+	way, err := d.lastingWay(filepath.Dir(to), filepath.Dir(far))
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Symlink(far, to), files.MakeDir(far))
+	return errors.Join(os.Symlink(filepath.Join(way, filepath.Base(far)), to), files.MakeDir(far))
 }
+
+// lastingWay returns what a link in one folder must say to lead to another, also once the process has moved or the directory is renamed.
+// So it passes through no other link, and is relative if it leads to a mount point in the directory.
+func (d *Directory) lastingWay(from, to string) (string, error) {
+	top, errTop := realPath(d.Path)
+	from, errFrom := realPath(from)
+	to, errTo := realPath(to)
+	if err := errors.Join(errTop, errFrom, errTo); err != nil || !strings.HasPrefix(to, top+"/") {
+		return to, err
+	}
+	return filepath.Rel(from, to)
+}
+
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+func isFarFallback(path string) bool { return strings.HasPrefix(filepath.Base(path), farFallback) }
 
 // tryLink leaves no link.
 func tryLink(from, to string) error { return errors.Join(os.Link(from, to), os.RemoveAll(to)) }
@@ -193,7 +216,7 @@ func (d *Directory) TidyFallback() error {
 func removeFallback(path string) error {
 	stores, _ := fs.Glob(os.DirFS(path), "*/*/"+StoreDir) // the pattern is valid
 	for _, store := range stores {
-		if far, _ := os.Readlink(filepath.Join(path, store)); strings.HasPrefix(filepath.Base(far), farFallback) {
+		if far, _ := filepath.EvalSymlinks(filepath.Join(path, store)); isFarFallback(far) {
 			if err := os.RemoveAll(far); err != nil {
 				return err
 			}

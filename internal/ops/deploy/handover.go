@@ -13,6 +13,26 @@ import (
 // A process goes on working while its store is copied. Whatever a storage node takes meanwhile is on its
 // backups too. But the old store may have the only copy of a kept answer, and the old flash of a reading.
 
+// oweHandOvers adds a round to the change's record, since a machine that falls silent cannot say what was left on it.
+func (c *HostChange) oweHandOvers(round []Move) {
+	c.serving.disturbed.add(Disturbed{HandOvers: slices.DeleteFunc(slices.Clone(round), func(m Move) bool {
+		return !c.answers(m.From) || m.Who.Role != message.Sensors && m.Who.Role != message.Control
+	})})
+}
+
+// checkOwedHandOvers treats a machine that has fallen silent since a move like one that was silent before it.
+func (c *HostChange) checkOwedHandOvers(ctx context.Context, w shareWriter) error {
+	for _, m := range c.serving.disturbed.HandOvers {
+		if !w.Has(m.Who) || w.HostOf(m.Who) == m.From {
+			continue
+		}
+		if err := c.checkLoss(ctx, w, m); err != nil {
+			return fmt.Errorf("%w\n%s has moved already. To end the change, %w", err, m.Who, ErrUnfinished)
+		}
+	}
+	return nil
+}
+
 // handOverAll is handOver for every folder that some processes have left behind.
 func (c *HostChange) handOverAll(ctx context.Context, w shareWriter, processes []message.Addr) error {
 	for host := range c.left {

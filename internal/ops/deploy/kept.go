@@ -37,6 +37,9 @@ func AuthorityKeyIn(folder string) (ed25519.PublicKey, error) {
 
 // ReadKept answers a request from the store that a control process has left behind here.
 func (d *Directory) ReadKept(who message.Addr, r keeper.Request) (reply keeper.Reply, _ error) {
+	if err := d.checkNoneSetAside(who); err != nil {
+		return reply, err
+	}
 	store := d.DataDir(who)
 	if entries, err := pebbledisk.FilesOf(store); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
 		return reply, nil

@@ -49,6 +49,7 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round, toCome []Mo
 		return w, err
 	}
 	replaced := c.starts(ctx, moving)
+	c.oweHandOvers(round)
 	if err := errors.Join(c.disturb(w, moving), c.spreadDisturbed(ctx, w)); err != nil {
 		return w, err
 	}
@@ -77,7 +78,7 @@ func (c *HostChange) revives(m Move) bool { return m.Who.Role == message.Storage
 
 const lossAdvice = "Bring a machine back, or give --force to go on without the store, and lose whatever it alone has"
 
-// checkLoss refuses to leave a store behind if that may hold the only copy of a reading.
+// checkLoss refuses to leave a store behind if that may hold the only copy of a reading or a kept answer.
 func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error {
 	if c.answers(m.From) || m.Who.Role == message.Radio || c.Force {
 		return nil
@@ -100,15 +101,18 @@ func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error
 	return err
 }
 
-// checkControlLoss lets a control process start empty if it has somewhere to copy from. Storage has all
-// that it had, unless the network has been restored: then storage may have yet to be filled.
+// checkControlLoss lets a control process start empty if it has a replica or a restored store to copy from.
+// Storage has only the summaries of kept answers, and after a restore it may have yet to be filled.
 func (c *HostChange) checkControlLoss(w shareWriter, m Move) error {
 	twinAnswers := slices.ContainsFunc(w.apartFrom(m.Who), func(i int) bool { return c.answers(w.HostOf(message.ControlAddr(i))) })
-	if w.issuer.book.State().Era == 0 || twinAnswers || w.restoredStore(m.Who) != "" {
+	if twinAnswers || w.restoredStore(m.Who) != "" {
 		return nil
 	}
-	return fmt.Errorf("%s does not answer, nor does another replica of %s. The network has been restored, so their stores may have the only copies, "+
-		"unless every node has had all its copies since. Put a restored share back in %s. Otherwise: %s", m.From, m.Who, w.SharePath(m.From), lossAdvice)
+	if w.issuer.book.State().Era == 0 {
+		return fmt.Errorf("%s does not answer, nor does another replica of %s, and storage has only the summaries of their kept answers. %s", m.From, m.Who, lossAdvice)
+	}
+	return fmt.Errorf("%s does not answer, nor does another replica of %s. The network has been restored, so their stores may have the only copies of readings, "+
+		"as they do of kept answers. Put a restored share back in %s. Otherwise: %s", m.From, m.Who, w.SharePath(m.From), lossAdvice)
 }
 
 // makeRoom returns the moves whose stores may overwrite any that the process has left on its new machine before.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
@@ -99,5 +100,22 @@ func TestASurvivorsStoreIsNotDiscardedAfterAnUpgradeInTheMiddleOfARestore(t *tes
 				t.Errorf("a survivor's: %v, stamped: %v: %v", keyedBy == lost, stamper != nil, err)
 			}
 		}
+	}
+}
+
+func TestAStoreThatWasSetAsideIsNotDiscarded(t *testing.T) {
+	_, a := acrossARestore(t)
+	hosts := machines(4)
+	for _, who := range []message.Addr{message.StorageAddr(0), message.ControlAddr(0)} {
+		share := a.share(hosts[slices.IndexFunc(hosts, func(h Host) bool { return h.Name != a.now().HostOf(who) })].Name)
+		aside := share.FileOf(who, StoreDir+".damaged-1")
+		a.must(files.Write(aside+"/1.sst", []byte("rows")))
+		if _, err := share.ReadKept(who, keeper.Request{Under: []string{""}}); err == nil {
+			t.Errorf("%s has nothing to hand over", who)
+		}
+		if err := share.DiscardFolders([]message.Addr{who}); err == nil || !exists(aside) {
+			t.Errorf("that of %s is kept: %v: %v", who, exists(aside), err)
+		}
+		a.must(errors.Join(os.RemoveAll(aside), share.DiscardFolders([]message.Addr{who})))
 	}
 }

@@ -115,7 +115,7 @@ func (d *Directory) LeftBehind() (left []message.Addr) {
 func (d *Directory) DiscardFolders(processes []message.Addr) (err error) {
 	for _, who := range d.LeftBehind() {
 		if slices.Contains(processes, who) {
-			refusal := d.CheckSpent(who)
+			refusal := cmp.Or(d.CheckSpent(who), d.checkNoneSetAside(who))
 			if err = errors.Join(err, refusal); refusal == nil {
 				err = errors.Join(err, d.removeFolder(who))
 			}
@@ -124,18 +124,31 @@ func (d *Directory) DiscardFolders(processes []message.Addr) (err error) {
 	return err
 }
 
-// removeFolder leaves nothing of a process, but for the mount point if its store has a disk of its own.
+// checkNoneSetAside keeps a folder that has a damaged store. That cannot be compared with other copies, so only a person deletes it.
+func (d *Directory) checkNoneSetAside(who message.Addr) error {
+	aside := pebbledisk.SetAsideNear(d.DataDir(who))
+	if len(aside) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the folder of %s is left as it is, since a store that was set aside as damaged may have what no other has: "+
+		"read %s with 'levee salvage', and then delete it", who, listNames(aside))
+}
+
+// removeFolder leaves nothing of a process, but for a mount point, and an upgrade's copy on a disk of its own.
 func (d *Directory) removeFolder(who message.Addr) error {
 	entries, err := os.ReadDir(d.File(ProcessDir(who)))
 	if err = cmp.Or(err, pebbledisk.Remove(d.DataDir(who))); err != nil {
 		return err
 	}
+	hasCopy := false
 	for _, entry := range entries {
-		if entry.Name() != StoreDir {
+		if isFarFallback(entry.Name()) {
+			hasCopy = true
+		} else if entry.Name() != StoreDir {
 			err = errors.Join(err, os.RemoveAll(d.FileOf(who, entry.Name())))
 		}
 	}
-	if mounted := errors.Is(os.Remove(d.DataDir(who)), syscall.EBUSY); err != nil || mounted {
+	if mounted := errors.Is(os.Remove(d.DataDir(who)), syscall.EBUSY); err != nil || mounted || hasCopy {
 		return err
 	}
 	return os.RemoveAll(d.File(ProcessDir(who)))

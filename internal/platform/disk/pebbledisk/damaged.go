@@ -116,3 +116,11 @@ func (s store) SetAside() []string {
 	names, _ := s.fs.List(s.asideIn())
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, s.fs.PathBase(s.dir)+asideSuffix) })
 }
+
+// SetAsideNear returns the paths of the damaged stores that were once in dir.
+func SetAsideNear(dir string) (paths []string) {
+	for _, name := range (store{dir: dir, fs: vfs.Default}).SetAside() {
+		paths = append(paths, Near(dir, name))
+	}
+	return paths
+}
