@@ -1,28 +1,81 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 )
 
-// An answer that is taken while the store is copied would be a race to test, so the processes move while their machine is off.
-func TestAnOldControlStoreIsDeletedOnlyOnceItsAnswersAreHandedOver(t *testing.T) {
-	t.Parallel()
+// leaveAnAnswerBehind moves the only control processes from hq to a while hq is off.
+// An answer that is taken while the store is copied would be a race to test.
+func leaveAnAnswerBehind(t *testing.T) (s *site, list string) {
 	rest := []string{"b 2 storage,radio,sensors", "c 3 storage"}
-	s := newSite(t, append([]string{"hq 0 control", "a 1 storage"}, rest...), "--set", "deployment.replicas=1", "--set", "deployment.shard_size=2")
+	s = newSite(t, append([]string{"hq 0 control", "a 1 storage"}, rest...), "--set", "deployment.replicas=1", "--set", "deployment.shard_size=2")
 	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
 	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	s.ups["hq"].end(syscall.SIGTERM)
-	list := s.list(append([]string{"hq 0 radio", "a 1 storage,control"}, rest...)...)
-	s.apply(3, list)
+	list = s.list(append([]string{"hq 0 radio", "a 1 storage,control"}, rest...)...)
+	if said := s.apply(1, list); !strings.Contains(said, "kept answers") {
+		t.Errorf("with their machine off, it says: %s", said)
+	}
+	levee(t, 3, "hosts", "apply", list, "--dir", s.dir, "--force")
 	s.running = open(t, s.dir)
 	s.awaitComplete()
 	levee(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	return s, list
+}
 
+func TestAnAnswerThatIsLostForGoodHoldsUpNoMove(t *testing.T) {
+	t.Parallel()
+	s, _ := leaveAnAnswerBehind(t)
+	levee(t, 0, "note", "return", "--keep", "pressure", "--dir", s.dir)
+	levee(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	s.untilDone("hosts", "apply", s.list("a 1 storage", "b 2 storage,radio,sensors", "c 3 storage,control"), "--dir", s.dir)
+	if left, _ := filepath.Glob(filepath.Join(s.shares["a"], "control", "*")); len(left) > 0 {
+		t.Errorf("the old machine still has %q", left)
+	}
+	levee(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
+}
+
+func TestAnOldControlStoreIsDeletedOnlyOnceItsAnswersAreHandedOver(t *testing.T) {
+	t.Parallel()
+	s, list := leaveAnAnswerBehind(t)
+	var aside []string
+	for _, index := range []string{"0", "1"} {
+		aside = append(aside, filepath.Join(s.shares["hq"], "control", index, "data.damaged-1"))
+	}
+	if err := errors.Join(os.Mkdir(aside[0], 0o700), os.Mkdir(aside[1], 0o700)); err != nil {
+		t.Fatal(err)
+	}
 	s.start("hq")
+	if said := s.apply(3, list); !strings.Contains(said, "data.damaged-1") {
+		t.Errorf("with a store set aside, it says: %s", said)
+	}
+	if err := errors.Join(os.Remove(aside[0]), os.Remove(aside[1])); err != nil {
+		t.Fatal(err)
+	}
+
+	// Without their logs the old stores cannot be read whole.
+	old := filepath.Join(s.shares["hq"], "control", "*", "data", "*")
+	logs, _ := filepath.Glob(old + ".log")
+	renameLogs := func(from, to string) {
+		for _, log := range logs {
+			if err := os.Rename(log+from, log+to); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	renameLogs("", "-away")
+	before, _ := filepath.Glob(old)
+	said := s.apply(3, list)
+	if after, _ := filepath.Glob(old); !slices.Equal(before, after) || !strings.Contains(said, "only copy of a kept answer") {
+		t.Errorf("a hand-over that fails leaves %q of %q, and says: %s", after, before, said)
+	}
+	renameLogs("-away", "")
 	s.untilDone("hosts", "apply", list, "--dir", s.dir)
 	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	if left, _ := filepath.Glob(filepath.Join(s.shares["hq"], "control", "*")); len(left) > 0 {
@@ -49,6 +102,14 @@ func TestAnAnswerThatOnlyAStoppedReplicaHasIsMissedByABackupAndCanBeSalvaged(t *
 	said := levee(t, 0, "verify", salvaged(t, old)+".kept", "--key", filepath.Join(r.dir, "public.json"))
 	if !strings.Contains(said, "evacuate") || !strings.Contains(said, "1 of 1 file verified") || strings.Contains(said, "NOT WHOLE") {
 		t.Errorf("of the salvaged answers it says: %s", said)
+	}
+	for _, damaged := range []string{`[{"`, `[{}]`} {
+		if err := os.WriteFile(filepath.Join(old, "revisions.json"), []byte(damaged), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if said := levee(t, 3, "salvage", old, "--out", filepath.Join(t.TempDir(), "salvage")); !strings.Contains(said, "revisions.json is damaged") {
+			t.Errorf("of the revisions %s it says: %s", damaged, said)
+		}
 	}
 	if err := os.Remove(filepath.Join(old, "keys.json")); err != nil {
 		t.Fatal(err)

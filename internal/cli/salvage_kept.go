@@ -18,7 +18,7 @@ import (
 
 // salvageKept writes a store's kept answers into dir, as 'levee actions --save' would, and adds their ids to written.
 func salvageKept(store, dir string, written map[string]bool) error {
-	key := sync.OnceValues(func() (ed25519.PublicKey, error) { return deploy.AuthorityKeyIn(filepath.Join(store, "..")) })
+	key := sync.OnceValues(func() (ed25519.PublicKey, error) { return deploy.AuthorityKeyIn(folderOf(store)) })
 	err := pebbledisk.Read(store, func(scan disk.Scanner) error {
 		return kept.Every(scan, func(r kept.Record) error {
 			authority, err := key()
@@ -50,4 +50,13 @@ func salvageKept(store, dir string, written map[string]bool) error {
 		return fmt.Errorf("its kept answers are not all written: %w", err)
 	}
 	return nil
+}
+
+// folderOf returns that of a store's process. On a disk of its own, a store is set aside within the one that follows it.
+func folderOf(store string) string {
+	folder := filepath.Join(store, "..")
+	if filepath.Base(folder) == deploy.StoreDir && filepath.Base(store) != deploy.StoreDir {
+		return filepath.Dir(folder)
+	}
+	return folder
 }

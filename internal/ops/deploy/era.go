@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -45,6 +46,22 @@ func (d *Directory) readKeptEra() revision.Era {
 func KeptRevisions(folder string) (kept []revision.Signed) {
 	_ = files.ReadJSON(filepath.Join(folder, revisionsFile), &kept)
 	return kept
+}
+
+// CheckKeptRevisions returns any damage to those in a process's folder. Without its keys, their signatures go unchecked.
+func CheckKeptRevisions(folder string) error {
+	var kept []revision.Signed
+	var k Keys
+	path := filepath.Join(folder, revisionsFile)
+	if err := files.ReadJSON(path, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(kept) > 0 && files.ReadChecked(filepath.Join(folder, keysFile), &k) == nil && (k.Authority != nil || k.Public != nil) {
+		if err := k.emptyBook().Adopt(kept...); err != nil {
+			return fmt.Errorf("%s is damaged: %w", path, err)
+		}
+	}
+	return nil
 }
 
 func eraOf(folder string) revision.Era { return revision.LastEra(KeptRevisions(folder)) }
