@@ -6,10 +6,10 @@
 
 **Cause.** It counted from 0 again, and the ledger keeps the highest count.
 
-**Fix.** A count is named by the period in which it is first told. The ledger keeps the highest of each name, and adds them up, in any order of arrival.
+**Fix.** A lower count in a later period begins a new run, and the highest of each run add up. Only the newest reading's report tells the count, so that a resend cannot look like a fall.
 
-**Not taken.** Taking a lower count in a later report for a new one. That misses a new count which is already higher, and depends on the order of arrival.
+**Failed first.** Naming each count in the report was exact. But reports are stored, and 0.5.0 cannot read that form: a model that tried to break the fix went back in place, and those reports' readings became gaps. The report is as it was again.
 
-**Cost.** Up to 5 bytes in a report that tells of drops. Release 0.5.0 cannot read such a report. Readings on the lost flash itself are still not counted, since nothing that is left knows of them: see `TestKnownIssueReadingsOnALostFlashAreNotCountedAsDropped`.
+**Cost.** A few numbers in the ledger for each sensor that has dropped readings. A new count that is no lower than the old when it is first heard still hides the old. Readings on the lost flash itself are not counted, since nothing that is left knows of them: see `TestKnownIssueReadingsOnALostFlashAreNotCountedAsDropped`.
 
 **Test.** `TestDropsAddUpOverEveryFlashThatASensorHasHad`.

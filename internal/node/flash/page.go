@@ -21,7 +21,7 @@ const (
 const (
 	ordinaryPage = 1 + iota
 	alarmingPage
-	// countPage holds the number of readings dropped (8 bytes) and a checksum (2), and then the count's name (4) and another (2).
+	// countPage holds the number of readings dropped (8 bytes), and a checksum (2).
 	countPage
 	// rekeyPage holds a storage node (2 bytes), the generation of its key (1), and a checksum (2).
 	rekeyPage

@@ -7,14 +7,13 @@ import (
 	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
 func TestDropsAddUpOverEveryFlashThatASensorHasHad(t *testing.T) {
-	told, want, period := []report.Drops{{Count: 5}}, 5, roster.Period(0) // the first is of release 0.5.0
-	for _, readings := range []int{600, 400, 700} {
+	told, want, period := []uint32(nil), 0, roster.Period(0)
+	for _, readings := range []int{1000, 900, 800} {
 		chip := flash.NewMemory(4 << 10)
 		for range 2 {
 			b := flash.Open(chip)
@@ -22,8 +21,7 @@ func TestDropsAddUpOverEveryFlashThatASensorHasHad(t *testing.T) {
 				b.Add(flash.Reading{Period: period})
 				period++
 			}
-			total, since := b.TellDropped(period)
-			told = append(told, report.Drops{Count: uint32(total), Since: since})
+			told = append(told, uint32(b.Dropped()))
 		}
 		want += readings - flash.Open(chip).Len()
 	}

@@ -96,7 +96,7 @@ func (l *Ledger) Enter(all []Verified) (conflicts []report.Claim) {
 		if t.HasReading {
 			w.deliver(&t.Header)
 		}
-		if t.Trail.Dropped.Count > 0 && !t.Revoked {
+		if t.Trail.Dropped > 0 && !t.Revoked {
 			l.noteDropped(t.Slot, t.Trail.Dropped)
 		}
 		for _, c := range t.Earlier {

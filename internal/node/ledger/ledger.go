@@ -15,7 +15,6 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -142,9 +141,9 @@ type saved struct {
 	Trails carriedTrails `cbor:",omitempty"`
 	// Dockets are the periods that have yet to be judged for danger.
 	Dockets [dockets]track
-	// Dropped has the highest count of dropped readings that each home sensor has given with no name, and NamedDrops its other counts, oldest first.
-	Dropped    map[roster.SensorID]uint32         `cbor:",omitempty"`
-	NamedDrops map[roster.SensorID][]report.Drops `cbor:",omitempty"`
+	// Dropped has the highest count of dropped readings that each home sensor has given. DropRuns has the ends of each run in which its counts rose, oldest first.
+	Dropped  map[roster.SensorID]uint32      `cbor:",omitempty"`
+	DropRuns map[roster.SensorID][]toldDrops `cbor:",omitempty"`
 	// Bound says that bands are bound by their report's date, but for those of the periods before Inherited.
 	Bound     bool
 	Inherited roster.Period `cbor:",omitempty"`

@@ -67,13 +67,13 @@ func (s *Sensor) hasKept(p roster.Period) bool {
 // tellDroppedEvery is the periods between reminders of an old count, for a control process that has lost it.
 const tellDroppedEvery = 16
 
-// droppedFor returns the count of dropped readings that a report is to tell, if any. It can have grown only while there is a backlog.
-func (s *Sensor) droppedFor(e *entry) report.Drops {
-	if e.from == nil && e.header.HasReading && (s.flash.Len() > 1 || (e.header.Period+roster.Period(s.id))%tellDroppedEvery == 0) {
-		total, since := s.flash.TellDropped(e.header.Period)
-		return report.Drops{Count: uint32(min(total, roster.MaxPeriods)), Since: since}
+// droppedFor returns the count of dropped readings that a report is to tell, or 0. It can have grown only while there is a backlog.
+// Only the newest reading's report tells it, so that the counts rise with their reports' periods until the flash is lost.
+func (s *Sensor) droppedFor(now roster.Time, e *entry) uint32 {
+	if e.from == nil && e.header.Period >= s.plan.LastDue(s.id, now) && e.header.HasReading && (s.flash.Len() > 1 || (e.header.Period+roster.Period(s.id))%tellDroppedEvery == 0) {
+		return uint32(min(s.flash.Dropped(), roster.MaxPeriods))
 	}
-	return report.Drops{}
+	return 0
 }
 
 func (s *Sensor) headerOf(r flash.Reading) report.Header {

@@ -138,7 +138,7 @@ func (s *Sensor) send(now roster.Time, e *entry, to route, lane uint8) {
 
 // transmit encodes the entry afresh, so that each sending has its own bytes and receipt.
 func (s *Sensor) transmit(now roster.Time, e *entry, to route, lane uint8, waiting []flash.Reading) {
-	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes, Shedding: s.router.Shedding(now), Dropped: s.droppedFor(e)}}
+	r := report.Report{Header: e.header, Block: e.block, Trail: report.Trail{Failed: e.failed, Notes: e.notes, Shedding: s.router.Shedding(now), Dropped: s.droppedFor(now, e)}}
 	encoded, members, c := s.pack(e, &r, waiting)
 	id, holder := members[0], s.holder(now, &e.header, to)
 	if len(members) > 1 {

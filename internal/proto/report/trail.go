@@ -17,15 +17,8 @@ type Trail struct {
 	Notes []Note
 	// Shedding says that it has lately refused to relay a report, of any kind.
 	Shedding bool
-	// Dropped is the readings that the sender has let go of with no receipt.
-	Dropped Drops
-}
-
-// Drops is a sensor's count of dropped readings, unless Count is 0.
-type Drops struct {
-	Count uint32
-	// Since names the count. A sensor that has lost its flash begins another, with a higher name.
-	Since uint32
+	// Dropped, unless it is 0, is how many readings the sender has ever let go of with no receipt.
+	Dropped uint32
 }
 
 // Note says who took one sending of a report that was bound for its primary.
@@ -65,7 +58,7 @@ func (n Note) Fits(carrier roster.Period) bool {
 
 // Empty reports whether there is nothing to tell.
 func (t *Trail) Empty() bool {
-	return len(t.Failed) == 0 && len(t.Notes) == 0 && !t.Shedding && t.Dropped.Count == 0
+	return len(t.Failed) == 0 && len(t.Notes) == 0 && !t.Shedding && t.Dropped == 0
 }
 
 // Ids go as differences from the sender's, which take two bytes or one. No
@@ -77,13 +70,9 @@ func (t *Trail) append(out []byte, sender *Header) []byte {
 	if t.Shedding {
 		hops = append(slices.Clip(hops), sender.Sensor)
 	}
-	out = append(out, flag(hasDropped, t.Dropped.Count > 0)|byte(len(t.Notes)<<4|len(hops)))
-	switch d := t.Dropped; {
-	case d.Count == 0:
-	case d.Since == 0:
-		out = binary.AppendVarint(out, int64(d.Count))
-	default: // a name goes first, and is known by its sign
-		out = binary.AppendVarint(binary.AppendVarint(out, -int64(d.Since)), int64(d.Count))
+	out = append(out, flag(hasDropped, t.Dropped > 0)|byte(len(t.Notes)<<4|len(hops)))
+	if t.Dropped > 0 {
+		out = binary.AppendVarint(out, int64(t.Dropped))
 	}
 	for _, relay := range hops {
 		out = binary.AppendVarint(out, relative(relay))
@@ -103,10 +92,7 @@ func (t *Trail) parse(in *reader, sender *Header) {
 	counts := in.byte()
 	if counts&hasDropped != 0 {
 		dropped := in.varint()
-		if -roster.MaxPeriods <= dropped && dropped < 0 {
-			t.Dropped.Since, dropped = uint32(-dropped), in.varint()
-		}
-		t.Dropped.Count, counts = uint32(dropped), counts&^hasDropped
+		t.Dropped, counts = uint32(dropped), counts&^hasDropped
 		in.bad = in.bad || dropped < 1 || dropped > roster.MaxPeriods
 	}
 	in.bad = in.bad || counts>>4 > MaxNotes
