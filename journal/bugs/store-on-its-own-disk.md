@@ -10,6 +10,8 @@
 
 **Not taken.** Copying a damaged store to the system's disk, which is usually the smaller one.
 
+**Then.** A model that tried to break the fix found that an upgrade's copy in a wiped store's folder passed for a damaged store. Every folder that is named after the store is now passed over.
+
 **Cost.** None.
 
 **Test.** `TestAStoreStaysOnItsOwnDisk`, `TestAStoreThatWasHalfInstalledIsNone`.

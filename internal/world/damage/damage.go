@@ -71,7 +71,7 @@ func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(fr
 func Files(fs vfs.FS, dir string) ([]string, error) {
 	names, err := fs.List(dir)
 	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool { return name == "LOCK" || name == "ORIGIN" || name == "SYNCED" }), err
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains([]string{"LOCK", "ORIGIN", "SYNCED", "CUT"}, name) }), err
 }
 
 // Do harms the file, durably. A file with no bytes can only be removed.

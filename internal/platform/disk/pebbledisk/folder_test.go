@@ -15,7 +15,7 @@ import (
 func TestAStoreStaysOnItsOwnDisk(t *testing.T) {
 	archive, size := exported(t)
 	own, dir := t.TempDir(), filepath.Join(t.TempDir(), "data")
-	if err := errors.Join(os.Symlink(own, dir), os.Mkdir(filepath.Join(own, "lost+found"), 0o700)); err != nil {
+	if err := errors.Join(os.Symlink(own, dir), os.Mkdir(filepath.Join(own, "lost+found"), 0o700), os.Mkdir(filepath.Join(own, "data.before-upgrade-7"), 0o700)); err != nil {
 		t.Fatal(err)
 	}
 	// after opens the store once a step is done.

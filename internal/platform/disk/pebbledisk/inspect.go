@@ -19,10 +19,11 @@ func (s store) prepare() (lastWrite uint64, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	aside := s.SetAside()
+	// A store on its own disk has folders of copies in it, which are named after it.
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, s.fs.PathBase(s.dir)+".") })
 	// All of Pebble's files but the lock have a number in their names. Its first manifest alone is a store that was never finished.
 	if !slices.ContainsFunc(names, func(name string) bool {
-		return strings.ContainsAny(name, "0123456789") && name != "MANIFEST-000001" && !slices.Contains(aside, name) || name == damageNote
+		return strings.ContainsAny(name, "0123456789") && name != "MANIFEST-000001" || name == damageNote
 	}) {
 		return 0, nil
 	}

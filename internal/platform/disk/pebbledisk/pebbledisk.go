@@ -116,7 +116,7 @@ func Open(dir string, o Options) (*Disk, error) {
 			d.origin, err = noteOrigin(dir, d.origin, s.log)
 		}
 		if err == nil {
-			d.synced, err = openSyncedMark(dir)
+			d.synced, err = openSyncedMark(dir, d.lastWrite-1)
 		}
 		if err := errors.Join(err, d.synced.set(d.lastWrite)); err != nil {
 			return nil, fmt.Errorf("opening %s: %w", dir, errors.Join(err, d.Close()))

@@ -59,7 +59,7 @@ func TestALogThatHasLostItsEndIsNoticed(t *testing.T) {
 		d.Sync(1)
 		<-synced
 	}
-	if err := errors.Join(d.Close(), Hidden(path)); err != nil {
+	if err := errors.Join(d.Close(), Hidden(path), OnceCut(path)); err != nil {
 		t.Fatal(err)
 	}
 	logs, _ := filepath.Glob(filepath.Join(path, "*.log"))
@@ -67,5 +67,8 @@ func TestALogThatHasLostItsEndIsNoticed(t *testing.T) {
 		if err := errors.Join(os.Truncate(logs[0], size), Hidden(path)); !errors.Is(err, ErrDamaged) {
 			t.Errorf("a log that is cut to %d bytes gives %v", size, err)
 		}
+	}
+	if err := errors.Join(openAt(t, path).Close(), OnceCut(path)); !errors.Is(err, ErrDamaged) {
+		t.Errorf("after a start it gives %v", err)
 	}
 }
