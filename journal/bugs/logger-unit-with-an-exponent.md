@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAUnitIsNoticedHoweverItIsWritten`.
+
+**Then.** A model that tried to break the fix found `L L-1`, `m^3 m^{-3}` and `m3m3`, which are now known too.

@@ -27,6 +27,11 @@ func TestAUnitIsNoticedHoweverItIsWritten(t *testing.T) {
 		"VWC_m3m-3_avg":            {"m3/m3", "200"},
 		"Water (cm³·cm⁻³)":         {"m3/m3", "200"},
 		"Pore (kN m-2)":            {"kPa", "2"},
+		"Water (L L-1)":            {"m3/m3", "200"},
+		"Water (m^3 m^{-3})":       {"m3/m3", "200"},
+		"VWC_m3m3":                 {"m3/m3", "200"},
+		"Water (m3 m^(-3))":        {"m3/m3", "200"},
+		"VWC_m3_m3":                {"m3/m3", "200"},
 		"VWC m³/m³":                {"m3/m3", "200"},
 	} {
 		text, wrong := `time,"`+column+`"`+oneRow, "psi"

@@ -41,7 +41,7 @@ var units = []unit{
 	{[]string{"ft", "feet", "foot"}, roster.Pressure, metreOfWater * 0.3048},
 	{[]string{"in", "inch", "inches"}, roster.Pressure, metreOfWater * 0.0254},
 	{[]string{"percent", "%", "vol%", "%vol"}, roster.Moisture, 1},
-	{[]string{"m3/m3", "cm3/cm3", "dm3/dm3", "mm3/mm3", "ft3/ft3", "in3/in3", "L/L", "fraction"}, roster.Moisture, 100},
+	{[]string{"m3/m3", "cm3/cm3", "dm3/dm3", "mm3/mm3", "ft3/ft3", "in3/in3", "L/L", "LL-1", "LL−1", "L.L-1", "fraction"}, roster.Moisture, 100},
 }
 
 // afterLength is what may follow a length and leave its size alone: what the
@@ -57,12 +57,16 @@ var absolute = lazy.Regexp(`(?:^|[^\pL])(?i:p?abs)(?:$|[^\p{Ll}]|(?i:olu|pres))|
 // perPower is a divisor that is written with a negative exponent: "m3 m-3", "m3.m-3", "kN·m⁻²".
 var perPower = lazy.Regexp(`(?:[ .·⋅*_]+|([23]))((?:[cdm]?m|ft|in))[-−–]([23])($|[^\pL\pN])`)
 
+// twoVolumes is a volume to a volume, whatever signs stand between the letters and digits: "m3_m3", "m^3 m^{-3}".
+var twoVolumes = lazy.Regexp(`([cdm]?m)[^\pL\pN]{0,3}3[^\pL\pN]{0,3}([cdm]?m)(?:[^\pL\pN]{0,2}[({][-−]3[)}]|[^\pL\pN]{0,3}3)`)
+
 // exponentMarks are what may stand between a unit and its exponent.
-var exponentMarks = strings.NewReplacer("^", "", "**", "")
+var exponentMarks = strings.NewReplacer("^{-2}", "-2", "^{-1}", "-1", "^", "", "**", "")
 
 // withPlainPowers writes exponents as the table of units does.
 func withPlainPowers(text string) string {
-	return perPower().ReplaceAllString(exponentMarks.Replace(norm.NFKC.String(text)), "$1/$2$3$4")
+	text = twoVolumes().ReplaceAllString(norm.NFKC.String(text), "${1}3/${2}3")
+	return perPower().ReplaceAllString(exponentMarks.Replace(text), "$1/$2$3$4")
 }
 
 // lookUp finds a unit however its name is spaced, raised or lowered: "mm Hg", "m³/m³", "ft H₂O", "Meters".
