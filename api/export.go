@@ -3,7 +3,7 @@ package api
 // ManifestFile is the name of an export's Manifest in its directory, and PieceFile that of an ExportPiece in its archive.
 const ManifestFile, PieceFile = "manifest.json", "piece.json"
 
-// SupersededDir is where an export keeps, each in a folder with its PieceFile, the pieces that were replaced after some of their rows had expired.
+// SupersededDir is where an export keeps, each in a folder with its PieceFile, the pieces that were replaced by others that may lack some of their rows.
 const SupersededDir = "superseded"
 
 // These are Types of Problem.

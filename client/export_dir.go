@@ -48,6 +48,8 @@ func keyOf(p api.ExportPiece) pieceKey {
 type savedPiece struct {
 	api.ExportPiece
 	damaged bool
+	// fresh is set if this run has fetched it.
+	fresh bool
 }
 
 // hasLater reports whether a saved piece was signed after this one.
@@ -82,7 +84,7 @@ func openExport(dir string, r ExportRequest) (*exportDir, error) {
 		return nil, err
 	}
 	for i, fault := range manifest.CheckFiles(dir, pieces) {
-		e.pieces[keyOf(pieces[i])] = savedPiece{pieces[i], fault != nil}
+		e.pieces[keyOf(pieces[i])] = savedPiece{ExportPiece: pieces[i], damaged: fault != nil}
 	}
 	if len(pieces) > 0 {
 		return e, nil
@@ -175,7 +177,7 @@ func (e *exportDir) enter(fetched []fetchedPiece) (entered bool, err error) {
 				old.From, e.path(old.Files[0].Name))
 		}
 	}
-	if !old.damaged && factsIn(old.ExportPiece) > 0 && fetched[0].Expired > old.Expired {
+	if mayHaveMore(old, fetched) {
 		if err := e.setAside(old.ExportPiece); err != nil {
 			return false, err
 		}
@@ -193,7 +195,7 @@ func (e *exportDir) enter(fetched []fetchedPiece) (entered bool, err error) {
 		return false, err
 	}
 	for _, p := range fetched {
-		e.pieces[keyOf(p.ExportPiece)] = savedPiece{ExportPiece: p.ExportPiece}
+		e.pieces[keyOf(p.ExportPiece)] = savedPiece{ExportPiece: p.ExportPiece, fresh: true}
 	}
 	return true, nil
 }

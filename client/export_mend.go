@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.com/levee/api"
@@ -24,7 +25,7 @@ func (e *exportDir) isBetter(old savedPiece, fetched []fetchedPiece) bool {
 	case old.Kind == "":
 		// Records that lack nothing can be fewer than before, since alarms merge.
 		whole := !old.damaged && len(old.Unreachable) == 0 && (old.Export == "" && !e.journalled || !e.hasLater(old.ExportPiece))
-		return len(fetched[0].Unreachable) > 0 && (hasMore || whole)
+		return len(fetched[0].Unreachable) > 0 && (hasMore || whole && factsIn(old.ExportPiece) == rows)
 	case vouches(old.ExportPiece):
 		return hasMore || unavailable
 	case fetched[0].Expired > old.Expired && vouched && !old.damaged:
@@ -33,12 +34,23 @@ func (e *exportDir) isBetter(old savedPiece, fetched []fetchedPiece) bool {
 	return hasMore
 }
 
+// mayHaveMore reports whether a saved piece may have a row that those which replace it lack.
+func mayHaveMore(old savedPiece, fetched []fetchedPiece) bool {
+	same := len(fetched) == 1 && slices.EqualFunc(old.Files, fetched[0].Files, func(a, b api.ExportFile) bool { return a == b || !hasFacts(a) })
+	if old.damaged || old.fresh || same || factsIn(old.ExportPiece) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(fetched, func(p fetchedPiece) bool { return p.Label != api.Complete })
+}
+
+func hasFacts(f api.ExportFile) bool { return f.Table != "gaps" && f.Table != "labels" }
+
 func vouches(p api.ExportPiece) bool { return p.Label != "" && p.Label != api.Unavailable }
 
 // factsIn counts a piece's readings, alarms and actions.
 func factsIn(p api.ExportPiece) (rows int) {
 	for _, f := range p.Files {
-		if f.Table != "gaps" && f.Table != "labels" {
+		if hasFacts(f) {
 			rows += f.Rows
 		}
 	}

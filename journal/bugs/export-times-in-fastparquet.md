@@ -11,3 +11,5 @@
 **Cost.** A reading takes 5.1 B, where it took 3.8 B (460,000 readings of `calm` with a past).
 
 **Test.** `TestEveryColumnHasAnEncodingThatAllReadersKnow`.
+
+**Then.** A model that tried to break the fix found that the same reader fails on lists, and drops optional values, in pages of version 2. Pages are now of version 1.

@@ -1,19 +1,22 @@
 package control
 
 import (
+	"time"
+
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/view"
-	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 
 // Judged says whether a subregion's records have every alarm that the readings of a window give.
 type Judged struct {
 	Subregion int
-	// Unread says that storage may have readings which the process has not read.
+	// Unread says that storage may have readings which the process has not read, or that a restore has lost some of that time.
 	Unread bool
 	// Waiting says that the process has late readings which it has yet to hold against the danger rules.
 	Waiting bool
+	// Otherwise it has done so for all but those that arrived in the last Behind.
+	Behind time.Duration
 	// Expired, unless it is 0, is the time up to which the window's readings and records may have been deleted.
 	Expired roster.Time
 }
@@ -26,13 +29,13 @@ func (n *Node) JudgedIn(wall roster.Time, subregions []int, from, to roster.Time
 	first, last := n.Plan.PeriodAt(from), min(n.Plan.PeriodAt(to), n.Plan.PeriodAt(view.WatermarkAt(n.Plan, n.clock.Date()))-1)
 	all := make([]Judged, len(subregions))
 	for i, s := range subregions {
-		facts := n.assessor.facts(n.layout.subregion(s))
-		all[i] = Judged{Subregion: s, Unread: facts.Storage != availability.Available || facts.UnreadIn(from, to)}
-		for _, docket := range []ledger.Docket{ledger.Arrived, ledger.Postponed, ledger.Partial} {
-			if _, _, listed := n.ledger.Listed(docket, s, first, last); listed {
-				all[i].Waiting = true
-			}
+		if all[i].Subregion = s; to < n.Plan.StartOf(s) {
+			continue
 		}
+		facts := n.assessor.facts(n.layout.subregion(s))
+		all[i].Unread = facts.Storage != availability.Available || facts.UnreadIn(from, to) || facts.LostIn(from, to)
+		behind, known := n.watcher.Unjudged(s, first, last)
+		all[i].Behind, all[i].Waiting = behind, !known
 		if max(from, n.Plan.StartOf(s)) < facts.Expired {
 			all[i].Expired = facts.Expired
 		}

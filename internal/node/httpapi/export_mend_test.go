@@ -179,3 +179,20 @@ func TestAnExportIsCutWhereReadingsHaveExpiredUnderAnEarlierRetention(t *testing
 		t.Errorf("what is still kept has no label of its own: %+v", m)
 	}
 }
+
+func TestMendingDestroysNoRow(t *testing.T) {
+	t.Parallel()
+	w, dir := newWorld(t, 4*time.Minute), t.TempDir()
+	w.kill(0)
+	w.kill(1)
+	before := must(w.client(2).SaveExport(t.Context(), dir, twoMinutes))
+	w.killed[0].Store(false)
+	w.killed[1].Store(false)
+	w.kill(2)
+	w.kill(3)
+	must(w.client(0).SaveExport(t.Context(), dir, client.ExportRequest{}))
+	rows := append(exported(dir, "readings"), exported(filepath.Join(dir, api.SupersededDir, "*"), "readings")...)
+	if left := len(slices.DeleteFunc(rows, func(r exportedRow) bool { return r.Subregion < 4 })); left != before.Rows["readings"] {
+		t.Errorf("%d of the %d readings of the shard that is now out are left", left, before.Rows["readings"])
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
@@ -12,7 +13,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// exportRecords is the piece that has the alarms and the operator log. It is dated before anything is gathered for it.
+// exportRecords is the piece that has the alarms and the operator log. It is dated before anything is
+// gathered for it, and before any reading arrived that has yet to be judged.
 func (s *Server) exportRecords(c *call) error {
 	subregions, window, err := s.exportWindow(c)
 	if err != nil {
@@ -31,13 +33,18 @@ func (s *Server) exportRecords(c *call) error {
 	}
 	// This comes before the records, so that they have the alarms of whatever it calls judged.
 	judged, unanswered := s.judgedIn(c, subregions, window)
+	var behind time.Duration
 	for _, j := range judged {
-		if j.Unread || j.Expired != 0 {
+		switch {
+		case j.Unread || j.Expired != 0:
 			unanswered = append(unanswered, j.Subregion)
-		} else if j.Waiting {
+		case j.Waiting || piece.Issued-api.Time(j.Behind.Milliseconds()) < piece.To:
 			piece.Unjudged = append(piece.Unjudged, j.Subregion)
+		default:
+			behind = max(behind, j.Behind)
 		}
 	}
+	piece.Issued -= api.Time(behind.Milliseconds())
 	piece.Expired = expiredIn(judged)
 	unreachable := s.mayLack(c, among(s.collectRecords(c.Context(), c.client), subregions))
 	q := alarm.Query{Window: window}

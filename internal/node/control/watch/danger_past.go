@@ -65,6 +65,8 @@ type pass struct {
 	// The last pass began and ended then, and earned this rest.
 	began, ended roster.Time
 	rest         time.Duration
+	// covered is when the last pass that has ended began. It took every period that was listed then.
+	covered roster.Time
 	// followed has the periods that continueLate has taken out of turn.
 	followed map[roster.Period]bool
 }
@@ -282,7 +284,11 @@ func (o *dangerMonitor) nextOf(l evaluation, d ledger.Docket, p *pass, from, due
 		k = o.beginLook(l, d, first, last)
 	}
 	if _, _, more := o.ledger.Listed(d, l.subregion, max(from, p.next), due-1); !more {
-		*p = pass{began: p.began, ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
+		covered := l.now
+		if p.looks > 0 {
+			covered = p.began
+		}
+		*p = pass{covered: covered, began: p.began, ended: l.now, rest: min(time.Duration(p.looks)*restEach, restLongest)}
 	}
 	p.open = p.open && k != nil
 	return k

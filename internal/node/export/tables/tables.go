@@ -33,7 +33,7 @@ type writer[Row any] struct {
 
 func newWriter[Row any](table string) *writer[Row] {
 	w := &writer[Row]{table: table}
-	w.out = parquet.NewGenericWriter[Row](&w.data, parquet.Compression(compression), parquet.MaxRowsPerRowGroup(groupRows))
+	w.out = parquet.NewGenericWriter[Row](&w.data, parquet.Compression(compression), parquet.MaxRowsPerRowGroup(groupRows), parquet.DataPageVersion(1))
 	return w
 }
 

@@ -30,6 +30,11 @@ func TestEveryColumnHasAnEncodingThatAllReadersKnow(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, column := range opened.Metadata().RowGroups[0].Columns {
+			for _, pages := range column.MetaData.EncodingStats {
+				if pages.PageType == format.DataPageV2 {
+					t.Errorf("%s has pages of version 2", f.Table)
+				}
+			}
 			for _, e := range column.MetaData.Encoding {
 				if !slices.Contains([]format.Encoding{format.Plain, format.RLE, format.RLEDictionary}, e) {
 					t.Errorf("%s has %v in %v", f.Table, column.MetaData.PathInSchema, e)
