@@ -85,7 +85,9 @@ func findStores(dir string, above ...fs.FileInfo) (stores []string, _ error) {
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
 		return strings.HasPrefix(e.Name(), "MANIFEST-") || strings.HasPrefix(e.Name(), "OPTIONS-") || filepath.Ext(e.Name()) == ".sst"
 	}) {
-		return []string{dir}, err
+		// On a disk of its own, a store's folder has those that were set aside. Its other folders are passing copies.
+		stores = []string{dir}
+		entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !strings.HasPrefix(e.Name(), deploy.StoreDir+".damaged-") })
 	}
 	for _, entry := range entries {
 		found, failure := findStores(filepath.Join(dir, entry.Name()), append(above, info)...)

@@ -10,7 +10,7 @@
 
 **Not taken.** Copying a damaged store to the system's disk, which is usually the smaller one.
 
-**Then.** A model that tried to break the fix found that an upgrade's copy in a wiped store's folder passed for a damaged store. Every folder that is named after the store is now passed over.
+**Then.** A model that tried to break the fix found that an upgrade's copy in a wiped store's folder passed for a damaged store. Every folder that is named after the store is now passed over. A model that read the code found that salvage did not look in that folder for stores that were set aside: see `TestSalvageFindsAStoreThatWasSetAsideOnItsOwnDisk`.
 
 **Cost.** None.
 
