@@ -89,10 +89,12 @@ func (ps *peers) knownToBePoor() bool {
 }
 
 // mayBePoor allows for a link so narrow that the replica's measurement has yet to cross it, or has only just.
+// A small shard's few samples are slow to settle it, so it is enough that this process's probes take a quarter longer.
 func (ps *peers) mayBePoor() bool {
 	return ps.knownToBePoor() ||
 		slices.ContainsFunc(ps.heardWithin(steady.Seldom), func(p *peer) bool {
-			return p.way.Late && p.sound() && (min(p.last.Links.Samples, ps.gauge.Samples) == 0 || paths.Better(p.last.Links, ps.gauge.OwnLinks))
+			slower := ps.gauge.Wait > p.last.Links.Wait*5/4
+			return p.way.Late && p.sound() && (slower || min(p.last.Links.Samples, ps.gauge.Samples) == 0 || paths.Better(p.last.Links, ps.gauge.OwnLinks))
 		})
 }
 

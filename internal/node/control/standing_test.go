@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -83,5 +84,29 @@ func TestASiteThatMayBeThePoorOneKeepsProbingItsOneLostNode(t *testing.T) {
 	}
 	if run(5 * time.Second); probes < 4 {
 		t.Errorf("%d probes in 5 s", probes)
+	}
+}
+
+func TestANarrowSiteThatHasHadOnlyAPartOfTheOthersMeasurementBlamesNoNode(t *testing.T) {
+	b, clogged := running(t), false
+	run := b.delayTo(1, func(from message.Addr, m *message.Message) (*message.Message, bool) {
+		if clogged {
+			return nil, false
+		}
+		if m.Leading != nil {
+			m.Leading.Links = message.OwnLinks{Wait: time.Millisecond, Samples: 1} // too few to settle it
+		}
+		return m, from == center(0)
+	})
+	blames := func() bool {
+		return slices.ContainsFunc(b.control(1).EpisodesOf(2), func(e alarm.Episode) bool { return e.Kind == alarm.Isolation })
+	}
+	run(10 * time.Second)
+	clogged = true
+	if run(30 * time.Second); blames() {
+		t.Error("it raises an alarm about nodes that the other site reaches")
+	}
+	if run(time.Minute); !blames() {
+		t.Error("it raises none, though the other site may have died")
 	}
 }

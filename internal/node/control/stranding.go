@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"example.com/levee/internal/node/control/paths"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -28,6 +29,12 @@ type stranding struct {
 	foundAt steady.Time
 	// stranded lasts until it has caught up again. It is read without the lock.
 	stranded atomic.Bool
+	// falteredAt is when a node was last given up while a replica that may have better links was late, or had just fallen silent.
+	// faltering is set for a Lapse after that. It is read without the lock.
+	falteredAt steady.Time
+	faltering  atomic.Bool
+	// hamperedAt is when the process was last stranded, faltering, limping or without most of its nodes.
+	hamperedAt steady.Time
 }
 
 func (st *stranding) heardNode() { st.heardAt, st.deaf = st.clock.Steady(), false }
@@ -40,6 +47,14 @@ func (st *stranding) gaveUp() {
 	// This is a guess, so it is made only where there is a replica to turn to.
 	st.deaf = st.deaf || st.clock.Steady().Sub(st.heardAt) >= silentAfter &&
 		slices.ContainsFunc(st.layout.nodes, unanswered) && slices.ContainsFunc(st.peers.all, st.peers.isReplica)
+	now := st.clock.Steady()
+	turning := func(p *peer) bool {
+		unheard := p.said.Nodes == nil || p.last.Clock.Echo == 0 // by this process, or this process by it
+		return p.sound() && !paths.Better(st.peers.gauge.OwnLinks, p.last.Links) && (unheard || p.way.Troubled(now))
+	}
+	if slices.ContainsFunc(st.peers.heardWithin(steady.Lapse), turning) {
+		st.falteredAt = now
+	}
 	st.review()
 }
 
@@ -56,6 +71,10 @@ func (st *stranding) mute() bool {
 // review must also be called once a beat.
 func (st *stranding) review() {
 	now := st.clock.Steady()
+	st.faltering.Store(st.falteredAt != 0 && now.Sub(st.falteredAt) < steady.Lapse)
+	if st.stranded.Load() || st.faltering.Load() || st.peers.limping.Load() || st.peers.probes.isolated.Load() {
+		st.hamperedAt = now
+	}
 	speaks := func(p *peer) bool { return st.peers.isReplica(p) && now.Sub(p.heardAt) < silentAfter }
 	answers := func(node *storageNode) bool { return len(node.holders) > 0 && !node.down }
 	if (st.deaf || !slices.ContainsFunc(st.layout.nodes, answers)) && !slices.ContainsFunc(st.peers.all, speaks) || st.mute() {
@@ -71,6 +90,9 @@ func (st *stranding) review() {
 
 // Stranded reports whether the process reaches no replica and no storage node, or has yet to catch up after that.
 func (n *Node) Stranded() bool { return n.stranding.stranded.Load() }
+
+// Faltering reports whether a node that the process has just given up may be sound, and the process's own link have turned poor.
+func (n *Node) Faltering() bool { return n.stranding.faltering.Load() }
 
 // Alone reports whether it hears no storage node and no control process of any shard, so that not even carried readings reach it.
 func (n *Node) Alone() bool {

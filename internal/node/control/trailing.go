@@ -18,9 +18,9 @@ func (n *Node) UnreadHistory() map[int]availability.Span {
 	return unread
 }
 
-// JustBack reports whether the process has started, or found that it was paused, within the last minute.
+// JustBack reports whether the process has started, or been paused, cut off or behind a poor link, within the last minute.
 func (n *Node) JustBack() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.clock.Steady().Sub(max(n.startup.began, n.comparer.awayAt)) < steady.Seldom
+	return n.clock.Steady().Sub(max(n.startup.began, n.comparer.awayAt, n.stranding.hamperedAt)) < steady.Seldom
 }

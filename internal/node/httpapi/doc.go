@@ -47,7 +47,7 @@
 // has never heard of, unless another that has caught up does not know it either.
 //
 // A replica that is ready may still be reading sealed history, as after a new disk. It marks the answers that rest on that, and gives
-// them the status 503 while a ready replica has it all. For a minute after a start or a pause, it also marks a part whose log or audit is behind.
+// them the status 503 while a ready replica has it all. For a minute after a start, a pause or a cut, it also marks a part whose log or audit is behind.
 //
 // # Compression
 //

@@ -117,7 +117,7 @@ func (s *Server) behindReplica() bool {
 
 // lacksOwn reports whether another replica may have more of this shard's parts of an unavailable answer.
 func (s *Server) lacksOwn(a *api.Answer) bool {
-	if s.Node.Stranded() || s.behindReplica() || s.lacksHistory(a) || s.trailsAfterAbsence(a) {
+	if s.Node.Stranded() || s.Node.Faltering() || s.behindReplica() || s.lacksHistory(a) || s.trailsAfterAbsence(a) {
 		return true
 	}
 	h := s.presentHealth()

@@ -74,3 +74,31 @@ func TestTheReadyMetricFollowsReadyz(t *testing.T) {
 		t.Error("levee_ready is not 0")
 	}
 }
+
+func TestANodeThatIsLostTogetherWithTheTwinMayBeTheSitesOwnFault(t *testing.T) {
+	t.Parallel()
+	config := worldConfig(2)
+	config.Deadline = 400 * time.Millisecond
+	for _, withTwin := range []bool{false, true} {
+		w := newWorldWith(t, config, 0)
+		run := func(d time.Duration) {
+			for range d / (10 * time.Millisecond) {
+				w.step(10 * time.Millisecond)
+			}
+		}
+		marked := func(reason string) bool {
+			return w.servers[0].degraded(&api.Answer{Label: api.Unavailable, Subregions: []api.Part{{Subregion: 1, Label: api.Unavailable, Reason: reason}}})
+		}
+		run(2 * time.Minute)
+		w.twinsApart.Store(withTwin)
+		w.hung[1].Store(true)
+		if run(2 * time.Second); marked("storage 1 is down or cut off") != withTwin {
+			t.Errorf("with the twin's words lost too (%v), the mark is wrong", withTwin)
+		}
+		w.twinsApart.Store(false)
+		w.hung[1].Store(false)
+		if run(10 * time.Second); marked("storage 1 is down or cut off") || marked("the audit of storage 1 is behind") != withTwin {
+			t.Errorf("once that (%v) has mended, the mark is wrong", withTwin)
+		}
+	}
+}
