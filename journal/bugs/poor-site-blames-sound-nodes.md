@@ -12,6 +12,6 @@
 
 **Cost.** If a node and a replica fail within 3 s of each other, the other's `unavailable` answers are marked for 3 s, and clients try elsewhere in vain.
 
-**Not reproduced.** In none of five runs did the sound site call a healthy part `unavailable`. That has been seen only on machines that were short of CPU, and is not traced.
+**Not reproduced.** In none of seven runs did the sound site call a healthy part `unavailable`. That has been seen only on machines that were short of CPU, and is not traced.
 
 **Tests.** `TestANarrowSiteThatHasHadOnlyAPartOfTheOthersMeasurementBlamesNoNode` and `TestANodeThatIsLostTogetherWithTheTwinMayBeTheSitesOwnFault`.
