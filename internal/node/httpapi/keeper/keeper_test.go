@@ -18,6 +18,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 )
 
 // process is a control process in virtual time, 20 ms from the others.
@@ -254,5 +255,18 @@ func TestEveryActionOfACrowdKeepsAnAnswerThoughQueriesAreShed(t *testing.T) {
 				t.Fatalf("%v", k)
 			}
 		}
+	})
+}
+
+func TestKnownIssueAProcessThatTakesOverTenSecondsForAnyAnswerKeepsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := network(t, 1)[0]
+		p.queryTime.Store(int64(kept.Within + time.Second))
+		id, found := p.act("a"), ""
+		time.Sleep(2 * kept.Within)
+		if k, _ := p.describe(id); !k.State.Signed() {
+			found = k.String()
+		}
+		known.Issue(t, found)
 	})
 }

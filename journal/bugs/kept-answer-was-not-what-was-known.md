@@ -1,0 +1,26 @@
+# The answer kept with a decision was not what was known
+
+**Found** by a model that tested the console. The loss under load was [known](../kept-answers.md).
+
+**How it showed.** A note on an answer with 30 silent sensors was logged as "Known then: complete". Saved proofs and CSV files could differ from the page with no word. Under load, most actions kept nothing.
+
+**Cause.** The console sent only a condition, which was asked about the whole levee and the last ten minutes. And a process that is short of CPU refused these queries like any others.
+
+**The fix.** A note carries the page's query, window, label and counts. The same window is asked again, the signature covers both, and the log gives the query and any difference. A saved file's line says if its label differs. Keeping the page's own rows was not done: the Authority would sign what a browser claims.
+
+After a second without an answer, a brief one is asked for beside it. It has labels, gaps and counts, and no shard refuses it for load.
+
+**The cost.** 400 notes went to eight control processes on two cores, beside 24 busy loops. The machine had other work, so the figures are rough.
+
+| | Confirmed within the request's time | Of those, with an answer |
+|---|---|---|
+| 0.5.0 | 393, 371, 398 | 13%, 32%, 7% |
+| The fix | 223, 310 | 88%, 88% |
+| Not kept: the stand-in waits 6 s for its brief answer | 345, 244 | 42%, 32% |
+| Not kept: that, and only 32 brief answers at once | 298, 288 | 35%, 36% |
+
+So in such a crowd, brief answers take CPU from the actions. More of those get 503 and must be repeated, and most kept answers are `unavailable`. Neither limit won the actions back.
+
+**Still open.** A process that takes over 10 s even for the brief answer keeps none, and says so. A later one would not be what was known.
+
+**Tests.** `TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, and `TestKnownIssueAProcessThatTakesOverTenSecondsForAnyAnswerKeepsNone`.
