@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
@@ -59,6 +60,22 @@ func TestHistoryThatIsLostWithItsListRaisesAnAlarm(t *testing.T) {
 	if all := b.unlistedAlarms(); len(all) != 1 || all[0].Closed == nil {
 		t.Errorf("later: %+v", b.alarms(0))
 	}
+}
+
+func TestKnownIssueHistoryThatIsLostEverywhereWithItsListsRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	b, found := running(t, sealsSoon, oneReplica), ""
+	b.run(sealedWithin)
+	if len(b.segments(center(0), 2, 1)) == 0 {
+		t.Fatal("nothing has been sealed")
+	}
+	b.loseSubregion2()
+	b.start(store(0), disk.NewMemory())
+	b.start(store(4), disk.NewMemory())
+	if b.run(2 * time.Minute); len(b.alarmsOfKind(api.Disk)) == 0 {
+		found = "every copy of the history is gone, and no disk alarm says so"
+	}
+	known.Issue(t, found)
 }
 
 func TestASubregionThatWasNeverHeardHasLostNoHistory(t *testing.T) {

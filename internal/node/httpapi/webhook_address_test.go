@@ -119,6 +119,22 @@ func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
 	}
 }
 
+func TestAProcessThatIsRefusedAndHearsNobodyPostsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s := w.servers[0]
+	tells := func() bool { return len(s.newIncidentNotices().current(t.Context())) > 0 }
+	s.webhookAddress.refused.Store(true)
+	w.eventually("one that still has its storage tells its alarms", tells)
+	w.cut[0].Store(true)
+	w.eventually("it hears nobody", s.Node.Alone)
+	if s.webhookAddress.refused.Store(true); tells() {
+		t.Error("it tells alarms that nothing would end")
+	}
+	s.webhookAddress.refused.Store(false)
+	w.eventually("one that is only cut off tells them", tells)
+}
+
 func TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	receiver := newPager(t)

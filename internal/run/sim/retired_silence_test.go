@@ -57,7 +57,7 @@ mobility: {roam: 0}
 deployment: {replicas: 1}
 danger: [{above: 80, share: 0.6, count: 10}]
 values: {floods: [{subregions: 3, at: 6m, rise: 5s, share: %v}]}
-faults: [{what: kill, who: subregion 3, share: 0.6, at: 1m}, {what: kill, who: storage 2-4, at: 5m}]`, flooded)).story
+faults: [{what: kill, who: subregion 3, share: 0.6, at: 1m}, {what: kill, who: storage 1-5, at: 5m}]`, flooded)).story
 		if alarms := s.alarmsAt(10*time.Minute, api.Danger); (len(alarms) > 0) != want {
 			t.Errorf("with %v of the living flooded: %+v", flooded, alarms)
 		}

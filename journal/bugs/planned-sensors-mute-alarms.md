@@ -1,0 +1,20 @@
+# Thresholds counted the planned sensors, so retirements muted alarms
+
+**Found by** a model that read the code, models that tested the sensors and the alarms, and the drill `drowned` with seed 66977.
+
+**How it showed.** With 70% of a subregion retired, the rest drowned behind a dead node, and no alarm had come after 15 minutes. A flood of a fifth of the rest met no default rule. A danger never ended once its dead sensors were retired.
+With none retired, 59 of the 88 sensors behind a dead node drowned, and the alarm waited for the repair. Sensors that had died before an outage counted as calm in it.
+
+**Cause.** A dozen places took a subregion's number of sensors from the plan.
+
+**Fix.** They take it from `Ledger.InService`. The default rules get the counts of a subregion that was planned so small. Where that needs a longer window, the planned rule stays too, so no alarm is later than `levee rules` says. A danger whose place is no longer heard stays open, and says so.
+A detour goes by the sensors that were last heard there. In an outage's first two minutes, a lossy one alarms for half of them, where it took two thirds. Losses next door had muted it altogether, and now count like its own for that time. Sensors that were found dead on a clear path are left out of an outage's unheard.
+
+**Why half.** With the drill's faults, 61 to 95 of about 100 were silent after 79 s, in 11 simulated seeds. In the twelfth, losses next door muted 73. With nobody dead, at most 36% were silent in the first two minutes, and 69% later, in 72 outages of subregions with 50 to 200 sensors.
+
+**What failed.** At first a danger's end went by the sensors in service when it opened. To retire those that had drowned in it then still did not end it.
+
+**Cost.** In the 80 runs of `levee study drowning --seeds 4`, 13 alarmed with nobody dead, against 12 with 0.5.0. Of those, 0 said that sensors had stopped, against 0. The outcomes differ in 23 runs. That study retires nobody.
+A subregion that retirements have made sparse now gets a sparse one's patience. A process that restarts in an outage no longer knows which sensors were dead before it.
+
+**Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

@@ -1,0 +1,17 @@
+# An upgrade or a new disk took the network back to an earlier webhook
+
+**Found by** a model that tested the operator's tools. A model that read the code found the URL in the store.
+
+**How it showed.** One control machine had run with `--webhook none` since a trial, and the real URL was given at another. After `levee upgrade`, a flood was posted nowhere. That also happened with a URL from `levee settings set`. A wiped control disk likewise brought back its machine's first URL. And the store, which any operator can fetch, had the URL in the clear.
+
+**Cause.** Every start with the flag was a new order, and an upgrade repeats the command line. An order for the URL in force made no revision, and only the store knew that it had been obeyed.
+
+**Fix.** A flag is an order only if it differs from the last that the machine was given. Each order makes a revision, and whether one is still due follows from the revisions alone. It is not due once a later one has been carried out.
+Some flags cannot be told from an old setting: one at a directory's first start, or one that an earlier release left. Those count only if the network has never had their URL. A machine with no control process gives no order, so a move there changes nothing.
+The store keeps the URL sealed. An older store's copy is sealed at the first start, and compacted out of its files.
+
+**Rejected.** To drop the flag at an upgrade leaves every restart of a service. To delete the old key leaves the URL in Pebble's files, which a backup copies.
+
+**Cost.** A machine that was last given A cannot bring A back with its flag, after another has given B. It says so, and `levee settings set` does it. Earlier backups still have the URL, and `webhook.json` is in a backup's plan beside the other secrets.
+
+**Tests.** `TestTheSameWebhookAgainIsNoOrder`, `TestOnlyANewOrderChangesTheWebhook`, `TestAnEarlierReleasesWebhookLeavesTheStoresFiles`.
