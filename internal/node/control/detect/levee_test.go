@@ -43,6 +43,8 @@ type levee struct {
 	findings []Finding
 	// droppedAtAlarm is dropped at the first finding that was not Over.
 	droppedAtAlarm int
+	// excused is set once Detector.Excused has held.
+	excused bool
 }
 
 func newLevee(t testing.TB, seed uint64) *levee {
@@ -81,6 +83,7 @@ func (l *levee) run(d time.Duration) {
 			}
 			l.findings = append(l.findings, f)
 		}
+		l.excused = l.excused || l.detector.Excused(watched)
 	}
 }
 

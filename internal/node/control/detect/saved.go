@@ -31,10 +31,12 @@ type savedEvidence struct {
 	Verdicts    [tests]verdict `cbor:"2,keyasint"`
 	Dismissed   roster.Time    `cbor:"3,keyasint"`
 	// Savings is the whole shard's.
-	Savings  budget             `cbor:"4,keyasint"`
-	Refusals int                `cbor:"5,keyasint"`
-	Stagers  []transceiver.Addr `cbor:"6,keyasint"`
-	Arrears  arrears            `cbor:"7,keyasint"`
+	Savings   budget             `cbor:"4,keyasint"`
+	Refusals  int                `cbor:"5,keyasint"`
+	Stagers   []transceiver.Addr `cbor:"6,keyasint"`
+	Arrears   arrears            `cbor:"7,keyasint"`
+	Unexcused comparison         `cbor:"8,keyasint"`
+	Lacking   int                `cbor:"9,keyasint"`
 }
 
 func pageKey(subregion int, page int64) []byte {
@@ -51,7 +53,7 @@ func (d *Detector) saveDue(now roster.Time, subregion int) bool {
 
 func (d *Detector) save(s *subregion) {
 	changes := []disk.Change{{Key: pageKey(s.index, 0), Value: codec.Encode(savedEvidence{
-		s.comparator.ahead, s.verdicts, s.dismissed, d.savings, s.refusals.count, s.refusals.others, s.arrears,
+		s.comparator.ahead, s.verdicts, s.dismissed, d.savings, s.refusals.count, s.refusals.others, s.arrears, s.unexcused.bets[0], s.refusals.lacking,
 	})}}
 	for trials := s.drops.since(s.unsaved - s.unsaved%roster.Time(pageTime)); len(trials) > 0; {
 		number := trials[0].At / roster.Time(pageTime)
@@ -86,6 +88,7 @@ func (d *Detector) loadCase(s *subregion, value []byte) error {
 	err := codec.DecodeOwn(value, &c)
 	s.comparator.ahead, s.verdicts, s.dismissed = c.Comparisons, c.Verdicts, c.Dismissed
 	s.refusals.count, s.refusals.others, s.arrears = c.Refusals, c.Stagers, c.Arrears
+	s.unexcused.bets[0], s.refusals.lacking = c.Unexcused, c.Lacking
 	d.savings.Spent = max(d.savings.Spent, c.Savings.Spent)
 	return err
 }
