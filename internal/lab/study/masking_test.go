@@ -94,3 +94,53 @@ func TestKnownIssueManyRelaysHideForLongerAmongLostReports(t *testing.T) {
 	}
 	known.Issue(t, found)
 }
+
+// dropsInABoil returns how many drops 40 relays make with no alarm, in up to five minutes.
+func dropsInABoil(t *testing.T, seed uint64) int {
+	t.Helper()
+	o, err := Job{Case{masking40, boil, frames}, seed}.run(t.Context(), 5*time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if o.BrokenPromises > 0 {
+		t.Fatal(o.Breaches)
+	}
+	if catch, caught := o.Catches[product]; caught {
+		return catch.Drops
+	}
+	return o.Drops
+}
+
+// A boil has about one ordinary reading for each alarming one, so a drop can at most double the odds of an attack.
+func TestKnownIssueSomeAttacksInABoilOutlastTheir25thDrop(t *testing.T) {
+	t.Parallel()
+	var found string
+	for seed := uint64(1); seed <= 24 && found == ""; seed++ {
+		if drops := dropsInABoil(t, seed); drops > enoughDrops {
+			found = fmt.Sprintf("with seed %d the alarm took %d drops", seed, drops)
+		}
+	}
+	known.Issue(t, found)
+}
+
+// BenchmarkMasking gives the shares of attacks that are found in time. Each iteration is one seed, so run it with -benchtime 60x.
+func BenchmarkMasking(b *testing.B) {
+	for _, c := range cross(of(masking3, masking12, masking40), of(seepage, flood, boil), of(frames)) {
+		b.Run(c.Water+"/"+c.Attacker, func(b *testing.B) {
+			var runs Masking
+			for b.Loop() {
+				o, err := Job{c, 920001 + uint64(len(runs))}.run(b.Context(), 10*time.Minute)
+				if err != nil {
+					b.Fatal(err)
+				}
+				runs = append(runs, o)
+			}
+			for _, drops := range []int{fewDrops, enoughDrops} {
+				alarmed, judged := runs.score(product).by(drops)
+				b.ReportMetric(float64(alarmed), fmt.Sprint("alarmed-by-", drops))
+				b.ReportMetric(float64(judged), fmt.Sprint("judged-at-", drops))
+			}
+			b.ReportMetric(float64(runs.BrokenPromises()), "broken-promises")
+		})
+	}
+}

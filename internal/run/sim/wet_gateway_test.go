@@ -44,3 +44,12 @@ func TestAPrimaryThatDropsUnderSuchWaterIsStillNamed(t *testing.T) {
 		t.Errorf("the alarms are %+v", accused)
 	}
 }
+
+// The notes about a reading come with later reports, when its sensor may be on dry ground.
+func TestSensorsThatWalkOutOfSuchWaterAccuseNobody(t *testing.T) {
+	t.Parallel()
+	s := wetGateway(t, 0.6, "seed: 7\ndeployment: {replicas: 1}")
+	if accused := s.alarmsAt(20*time.Minute, api.Misbehaviour); len(accused) > 0 {
+		t.Error(accused[0].Reason)
+	}
+}

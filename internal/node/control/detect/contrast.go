@@ -84,11 +84,15 @@ func (k *contrast) round(plan *roster.Plan, c *census, from roster.Time) (r roun
 	for first := 0; first < strips; first += cellStrips {
 		luck := Luck{
 			Loss: loss, Alarming: max(usual, perPuddle(alarmingReadings, lookBack/4, first, cellStrips)), Ordinary: ordinary,
-			Urgent: urgent, Patchiness: c.patchiness(from.Add(cellTime), first),
+			Urgent: urgent, Patchiness: c.patchiness(from.Add(cellTime), first, everySpot),
 		}
 		allControls := c.split(&wet, from, first, k.controls)
 		for part, targets := range c.split(&wet, from, first, k.targets) {
 			controls := allControls[part]
+			if part == wetPart && targets.Sent > 0 {
+				// No control comes from a dry spot, so only differences among the wet ones need leeway.
+				luck.Patchiness = c.patchiness(from.Add(cellTime), first, wet.isWet)
+			}
 			r.Targets, r.Controls = r.Targets.plus(targets), r.Controls.plus(controls)
 			r.toll += luck.toll() * float64(targets.Sent)
 			honest := surprise(targets, controls, luck.odds(0))

@@ -199,6 +199,9 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 	if content == alarming {
 		if account := d.claim(now, r.Claim(d.plan)); account != nil && r.Attempt < report.Recalled {
 			account.arrive(r.Attempt)
+			if account.trial == nil {
+				account.origin, account.placed = positionOf(&r.Header), true
+			}
 		}
 	}
 }

@@ -10,8 +10,7 @@
 //
 // Water raises pressure and loss together, so alarming readings are given some leeway. Where they lie in a patch, as
 // in a boil, the comparison and the relay test hold them against the ordinary readings of the same spots, each a
-// 32nd of the subregion. Those are few, so an attack there takes up to 60% more drops to find at the median, and at
-// times far more.
+// 32nd of the subregion. Those are few, so an attack there takes more drops to find.
 //
 // A primary that does not adopt a reading within 20 s is named. More evidence is needed while its link may be
 // behind: after trouble, in a flood, and for five minutes after a reading was left behind. Alarming readings do not

@@ -384,9 +384,9 @@ func TestATraceIsOfARealSlotAndStaysWhereItWasFirstPlaced(t *testing.T) {
 	}
 	k.detector.owned.Last++
 	r := reading(gauge, -present, true, 0)
-	k.take(r)
+	k.detector.claim(k.now, r.Claim(k.plan)) // a digest, which has no place
 	r.Subregion++
-	k.detector.sensors.Get(gauge).position = position{watched + 1, 100}
+	*k.detector.sensors.At(gauge) = &sensor{position: position{watched + 1, 100}}
 	trace := k.detector.claim(k.now, r.Claim(k.plan))
 	if k.detector.open(trace); trace.home != k.sub() || trace.origin != (position{watched, 255}) {
 		t.Errorf("it is in subregion %d, from %v", trace.home.index, trace.origin)

@@ -19,13 +19,17 @@ const byChance = 24
 
 // patchiness returns by what factor, less one, the spots of a cell's alarming readings are wetter than
 // those of its ordinary ones. A spot is as wet as the share of its readings that are alarming.
-// It is 0 unless those bunch more than chance would have them.
-func (c *census) patchiness(until roster.Time, firstStrip int) float64 {
+// It is 0 unless those bunch more than chance would have them. Only the given spots count.
+func (c *census) patchiness(until roster.Time, firstStrip int, counts func(spot int) bool) float64 {
 	var cell [cellStrips * spotsPerStrip]struct{ all, wet float64 }
 	var all, wet float64
 	for row := range c.between(until.Add(-lookBack), until) {
 		for i := range cell {
-			n := &row.spots[firstStrip*spotsPerStrip+i]
+			spot := firstStrip*spotsPerStrip + i
+			if !counts(spot) {
+				continue
+			}
+			n := &row.spots[spot]
 			cell[i].all, cell[i].wet = cell[i].all+float64(n.readings), cell[i].wet+float64(n.alarming)
 			all, wet = all+float64(n.readings), wet+float64(n.alarming)
 		}
@@ -43,6 +47,8 @@ func (c *census) patchiness(until roster.Time, firstStrip int) float64 {
 	wetter := max(0, pearson-byChance) / all
 	return wetter / max(share*(1-wetter), 1/all)
 }
+
+func everySpot(int) bool { return true }
 
 // That leeway is a guess, and water may take far more. So where alarming readings lie in a patch,
 // both tests hold them against the ordinary readings of its own spots. Those are few, which costs evidence.
@@ -67,6 +73,8 @@ func (c *census) wetness(until roster.Time) (w wetness) {
 	}
 	return w
 }
+
+func (w *wetness) isWet(spot int) bool { return w[spot].wet > 0 }
 
 func spotsNear(spot int) (first, end int) {
 	return max(0, spot-patchReach), min(spot+patchReach+1, spots)
@@ -94,17 +102,20 @@ func (s *spotCounts) sum(of []class) (sum sample) {
 	return sum
 }
 
-// split counts the cell that begins at a time and a strip. If that touches a patch, its wet spots are counted apart, as the second.
+// wetPart is the last of the two parts that split returns.
+const wetPart = 1
+
+// split counts the cell that begins at a time and a strip. If that touches a patch, its wet spots are counted apart, as its wetPart.
 func (c *census) split(w *wetness, from roster.Time, firstStrip int, of []class) (parts [2]sample) {
 	first, end, patchy := firstStrip*spotsPerStrip, (firstStrip+cellStrips)*spotsPerStrip, false
 	for i := first; i < end; i++ {
-		patchy = patchy || w[i].wet > 0 && w.inPatch(i)
+		patchy = patchy || w.isWet(i) && w.inPatch(i)
 	}
 	for row := range c.between(from, from.Add(cellTime)) {
 		for i := first; i < end; i++ {
 			part := &parts[0]
-			if patchy && w[i].wet > 0 {
-				part = &parts[1]
+			if patchy && w.isWet(i) {
+				part = &parts[wetPart]
 			}
 			*part = part.plus(row.spots[i].sum(of))
 		}

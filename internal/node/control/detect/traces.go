@@ -40,10 +40,13 @@ type reportTrace struct {
 	couriersLost int
 
 	// trial is nil until the trace enters the trial window. loss, the estimated honest loss,
-	// and origin, where the report set out, are set at the same time.
-	trial  *trial
-	loss   float64
+	// is set at the same time.
+	trial *trial
+	loss  float64
+	// origin is where the report set out. placed says that the reading itself has told that:
+	// its sensor may have walked out of the water by the time that the notes come.
 	origin position
+	placed bool
 	// stake is what each of the trial's parts takes from the savings.
 	stake time.Duration
 }
@@ -169,7 +172,7 @@ func (d *Detector) open(r *reportTrace) {
 	crowd := s.census.sum(r.at.Add(-time.Minute), r.at, 0, strips-1, alarmingReadings).Sent
 	r.trial = &trial{At: r.at, Origin: transceiver.OfSensor(r.Sensor), Courier: r.courier, Crowd: int32(1 + crowd)}
 	if !r.courier {
-		if origin := d.sensors.Get(r.Sensor); origin != nil {
+		if origin := d.sensors.Get(r.Sensor); origin != nil && !r.placed {
 			r.origin = origin.position
 		}
 		r.stake = d.savings.share(1 / float64(usualParts*d.owned.Len()))

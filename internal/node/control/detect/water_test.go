@@ -96,3 +96,45 @@ func TestADeadEndIsToldFromADropperByTheOrdinaryReadings(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadingIsJudgedWhereItWasTakenThoughItsSensorWalksOn(t *testing.T) {
+	l := newLevee(t, 44)
+	placeAt := func(p roster.Period) uint8 { return uint8(100 + 40*(p%2)) }
+	l.edit = func(r *report.Report) { r.X = placeAt(r.Period) }
+	l.run(3 * time.Minute)
+	judged := 0
+	for _, r := range l.detector.traces {
+		if r.trial == nil {
+			continue
+		}
+		if judged++; r.origin.x != placeAt(r.Period) {
+			t.Fatalf("a reading from %d is judged at %d", placeAt(r.Period), r.origin.x)
+		}
+	}
+	if judged == 0 {
+		t.Error("nothing was judged")
+	}
+}
+
+// The boil is 60 m wide, and no one relay stands out.
+func TestDropsInABoilAreFoundByThe25thOnAverage(t *testing.T) {
+	const runs = 12
+	drops := 0
+	for seed := range uint64(runs) {
+		l := newLevee(t, seed)
+		l.loss, l.alarming = 0.003, 0.01
+		l.edit = func(r *report.Report) {
+			r.Trail.Notes = nil
+			if r.X = uint8(l.random.Uint32()); r.X >= 80 && r.X < 112 && l.plan.Kind(r.Sensor) == roster.Pressure {
+				r.Value = high
+			}
+		}
+		l.run(3 * time.Minute)
+		l.dropEverywhere(0.3)
+		l.wantAlarm(t, 20*time.Minute)
+		drops += l.droppedAtAlarm
+	}
+	if t.Logf("%d attacks took %d drops to find", runs, drops); drops > runs*25 {
+		t.Fail()
+	}
+}
