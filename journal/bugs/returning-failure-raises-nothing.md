@@ -13,6 +13,6 @@
 **What failed.** At first any process could record the end of a cleared trouble. The simulator passed, but a real process that woke from its pause did so at once, by its old date and what it knew then. It now needs the same check of its clock as to end an open alarm.
 To forget a finding at any other replica's End was rejected: two that disagree would page every five seconds.
 
-**Cost.** Two replicas that are cut from each other, and disagree about a node, open up to 15 alarms in the first hour and six an hour after that. A clear by an earlier release has no recorded end, so a restart still opens that trouble again, unless it is a silence.
+**Cost.** Two replicas that are cut from each other, and disagree about a node, open up to 15 alarms in the first hour and six an hour after that. A restart still opens a cleared trouble again, unless it is a silence: to hold the others [muted later failures](clear-muted-a-later-failure.md).
 
-**Tests.** `TestAReplicaRaisesAgainWhatOneThatIsOutHasEnded`, `TestADeadNodeHasAnAlarmThoughAReplicaThatIsGoneClosedItsLast`, `TestACutBetweenTwoOfThreeReplicasKeepsAnAlarm`, `TestAClearHoldsAtEveryProcessUntilTheTroubleEnds`, `TestAReplicaThatWasPausedUndoesNoClear`, `TestWhatAProcessKnewBeforeATroubleEndsNoClearOfIt`, `TestANodeThatIsRepairedInAWideOutageLeavesItsAlarmUntilItDiesAgain`, `TestEachDamagedStoreAsks`.
+**Tests.** `TestAReplicaRaisesAgainWhatOneThatIsOutHasEnded`, `TestADeadNodeHasAnAlarmThoughAReplicaThatIsGoneClosedItsLast`, `TestACutBetweenTwoOfThreeReplicasKeepsAnAlarm`, `TestAClearHoldsWhereTheTroubleIsKnownToBeTheSame`, `TestAReplicaThatWasPausedUndoesNoClear`, `TestWhatAProcessKnewBeforeATroubleEndsNoClearOfIt`, `TestANodeThatIsRepairedInAWideOutageLeavesItsAlarmUntilItDiesAgain`, `TestEachDamagedStoreAsks`.

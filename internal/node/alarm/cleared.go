@@ -7,8 +7,9 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A trouble that a process sees has an open episode, with two exceptions. An operator has cleared it, and nobody
-// has seen it end since: that follows from the records. Or a replica that sees otherwise has ended it: that holds only while the replica watches.
+// A trouble that a process sees has an open episode, with two exceptions. An operator has cleared it, nobody
+// has seen it end since, and the process has seen it all along or can recognize it. Or a replica that sees otherwise
+// has ended it: that holds only while the replica watches.
 
 // cleared returns the last Raise of a trouble, if an operator has cleared that and no End has followed.
 func (l *Log) cleared(key trouble) *Event {
@@ -27,7 +28,7 @@ func (l *Log) findCleared(episodes []Episode, key trouble) *Event {
 		for j := len(e.Events) - 1; j >= 0; j-- {
 			switch ev := e.Events[j]; {
 			case ev.Step == Clear && ev.At == e.Closed:
-				lasting = lasting || ev.UntilEnd || key.kind == api.Silence // a silence can tell by its sensors whether it is the same
+				lasting = lasting || ev.UntilEnd || recognizable(key.kind)
 			case ev.Cause != key.cause:
 			case ev.Step == Raise && lasting:
 				return ev
@@ -71,3 +72,7 @@ func (l *Log) Unended(kind api.AlarmKind, cause string) roster.Time {
 	}
 	return 0
 }
+
+// recognizable reports whether a process that newly finds a trouble can tell if it is the one that was cleared. A silence can, by its sensors.
+// Any other may have been repaired and come back while no process watched, so it asks again.
+func recognizable(kind api.AlarmKind) bool { return kind == api.Silence }

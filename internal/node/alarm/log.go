@@ -163,7 +163,7 @@ func (l *Log) Standing(kind api.AlarmKind, cause string) *Episode {
 func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	key, open := trouble{f.Kind, f.Cause}, l.Standing(f.Kind, f.Cause)
 	said, cleared := l.said[key], l.cleared(key)
-	if cleared != nil && (said == nil || said.at < cleared.At) { // another process, or an earlier start, has had the last word
+	if cleared != nil && (said == nil && recognizable(f.Kind) || said != nil && said.at < cleared.At) { // another process, or an earlier start, has had the last word
 		said = &reportedFinding{Finding: cleared.Finding, at: max(now, cleared.At), wait: restateAfter}
 		l.said[key] = said
 	}

@@ -123,30 +123,39 @@ func TestAReplicaRaisesAgainWhatOneThatIsOutHasEnded(t *testing.T) {
 	}
 }
 
-func TestAClearHoldsAtEveryProcessUntilTheTroubleEnds(t *testing.T) {
-	for _, earlierRelease := range []bool{false, true} {
-		own, away := NewLog(1), NewLog(1)
-		keep(own.Raise(at(0), down("")), own, away)
-		answer := own.Open()[0].Answer(at(10), Clear, api.Action{})
-		answer.UntilEnd = !earlierRelease // which left no record of the end
-		keep(answer, own, away)
+func TestAClearHoldsWhereTheTroubleIsKnownToBeTheSame(t *testing.T) {
+	for _, tc := range []struct {
+		f             Finding
+		sawIt, opened bool
+	}{
+		{down(""), true, false},
+		{silence(20), false, false},
+		{down(""), false, true},
+		{Finding{Kind: api.Disk, Cause: "control 0 damage"}, false, true},
+	} {
+		own, other, f := NewLog(1), NewLog(1), tc.f
+		keep(own.Raise(at(0), f), own, other)
+		if tc.sawIt {
+			keep(other.Raise(at(1), f), own, other)
+		}
+		keep(own.Open()[0].Answer(at(10), Clear, api.Action{}), own, other)
 		for second := 20; second < 40; second++ {
-			away.Insist(at(second))
-			keep(away.Raise(at(second), down("")), away, own)
+			other.Insist(at(second))
+			keep(other.Raise(at(second), f), other, own)
 		}
-		if open := len(away.Open()) > 0; open != earlierRelease {
-			t.Errorf("cleared by an earlier release: %v; open again: %v", earlierRelease, open)
+		if open := len(other.Open()) > 0; open != tc.opened {
+			t.Errorf("%s, seen before the clear: %v; open again: %v", f.Kind, tc.sawIt, open)
 		}
-		keep(own.End(at(50), api.NodeDown, "", 0), own, away)
-		if own.End(at(51), api.NodeDown, "", 0) != nil {
-			t.Error("the end is recorded twice")
+		keep(own.End(at(50), f.Kind, f.Cause, 0), own, other)
+		if own.End(at(51), f.Kind, f.Cause, 0) != nil {
+			t.Errorf("%s: the end is recorded twice", f.Kind)
 		}
 		for second := 60; second < 62; second++ {
-			away.Insist(at(second))
-			keep(away.Raise(at(second), down("")), away)
+			other.Insist(at(second))
+			keep(other.Raise(at(second), f), other)
 		}
-		if len(away.Open()) != 1 {
-			t.Error("its return passes for what was cleared")
+		if len(other.Open()) != 1 {
+			t.Errorf("%s: its return passes for what was cleared", f.Kind)
 		}
 	}
 }
