@@ -16,6 +16,6 @@ A detour goes by the sensors that were last heard there. In an outage's first tw
 
 **Cost.** In the 80 runs of `levee study drowning --seeds 4`, 13 alarmed with nobody dead, against 12 with 0.5.0. Of those, 0 said that sensors had stopped, against 0. The outcomes differ in 23 runs. That study retires nobody, and the new build had other fixes too.
 Four alarms moved by over half a minute. Nine tenths in an outage took 42 s for 144. But three in floods came later: 102 s for 36, where a needless alarm had come before; 147 for 105; and 152 for 76. Those were not traced. The last took 90 s with only the first part of this fix.
-A subregion that retirements have made sparse now gets a sparse one's patience. A process that restarts in an outage no longer knows which sensors were dead before it.
+A subregion that retirements have made sparse got a sparse one's patience, which [was undone](retiring-delayed-alarms.md). A process that restarts in an outage no longer knows which sensors were dead before it.
 
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

@@ -1,6 +1,8 @@
 package alarm
 
 import (
+	"maps"
+	"strings"
 	"time"
 
 	"example.com/levee/api"
@@ -76,3 +78,10 @@ func (l *Log) Unended(kind api.AlarmKind, cause string) roster.Time {
 // recognizable reports whether a process that newly finds a trouble can tell if it is the one that was cleared. A silence can, by its sensors.
 // Any other may have been repaired and come back while no process watched, so it asks again.
 func recognizable(kind api.AlarmKind) bool { return kind == api.Silence }
+
+// Forget takes the news that the troubles whose causes have a prefix may have ended unseen. The process then finds them anew.
+func (l *Log) Forget(kind api.AlarmKind, prefix string) {
+	maps.DeleteFunc(l.said, func(key trouble, _ *reportedFinding) bool {
+		return key.kind == kind && strings.HasPrefix(key.cause, prefix)
+	})
+}

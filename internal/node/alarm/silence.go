@@ -32,6 +32,11 @@ const (
 	sparseOneIn   = 4
 )
 
+// inRangeForWaits is the density by which an alarm may wait. It is never below the planned one, since retiring the dead must not delay the next.
+func inRangeForWaits(sensors roster.Density, s int) float64 {
+	return max(sensors.InRange(s), sensors.Plan.AsPlanned().InRange(s))
+}
+
 // SilenceLooksBack is how long before their alarm the sensors of a patch can have been last heard.
 const SilenceLooksBack = patchTime + driftTime
 
@@ -40,7 +45,7 @@ const SilenceLooksBack = patchTime + driftTime
 // beside has those of the neighbouring subregions.
 func Clustered(sensors roster.Density, now roster.Time, s int, silent, beside []api.Sensor) bool {
 	all := max(1, sensors.In(s))
-	if sensors.InRange(s) < enoughInRange && len(silent)*sparseOneIn < all {
+	if inRangeForWaits(sensors, s) < enoughInRange && len(silent)*sparseOneIn < all {
 		drifting := func(o api.Sensor) bool { return o.LastHeard != nil && now.UTC().Sub(o.LastHeard.UTC()) < driftTime }
 		silent, beside = slices.DeleteFunc(slices.Clone(silent), drifting), slices.DeleteFunc(slices.Clone(beside), drifting)
 	}
@@ -124,8 +129,8 @@ func crowded(sensors []api.Sensor, s, n int, d time.Duration) bool {
 // RadioPatience returns how long a storage node may hear nothing on its radio
 // before that is a fault. With few sensors, there is at times none in its range.
 func RadioPatience(sensors roster.Density, s int) time.Duration {
-	shortfall := max(0, enoughInRange/sensors.InRange(s)-1)
-	return time.Duration(shortfall * float64(driftTime) / 2)
+	shortfall := max(0, enoughInRange/inRangeForWaits(sensors, s)-1)
+	return time.Duration(min(1, shortfall/2) * float64(driftTime))
 }
 
 // lastCluster returns the latest Newly of a silence episode, to follow its reason.

@@ -102,3 +102,21 @@ func TestALaterRecordKeepsTheLatestClustersPlace(t *testing.T) {
 		t.Errorf("it says %q", reason)
 	}
 }
+
+func TestRetiringTheDeadDelaysNoAlarm(t *testing.T) {
+	c := roster.DefaultConfig(1, 2)
+	c.Sensors = []int{200, 1}
+	plan, now := &roster.Plan{Config: c}, roster.Time(time.Hour)
+	left := func(n int) roster.Density { return roster.Density{Plan: plan, In: func(int) int { return n }} }
+	if drowned := slices.Repeat([]api.Sensor{{LastHeard: new(now.Add(-time.Minute).Stamp())}}, 5); !Clustered(left(24), now, 0, drowned, nil) {
+		t.Error("five of the last 24 must wait")
+	}
+	for _, n := range []int{4, 1, 0} {
+		if wait := RadioPatience(left(n), 0); wait != 0 {
+			t.Errorf("with %d left, a dead radio waits for %v", n, wait)
+		}
+	}
+	if wait := RadioPatience(left(0), 1); wait != driftTime {
+		t.Errorf("with one planned and none left, a dead radio waits for %v", wait)
+	}
+}

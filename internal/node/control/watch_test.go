@@ -318,3 +318,23 @@ func TestAReplicaThatHasMissedAnUpgradeHasAnAlarm(t *testing.T) {
 		refusal = ""
 	}
 }
+
+func TestAStorageNodesRestartEndsTheClearOfItsDiskTrouble(t *testing.T) {
+	r := newRig(t)
+	damaged := func() bool {
+		for range 20 {
+			r.after(time.Second)
+			r.watcher.TakeVitals(r.primary.addr, api.Vitals{DiskFree: 1 << 40, DiskSize: 1 << 40, DamagedStores: 1})
+			r.watcher.WatchDisks()
+		}
+		return r.stands(api.Disk)
+	}
+	damaged()
+	r.office.RecordEvent(r.sub.view, r.sub.alarms.Latest(api.Disk).Answer(r.now(), alarm.Clear, api.Action{}))
+	if damaged() {
+		t.Fatal("the clear does not hold")
+	}
+	if r.primary.restarts++; !damaged() {
+		t.Error("the store that it has set aside since passes for the last")
+	}
+}

@@ -46,6 +46,7 @@ func (node) KeepsRestarting(steady.Time) bool { return false }
 func (node) Down() bool                       { return false }
 func (node) Relayed() bool                    { return false }
 func (node) Faltered() bool                   { return false }
+func (node) Restarts() int                    { return 0 }
 
 // alone is the host of an office with no replica.
 type alone struct {

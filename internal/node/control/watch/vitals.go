@@ -21,6 +21,17 @@ func (w *Watcher) TakeVitals(from message.Addr, v api.Vitals) {
 	}
 	if from == message.ControlAddr(w.index) || from.Role == message.Storage && w.layout.Owned.Contains(from.Index) {
 		w.vitals[from] = v
+		if from.Role == message.Storage {
+			w.forgetEarlierStart(w.layout.Subregion(from.Index))
+		}
+	}
+}
+
+// forgetEarlierStart keeps a cleared disk trouble from standing for one that a node has after a restart, which may be new.
+func (w *Watcher) forgetEarlierStart(sub *view.Subregion) {
+	if state, node := w.states.Of(sub), sub.Primary(); state.restartsAtVitals != node.Restarts() {
+		state.restartsAtVitals = node.Restarts()
+		sub.Alarms.Forget(api.Disk, node.Addr().String()+" ")
 	}
 }
 

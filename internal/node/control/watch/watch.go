@@ -96,6 +96,8 @@ type subregionState struct {
 	faltering  faltering
 	audibility audibility
 	silence    silence
+	// restartsAtVitals is how often its node had restarted when it last sent vitals.
+	restartsAtVitals int
 }
 
 // New returns a watcher. It is given the danger rules with which the network began.
