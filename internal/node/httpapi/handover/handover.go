@@ -62,7 +62,22 @@ func (s *Shift) Clock(t api.Time) string {
 
 // Place names some subregions and their stretches.
 func (s *Shift) Place(subregions api.Subregions) string {
-	return subregions.Named(s.Plan.InForce().Stretches.Holding(subregions...))
+	return subregions.Named(s.stretchesOf(subregions))
+}
+
+// stretchesOf names the stretches that hold any of the subregions. One that holds only some says which, as in "12-13 in Pump house".
+func (s *Shift) stretchesOf(subregions api.Subregions) (names []string) {
+	for _, stretch := range s.Plan.InForce().Stretches {
+		held := slices.DeleteFunc(slices.Clone(subregions), func(n int) bool { return !slices.Contains(stretch.Subregions, n) })
+		switch len(held) {
+		case 0:
+		case len(subregions):
+			names = append(names, stretch.Name)
+		default:
+			names = append(names, held.String()+" in "+stretch.Name)
+		}
+	}
+	return names
 }
 
 // PlaceOf is Place for one.

@@ -38,7 +38,7 @@ func TestTheVerdictIsAboutTheWindowAlone(t *testing.T) {
 		"every pressure reading is accounted for": night(t, stage(121*minute, "action", "3")),
 		"out of sight": unseen,
 		"subregion 12 (Pump house). It stayed at the warning":  night(t, stage(minute, "action", "11-12"), stage(59*minute, "warning", "12"), stage(121*minute, "action", "12-14")),
-		"subregions 11-12 (Pump house). It reached the action": night(t, stage(minute, "action", "11-12"), stage(61*minute, "warning", "12")),
+		"subregions 11-12 (12 in Pump house). It reached the action": night(t, stage(minute, "action", "11-12"), stage(61*minute, "warning", "12")),
 	} {
 		var page strings.Builder
 		if err := s.Write(&page); err != nil || !strings.Contains(page.String(), want) {
@@ -144,6 +144,19 @@ func TestALateAlarmCountsWhenItsDangerWas(t *testing.T) {
 			Late: true, During: &api.Interval{From: from, To: from + 1000}, History: []api.Stage{stage(from, api.LevelAction, "1"), stage(from+1000, "", "")}}}}
 		if got := s.Verdict().Text; !strings.HasPrefix(got, want) || !strings.Contains(got, "late-danger-1-1 came late") {
 			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestAStretchIsNamedOnlyForItsOwnSubregions(t *testing.T) {
+	s := night(t)
+	for want, subregions := range map[string]api.Subregions{
+		"subregions 12,17-18 (12 in Pump house)": {12, 17, 18},
+		"subregions 12-13 (Pump house)":          {12, 13},
+		"subregion 17":                           {17},
+	} {
+		if got, ever := s.Place(subregions), s.everPlace(&api.Alarm{Affected: subregions}); got != want || ever != want {
+			t.Errorf("got %q, and %q for an alarm; want %q", got, ever, want)
 		}
 	}
 }

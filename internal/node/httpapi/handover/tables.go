@@ -59,7 +59,7 @@ func (s *Shift) Timeline() (entries []Entry) {
 // everPlace is where an alarm has been, recovered or not.
 func (s *Shift) everPlace(a *api.Alarm) string {
 	ever := *a
-	ever.Subregions, ever.Stretches = a.Affected, s.Plan.InForce().Stretches.Holding(a.Affected...)
+	ever.Subregions, ever.Stretches = a.Affected, s.stretchesOf(a.Affected)
 	return ever.Place()
 }
 

@@ -24,12 +24,12 @@ func TestTheReportTellsWhenNoReplicaWatched(t *testing.T) {
 	}{
 		"one after the other":   {[]Attendance{there(0, 0, 70, 80, 130), there(1, 0, 90, 100, 130)}, "", "calm"},
 		"before the window":     {[]Attendance{there(0, 0, 10, 20, 130), there(1, 0, 10)}, "", "calm"},
-		"both at once":          {[]Attendance{there(0, 0, 70, 80, 130), there(1, 0, 72, 75, 130)}, "Nobody could see subregions 0-19 (Pump house) from 01:12:00 to 01:15:00", "unknown"},
-		"one has lost a disk":   {[]Attendance{there(0, 80, 130), there(1, 0, 72, 85, 130)}, "Perhaps nobody could see subregions 0-19 (Pump house) from 01:12:00 to 01:20:00: no control process was at work, unless control 0 was", "unknown"},
+		"both at once":          {[]Attendance{there(0, 0, 70, 80, 130), there(1, 0, 72, 75, 130)}, "Nobody could see subregions 0-19 (12-13 in Pump house) from 01:12:00 to 01:15:00", "unknown"},
+		"one has lost a disk":   {[]Attendance{there(0, 80, 130), there(1, 0, 72, 85, 130)}, "Perhaps nobody could see subregions 0-19 (12-13 in Pump house) from 01:12:00 to 01:20:00: no control process was at work, unless control 0 was", "unknown"},
 		"one has no record yet": {[]Attendance{there(0, 0, 70, 80, 130), there(1)}, "unless control 1 was, of which there is no record", "unknown"},
-		"one lost it earlier":   {[]Attendance{there(0, 30, 70, 80, 130), there(1, 0, 72, 75, 130)}, "Nobody could see subregions 0-19 (Pump house) from 01:12:00 to 01:15:00", "unknown"},
+		"one lost it earlier":   {[]Attendance{there(0, 30, 70, 80, 130), there(1, 0, 72, 75, 130)}, "Nobody could see subregions 0-19 (12-13 in Pump house) from 01:12:00 to 01:15:00", "unknown"},
 		"one does not answer":   {[]Attendance{there(0, 0, 70, 80, 130), {Control: 1}}, "from 01:10:00 to 01:20:00: no control process was at work, unless control 1 was", "unknown"},
-		"before there was any":  {[]Attendance{there(0, 80, 130), there(1, 81, 130)}, "no record of whether a control process watched subregions 0-19 (Pump house) from 00:00:00 to 01:20:00", "calm"},
+		"before there was any":  {[]Attendance{there(0, 80, 130), there(1, 81, 130)}, "no record of whether a control process watched subregions 0-19 (12-13 in Pump house) from 00:00:00 to 01:20:00", "calm"},
 	} {
 		s := night(t)
 		s.Written, s.Watches = 130*minute, []Watch{{Subregions: s.Subregions, Replicas: tc.replicas}}

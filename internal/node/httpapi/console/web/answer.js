@@ -6,7 +6,7 @@ import { download, stamp } from './download.js';
 import { openEvidence } from './evidence.js';
 import { showFollowed, trackOf } from './follow.js';
 import { field } from './form.js';
-import { badge, bandText, clock, count, dated, highestOf, labels, measure, number, places, spanText } from './format.js';
+import { badge, bandText, count, dated, fromTo, highestOf, labels, measure, number, places, spanText } from './format.js';
 import { age, now, status } from './link.js';
 import { followButton } from './navigate.js';
 import { drawPlot } from './plot.js';
@@ -89,7 +89,7 @@ const parts = pagedTable('parts', 'Subregions that are not complete', 5, {
 
 /** @type {ReturnType<typeof pagedTable<Gap>>} */
 const gaps = pagedTable('gaps', 'Gaps', 8, {
-  'Time (UTC)': { text: (g) => (g.from === g.to ? dated(g.from) : `${dated(g.from)} to ${clock(g.to)}`), order: (g) => g.from },
+  'Time (UTC)': { text: (g) => (g.from === g.to ? dated(g.from) : fromTo(g.from, g.to)), order: (g) => g.from },
   ...place,
   Measured: { text: (g) => (g.value !== undefined ? measure(g.value, unit) : g.band ? bandText(g.band, unit) : 'unknown'), order: (g) => g.value ?? g.band?.[0] ?? -Infinity },
   Cause: { text: (g) => [g.cause, g.value !== undefined && 'recovered', g.out_of_range ? 'out of range' : g.value !== undefined && !g.recovered && 'outside the km'].filter(Boolean).join(', ') },
@@ -143,7 +143,7 @@ function drawFigures(query, answer) {
   const window = windowShown(query, answer);
   const track = trackOf(window);
   drawPlot(byId('plot'), answer, unit, status.limits[answer.query.kind], track?.answer.query.kind === answer.query.kind ? track.readings : []);
-  showFollowed(byId('followed'), query, answer, track, 'last' in window);
+  showFollowed(byId('followed'), window, answer, track);
   const asked = answer.subregions.map((p) => p.subregion);
   const { subregion } = track?.readings.findLast((r) => asked.includes(r.subregion)) ?? worstPlace(answer) ?? highestOf(answer.readings) ?? answer.subregions.toSorted(worstFirst)[0];
   showTrend({ ...window, ...(answer.query.km ? { km: answer.query.km } : null), subregions: String(subregion), step: stepFor(answer.from, answer.to) });

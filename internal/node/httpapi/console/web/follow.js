@@ -78,18 +78,18 @@ function trackText(sensor, track, endsNow) {
   ];
 }
 
-/** Describes the followed sensor, or else names the highest reading. @param {HTMLElement} element @param {URLSearchParams} query @param {Answer} answer @param {Track | null} track @param {boolean} live */
-export function showFollowed(element, query, answer, track, live) {
+/** Describes the followed sensor, or else names the highest reading. @param {HTMLElement} element @param {Record<string, string>} window the one shown, with the kind @param {Answer} answer @param {Track | null} track */
+export function showFollowed(element, window, answer, track) {
   const following = !Number.isNaN(followedSensor());
   const highest = highestOf(answer.readings);
   const sensor = following ? followedSensor() : highest?.sensor;
   if (sensor === undefined) return patch(element);
   const place = following ? track?.entry ?? track?.readings.at(-1) : highest;
-  const { last = '', from = '', to = '', kind } = Object.fromEntries(query);
+  const { last = '', from = '', to = '', kind } = window;
   return patch(element,
     html('p', {},
-      !following && highest && [html('b', {}, `Highest: sensor ${sensor}, `), `${measure(highest.value, answer.query.unit)} at ${clock(highest.time)}, ${whereText(highest)}.`],
-      following && (track ? trackText(sensor, track, live) : [html('b', {}, `Sensor ${sensor}: `), known.failure ? `unknown. ${known.failure}` : 'fetching its readings…'])),
+      !following && highest && [html('b', {}, `Highest: sensor ${sensor}, `), `${measure(highest.value, answer.query.unit)} at ${dated(highest.time)}, ${whereText(highest)}.`],
+      following && (track ? trackText(sensor, track, 'last' in window) : [html('b', {}, `Sensor ${sensor}: `), known.failure ? `unknown. ${known.failure}` : 'fetching its readings…'])),
     html('button', { id: 'follow', onclick: () => go({ follow: following ? '' : String(sensor) }, 'show-plot') }, following ? 'Stop following' : 'Follow'),
     html('button', { id: 'own-readings', onclick: () => askAbout([], { kind: track?.answer.query.kind ?? kind, above: '', sensors: String(sensor), last, from, to, follow: String(sensor) }) }, 'All its readings'),
     place && html('button', { id: 'to-map', onclick: () => openMap(place.subregion, sensor) }, 'Map'));

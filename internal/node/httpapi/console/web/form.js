@@ -46,8 +46,8 @@ export function fillForm(query) {
 
 /** Throws if a time cannot be read. @returns {Record<string, string>} */
 export function readForm() {
-  /** @param {string} name */
-  const ranges = (name) => text(name).replace(/(\d) *(?:–|to) *(?=\d)/g, '$1-');
+  /** An item that begins with a letter names a stretch, and stays as it is. @param {string} name */
+  const ranges = (name) => text(name).split(',').map((item) => (/^\s*\p{L}/u.test(item) ? item : item.replace(/(\d) *(?:–|to) *(?=\d)/g, '$1-'))).join();
   const window = field('window').value === 'between'
     ? windowOf(text('from'), text('to'), now())
     : { last: text('last').replaceAll(' ', '').replace(/min$/, 'm').replace(/days?$/, 'd') };

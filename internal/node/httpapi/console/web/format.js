@@ -28,7 +28,10 @@ export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 export const dated = (time) => new Date(time).toISOString().slice(0, 19).replace('T', ' ');
 
 /** @param {string} from @param {string} to */
-export const spanText = (from, to) => `${dated(from)} to ${from.slice(0, 10) === to.slice(0, 10) ? clock(to) : dated(to)} UTC`;
+export const fromTo = (from, to) => `${dated(from)} to ${from.slice(0, 10) === to.slice(0, 10) ? clock(to) : dated(to)}`;
+
+/** @param {string} from @param {string} to */
+export const spanText = (from, to) => `${fromTo(from, to)} UTC`;
 
 /** @param {number} ms */
 export function duration(ms) {

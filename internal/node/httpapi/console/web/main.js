@@ -12,6 +12,8 @@ import { watchWorst } from './worst.js';
 
 /** @param {string} why */
 function askForToken(why) {
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close();
+  byId('role').textContent = '';
   byId('console').hidden = true;
   byId('lost').hidden = byId('unfit').hidden = true;
   byId('sign-in').hidden = false;
