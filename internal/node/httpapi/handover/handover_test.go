@@ -37,7 +37,7 @@ func TestTheVerdictIsAboutTheWindowAlone(t *testing.T) {
 	for want, s := range map[string]*Shift{
 		"every pressure reading is accounted for": night(t, stage(121*minute, "action", "3")),
 		"out of sight": unseen,
-		"subregion 12 (Pump house). It stayed at the warning":  night(t, stage(minute, "action", "11-12"), stage(59*minute, "warning", "12"), stage(121*minute, "action", "12-14")),
+		"subregion 12 (Pump house). It stayed at the warning":        night(t, stage(minute, "action", "11-12"), stage(59*minute, "warning", "12"), stage(121*minute, "action", "12-14")),
 		"subregions 11-12 (12 in Pump house). It reached the action": night(t, stage(minute, "action", "11-12"), stage(61*minute, "warning", "12")),
 	} {
 		var page strings.Builder
