@@ -36,6 +36,8 @@ func plotFollowsASensor(p page) {
 	p.see("#map .station.alarming", "drawn")
 	p.click("#own-readings")
 	p.see("#verdict", "from sensors "+highest)
+	// That kept the old window. What follows needs one that ends now.
+	p.visit(p.eval(`location.search.replace(/\bfrom=[^&]*&to=[^&]*/, 'last=5m')`))
 
 	// Subregion 8 has no gap, so whatever the keys reach is a reading.
 	p.enter("[name=sensors]", "all")
