@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
