@@ -180,6 +180,7 @@ type Place struct {
 	// Mean and Highest are of the reporting sensors' newest readings, and SilentMean of the silent
 	// ones'. A band counts as its middle. Each is nil if there are none. If most are silent, readings
 	// that got out only because they are alarming, as in an outage, count in SilentMean and not in Mean.
+	// But if several are far above the limit, they show a boil somewhere in the place, and Mean is theirs.
 	Mean       *float64 `json:"mean"`
 	Highest    *float64 `json:"highest"`
 	SilentMean *float64 `json:"silent_mean"`

@@ -1058,7 +1058,7 @@ components:
         census: {$ref: "#/components/schemas/Census"}
         mean: {type: number, nullable: true, description: Of the reporting sensors' newest readings.}
         highest: {type: number, nullable: true}
-        silent_mean: {type: number, nullable: true, description: "Of the silent sensors' last readings. Where most are silent, readings that got out only because they are alarming, as in an outage, count here and not in `mean`."}
+        silent_mean: {type: number, nullable: true, description: "Of the silent sensors' last readings. Where most are silent, readings that got out only because they are alarming, as in an outage, count here and not in `mean`. But if several are far above the limit, they show a boil somewhere in the place, and `mean` is theirs."}
         direction: {type: string, enum: [rising, falling, steady, unclear], description: That of the `rate`. It is unclear if there is none.}
         rate: {$ref: "#/components/schemas/Rate"}
     Proof:

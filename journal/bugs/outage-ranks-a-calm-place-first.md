@@ -11,6 +11,6 @@ Places are divided by values at the positions where they were measured. An `unav
 
 **What failed.** The first fix withheld the mean only if most reporting sensors were carried. On real processes a calm place still read 64 as the outage began. As it ended the boil read 75, from the calm bands of sensors that had walked out of it. Both are now left out.
 
-**What is left.** A boil that begins within an outage, among walking sensors, raises its subregion's figure but is no place of its own. Nothing says where it is.
+**What is left.** A boil that begins within an outage, among walking sensors, [gives its subregion its mean](boil-in-an-outage-ranks-low.md) but is no place of its own. Nothing says where it is.
 
 **Tests.** `TestAnOutageMakesNoCalmPlaceTheWorst` and `TestTheFirstBandsAfterAnOutageDoNotEndABoil`.

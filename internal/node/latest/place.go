@@ -31,6 +31,8 @@ type Place struct {
 	Reporting, Silent tally
 	// chosen is those of Reporting whose readings are Chosen. It travels in the Share.
 	chosen tally
+	// unlocated is set if those readings show high ground that no place accounts for. See markUnlocated.
+	unlocated bool
 }
 
 // tally sums up some values.
@@ -56,6 +58,7 @@ func (t *tally) mean() *float64 {
 
 // means returns those of the reporting and of the silent sensors. Where most are silent, readings
 // that got out because they are alarming are no sample of the present. They count among the last known.
+// If they show high ground that is no place of its own, the present mean is that ground's.
 func (p *Place) means() (present, lastKnown *float64) {
 	var moved tally
 	if p.Census.Blind() {
@@ -66,6 +69,9 @@ func (p *Place) means() (present, lastKnown *float64) {
 	}
 	reporting := tally{Count: p.Reporting.Count - moved.Count, Sum: p.Reporting.Sum - moved.Sum}
 	silent := tally{Count: p.Silent.Count + moved.Count, Sum: p.Silent.Sum + moved.Sum}
+	if p.unlocated {
+		reporting = p.chosen
+	}
 	return reporting.mean(), silent.mean()
 }
 

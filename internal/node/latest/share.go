@@ -91,6 +91,7 @@ func (sh *Share) count(all readings, plan *roster.Plan, scale *roster.Scale) {
 		}
 		sh.Places[at].count(r, plan, scale)
 	}
+	markUnlocated(sh.Places, scale)
 }
 
 // wholeOf returns as much of one of its subregions as a query covers.

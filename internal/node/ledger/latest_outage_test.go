@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -146,4 +147,29 @@ func TestTheFirstBandsAfterAnOutageDoNotEndABoil(t *testing.T) {
 	if p := o.before(ends+1, true).Places[0]; !p.KM.Contains(0.73) || *p.Mean < 95 {
 		t.Errorf("the worst place is km %v, at %v", p.KM, *p.Mean)
 	}
+}
+
+func TestABoilThatBeginsInAnOutageRanksAboveDampGround(t *testing.T) {
+	const begins = outageBegins + 2
+	outageOf(t, 40, func(metres float64, p roster.Period) float64 {
+		return 50 + when(p >= begins && math.Abs(metres-730) < 20, 70) + when(metres >= 1500, 14)
+	}, func(o *outage, p roster.Period) {
+		if p <= begins+1 {
+			return
+		}
+		if worst := o.before(p, true).Places[0]; worst.Subregion != 1 || worst.Mean == nil || *worst.Mean < 100 {
+			t.Errorf("before period %d, the worst place is %+v", p, worst)
+		}
+	})
+}
+
+func TestKnownIssueABoilThatBeginsAndFallsSilentInAnOutageLosesItsRank(t *testing.T) {
+	const ends = outageBegins + 3
+	o := outageOf(t, ends, func(metres float64, p roster.Period) float64 {
+		return 50 + when(p >= outageBegins && math.Abs(metres-730) < 15, 70) + when(metres >= 1500, 14)
+	}, func(*outage, roster.Period) {})
+	if worst := o.before(ends, true).Places[0]; worst.Subregion != 1 {
+		t.Fatalf("while its bands get out, the worst place is %+v", worst)
+	}
+	known.IssueIf(t, o.before(ends+10, true).Places[0].Subregion != 1, "damp ground ranks above the boil")
 }
