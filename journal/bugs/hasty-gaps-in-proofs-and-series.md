@@ -6,8 +6,8 @@
 
 **Cause.** The slow replica makes the parts without the log next door. [Only queries](watermark-of-another-replica.md) were then asked again, and not proofs, series or the simulator's queries. A series also counted as missing the slots that a query of a dead node has pending.
 
-**Fix.** Proofs and the simulator ask again by the same test, `query.Hasty`. A series that reaches into another shard keeps the earliest watermark, and its steps count up to the same time as a query.
+**Fix.** Proofs and the simulator ask again by the same test, `query.Hasty`. A series is [asked again too](series-ends-a-lag-ago.md), and its steps count up to the same time as a query.
 
-**Cost.** Such a series ends `lag` ago, and not a few seconds ago.
+**What failed.** At first every series that reached into another shard kept the earliest watermark, and so ended `lag` ago.
 
 **Tests.** `TestNoProofOrSeriesHasAGapThatIsNewerThanLag` and `TestAStepMissesNoSlotThatItsQueryHasPending`.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -66,6 +67,9 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 func (s *Server) stepsOf(c *call, q query.Series, head *api.Trend) ([]api.Step, error) {
 	q.Unchecked = s.Node.Unchecked(s.Now())
 	found, err := s.trendsOf(c, q)
+	if errors.Is(err, errHasty) { // the watermark has been sent, so it is too late to ask again
+		return nil, fmt.Errorf("subregion %d is no longer accounted for up to the watermark", head.Subregion)
+	}
 	if err != nil {
 		return nil, err
 	}

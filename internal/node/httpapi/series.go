@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -40,10 +41,10 @@ func (s *Server) series(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	divided, err := s.divide(c, q)
-	if err != nil {
-		return err
-	}
+	return s.withSeries(c, q, func(divided query.Series) error { return s.sendSeries(c, divided, checkWindow) })
+}
+
+func (s *Server) sendSeries(c *call, divided query.Series, checkWindow func() error) error {
 	if divided.Steps(s.Plan) > s.longFrom/4 {
 		return s.longSeries(c, divided, checkWindow)
 	}
@@ -87,6 +88,10 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 	return cost, c.permit.Hold(int64(steps) * stepBytes)
 }
 
+// errHasty says that a shard would miss a slot that is not yet overdue, as in query.Hasty.
+var errHasty = errors.New("a replica has yet to account for the newest slots")
+
+// shardTrends gives another shard an empty list in place of hasty trends, since steps do not say when a missing slot was due.
 var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server, c *call, q query.Series) ([]api.Trend, error) {
 	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
 		return nil, err
@@ -102,6 +107,12 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 	pending, err := s.await(c, q.Query)
 	if err != nil {
 		return nil, err
+	}
+	if q.Sent != 0 {
+		// By the later of the two clocks, the asker's earliest watermark is never hasty.
+		if hasty, err := pending.Hasty(s.Node.Watermark(max(s.Now(), q.Sent)), c.Context().Err); hasty || err != nil {
+			return []api.Trend{}, err
+		}
 	}
 	var trends []api.Trend
 	err = eachPart(s, c, len(q.Subregions), cost, func(i int, pause func() error) (api.Trend, error) {
@@ -145,32 +156,34 @@ func labelsOf(trends []api.Trend) *api.Answer {
 }
 
 // seriesOf answers for any subregions. It returns holding a core.
-func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (*api.Series, error) {
-	q, err := s.divide(c, asked)
-	if err != nil {
-		return nil, err
-	}
-	trends, err := s.trendsOf(c, q)
-	return q.Answer(s.Plan, trends), err
+func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (series *api.Series, err error) {
+	err = s.withSeries(c, asked, func(q query.Series) error {
+		trends, err := s.trendsOf(c, q)
+		series = q.Answer(s.Plan, trends)
+		return err
+	})
+	return series, err
 }
 
-// divide fixes a series' window, watermark and steps.
-func (s *Server) divide(c *call, asked api.SeriesQuery) (q query.Series, err error) {
+// withSeries fixes a series' window, watermark and steps, and calls answer. After errHasty it does so again, at the earliest watermark.
+func (s *Server) withSeries(c *call, asked api.SeriesQuery, answer func(query.Series) error) error {
 	resolved, err := s.resolve(asked.Query)
 	if err != nil {
-		return q, err
+		return err
 	}
 	if (asked.Above != nil || asked.Below != nil) && resolved.Values == roster.AllValues {
-		return q, problem(http.StatusBadRequest, "every reading would be beyond this limit: values are from %v to %v", roster.MinValue.Float(), roster.MaxValue.Float())
+		return problem(http.StatusBadRequest, "every reading would be beyond this limit: values are from %v to %v", roster.MinValue.Float(), roster.MaxValue.Float())
 	}
-	q = query.SeriesOf(s.Plan, resolved)
-	// Steps do not say when a missing slot was due, so a hasty one of another shard would not show. Such a series keeps the earliest watermark.
-	if s.ownsAll(q.Subregions) {
-		q.Watermark = s.watermarkFor(c, &q.Query)
-	}
-	q.Unchecked = s.Node.Unchecked(s.Now())
+	earliest := query.SeriesOf(s.Plan, resolved)
+	q := earliest
+	s.date(c, &q.Query)
 	q.Divide(s.Plan, asked.Step)
-	return q, nil
+	if err := answer(q); !errors.Is(err, errHasty) {
+		return err
+	}
+	earliest.Unchecked = s.Node.Unchecked(s.Now())
+	earliest.Divide(s.Plan, asked.Step)
+	return answer(earliest)
 }
 
 // trendsOf asks all of a series' shards. It returns holding a core.
@@ -188,6 +201,9 @@ func (s *Server) trendsOf(c *call, q query.Series) ([]api.Trend, error) {
 		detail, err := s.shardFailure(sh.Shard, s.excuseStraggler(sh.Shard, sh.err, q.Subregions))
 		if err != nil {
 			return nil, err
+		}
+		if sh.err == nil && len(sh.out) == 0 {
+			return nil, errHasty
 		}
 		if sh.err != nil || !slices.EqualFunc(sh.out, sh.Subregions, func(t api.Trend, n int) bool { return t.Subregion == n && len(t.Steps) > 0 }) {
 			sh.out = q.Unanswered(s.Plan, sh.ShardSplit, detail)

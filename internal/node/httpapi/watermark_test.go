@@ -72,3 +72,12 @@ func TestASeriesRefusesALimitBeyondAllValues(t *testing.T) {
 		}
 	}
 }
+
+func TestASeriesOfAnotherShardEndsLaterThanLagAgo(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 2)
+	w.eventually("the series' watermark moves up as a query's does", func() bool {
+		series := must(w.client(0).Series(t.Context(), api.SeriesQuery{Query: standing(5, 5).Query}))
+		return series.Label == api.Complete && series.Watermark > w.now().Add(-w.plan.Lag).Stamp()
+	})
+}
