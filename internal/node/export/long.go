@@ -127,7 +127,10 @@ func (l *Long) End() (err error) {
 }
 
 // CutOff ends the text with the reason why it is not whole, in a form at which parsers fail.
-func (l *Long) CutOff(why error) {
+func (l *Long) CutOff(why error) { l.CutOffTo(why, l.flush) }
+
+// CutOffTo is CutOff for when the usual way of sending may be what has failed.
+func (l *Long) CutOffTo(why error, flush func([]byte) error) {
 	text := append(l.held, `"cut off: `+strings.ReplaceAll(why.Error(), `"`, "'")+"\n"...)
 	if l.format == "arrow" {
 		add := func(t *table) { t.add(entry{kind: answerRow, label: api.Unavailable, detail: cutOff{why.Error()}}) }
@@ -136,7 +139,7 @@ func (l *Long) CutOff(why error) {
 		text, _ = l.appendBatches(text, add)
 		text = text[:(whole+len(text))/2]
 	}
-	_ = l.flush(text) // the reader may have gone
+	_ = flush(text) // the reader may have gone
 }
 
 type cutOff struct {

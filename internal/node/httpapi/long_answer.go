@@ -72,10 +72,9 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 		return err
 	}
 	if err := eachRows(s, c, helpers, rows, textOf(out), writeTo(out)); err != nil {
-		out.CutOff(err)
-		return err
+		return c.cutOff(out, err)
 	}
-	return out.End()
+	return c.cutOff(out, out.End())
 }
 
 // writeOnCores is writeInPieces for an answer of long work, whose rows are many.
@@ -105,10 +104,17 @@ func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer)
 		}
 	}, writeTo(out))
 	if err != nil {
-		out.CutOff(err)
-		return err
+		return c.cutOff(out, err)
 	}
-	return out.End()
+	return c.cutOff(out, out.End())
+}
+
+// cutOff ends an answer that has failed, if it has, with words at which parsers fail. Those go even to a token that has been revoked.
+func (c *call) cutOff(out *export.Long, why error) error {
+	if why != nil {
+		out.CutOffTo(why, c.sendUnchecked)
+	}
+	return why
 }
 
 // textOf returns the function that makes a piece of some rows, and writeTo the one that sends it.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/csv"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -96,4 +97,19 @@ func TestAProcessThatMayHaveMissedARevocationGivesOutNoKey(t *testing.T) {
 	require("alone", "POST", "/v1/import", http.StatusServiceUnavailable)
 	require("alone", "GET", "/v1/rules", http.StatusOK)
 	require("alone", "GET", "/v1/backup", http.StatusOK)
+}
+
+func TestALongAnswerThatEndsWithItsTokenDoesNotParse(t *testing.T) {
+	t.Parallel()
+	w := inPieces(t)
+	w.grantAt(0, "eve", "her-secret")
+	req, reply := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/readings?format=csv&"+alarming(0, 3).Values().Encode(), nil), httptest.NewRecorder()
+	req.Header.Set("Authorization", "Bearer her-secret")
+	defer func() {
+		aborted := recover() != nil
+		if _, err := csv.NewReader(reply.Body).ReadAll(); !aborted || err == nil {
+			t.Errorf("it was cut off: %v, and reading it gives %v", aborted, err)
+		}
+	}()
+	w.servers[0].ServeHTTP(afterWrite{reply, func() { w.revokeAt(0, "eve") }}, req)
 }

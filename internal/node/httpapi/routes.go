@@ -280,6 +280,11 @@ func (c *call) send(piece []byte) error {
 	if err := c.mayGet(); err != nil {
 		return err
 	}
+	return c.sendUnchecked(piece)
+}
+
+// sendUnchecked is send, whether or not the token still holds.
+func (c *call) sendUnchecked(piece []byte) error {
 	if c.gzip.inPieces() {
 		piece = c.gzip.piece(piece)
 	}
