@@ -1,5 +1,6 @@
 """A drill of handing a storm on. It reads the tables with DuckDB's command-line program."""
 
+import functools
 import json
 import pathlib
 import subprocess
@@ -22,6 +23,12 @@ def begin(r: Run, out: pathlib.Path, *flags: str) -> Command:
     return subprocess.Popen([r.binary, "export", "--out", out, "--dir", r.dir, *flags], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
+@functools.cache
+def webhook_key(r: Run) -> str:
+    """It is asked for once, while all is well. With a shard out, no process gives it."""
+    return str(r.read(1, "/v1/webhook/secret")["secret"])
+
+
 def verifies(r: Run, out: pathlib.Path) -> bool:
     return subprocess.run([r.binary, "verify", out, "--dir", r.dir], capture_output=True, check=False).returncode == 0
 
@@ -40,7 +47,7 @@ def export(r: Run, out: pathlib.Path, *flags: str, since: int = 0, meanwhile: Ca
     tables = {name: table(out, name) for name in TABLES}
     r.put("export", s=since or began, r=ended, name=out.name, status=command.returncode, manifest=manifest, tables=tables)
     text = json.dumps([manifest, tables])
-    secrets = [r.token, r.viewer, r.receiver.url, r.read(1, "/v1/webhook/secret")["secret"]]
+    secrets = [r.token, r.viewer, r.receiver.url, webhook_key(r)]
     r.expect("P323", "an export has no secret", not any(secret in text for secret in secrets), out.name)
     return manifest
 

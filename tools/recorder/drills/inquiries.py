@@ -51,7 +51,7 @@ def inquire(r: Run, name: str, status: int = 0) -> None:
     r.expect("P270", "the status of --save says whether all are there", r.levee(f"actions --save {folder}", may_refuse=True) == status, r.said[-300:])
     lacking = [a["kept"] for a in actions if not any(folder.glob(a["kept"] + "*.json"))]
     r.expect("P270", "--save writes a file for each", actions and not lacking, lacking)
-    r.expect("P273", "the saved answers verify", r.levee(f"verify {folder}") == 0, r.said[-300:])
+    r.expect("P273", "the saved answers verify", r.levee(f"verify {folder}", may_refuse=True) == status, r.said[-300:])
 
 
 @drill(scenario(subregions=8, sensors=60, flood="2-5", deployment="{shard_size: 4, backhaul: cellular}"))

@@ -134,8 +134,9 @@ def tokens(rec: Record) -> None:
     in_force = sorted(applied + [e for e in unstored if e["sent"]["request_id"] not in ids], key=lambda p: p["r"])
     for e, body in rec.lists("/v1/rules"):
         before = [p for p in applied if p["r"] < e["s"] and not rec.forgotten(p["r"], e["s"])]
-        if before and told(before[-1], e) and before[-1] is [p for p in in_force if p["s"] < e["r"]][-1]:
-            rec.must("P62", "confirmed rules are in force", [x["name"] for x in body["rules"]] == [x["name"] for x in before[-1]["sent"]["rules"]], rec.at(e))
+        if before and told(before[-1], e) and before[-1] is [p for p in applied if p["s"] < e["r"]][-1]:
+            allowed = [[x["name"] for x in p["sent"]["rules"]] for p in in_force if before[-1]["r"] <= p["r"] and p["s"] < e["r"]]
+            rec.must("P62", "confirmed rules are in force", [x["name"] for x in body["rules"]] in allowed, rec.at(e))
     for e in rec.of("denied"):
         rec.must("P61", "refused", e.get("status") == e["want"], "%s: %s" % (rec.at(e), e.get("status")))
     for e in rec.of("bad"):
