@@ -378,6 +378,142 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A stream's id from fast clocks hid a backlog](bugs/stream-ids-from-fast-clocks.md) | Fixed |
 | [A backup with nothing in it passed for a new disk](bugs/empty-backup-passed-for-a-new-disk.md) | Fixed |
 
+| Found in 0.5.0, or in its fixes | State |
+|---|---|
+| [A change of a setting unmade the past of added subregions](bugs/setting-unmakes-growth.md) | Fixed |
+| [Going back restored a hung replica's store](bugs/going-back-took-a-hung-replica.md) | Fixed |
+| [A move deleted the only copy of kept answers](bugs/move-deleted-kept-answers.md) | Fixed |
+| [A backup lacked kept answers](bugs/backup-lacked-kept-answers.md) | Fixed |
+| [A backup took any stray file](bugs/backup-took-stray-files.md) | Fixed |
+| [An upgrade in the middle of a restore deleted a surviving store](bugs/survivor-deleted-after-upgrade.md) | Fixed |
+| [A restored network said that history was lost](bugs/restore-called-unfetched-history-lost.md) | Fixed |
+| [An import exited with 0 while a holder was down](bugs/import-done-with-a-holder-down.md) | Fixed |
+| [A backup's folder was not synced](bugs/backup-folder-not-synced.md) | Fixed |
+| [A move checked no free space](bugs/move-filled-the-disk.md) | Fixed |
+| [A backup that broke off left its snapshot](bugs/backup-left-its-snapshot.md) | Fixed |
+| [After a lost control site, an added shard had no process](bugs/lost-site-lost-an-added-shard.md) | Fixed |
+| [A move of sensors lost their last readings](bugs/move-lost-the-last-readings-in-flash.md) | Fixed |
+| [A failed upgrade could not go back](bugs/failed-upgrade-could-not-go-back.md) | Fixed, but for a crash after the trial |
+| [A command as root stopped a service user's network](bugs/command-as-root-stopped-the-service.md) | Fixed |
+| [`levee fault` struck only the first of a run](bugs/fault-struck-one-subregion-of-a-run.md) | Fixed |
+| [`levee salvage` read no kept answer of the first release](bugs/salvage-missed-the-first-releases-key.md) | Fixed |
+| [A move deleted a store that had been set aside](bugs/move-deleted-a-set-aside-store.md) | Fixed |
+| [A repeat from another login undid later rules](bugs/repeat-by-another-login-undid-rules.md) | Fixed |
+| [A network that root had restored could not be started by its user](bugs/restore-as-root-could-not-start.md) | Fixed |
+| [The link to an upgrade's copy on another disk dangled](bugs/upgrade-copy-link-dangled.md) | Fixed |
+| [Replacing a silent control machine gave up its kept answers without a word](bugs/silent-control-machine-gave-up-answers.md) | Fixed |
+| [An interrupted move skipped the hand-over from a machine that fell silent](bugs/interrupted-move-skipped-the-hand-over.md) | Fixed |
+| [`levee salvage` passed over damaged revisions](bugs/salvage-passed-over-damaged-revisions.md) | Fixed |
+| [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed, with a remainder open |
+| [With a long lag, a danger closed as its sensors drowned](bugs/long-lag-closed-a-danger.md) | Fixed |
+| [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed, with a remainder open |
+| [A long flood delayed the webhook, and could not be acknowledged](bugs/long-flood-hung-the-alarms.md) | Fixed |
+| [A clear closed what nobody had seen](bugs/clear-covered-the-unseen.md) | Fixed |
+| [Old floods asked again after a refill](bugs/old-floods-asked-after-a-refill.md) | Fixed |
+| [A rule with a long window was judged up to 30 s late](bugs/long-window-judged-late.md) | Fixed |
+| [A repeated acknowledgement was logged twice](bugs/repeated-ack-logged-twice.md) | Fixed |
+| [Under a copy of the old default rules, no boil called for action](bugs/copied-default-rules-lacked-extreme.md) | Fixed |
+| [A flood whose readings always came late never reminded](bugs/late-flood-never-reminded.md) | Fixed |
+| [Asks gave wrong reasons](bugs/asks-gave-wrong-reasons.md) | Fixed |
+| [An upgrade or a new disk took the network back to an earlier webhook](bugs/webhook-reverts.md) | Fixed |
+| [Retirements muted alarms](bugs/planned-sensors-mute-alarms.md) | Fixed |
+| [A second patch was told under the first one's km](bugs/second-patch-under-the-first-ones-km.md) | Fixed |
+| [With a wrong clock, a dead majority muted drownings and floods](bugs/dead-majority-and-a-wrong-clock.md) | Fixed |
+| [A failure that returned raised nothing](bugs/returning-failure-raises-nothing.md) | Fixed |
+| [An announced alarm never ended](bugs/announced-alarm-never-ends.md) | Fixed |
+| [Outages held back the disk and clock alarms for good](bugs/disk-alarms-excused-for-good.md) | Fixed |
+| [An alarm kept a stale reason, or a future date](bugs/stale-reason-and-future-date.md) | Fixed |
+| [Late alarms at a poor site](bugs/late-alarms-at-a-poor-site.md) | Open |
+| [A clear muted a later failure](bugs/clear-muted-a-later-failure.md) | Fixed |
+| [Retiring dead sensors delayed the next alarms](bugs/retiring-delayed-alarms.md) | Fixed |
+| [Going back to 0.5.0 undoes the clear of a long flood](bugs/going-back-undoes-a-clear.md) | Open |
+| [Going back to 0.5.0 leaves a second damaged store's alarm open](bugs/going-back-leaves-a-disk-alarm-open.md) | Open |
+| [Masking in a boil was slow to find](bugs/boil-allowed-for-twice.md) | Fixed in part |
+| [A reading was judged where its sensor had since walked](bugs/reading-judged-where-its-sensor-walked.md) | Fixed |
+| [Control restarts renewed a captured primary's excuses](bugs/control-restarts-renew-a-cheats-excuses.md) | Fixed in part |
+| [A short attack goes unnoticed on a longer levee](bugs/short-attacks-on-a-long-levee.md) | Open |
+| [Many alarming readings stay inside a wide power cut](bugs/far-readings-stay-in-a-power-cut.md) | Open |
+| [More ordinary readings miss the watermark in a flood](bugs/ordinary-readings-put-off-in-a-flood.md) | Open |
+| [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Open |
+| [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Open |
+| [A wrong clock that nothing could check kept every alarm from the webhook](bugs/unchecked-clock-stopped-the-webhook.md) | Fixed |
+| [In a wide outage some alarms wait for the repair](bugs/alarms-that-wait-for-the-repair.md) | Open |
+| [A kept answer's rows are lost with every control disk](bugs/kept-rows-only-on-control-disks.md) | Open |
+| [A control process's memory grows with every past alarm](bugs/past-alarms-stay-in-memory.md) | Open |
+| [A command's own retry undid another operator's rules](bugs/retry-of-rules-undid-later-rules.md) | Fixed |
+| [Revocations and rules were confirmed that one wiped replica could forget](bugs/confirmed-on-control-disks-alone.md) | Fixed |
+| [A wiped control process called itself ready before a sound node could call](bugs/wiped-process-ready-too-soon.md) | Fixed |
+| [Callers with no token ran a control process out of memory](bugs/headers-filled-the-memory.md) | Fixed |
+| [One viewer's exports, reports or scrapes brought a control process down](bugs/routes-that-passed-no-gate.md) | Fixed |
+| [A revoked token got a later backup, and a rotated one the webhook's key](bugs/open-request-outlived-its-token.md) | Fixed |
+| [A restart of the sensors' process forgot every rekey](bugs/sensors-forgot-rekeys.md) | Fixed |
+| [A wiped process of a new shard could take a revoked token](bugs/new-shard-forgot-a-revocation.md) | Fixed |
+| [A practice copy's token worked on the real network](bugs/practice-copy-had-the-real-tokens.md) | Fixed |
+| [As many rules as the manual allows made most of the levee unavailable](bugs/many-rules-blinded-the-levee.md) | Fixed |
+| [A replica with a frozen disk never answered a revocation](bugs/frozen-disk-hung-a-revocation.md) | Fixed |
+| [A repeated import revoked a token that the restored network had given out](bugs/import-revoked-a-new-token.md) | Fixed |
+| [A series said "steady" while a flood rose](bugs/series-steady-in-a-flood.md) | Fixed |
+| [A few drowned sensors faked a fall](bugs/drowned-boil-fakes-a-fall.md) | Fixed |
+| [A young boil hides in a steady subregion](bugs/young-boil-under-steady.md) | Open |
+| [At short periods a rate came from 11 s of readings](bugs/rate-from-seconds.md) | Fixed |
+| [A series' limit beyond all values became the alarm limit](bugs/series-limit-beyond-all-values.md) | Fixed |
+| [`latest` forgot a drowned place after 65 minutes](bugs/latest-forgets-a-drowned-place.md) | Fixed |
+| [In an outage a calm place ranked first, and a boil was "steady"](bugs/outage-ranks-a-calm-place-first.md) | Fixed |
+| [Dead sensors' old values hid a boil from `latest`](bugs/dead-sensors-hide-a-boil.md) | Fixed |
+| [A long `lag` refused `latest`, and kept the gauges calm](bugs/long-lag-makes-figures-old.md) | Fixed |
+| [In a refill, `latest` said that silent sensors were never heard](bugs/never-heard-in-a-refill.md) | Fixed |
+| [Expired readings came back as silent gaps](bugs/expired-readings-become-gaps.md) | Fixed |
+| [A revocation erased a sensor's carried bands from the past](bugs/revocation-erases-carried-bands.md) | Fixed |
+| [A revocation could excuse a row that had been shown](bugs/revocation-excuses-a-shown-row.md) | Fixed |
+| [Carried bands were shown before they were synced](bugs/carried-bands-shown-before-sync.md) | Fixed |
+| [Proofs and series had gaps that were newer than `lag`](bugs/hasty-gaps-in-proofs-and-series.md) | Fixed |
+| [In an outage, reports vouched for a clock that was 3 s fast](bugs/reports-vouch-for-a-fast-clock.md) | Fixed |
+| [A woken replica's honest proof failed `levee verify`](bugs/woken-replicas-proof-fails.md) | Fixed |
+| [A woken replica gave a complete window false gaps](bugs/woken-replica-has-false-gaps.md) | Fixed |
+| [A new control disk charges a long-silent sensor to more subregions](bugs/new-disk-widens-a-silence.md) | Open |
+| [A late reading is a row, and also a silent gap next door](bugs/row-and-gap-at-once.md) | Open |
+| [A retired sensor's late readings broke off a long answer](bugs/retired-sensor-breaks-a-long-answer.md) | Fixed |
+| [A list lacked a confirmed note, and passed for whole](bugs/list-on-old-evidence.md) | Fixed |
+| [A stream's id passed readings that only the twin had](bugs/stream-id-trusts-a-prompt-twin.md) | Fixed |
+| [In a tower outage, whole-levee streams lost their labels](bugs/hub-throws-away-an-outage.md) | Fixed |
+| [One shard's silence was called overload](bugs/time-out-called-overload.md) | Fixed |
+| [A replica that refilled hid its twin's whole answers](bugs/refill-hides-the-twin.md) | Fixed |
+| [A crowd broke off the long series of whoever was on duty](bugs/crowd-breaks-a-long-series.md) | Fixed |
+| [`levee_ready` was 1 while `/readyz` failed](bugs/ready-metric-of-a-cut-off-replica.md) | Fixed |
+| [A slow caller ended its stream for good](bugs/slow-caller-ends-a-stream.md) | Fixed |
+| [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
+| [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Open |
+| [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open once it falls silent |
+| [A series across shards ended a whole `lag` ago](bugs/series-ends-a-lag-ago.md) | Fixed |
+| [The console lost dates, names and labels](bugs/console-loses-dates-names-and-labels.md) | Fixed |
+| [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Open |
+| [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Open |
+| [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Open |
+| [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | Open |
+| [An export's operator log could be signed in advance, and swapped](bugs/export-log-signed-in-advance.md) | Fixed |
+| [`levee verify` passed over doctored answers beside an export](bugs/verify-passed-over-files.md) | Fixed |
+| [A mended export had a flood's readings and not its alarm](bugs/mended-export-lacked-the-danger.md) | Fixed |
+| [An export took its window from a clock that was known to be wrong](bugs/export-by-a-wrong-clock.md) | Fixed |
+| [An export gave up intact readings at the retention's edge](bugs/export-at-the-edge-of-the-retention.md) | Fixed |
+| [fastparquet read an export's times as other times](bugs/export-times-in-fastparquet.md) | Fixed |
+| [`follow.py` stayed with a cut-off replica through a flood](bugs/follow-stayed-with-a-cut-off-replica.md) | Fixed |
+| [The nginx recipe cut off every answer that took over 200 ms to send](bugs/nginx-cut-answers-at-200-ms.md) | Fixed |
+| [`--watch` dropped the gaps that came and left between two lines](bugs/watch-dropped-gaps-between-lines.md) | Fixed |
+| [The Go client's `Overview` ignored `RequireComplete`](bugs/overview-ignored-require-complete.md) | Fixed |
+| [The report called a time before a stretch was added calm](bugs/report-called-unmeasured-time-calm.md) | Fixed |
+| [A logger's `m3 m-3` was read 100 times too low](bugs/logger-unit-with-an-exponent.md) | Fixed |
+| [One unreadable sector kept a node down](bugs/bad-sector-kept-a-node-down.md) | Fixed |
+| [A store on a disk of its own could be neither rebuilt nor copied](bugs/store-on-its-own-disk.md) | Fixed |
+| [`levee salvage` exited with 0 on a log that had lost its end](bugs/salvage-of-a-cut-log.md) | Fixed |
+| [A power cut could take any of the readings that waited in flash](bugs/flash-was-never-synced.md) | Fixed |
+| [Drops went uncounted once a sensor had lost its count](bugs/drops-after-a-lost-count.md) | Fixed |
+| [A command whose output was lost exited with 0](bugs/lost-output-had-status-0.md) | Fixed |
+| [Mending an export destroyed rows that only it had](bugs/mending-destroyed-rows.md) | Fixed |
+| [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed |
+| [A long CSV answer that ended with its token could be parsed](bugs/revoked-long-answer-parsed.md) | Fixed |
+| [A replica that had just been added lacked a danger alarm](bugs/added-replica-lacked-a-danger.md) | Open |
+| [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Open |
+
 ## The link and replication
 
 - [One crossing for each thing](relayed-link.md)
