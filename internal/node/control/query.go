@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/control/fresh"
@@ -122,13 +124,7 @@ func (t *PendingQuery) admit() {
 
 // standing returns that of the query's i-th subregion, once the pending query is ready.
 func (t *PendingQuery) standing(i int) ledger.Standing {
-	s := t.parts[i].Standing
-	// If another replica set the query's watermark, that replica's audit covers it, and this one's need only be less than lag behind.
-	if s.Facts.Audited >= s.Overdue {
-		s.Facts.Audited = max(s.Facts.Audited, t.query.Watermark)
-	}
-	// After a start the date is late until the clock has been checked, but the query's watermark is not.
-	s.Overdue = max(s.Overdue, view.WatermarkAt(t.node.Plan, t.arrived))
+	s := t.assessed(i)
 	if t.parts[i].nearUnread && s.Facts.Storage == availability.Available && t.node.ledger.HasSilence(&t.query, t.query.Subregions[i]) {
 		s.Facts.Storage = availability.NearUnread
 	}
@@ -136,6 +132,24 @@ func (t *PendingQuery) standing(i int) ledger.Standing {
 	if f := &s.Facts; t.query.Latest != nil && f.UnreadIn(0, t.query.To) && t.node.ledger.SilentSince(&t.query, t.query.Subregions[i], f.UnreadUntil) {
 		f.UnreadUntil = roster.Never
 	}
+	return s
+}
+
+// mayNeedLedger reports whether the standing of a part, from the i-th on, may differ from what was assessed.
+func (t *PendingQuery) mayNeedLedger(i int) bool {
+	return t.query.Latest != nil || slices.ContainsFunc(t.parts[i:], func(a *assessment) bool { return a.nearUnread })
+}
+
+// assessed is standing without what the ledger adds. Only this may be called while the ledger is being
+// read: a second read lock would wait for any writer, which waits for the first.
+func (t *PendingQuery) assessed(i int) ledger.Standing {
+	s := t.parts[i].Standing
+	// If another replica set the query's watermark, that replica's audit covers it, and this one's need only be less than lag behind.
+	if s.Facts.Audited >= s.Overdue {
+		s.Facts.Audited = max(s.Facts.Audited, t.query.Watermark)
+	}
+	// After a start the date is late until the clock has been checked, but the query's watermark is not.
+	s.Overdue = max(s.Overdue, view.WatermarkAt(t.node.Plan, t.arrived))
 	return s
 }
 
@@ -159,8 +173,8 @@ func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, be
 
 // AppendParts is AppendPart for one or more, from the i-th on. It returns the next.
 func (t *PendingQuery) AppendParts(i int, a *api.Answer, shared *excerpt.List, between func() error) (next int, _ error) {
-	if t.query.CountUpTo == 0 {
-		if added := t.node.ledger.AppendRecent(a, shared, &t.query, t.query.Subregions[i:], func(n int, s *ledger.Standing) { *s = t.standing(i + n) }); added > 0 {
+	if t.query.CountUpTo == 0 && !t.mayNeedLedger(i) {
+		if added := t.node.ledger.AppendRecent(a, shared, &t.query, t.query.Subregions[i:], func(n int, s *ledger.Standing) { *s = t.assessed(i + n) }); added > 0 {
 			return i + added, between()
 		}
 	}
