@@ -27,6 +27,11 @@ func TestAFloodInsideAnOutageReachesTheEngineer(t *testing.T) {
 	beginBy(t, func(program string, args ...string) *exec.Cmd {
 		return exec.Command("sh", append([]string{"-c", `exec "$@" > "$0" 2>&1`, lines, program}, args...)...)
 	}, "query", "pressure > 80", "--subregions", "5", "--last", "15s", "--watch", "--dir", r.dir)
+	t.Cleanup(func() {
+		if text, _ := os.ReadFile(lines); t.Failed() {
+			t.Logf("the watch printed:\n%s", text)
+		}
+	})
 	info, p := r.info(), openPage(t, path)
 	p.do(chromedp.Navigate(info.Control[0] + "/?kind=pressure&above=80&subregions=5&last=15s&live=on#token=" + info.Token))
 	p.see("#verdict .badge", "complete")

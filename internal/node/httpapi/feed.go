@@ -264,7 +264,7 @@ func (f *feed) finish(r round) error {
 	if err := f.memory.Hold(leastFeedBytes + footprint(f.events.Standing())); err != nil {
 		return err
 	}
-	if label.Degraded = f.feeds.server.degraded(r.answer); label.Degraded {
+	if label.Degraded = f.feeds.server.worthLeaving(r.answer); label.Degraded {
 		label.Doubts = f.feeds.server.streamDoubts(r.answer)
 	}
 	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, r.answer).Text(), untold: f.untold && label.Missed != nil}

@@ -106,7 +106,11 @@ func (s *Server) statusOf(c *call, a *api.Answer) int {
 	return http.StatusServiceUnavailable
 }
 
-func (s *Server) degraded(a *api.Answer) bool {
+func (s *Server) degraded(a *api.Answer) bool { return s.worthLeaving(a) || s.trailsAfterAbsence(a) }
+
+// worthLeaving is degraded for a stream's label. A moment's catching up, as after any repair, does not count: the next
+// label would be sound, and has the `missed` that a reader who had left would never get.
+func (s *Server) worthLeaving(a *api.Answer) bool {
 	return s.Node.Limping() || a.Label == api.Unavailable && (s.lacksShard(a) || s.lacksOwn(a))
 }
 
@@ -117,7 +121,7 @@ func (s *Server) behindReplica() bool {
 
 // lacksOwn reports whether another replica may have more of this shard's parts of an unavailable answer.
 func (s *Server) lacksOwn(a *api.Answer) bool {
-	if s.Node.Stranded() || s.Node.Faltering() || s.behindReplica() || s.lacksHistory(a) || s.trailsAfterAbsence(a) {
+	if s.Node.Stranded() || s.Node.Faltering() || s.behindReplica() || s.lacksHistory(a) {
 		return true
 	}
 	h := s.presentHealth()

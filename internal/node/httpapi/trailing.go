@@ -29,7 +29,7 @@ func (s *Server) lacksHistory(a *api.Answer) bool {
 // trailsAfterAbsence reports whether a part is unavailable for a log or an audit that the process, having been away, has yet to catch up with.
 // At other times that is the storage node's doing, and every replica would say the same.
 func (s *Server) trailsAfterAbsence(a *api.Answer) bool {
-	return s.Plan.Replicas > 1 && s.presentHealth().justBack && slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
+	return s.Plan.Replicas > 1 && a.Label == api.Unavailable && s.presentHealth().justBack && slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
 		return s.ownPartSays(p, availability.LogUnread, availability.AuditBehind, availability.ClockWrong)
 	})
 }
