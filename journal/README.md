@@ -513,6 +513,11 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A long CSV answer that ended with its token could be parsed](bugs/revoked-long-answer-parsed.md) | Fixed |
 | [A replica that had just been added lacked a danger alarm](bugs/added-replica-lacked-a-danger.md) | Open |
 | [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Open |
+| [A control process could hang for good just after a pause](bugs/deadlock-after-a-pause.md) | Fixed |
+| [A stream left its replica at a repair, and never said `missed`](bugs/stream-left-at-a-repair.md) | Fixed |
+| [A seep hid a boil that began in an outage](bugs/seep-hides-a-boil-in-an-outage.md) | Open |
+| [Mending overwrote the intact tables of a damaged piece](bugs/mending-overwrites-a-damaged-piece.md) | Open |
+| [A clear outlasted a repair that no replica saw](bugs/clear-outlasts-a-pause.md) | Open |
 
 ## The link and replication
 
