@@ -36,7 +36,7 @@ func TestAnAnswerJustAfterAPauseTakesTheLedgersLockOnce(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-	case <-time.After(3 * time.Minute):
+	case <-time.After(3 * time.Minute): //nolint:forbidigo // it only bounds a deadlock
 		t.Error("the answer and a writer wait for each other")
 	}
 }
