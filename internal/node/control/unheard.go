@@ -9,10 +9,14 @@ import (
 
 // Maintenance returns the silent sensors, last heard in an owned subregion, that raise no alarm.
 func (n *Node) Maintenance(now roster.Time, s int) []api.Sensor {
-	if silent, clustered := n.watcher.SilentIn(now, s); !clustered {
-		return n.markUnheard(s, silent)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	silent, clustered := n.watcher.SilentIn(now, s)
+	if clustered || len(silent) == 0 {
+		return nil
 	}
-	return nil
+	n.watcher.MarkUnheard(s, silent)
+	return silent
 }
 
 // markUnheard takes the lock only if some sensor is silent.
