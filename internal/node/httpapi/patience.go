@@ -158,6 +158,7 @@ func (w *sendingWriter) Write(piece []byte) (int, error) {
 
 // ServeHTTP bounds the last write of every response, which net/http makes once the handler has returned.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer s.logPanic(r)
 	s.mux.ServeHTTP(w, r)
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writePatience)) // a test's recorder has no deadline
 }
