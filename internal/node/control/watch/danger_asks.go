@@ -22,7 +22,7 @@ func (o *dangerMonitor) caseOf(l evaluation, e *edition, r *danger.Rule, ends al
 		return l.seen.heard(side, r.Measures, alarm.Span{From: from, To: to}, ends)
 	}
 	c.Beyond = func(from, to roster.Time) (all []danger.Reading) {
-		for _, b := range o.beyondBorders(l, e, r, alarm.Span{From: from, To: to}, ends) {
+		for _, b := range o.beyondBorders(l, c.Rules, r, alarm.Span{From: from, To: to}, ends) {
 			all = append(all, b.readings...)
 		}
 		return all

@@ -17,11 +17,12 @@ type beyondBorder struct {
 }
 
 // beyondBorders returns those of some time, for a look at the windows with some ends. Those that a neighbour's own alarm follows are left to it.
-func (o *dangerMonitor) beyondBorders(l evaluation, e *edition, r *danger.Rule, during, ends alarm.Span) (all []beyondBorder) {
+// A look at the past calls it without the lock, so it is given the subregion's rules.
+func (o *dangerMonitor) beyondBorders(l evaluation, rules []*danger.Rule, r *danger.Rule, during, ends alarm.Span) (all []beyondBorder) {
 	s, own := l.subregion, l.seen.uncounted(0, r.Measures, during, ends)
 	for _, side := range []int{-1, +1} {
 		var widest *danger.Rule
-		for _, other := range o.rulesIn(e, s, ends.To) {
+		for _, other := range rules {
 			if *likeOf(other) == *likeOf(r) && (widest == nil || other.Within > widest.Within) && other.Reaches(own, side) {
 				widest = other
 			}
@@ -66,7 +67,7 @@ func (e *evidence) unfollowed(side int, r *danger.Rule, readings []danger.Readin
 // peakOf returns that of a subregion's own readings of some time, and of those beyond its borders.
 func (o *dangerMonitor) peakOf(l evaluation, e *edition, r *danger.Rule, during alarm.Span) *api.Peak {
 	peak := r.Peak(o.plan, l.subregion, l.seen.uncounted(0, r.Measures, during, during))
-	for _, b := range o.beyondBorders(l, e, r, during, during) {
+	for _, b := range o.beyondBorders(l, o.rulesIn(e, l.subregion, during.To), r, during, during) {
 		if p := r.Peak(o.plan, b.subregion, b.readings); p.Beats(peak) {
 			peak = p
 		}
