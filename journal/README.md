@@ -381,7 +381,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | Found in 0.5.0, or in its fixes | State |
 |---|---|
 | [A change of a setting unmade the past of added subregions](bugs/setting-unmakes-growth.md) | Fixed |
-| [The list of silent sensors was made without the lock](bugs/maintenance-read-without-the-lock.md) | Fixed |
+| [A control process crashed, since its count of sensors was used without the lock](bugs/census-used-without-the-lock.md) | Fixed |
 | [Going back restored a hung replica's store](bugs/going-back-took-a-hung-replica.md) | Fixed |
 | [A move deleted the only copy of kept answers](bugs/move-deleted-kept-answers.md) | Fixed |
 | [A backup lacked kept answers](bugs/backup-lacked-kept-answers.md) | Fixed |

@@ -109,3 +109,23 @@ func TestAlarmsThatKeepChangingCannotKeepALookFromItsEnd(t *testing.T) {
 		t.Error("there is no alarm")
 	}
 }
+
+func TestWhatALookDoesWithoutTheLockLeavesTheCensusAlone(t *testing.T) {
+	r := newFloodRig(t)
+	r.lookFor(time.Minute)
+	r.logReadings(10, 1000, 21)
+	for range 2 {
+		r.After(recordsSoonest)
+		r.watcher.WatchDanger(r.Sub, 0)
+	}
+	for r.listed(ledger.Arrived, 2, 10, 10) {
+		aside, _ := r.watcher.JudgePast()
+		clear(r.watcher.census.counts)
+		if aside(); len(r.watcher.census.counts) > 0 {
+			t.Fatal("it has counted sensors")
+		}
+	}
+	if parttest.Finish(r.watcher.JudgePast); len(r.Records()) != 1 {
+		t.Errorf("it has filed %+v", r.Records())
+	}
+}
