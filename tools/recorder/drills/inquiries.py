@@ -29,13 +29,15 @@ def inquirer(r: Run) -> None:
         if not (actions := with_answers(r, rng.choice(list(r.ports)))):
             continue
         fetch(r, rng.choice(list(r.ports)), actions[-1])
+        key = r.dir + "/public.json"  # Of the network that replies, though a restore may then begin.
         if (entry := fetch(r, rng.choice(list(r.ports)), rng.choice(actions))).get("status") == 200:
-            status, said = verify(r, file, entry["body"], "public.json")
-            r.expect("P273", "a kept answer verifies", status == 0, said)
             edited = json.loads(entry["body"])
+            status, said = verify(r, file, entry["body"], key)
+            wanted = 3 if edited["kept"]["state"] == "summary" else 0  # P270 says when it may be a summary.
+            r.expect("P273", "a kept answer verifies, with status 3 if it is only a summary", status == wanted, f"status {status}, not {wanted}: {said}")
             part, field = rng.choice([("action", "comment"), ("action", "subject"), ("kept", "query"), ("kept", "label")])
             edited[part][field] += "x"
-            r.expect("P273", "an edited one fails", verify(r, file, json.dumps(edited), "public.json")[0] == 1, field)
+            r.expect("P273", "an edited one fails", verify(r, file, json.dumps(edited), key)[0] == 1, field)
 
 
 def decide(r: Run, replica: int, subregions: str) -> None:

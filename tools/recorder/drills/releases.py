@@ -109,7 +109,7 @@ def all_is_there(r: Run, when: str) -> None:
             r.expect("P79", "tokens and rules outlast an upgrade", (statuses, rules) == (dict(kept=200, ended=401), ["wet"]), f"{when}: {statuses}, {rules}")
     for proof in BEFORE["proofs"]:
         for key in ("public.json", "authority.json"):
-            status, said = verify(r, os.path.join(r.folder, "old-proof.json"), proof, key)
+            status, said = verify(r, os.path.join(r.folder, "old-proof.json"), proof, f"{r.dir}/{key}")
             r.expect("P79", "an earlier release's proof verifies", status == 0, "%s, with %s: %s" % (when, key, said))
 
 

@@ -153,12 +153,13 @@ def prover(r: Api) -> None:
         r.put("query-command", s=now(), status=done.returncode, label=json.loads(done.stdout or "{}").get("label"))
         q = draw(r, rng)
         q.pop("require", None)
+        dir = r.dir  # By the time that the reply is verified, a restore may have named another, which has no keys yet.
         entry = r.call(rng.choice(list(r.ports)), "/v1/proof?" + urllib.parse.urlencode(q), timeout=8)
         if "levee-label" not in entry.get("head", {}):
             continue
         text = entry["body"]
         proof = json.loads(text)
-        verdicts = {key: verify(r, file, text, key) for key in ("public.json", "authority.json")}
+        verdicts = {key: verify(r, file, text, f"{dir}/{key}") for key in ("public.json", "authority.json")}
         if any(status for status, _ in verdicts.values()):
             with open(os.path.join(r.folder, "proof-%d.json" % entry["s"]), "w") as f:
                 f.write(text)
@@ -167,13 +168,13 @@ def prover(r: Api) -> None:
             edited = dict(proof, readings=proof["readings"][:-1])
         del proof["proof"]
         r.put("get", **dict(entry, body=json.dumps(proof)))
-        r.put("proof", s=entry["s"], path=entry["path"], c=entry["c"], verdicts=verdicts, edited=verify(r, file, json.dumps(edited), "public.json"))
+        r.put("proof", s=entry["s"], path=entry["path"], c=entry["c"], verdicts=verdicts, edited=verify(r, file, json.dumps(edited), dir + "/public.json"))
 
 
 def verify(r: Api, file: str, text: str, key: str) -> tuple[int, str]:
     with open(file, "w") as f:
         f.write(text)
-    done = subprocess.run([r.binary, "verify", file, "--key", os.path.join(r.dir, key)], capture_output=True, text=True)
+    done = subprocess.run([r.binary, "verify", file, "--key", key], capture_output=True, text=True)
     return done.returncode, (done.stdout + done.stderr)[-300:] if done.returncode else ""
 
 
