@@ -267,6 +267,24 @@ func TestStalledSealingIsNotExcusedForGood(t *testing.T) {
 	}
 }
 
+func TestSealingThatHasStalledForADayAlarmsBesideAnOutageToo(t *testing.T) {
+	s := newSealing(t)
+	s.Plan.SealAfter, s.Plan.Retention = 4*time.Hour, 35*24*time.Hour
+	alarmedAfter := func(d time.Duration) bool {
+		s.after(d)
+		s.history.Tend(s.sub.view)
+		return s.sub.alarms.Standing(api.Disk, sealingCause) != nil
+	}
+	s.log(readingOf(21, 20))
+	s.office.Raise(s.layout.subregion(3).view, alarm.Finding{Kind: api.NodeDown})
+	if alarmedAfter(s.Plan.SealAfter) || alarmedAfter(24*time.Hour-time.Minute) {
+		t.Fatal("an alarm within the day")
+	}
+	if !alarmedAfter(time.Minute) {
+		t.Error("no alarm after a day")
+	}
+}
+
 func TestAnOutageOfMostNodesRaisesNoAlarmAboutSealingAsItEnds(t *testing.T) {
 	s := newSealing(t)
 	s.log(readingOf(21, 20))

@@ -210,7 +210,7 @@ func (hist *History) Tend(sub *view.Subregion) {
 	}
 }
 
-// watchSealing raises an alarm while a subregion's originals pile up. The time for which an outage's alarm accounts is not counted, up to a day.
+// watchSealing raises an alarm while a subregion's originals pile up. The time for which an outage's alarm accounts is not counted, until the stall has lasted a day.
 func (hist *History) watchSealing(sub *view.Subregion) {
 	state, from := hist.sealer.states.Of(sub), min(hist.clock.Date(), hist.plan.PeriodStart(sub.Data.FirstPeriod()))
 	// While a backlog drains, the oldest report can stay or grow older for days, though its chain is deleted as usual.
@@ -221,12 +221,15 @@ func (hist *History) watchSealing(sub *view.Subregion) {
 		state.excused += now.Sub(state.watchedAt)
 	}
 	state.originalsFrom, state.watchedAt = from, now
-	patience := stalledAges * hist.plan.InForce().SealAfter
+	patience, stalled := stalledAges*hist.plan.InForce().SealAfter, now.Sub(state.deletedAt)
+	if stalled < longestExcuse {
+		stalled -= state.excused
+	}
 	switch {
 	case !hist.process.Settled() && state.excused < longestExcuse || patience >= hist.plan.InForce().Retention:
 	case hist.clock.Date().Sub(from) < patience:
 		hist.office.End(sub, api.Disk, sealingCause)
-	case now.Sub(state.deletedAt)-min(state.excused, longestExcuse) >= patience:
+	case stalled >= patience:
 		hist.office.Raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(
 			"Old readings of subregion %d are not being sealed, so its disks fill some thirty times as fast. That takes all the copies of it "+
 				"and of its neighbours, and most sensors reporting: see `levee status`.", sub.Index)})
