@@ -25,7 +25,8 @@ After a break, the same command goes on where it stopped. With only --out, it al
 mends a finished export: it asks again for what was unavailable or is damaged, and
 for the alarms and the operator log.
 
-Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 usage.`,
+Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable or alarms and
+actions may be missing, 1 error, 2 usage.`,
 		Example: `  levee export --from '2027-01-04 06:00' --to '2027-01-07 06:00' --out storm
   levee verify storm
   duckdb -c "SELECT km, max(value) FROM 'storm/readings*.parquet' WHERE kind = 'pressure' GROUP BY km"`,

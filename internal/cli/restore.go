@@ -29,7 +29,8 @@ Stop what is left of the old network first. Slots since the backup become gaps,
 unless 'levee salvage' finds their readings on a disk that has survived.
 If the command breaks off, give it again.
 
-If the storage machines still run, give --authority-only, and lose nothing.
+If the storage machines still run, give --authority-only. That loses no reading,
+alarm or action, but kept answers are only summaries until you salvage them.
 
 To go back from an upgrade, FROM is the machine's ` + deploy.FallbackDir + ` folder. On many
 machines, name the authority, and that folder of each control machine.
