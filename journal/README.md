@@ -290,6 +290,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A node that was only cut off raised a silence alarm with nobody dead](bugs/x-silence-behind-a-cut-off-node.md) | Fixed |
 | [A silence behind a dead node did not say that the node was out](bugs/x-silence-behind-a-lossy-detour.md) | Fixed |
 | [Sensors that drowned beside a dead node raised no alarm until its repair](bugs/x-silence-beside-a-lasting-outage.md) | Fixed |
+| [A small cluster beside an outage alarms a `lag` later than promised](bugs/silence-waits-for-the-lag-too.md) | Open |
 | [After a slow boot, a primary never took its readings from a neighbour's log](bugs/x-slow-boot-adopts-nothing.md) | Fixed |
 | [A long query across a shard's border was 100 times slower, and starved live watches](bugs/x-slow-query-across-a-border.md) | Fixed |
 | [A power cut left small files empty](bugs/x-small-files-unsynced.md) | Fixed |
@@ -422,7 +423,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [With a wrong clock, a dead majority muted drownings and floods](bugs/dead-majority-and-a-wrong-clock.md) | Fixed |
 | [A failure that returned raised nothing](bugs/returning-failure-raises-nothing.md) | Fixed |
 | [An announced alarm never ended](bugs/announced-alarm-never-ends.md) | Fixed |
-| [Outages held back the disk and clock alarms for good](bugs/disk-alarms-excused-for-good.md) | Fixed |
+| [An alarm that only a lost disk had gets no end of its own](bugs/orphaned-alarm-has-no-end.md) | Open |
+| [Outages held back the disk and clock alarms for good](bugs/disk-alarms-excused-for-good.md) | Fixed in part |
 | [An alarm kept a stale reason, or a future date](bugs/stale-reason-and-future-date.md) | Fixed |
 | [Late alarms at a poor site](bugs/late-alarms-at-a-poor-site.md) | Open |
 | [A clear muted a later failure](bugs/clear-muted-a-later-failure.md) | Fixed |
@@ -674,6 +676,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A third search for wrong answers](third-search.md)
 - [Running the faults that had only been read](known-but-unrun.md)
 - [Replaced tests, read a second time](replaced-tests.md)
+- [Making the recorder strict again](strict-checks.md)
 - [A new user's trial, and a review of the design](new-user-trial.md)
 - [An independent check of the relayed link](independent-check.md)
 - [Growing a running network](growth.md)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Holds a record against promises.md, and writes every breach into its verdict.json.
 
-The status is 1 if a promise is broken, and 2 if the rules fail to notice a doctored record.
+The status is 1 if the rules that are broken are not just those that the drill expects, and 2 if the rules fail to notice a doctored record.
 """
 
 import argparse
@@ -29,6 +29,7 @@ from judging import (
     webhook,
 )
 from judging.record import Record, load
+from judging.verdict import sort_out
 
 # Later rules use what earlier ones have noted in the record.
 RULES = [
@@ -39,6 +40,7 @@ RULES = [
     isolation.failures,
     isolation.poor_sites,
     isolation.doubts,
+    isolation.marks_end,
     isolation.blame,
     recovery.readings,
     recovery.kept_back,
@@ -51,6 +53,7 @@ RULES = [
     watches.watches,
     console.console,
     actions.actions,
+    actions.partial_lists,
     actions.tokens,
     decisions.kept,
     danger.danger,
@@ -88,16 +91,17 @@ def main() -> int:
     for rules in RULES:
         rules(rec)
     print(", ".join("%d %s" % (n, k) for k, n in sorted(rec.counts.items())))
-    for (promise, rule), found in sorted(rec.breaches.items()):
-        print("BROKEN %s, %s: %d times" % (promise, rule, len(found)))
+    broken, expected = sort_out(rec.breaches, rec.said["known-issue"])
+    for rule, found in sorted(broken.items()) + sorted(expected.items()):
+        print("%s %s: %d times" % ("BROKEN" if rule in broken else "KNOWN", rule, len(found)))
         for text in found[: args.show - 1] + found[max(args.show - 1, len(found) - 1) :]:
             print("    " + text[:600])
     unnoticed = doctor.unnoticed(rec, scenario)
     for name in unnoticed:
         print("THE CHECKER MISSED a doctored record: " + name)
     with open(os.path.join(args.folder, "verdict.json"), "w") as f:
-        json.dump(dict(counts=rec.counts, applied=rec.applied, unnoticed=unnoticed, broken={"%s, %s" % k: v for k, v in rec.breaches.items()}), f, indent=1)
-    return 1 if rec.breaches else 2 if unnoticed else 0
+        json.dump(dict(counts=rec.counts, applied=rec.applied, unnoticed=unnoticed, broken=broken, expected=expected), f, indent=1)
+    return 1 if broken else 2 if unnoticed else 0
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records drills side by side, judges each record, and exits with 1 if a promise is broken.
+"""Records drills side by side, judges each record, and exits with 1 unless each breaks just the rules that it names for a known issue.
 
 LEVEE_BIN names the program. The drills `upgrade`, `upgrade-second` and `upgrade-first` begin with the releases that LEVEE_OLD_BIN (0.3.0),
 LEVEE_SECOND_BIN (0.2.0) and LEVEE_FIRST_BIN (0.1.0) name, or else with that program.
@@ -63,7 +63,7 @@ def main() -> int:
     flags.add_argument("--dir", help="keep the records here")
     flags.add_argument("--seed", type=int, default=1)
     flags.add_argument("--port", type=int, default=21000, help="each drill takes 20 loopback ports from here on")
-    flags.add_argument("--jobs", type=int, default=8, help="drills side by side; each takes about half a core")
+    flags.add_argument("--jobs", type=int, default=8, help="drills side by side; give each about a core")
     flags.add_argument("--record-only", action="store_true", help=argparse.SUPPRESS)
     args = flags.parse_args()
     if "LEVEE_BIN" not in os.environ or set(args.names) - set(DRILLS):

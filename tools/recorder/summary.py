@@ -21,6 +21,8 @@ def summarize(folders: list[pathlib.Path]) -> bool:
         applied.update(verdict["applied"])
         for rule, found in verdict["broken"].items():
             broken[rule][name] = found
+        for rule, found in verdict["expected"].items():
+            print("KNOWN %s: %s (%d)" % (rule, name, len(found)))
         for doctored in verdict.get("unnoticed", ()):
             broken["checker, notices a doctored record"].setdefault(name, []).append(doctored)
     for folder in folders:
@@ -34,7 +36,7 @@ def summarize(folders: list[pathlib.Path]) -> bool:
     print(", ".join("%d %s" % (counts[k], k) for k in ("faults", "answers", "stream labels", "actions confirmed", "proofs", "webhook posts")))
     print("No rule of their own was applied for: " + " ".join(p for p in promises if not applied[p]))
     print(
-        "%d of %d drills passed. %d of %d promises were broken."
+        "%d of %d drills went as they must. %d of %d promises were broken, beside the known issues."
         % (len(folders) - len(failed), len(folders), len({rule.split(",")[0] for rule in broken} & set(promises)), len(promises))
     )
     return not broken

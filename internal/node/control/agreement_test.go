@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -110,4 +111,17 @@ func TestNoOutageExcusesALackOfAgreementForGood(t *testing.T) {
 			t.Errorf("no alarm after %v, with %d nodes of three down", lasting, dead)
 		}
 	}
+}
+
+func TestKnownIssueDataThatIsKeptInAWideOutageHasNoClockAlarmForADay(t *testing.T) {
+	r := newRig(t, keepsFiveMinutes)
+	r.allReport(59)
+	for _, s := range []int{1, 2} {
+		r.office.Raise(r.layout.subregion(s).view, alarm.Finding{Kind: api.NodeDown})
+	}
+	r.after(23 * time.Hour)
+	if r.history.WatchAgreement(); r.history.Agreed() != 0 {
+		t.Fatal("a time is agreed")
+	}
+	known.IssueIf(t, r.layout.keeper().alarms.Standing(api.Clock, expiryCause) == nil, "no clock alarm after 23 hours in which nothing could expire")
 }

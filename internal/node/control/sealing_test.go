@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -313,6 +314,24 @@ func TestClocksAloneSealNothing(t *testing.T) {
 	if !slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason, "not being sealed") }) {
 		t.Errorf("alarms: %+v", b.alarms(0))
 	}
+}
+
+// It is as long without sealing as TestClocksAloneSealNothing, twice over.
+func TestKnownIssueRestartsOfEveryReplicaHideStalledSealing(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	for id := range roster.SensorID(b.plan.Enrolled()) {
+		b.mute[id] = true
+	}
+	for range 8 {
+		b.restartControls()
+		b.run(sealedWithin)
+	}
+	if !b.original(store(2), 2, 0) {
+		t.Fatal("the originals are gone")
+	}
+	alarmed := slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason, "not being sealed") })
+	known.IssueIf(t, !alarmed, "no disk alarm")
 }
 
 // A control process that only follows a log never asks about it, and so is never told that it has shrunk.

@@ -3,7 +3,7 @@
 import shutil
 
 from common import millis, now, stamp
-from drills.kit import drill, open_alarms, scenario, strike, wipe_controls
+from drills.kit import drill, expect_an_orphan, open_alarms, scenario, strike, wipe_controls
 from recording.run import Run
 
 PROVEN = ["hide", "two-faced", "alter-rows", "replay-rows", "rewrite-log", "forge-rows"]
@@ -149,6 +149,7 @@ def revocations(r: Run) -> None:
 @drill(scenario(subregions=6, sensors=80, flood="1-4", protocol="{seal_after: 1m}"), machines=True)
 def stolen(r: Run) -> None:
     """A storage machine and then a control machine are rekeyed by the runbook. Each first goes on running with its old keys, while the others restart."""
+    expect_an_orphan(r)
     r.at(60)
     for role, n, name in (("storage", 1, "east-2"), ("control", 0, "hq-1")):
         processes = [f"{role} {m}" for m in ((1, 4) if role == "storage" else (0,))]

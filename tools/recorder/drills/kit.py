@@ -138,6 +138,12 @@ def in_force(r: Run, **wanted: object) -> None:
         r.expect("P90", "a change that succeeded is in force", held, "control %d should have %s, and has %s" % (n, wanted, r.read(n, "/v1/settings")))
 
 
+def expect_an_orphan(r: Run) -> None:
+    """For a drill in which a replica announces its own isolation, and never comes back with that disk."""
+    issue = "an alarm that only a lost disk had is ended only by a list"
+    r.known_issue(issue, "P113", "an announced alarm that is no longer listed has had its own end", "cannot reach most of its storage nodes")
+
+
 def wipe_controls(r: Run) -> None:
     r.fault("wipe control 0", "wipe control 1", "restart control 0", "restart control 1")
 

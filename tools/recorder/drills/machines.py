@@ -1,11 +1,13 @@
 """Drills on many machines."""
 
+import contextlib
 import glob
 import json
 import os
 import pathlib
 import shutil
 import subprocess
+from collections.abc import Iterator
 
 from common import now
 from drills.kit import drill, scenario, strike
@@ -70,9 +72,10 @@ def practice(r: Run) -> None:
     r.finish(limit=30)
 
 
-def swap(r: Run) -> None:
+@contextlib.contextmanager
+def keeping(r: Run, wanted: set[str]) -> Iterator[None]:
+    """Expects each of these stores to be on some machine at every look."""
     moving, missing = True, set()
-    wanted = set(stores(r))
 
     def watch() -> None:
         while moving:
@@ -80,10 +83,15 @@ def swap(r: Run) -> None:
             r.sleep(0.05)
 
     r.spawn(watch)
-    status = apply(r, {name: line for name, line in r.hosts.items() if name != "east-2"} | {"east-4": r.address(21) + " storage"})
+    yield
     moving = False
+    r.expect("P77", "a store is on some machine throughout a move", wanted and not missing, missing)
+
+
+def swap(r: Run) -> None:
+    with keeping(r, set(stores(r))):
+        status = apply(r, {name: line for name, line in r.hosts.items() if name != "east-2"} | {"east-4": r.address(21) + " storage"})
     r.expect("P77", "a machine can be swapped", status == 0, status)
-    r.expect("P77", "a store is on some machine throughout a move", not missing, missing)
     nodes = r.read(0, "/v1/status").get("nodes", [])
     r.expect("P77", "a move ends with every copy whole", all(x["state"] == "up" and x["copies"] == 3 for x in nodes), nodes)
     r.halt("east-2")

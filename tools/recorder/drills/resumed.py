@@ -102,7 +102,7 @@ def resume_blind(r: Run) -> None:
 
 TWO_SHARDS = scenario(subregions=8, sensors=80, flood="0-7", deployment="{shard_size: 4}").replace("at: 30s, rise: 40s", "at: 1s, rise: 10s")
 # These still bind while no server's clock is right.
-WITH_ANY_CLOCK = ["P1", "P2", "P5", "P6", "P7", "P11", "P12", "P13", "P14", "P281", "drill"]
+WITH_ANY_CLOCK = ["P1", "P2", "P5", "P6", "P7", "P11", "P12", "P13", "P14", "P281", "P282", "drill"]
 
 
 def servers(r: Run) -> list[str]:

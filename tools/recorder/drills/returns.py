@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 from common import Json, millis, now, span, stamp
-from drills.kit import TINY, drill, open_alarms, scenario, sensors_in, stays
+from drills.kit import TINY, drill, expect_an_orphan, open_alarms, scenario, sensors_in, stays
 from judging.watches import MISSED, ROW
 from recording.run import Run
 
@@ -105,6 +105,8 @@ def falters(r: Run) -> None:
 @drill(scenario(subregions=6, sensors=100, flood="4-5"))
 def next_door(r: Run) -> None:
     """A few sensors drown beside an outage that does not end, while their own node is out for a while."""
+    in_time = "a silence beside an outage alarms within 5 minutes"
+    r.known_issue("a small cluster beside an outage waits for the lag too", "P138", in_time)
     r.at(35)
     r.fault("cut storage 0-1 --from backhaul", "kill storage 2")
     r.sleep(10)
@@ -114,6 +116,7 @@ def next_door(r: Run) -> None:
     back = now()
     r.until(lambda: all(open_alarms(r, "silence", 2, c) for c in r.ports), 360)
     took = now() - back
+    r.expect("P138", in_time, took <= 303000, f"after {took} ms")  # Both give the node's start and the looks 3 s.
     r.expect("P138", "a silence beside an outage alarms within 5 minutes and the lag", took <= 321000, f"after {took} ms")
     r.fault("heal storage 0-1")
     r.finish(45)
@@ -210,6 +213,7 @@ def early_watch(r: Run) -> None:
 @drill(scenario(subregions=5, sensors=60, flood="1-2"))
 def orphaned_alarm(r: Run) -> None:
     """A replica that is cut off announces alarms, and then loses its disk."""
+    expect_an_orphan(r)
     r.at(35)
     r.fault("cut control 0")
     r.sleep(30)

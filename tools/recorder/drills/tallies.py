@@ -59,7 +59,7 @@ def tallies(r: Run) -> None:
         twin = 1 - int(fault.split()[2])
         r.fault(fault)
         far, near = note(r, 14, 15), note(r, twin, 0)
-        everywhere(r, "actions", far, fault)  # A replica takes a moment to find that it is cut off, so the near one is owed from the next look.
+        everywhere(r, "actions", far | near, fault)
         r.sleep(6)
         r.listing = False
         r.sleep(2)

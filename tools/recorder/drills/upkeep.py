@@ -2,7 +2,7 @@
 
 from common import now
 from drills.kit import CUTS, drill, restore, scenario, strike, wipe_controls
-from drills.machines import apply
+from drills.machines import apply, keeping
 from recording.run import Run
 
 REPAIR = {"cut": "heal", "slow": "heal", "pause": "resume"}
@@ -49,9 +49,10 @@ def moves(r: Run) -> None:
         r.switch_on(f"new-{turn}")
         r.hosts = r.hosts | hosts
         r.sleep(2)
-        r.levee(line, kill_after=r.rng.uniform(0.05, 1.2), may_refuse=True)
-        strike(r, f"control {turn % 2}", r.rng.choice(["kill", "pause", "wipe"]), r.rng.uniform(1, 8))
-        status = apply(r, hosts)
+        with keeping(r, {f"storage/{n}" for n in range(r.subregions)}):
+            r.levee(line, kill_after=r.rng.uniform(0.05, 1.2), may_refuse=True)
+            strike(r, f"control {turn % 2}", r.rng.choice(["kill", "pause", "wipe"]), r.rng.uniform(1, 8))
+            status = apply(r, hosts)
         r.expect("P77", "a machine can be swapped", status == 0, status)
         r.halt(old)
         r.whole()

@@ -60,15 +60,23 @@ def actions(rec: Record) -> None:
             % (rec.at(e), len(found), found[0][1]["path"], found[0][0], found[0][1]["c"], e["s"] - found[0][1]["r"])
         )
         rec.must("P57", "a process forgets no action", not had, lambda: tell(had))
-        # The manual gives no time in which an action reaches the other replica. The project's own checker allows 15 s.
-        old = [(k, p) for k, p in lacking if (k, p) not in had and e["s"] - p["r"] > 15000]
-        rec.must("P57", "a whole list has actions that are 15 s old", not old, lambda: tell(old))
+        others = [x for x in lacking if x not in had]
+        rec.must("P57", "a whole list has every action that was confirmed before", not others, lambda: tell(others))
         marked = [x["request_id"] for x in body["actions"] if x.get("pending") and x.get("request_id") in confirmed]
         stale = [(k, confirmed[k]) for k in marked if e["s"] - confirmed[k]["r"] > 15000 and len(of_request[k]) == 1]
         rec.must("P57", "a confirmed action is not pending", not stale, lambda: "%s marks %s" % (rec.at(e), stale[0][0]))
-        rec.counts["lists that lacked an action under 15 s old"] += len(lacking) > len(had) + len(old)
         for k in ids:
             seen[e["c"]].setdefault(k, e["r"])
+
+
+def partial_lists(rec: Record) -> None:
+    """A list that names some subregions in `unreachable`, and has no other mark, still has the notes about the rest."""
+    notes = [p for p in rec.of("post") if p["path"] == "/v1/notes" and p.get("status") == 200 and p["sent"].get("subregions", "").isdigit()]
+    for e in rec.of("get"):
+        if e["path"] == "/v1/actions" and e.get("status") == 200 and "levee-degraded" not in e["head"] and (body := json.loads(e["body"])).get("unreachable"):
+            due = [p["sent"] for p in notes if p["r"] < e["s"] and not rec.forgotten(p["r"], e["s"])]
+            lacking = {x["request_id"] for x in due if int(x["subregions"]) not in body["unreachable"]} - {x.get("request_id") for x in body["actions"]}
+            rec.must("P115", "a list lacks only what it names", not lacking, lambda: "%s names %s, and lacks %s" % (rec.at(e), body["unreachable"], lacking))
 
 
 def missed_while_away(rec: Record, change: Json, e: Json) -> bool:

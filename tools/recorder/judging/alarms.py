@@ -111,7 +111,7 @@ def faltered(rec: Record, a: Json, sent: float) -> bool:
         times = sorted(f.ended for f in rec.faults.get("storage %d" % n, ()) if f.what == "restart" and f.given < sent)
         return len(times) >= 10 and times[-1] - times[-10] <= 600000 and sent < times[-1] + 125000
 
-    return a["kind"] == "node-down" and bool(a["subregions"]) and all(map(lately, a["subregions"]))
+    return a["kind"] == "node-down" and "keeps failing for a moment" in a["reason"] and bool(a["subregions"]) and all(map(lately, a["subregions"]))
 
 
 def spell(rec: Record, who: str, f: Fault) -> list[Fault]:

@@ -136,6 +136,8 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         rec.must("P10", "a gap fits the query", after < first <= last <= upto and g["subregion"] in parts, lambda: here(g))
         if "cause" in g:
             rec.must("P5", "no gap after the watermark", last <= mark, lambda: here("%s, watermark %s" % (g, a["watermark"])))
+            if not g.get("out_of_range") and not rec.any_touched("control", sent - 5000, got, ("skew-clock",)):
+                rec.must("P26", "moving the watermark adds no gap", last <= got - LAG + 5, lambda: here("%s, %d ms old" % (g, got - last)))
             rec.must("P3", "a gap has a cause", g["cause"] in ("lost-in-transit", "withheld", "undetermined"), lambda: here(g))
             rec.must("P14", "only a captured node withholds", g["cause"] != "withheld" or "storage %d" % g["subregion"] in truth.captured, lambda: here(g))
             if g["cause"] == "withheld" and got < rec.settled - 15000:
@@ -248,10 +250,11 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
             elif not excuse:
                 rec.must("P3" if key in truth.witnessed else "P8", "a missing reading is a gap", is_gap(sensor, n, t), what)
         rec.applied["P4"] += 1
-        for t, sensor, value, km in () if rec.binding else within(truth.taken.get((q.kind, n), []), max(after, mark), asked or upto):
+        for t, sensor, _, km in () if rec.binding else within(truth.taken.get((q.kind, n), []), max(after, mark), asked or upto):
             key, acked = (sensor, t), truth.acked.get((sensor, t), INF)
-            if acked < sent and q.holds(value) and q.wants(sensor, km) and key not in truth.invented and sensor not in rec.orders:
-                kept = key in rows or rec.forgotten(acked, sent) or rec.locked_out(key, sent)
+            # A receipt may be for either of two versions, and the truth has no km for the invented one.
+            if acked < sent and all(map(q.holds, truth.versions(key))) and q.wants(sensor, km) and not (q.km and key in truth.invented):
+                kept = any((key, v) in versions for v in truth.versions(key)) or rec.forgotten(acked, sent) or rec.locked_out(key, sent)
                 rec.must("P4", "what was acknowledged since the watermark is a row", kept, lambda: here("sensor %d at %s" % (sensor, rec.clock(t))))
         for t, sensor in within(rec.untaken.get((q.kind, n), []), after, min(upto, mark)):
             if q.sensors is not None and sensor not in q.sensors:
@@ -330,6 +333,6 @@ def kept_while_unavailable(rec: Record, e: Json, q: Query, n: int, taken: list[A
     lacking = [
         (s, rec.clock(t))
         for t, s, v, km in taken
-        if (s, t) not in rows and q.holds(v) and q.wants(s, km) and s not in rec.orders and calm < rec.shown_at.get((e["c"], (s, t)), INF) < e["s"]
+        if (s, t) not in rows and q.holds(v) and q.wants(s, km) and calm < rec.shown_at.get((e["c"], (s, t)), INF) < e["s"]
     ]
     rec.must("P16", "an unavailable part keeps its rows", not lacking, lambda: "%s: part %d lacks %s" % (rec.at(e), n, lacking[:3]))

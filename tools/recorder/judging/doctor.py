@@ -9,8 +9,9 @@ from typing import Any
 from common import INF, Json, millis, stamp
 from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, readiness, recovery, resuming, streams, watches, webhook
 from judging.growth import beginnings
+from judging.query import Query
 from judging.record import LOST_TIME, Record
-from judging.truth import within
+from judging.truth import Slot, within
 
 Spoiled = list[Json] | None
 Doctor = Callable[[Record], Spoiled]
@@ -135,6 +136,35 @@ def the_watermark_is_old(c: Record) -> Spoiled:
     for e, a, _ in answers_with_a_row(c):
         return [edited(e, dict(a, watermark=stamp(e["s"] - 25000)))]
     return None
+
+
+@doctor("P26", queries.answers)
+def the_watermark_passes_a_gap(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/readings", "complete"):
+        for row in a["readings"] if not c.any_touched("control", e["s"] - 5000, e["r"]) else ():
+            if e["r"] - 17000 < millis(row["time"]) <= millis(a["watermark"]):
+                return [edited(e, as_gap(a, row))]
+    return None
+
+
+def without_a_fresh_row(c: Record, chosen: Callable[[Slot], bool]) -> Spoiled:
+    for e, a in replies(c, "/v1/readings") if not c.binding else ():
+        q = Query(e["path"])
+        for row in a["readings"] if a["label"] != "unavailable" and q.unbounded and not q.km and e["s"] < c.backup else ():
+            key = row["sensor"], millis(row["time"])
+            if row["time"] > a["watermark"] and chosen(key) and c.truth.acked.get(key, INF) < min(e["s"], c.revoked.get(key[0], INF)):
+                return [edited(e, dict(a, readings=[x for x in a["readings"] if (x["sensor"], x["time"]) != (row["sensor"], row["time"])]))]
+    return None
+
+
+@doctor("P4", queries.answers)
+def a_fresh_row_of_a_sensor_with_an_order_is_dropped(c: Record) -> Spoiled:
+    return without_a_fresh_row(c, lambda key: key[0] in c.orders) if c.orders else None
+
+
+@doctor("P4", queries.answers)
+def a_fresh_slot_with_two_versions_is_dropped(c: Record) -> Spoiled:
+    return without_a_fresh_row(c, lambda key: key in c.truth.invented) if c.truth.invented else None
 
 
 @doctor("P4", queries.answers)
@@ -409,7 +439,7 @@ def without_events(c: Record, *events: str) -> list[Json]:
 
 @doctor("P113", webhook.endings)
 def no_end_is_announced(c: Record) -> Spoiled:
-    return without_events(c, "closed", "merged") if c.applied["P113"] else None
+    return without_events(c, "closed", "merged") if c.uses["an announced alarm ends with closed or merged"] else None
 
 
 @doctor("P144", webhook.lists)
@@ -430,7 +460,20 @@ def no_alarm_is_told_again(c: Record) -> Spoiled:
 
 @doctor("P115", isolation.doubts)
 def a_list_hides_its_doubts(c: Record) -> Spoiled:
-    return [edited(e, dict(body, unreachable=[])) for e, body in replies(c, "/v1/alarms")] if c.applied["P115"] > 10 else None
+    doubted = c.uses["a list names a subregion with a replica and its node out"] > 10
+    return [edited(e, dict(body, unreachable=[])) for e, body in replies(c, "/v1/alarms")] if doubted else None
+
+
+@doctor("P115", isolation.marks_end)
+def a_list_stays_marked(c: Record) -> Spoiled:
+    return [dict(e, head=e["head"] | {"levee-degraded": "doctored"}) for e, _ in whole_lists(c, "/v1/alarms") if e["s"] > c.settled]
+
+
+@doctor("P115", actions.partial_lists)
+def a_list_lacks_more_than_it_names(c: Record) -> Spoiled:
+    notes = [p["r"] for p in c.of("post") if p["path"] == "/v1/notes" and p.get("status") == 200 and p["sent"].get("subregions", "") in ("1", "2", "3")]
+    first = min(notes, default=INF)
+    return [edited(e, dict(body, actions=[], unreachable=[0])) for e, body in whole_lists(c, "/v1/actions")[:1] if first < min(c.backup, e["s"])]
 
 
 @doctor("P116", actions.tokens)
@@ -514,6 +557,15 @@ def a_resumed_stream_sends_nothing_late(c: Record) -> Spoiled:
     if not c.counts.get("late readings of resumed streams, new") or c.said["may-miss"]:
         return None
     return c.of("resume") + [dict(e, body=json.dumps(dict(json.loads(e["body"]), late={}))) for e in c.of("event")]
+
+
+@doctor("P282", resuming.resuming)
+def a_stream_always_says_missed(c: Record) -> Spoiled:
+    """Only once its drill allows some."""
+    since = min((e["s"] for e in c.said["may-miss"]), default=INF)
+    everything = lambda e: {"subregions": [4], "from": stamp(c.start), "to": stamp(e["r"])}
+    spoil = lambda e: dict(e, body=json.dumps(dict(json.loads(e["body"]), missed=everything(e)))) if e["event"] == "label" and e["r"] > since else e
+    return c.of("resume") + list(map(spoil, c.of("event"))) if since < INF else None
 
 
 @doctor("P41", readiness.readiness)

@@ -104,6 +104,15 @@ def doubts(rec: Record) -> None:
                 rec.must("P117", "a shard with no replica sends no proxy on", e["status"] != 503, lambda: rec.at(e))
 
 
+def marks_end(rec: Record) -> None:
+    """The rules for whole lists pass over a marked one, so no mark may outlast the repair. A captured node need never be repaired."""
+    for e in rec.of("get"):
+        if e["path"] in ("/v1/alarms", "/v1/actions") and e["s"] > rec.settled and e.get("status") == 200 and not rec.any_touched("control", e["s"], e["r"]):
+            named = [n for n in json.loads(e["body"]).get("unreachable", []) if not rec.attacked(n)]
+            mark = named or e["head"].get("levee-degraded")
+            rec.must("P115", "lists have no mark after the repair", not mark, lambda: "%s: %s" % (rec.at(e), mark))
+
+
 def blame(rec: Record) -> None:
     """Alarms blame neither a sound disk nor living sensors, and one incident is one alarm."""
     dead: dict[int, int] = {}

@@ -42,7 +42,8 @@ class Record:
     def __init__(self, entries: list[Json], truth: Truth, scenario: str) -> None:
         self.entries, self.truth = entries, truth
         self.breaches: dict[tuple[str, str], list[str]] = collections.defaultdict(list)
-        self.applied: collections.Counter[str] = collections.Counter()
+        self.applied: collections.Counter[str] = collections.Counter()  # By promise.
+        self.uses: collections.Counter[str] = collections.Counter()  # By rule.
         self.counts: collections.Counter[str] = collections.Counter()
         self.trip = next((v for k, v in ROUND_TRIP.items() if "backhaul: " + k in scenario), 0)
         status = next(json.loads(e["body"]) for e in entries if e["t"] == "get" and e["path"] == "/v1/status" and e.get("status") == 200)
@@ -93,6 +94,7 @@ class Record:
         if self.binding and promise not in self.binding:
             return True
         self.applied[promise] += 1
+        self.uses[rule] += 1
         if not holds:
             self.breaches[promise, rule].append(text() if callable(text) else text)
         return bool(holds)

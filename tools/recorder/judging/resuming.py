@@ -5,10 +5,11 @@ import json
 
 from common import INF, Json
 from judging.query import Query
-from judging.record import Record
+from judging.record import LAG, STOPS, Record
 from judging.truth import Slot, ms, within
 
 REPEATED = 120000  # A drill keeps two replicas apart for up to 40 s, and one that restarts reads the last 30 s again.
+RECOVERY = 30000  # What the other rules give a process after a fault.
 
 
 def resuming(rec: Record) -> None:
@@ -22,6 +23,24 @@ def resuming(rec: Record) -> None:
             rec.counts["streams that resumed"] += 1
     for connections in readers.values():
         reader(rec, connections)
+    for e in rec.of("missed"):
+        has_a_cause(rec, e["c"], e["s"], e["r"], e["missed"])
+
+
+def has_a_cause(rec: Record, control: int, since: float, told: int, missed: Json) -> None:
+    """Judges a `missed` that came to a reader whose label before was at `since`.
+
+    A new disk or a dead shard can cost all its past. An outage costs only its own time, and only the subregions that it made unavailable.
+    """
+    lately = lambda who: [f for f in rec.faults.get(who, ()) if f.given <= told and since <= f.ended + RECOVERY]
+    for n in missed["subregions"]:
+        shard = [lately("control %d" % c) for c in rec.replicas(n)]
+        blind = any(f.what == "wipe" for faults in shard for f in faults) or all(any(f.what in STOPS for f in faults) for faults in shard)
+        outages = [f for who in ["radio 0", *("storage %d" % m for m in range(n - 1, n + 2))] for f in lately(who)]
+        outages += [f for faults in [lately("control %d" % control), *shard] for f in faults if f.what in ("cut", "degrade")]
+        out = any(f.given - LAG - rec.radio_grace <= ms(missed["from"]) for f in outages)
+        text = "control %d at %s: %d, from %s to %s" % (control, rec.clock(told), n, rec.clock(ms(missed["from"])), rec.clock(ms(missed["to"])))
+        rec.must("P282", "`missed` has only what a fault accounts for", blind or out, text)
 
 
 def reader(rec: Record, connections: list[tuple[Json, list[Json]]]) -> None:
@@ -49,9 +68,12 @@ def reader(rec: Record, connections: list[tuple[Json, list[Json]]]) -> None:
             rec.must("P280", "a label has an id of at most 512 characters", 0 < len(e["event_id"] or "") <= 512, rec.at(c))
             first_from = first_from or ms(body["from"])
             if "missed" in body:
+                has_a_cause(rec, c["c"], left or c["s"], e["r"], body["missed"])
                 missed.append((body["missed"]["subregions"], ms(body["missed"]["from"]), ms(body["missed"]["to"])))
             rec.must("P282", "a replica that can tell sends no `missed`", e["r"] > sure or "missed" not in body, "%s: %s" % (rec.at(c), body.get("missed")))
-            if not body.get("resuming"):
+            if body.get("resuming"):  # A label has 2 s of life.
+                rec.must("P443", "`resuming` lasts at most 10 s", e["r"] - events[0]["r"] <= 12000, "%s: at %s" % (rec.at(c), rec.clock(e["r"])))
+            else:
                 left, out = e["r"], {p["subregion"] for p in body["subregions"] if p["label"] == "unavailable"}
                 vouched.update({n: (ms(body["asked"]), ms(body["from"])) for n in parts if n not in out})
     for n, (asked, passed) in vouched.items():

@@ -51,6 +51,7 @@ def stream(rec: Record, s: Json, events: list[Json]) -> None:
             rec.counts["stream labels"] += 1
             asked, parts = ms(body["asked"]), body["subregions"]
             wrong = rec.any_touched("control", e["r"] - 10000, e["r"], ("skew-clock",))
+            rec.must("P442", "a label's watermark is no later than `asked`", ms(body["watermark"]) <= asked, here)
             if q.p.get("parts") != "all":
                 named = {p["subregion"] for p in parts}
                 parts = parts + [dict(subregion=n, label="complete", implied=True) for n in everywhere if n not in named]

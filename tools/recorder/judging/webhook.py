@@ -69,8 +69,9 @@ def webhook(rec: Record) -> None:
         if rec.restored < INF and apart and (name.startswith("isolation") or about_others):
             continue  # It was only on the disk of a process that reached no other, and is dated from the last contact.
         if not notices[-1]["alarm"]["closed"] and opened < min(rec.settled, rec.backup):
-            ended = name in names or ended_by_a_list(rec, notices[-1])
-            rec.must("P55", "an alarm that was announced as open is still listed, or a list has ended it", ended, "%s: %s" % (name, notices[-1]["text"]))
+            ended, text = name in names or ended_by_a_list(rec, notices[-1]), "%s: %s" % (name, notices[-1]["text"])
+            rec.must("P55", "an alarm that was announced as open is still listed, or a list has ended it", ended, text)
+            rec.must("P113", "an announced alarm that is no longer listed has had its own end", name in names, text)
 
 
 def accepted(rec: Record) -> list[tuple[int, Json]]:

@@ -67,7 +67,9 @@ class Trunk:
                 self.sent += entries_in(body)
                 if event_id:
                     self.origin = self.origin or body["from"]
-                    self.missed += [body["missed"]] if "missed" in body else []
+                    if "missed" in body:
+                        self.missed.append(body["missed"])
+                        self.r.put("missed", c=self.replica, s=self.forks[-1].at if self.forks else now(), r=now(), missed=body["missed"])
                     self.forks.append(Fork(event_id, now(), len(self.sent), len(self.missed)))
                 if self.r.over.is_set():
                     return
@@ -82,18 +84,22 @@ class Trunk:
         told = lambda e: any(known[e] in m["subregions"] and millis(m["from"]) < millis(e[1]) <= millis(m["to"]) for m in missed)
         lacking = sorted((e, known[e]) for e in known.keys() - sent if not told(e))
         where = f"from control {self.replica} at {(fork.at - self.r.began) / 1000:.1f} s to control {replica}, {fork.id}"
-        self.r.put("fork", where=where, known=len(known), lacking=len(lacking), missed=len(missed) - fork.missed, ended=ended)
+        own = missed[fork.missed :]
+        self.r.expect("P282", "no id gets `missed` at a replica that has kept its disk", not own, f"{where}: {own}")
         self.r.expect("P281", "any id brings all that a replica knows, or `missed`", ended and not lacking, f"{where}: {ended=}, {len(lacking)}: {lacking[:3]}")
 
 
 def try_forks(r: Run, trunks: list[Trunk], apart: int = 3000, since: int = 0) -> None:
-    """Resumes, at each trunk's replica, from ids that are about so many milliseconds apart."""
+    """Resumes, at each trunk's replica, from ids that are about so many milliseconds apart. Without `since`, every fault must be over."""
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
         jobs = []
         for trunk in trunks:
             forks = {fork.at // apart: fork for fork in trunk.forks[:] if fork.at >= since}
             for replica in (other.replica for other in trunks):
-                known = entries_in(r.read(replica, "/v1/readings", **QUERY, **{"from": trunk.origin, "to": stamp(now())}))
+                answer = r.read(replica, "/v1/readings", **QUERY, **{"from": trunk.origin, "to": stamp(now())})
+                known = entries_in(answer)
+                if not since:  # The rules for answers hold each available part to the truth, so what is owed is then all that was acknowledged.
+                    r.expect("P281", "after the repair, a replica knows all that is owed", answer.get("label") != "unavailable", f"control {replica}")
                 r.expect("P281", "there is something to resume", bool(known and forks), f"from control {trunk.replica} to {replica}")
                 jobs += [pool.submit(trunk.resume, fork, replica, known) for fork in forks.values()]
         for job in jobs:

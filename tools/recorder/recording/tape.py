@@ -53,6 +53,10 @@ class Tape:
         """Records the outcome of a rule that only this drill can apply."""
         self.put("expect", s=now(), promise=promise, rule=rule, holds=bool(holds), text=str(text))
 
+    def known_issue(self, issue: str, promise: str, rule: str, words: str = "") -> None:
+        """Says that the drill must break this rule, for one of the README's known issues. Only a breach that has these words counts."""
+        self.say("known-issue", issue=issue, promise=promise, rule=rule, words=words)
+
     def write(self, name: str, text: str) -> str:
         """Writes a file beside the record, and returns its path."""
         file = pathlib.Path(self.folder, name)
