@@ -24,7 +24,7 @@ Four drills name one rule each. `known-lone-replica` and `known-slow-boot` name 
 | A rule with a time in it could fail on a starved machine | Such a run fails. The README asks for enough cores |
 | `next-door` allowed P138 the `lag` too | It demands 5 minutes, and expects to break that. The later limit still binds |
 | P4 passed over the fresh readings of any sensor that ever had an order, and over slots with two versions | Both are owed, and P16 no longer passes over such sensors. Two doctored records show P4's part |
-| Drills that resume from every id accepted any `missed` | No id may get one. A stream that stays may get one only for the subregions of a fault, from no earlier than the `lag` before it |
+| Drills that resume from every id accepted any `missed` | No id may get one. A stream that stays may get one only for the subregions of a fault, from no earlier than one window before it. A first try allowed only the `lag`, which was wrong: a reader who joins in an outage can lack a whole window |
 | `resume-blind` accepted any | The same rule. All the past may be `missed` only for a shard with a new disk or no replica. A stream that always says it is a doctored record |
 | Those drills went by the replica, and not the truth | The answer that they go by was already held to the truth where available. After the repair it must be available |
 | Six `resume-*` drills were removed | Not brought back |

@@ -3,7 +3,7 @@
 import collections
 import json
 
-from common import INF, Json
+from common import INF, TRUNK_WINDOW, Json, duration
 from judging.query import Query
 from judging.record import LAG, STOPS, Record
 from judging.truth import Slot, ms, within
@@ -24,13 +24,13 @@ def resuming(rec: Record) -> None:
     for connections in readers.values():
         reader(rec, connections)
     for e in rec.of("missed"):
-        has_a_cause(rec, e["c"], e["s"], e["r"], e["missed"])
+        has_a_cause(rec, e["c"], TRUNK_WINDOW, e["s"], e["r"], e["missed"])
 
 
-def has_a_cause(rec: Record, control: int, since: float, told: int, missed: Json) -> None:
+def has_a_cause(rec: Record, control: int, window: int, since: float, told: int, missed: Json) -> None:
     """Judges a `missed` that came to a reader whose label before was at `since`.
 
-    A new disk or a dead shard can cost all its past. An outage costs only its own time, and only the subregions that it made unavailable.
+    A new disk or a dead shard can cost all its past. An outage costs only the windows that ended in it, and only near it.
     """
     lately = lambda who: [f for f in rec.faults.get(who, ()) if f.given <= told and since <= f.ended + RECOVERY]
     for n in missed["subregions"]:
@@ -38,7 +38,7 @@ def has_a_cause(rec: Record, control: int, since: float, told: int, missed: Json
         blind = any(f.what == "wipe" for faults in shard for f in faults) or all(any(f.what in STOPS for f in faults) for faults in shard)
         outages = [f for who in ["radio 0", *("storage %d" % m for m in range(n - 1, n + 2))] for f in lately(who)]
         outages += [f for faults in [lately("control %d" % control), *shard] for f in faults if f.what in ("cut", "degrade")]
-        out = any(f.given - LAG - rec.radio_grace <= ms(missed["from"]) for f in outages)
+        out = any(f.given - max(LAG, window) - rec.radio_grace <= ms(missed["from"]) for f in outages)
         text = "control %d at %s: %d, from %s to %s" % (control, rec.clock(told), n, rec.clock(ms(missed["from"])), rec.clock(ms(missed["to"])))
         rec.must("P282", "`missed` has only what a fault accounts for", blind or out, text)
 
@@ -68,7 +68,7 @@ def reader(rec: Record, connections: list[tuple[Json, list[Json]]]) -> None:
             rec.must("P280", "a label has an id of at most 512 characters", 0 < len(e["event_id"] or "") <= 512, rec.at(c))
             first_from = first_from or ms(body["from"])
             if "missed" in body:
-                has_a_cause(rec, c["c"], left or c["s"], e["r"], body["missed"])
+                has_a_cause(rec, c["c"], duration(q.p["last"]), left or c["s"], e["r"], body["missed"])
                 missed.append((body["missed"]["subregions"], ms(body["missed"]["from"]), ms(body["missed"]["to"])))
             rec.must("P282", "a replica that can tell sends no `missed`", e["r"] > sure or "missed" not in body, "%s: %s" % (rec.at(c), body.get("missed")))
             if body.get("resuming"):  # A label has 2 s of life.

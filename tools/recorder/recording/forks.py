@@ -7,7 +7,7 @@ import urllib.parse
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from common import Json, millis, now, stamp
+from common import TRUNK_WINDOW, Json, millis, now, stamp
 from recording.run import Run
 
 # A sensor and a time, and whether that is the reading itself or only its band.
@@ -28,7 +28,7 @@ def events(r: Run, replica: int, last: str) -> Iterator[tuple[Json, str]]:
     connection, fields = r.connect(replica, timeout=8), {}
     headers = {"Authorization": "Bearer " + r.token, "User-Agent": "recorder-fork", "Last-Event-ID": last}
     try:
-        connection.request("GET", "/v1/readings/stream?last=25s&" + urllib.parse.urlencode(QUERY), headers=headers)
+        connection.request("GET", f"/v1/readings/stream?last={TRUNK_WINDOW // 1000}s&" + urllib.parse.urlencode(QUERY), headers=headers)
         for line in connection.getresponse():
             if line != b"\n":
                 field, _, text = line.decode().rstrip().partition(": ")
