@@ -31,7 +31,9 @@ type Alarm struct {
 	Processes  []string `json:"processes"`
 	// Affected is every subregion that the alarm has covered, recovered or not.
 	Affected []int `json:"affected"`
-	// Stretches names those that hold its Subregions. KM is the length of levee, if more is known than the subregions.
+	// PartlyIn names those of its Stretches that hold only some of its Subregions. A webhook's event lacks it.
+	PartlyIn []string `json:"partly_in,omitempty"`
+	// Stretches names those that hold any of its Subregions. KM is the length of levee, if more is known than the subregions.
 	Stretches []string `json:"stretches,omitempty"`
 	KM        *KMRange `json:"km,omitempty"`
 	Opened    Time     `json:"opened"`
@@ -68,7 +70,7 @@ func (a *Alarm) Title() string {
 func (a *Alarm) Place() string {
 	var places []string
 	if len(a.Subregions) > 0 {
-		places = append(places, Subregions(a.Subregions).Named(a.Stretches))
+		places = append(places, Subregions(a.Subregions).Named(markPartly(a.Stretches, a.PartlyIn)))
 	}
 	text := strings.Join(append(places, a.Processes...), " and ")
 	if a.KM != nil {

@@ -1330,7 +1330,8 @@ components:
           description: The ids that parts of this incident had, or would have had, as alarms of their own.
           type: array
           items: {type: string}
-        stretches: {type: array, items: {type: string}, description: The named stretches that hold its `subregions`.}
+        stretches: {type: array, items: {type: string}, description: The named stretches that hold any of its `subregions`.}
+        partly_in: {type: array, items: {type: string}, description: Those of its `stretches` that hold only some of them. A webhook's event lacks it.}
         km:
           description: The length of levee, if more is known than the subregions.
           type: object

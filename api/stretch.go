@@ -72,3 +72,24 @@ func (s Subregions) Named(stretches []string) string {
 	}
 	return text
 }
+
+// Name is Named by the stretches that hold the subregions, as in "subregions 11-13 (partly Pump house)".
+func (all Stretches) Name(subregions Subregions) string {
+	var partly []string
+	for _, s := range all {
+		if slices.ContainsFunc(subregions, func(n int) bool { return !slices.Contains(s.Subregions, n) }) {
+			partly = append(partly, s.Name)
+		}
+	}
+	return subregions.Named(markPartly(all.Holding(subregions...), partly))
+}
+
+func markPartly(names, partly []string) (marked []string) {
+	for _, name := range names {
+		if slices.Contains(partly, name) {
+			name = "partly " + name
+		}
+		marked = append(marked, name)
+	}
+	return marked
+}

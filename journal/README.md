@@ -406,7 +406,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Replacing a silent control machine gave up its kept answers without a word](bugs/silent-control-machine-gave-up-answers.md) | Fixed |
 | [An interrupted move skipped the hand-over from a machine that fell silent](bugs/interrupted-move-skipped-the-hand-over.md) | Fixed |
 | [`levee salvage` passed over damaged revisions](bugs/salvage-passed-over-damaged-revisions.md) | Fixed |
-| [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed, with a remainder open |
+| [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed |
 | [With a long lag, a danger closed as its sensors drowned](bugs/long-lag-closed-a-danger.md) | Fixed |
 | [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed, with a remainder open |
 | [A long flood delayed the webhook, and could not be acknowledged](bugs/long-flood-hung-the-alarms.md) | Fixed |
@@ -419,6 +419,9 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Asks gave wrong reasons](bugs/asks-gave-wrong-reasons.md) | Fixed |
 | [An upgrade or a new disk took the network back to an earlier webhook](bugs/webhook-reverts.md) | Fixed |
 | [Retirements muted alarms](bugs/planned-sensors-mute-alarms.md) | Fixed |
+| [A small drowning behind a dead node waited for the repair](bugs/small-drowning-behind-a-dead-node.md) | Fixed where the detour is clear |
+| [No moisture could meet the default rule for action in one place](bugs/extreme-moisture-out-of-reach.md) | Fixed |
+| [A stretch was named after subregions that it held only some of](bugs/stretch-named-for-all-subregions.md) | Fixed, but for the webhook |
 | [A second patch was told under the first one's km](bugs/second-patch-under-the-first-ones-km.md) | Fixed |
 | [With a wrong clock, a dead majority muted drownings and floods](bugs/dead-majority-and-a-wrong-clock.md) | Fixed |
 | [A failure that returned raised nothing](bugs/returning-failure-raises-nothing.md) | Fixed |
@@ -430,8 +433,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Late alarms at a poor site](bugs/late-alarms-at-a-poor-site.md) | Open |
 | [A clear muted a later failure](bugs/clear-muted-a-later-failure.md) | Fixed |
 | [Retiring dead sensors delayed the next alarms](bugs/retiring-delayed-alarms.md) | Fixed |
-| [Going back to 0.5.0 undoes the clear of a long flood](bugs/going-back-undoes-a-clear.md) | Open |
-| [Going back to 0.5.0 leaves a second damaged store's alarm open](bugs/going-back-leaves-a-disk-alarm-open.md) | Open |
+| [Going back to 0.5.0 undoes the clear of a long flood](bugs/going-back-undoes-a-clear.md) | Fixed up to about 1,000 reminders |
+| [Going back to 0.5.0 leaves a second damaged store's alarm open](bugs/going-back-leaves-a-disk-alarm-open.md) | Fixed; open for a cut between replicas |
 | [Masking in a boil was slow to find](bugs/boil-allowed-for-twice.md) | Fixed in part |
 | [A reading was judged where its sensor had since walked](bugs/reading-judged-where-its-sensor-walked.md) | Fixed |
 | [Control restarts renewed a captured primary's excuses](bugs/control-restarts-renew-a-cheats-excuses.md) | Fixed in part |
@@ -491,8 +494,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A series across shards ended a whole `lag` ago](bugs/series-ends-a-lag-ago.md) | Fixed |
 | [The console lost dates, names and labels](bugs/console-loses-dates-names-and-labels.md) | Fixed |
 | [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Open |
-| [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Open |
-| [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Open |
+| [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | The ring is fixed |
+| [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Fixed |
 | [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | Open |
 | [An export's operator log could be signed in advance, and swapped](bugs/export-log-signed-in-advance.md) | Fixed |
 | [`levee verify` passed over doctored answers beside an export](bugs/verify-passed-over-files.md) | Fixed |
@@ -516,12 +519,12 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed |
 | [A long CSV answer that ended with its token could be parsed](bugs/revoked-long-answer-parsed.md) | Fixed |
 | [A replica that had just been added lacked a danger alarm](bugs/added-replica-lacked-a-danger.md) | Open |
-| [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Open |
+| [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Fixed |
 | [A control process could hang for good just after a pause](bugs/deadlock-after-a-pause.md) | Fixed |
 | [A stream left its replica at a repair, and never said `missed`](bugs/stream-left-at-a-repair.md) | Fixed |
 | [A seep hid a boil that began in an outage](bugs/seep-hides-a-boil-in-an-outage.md) | Open |
 | [Mending overwrote the intact tables of a damaged piece](bugs/mending-overwrites-a-damaged-piece.md) | Open |
-| [A clear outlasted a repair that no replica saw](bugs/clear-outlasts-a-pause.md) | Open |
+| [A clear outlasted a repair that no replica saw](bugs/clear-outlasts-a-pause.md) | Fixed |
 
 ## The link and replication
 

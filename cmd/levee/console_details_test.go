@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-
-	"example.com/levee/internal/platform/known"
 )
 
 func TestConsoleKeepsTimesNamesAndLabelsInSight(t *testing.T) {
@@ -80,7 +78,7 @@ func revokedTokenLeavesNothing(p page, r running) {
 }
 
 // The alarm's peak is at the end of the subregion that is farther from where its sensor is now.
-func TestKnownIssueAnAlarmsMapRingsTheSensorAndNotThePeak(t *testing.T) {
+func TestAnAlarmsMapRingsWhereThePeakWas(t *testing.T) {
 	path := findBrowser(t)
 	t.Parallel()
 	_, r := up(t, t.TempDir(), small)
@@ -97,5 +95,8 @@ func TestKnownIssueAnAlarmsMapRingsTheSensorAndNotThePeak(t *testing.T) {
 	const rings = "#map .scroll > svg > .ring"
 	p.see(rings, "drawn")
 	allFar := p.eval(fmt.Sprintf("[...document.querySelectorAll(%q)].every(e => e.cx.baseVal.value > e.ownerSVGElement.viewBox.baseVal.width / 2)", rings))
-	known.IssueIf(t, allFar == "true", "the peak was at km 0.11, and the ring is at km 0.19, where its sensor has walked")
+	if allFar == "true" {
+		t.Error("the peak was at km 0.11, and the only ring is at km 0.19, where its sensor has walked")
+	}
+	p.see("#map .key", "peak was, km 0.11")
 }

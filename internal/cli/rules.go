@@ -92,7 +92,7 @@ func printRules(cmd *cobra.Command, c *client.Client, asJSON bool, rules *api.Ru
 	for _, r := range rules.Rules {
 		where := cmp.Or(r.Subregions, "everywhere")
 		if subregions, err := status.Stretches.Parse(r.Subregions); err == nil {
-			where = subregions.Named(status.Stretches.Holding(subregions...))
+			where = status.Stretches.Name(subregions)
 		}
 		t.row(r.Name, r.Level, where, r.Threshold)
 	}

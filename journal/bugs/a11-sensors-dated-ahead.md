@@ -6,7 +6,7 @@
 
 **Fix.** When the clock and those sensors disagree, both windows are tried, and a rule that is met in either stands. Otherwise the clock counts if it is in step and most of the sensors are not past it, and the sensors if not. In the less likely window, only sensors that have reported nothing later count. Revoked sensors have no say.
 
-**Cost.** A second reading of the window, only while the two disagree. If most of a subregion is captured, a flood can be told as late too, and its alarm stays open until they are revoked.
+**Cost.** A second reading of the window, only while the two disagree. If most of a subregion is captured, a flood can be told as late too.
 
 **Tests.** `TestSensorsThatDateAheadLeaveAFloodInThePresent`.
 
@@ -14,4 +14,4 @@
 
 **An independent try** went through a third and most of a subregion dated ahead, with the clock in step and not, and with a flood that then drowns the rest. It found only what [revoked sensors had left behind](n02-revoked-sensor-dated-ahead.md).
 
-**Still open,** as `TestKnownIssueAFloodsAlarmOutlastsItWhereMostSensorsDateAhead` shows.
+**The alarm that stayed open** was judged only at the sensors' time, where too few are heard. A danger whose records all lie before the clock's date can now end at that date, since a calm there follows it by either time. `TestAFloodsAlarmEndsHoweverManySensorsDateAhead`.

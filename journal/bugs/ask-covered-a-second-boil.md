@@ -31,6 +31,14 @@
 
 The last two rows are from before the pool was lengthened. By `BenchmarkJudging` on a busy machine, a flooded subregion takes about 1.1 ms a second where it took 0.5, and ten minutes of its backlog 145 ms where they took 41. Calm ones cost the same.
 
-**Still open.** Of 400 random stories, 9 miss a place by the test's deadline. Of the first 60 none does, where 48 did under the test's first form. In three the ask is 5 to 15 s late. The others have a boil where a seventh or more of the readings were beyond the limit already, and all but one have only five sensors in 50 m. Such a boil can wait for growth, a graver rule or the reminder. Asking on less evidence is what made the hurricane ask 100 times.
+**Nine of 400 random stories still asked late.** They had been put down to too few sensors. Traced one by one, they had three causes:
 
-**Tests.** `TestRandomStoriesShowEachPlaceThatMeetsARule`, `TestASecondPlaceAsks`, `TestAReturnAsksHoweverLongAgoTheCalmWas`, and `TestKnownIssueABoilAmongFewSensorsInsideAShownLengthMayWaitForItsReminder`.
+| Seeds | Cause | Fix |
+|---|---|---|
+| 165, 311, 349, 368 | An ask about another place took over the strips of a boil that had just begun, and so covered its readings so far. The flare could pass before later ones met the rule | An ask covers the readings that it lists only in its own km |
+| 128, 140, 275 | An ask's km ended inside a strip, and covered all of that. A boil next to it asked 5 to 15 s late | Beside uncovered high readings, a strip is covered only as far as a km goes |
+| 179, 356 | Nothing was heard from 50 m for over 8 minutes, and strays beside it kept its spell going | No ask covers a reading across 5 such minutes |
+
+All 400 now pass. On the code of that day, the hurricane's asks went from 40 and 41 to 42 each, and to 44 and 43 with [growth elsewhere](x-peak-out-of-reach.md). The needless ones stayed at 3 and 1.
+
+**Tests.** `TestRandomStoriesShowEachPlaceThatMeetsARule`, `TestASecondPlaceAsks`, `TestAReturnAsksHoweverLongAgoTheCalmWas`, and `TestAnAskCoversNoMoreThanItShowed`.

@@ -6,4 +6,8 @@
 
 **Cause.** What a process has said outlasts its pause.
 
-**Open.** No fix has been tried, and the suite has no test.
+**Fix.** Replicas tell each other for how long they have watched without a break. After a pause or a cut of 5 s, a process finds its cleared troubles anew, unless a replica has watched throughout. A shorter break hides no repair, since one takes 5 s to count.
+
+**Cost.** One field in the replicas' sign of life. After such a break of all of them, a cleared trouble that merely stands asks again, 15 s later.
+
+**Test.** `TestAClearOutlastsAPauseOnlyIfAReplicaWatched`.

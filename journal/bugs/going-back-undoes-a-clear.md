@@ -1,11 +1,13 @@
 # Going back to 0.5.0 undoes the clear of a long flood
 
-**Open.** A model that tried to break the fixes found it, on real processes.
+A model that tried to break the fixes found it, on real processes.
 
 **How it shows.** A danger with over 32 waiting asks is cleared. After going back in place it is open and unacknowledged, and old events are posted again. By the code, an acknowledgement is undone too.
 
 **Cause.** To [keep actions small](long-flood-hung-the-alarms.md), one covers the older reminders by `AndReminders`, which 0.5.0 ignores.
 
-**Why it stays.** To list every reminder would bring back actions that are too large to send. An empty list, which 0.5.0 takes for all earlier asks, would cover what nobody was shown. Neither was tried. Clear the alarm again after going back.
+**Fix.** The action that crosses to another shard stays small. The process that records it adds the reminders that it covers, by time and cause alone, which 0.5.0 reads.
 
-**Test.** `TestKnownIssueGoingBackUndoesTheClearOfALongFlood`.
+**What stays.** A record must fit in a batch, so that list ends at 128 KB: about 1,000 reminders. An empty list, which 0.5.0 takes for all earlier asks, would cover what nobody was shown.
+
+**Tests.** `TestTheClearOfALongFloodHoldsAfterGoingBack`, `TestListingRemindersCoversNoLaterOne`, `TestKnownIssueGoingBackUndoesTheClearOfADangerThatWaitedForWeeks`.

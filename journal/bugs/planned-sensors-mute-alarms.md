@@ -15,7 +15,10 @@ A detour goes by the sensors that were last heard there. In an outage's first tw
 **What failed.** At first a danger's end went by the sensors in service when it opened. To retire those that had drowned in it then still did not end it.
 
 **Cost.** In the 80 runs of `levee study drowning --seeds 4`, 13 alarmed with nobody dead, against 12 with 0.5.0. Of those, 0 said that sensors had stopped, against 0. The outcomes differ in 23 runs. That study retires nobody, and the new build had other fixes too.
-Four alarms moved by over half a minute. Nine tenths in an outage took 42 s for 144. But three in floods came later: 102 s for 36, where a needless alarm had come before; 147 for 105; and 152 for 76. Those were not traced. The last took 90 s with only the first part of this fix.
-A subregion that retirements have made sparse got a sparse one's patience, which [was undone](retiring-delayed-alarms.md). A process that restarts in an outage no longer knows which sensors were dead before it.
+Four alarms moved by over half a minute. Nine tenths in an outage took 42 s for 144. But three in floods came later: 102 s for 36, where a needless alarm had come before; 147 for 105; and 152 for 76. [They were traced later](small-drowning-behind-a-dead-node.md).
+A subregion that retirements have made sparse got a sparse one's patience, which [was undone](retiring-delayed-alarms.md).
+
+**Two remainders.** A process that restarted in an outage no longer knew which sensors were dead before it. A silence's records now list them, at about 3 bytes each: `TestARestartInAnOutageForgetsNoneOfTheDead`.
+And a place's rate took a period for thin by the planned number, so it left out the start of a flood among the few in service: `TestAFloodAmongTheFewThatAreNotRetiredHasItsRate`.
 
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

@@ -47,4 +47,8 @@ Asks with such a peak hold up to 256 marks of about 6 bytes. An alarm that an ea
 
 **Test.** `TestADangerThatStandsUnmetAsksOnceWhenABacklogShowsGrowth`.
 
-**Still open,** as `TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed` shows.
+## Growth to a peak that was shown elsewhere
+
+A reading near a peak that two sensors had shown was covered anywhere in the subregion. So a second boil could double unasked, with no liar at all. It now asks if its sensor was already beyond the limit in that place, and nothing there was near that size. `TestAFloodAsksAsItGrowsToAPeakThatWasShownElsewhere`.
+
+**Still open** if liars claim the flood's own place, as `TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed` shows. Operators have then been shown that size in that place, and a sensor that walks in from a true boil's edge reads the same.

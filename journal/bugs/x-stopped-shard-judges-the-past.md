@@ -11,4 +11,4 @@ So a captured sensor cannot move a right clock's time, nor a wrong clock move it
 
 **Test.** `TestAShardThatWasStoppedInAnOutageRaisesItsFloodsAlarmInTime`, after restarts, a pause and a stop of 80 minutes.
 
-**Still open,** as `TestKnownIssueACapturedSensorLeadsAFastUncheckedClockAhead` shows.
+**Still open,** as `TestKnownIssueACapturedSensorLeadsAFastUncheckedClockAhead` shows. A right clock, one honest digest and an older backlog give the process the same inputs. No flood is missed, since older readings are judged too: led 30 minutes ahead, a replica opened a `late` alarm 15 s after a carried flood began. `TestAReplicaThatIsLedAheadStillAlarmsForACarriedFlood`.

@@ -1,6 +1,11 @@
 package study
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/internal/platform/known"
+)
 
 // In this draw the node at the end of a levee of long subregions is out, and most of the living are unheard until the repair.
 func TestACrowdedDetoursSilenceDoesNotSpreadAtTheRepair(t *testing.T) {
@@ -12,4 +17,35 @@ func TestACrowdedDetoursSilenceDoesNotSpreadAtTheRepair(t *testing.T) {
 	if run := runs[0]; run.False || run.BrokenPromises > 0 {
 		t.Errorf("got %+v", run)
 	}
+}
+
+func drowning(t *testing.T, seed uint64, name string) Drowning {
+	t.Parallel()
+	runs := NewDrownings(seed, 1, name)
+	if err := runs.Run(t.Context(), 1); err != nil || runs[0].BrokenPromises > 0 || runs[0].False {
+		t.Fatalf("got %+v, %v", runs, err)
+	}
+	return runs[0]
+}
+
+// Of the 183 that drown in this draw, 178 were last heard in their subregion of 200.
+func TestNineTenthsThatDrownBehindACrowdedDetourAlarmAtOnce(t *testing.T) {
+	if run := drowning(t, 2, "outage in a flood, nine tenths"); time.Duration(run.Alarm) > 79*time.Second || run.Needless {
+		t.Errorf("got %+v", run)
+	}
+}
+
+// In this draw an end node's detour sheds a seventh of the living for over five minutes, many of them side by side.
+func TestADetourThatShedsAFewSensorsForLongRaisesNoAlarm(t *testing.T) {
+	if run := drowning(t, 3, "outage in a flood, nobody"); run.Needless {
+		t.Errorf("got %+v", run)
+	}
+}
+
+func TestKnownIssueTheLivingBehindACrowdedDetourRaiseASilenceAlarm(t *testing.T) {
+	known.IssueIf(t, drowning(t, 12, "outage, nobody").Needless, "an alarm says that sensors are unheard, and none is dead")
+}
+
+func TestKnownIssueAFewThatDrownBehindALossyDetourWaitForTheRepair(t *testing.T) {
+	known.IssueIf(t, time.Duration(drowning(t, 3, "outage, 30 m").Alarm) > 6*time.Minute, "11 sensors have drowned, with no alarm in six minutes")
 }

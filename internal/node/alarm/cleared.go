@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,5 +84,13 @@ func recognizable(kind api.AlarmKind) bool { return kind == api.Silence }
 func (l *Log) Forget(kind api.AlarmKind, prefix string) {
 	maps.DeleteFunc(l.said, func(key trouble, _ *reportedFinding) bool {
 		return key.kind == kind && strings.HasPrefix(key.cause, prefix)
+	})
+}
+
+// ForgetCleared is Forget for the troubles that had been cleared by some time.
+func (l *Log) ForgetCleared(by roster.Time) {
+	maps.DeleteFunc(l.said, func(key trouble, _ *reportedFinding) bool {
+		raise := l.cleared(key)
+		return raise != nil && slices.ContainsFunc(l.OfKind(key.kind), func(e Episode) bool { return e.Closed <= by && slices.Contains(e.Events, raise) })
 	})
 }

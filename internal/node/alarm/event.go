@@ -128,6 +128,9 @@ type Event struct {
 	// Bystanders is set on the Raise that opens a silence. It has the sensors around that had been silent for too long to be of its cluster.
 	Bystanders []int `cbor:",omitempty"`
 
+	// Dead is set on a silence's Raise. It has the sensors that were lost while their node listened and their path stayed clear.
+	Dead []int `cbor:",omitempty"`
+
 	// Newly is set on a Raise by which a silence asks for a further cluster. It says where that is, and stays in the reason until the next.
 	Newly string `cbor:",omitempty"`
 

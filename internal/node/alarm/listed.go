@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"example.com/levee/api"
@@ -67,7 +68,7 @@ func (l *Listed) Alarm() *api.Alarm {
 		return a
 	}
 	a, events := l.Incident.Alarm(), 0
-	a.History = l.Incident.History()
+	a.History, a.PartlyIn = l.Incident.History(), l.Incident.partlyIn(&a)
 	for i := range l.Incident {
 		events += len(l.Incident[i].Events)
 	}
@@ -75,4 +76,16 @@ func (l *Listed) Alarm() *api.Alarm {
 		l.shown.Store(&a)
 	}
 	return &a
+}
+
+// partlyIn returns the alarm's PartlyIn. Notices go without, since their ids follow from their contents, and old ones would be posted again.
+func (in Incident) partlyIn(a *api.Alarm) (names []string) {
+	for _, name := range a.Stretches {
+		if slices.ContainsFunc(in, func(e Episode) bool {
+			return e.whereabouts(a.Closed != nil).subregion && !slices.Contains(e.Events[0].Stretches, name)
+		}) {
+			names = append(names, name)
+		}
+	}
+	return names
 }

@@ -19,11 +19,3 @@ func TestKnownIssueEveryPastAlarmStaysInMemory(t *testing.T) {
 	}
 	known.IssueIf(t, len(l.events) == 2*days, "it holds the events of alarms that closed over a year ago")
 }
-
-func TestKnownIssueGoingBackUndoesTheClearOfALongFlood(t *testing.T) {
-	f := newLongFlood(1, 2*listedWhole, false)
-	answer := f.incident()[0].Answer(0, Clear, api.Action{By: "ana"})
-	answer.AndReminders = false // 0.5.0 does not read it
-	f.logs[0].Add(*answer)
-	known.IssueIf(t, f.incident().Alarm().Closed == nil, "the cleared danger is open as 0.5.0 reads it")
-}

@@ -159,3 +159,34 @@ func TestAClearHoldsWhereTheTroubleIsKnownToBeTheSame(t *testing.T) {
 		}
 	}
 }
+
+// An earlier release left no record of a cleared trouble's end. So a process that saw the trouble takes it for overruled, and not for cleared.
+func TestAClearByAnEarlierReleaseHoldsNoLongerThanItDid(t *testing.T) {
+	for _, sawIt := range []bool{true, false} {
+		own, other := NewLog(1), NewLog(1)
+		keep(own.Raise(at(0), down("")), own, other)
+		if sawIt {
+			keep(other.Raise(at(1), down("")), own, other)
+		}
+		answer := own.Open()[0].Answer(at(10), Clear, api.Action{})
+		answer.UntilEnd = false
+		keep(answer, own, other)
+		opensIn := func(from, to int) bool {
+			for second := from; second < to; second++ {
+				other.Insist(at(second))
+				keep(other.Raise(at(second), down("")), other, own)
+			}
+			return len(other.Open()) == 1
+		}
+		if !opensIn(20, 40) {
+			t.Errorf("seen before the clear: %v; it stays closed", sawIt)
+		}
+		keep(own.End(at(50), api.NodeDown, "", 0), own, other)
+		if own.End(at(51), api.NodeDown, "", 0) != nil {
+			t.Error("the end is recorded twice")
+		}
+		if !opensIn(60, map[bool]int{false: 62, true: 67}[sawIt]) { // one that has insisted before waits for restateAfter
+			t.Errorf("seen before the clear: %v; its return passes for what was cleared", sawIt)
+		}
+	}
+}

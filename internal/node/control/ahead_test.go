@@ -55,6 +55,21 @@ func TestSensorsThatDateAheadLeaveAFloodInThePresent(t *testing.T) {
 	t.Run("most", func(t *testing.T) { floodBesideSensorsDatedAhead(t, 24) })
 }
 
+func TestAFloodsAlarmEndsHoweverManySensorsDateAhead(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []int{15, 24} {
+		b := floodBesideSensorsDatedAhead(t, ahead)
+		clear(b.mute)
+		for range 4 {
+			b.run(5 * time.Minute)
+			b.actOnEveryAlarm(api.VerbAck)
+		}
+		if slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind == api.Danger && a.Closed == nil }) {
+			t.Errorf("with %d dated ahead, the alarm is open 20 minutes after its flood", ahead)
+		}
+	}
+}
+
 func floodBesideSensorsDatedAhead(t *testing.T, ahead int) *bench {
 	b := newBench(t, func(c *roster.Config) {
 		c.Period, c.Sensors = 30*time.Second, slices.Repeat([]int{40}, 5)

@@ -49,7 +49,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		deadline: paths.Deadline{Length: plan.Deadline, Grace: n.Grace}}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{out: n.Out, unwritten: n.unwritten, clock: &n.clock, deadline: &n.links.deadline}
-	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, me: *newPeer(plan, n.Index)}
+	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, watched: n.watcher.Watched, me: *newPeer(plan, n.Index)}
 	for _, index := range plan.PeersOf(n.Index) {
 		n.peers.all = append(n.peers.all, newPeer(plan, index))
 	}

@@ -12,23 +12,6 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-func TestKnownIssueAFloodsAlarmOutlastsItWhereMostSensorsDateAhead(t *testing.T) {
-	t.Parallel()
-	staysOpen := func(ahead int) bool {
-		b := floodBesideSensorsDatedAhead(t, ahead)
-		clear(b.mute)
-		for range 4 {
-			b.run(5 * time.Minute)
-			b.actOnEveryAlarm(api.VerbAck)
-		}
-		return slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind == api.Danger && a.Closed == nil })
-	}
-	if staysOpen(15) {
-		t.Fatal("it stays open though most sensors are honest")
-	}
-	known.IssueIf(t, staysOpen(24), "the alarm is open 20 minutes after its flood")
-}
-
 // The digest of the lost reading comes 40 periods late.
 func TestKnownIssueOldBandsKeepAnOldGapFromItsChallenge(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,7 @@ import (
 	"example.com/levee/internal/platform/known"
 )
 
-// Sensors that walk into a boil which was shown give the same readings.
+// The liars claim the flood's own place. Sensors that walk into a boil which was shown give the same readings.
 func TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed(t *testing.T) {
 	asks := func(lies ...float64) int {
 		c := newCrowd(t, lies)

@@ -67,6 +67,8 @@ type peers struct {
 	links    *links
 	startup  *startup
 	comparer *comparer
+	// watched is the watcher's Watched.
+	watched func() time.Duration
 
 	// all is in order of index, and me is this process as they see it.
 	all    []*peer
@@ -252,7 +254,7 @@ func (ps *peers) announce() {
 		}
 	}
 	ps.hear(&ps.me, said)
-	said.Records = ps.comparer.tell()
+	said.Records, said.Watched = ps.comparer.tell(), ps.watched()
 	for _, p := range ps.all {
 		if said.Clock = ps.clock.toPeer(p); ps.isReplica(p) || p.cadence.Sends(said) {
 			ps.out.Send(p.addr, &message.Message{Leading: new(said)})

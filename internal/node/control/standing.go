@@ -114,6 +114,10 @@ func (h host) SeenBetter(s int) bool {
 	})
 }
 
+func (h host) ReplicaWatched(d time.Duration) bool {
+	return slices.ContainsFunc(h.n.peers.heardWithin(view.SettleAfter), func(p *peer) bool { return p.last.Watched >= d })
+}
+
 func (h host) SeemsLossy() bool {
 	untroubled := func(p *peer) bool { return !p.way.Troubled(h.n.clock.Steady()) }
 	return h.n.links.loss.Heavy() && h.n.Plan.Replicas > 1 && !slices.ContainsFunc(h.n.peers.heardWithin(heartbeat), untroubled)

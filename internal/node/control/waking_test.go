@@ -1,6 +1,8 @@
 package control_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +93,38 @@ func TestKnownIssueANewDiskChargesALongSilentSensorToMoreSubregions(t *testing.T
 		found = "a window that was complete has a silent gap"
 	}
 	known.Issue(t, found)
+}
+
+func TestAClearOutlastsAPauseOnlyIfAReplicaWatched(t *testing.T) {
+	for name, tc := range map[string]struct {
+		paused []int
+		lasts  time.Duration
+		opens  bool
+	}{"all": {[]int{0, 1}, time.Minute, true}, "one": {[]int{0}, time.Minute, false}, "all for a moment": {[]int{0, 1}, 3 * time.Second, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := running(t)
+			open := func() bool {
+				return slices.ContainsFunc(b.alarmsOfKind(api.NodeDown), func(a api.Alarm) bool { return a.Closed == nil })
+			}
+			b.kill(store(2))
+			b.run(40 * time.Second)
+			b.actOnEveryAlarm(api.VerbClear)
+			if b.run(20 * time.Second); open() || len(b.alarmsOfKind(api.NodeDown)) != 1 {
+				t.Fatalf("after the clear: %+v", b.alarms(0))
+			}
+			awake := maps.Clone(b.nodes)
+			for _, c := range tc.paused {
+				b.kill(center(c))
+			}
+			b.run(tc.lasts) // nothing tells those that are paused whether the node worked meanwhile
+			for _, c := range tc.paused {
+				b.nodes[center(c)] = awake[center(c)]
+				b.connect(center(c))
+			}
+			if b.run(30 * time.Second); open() != tc.opens {
+				t.Errorf("got %+v", b.alarms(0))
+			}
+		})
+	}
 }

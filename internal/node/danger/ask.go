@@ -237,6 +237,6 @@ func (a *Ask) Answers(other *Ask) bool {
 	return SameClass(a.Rule, other.Rule) && asGrave(a.Rule, other.Rule) && a.At.Sub(other.At).Abs() <= time.Duration(other.Rule.Over) &&
 		other.Strips&^a.Strips == 0 && (other.Unmet || !a.Unmet) &&
 		!slices.ContainsFunc(other.Marks, func(m Mark) bool {
-			return grown(other.size(m.Value), int(other.Limit)) && other.growthOver(a, other.Marks, slices.Index(other.Marks, m), risenRest) != none
+			return grown(other.size(m.Value), int(other.Limit)) && other.growthOver(a, other.Marks, slices.Index(other.Marks, m), risenRest, func() bool { return false }) != none
 		})
 }

@@ -44,11 +44,7 @@ func (t *trial) worstPlace(readings []Reading, end roster.Time) (km api.KMRange,
 	if t.Within == 0 && t.Share > 0 { // a flood meets such a rule before most of its strips are lively
 		return km, t.within(km)
 	}
-	for i, here := range t.grid.tallies(t.Rule, readings) {
-		if here.beyond > 0 {
-			strips |= 1 << i
-		}
-	}
+	strips = t.grid.stirred(t.Rule, readings)
 	strips |= strips << 1 & (strips >> 1) // one between two may have no sensor just now
 	return km, strips & joined & t.within(km)
 }
@@ -76,7 +72,7 @@ func (t *trial) covered(a *Ask, strips uint64, end roster.Time) uint64 {
 	if t.Rise != nil { // it has no calms but those that end its spells
 		return strips
 	}
-	if a.At < end {
+	if strips &^= t.spells().vacantDuring(between); a.At < end {
 		strips &^= t.flared(a, strips, end)
 	}
 	return strips &^ t.calmed(strips, between)
@@ -132,13 +128,18 @@ func (t *trial) rest(end roster.Time) (_ []Reading, placed uint64) {
 	if unplaced == t.grid.all() {
 		return nil, placed
 	}
-	// Readings can be too sparse to make a spell. An ask still covers the very ones that it listed in its strips.
+	// Readings can be too sparse to make a spell. An ask still covers the very ones that it listed in the strips that it showed.
+	// Those that it only took over may be flaring just then.
 	listed := make([]uint64, len(near))
 	for i, a := range near {
-		listed[i] = a.Strips &^ t.calmed(a.Strips, Span{min(a.At, end), a.At})
+		shown := a.Strips & t.within(a.KM)
+		listed[i] = shown &^ t.calmed(shown, Span{min(a.At, end), a.At})
 	}
+	fringe := t.fringeOf(placed, end)
 	return t.Discount(t.window(end), func(h Reading) bool {
-		if h.Placed && placed&t.grid.of(h) != 0 {
+		if h.Placed && fringe&t.grid.of(h) != 0 && !t.gavePlaceOf(h, end) {
+			return false
+		} else if h.Placed && placed&t.grid.of(h) != 0 {
 			return true
 		}
 		for i, a := range near {
@@ -148,6 +149,23 @@ func (t *trial) rest(end roster.Time) (_ []Reading, placed uint64) {
 		}
 		return false
 	}), placed
+}
+
+// fringeOf returns the covered strips that lie beside uncovered readings beyond the limit. An ask's km may end inside such a
+// strip, and the rest of that is then a part of the danger next to it.
+func (t *trial) fringeOf(covered uint64, end roster.Time) uint64 {
+	others := t.grid.stirred(t.Rule, t.window(end)) &^ covered
+	return covered & (others<<1 | others>>1)
+}
+
+// gavePlaceOf reports whether a placed reading lies in the km of an ask whose spell goes on there.
+func (t *trial) gavePlaceOf(h Reading, end roster.Time) bool {
+	for a, strips := range t.inForce(end) {
+		if strips&t.grid.of(h) != 0 && a.KM.Contains(t.Plan.KM(t.Subregion, h.X)) {
+			return true
+		}
+	}
+	return false
 }
 
 // showedRule reports whether an ask was made by the trial's rule or a wider one, or while that was met too.

@@ -46,19 +46,27 @@ func defaultsFor(plan *roster.Plan, kind roster.Kind, side string, limit api.Thr
 		rules("sudden", limit, api.LevelWarning, 0.15, 20*time.Second, 0),
 		rules("local", limit, api.LevelWarning, 0.25, defaultOver, 50),
 		rules("severe", limit, api.LevelAction, 0.2, defaultOver, 0),
-		rules(extreme, further(limit), api.LevelAction, 0.25, defaultOver, 50))
+		rules(extreme, further(kind, limit), api.LevelAction, 0.25, defaultOver, 50))
 }
 
 // extreme begins the name of the default rule that earlier releases lacked.
 const extreme = "extreme"
 
 // further returns a limit that is half as far again. One boil is too short to meet a whole subregion's share, however high it reads.
-func further(t api.Threshold) api.Threshold {
-	limit := int(roster.ValueOf(*cmp.Or(t.Above, t.Below)))
+// Moisture ends at 0 and 100%, so where no reading could pass that limit, it lies half way to the end.
+func further(kind roster.Kind, t api.Threshold) api.Threshold {
+	limit, saturated := int(roster.ValueOf(*cmp.Or(t.Above, t.Below))), int(roster.ValueOf(100))
+	above, below := min(limit+margin(limit), int(roster.MaxValue)-1), max(limit-margin(limit), int(roster.MinValue)+1)
+	if kind == roster.Moisture && limit < saturated && above >= saturated {
+		above = (limit + saturated) / 2
+	}
+	if kind == roster.Moisture && limit > 0 && below <= 0 {
+		below = (limit + 1) / 2
+	}
 	if t.Above != nil {
-		t.Above = new(roster.Value(min(limit+margin(limit), int(roster.MaxValue)-1)).Float())
+		t.Above = new(roster.Value(above).Float())
 	} else {
-		t.Below = new(roster.Value(max(limit-margin(limit), int(roster.MinValue)+1)).Float())
+		t.Below = new(roster.Value(below).Float())
 	}
 	return t
 }

@@ -73,6 +73,16 @@ func (g grid) tallies(r *Rule, readings []Reading) []tally {
 	return tallies
 }
 
+// stirred returns the strips in which a reading beyond the limit is placed.
+func (g grid) stirred(r *Rule, readings []Reading) (strips uint64) {
+	for i, here := range g.tallies(r, readings) {
+		if here.beyond > 0 {
+			strips |= 1 << i
+		}
+	}
+	return strips
+}
+
 // around returns the tally of a strip with its neighbours.
 func (g grid) around(tallies []tally, i int) (sum tally) {
 	west, east := g.near(i)

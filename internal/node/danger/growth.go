@@ -92,7 +92,8 @@ const (
 )
 
 // growthOver holds the mark of one rank against an earlier ask, by the limit of this one. Their times are so far apart.
-func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Duration) growth {
+// elsewhere reports whether the earlier one showed that size only in other places.
+func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Duration, elsewhere func() bool) growth {
 	size := a.size(marks[rank].Value)
 	was := func(rank int) int {
 		if rank < 0 || rank >= len(earlier.Marks) {
@@ -107,13 +108,13 @@ func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Durati
 		return none
 	case rank < leaders && grown(size, was(rank)):
 		return outranks
-	// Sensors rise as they walk into the very boil that was shown. One sensor's word is not enough to say that it was.
-	case alike(size, was(0)) && alike(size, was(1)), earlier.Risen && alike(size, earlier.Grown) && apart < risenRest:
+	case earlier.Risen && alike(size, earlier.Grown) && apart < risenRest, !grown(size, was(earlier.markOf(marks[rank].Sensor))):
 		return none
-	case grown(size, was(earlier.markOf(marks[rank].Sensor))):
-		return risen
+	// Sensors rise as they walk into the very boil that was shown. One sensor's word is not enough to say that it was.
+	case alike(size, was(0)) && alike(size, was(1)) && !elsewhere():
+		return none
 	}
-	return none
+	return risen
 }
 
 // heights returns the readings by which growth is measured at some time.
@@ -159,7 +160,7 @@ func (t *trial) grown(end roster.Time) *Ask {
 		where |= adjoining(where, lively)
 		for a, strips := range t.inForce(end) {
 			if since := end.Sub(a.At).Abs(); strips&where != 0 || since <= t.memory || t.Rise != nil {
-				least = min(least, ask.growthOver(a, marks, rank, since))
+				least = min(least, ask.growthOver(a, marks, rank, since, func() bool { return t.wasFarLower(ask, a, m, places[m]) }))
 			}
 		}
 		if least == none {
@@ -183,6 +184,21 @@ func (t *trial) grown(end roster.Time) *Ask {
 		return ask
 	}
 	return nil
+}
+
+// wasFarLower reports whether, at an earlier ask, a mark's own sensor was beyond the limit in or beside some strips, and nothing there was near the mark's size.
+// That place has then grown, whatever was shown or claimed elsewhere.
+func (t *trial) wasFarLower(ask, earlier *Ask, m Mark, strips uint64) (stood bool) {
+	near := strips | strips<<1 | strips>>1
+	for _, h := range t.heights(earlier.At) {
+		if size := ask.size(ask.markFor(&h).Value); near&t.grid.of(h) != 0 {
+			if !grown(ask.size(m.Value), size) {
+				return false
+			}
+			stood = stood || h.Placed && h.Sensor == m.Sensor && size > int(ask.Limit)
+		}
+	}
+	return stood
 }
 
 // goingOn returns the strips that an ask about growth takes over from earlier ones. One that is unmet covers no

@@ -11,7 +11,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -225,9 +224,43 @@ func TestRandomStoriesShowEachPlaceThatMeetsARule(t *testing.T) {
 	}
 }
 
-// A fifth of the calm readings are beyond the limit, and five sensors are too few to tell a boil from that for sure.
-func TestKnownIssueABoilAmongFewSensorsInsideAShownLengthMayWaitForItsReminder(t *testing.T) {
-	known.Issue(t, unshownIn(t, 179))
+func TestAnAskCoversNoMoreThanItShowed(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"a boil that begins just before an ask about another place": {165, 311, 349, 368},
+		"a boil in the strip where an ask's km ends":                {128, 140, 275},
+		"a boil where nothing had been heard for minutes":           {179, 356},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range seeds {
+				if missed := unshownIn(t, seed); missed != "" {
+					t.Errorf("seed %d: %s", seed, missed)
+				}
+			}
+		})
+	}
+}
+
+// Four sensors read 200 kPa throughout, truly or not. Far from them, a flood doubles to the same.
+func TestAFloodAsksAsItGrowsToAPeakThatWasShownElsewhere(t *testing.T) {
+	for level, want := range map[float64]int{100: 0, 200: 1} {
+		var readings []danger.Reading
+		for s := 3; s <= 900; s += 3 {
+			h := danger.Reading{Taken: second(s), Sensor: roster.SensorID(s / 3 % 8), Value: exactly(100), X: 200, Placed: true}
+			if h.Sensor < 4 {
+				h.Value, h.X = exactly(200), 40
+			} else if s > 600 {
+				h.Value = exactly(level)
+			}
+			readings = append(readings, h)
+		}
+		c := loneCase(planOf(t, 60), readings)
+		c.Rules, c.Remind = []*danger.Rule{rule(t, api.Threshold{Above: new(80.0), Count: 9})}, 24*time.Hour
+		judgeLive(&c, 900, 5)
+		if later := slices.DeleteFunc(c.Asks, func(a danger.Ask) bool { return a.At <= second(600) }); len(later) != want {
+			t.Errorf("at %v kPa it asks %+v", level, later)
+		}
+	}
 }
 
 func TestASecondPlaceAsks(t *testing.T) {

@@ -44,8 +44,9 @@ func stepOf(t roster.Time) roster.Time {
 // strips has the spells of each strip, as its first and last lively steps, throughout the times that are known.
 type strips struct {
 	grid
-	spells [][]Span
-	known  Span
+	spells    [][]Span
+	known     Span
+	vacancies []vacancy
 }
 
 // where returns the strips that have a spell which passes a test.
@@ -80,7 +81,7 @@ func (t *trial) spells() *strips {
 	for _, a := range t.asks {
 		known = Span{max(most.From, min(known.From, a.At)), min(most.To, max(known.To, a.At))}
 	}
-	s := &strips{t.grid, make([][]Span, t.grid), known}
+	s := &strips{grid: t.grid, spells: make([][]Span, t.grid), known: known}
 	begins := beginsAt
 	for begins > 1 && t.reachable(int32(begins-1)) {
 		begins--
@@ -136,7 +137,7 @@ func (t *trial) spells() *strips {
 			}
 		}
 	}
-	t.runs = s
+	s.vacancies, t.runs = t.vacancies(known), s
 	return s
 }
 

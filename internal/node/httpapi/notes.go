@@ -37,7 +37,7 @@ func (s *Server) note(c *call) error {
 		if subregions, err = s.parseSubregions(note.Subregions); err != nil {
 			return err
 		}
-		subject, shard = subregions.Named(s.Plan.InForce().Stretches.Holding(subregions...)), s.Plan.ShardOf(subregions[0])
+		subject, shard = s.Plan.InForce().Stretches.Name(subregions), s.Plan.ShardOf(subregions[0])
 	}
 	action, err := c.newAction(taken, note.Note, api.VerbNote, subject)
 	if err != nil {

@@ -217,3 +217,19 @@ func TestAYoungBoilsOwnPlaceIsNotSteady(t *testing.T) {
 		t.Error(found)
 	}
 }
+
+// They are few, and mostly alarming, as if they were the first of a backlog. But they are all that are in service.
+func TestAFloodAmongTheFewThatAreNotRetiredHasItsRate(t *testing.T) {
+	retired := func(id roster.SensorID) bool { return id/2%10 > 3 }
+	l, plan := walked(2, 1, func(id roster.SensorID, _, minute float64) float64 {
+		return 50 + when(retired(id), math.NaN()) + when(minute > -1, 60+60*(minute+1))
+	})
+	for id := roster.SensorID(1); int(id) < plan.Enrolled(); id += 2 {
+		if retired(id) {
+			l.Obey(l.NewOrder(plan.Start, plan.Start, id, ledger.Retire))
+		}
+	}
+	if place := placesOf(t, l, plan, 0)[0]; place.Direction != api.Rising {
+		t.Errorf("it is %q, with the rate %+v", place.Direction, place.Rate)
+	}
+}

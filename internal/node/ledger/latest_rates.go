@@ -23,6 +23,8 @@ type placeRater struct {
 	placeOf  [latest.Cells]uint8
 	// numbers has each sensor's in a place's panel, from 1, or 0 if it is revoked. The key is sensor*Cells + place.
 	numbers map[uint32]int32
+	// inService counts the sensors of the subregion and kind that are being read.
+	inService int
 	// thin has the periods that wait to be judged fair.
 	thin thinRun
 	// recent has some of those at hand. Most rows then need no look in the map.
@@ -79,6 +81,7 @@ func (pr *placeRater) rate(places []latest.Place) {
 func (pr *placeRater) readAll(from source) {
 	pr.mu.RLock()
 	defer pr.mu.RUnlock()
+	pr.inService = pr.headcount(from.subregion, pr.plan.PeriodAt(pr.to), nil).Usual[from.kind]
 	for periods := (run{max(0, pr.plan.PeriodAt(pr.from)), pr.plan.PeriodAt(pr.to)}); !periods.empty(); {
 		add := func(period roster.Period, p *page) { pr.addPeriod(from, period, p.Rows[from.kind]) }
 		if next := pr.readSealedKind(from, periods, add); next > periods.First {
@@ -95,7 +98,7 @@ func (pr *placeRater) addPeriod(where source, period roster.Period, rs rows) {
 	from, to := max(pr.from, start-1), min(pr.to, pr.plan.PeriodStart(period+1)-1)
 	window := partBuilder{ledger: pr.Ledger}
 	rs = rs[window.upTo(rs, start, from):window.upTo(rs, start, to)]
-	if 2*float64(len(rs)) < danger.Usual(pr.plan, where.subregion, where.kind, to.Sub(from)) {
+	if 2*float64(len(rs)) < danger.UsualOf(pr.plan, pr.inService, to.Sub(from)) {
 		pr.thin = append(pr.thin, thinPeriod{period, slices.Clone(rs), pr.plan.PeriodAt(to.Add(time.Millisecond)) > period})
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// A period is thin if it has under half of the readings that the roster plans. If most of those are alarming, there are two
+// A period is thin if it has under half of the readings of the sensors in service. If most of those are alarming, there are two
 // explanations. After an outage the alarming readings arrive first, and beside whole periods they alone would fake a rise.
 // Or most sensors have drowned or been retired, and the rest stand in the flood. Only those are the same sensors in each period.
 

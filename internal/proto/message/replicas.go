@@ -40,6 +40,8 @@ type Leading struct {
 	// Records has an entry for each subregion that it follows, once a heartbeat.
 	Records []OfficeState
 	Links   OwnLinks
+	// Watched is for how long it has had its storage nodes in view, without a break.
+	Watched time.Duration
 }
 
 // OwnLinks is what a control process has measured of its own links to storage.

@@ -14,13 +14,13 @@ import (
 )
 
 // outage is a levee whose faults can leave the middle of it out of everyone's hearing.
-func outage(t *testing.T, faults string) story {
+func outage(t *testing.T, faults string, settings ...string) story {
 	sc, err := scenario.Parse(t.Name(), []byte(`
 extends: storm
 layout: {subregions: 7, sensors: 50, length: 200}
 mobility: {roam: 60}
 queries: {rate: 0, watch: 0.2, census: 0.2}
-faults: [`+faults+`]`))
+faults: [`+faults+"]\n"+strings.Join(settings, "\n")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -196,11 +196,12 @@ faults: [{what: cut, who: storage 1, from: control, at: 3m, for: 115s}]`))
 	}
 }
 
-// The stranded sensors stand for those whose reports a detour sheds. They are heard again with their node.
+// The stranded sensors stand for those whose reports a detour sheds without a trace, as it can with one witness. They are heard again with their node.
+// With more witnesses, such a detour is seen to be lossy, and only the dead leave no trace.
 func TestADetourThatLosesAFewSensorsForLongDrownsNobody(t *testing.T) {
 	t.Parallel()
-	s := outage(t, "{what: power-loss, who: storage 3, at: 40s, for: 6m}, {what: strand, who: subregion 3, share: 0.2, at: 50s, for: 6m}")
-	if silence := s.alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
+	const faults = "{what: power-loss, who: storage 3, at: 40s, for: 6m}, {what: strand, who: subregion 3, share: 0.2, at: 50s, for: 6m}"
+	if silence := outage(t, faults, "protocol: {witnesses: 1}").alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
 		t.Errorf("got %+v", silence)
 	}
 }

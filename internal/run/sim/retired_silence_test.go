@@ -63,3 +63,40 @@ faults: [{what: kill, who: subregion 3, share: 0.6, at: 1m}, {what: kill, who: s
 		}
 	}
 }
+
+func TestARestartInAnOutageForgetsNoneOfTheDead(t *testing.T) {
+	t.Parallel()
+	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {
+		s := watch(t, fmt.Sprintf(`
+layout: {subregions: 7, sensors: 100, length: 100, width: 40}
+mobility: {roam: 0}
+deployment: {replicas: 1}
+danger: [{above: 80, share: 0.6, count: 10}]
+values: {floods: [{subregions: 3, at: 7m, rise: 5s, share: %v}]}
+faults:
+  - {what: kill, who: subregion 3, share: 0.6, at: 1m}
+  - {what: kill, who: storage 1-5, at: 5m}
+  - {what: kill, who: control 0, at: 6m, for: 5s}`, flooded)).story
+		if alarms := s.alarmsAt(11*time.Minute, api.Danger); (len(alarms) > 0) != want {
+			t.Errorf("with %v of the living flooded: %+v", flooded, alarms)
+		}
+	}
+}
+
+func TestAFewThatDrownBehindAClearDetourAlarmAtOnce(t *testing.T) {
+	for _, fault := range []string{"what: kill", "what: cut, from: backhaul"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s := watch(t, fmt.Sprintf(`
+layout: {subregions: 3, sensors: 100, length: 300}
+deployment: {replicas: 1}
+faults: [{%s, who: storage 1, at: 1m}, {what: kill, who: subregion 1, share: 0.1, at: 4m}]`, fault)).story
+			if alarms := s.alarmsAt(4*time.Minute, api.Silence); len(alarms) > 0 {
+				t.Fatalf("with nobody dead: %+v", alarms)
+			}
+			if alarms := s.alarmsAt(4*time.Minute+80*time.Second, api.Silence); len(alarms) != 1 {
+				t.Errorf("got %+v", alarms)
+			}
+		})
+	}
+}

@@ -33,6 +33,7 @@ func (o *Office) ActOnAlarm(e alarm.Episode, a api.Action, by *revision.Bearer, 
 		}
 	}
 	answer := e.Answer(given, step, a)
+	o.layout.Subregion(e.Subregion).Alarms.ListReminders(answer)
 	if o.answerWaits(e.Subregion, answer) {
 		return ErrOrderWaits
 	}

@@ -16,9 +16,10 @@ import (
 
 type caughtUp struct{ view.Process }
 
-func (caughtUp) Ready() bool   { return true }
-func (caughtUp) Awake() bool   { return true }
-func (caughtUp) Settled() bool { return true }
+func (caughtUp) Ready() bool    { return true }
+func (caughtUp) Isolated() bool { return false }
+func (caughtUp) Awake() bool    { return true }
+func (caughtUp) Settled() bool  { return true }
 
 type holder struct {
 	view.Holder

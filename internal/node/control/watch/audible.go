@@ -198,6 +198,11 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 	return certain
 }
 
+// certainAmong returns those of some silent sensors for which nothing else accounts.
+func (h *hearing) certainAmong(silent []api.Sensor) []api.Sensor {
+	return slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return h.judge(s) != certain })
+}
+
 // mayHaveLeftUnseen reports whether a sensor was about to enter a subregion that has been inaudible since, and whose reports take no detour
 // to the node that it left. That is so where the levee has grown. Only witnesses tell of such a crossing, and one is too few to rely on.
 func (h *hearing) mayHaveLeftUnseen(sensor api.Sensor) bool {

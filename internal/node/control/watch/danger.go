@@ -21,6 +21,8 @@ const (
 	// renewed when a third of its age has passed, but no sooner than renewSoonest.
 	peakEvery    = 5 * time.Second
 	renewSoonest = 20 * time.Second
+	// They are also renewed if the rate has changed its direction, but no sooner than turnSoonest.
+	turnSoonest = 45 * time.Second
 	// shortestSilence keeps a silent slot from passing between two looks.
 	shortestSilence = 3 * view.Heartbeat
 	// A long window is read whole less often, unless it holds no more readings than this.
@@ -90,7 +92,9 @@ type evaluation struct {
 	recordsUnread bool
 	// presentOnly has the past wait for the readings that are still being read.
 	presentOnly bool
-	seen        *evidence
+	// due says that it is the rule's turn for what costs too much to do every second.
+	due  bool
+	seen *evidence
 }
 
 func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To: l.present} }
@@ -129,7 +133,8 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	for _, r := range gravestFirst(rules) {
 		every := max(1, min(int(r.Step()/view.Heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat))
 		if every == 1 || o.longWindowDue(l, r, turn, every) {
-			o.judge(o.where(l, r), r, every > 1 || turn%int(danger.Step/view.Heartbeat) == 0)
+			l.due = every > 1 || turn%int(danger.Step/view.Heartbeat) == 0
+			o.judge(o.where(l, r), r)
 		}
 	}
 	if l.presentOnly {
@@ -161,7 +166,7 @@ func (o *dangerMonitor) present(l evaluation) (likelier, other roster.Time) {
 	}
 }
 
-// where moves a look to the other time that may be the present, if the rule is met only there.
+// where moves a look to the other time that may be the present, if the rule is met only there, or its danger can end there.
 // A sensor that has reported for a later time has no say in that: by its own word, its reading is old.
 func (o *dangerMonitor) where(l evaluation, r *danger.Rule) evaluation {
 	if l.other == 0 || o.metNow(l, r) {
@@ -170,10 +175,17 @@ func (o *dangerMonitor) where(l evaluation, r *danger.Rule) evaluation {
 	latest := slices.DeleteFunc(o.read(l.subregion, r, r.Window(), l.other), func(h danger.Reading) bool {
 		return o.ledger.Beyond(h.Sensor, l.other.Add(o.plan.Period))
 	})
-	if o.met(l.subregion, r, latest, l.other) {
+	if o.met(l.subregion, r, latest, l.other) || o.standsBefore(l, r) {
 		l.present = l.other
 	}
 	return l
+}
+
+// standsBefore reports whether the other time is the earlier, and all of a rule's open danger lies before it.
+// A calm there comes after that danger, whichever time is the present.
+func (o *dangerMonitor) standsBefore(l evaluation, r *danger.Rule) bool {
+	st := o.standsAs(l.subregion, r)
+	return l.other < l.present && st != nil && !slices.ContainsFunc(st.open.Events, func(ev *alarm.Event) bool { return ev.Step == alarm.Raise && ev.Judged() > l.other })
 }
 
 // met tries a rule on the readings of a window that ends at a given time.
@@ -217,7 +229,7 @@ func (o *dangerMonitor) neighbour(s int, r *danger.Rule, end roster.Time) danger
 }
 
 // judge holds a rule that is in force against the present. One that has an alarm already is tried for what that leaves uncovered only if due.
-func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, due bool) {
+func (o *dangerMonitor) judge(l evaluation, r *danger.Rule) {
 	met, st := o.metNow(l, r), o.standsAs(l.subregion, r)
 	if st == nil && len(o.calmSince) > 0 {
 		delete(o.calmSince, standingRule{l.subregion, causeOf(r)})
@@ -225,7 +237,7 @@ func (o *dangerMonitor) judge(l evaluation, r *danger.Rule, due bool) {
 	// Growth rests on readings that are known, so it needs no clear view.
 	if !l.checking && (met || l.awake && l.inStep && o.openDanger(l.subregion) != nil) {
 		var asks []danger.Ask
-		if due || met && st == nil || o.gathersReminders(l) {
+		if l.due || met && st == nil || o.gathersReminders(l) {
 			asks = o.uncoveredNow(l, r)
 		}
 		if met && (st == nil || asks != nil) {
@@ -330,12 +342,24 @@ func (o *dangerMonitor) end(l evaluation, last *alarm.Event) {
 // renewalDue reports whether a standing rule has something to add. Of several, the gravest speaks.
 func (o *dangerMonitor) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episode) bool {
 	// A record that is dated ahead holds nothing back.
-	since := l.present.Sub(open.LastRaise(open.Standing[len(open.Standing)-1].Cause).Judged()).Abs()
+	last := open.LastRaise(open.Standing[len(open.Standing)-1].Cause)
+	since := l.present.Sub(last.Judged()).Abs()
 	if since < peakEvery {
 		return false
 	}
 	return o.peak(l, r).Beats(o.logOf(l.subregion).PeakOf(open)) ||
-		levelOf(r) == open.DangerLevel() && since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest)
+		levelOf(r) == open.DangerLevel() && (since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest) ||
+			since >= turnSoonest && l.due && o.hasTurned(l, r, last))
+}
+
+// hasTurned reports whether the rate that a Raise gave is now known to have another direction.
+func (o *dangerMonitor) hasTurned(l evaluation, r *danger.Rule, last *alarm.Event) bool {
+	m := last.Measure
+	if m == nil || m.Rate == nil || m.Rule == nil || !danger.SameClass(*m.Rule, r.Threshold) {
+		return false
+	}
+	now := o.raising(l, r, o.metNow(l, r)).Measure.Rate
+	return now != nil && now.Direction != m.Rate.Direction && (now.Clear() || now.Direction == api.Steady && m.Rate.Clear())
 }
 
 // recentFor is far enough back to find a reading that has arrived late, and to show a trend.

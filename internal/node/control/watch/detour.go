@@ -12,7 +12,7 @@ import (
 )
 
 // While a storage node is out, its sensors' reports take a detour to its neighbours. Relays shed those first
-// when their transmit budget runs short. So only a mass silence means anything there, and the load decides how large.
+// when their transmit budget runs short. Once they do, only a mass silence means anything there, and the load decides how large.
 
 const (
 	// Up to promptLoad, most reports take the detour on time. Up to patientLoad, most sensors
@@ -32,6 +32,12 @@ func (w *Watcher) detoured(sub *view.Subregion) bool {
 		w.neighboursListen(sub) && w.plan.Subregions() > 1
 }
 
+// detourIsClear reports whether a subregion's node is out, and its reports are seen to get round that. A detour
+// that sheds some leaves their digests, but only if a reading has several witnesses.
+func (w *Watcher) detourIsClear(sub *view.Subregion, h *hearing, path *passages) bool {
+	return w.detoured(sub) && path.clear() && w.plan.Witnesses > 1 && h.now.Sub(h.regainedBeside(sub.Index)) >= h.twoSlots()
+}
+
 // crowdedOut reports whether a subregion's node is out, and its detour so overloaded that any living sensor may stay unheard.
 func (w *Watcher) crowdedOut(sub *view.Subregion) bool {
 	return !w.audible(sub) && detourLoad(w.density(), sub.Index) > patientLoad
@@ -49,7 +55,8 @@ func (w *Watcher) detourFallsShort(sub *view.Subregion, h *hearing, silent []api
 		}
 	}
 	// However full the detour, those near a border have witnesses next door.
-	if listened >= h.twoSlots() && 10*len(silent) >= 9*all {
+	// The bar is well under nine tenths, since some of the dead are always last heard next door.
+	if listened >= h.twoSlots() && 6*len(silent) >= 5*all {
 		return true
 	}
 	worn := w.states.Of(sub).health.outFor(w.clock.Now(), wearTime)

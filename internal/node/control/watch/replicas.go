@@ -10,6 +10,7 @@ import (
 
 // WatchReplicas must be called once a heartbeat. It takes over from those that are out, and ends the alarms of those that have been removed.
 func (w *Watcher) WatchReplicas() {
+	w.keepVigil()
 	for _, index := range w.plan.EverIn(w.plan.Serves(w.index)) {
 		removed, other := !w.plan.HasControl(index), w.controls[index]
 		for _, sub := range w.layout.OwnedSubregions() {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -29,4 +30,14 @@ func TestARemovedReplicasAlarmsEnd(t *testing.T) {
 	if open := slices.Concat(keeper.Alarms.Open(), r.Sub.Alarms.Open()); len(open) != 3 || slices.ContainsFunc(open, other) {
 		t.Errorf("%d are open, and not just those of control 1", len(open))
 	}
+}
+
+func TestKnownIssueGoingBackLeavesTheAlarmForACutBetweenTwoReplicasOpen(t *testing.T) {
+	const who = "control 1"
+	r := newRig(t, func(c *roster.Config) { c.Replicas = 3 })
+	keeper := r.Layout.Keeper()
+	r.Office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: cutCause(who, 0), Process: who})
+	r.After(time.Minute)
+	r.Office.End(keeper, api.ControlDown, who) // the only such cause that 0.5.0 ends
+	known.IssueIf(t, len(keeper.Alarms.Open()) == 1, "the cut's own cause holds the alarm open")
 }

@@ -78,7 +78,9 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	hearing := w.hearing(sub.Index)
 	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
 	if w.audible(sub) && w.stayedClear(sub) {
-		state.dead = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return hearing.judge(s) != certain })
+		state.dead = hearing.certainAmong(state.lost)
+	} else if len(state.dead) == 0 {
+		state.dead = recordedDead(sub, silent)
 	}
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
 		return alarm.Clustered(w.density(), date, sub.Index, of(state), w.beside(sub.Index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
@@ -100,10 +102,14 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		f = alarm.CrowdedOutFinding(sub.Index, count)
 	}
 	f.KM = w.placeOf(sub, missedOne)
+	var dead []api.Sensor
+	if w.audible(sub) && w.stayedClear(sub) {
+		dead = hearing.certainAmong(missedOne)
+	}
 	if newly := w.newlyLost(sub, path); newly != nil {
 		ev := sub.Alarms.RaiseAgain(date, f)
 		ev.Newly = fmt.Sprintf("The latest cluster to fall silent, of at least %d, was at km %v.", len(newly), new(view.LastHeardAt(newly)))
-		w.recordSilence(sub, ev)
+		w.recordSilence(sub, ev, dead)
 		return
 	}
 	if w.knowsLess(sub, hearing, silent, f) {
@@ -116,7 +122,22 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		f = alarm.SilenceFinding(w.density(), sub.Index, last.Size, stopped, w.stayedClear(sub))
 		f.KM = km
 	}
-	w.recordSilence(sub, sub.Alarms.Raise(date, f))
+	w.recordSilence(sub, sub.Alarms.Raise(date, f), dead)
+}
+
+// recordedDead returns those of some silent sensors that a subregion's latest silence gave as dead, and that have not been heard since.
+// A process that starts in an outage has no other way to know them.
+func recordedDead(sub *view.Subregion, silent []api.Sensor) []api.Sensor {
+	if last := sub.Alarms.Latest(api.Silence); last != nil {
+		for _, ev := range slices.Backward(last.Events) {
+			if ev.Dead != nil {
+				return slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool {
+					return !slices.Contains(ev.Dead, s.Sensor) || s.LastHeard != nil && *s.LastHeard > ev.At.Stamp()
+				})
+			}
+		}
+	}
+	return nil
 }
 
 // deadIn returns the sensors of a subregion that are known to have taken no reading since some time.
@@ -155,9 +176,12 @@ func (w *Watcher) knowsLess(sub *view.Subregion, h *hearing, silent []api.Sensor
 }
 
 // recordSilence takes nil for nothing to record.
-func (w *Watcher) recordSilence(sub *view.Subregion, ev *alarm.Event) {
+func (w *Watcher) recordSilence(sub *view.Subregion, ev *alarm.Event, dead []api.Sensor) {
 	if ev == nil {
 		return
+	}
+	for _, s := range dead {
+		ev.Dead = append(ev.Dead, s.Sensor)
 	}
 	if sub.Alarms.Standing(api.Silence, "") == nil && w.host.Facts(sub).UnreadUntil == 0 {
 		ev.Bystanders = w.bystanders(sub, ev.At)
@@ -220,9 +244,11 @@ func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *pass
 		return silent
 	}
 	var lost, doubted []api.Sensor
+	clearDetour := w.detourIsClear(sub, hearing, path)
 	for _, sensor := range silent {
 		switch c := hearing.judge(sensor); {
-		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, w.states.Of(sub).silence.lost):
+		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, w.states.Of(sub).silence.lost),
+			clearDetour && path.surrounds(w.plan, sensor):
 			lost = append(lost, sensor)
 		case c == doubtful:
 			doubted = append(doubted, sensor)

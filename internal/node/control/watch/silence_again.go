@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,10 @@ func (w *Watcher) newlyLost(sub *view.Subregion, path *passages) []api.Sensor {
 	}
 	// A finding counts those that have missed one slot. Sensors report in turn, so the last of one drowning may be counted a period after the ask.
 	counted := w.twoSlotsAgo(min(last.ShownAt(), last.AskedAt().Add(w.plan.Period), date))
+	// While the alarm rests, those that fall silent beside the ones that it has counted are no news.
+	var resting []api.Sensor
 	if last.Open() && !last.Answered() && date.Sub(last.AskedAt()).Abs() < unansweredRest {
+		resting = slices.DeleteFunc(slices.Clone(w.states.Of(sub).silence.lost), func(o api.Sensor) bool { return o.LastHeard == nil || *o.LastHeard > counted.Stamp() })
 		counted = roster.Never
 	}
 	until := roster.Never
@@ -38,7 +42,8 @@ func (w *Watcher) newlyLost(sub *view.Subregion, path *passages) []api.Sensor {
 				return true
 			}
 			heard := roster.TimeOf(o.LastHeard.UTC())
-			return heard > until || heard <= counted && slices.ContainsFunc(asks, func(ask *alarm.Event) bool { return ask.At > heard && w.liesBy(ask.KM, o) })
+			rests := slices.ContainsFunc(resting, func(earlier api.Sensor) bool { return math.Abs(earlier.X-o.X) <= w.plan.Range })
+			return heard > until || heard <= counted && slices.ContainsFunc(asks, func(ask *alarm.Event) bool { return (rests || ask.At > heard) && w.liesBy(ask.KM, o) })
 		})
 	}
 	lost := unshown(&w.states.Of(sub).silence)

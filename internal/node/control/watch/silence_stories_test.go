@@ -119,6 +119,33 @@ func TestRandomDrowningsAreEachShownInTheirPlace(t *testing.T) {
 	}
 }
 
+func TestAnUnansweredSilenceRestsBeforeItAsksAboutTheSamePlace(t *testing.T) {
+	t.Parallel()
+	for _, answered := range []bool{false, true} {
+		f := newField(t)
+		asksAfter := func(d time.Duration, drowned []roster.SensorID) int {
+			for _, id := range drowned {
+				f.dead[id] = f.Now()
+			}
+			f.run(d, func() { f.watcher.WatchSilence(f.Sub) })
+			return len(f.Sub.Alarms.Latest(api.Silence).Asks)
+		}
+		f.run(3*time.Minute, func() {})
+		first := asksAfter(100*time.Second, f.members[:20])
+		if asks := asksAfter(2*time.Minute, f.members[20:23]); asks != first {
+			t.Fatalf("it asks %d more times within its rest", asks-first)
+		}
+		wait := unansweredRest
+		if answered {
+			f.Office.RecordEvent(f.Sub, f.Sub.Alarms.Latest(api.Silence).Answer(f.Now(), alarm.Acknowledge, api.Action{At: f.Now().Stamp()}))
+			wait = 4 * time.Second
+		}
+		if asks := asksAfter(wait, nil); asks != first+1 {
+			t.Errorf("answered: %v; it then asks %d more times", answered, asks-first)
+		}
+	}
+}
+
 func TestTheDefaultRulesCountTheSensorsInService(t *testing.T) {
 	t.Parallel()
 	f := newField(t)

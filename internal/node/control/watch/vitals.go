@@ -69,8 +69,8 @@ func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
 	if !known || !w.process.Ready() {
 		return
 	}
-	watch := func(cause string, raised, over bool, reason string) {
-		f := alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(who, " ", cause), Reason: fmt.Sprintf(reason, who)}
+	watchAt := func(level int, cause string, raised, over bool, reason string) {
+		f := alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(who, " ", cause), Reason: fmt.Sprintf(reason, who), Extent: alarm.Extent{Level: level}}
 		if who.Role == message.Control {
 			f.Process = who.String()
 		}
@@ -81,16 +81,16 @@ func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
 			w.office.End(keeper, f.Kind, f.Cause)
 		}
 	}
+	watch := func(cause string, raised, over bool, reason string) { watchAt(0, cause, raised, over, reason) }
 	// Compactions make free space swing, so the alarm ends only well above where it began.
 	watch("space", v.DiskLow(), v.DiskFree > v.DiskReserve()*5/4,
 		"The disk of %s is nearly full, and the process stops when it is: free some space.")
-	watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
-		"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
-	for nth := 2; nth <= mostDamages; nth++ { // each is news, whatever operators have said of the last
-		if v.DamagedStores >= nth || keeper.Alarms.Latest(api.Disk) != nil {
-			watch(fmt.Sprint("damage ", nth), v.DamagedStores >= nth, v.DamagedStores < nth,
-				"Another damaged store of %s was set aside and is rebuilt from the other copies: replace its disk, then remove its data.damaged folders.")
-		}
+	if v.DamagedStores > 1 { // each is graver, and so news, whatever operators have said of the last
+		watchAt(min(v.DamagedStores, mostDamages)-1, "damage", true, false,
+			"Another damaged store of %s was set aside and is rebuilt from the other copies: replace its disk, then remove its data.damaged folders.")
+	} else {
+		watch("damage", v.DamagedStores > 0, v.DamagedStores <= 0,
+			"A damaged store of %s was set aside and is rebuilt from the other copies: check its disk, then remove its data.damaged folder.")
 	}
 	watch("salvage", v.SalvageFile, !v.SalvageFile,
 		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")

@@ -7,7 +7,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/view"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -58,12 +57,13 @@ func TestEachDamagedStoreAsks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGoingBackLeavesASecondDamagedStoresAlarmOpen(t *testing.T) {
+func TestAnEarlierReleaseCanEndTheAlarmForASecondDamagedStore(t *testing.T) {
 	r, who := newRig(t), message.StorageAddr(2)
 	r.watcher.TakeVitals(who, api.Vitals{DiskFree: 1 << 40, DiskSize: 1 << 40, DamagedStores: 2})
 	r.watcher.WatchDisks()
 	r.After(time.Minute)
 	r.Office.End(r.Sub, api.Disk, who.String()+" damage") // the only such cause that 0.5.0 ends
-	e := r.Sub.Alarms.Latest(api.Disk)
-	known.IssueIf(t, e.Open() && len(e.Standing) == 1, "the second store's cause holds the alarm open")
+	if e := r.Sub.Alarms.Latest(api.Disk); e.Open() {
+		t.Errorf("it is held open by %+v", e.Standing)
+	}
 }

@@ -35,6 +35,8 @@ type Host interface {
 	Checkpoint()
 	// PeerHeardAt returns when another control process was last heard on a link, or 0.
 	PeerHeardAt(index int) steady.Time
+	// ReplicaWatched reports whether a replica has lately said that its Watched is so long.
+	ReplicaWatched(time.Duration) bool
 	// KnownToBePoor reports whether the process has lately found its own links worse than a replica's. MayBePoor is also true while that is in doubt.
 	KnownToBePoor() bool
 	MayBePoor() bool
@@ -75,6 +77,7 @@ type Watcher struct {
 	danger     dangerMonitor
 	states     view.Table[subregionState]
 	starvation starvation
+	vigil      vigil
 	// reported is the ledger's NewestReported, which is too costly to ask for each subregion. It last changed at reportedAt, and is good until reportedUntil.
 	reported                  roster.Time
 	reportedAt, reportedUntil steady.Time

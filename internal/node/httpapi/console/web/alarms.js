@@ -36,7 +36,8 @@ const closedShown = 20;
 const placeOf = (alarm) => [...(alarm.subregions.length ? [places(alarm.subregions)] : []), ...alarm.processes].join(' and ');
 
 /** Where to send a patrol, if more is known than the subregions. @param {Alarm} alarm */
-export const stretchOf = ({ stretches = [], km }) => [...stretches, ...(km ? [`km ${km.from} to ${km.to}`] : [])].join(', ');
+export const stretchOf = ({ stretches = [], partly_in = [], km }) =>
+  [...stretches.map((name) => (partly_in.includes(name) ? `partly ${name}` : name)), ...(km ? [`km ${km.from} to ${km.to}`] : [])].join(', ');
 
 /** @param {Peak} peak */
 export const peakText = (peak) => `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.`;
@@ -59,7 +60,8 @@ function readingsOf(alarm) {
 /** @param {Alarm} alarm */
 function showOnMap(alarm) {
   const subregion = worstOf(alarm);
-  openMap(subregion, alarm.peak?.subregion === subregion ? alarm.peak.sensor : undefined);
+  const peak = alarm.peak?.subregion === subregion ? alarm.peak : undefined;
+  openMap(subregion, peak?.sensor, peak?.km);
 }
 
 /** @param {Alarm} alarm */

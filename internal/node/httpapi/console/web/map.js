@@ -7,7 +7,7 @@ import { html, patch, svg } from './dom.js';
 import { stateText } from './follow.js';
 import { clock, highestOf, measure, stateOf, whereText } from './format.js';
 import { status } from './link.js';
-import { followedSensor } from './navigate.js';
+import { followedSensor, peakKM } from './navigate.js';
 
 /** @import {Answer, RadioMap, Reading, Sensor, Station} from './types.js' */
 
@@ -71,10 +71,14 @@ export function drawMap(element, subregion, known, pressure, radio) {
   const highest = highestOf([...latest.values()]);
   const named = known.find((s) => s.sensor === followedSensor());
   const [followed, itsLatest] = [heard.find((s) => s.sensor === named?.sensor), latest.get(followedSensor())];
+  // Only the km of a peak is known, so its ring goes across the levee. Its sensor may have walked far since.
+  const along = 1000 * peakKM() - start;
+  const peak = along >= 0 && along <= status.length && { x: along, y: status.width / 2 };
+  const ringed = peak ? `ring-km-${peakKM()}` : followed && `ring-${followed.sensor}`;
 
   /** @param {SVGElement} symbol @param {string} meaning */
   const entry = (symbol, meaning) => html('span', {}, keySymbol(symbol), meaning);
-  const [isNew, wasFollowing] = [!element.firstChild, element.querySelector('svg > .ring[id]')?.id];
+  const [isNew, wasRinged] = [!element.firstChild, element.querySelector('svg > .ring[id]')?.id];
   patch(element,
     html('p', {}, highestText(pressure, highest)),
     named && html('p', { 'data-key': 'followed' }, html('b', {}, `Following sensor ${named.sensor}: `),
@@ -91,6 +95,7 @@ export function drawMap(element, subregion, known, pressure, radio) {
         heard.filter((s) => s.state === 'silent').map((s) =>
           svg('path', { class: s.unheard ? 'hushed unheard' : 'hushed', d: cross(...point(s)), 'data-key': s.sensor, onclick: () => go({ follow: String(s.sensor) }) },
             svg('title', {}, `Sensor ${s.sensor}, ${stateOf(s)} since ${clock(s.last_heard ?? 0)}`))),
+        peak && svg('ellipse', { class: 'ring', id: String(ringed), cx: point(peak)[0], cy: point(peak)[1], rx: 14, ry: depth / 2 + 6 }),
         followed && svg('circle', { class: 'ring', id: `ring-${followed.sensor}`, cx: point(followed)[0], cy: point(followed)[1], r: 18 }))),
     html('div', { class: 'key' },
       entry(svg('path', { class: 'station', d: 'M2 7a5 5 0 1 0 10 0a5 5 0 1 0 -10 0' }), 'latest pressure, by size'),
@@ -98,14 +103,15 @@ export function drawMap(element, subregion, known, pressure, radio) {
       entry(svg('path', { class: 'hushed', d: cross(7, 7) }), 'silent, where last heard'),
       known.some((s) => s.unheard) && entry(svg('path', { class: 'hushed unheard', d: cross(7, 7) }), 'unheard'),
       entry(svg('rect', { class: 'storage', x: 2, y: 2, width: 10, height: 10 }), 'storage'),
-      followed && entry(svg('circle', { class: 'ring', cx: 7, cy: 7, r: 5 }), `sensor ${followed.sensor}`),
+      peak && entry(svg('ellipse', { class: 'ring', cx: 7, cy: 7, rx: 3, ry: 6 }), `where the alarm's peak was, km ${peakKM()}`),
+      followed && entry(svg('circle', { class: 'ring', cx: 7, cy: 7, r: 5 }), `sensor ${followed.sensor}, where last heard`),
       radio && entry(svg('path', { class: 'route', d: 'M0 12L14 2' }), 'last route'),
       html('span', { class: 'readout' }, radio
         ? `${busiest ? `Busiest: sensor ${busiest.sensor}, on the air ${percent(busiest.transmit_share)} of the last 5 min. ` : ''}Routes and load are the radio simulator's.`
         : 'The radio simulator did not answer, so routes and load are not shown.')));
 
-  // On a narrow screen the map scrolls sideways, to the sensor that is newly followed or at first to the highest.
-  const centre = followed ? wasFollowing !== `ring-${followed.sensor}` && followed : isNew && byNumber.get(highest?.sensor ?? -1);
+  // On a narrow screen the map scrolls sideways, to what is newly ringed or at first to the highest.
+  const centre = ringed ? wasRinged !== ringed && (peak || followed) : isNew && byNumber.get(highest?.sensor ?? -1);
   const ground = element.querySelector('.scroll');
   if (centre && ground) ground.scrollLeft = (point(centre)[0] / width) * ground.scrollWidth - ground.clientWidth / 2;
 }

@@ -6,7 +6,7 @@ import { html } from './dom.js';
 import { status } from './link.js';
 
 /** These say what the page shows. Every other parameter goes to the server, which refuses one that is misspelt. */
-const viewNames = ['live', 'map', 'follow'];
+const viewNames = ['live', 'map', 'follow', 'peak'];
 
 /** The query's parameters in the address. */
 export const given = () => [...params()].filter(([name]) => !viewNames.includes(name));
@@ -23,11 +23,15 @@ export function askAbout(subregions, changes) {
   dispatchEvent(new Event('show-query'));
 }
 
-/** Opens a subregion's panel. @param {number} subregion @param {number} [sensor] to follow */
-export const openMap = (subregion, sensor) => go({ map: String(subregion), ...(sensor === undefined ? null : { follow: String(sensor) }) }, 'show-map');
+/** Opens a subregion's panel. @param {number} subregion @param {number} [sensor] to follow @param {number} [peak] the km of an alarm's */
+export const openMap = (subregion, sensor, peak) =>
+  go({ map: String(subregion), peak: String(peak ?? ''), ...(sensor === undefined ? null : { follow: String(sensor) }) }, 'show-map');
 
 /** The number of the sensor that is followed, or NaN. */
 export const followedSensor = () => Number(params().get('follow') ?? NaN);
+
+/** The km of the peak whose alarm opened the map, or NaN. */
+export const peakKM = () => Number(params().get('peak') ?? NaN);
 
 /** A sensor's number. Pressing it follows the sensor in the plot, or on a subregion's map. @param {number} sensor @param {number} [subregion] */
 export const followButton = (sensor, subregion) => html('button', {

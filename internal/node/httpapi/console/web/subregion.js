@@ -30,7 +30,7 @@ let awaited = false;
 
 function close() {
   const back = opener?.checkVisibility() && opener !== document.body ? opener : document.querySelector(`.cell[data-subregion="${opened}"]`);
-  go({ map: '' });
+  go({ map: '', peak: '' });
   if (!back) return;
   focusOn(back);
   back.scrollIntoView({ block: 'nearest' });

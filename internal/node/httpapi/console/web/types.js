@@ -54,7 +54,7 @@
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
  *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
  *   acknowledged: Action | null, acknowledgements: Action[], weights?: Record<string, number>,
- *   stretches?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rate?: Rate & {km: {from: number, to: number}}, why?: string,
+ *   stretches?: string[], partly_in?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rate?: Rate & {km: {from: number, to: number}}, why?: string,
  *   late?: boolean, during?: {from: string, to: string},
  *   history?: {at: string, level: string, subregions: string, peak: number}[]}} Alarm
  */

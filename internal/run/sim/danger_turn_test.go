@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
 
-// An alarm's rate is renewed with its words, when a third of its age has passed.
-func TestKnownIssueAnOldAlarmSaysSteadyWhileItsFloodFalls(t *testing.T) {
+func TestAnOldAlarmDoesNotSaySteadyWhileItsFloodFalls(t *testing.T) {
 	t.Parallel()
 	sc, err := scenario.Parse(t.Name(), []byte(`
 extends: calm
@@ -40,5 +38,7 @@ queries: {rate: 0, watch: 0, census: 0}`))
 			}
 		}
 	}
-	known.Issue(t, found)
+	if found != "" {
+		t.Error(found)
+	}
 }
