@@ -439,7 +439,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A reading was judged where its sensor had since walked](bugs/reading-judged-where-its-sensor-walked.md) | Fixed |
 | [Control restarts renewed a captured primary's excuses](bugs/control-restarts-renew-a-cheats-excuses.md) | Fixed in part |
 | [A short attack goes unnoticed on a longer levee](bugs/short-attacks-on-a-long-levee.md) | Open |
-| [Many alarming readings stay inside a wide power cut](bugs/far-readings-stay-in-a-power-cut.md) | Open |
+| [Many alarming readings stay inside a wide power cut](bugs/far-readings-stay-in-a-power-cut.md) | Partly fixed: new and worse bands go first |
 | [More ordinary readings miss the watermark in a flood](bugs/ordinary-readings-put-off-in-a-flood.md) | Open |
 | [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Open |
 | [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Open |

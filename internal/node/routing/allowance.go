@@ -59,7 +59,12 @@ func (all *allowances) take(now roster.Time, from transceiver.Addr, price time.D
 
 // fare returns what a train costs between this relay and a neighbour. Where few sensors are in reach, the same pairs must pass on most trains.
 func (r *Router) fare() time.Duration {
-	reach := r.reach() / r.plan.Range
-	crowd := min(1, float64(1+len(r.neighbours.addrs))*reach*reach/usualCrowd)
+	crowd := r.crowd()
 	return time.Duration(float64(trainPrice) * crowd * crowd * crowd)
+}
+
+// crowd returns the sensors within reach as a share of usualCrowd, up to 1.
+func (r *Router) crowd() float64 {
+	reach := r.reach() / r.plan.Range
+	return min(1, float64(1+len(r.neighbours.addrs))*reach*reach/usualCrowd)
 }

@@ -25,8 +25,10 @@ type carrier struct {
 	// wellUntil is a period after the last receipt came by, or a backup's custody note.
 	wellUntil roster.Time
 	// misses counts the wagons in a row that went on the air for a relay in vain.
-	misses int
-	cutOff cutOffNotes
+	misses  int
+	cutOff  cutOffNotes
+	news    news
+	fullest fullest
 }
 
 // TrainsRun reports whether the sensor has lately relayed digests along the levee, and seen no other way out work.
@@ -91,6 +93,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 			p.board(x, cameBack)
 		}
 	}
+	r.carrier.fullest.note(now, p.seated)
 	r.dispatch(now, p)
 }
 

@@ -120,13 +120,13 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 
 // canCall reports whether a storage node is in range, and not known to be without power.
 func (r *Router) canCall(now roster.Time, here point, node int) bool {
-	return here.distance(storagePoint(r.plan, node)) <= r.plan.Range && !r.calls.off(now, node)
+	return here.distance(storagePoint(r.plan, node)) <= r.plan.Range && !r.calls.longOff(now, node)
 }
 
 // givesUp reports whether a train is to go on without having been shown to a node. That may be the only way out, and if it
 // has answered lately, the fault may be this relay's link. Then the train goes nearer, until no relay is left to try.
 func (r *Router) givesUp(now roster.Time, p *passage, node int) bool {
-	return r.calls.off(now, node) && (p.setbacks > 0 || now.Sub(r.calls.answered) > 2*offFor)
+	return r.calls.longOff(now, node) && (p.setbacks > 0 || now.Sub(r.calls.answered) > 2*offFor)
 }
 
 // nextRelay picks, of the neighbours that are well on the way to a stop, the one that the train favours. Every sender favours

@@ -12,6 +12,9 @@ import (
 // their budgets on calling it. So once a relay has failed offAfter times in a row, it tries only every offFor.
 const offAfter, offFor = 3, 8 * time.Second
 
+// longestOff is the most times offFor that a relay lets trains pass such a node without a call.
+const longestOff = 5
+
 // callsToStorage is the latest frames in a row that a storage node has not acknowledged.
 type callsToStorage struct {
 	node     transceiver.Addr
@@ -37,6 +40,16 @@ func (c *callsToStorage) note(now roster.Time, to transceiver.Addr, acknowledged
 
 func (c *callsToStorage) off(now roster.Time, node int) bool {
 	return c.node == transceiver.OfStorage(node) && c.failures >= offAfter && now.Sub(c.last) < offFor
+}
+
+// longOff is off for trains, which can go on to another node. The longer this one has been silent, the less often they call it.
+func (c *callsToStorage) longOff(now roster.Time, node int) bool {
+	return c.off(now.Add(-offFor*time.Duration(min(longestOff, c.failures/offAfter)-1)), node)
+}
+
+// CallsInVain reports whether nobody answers the sensor, trains run, and a report's destination has just failed to take its frames.
+func (r *Router) CallsInVain(now roster.Time, h *report.Header, holder uint8) bool {
+	return r.TrainsRun(now) && r.owner.Unheard() && r.calls.off(now, r.Destination(h, holder))
 }
 
 // cutOffNotes is a run of custody notes in which a primary has told this sensor that it has no backhaul.
@@ -65,6 +78,6 @@ func (r *Router) knownCutOff(now roster.Time, node int) bool {
 // receipt shows that an outage is over, so sensors that refused each other's first tries would stay unheard after it.
 func (r *Router) givesWay(now roster.Time, h *report.Header, holder uint8) bool {
 	keepsRank := !r.owner.InFlood() && (r.urgent(h) || r.rankOf(now, h) == firstTry)
-	return r.TrainsRun(now) && r.owner.Unheard() && (r.calls.off(now, r.Destination(h, holder)) ||
-		holder != 0 && !r.Affords(now, futileFailover) || !keepsRank && r.pressure(now).refuses(backlog))
+	return r.CallsInVain(now, h, holder) || r.TrainsRun(now) && r.owner.Unheard() &&
+		(holder != 0 && !r.Affords(now, futileFailover) || !keepsRank && r.pressure(now).refuses(backlog))
 }

@@ -121,7 +121,7 @@ var packLimit = limit{0.55, 0.42}
 // defers reports whether to refuse an ordinary first try for now. At a thin place even first tries can be too many, and would leave the
 // relay nothing for minutes. The reading is back a period later as a rider, at a fraction of the cost, so packs are refused last.
 func (r *Router) defers(now roster.Time, h *report.Header, p Parcel) bool {
-	if r.plan.TransmitBudget <= 0 || r.urgent(h) || h.Attempt > 0 {
+	if r.urgent(h) || h.Attempt > 0 {
 		return false
 	}
 	return !r.within(now, limits[firstTry]) && (!r.within(now, packLimit) || len(report.Unpack(r.plan, p.Encoded)) == 1)
@@ -129,7 +129,7 @@ func (r *Router) defers(now roster.Time, h *report.Header, p Parcel) bool {
 
 func (r *Router) within(now roster.Time, l limit) bool {
 	for length, share := range r.meter.stretches(now) {
-		if !l.allows(length, share, r.plan.TransmitBudget) {
+		if r.plan.TransmitBudget > 0 && !l.allows(length, share, r.plan.TransmitBudget) {
 			return false
 		}
 	}

@@ -63,6 +63,8 @@ type passage struct {
 	// These count the digests that have come.
 	brought  map[consignment]int
 	ofOrigin map[origin]int
+	// seated counts those that are no standbys.
+	seated int
 	// passed counts the digests handed on, and the other two those of each subregion and of each neighbour.
 	passed      int
 	ofSubregion map[int]int
@@ -125,15 +127,32 @@ func (p *passage) board(in passenger, cameBack bool) {
 	}
 	in.place = p.brought[consignment{in.from, in.subregion}]
 	p.brought[consignment{in.from, in.subregion}]++
+	if in.class == firstClass {
+		p.seated++
+	}
+	p.overtake(&in)
 	if p.waiting = append(p.waiting, in); len(p.waiting) >= 2*trainLoad {
 		p.rank()
 		p.waiting = p.waiting[:trainLoad]
 	}
 }
 
+// overtake has a digest change places with the one before it in its consignment, if that is milder. At one place a hop, a subregion's
+// worst bands reach the front on the way, and junk gains little in the few hops that its stamp lasts.
+func (p *passage) overtake(in *passenger) {
+	for i := len(p.waiting) - 1; i >= 0; i-- {
+		if x := &p.waiting[i]; x.from == in.from && x.subregion == in.subregion && x.place == in.place-1 {
+			if x.severity < in.severity {
+				x.place, in.place = in.place, x.place
+			}
+			return
+		}
+	}
+}
+
 // rank puts the waiting digests in the order of leaving. Classes go in order. The neighbours that brought them take turns,
-// and so do the subregions. A band decides only between equal turns, and nothing overtakes what its own bringer put
-// first. So junk that claims the highest band gains nothing by having mixed with true digests at an earlier relay.
+// and so do the subregions. A band decides only between equal turns, and each keeps its place in its
+// consignment. So junk that claims the highest band does not get to the front by having mixed with true digests at an earlier relay.
 func (p *passage) rank() {
 	slices.SortStableFunc(p.waiting, func(a, b passenger) int {
 		return cmp.Or(int(a.class-b.class), a.place-b.place, b.severity-a.severity, cmp.Compare(b.taken, a.taken))

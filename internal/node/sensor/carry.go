@@ -20,6 +20,8 @@ type boarding struct {
 var (
 	// carriedAtOnce is for a sensor whose last reading no storage node answered either, or that has only one try at a backup.
 	carriedAtOnce = []boarding{{0, false}, {2 * routing.TrainEvery, true}}
+	// carriedIfRoom takes its place for a reading that gets no seat.
+	carriedIfRoom = []boarding{{0, true}}
 	// carriedLater lets the quick attempts go first. As an outage begins, relays
 	// still take their nodes for connected, so the last waits until they know better.
 	carriedLater = []boarding{{8 * time.Second, false}, {16 * time.Second, true}, {40 * time.Second, false}}
@@ -33,7 +35,9 @@ func (s *Sensor) bookTrains(now roster.Time, e *entry) {
 		return
 	}
 	e.booked, e.trains = now, carriedLater
-	if s.unheard > 0 || s.sparesDetour(e) {
+	if s.unheard > 0 && !s.router.Seat(now, e.header.Claim(s.plan)) {
+		e.trains = carriedIfRoom
+	} else if s.unheard > 0 || s.sparesDetour(e) {
 		e.trains = carriedAtOnce
 	}
 }

@@ -101,6 +101,7 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 		// A primary that answered for the last reading gets the turn instead.
 		switch {
 		case next.to == nowhere:
+		case next.to == primary && e.header.Attempt > 0 && s.router.CallsInVain(now, &e.header, 0):
 		case next.to == primary || now >= s.overdue(e, next.to):
 			s.send(now, e, next.to, s.lane(e))
 		case s.unanswered <= 1:
