@@ -28,7 +28,7 @@ type carrier struct {
 	misses  int
 	cutOff  cutOffNotes
 	news    news
-	fullest fullest
+	traffic traffic
 }
 
 // TrainsRun reports whether the sensor has lately relayed digests along the levee, and seen no other way out work.
@@ -43,11 +43,24 @@ func (r *Router) AnswersPass(now roster.Time) bool { return now < r.carrier.well
 // ReceiptsPass is AnswersPass for receipts alone.
 func (r *Router) ReceiptsPass(now roster.Time) bool { return now < r.receiptsUntil }
 
-// Carry puts the digest of the sensor's own alarming reading on the next train in each direction.
-func (r *Router) Carry(now roster.Time, d report.Digest, standby bool) {
+// Ways is a set of directions along the levee.
+type Ways uint8
+
+// The directions.
+const (
+	West Ways = 1 << iota
+	East
+	BothWays = West | East
+)
+
+// Carry puts the digest of the sensor's own alarming reading on the next train in each of some directions.
+func (r *Router) Carry(now roster.Time, d report.Digest, ways Ways, standby bool) {
 	x, c := r.here(now).x, d.Carried(r.plan).Marked(standby)
-	for _, eastward := range [...]bool{false, true} {
-		w := Wagon{Train: r.timetable.Next(now, eastward, x), Itinerary: Itinerary{Stop: r.plan.SubregionAt(x)}}
+	for _, way := range [...]Ways{West, East} {
+		if ways&way == 0 {
+			continue
+		}
+		w := Wagon{Train: r.timetable.Next(now, way == East, x), Itinerary: Itinerary{Stop: r.plan.SubregionAt(x)}}
 		w.Load = []Ticket{{c, r.owner.Stamper().Stamp(w.Train.Stamped(c))}}
 		r.admit(now, r.self, &w)
 	}
@@ -91,9 +104,9 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 		if x, ok := r.inspect(now, p, from, here, t); ok {
 			x.Itinerary = w.Itinerary
 			p.board(x, cameBack)
+			r.carrier.traffic.note(now, p, &x, here)
 		}
 	}
-	r.carrier.fullest.note(now, p.seated)
 	r.dispatch(now, p)
 }
 

@@ -17,6 +17,8 @@ const (
 	crowdedLoad = 10 * WagonLoad
 	// A reading that follows lastingAfter alarming ones gives up its seat in trains that are lastingGivesWay times lighter.
 	lastingAfter, lastingGivesWay = 2, 3
+	// Within nearEdge subregions of the flood's or the outage's edge, few digests come the other way, which leaves seats on the way out.
+	nearEdge = 5
 )
 
 // news is what a sensor has lately had carried of its own.
@@ -42,34 +44,62 @@ func (n *news) note(now roster.Time, plan *roster.Plan, c report.Claim) bool {
 	return true
 }
 
-// Seat takes each alarming reading of a sensor that nobody answers, and reports whether it gets a seat. If not, it is to go as a standby.
-func (r *Router) Seat(now roster.Time, c report.Claim) bool {
-	if r.carrier.news.note(now, r.plan, c) || !r.TrainsRun(now) {
-		return true
-	}
-	// The start of any outage tires the sensors around the nodes, so that alone is no sign of too many digests.
-	most := float64(crowdedLoad) * r.crowd() * r.plan.TransmitBudget / fullLoad
-	if r.carrier.news.inARow >= lastingAfter {
+// Seats takes each alarming reading of a sensor that nobody answers, and returns the ways in which it gets a seat.
+// In any other it is to go as a standby.
+func (r *Router) Seats(now roster.Time, c report.Claim) (seats Ways) {
+	isNews := r.carrier.news.note(now, r.plan, c)
+	lasting, most := r.carrier.news.inARow >= lastingAfter, float64(crowdedLoad)*r.crowd()*r.plan.TransmitBudget/fullLoad
+	if lasting {
 		most /= lastingGivesWay
 	}
-	return float64(r.carrier.fullest.at(now)) <= most || r.within(now, limits[retry])
-}
-
-// fullest is the most seats that were taken in a train that the sensor has lately relayed.
-type fullest struct {
-	seated int
-	until  roster.Time
-}
-
-func (f *fullest) note(now roster.Time, seated int) {
-	if seated >= f.at(now) {
-		*f = fullest{seated, now.Add(runsOn)}
+	// The start of any outage tires the sensors around the nodes, so that alone is no sign of too many digests.
+	seen := &r.carrier.traffic
+	if isNews || !r.TrainsRun(now) || r.within(now, limits[retry]) || float64(seen.seated.at(now)) <= most {
+		return BothWays
 	}
-}
-
-func (f *fullest) at(now roster.Time) int {
-	if now >= f.until {
+	west, east := seen.fromWest.at(now), seen.fromEast.at(now)
+	if lasting && west+east > 2*nearEdge {
 		return 0
 	}
-	return f.seated
+	if west <= nearEdge {
+		seats |= West
+	}
+	if east <= nearEdge {
+		seats |= East
+	}
+	return seats
+}
+
+// traffic is what a relay has lately seen of the trains.
+type traffic struct {
+	// seated is the most seats that were taken in one. The others are the most subregions that a digest had come without finding a link.
+	seated, fromWest, fromEast peak
+}
+
+// note takes a digest that has boarded in subregion here.
+func (t *traffic) note(now roster.Time, p *passage, x *passenger, here int) {
+	t.seated.note(now, p.seated)
+	if x.Deliveries == 0 {
+		t.fromWest.note(now, here-x.subregion)
+		t.fromEast.note(now, x.subregion-here)
+	}
+}
+
+// peak is about the highest of the numbers in the last budgetWindow.
+type peak struct {
+	highest int
+	until   roster.Time
+}
+
+func (p *peak) note(now roster.Time, n int) {
+	if n >= p.at(now) {
+		*p = peak{n, now.Add(budgetWindow)}
+	}
+}
+
+func (p *peak) at(now roster.Time) int {
+	if now >= p.until {
+		return 0
+	}
+	return p.highest
 }

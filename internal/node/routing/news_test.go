@@ -6,31 +6,36 @@ import (
 
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/transceiver"
 )
 
 func TestOnlyNewsHasASeatWhereTrainsAreCrowdedAndTheSensorIsTired(t *testing.T) {
-	bands := []roster.Band{18, 18, 17, 19, 19}
+	const both = BothWays
 	for name, tc := range map[string]struct {
-		load  int
-		spent Need
-		want  []roster.Band
+		// A train brings load digests from so many subregions to the west.
+		load, from int
+		spent      Need
+		want       []Ways
 	}{
-		"crowded":           {crowdedLoad + 1, 0, bands},
-		"tired":             {1, Spare, bands},
-		"crowded and tired": {crowdedLoad + 1, Spare, []roster.Band{18, 19}},
+		"crowded":               {crowdedLoad + 1, 20, 0, []Ways{both, both, both, both, both}},
+		"tired":                 {1, 20, Spare, []Ways{both, both, both, both, both}},
+		"in a narrow flood":     {crowdedLoad + 1, nearEdge, Spare, []Ways{both, both, both, both, both}},
+		"at a wider one's edge": {crowdedLoad + 1, 2 * nearEdge, Spare, []Ways{both, East, East, both, East}},
+		"at a very wide one's":  {crowdedLoad + 1, 20, Spare, []Ways{both, East, 0, both, 0}},
 	} {
 		r := newRelay(t)
 		r.fringe.opinion = 0
-		r.bring(2, tc.load, 39, 20, 99)
-		r.spend(tc.spent)
-		var seated []roster.Band
-		for i, band := range bands {
-			if r.Seat(r.now, report.Claim{Slot: roster.Slot{Sensor: 1, Period: roster.Period(95 + i)}, Subregion: 40, Band: band}) {
-				seated = append(seated, band)
-			}
+		for id := range transceiver.Addr(usualCrowd) {
+			r.Learn(r.now, 10+id, &Beacon{Fix: transceiver.Fix{X: r.x - 30, Y: 30}})
 		}
-		if !slices.Equal(seated, tc.want) {
-			t.Errorf("%s: bands %v have seats", name, seated)
+		r.bring(2, tc.load, 40-tc.from, 20, 99)
+		r.spend(tc.spent)
+		var seats []Ways
+		for i, band := range []roster.Band{18, 18, 17, 19, 19} {
+			seats = append(seats, r.Seats(r.now, report.Claim{Slot: roster.Slot{Sensor: 1, Period: roster.Period(95 + i)}, Subregion: 40, Band: band}))
+		}
+		if !slices.Equal(seats, tc.want) {
+			t.Errorf("%s: the seats are %v", name, seats)
 		}
 	}
 }

@@ -20,8 +20,6 @@ type boarding struct {
 var (
 	// carriedAtOnce is for a sensor whose last reading no storage node answered either, or that has only one try at a backup.
 	carriedAtOnce = []boarding{{0, false}, {2 * routing.TrainEvery, true}}
-	// carriedIfRoom takes its place for a reading that gets no seat.
-	carriedIfRoom = []boarding{{0, true}}
 	// carriedLater lets the quick attempts go first. As an outage begins, relays
 	// still take their nodes for connected, so the last waits until they know better.
 	carriedLater = []boarding{{8 * time.Second, false}, {16 * time.Second, true}, {40 * time.Second, false}}
@@ -34,11 +32,14 @@ func (s *Sensor) bookTrains(now roster.Time, e *entry) {
 	if !s.carries(e) {
 		return
 	}
-	e.booked, e.trains = now, carriedLater
-	if s.unheard > 0 && !s.router.Seat(now, e.header.Claim(s.plan)) {
-		e.trains = carriedIfRoom
-	} else if s.unheard > 0 || s.sparesDetour(e) {
+	e.booked, e.trains, e.seats = now, carriedLater, routing.BothWays
+	if s.unheard > 0 || s.sparesDetour(e) {
 		e.trains = carriedAtOnce
+	}
+	if s.unheard > 0 {
+		claim := e.header.Claim(s.plan)
+		e.seats = s.router.Seats(now, claim)
+		s.router.Carry(now, claim.Digest(s.own), routing.BothWays&^e.seats, true)
 	}
 }
 
@@ -52,7 +53,7 @@ func (e *entry) nextTrain() roster.Time {
 
 func (s *Sensor) boardTrain(now roster.Time, e *entry) {
 	if e.nextTrain() <= now {
-		s.router.Carry(now, e.header.Claim(s.plan).Digest(s.own), e.trains[0].standby)
+		s.router.Carry(now, e.header.Claim(s.plan).Digest(s.own), e.seats, e.trains[0].standby)
 		e.trains = e.trains[1:]
 	}
 }

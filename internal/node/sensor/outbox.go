@@ -40,6 +40,8 @@ type entry struct {
 	// trains has those that its digest is yet to take along the levee, counted from when they were booked.
 	trains []boarding
 	booked roster.Time
+	// seats has their directions.
+	seats routing.Ways
 }
 
 type sending struct {

@@ -49,7 +49,7 @@ func (s *Sensor) repeatCarried(now roster.Time, period roster.Period) {
 	}
 	for _, r := range append(again, older...) {
 		h := s.headerOf(r)
-		s.router.Carry(now, h.Claim(s.plan).Digest(s.own), true)
+		s.router.Carry(now, h.Claim(s.plan).Digest(s.own), routing.BothWays, true)
 	}
 }
 
