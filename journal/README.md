@@ -514,6 +514,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [`levee salvage` exited with 0 on a log that had lost its end](bugs/salvage-of-a-cut-log.md) | Fixed |
 | [A power cut could take any of the readings that waited in flash](bugs/flash-was-never-synced.md) | Fixed |
 | [Drops went uncounted once a sensor had lost its count](bugs/drops-after-a-lost-count.md) | Fixed |
+| [Enrolled spares stayed off after a restart in an outage](bugs/spares-stay-off-in-an-outage.md) | Fixed |
 | [A command whose output was lost exited with 0](bugs/lost-output-had-status-0.md) | Fixed |
 | [Mending an export destroyed rows that only it had](bugs/mending-destroyed-rows.md) | Fixed |
 | [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed |

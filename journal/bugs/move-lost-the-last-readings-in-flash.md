@@ -10,6 +10,8 @@ Found by a model that read the code. It was the part that [an earlier fix](backl
 
 Appending the old pages would have doubled a long backlog, which a full flash then drops. So readings are matched by sensor and period.
 
+At first only readings were handed over, so a sensor forgot the drops and the rekey that it had learnt of after the copy. Now all that a flash holds is.
+
 **Cost.** The sensors mostly restart twice in a move. A reading that got its receipt between the two may be sent again. Replacing a lost machine that ran sensors needs `--force`.
 
-**Test.** `TestABacklogMovesWithItsSensors`.
+**Tests.** `TestABacklogMovesWithItsSensors` and `TestAHandOverBringsAllThatTheOldFlashGainedAfterItsCopy`.

@@ -52,7 +52,7 @@ func Open(chip Chip) *Backlog {
 	var damaged []Place
 	for _, at := range chip.Used() {
 		data := chip.Read(at)
-		if data[0] == countPage && b.dropped.found(chip, at, &data) || data[0] == rekeyPage && b.foundRekey(at, &data) {
+		if data == installedMark || data[0] == countPage && b.dropped.found(chip, at, &data) || data[0] == rekeyPage && b.foundRekey(at, &data) {
 			continue
 		}
 		p, in, bad := parsePage(at, &data)

@@ -1,6 +1,6 @@
 // Package flash keeps a sensor's readings in its flash, from when they are taken until they have a receipt. It
 // lets go of one sooner only when no page is blank or its bytes are damaged, and then counts it. Memory holds a few bits for each reading.
-// The flash also has a page for each storage node that the sensor knows to have been rekeyed.
+// The flash also has a page for each storage node that the sensor knows to have been rekeyed, and one that marks an installed spare.
 //
 // # What is counted as dropped
 //

@@ -25,6 +25,8 @@ const (
 	countPage
 	// rekeyPage holds a storage node (2 bytes), the generation of its key (1), and a checksum (2).
 	rekeyPage
+	// installedPage holds nothing more: see MarkInstalled. Release 0.5.0 takes it for an empty page of readings.
+	installedPage
 )
 
 // Marks is what a sensor has learnt about a reading that has no receipt.

@@ -8,7 +8,8 @@ import (
 )
 
 // A sensor whose flash is full drops readings, and tells how many. That is its own word, and it excuses nothing: the slots
-// stay gaps. Its count falls only if it has lost its flash and begun again, so the highest of each rising run add up.
+// stay gaps. Its count falls if it has lost its flash and begun again, and then the highest of each flash add up. It also
+// falls if the sensor goes on from an earlier copy, as in a move.
 
 // toldDrops is the count in a report of some period.
 type toldDrops struct {
@@ -50,10 +51,16 @@ func runEnds(all []toldDrops) (ends []toldDrops) {
 
 func endsRun(all []toldDrops, i int) bool { return i == len(all)-1 || all[i+1].Count < all[i].Count }
 
+// beginsAfresh reports whether a count is a new flash's. That cannot have dropped more readings than were taken since the last count.
+func (t toldDrops) beginsAfresh(last toldDrops) bool {
+	return t.Count < last.Count && roster.Period(t.Count) <= t.Period-last.Period
+}
+
 func (sub *subregionState) droppedBy(id roster.SensorID) (sum int) {
-	for i, told := range sub.DropRuns[id] {
-		if endsRun(sub.DropRuns[id], i) {
-			sum += int(told.Count)
+	all, highest := sub.DropRuns[id], uint32(0)
+	for i, told := range all {
+		if highest = max(highest, told.Count); i == len(all)-1 || all[i+1].beginsAfresh(told) {
+			sum, highest = sum+int(highest), 0
 		}
 	}
 	return max(sum, int(sub.Dropped[id])) // release 0.5.0 kept no runs

@@ -14,7 +14,7 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
-// takeOldFlash gives the sensors that have moved here the readings which only their old flash has.
+// takeOldFlash gives the sensors that have moved here what only their old flash has.
 // They went on measuring there after that was copied.
 func (c *Cluster) takeOldFlash(_ http.ResponseWriter, r *http.Request) error {
 	who, err := c.processIn(r)
@@ -34,7 +34,7 @@ func (c *Cluster) takeOldFlash(_ http.ResponseWriter, r *http.Request) error {
 	return c.whileHalted(m, func() error { return errors.Join(files.MakeDir(filepath.Dir(path)), lacking.AddTo(path)) })
 }
 
-// readFlash returns the readings in a flash that write gives it a copy of.
+// readFlash returns what is in a flash that write gives it a copy of.
 func (c *Cluster) readFlash(who message.Addr, write func(io.Writer) error) (flash.Holdings, error) {
 	path := c.transit(who)
 	copied, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

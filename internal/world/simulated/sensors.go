@@ -79,7 +79,7 @@ func (w *World) Sensors(ids []roster.SensorID, own func(roster.SensorID) keys.Se
 		chips: make(map[roster.SensorID]flash.Chip, len(ids))}
 	for _, id := range ids {
 		s.chips[id] = &meteredChip{chips(id, w.flashSize), on, transceiver.OfSensor(id)}
-		s.state[id] = &sensorState{shelved: w.Plan.Spare(id)}
+		s.state[id] = &sensorState{shelved: w.Plan.Spare(id) && !flash.Installed(s.chips[id])}
 	}
 	for _, f := range w.timeline {
 		s.Schedule(f)
@@ -97,9 +97,10 @@ func (s *Sensors) Schedule(f scenario.Fault) {
 }
 
 // Install switches on a spare that an operator has enrolled, as the crew would
-// who put it in the field. It may be repeated.
+// who put it in the field. It stays there when the process restarts. Install may be repeated.
 func (s *Sensors) Install(now roster.Time, id roster.SensorID) {
-	if s.state[id] != nil {
+	if state := s.state[id]; state != nil && state.shelved {
+		flash.MarkInstalled(s.chips[id])
 		s.take(now, step{id, install})
 	}
 }
