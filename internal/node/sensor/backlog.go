@@ -85,13 +85,18 @@ func (s *Sensor) headerOf(r flash.Reading) report.Header {
 func (s *Sensor) queues(now roster.Time) (all []*flash.Queue) {
 	for q := range s.flash.Queues() {
 		// A lone primary's notes end no silence, but it is a backup for next door, whose primary may have died with the only copy.
-		logged := (!s.silent() || s.primaryAlone && q.Subregion() != s.subregion) && now >= s.restUntil
+		logged := (!s.silent() || s.primaryAlone && q.Subregion() != s.subregion) && (now >= s.restUntil || s.orphaned(q))
 		if q.Standing == flash.Unlogged || logged && (q.Standing == flash.WithPrimary || q.Standing == flash.WithBackup && s.unanswered <= 1) {
 			all = append(all, q)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *flash.Queue) int { return cmp.Compare(a.Standing, b.Standing) })
 	return all
+}
+
+// orphaned reports whether a queue's readings were logged only by a primary that now seems dead. They then lack more than a receipt.
+func (s *Sensor) orphaned(q *flash.Queue) bool {
+	return q.Standing == flash.WithPrimary && s.unanswered >= deadAfter && s.standIn.known && s.standIn.dead == q.Subregion()
 }
 
 func (s *Sensor) pace() time.Duration {
@@ -145,7 +150,7 @@ func (s *Sensor) sendPack(now roster.Time, q *flash.Queue) bool {
 	e := &entry{header: s.headerOf(waiting[0]), place: waiting[0].Place, alarming: q.Alarming(), from: q}
 	e.header.Attempt = report.Recalled + uint8(s.packs%(report.Overdue-report.Recalled))
 	// Readings from another subregion cannot ride with fresh ones, and relays that are always busy would never get round to them.
-	if last.tries >= overdueAfter && q.Standing == flash.Unlogged && q.Subregion() != s.subregion && s.unanswered <= 1 {
+	if last.tries >= overdueAfter && q.Standing == flash.Unlogged && q.Subregion() != s.subregion && !s.silent() {
 		e.header.Attempt = report.Overdue + uint8(s.packs%(report.MaxAttempt-report.Overdue))
 	}
 	to, lane := s.backlogRoute(now, e, last.tries), uint8(0)

@@ -146,14 +146,22 @@ deployment: {backhaul: {round_trip: 150ms, mbits: 0.048}}
 faults: [{what: cut, who: storage 0-3, from: backhaul, at: 20s, for: 580s}]`)
 	sc.Queries = scenario.Mix{}
 	s := tellWith(t, sc, sim.Options{})
-	const from, until = 13 * time.Minute, 14 * time.Minute
-	s.runUntil(from)
-	before := s.Fetched(struck)
-	for at := from; at < until; at += 2 * time.Second {
-		s.expect(at, struck, api.Complete, api.GapsExplained)
+	// How long the backlog lasts is chance, so the busy minute may be any after the last unavailable answer.
+	const repair, from, until, step = 10 * time.Minute, 13 * time.Minute, 14 * time.Minute, 2 * time.Second
+	var fetched []time.Duration
+	var busiest time.Duration
+	for at := repair; at <= until; at += step {
+		if at >= from {
+			s.expect(at, struck, api.Complete, api.GapsExplained)
+		} else if s.ask(at, struck).Label == api.Unavailable {
+			fetched, busiest = nil, 0
+			continue
+		}
+		fetched = append(fetched, s.Fetched(struck))
+		busiest = max(busiest, s.Fetched(struck)-fetched[max(0, len(fetched)-1-int(time.Minute/step))])
 	}
-	if busy := s.Fetched(struck) - before; busy < (until-from)*3/4 {
-		t.Errorf("the link was busy for only %v of the minute", busy)
+	if busiest < time.Minute*3/4 {
+		t.Errorf("once the node stayed available, its link was busy for only %v of any minute", busiest)
 	}
 }
 
