@@ -441,7 +441,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A short attack goes unnoticed on a longer levee](bugs/short-attacks-on-a-long-levee.md) | Open |
 | [Many alarming readings stay inside a wide power cut](bugs/far-readings-stay-in-a-power-cut.md) | Partly fixed: new and worse bands go first |
 | [More ordinary readings miss the watermark in a flood](bugs/ordinary-readings-put-off-in-a-flood.md) | Open |
-| [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Open |
+| [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Two endless waits are fixed. The lateness is open |
 | [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Open |
 | [A wrong clock that nothing could check kept every alarm from the webhook](bugs/unchecked-clock-stopped-the-webhook.md) | Fixed |
 | [In a wide outage some alarms wait for the repair](bugs/alarms-that-wait-for-the-repair.md) | Open |

@@ -6,6 +6,15 @@
 
 **What cannot.** A loss. Both runs' stores are gone, and real processes do not repeat by seed. The six fit this lateness. The seven were in a run in which no surviving sensor's reading was missing, so they probably drowned with their sensors before any node had them. Neither is proven.
 
-**Open.** No new fix was tried. [Two causes of longer waits](backlog-from-next-door.md) were fixed earlier.
+**Two waits had no end.** Both are fixed, as [two others](backlog-from-next-door.md) were earlier. On a bench, each kept all 12 readings of an outage in flash for the half hour that it ran.
 
-**Test.** `TestKnownIssueABacklogBehindADeadEndNodeIsLateLongAfterAnOutage`.
+1. Readings from next door cannot ride with fresh ones, so their packs are marked as overdue, to pass relays that are always busy. That needed an answer from the sensor's own primary, so it never happened behind a dead one. Any node's answer now does. The three of the six that were named were such readings.
+2. What a cut-off primary has noted rests while other packs get through, and each of those began the rest anew. If that primary had died, the resting readings were in no answer. They no longer rest once it seems dead.
+
+In one simulated run of the hurricane's scenario, the first fix left 12 readings out six minutes after the last was taken, against 50. The very last came no sooner.
+
+**Cost.** Such packs compete with resends behind a dead node.
+
+**Open.** The lateness, since the relays have no more room. A sensor also cannot tell that a living primary has been wiped, so what that one had noted rests for up to six minutes after the sensor's other packs have gone.
+
+**Tests.** `TestABacklogBehindADeadEndNodeIsNotStarved` and `TestKnownIssueABacklogBehindADeadEndNodeIsLateLongAfterAnOutage`.
