@@ -35,6 +35,7 @@ These are single simulated runs with one link and 95% of pressures alarming. A s
 - No exception near the edge: up to 5 subregions from a link, the study of sight fell from 99.6% to 93.7%, and broke the checker's rule.
 
 **Cost.** A deep flood's milder bands also wait in the minutes in which all used to fit. Over those five minutes, the share of all alarming readings is about as it was.
+`levee study sight --seed 6505 --apart 60 --for 7m --fault power-loss` has a third of the pressures alarming, and gains nothing. From near to far it sees 98.5, 86.2 and 66.6%, where it saw 99.6, 90.1 and 67.7%. Its alarms come at the same times.
 
 **Open.** The budget has no room for all readings, so a rule that needs a large share of them may not be met. Half of the load goes towards the farther link, or towards none.
 

@@ -21,6 +21,8 @@ The `undetermined` gaps do not. They were 0% on real processes, and at most 0.4%
 
 Only the last wins it back. On three more seeds of the test's own scenario it gained 1.4 to 2.6 points, but living sensors had three silence alarms where they had had one. At two flooded thin places, the median alarming reading surfaced 45 and 120 ms later.
 
-**Open.** That try was not kept, since it trades ordinary readings that are a period late for false alarms. Late readings are gaps until they come.
+Two milder rules were tried on seeds 2 to 4, which give 95.2, 96.0 and 91.3%. Putting nothing off under 81% of the budget gave 96.0, 96.6 and 92.5%, with two false silence alarms in place of one. Putting nothing off while the last minute's pace could be kept up gave 95.0, 96.8 and 91.9%, which may be chance. Neither was kept.
+
+**Open.** Never putting anything off was not kept, since it trades ordinary readings that are a period late for false alarms. Late readings are gaps until they come.
 
 **Test.** `TestKnownIssueOrdinaryReadingsComeLateInAFloodOnLongUnevenSubregions`.
