@@ -29,6 +29,21 @@ func leaveAnAnswerBehind(t *testing.T) (s *site, list string) {
 	return s, list
 }
 
+func TestASilentMachinesOnlyKeptAnswerIsNotGivenUpForItsTwin(t *testing.T) {
+	t.Parallel()
+	rest := []string{"a 1 control", "b 2 storage,radio,sensors", "d 4 storage"}
+	s := newSite(t, append([]string{"hq 0 control", "c 3 storage"}, rest...))
+	s.ups["a"].end(syscall.SIGTERM)
+	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	s.ups["hq"].end(syscall.SIGTERM)
+	s.start("a")
+	s.awaitComplete()
+	if said := s.apply(1, s.list(append([]string{"c 3 storage,control"}, rest...)...)); !strings.Contains(said, "only copy of a kept answer") {
+		t.Errorf("it says: %s", said)
+	}
+}
+
 func TestAnAnswerThatIsLostForGoodHoldsUpNoMove(t *testing.T) {
 	t.Parallel()
 	s, _ := leaveAnAnswerBehind(t)

@@ -11,3 +11,5 @@
 **Fix.** A vote on a change of the plan has the digests of its kept answers, and no replica is removed until those of each shard agree. `levee status` shows a process that is still fetching. A lone process's old folder stays while the log names an answer that the network lacks. `salvage` writes a control store's answers as files.
 
 **Tests.** `TestAQuorumOutlastsLostDisks`, `TestAVoteShowsWhichAnswersAreKept`, `TestAProcessIsBehindUntilItHasFetchedWhatItMissed` and `TestALoneControlProcessLeavesItsStoreToSalvageWhileAnAnswerIsLacking`.
+
+**A second tester** found that a silent machine was given up without `--force` if its twin's machine answered, though the twin had been off when the answer was kept. Now the twin fetches what it can, and must say that it has all. So an answer that was lost earlier also calls for `--force`, as does a twin that is not ready. `TestASilentMachinesOnlyKeptAnswerIsNotGivenUpForItsTwin` shows it.

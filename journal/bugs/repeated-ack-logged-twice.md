@@ -7,3 +7,5 @@
 **The fix.** To acknowledge and to clear count as one sort.
 
 **Test.** `TestARepeatedAnswerToAnAlarmIsLoggedOnceWhateverAnswerCameBetween`.
+
+**A model that checked a record of requests** found that the reply to a repeated note or acknowledgement had the repeat's date, and that a note repeated at another shard got a second kept answer. The reply is now the log's entry, and a note that keeps an answer first collects the other shards' records, which costs it a round of calls. `TestARepeatIsConfirmedAsItsFirstTry` shows it.

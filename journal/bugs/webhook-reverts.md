@@ -15,3 +15,5 @@ The store keeps the URL sealed. An older store's copy is sealed at the first sta
 **Cost.** A machine that was last given A cannot bring A back with its flag, after another has given B. It says so, and `levee settings set` does it. Earlier backups still have the URL, and `webhook.json` is in a backup's plan beside the other secrets.
 
 **Tests.** `TestTheSameWebhookAgainIsNoOrder`, `TestOnlyANewOrderChangesTheWebhook`, `TestAnEarlierReleasesWebhookLeavesTheStoresFiles`.
+
+**A second tester** found that a new disk under a standing `--webhook none` still muted its machine, or ended the network's webhook: a directory with no record took the flag for a change. Now `none` is never an order at a directory's first start, and the flag is recorded beside a setting too. A restored share has a store and no record, so its `none` still counts. `TestOnlyNoneOverridesAWebhookThatIsASetting` shows the fix.

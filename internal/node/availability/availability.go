@@ -92,7 +92,10 @@ func (f Facts) Explain(r Reason, subregion int) string {
 	return sentence
 }
 
-// SaidBy reports whether a sentence is what Explain makes of a reason other than Expired.
+// SaidBy reports whether a sentence is what Explain makes of a reason.
 func (r Reason) SaidBy(sentence string, subregion int) bool {
+	if before, _, dated := strings.Cut(reasons[r].sentence, "{expired}"); dated {
+		return strings.HasPrefix(sentence, before)
+	}
 	return sentence == Facts{}.Explain(r, subregion)
 }

@@ -151,6 +151,11 @@ func (s *Server) confirm(c *call, a api.Action) error {
 	return c.writeJSON(http.StatusOK, &a)
 }
 
+// asLogged returns the entry that the operator log shows for an action, which for a repeat is that of its first try.
+func (s *Server) asLogged(a api.Action) api.Action {
+	return *cmp.Or(s.operatorLog().FirstTry(a), &a)
+}
+
 // unconfirmed returns the error for an action that did not reach two disks in time.
 func unconfirmed(what string) error {
 	if what == api.VerbEnroll {
@@ -250,7 +255,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 			return err
 		}
 		s.logAction(c, action)
-		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: action, Alarm: covered})
+		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: s.asLogged(action), Alarm: covered})
 	}
 }
 

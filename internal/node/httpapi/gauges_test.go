@@ -105,3 +105,18 @@ func TestALongLagNeitherRefusesTheLatestReadingsNorEmptiesTheGauges(t *testing.T
 		t.Error(body)
 	}
 }
+
+func TestGaugesShowADeadShardThatHasNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for _, c := range w.plan.ReplicasOf(1) {
+		w.kill(c)
+		w.servers[0].peers.check(t.Context(), c)
+	}
+	_, body := w.request("GET", "/metrics", viewerToken, "")
+	for _, line := range []string{"\nlevee_controls_out 2\n", "\nlevee_subregions 8\n"} {
+		if !strings.Contains(body, line) {
+			t.Errorf("no line %q", line)
+		}
+	}
+}

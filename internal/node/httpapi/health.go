@@ -106,7 +106,9 @@ func (s *Server) statusOf(c *call, a *api.Answer) int {
 	return http.StatusServiceUnavailable
 }
 
-func (s *Server) degraded(a *api.Answer) bool { return s.worthLeaving(a) || s.trailsAfterAbsence(a) }
+func (s *Server) degraded(a *api.Answer) bool {
+	return s.worthLeaving(a) || s.trailsAfterAbsence(a) || s.restsOnOneReplica(a)
+}
 
 // worthLeaving is degraded for a stream's label. A moment's catching up, as after any repair, does not count: the next
 // label would be sound, and has the `missed` that a reader who had left would never get.

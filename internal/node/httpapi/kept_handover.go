@@ -17,6 +17,7 @@ func (s *Server) takeOverKept(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
+	reply.Whole = r.Gather && s.Node.Ready() && !s.Node.Stranded() && s.gatherKeptAnswers(c.Context())
 	synced := make(chan struct{})
 	s.Node.AfterSync(s.Now(), func() { close(synced) })
 	select {

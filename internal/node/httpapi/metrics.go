@@ -47,6 +47,10 @@ func newMetrics(s *Server) *metrics {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("levee_nodes_led", "Storage nodes that this process deals with by its own links, and not through a peer.", s.Node.Led)
+	gauge("levee_subregions", "Subregions of the whole levee, in every shard.", s.Plan.Subregions)
+	gauge("levee_controls_out", "Control processes that this one finds down or not ready, whether or not their alarms are cleared.", func() int {
+		return len(slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return !isOut(c) }))
+	})
 	gauge("levee_streams", "Streams that are open.", s.feeds.streams)
 	gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.queries)
 	answers := counters("levee_answers_total", "Answers, by label.", "label")

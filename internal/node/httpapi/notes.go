@@ -43,6 +43,9 @@ func (s *Server) note(c *call) error {
 	if err != nil {
 		return err
 	}
+	if action.RequestID != "" && (note.Keep != "" || note.Shown != nil) {
+		s.collectRecords(c.Context(), c.client) // another shard may have kept an answer with its first try
+	}
 	switch {
 	case note.Keep != "" && note.Shown != nil:
 		return problem(http.StatusBadRequest, "give keep or shown, but not both. The note was not added")
@@ -66,7 +69,7 @@ func (s *Server) note(c *call) error {
 	if _, err := shardNote.on(s, c, shard, s.peers.patience+confirmPatience, action); err != nil {
 		return err
 	}
-	return s.confirm(c, action)
+	return s.confirm(c, s.asLogged(action))
 }
 
 // shownQuery checks an answer that a note rests on, and returns its question.

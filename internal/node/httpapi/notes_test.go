@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"testing"
 
 	"example.com/levee/api"
@@ -22,5 +23,23 @@ func TestARequestSentToBothReplicasIsLoggedOnce(t *testing.T) {
 	log, acks := must(w.client(0).Actions(t.Context())).Actions, must(w.client(0).Alarms(t.Context(), 3)).Alarms[0].Acknowledgements
 	if len(log) != 2 || len(acks) != 1 {
 		t.Errorf("the log is %+v, and the acknowledgements %+v", log, acks)
+	}
+}
+
+func TestARepeatIsConfirmedAsItsFirstTry(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for path, request := range map[string]string{
+		"/v1/notes":                         `{"request_id": "a", "comment": "sandbags", "subregions": "1", "keep": "pressure > 80"}`,
+		"/v1/alarms/" + cheatAlarm + "/ack": `{"request_id": "b"}`,
+	} {
+		var tries [3]api.Action
+		for i, control := range []int{0, 0, 2} {
+			resp, body := w.requestAt(control, "POST", path, operatorToken, request)
+			if resp.StatusCode != 200 || json.Unmarshal([]byte(body), &tries[i]) != nil || tries[i] != tries[0] {
+				t.Fatalf("%s at control %d gives %s, after %+v", path, control, body, tries[0])
+			}
+			w.eventually("time has passed", func() bool { return w.now().Stamp() > tries[0].At })
+		}
 	}
 }

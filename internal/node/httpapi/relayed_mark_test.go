@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/node/availability"
 )
 
-func TestKnownIssueAnAnswerDropsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
+func TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
 	t.Parallel()
 	beyond := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer beyond.Close()
@@ -25,9 +25,21 @@ func TestKnownIssueAnAnswerDropsTheMarkOfAnotherShardsOnlyReplicaInReach(t *test
 		return resp.Header
 	}
 	w.eventually("control 1 has the whole answer", func() bool { return ask(1).Get(api.LabelHeader) == string(api.Complete) })
-	found := ""
+	w.servers[0].peers.check(t.Context(), 3)
 	if h := ask(0); h.Get(api.LabelHeader) == string(api.Unavailable) && h.Get(api.DegradedHeader) == "" {
-		found = "control 0 answers unavailable with no mark, so no client asks control 1"
+		t.Error("control 0 answers unavailable with no mark, so no client asks control 1")
 	}
-	known.Issue(t, found)
+}
+
+func TestAReplicasOwnReasonIsMarkedInAnyShard(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for reason, want := range map[availability.Reason]bool{availability.NearUnread: true, availability.HistoryUnread: true, availability.ClockWrong: true, availability.Expired: false} {
+		for _, n := range []int{0, subregions - 1} {
+			part := api.Part{Subregion: n, Label: api.Unavailable, Reason: availability.Facts{Expired: w.now()}.Explain(reason, n)}
+			if got := w.servers[0].degraded(&api.Answer{Label: api.Unavailable, Subregions: []api.Part{part}}); got != want {
+				t.Errorf("subregion %d says %q, and the mark is %t", n, part.Reason, got)
+			}
+		}
+	}
 }

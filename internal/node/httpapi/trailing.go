@@ -22,21 +22,47 @@ func (s *Server) lacksHistory(a *api.Answer) bool {
 	unread := s.presentHealth().unread
 	return slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
 		span, found := unread[p.Subregion]
-		return found && a.From < span.Until.Stamp() && span.From.Stamp() <= a.To || s.ownPartSays(p, availability.HistoryUnread)
+		return found && a.From < span.Until.Stamp() && span.From.Stamp() <= a.To || s.Plan.ShardOf(p.Subregion) == s.shard && says(p, availability.HistoryUnread)
 	})
 }
 
-// trailsAfterAbsence reports whether a part is unavailable for a log or an audit that the process, having been away, has yet to catch up with.
-// At other times that is the storage node's doing, and every replica would say the same.
+var (
+	// aboutWindow are the reasons that every replica gives alike.
+	aboutWindow = []availability.Reason{availability.Expired, availability.NoSlot, availability.BeforeStart, availability.BeforeAdded, availability.AfterEnd, availability.AfterBackup}
+	// aboutNode are those that all give alike whose own links are sound.
+	aboutNode = []availability.Reason{availability.NodeDown, availability.RadioCut, availability.NoBackup, availability.DiskStalled, availability.LogWithheld}
+	// aboutReplica are those that say nothing of any other replica.
+	aboutReplica = []availability.Reason{availability.HistoryUnread, availability.NearUnread, availability.ClockWrong}
+)
+
+// trailsAfterAbsence reports whether a part may be unavailable because the process, having been away, has yet to catch up.
+// Every reason counts that is not known to lie elsewhere, so a new one does.
 func (s *Server) trailsAfterAbsence(a *api.Answer) bool {
-	return s.Plan.Replicas > 1 && a.Label == api.Unavailable && s.presentHealth().justBack && slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
-		return s.ownPartSays(p, availability.LogUnread, availability.AuditBehind, availability.ClockWrong)
+	return s.anyUnavailable(a, func(p api.Part, shard int) bool {
+		return shard == s.shard && !says(p, aboutNode...) && !says(p, aboutWindow...) && s.presentHealth().justBack
 	})
 }
 
-func (s *Server) ownPartSays(p api.Part, reasons ...availability.Reason) bool {
-	return p.Label == api.Unavailable && s.Plan.ShardOf(p.Subregion) == s.shard &&
-		slices.ContainsFunc(reasons, func(r availability.Reason) bool { return r.SaidBy(p.Reason, p.Subregion) })
+// restsOnOneReplica reports whether a part of any shard is unavailable for a reason of the replica that gave it,
+// or by the word of another shard of which a replica is out of reach. That one may answer this process's twin.
+func (s *Server) restsOnOneReplica(a *api.Answer) bool {
+	unreached := func(replica int) bool { return s.peers.states.allDown([]int{replica}) }
+	return s.anyUnavailable(a, func(p api.Part, shard int) bool {
+		replicas := s.Plan.ReplicasOf(shard)
+		partly := shard != s.shard && slices.ContainsFunc(replicas, unreached) && !s.peers.states.allDown(replicas) // for all, see lacksShard
+		return partly && !says(p, aboutWindow...) || says(p, aboutReplica...)
+	})
+}
+
+// anyUnavailable reports whether an unavailable part meets a condition, in a network that has other replicas to ask.
+func (s *Server) anyUnavailable(a *api.Answer, meets func(p api.Part, shard int) bool) bool {
+	return s.Plan.Replicas > 1 && a.Label == api.Unavailable && slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
+		return p.Label == api.Unavailable && meets(p, s.Plan.ShardOf(p.Subregion))
+	})
+}
+
+func says(p api.Part, reasons ...availability.Reason) bool {
+	return p.Label == api.Unavailable && slices.ContainsFunc(reasons, func(r availability.Reason) bool { return r.SaidBy(p.Reason, p.Subregion) })
 }
 
 // outread reports whether an answer lacks history while a ready replica says that it has read all, and reaches the same shards.

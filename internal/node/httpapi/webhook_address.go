@@ -59,10 +59,10 @@ func (a *webhookAddress) unseal(sealed []byte) string {
 // ordered reports whether own is an operator's order that the network has yet to take.
 // It goes by the revisions alone, so no loss of a store can make an old order new.
 func (a *webhookAddress) ordered() bool {
-	if a.order == "" {
+	given, changed := a.order.Given()
+	if a.order == "" || !changed && a.own == webhook.None { // every network began with none, so that may be an old setting
 		return false
 	}
-	given, changed := a.order.Given()
 	for w := range a.server.Node.Revisions.State().Webhooks() {
 		other, _ := w.Order.Given()
 		overtaken := given < other && other <= a.server.Now() // a date that is yet to come is a wrong clock's

@@ -100,6 +100,7 @@ func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
 		{"an old order, on a new disk", 2, second, order(1, true), first},
 		{"an order that waited while a later one was given", 2, third, order(2, true), first},
 		{"a new machine with an old setting", 2, second, order(4, false), first},
+		{"a new disk under a standing none", 2, webhook.None, order(4, false), first},
 		{"a new machine with a new one", 2, third, order(5, false), third},
 		{"an order by a fast clock", 1, first, order(1e6, true), first},
 		{"the next by a right one", 0, second, order(6, true), second},

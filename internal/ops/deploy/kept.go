@@ -98,6 +98,19 @@ func (c *HostChange) handOverKept(ctx context.Context, w shareWriter, host strin
 	return nil
 }
 
+// checkHasAllKept returns nil once a running process has on its disk every kept answer that a silent one may have.
+func (c *HostChange) checkHasAllKept(ctx context.Context, w shareWriter, control int) error {
+	ask, err := c.runningStore(ctx, w, control)
+	if err != nil {
+		return err
+	}
+	reply, err := ask(keeper.Request{Gather: true})
+	if err == nil && !reply.Whole {
+		return fmt.Errorf("control %d lacks one, or has yet to catch up", control)
+	}
+	return err
+}
+
 func (c *HostChange) leftStore(ctx context.Context, w shareWriter, host string, who message.Addr) keptStore {
 	return func(r keeper.Request) (keeper.Reply, error) {
 		if !w.Spread() {

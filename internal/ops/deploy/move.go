@@ -87,7 +87,7 @@ func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error
 		return fmt.Errorf("%s does not answer, and the flash of %s there may hold the only copies of some readings. %s", m.From, m.Who, lossAdvice)
 	}
 	if m.Who.Role == message.Control {
-		return c.checkControlLoss(w, m)
+		return c.checkControlLoss(ctx, w, m)
 	}
 	for _, i := range w.apartFrom(m.Who) {
 		if host := w.HostOf(message.Addr{Role: message.Storage, Index: i}); !c.answers(host) {
@@ -101,12 +101,23 @@ func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error
 	return err
 }
 
-// checkControlLoss lets a control process start empty if it has a replica or a restored store to copy from.
+// checkControlLoss lets a control process start empty if it has a restored store to copy from, or a replica with every kept answer.
 // Storage has only the summaries of kept answers, and after a restore it may have yet to be filled.
-func (c *HostChange) checkControlLoss(w shareWriter, m Move) error {
-	twinAnswers := slices.ContainsFunc(w.apartFrom(m.Who), func(i int) bool { return c.answers(w.HostOf(message.ControlAddr(i))) })
-	if twinAnswers || w.restoredStore(m.Who) != "" {
+func (c *HostChange) checkControlLoss(ctx context.Context, w shareWriter, m Move) error {
+	if w.restoredStore(m.Who) != "" {
 		return nil
+	}
+	var doubt error
+	for _, twin := range w.apartFrom(m.Who) {
+		if !c.answers(w.HostOf(message.ControlAddr(twin))) {
+			continue
+		}
+		if doubt = c.checkHasAllKept(ctx, w, twin); doubt == nil {
+			return nil
+		}
+	}
+	if doubt != nil {
+		return fmt.Errorf("%s does not answer, and %s there may have the only copy of a kept answer: %w. %s", m.From, m.Who, doubt, lossAdvice)
 	}
 	if w.issuer.book.State().Era == 0 {
 		return fmt.Errorf("%s does not answer, nor does another replica of %s, and storage has only the summaries of their kept answers. %s", m.From, m.Who, lossAdvice)

@@ -28,26 +28,31 @@ func (c *Cluster) keepWebhook() error {
 	path, given := c.Directory().File(deploy.WebhookFile), c.options.Webhook
 	var kept string
 	err := files.ReadChecked(path, &kept)
+	// A new directory cannot tell a changed flag from one that its service has had all along.
+	changed := given != kept && (err == nil || errors.Is(err, fs.ErrNotExist) && c.hasControlStore())
 	switch {
 	case c.Directory().Practice():
 		c.muted = true
 		c.notify("this is a copy for practice, so no alarm is posted to any webhook")
 		return nil
-	case c.Plan().Webhook() != nil && given == webhook.None && given != kept:
+	case c.Plan().Webhook() != nil && given == webhook.None && changed:
 		c.muted = true
 		c.notify("no alarm is posted during this run; 'levee settings set webhook=%s' ends the webhook for good", webhook.None)
 		return nil
-	case c.Plan().Webhook() != nil && given != "": // a service's old setting must not keep it from starting
-		c.notify("the webhook that was given is not used: this network's is the one from 'levee settings set'")
-		return nil
-	case c.Plan().Webhook() != nil: // the machine no longer has an old setting, so its next none is an order
-		return os.RemoveAll(path)
+	case c.Plan().Webhook() != nil:
+		if given != "" { // a service's old setting must not keep it from starting
+			c.notify("the webhook that was given is not used: this network's is the one from 'levee settings set'")
+		}
+		if err == nil && given == kept {
+			return nil
+		}
+		return files.RewriteChecked(path, given)
 	case given == "" && errors.Is(err, fs.ErrNotExist):
 		return nil
 	case given == "" && err != nil:
 		return fmt.Errorf("%w, or give --webhook again", err)
 	case given != "" && given != kept:
-		return c.changeWebhook(err == nil || errors.Is(err, fs.ErrNotExist) && c.hasControlStore())
+		return c.changeWebhook(changed)
 	case given == "" && kept != webhook.None:
 		c.notify("alarms go to the webhook that this network was given earlier; --webhook %s ends that", webhook.None)
 	case given != "" && c.options.Host != "":

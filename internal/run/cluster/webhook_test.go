@@ -49,20 +49,22 @@ func TestAWebhookStaysWithTheNetworkAndItsBackups(t *testing.T) {
 }
 
 func TestOnlyNoneOverridesAWebhookThatIsASetting(t *testing.T) {
-	plan, err := roster.NewPlan(roster.DefaultConfig(0, 2))
+	sc := scenario.Default()
+	if err := sc.Resize(2); err != nil {
+		t.Fatal(err)
+	}
+	d, err := Create(t.TempDir(), sc, deploy.Options{})
 	if err == nil {
-		plan, err = plan.Amended(roster.Amendment{Edition: 1, Webhook: []byte("sealed")})
+		d.Plan, err = d.Plan.Amended(roster.Amendment{Edition: 1, Webhook: []byte("sealed")})
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir := t.TempDir()
-	for _, given := range []string{"none", "", "https://alarms.invalid/other"} {
+	const standing = 2 // a new disk's first starts have its service's old setting
+	for i, given := range []string{"none", "none", "", "none", "", "https://alarms.invalid/other", "none"} {
 		c := &Cluster{options: Options{Webhook: given}}
-		d := &deploy.Directory{Path: dir}
-		d.Plan = plan
 		c.dir.Store(d)
-		if err := c.keepWebhook(); err != nil || c.muted != (given == "none") {
+		if err := c.keepWebhook(); err != nil || c.muted != (given == "none" && i >= standing) {
 			t.Errorf("given %q, muted is %t: %v", given, c.muted, err)
 		}
 	}

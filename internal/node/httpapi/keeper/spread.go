@@ -26,6 +26,8 @@ type Request struct {
 	Records []kept.Record `json:",omitempty"`
 	// Want asks for the records of some ids, and Under for the digests below some prefixes.
 	Want, Under []string `json:",omitempty"`
+	// Gather, from the root, has it fetch all that it lacks from the others.
+	Gather bool `json:",omitempty"`
 }
 
 // Reply answers Want and Under.
@@ -34,6 +36,8 @@ type Reply struct {
 	// Taking are the wanted ids that are in progress, and Rest those that did not fit.
 	Taking, Rest []string     `json:",omitempty"`
 	Digests      kept.Digests `json:",omitempty"`
+	// Whole answers Gather: the process has caught up, and one that is out has no answer that it lacks.
+	Whole bool `json:",omitempty"`
 }
 
 // Serve answers another process.
