@@ -25,17 +25,20 @@ func (o *dangerMonitor) longWindowDue(l evaluation, r *danger.Rule, turn, every 
 	beyondSince := func(since roster.Time) []danger.Reading {
 		return r.BeyondLimit(l.seen.uncounted(0, r.Measures, danger.Span{From: since, To: l.present}, l.window()))
 	}
-	if i := slices.IndexFunc(state.margins, func(m margin) bool { return m.rule == r }); i >= 0 && (turn+s)%every != 0 {
+	// Rules are made anew for the sensors in service, so they are told apart by what they say.
+	isOwn := func(m margin) bool { return danger.Same(m.rule.Threshold, r.Threshold) }
+	state.margins = slices.DeleteFunc(state.margins, func(m margin) bool {
+		age := l.present.Sub(m.since)
+		return age < 0 || age > o.plan.Lag+2*m.rule.Step() // the clock has jumped, or the rule has gone
+	})
+	if i := slices.IndexFunc(state.margins, isOwn); i >= 0 && (turn+s)%every != 0 {
 		m := state.margins[i]
-		if age := l.present.Sub(m.since); age >= 0 && age <= o.plan.Lag+2*r.Step() { // the clock has not jumped
-			fresh := beyondSince(m.since)
-			if len(fresh) < m.beyond+max(1, m.lacks) || !o.mayAdd(l, r, fresh, turn) {
-				return false
-			}
+		if fresh := beyondSince(m.since); len(fresh) < m.beyond+max(1, m.lacks) || !o.mayAdd(l, r, fresh, turn) {
+			return false
 		}
 	}
-	inForce, since := o.rules.current().In(s), view.WatermarkAt(o.plan, l.present)
-	state.margins = slices.DeleteFunc(state.margins, func(m margin) bool { return m.rule == r || !slices.Contains(inForce, m.rule) })
+	since := view.WatermarkAt(o.plan, l.present)
+	state.margins = slices.DeleteFunc(state.margins, isOwn)
 	state.margins = append(state.margins, margin{r, r.Lacks(o.read(s, r, r.Window(), l.present)), len(beyondSince(since)), since})
 	return true
 }

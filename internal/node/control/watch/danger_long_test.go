@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control/parttest"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -30,6 +31,26 @@ func TestARuleWithALongWindowAlarmsInTheSecondThatItIsMet(t *testing.T) {
 		}
 		if r.watcher.danger.openDanger(2) == nil {
 			t.Errorf("%v has no alarm", rule)
+		}
+	}
+}
+
+func TestALongWindowIsReadWholeOnlyInItsTurnThoughSensorsAreRetired(t *testing.T) {
+	r := newRig(t, func(c *roster.Config) {
+		c.Sensors = []int{2, 2, 100, 2, 2}
+		c.Danger = []api.Rule{{Threshold: api.Threshold{Above: new(150.0), Over: api.Duration(time.Hour)}}}
+	})
+	for _, id := range r.Plan.Members(2)[:10] {
+		r.Ledger.Obey(r.Ledger.NewOrder(r.Now(), r.Now(), id, ledger.Retire))
+	}
+	r.After(2 * time.Minute)
+	const every = 30
+	for turn, o := 28, &r.watcher.danger; turn < 100; turn++ {
+		r.After(time.Second)
+		l, _ := r.watcher.evaluate(r.Sub)
+		l = o.complete(l)
+		if due := o.longWindowDue(l, o.rulesIn(o.rules.current(), 2, l.present)[0], turn, every); due != (turn%every == 28) {
+			t.Fatalf("in turn %d, due is %v", turn, due)
 		}
 	}
 }
