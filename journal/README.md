@@ -520,7 +520,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Mending an export destroyed rows that only it had](bugs/mending-destroyed-rows.md) | Fixed |
 | [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed |
 | [A long CSV answer that ended with its token could be parsed](bugs/revoked-long-answer-parsed.md) | Fixed |
-| [A replica that had just been added lacked a danger alarm](bugs/added-replica-lacked-a-danger.md) | Open |
+| [A replica that had just been added lacked a danger alarm](bugs/added-replica-lacked-a-danger.md) | The simulator was wrong |
 | [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Fixed |
 | [A control process could hang for good just after a pause](bugs/deadlock-after-a-pause.md) | Fixed |
 | [A stream left its replica at a repair, and never said `missed`](bugs/stream-left-at-a-repair.md) | Fixed |

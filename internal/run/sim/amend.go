@@ -56,6 +56,7 @@ func (s *Simulation) taken(edition int) bool {
 }
 
 // awaitChange makes the next one at its time. Replicas are removed only once those that stay are ready, and storage has all that any has.
+// They are added only while every shard has one that serves. A real command asks for more, and without one no node would learn to call them.
 func (s *Simulation) awaitChange() {
 	done := s.signed.Edition()
 	if done == s.Plan.Edition() {
@@ -64,7 +65,7 @@ func (s *Simulation) awaitChange() {
 	s.at(Start.Add(s.scenario.Changes[done].At), func() {
 		next := s.signed.Under(s.Plan.Amendments()[:done+1])
 		staying := slices.DeleteFunc(s.signed.ActiveControls(), func(c int) bool { return !next.HasControl(c) })
-		if next.Replicas < s.signed.Replicas && (!s.readyUnder(done, staying) || !s.handedOver()) {
+		if next.Replicas < s.signed.Replicas && (!s.readyUnder(done, staying) || !s.handedOver()) || next.Replicas > s.signed.Replicas && !s.everyShardServes() {
 			s.after(amendAgainAfter, s.awaitChange)
 			return
 		}

@@ -127,3 +127,24 @@ changes: [{at: 38s, replicas: 2}, {at: 40s, replicas: 3}]`)
 		}
 	}
 }
+
+// With nobody to tell them of the change, the nodes would never call the new replicas. A real command changes nothing then.
+func TestReplicasAreAddedOnlyOnceAControlProcessCanTakeTheChange(t *testing.T) {
+	t.Parallel()
+	s := tell(t, `
+deployment: {replicas: 1}
+faults: [{what: kill, who: control 0, at: 25s, for: 35s}]
+changes: [{at: 35s, replicas: 2}]`)
+	for _, want := range []struct {
+		at    time.Duration
+		added bool
+	}{{55 * time.Second, false}, {100 * time.Second, true}} {
+		s.runUntil(want.at)
+		if added := s.Edition() == 1; added != want.added {
+			t.Fatalf("at %v, added is %v", want.at, added)
+		}
+	}
+	if o, serving := s.Observe(1); !serving || o.Nodes[1].Copies != 3 {
+		t.Errorf("the new replica has %+v", o.Nodes)
+	}
+}

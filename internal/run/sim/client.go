@@ -16,11 +16,9 @@ import (
 
 // startLoad begins the scenario's queries once every shard can answer.
 func (s *Simulation) startLoad() {
-	for shard := range s.signed.Shards() {
-		if s.replica(shard) == nil {
-			s.after(100*time.Millisecond, s.startLoad)
-			return
-		}
+	if !s.everyShardServes() {
+		s.after(100*time.Millisecond, s.startLoad)
+		return
 	}
 	queries, began := loadgen.NewGenerator(s.scenario.Queries, s.Plan.Subregions(), s.scenario.Seed).Dated(s.now), s.now
 	queries.Narrowing(loadgen.Levee{Subregions: s.Plan.Subregions(), Sensors: s.Plan.Enrolled(), Length: s.Plan.Length})
@@ -39,6 +37,15 @@ func (s *Simulation) startLoad() {
 	for _, wanted := range queries.Streams() {
 		s.openStream(wanted)
 	}
+}
+
+func (s *Simulation) everyShardServes() bool {
+	for shard := range s.signed.Shards() {
+		if s.replica(shard) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // replica returns a process that serves the shard, or nil.

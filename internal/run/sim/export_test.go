@@ -35,3 +35,6 @@ func (s *Simulation) Copies(control int) (int, bool) {
 }
 
 var Begin = begin
+
+// Edition returns how many changes of the plan have been signed.
+func (s *Simulation) Edition() int { return s.signed.Edition() }
