@@ -255,6 +255,19 @@ func TestSalvageSaysThatAStoreHasLostAFile(t *testing.T) {
 	}
 }
 
+func TestSalvageSaysThatALogOf050HasLostItsEnd(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(unpackRelease(t, "release-0.5.0/data"), "network")
+	levee(t, 0, "salvage", dir, "--out", filepath.Join(t.TempDir(), "salvage"))
+	logs, _ := filepath.Glob(filepath.Join(dir, "storage/1/data/*.log"))
+	if err := os.Truncate(logs[len(logs)-1], 1000); err != nil {
+		t.Fatal(err)
+	}
+	if said := levee(t, 3, "salvage", dir, "--out", filepath.Join(t.TempDir(), "salvage")); !strings.Contains(said, "may have lost its end") {
+		t.Errorf("it says: %s", said)
+	}
+}
+
 func TestANodeThatWasStillJoiningLeavesASalvageFileAtTheUpgrade(t *testing.T) {
 	t.Parallel()
 	path := unpackRelease(t, "backups/ae4e430")

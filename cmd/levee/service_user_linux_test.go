@@ -49,6 +49,7 @@ func TestACommandThatIsGivenAsRootLeavesTheNetworkToItsUser(t *testing.T) {
 	saved := backUp(t, dir)
 	r.untilDone("grow", "--spares", "6", "--dir", dir)
 	levee(t, 0, "rekey", "storage", "1", "--dir", dir)
+	levee(t, 0, "load", "--for", "1s", "--rate", "5", "--dir", dir)
 	if status := service.end(syscall.SIGTERM); status != 0 {
 		t.Errorf("the service has ended with status %d", status)
 	}

@@ -50,7 +50,7 @@ Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 
 		err = salvage.Write(*out, first, func(w *salvage.Writer) error {
 			for _, store := range stores {
 				w.Batches, w.Segments = 0, 0
-				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store), pebbledisk.OnceCut(store), salvageKept(store, keptDir, answers), deploy.CheckKeptRevisions(folderOf(store))); err != nil {
+				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store), pebbledisk.Torn(store), pebbledisk.OnceCut(store), salvageKept(store, keptDir, answers), deploy.CheckKeptRevisions(folderOf(store))); err != nil {
 					damage = errors.Join(damage, fmt.Errorf("%s could not all be read, so keep it, and salvage its neighbours too: %w", store, err))
 				}
 				cmd.Printf("%s: %d batches and %d segments\n", store, w.Batches, w.Segments)

@@ -16,4 +16,6 @@ The store keeps the URL sealed. An older store's copy is sealed at the first sta
 
 **Tests.** `TestTheSameWebhookAgainIsNoOrder`, `TestOnlyANewOrderChangesTheWebhook`, `TestAnEarlierReleasesWebhookLeavesTheStoresFiles`.
 
-**A second tester** found that a new disk under a standing `--webhook none` still muted its machine, or ended the network's webhook: a directory with no record took the flag for a change. Now `none` is never an order at a directory's first start, and the flag is recorded beside a setting too. A restored share has a store and no record, so its `none` still counts. `TestOnlyNoneOverridesAWebhookThatIsASetting` shows the fix.
+**A second tester** found that a new disk under a standing `--webhook none` still muted its machine, or ended the network's webhook: a directory with no record took the flag for a change. Now `none` is never an order at a directory's first start, and the flag is recorded beside a setting too. `TestOnlyNoneOverridesAWebhookThatIsASetting` shows the fix.
+
+**A restored share** has a store and no record, so its standing flag still passed for a change. A share now has a past only once a control process has left its log there. To rehearse without alarms takes `--practice`. `TestARestoredShareTakesNoStandingWebhookForAnOrder`.

@@ -8,11 +8,13 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -157,6 +159,7 @@ func NewRecorder(path string, h Header) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
+	files.Cede(path, filepath.Dir(path))
 	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressWindow), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

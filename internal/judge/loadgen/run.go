@@ -13,6 +13,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )
@@ -88,7 +89,7 @@ func Run(ctx context.Context, o Options) error {
 		o.Scope = &roster.Span{Last: status.Subregions - 1}
 	}
 	generator.Narrowing(Levee{Subregions: status.Subregions, Sensors: status.Sensors, Length: status.Length})
-	if err := os.MkdirAll(filepath.Join(o.Dir, Folder), 0o700); err != nil {
+	if err := files.MakeCededDir(filepath.Join(o.Dir, Folder)); err != nil {
 		return err
 	}
 	r := &runner{

@@ -29,7 +29,7 @@ func (c *Cluster) keepWebhook() error {
 	var kept string
 	err := files.ReadChecked(path, &kept)
 	// A new directory cannot tell a changed flag from one that its service has had all along.
-	changed := given != kept && (err == nil || errors.Is(err, fs.ErrNotExist) && c.hasControlStore())
+	changed := given != kept && (err == nil || errors.Is(err, fs.ErrNotExist) && c.hasPast())
 	switch {
 	case c.Directory().Practice():
 		c.muted = true
@@ -101,10 +101,12 @@ func (c *Cluster) controlsHere() (controls []message.Addr) {
 	return controls
 }
 
-// hasControlStore reports whether a control process has run in this directory.
-func (c *Cluster) hasControlStore() bool {
+// hasPast reports whether this directory would have a record of any webhook that its machine was given. A restored share
+// has a store, but neither that record nor a control process's log. On one machine the record is in the backup.
+func (c *Cluster) hasPast() bool {
 	for _, who := range c.controlsHere() {
-		if entries, _ := pebbledisk.FilesOf(c.Directory().DataDir(who)); len(entries) > 0 {
+		entries, _ := pebbledisk.FilesOf(c.Directory().DataDir(who))
+		if _, err := os.Stat(c.Directory().FileOf(who, deploy.LogFile)); len(entries) > 0 && (err == nil || c.options.Host == "") {
 			return true
 		}
 	}

@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
@@ -107,5 +110,31 @@ func TestTheSameWebhookAgainIsNoOrder(t *testing.T) {
 	}
 	if start("").muted || !start("none").muted {
 		t.Error("a none that is new does not mute its run alone")
+	}
+}
+
+func TestARestoredShareTakesNoStandingWebhookForAnOrder(t *testing.T) {
+	sc := scenario.Default()
+	if err := sc.Resize(2); err != nil {
+		t.Fatal(err)
+	}
+	for _, hasRun := range []bool{false, true} {
+		d, err := Create(t.TempDir(), sc, deploy.Options{Hosts: []deploy.Host{{Name: "a", Address: "a", Port: 7400}, {Name: "b", Address: "b", Port: 7400}, {Name: "c", Address: "c", Port: 7400}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		control := message.ControlAddr(0)
+		err = files.Write(filepath.Join(d.DataDir(control), "000002.log"), nil)
+		if hasRun {
+			err = errors.Join(err, files.Write(d.FileOf(control, deploy.LogFile), nil))
+		}
+		c := &Cluster{options: Options{Host: d.HostOf(control), Webhook: "none"}}
+		c.dir.Store(d)
+		if err := errors.Join(err, c.keepWebhook()); err != nil {
+			t.Fatal(err)
+		}
+		if _, changed := c.webhookOrder.Given(); changed != hasRun {
+			t.Errorf("in a share that has run (%t), none is an order: %t", hasRun, changed)
+		}
 	}
 }
