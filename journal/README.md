@@ -427,7 +427,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A failure that returned raised nothing](bugs/returning-failure-raises-nothing.md) | Fixed |
 | [An announced alarm never ended](bugs/announced-alarm-never-ends.md) | Fixed |
 | [An alarm that only a lost disk had gets no end of its own](bugs/orphaned-alarm-has-no-end.md) | Open |
-| [Some replies go by a clock that has just leapt](bugs/replies-just-after-a-leap.md) | Open |
+| [Some replies go by a clock that has just leapt](bugs/replies-just-after-a-leap.md) | Fixed |
 | [Outages held back the disk and clock alarms for good](bugs/disk-alarms-excused-for-good.md) | Fixed in part |
 | [An alarm kept a stale reason, or a future date](bugs/stale-reason-and-future-date.md) | Fixed |
 | [Late alarms at a poor site](bugs/late-alarms-at-a-poor-site.md) | Open |

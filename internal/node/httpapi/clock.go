@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/proto/roster"
 )
@@ -18,16 +20,17 @@ var servedOnWrongClock = map[string]bool{
 }
 
 // refuseOnWrongClock refuses a request that a wrong clock could spoil, so that the
-// client asks another replica.
+// client asks another replica. Otherwise it sets the call's date.
 func (s *Server) refuseOnWrongClock(c *call, path string) error {
 	patience := s.verdictPatience()
 	if servedOnWrongClock[path] && s.Node.Isolated() {
 		patience = 0 // storage will not tell it the time
 	}
-	_, err := s.checkedWithin(patience)
-	if err == nil {
+	now, err := s.checkedWithin(patience)
+	if c.date = now; err == nil {
 		return nil
 	}
+	c.date = s.Node.Date(s.Now())
 	verdict, _ := s.Node.Clock(s.Now())
 	if servedOnWrongClock[path] {
 		c.clockTrouble = err
@@ -40,6 +43,45 @@ func (s *Server) refuseOnWrongClock(c *call, path string) error {
 		return nil
 	}
 	return err
+}
+
+// checkRefusal lets a window that ends at the present be called bad only once another server has agreed with the clock. To a
+// machine that has just woken, a fair one begins in the future, and a client takes a 400 to no other replica.
+func (s *Server) checkRefusal(c *call, refusal error) error {
+	window, err := api.ParseWindow(c.URL.Query())
+	toPresent := err == nil && window.From != 0 && (window.To == 0 || window.To >= c.date.Stamp())
+	p := asProblem(refusal)
+	if !toPresent || p == nil || p.Status != http.StatusBadRequest || c.clockTrouble != nil || s.awaitAwake(c.Context()) && !s.setSince(c.date, c.arrived) {
+		return refusal
+	}
+	return problem(http.StatusServiceUnavailable, "no other server vouches for the clock of control %d, so ask another. By that clock: %s", s.Index, p.Detail)
+}
+
+// awaitAwake reports whether another server, asked now, agrees with the clock.
+func (s *Server) awaitAwake(ctx context.Context) (awake bool) {
+	check := s.Node.CheckAwake(s.Now())
+	await(ctx, control.PeerWait+s.verdictPatience(), func() (settled bool) {
+		awake, settled = check(s.Now())
+		s.Wake()
+		return settled
+	})
+	return awake
+}
+
+// checkClockAfterSleep has a process that has slept ask the time, once. Its clock may have stopped with it, which shows no jump.
+func (s *Server) checkClockAfterSleep(ctx context.Context) error {
+	if s.stalls == nil {
+		return nil
+	}
+	sleeps := s.stalls.slept(time.Now())
+	if s.timedAfter.Load() >= sleeps {
+		return nil
+	}
+	if !s.awaitAwake(ctx) {
+		return problem(http.StatusServiceUnavailable, "control %d was stalled, and no other server has vouched for its clock since", s.Index)
+	}
+	s.timedAfter.Store(sleeps)
+	return nil
 }
 
 // checkedNow reads the clock, and fails unless it is in step. After a jump it
@@ -102,11 +144,14 @@ func (s *Server) setSince(taken roster.Time, began time.Time) bool {
 // woken sets the window by a clock that stopped. The replies that it waits for show that, unless the clock is put right first.
 func (s *Server) watchWindow() (check func() error) {
 	taken, began := s.Now(), time.Now()
-	return func() error {
-		if s.setSince(taken, began) {
-			return problem(http.StatusServiceUnavailable, "the clock of control %d was set during this query, so its window may be old: ask again", s.Index)
-		}
-		_, err := s.checkedNow()
-		return err
+	return func() error { return s.checkSince(taken, began) }
+}
+
+// checkSince fails unless the clock is in step, and has not been set since a reading.
+func (s *Server) checkSince(taken roster.Time, began time.Time) error {
+	if s.setSince(taken, began) {
+		return problem(http.StatusServiceUnavailable, "the clock of control %d was set during this query, so its window may be old: ask again", s.Index)
 	}
+	_, err := s.checkedNow()
+	return err
 }

@@ -37,6 +37,9 @@ func (s *Server) readiness(c *call) error {
 	if err := s.describeReadiness(c.header()); err != nil {
 		return err
 	}
+	if err := s.checkClockAfterSleep(c.Context()); err != nil {
+		return err
+	}
 	if s.spared.Load() || s.refusals.lately(time.Now()) {
 		c.header().Set(api.LoadHeader, api.LoadBusy)
 	}

@@ -68,9 +68,5 @@ func (s *Server) subregionsAndWindow(c *call, others ...string) ([]int, api.Wind
 		return nil, window, badRequest(err)
 	}
 	subregions, err := s.subregions(params)
-	now := s.Now()
-	if c.clockTrouble != nil {
-		now = s.Node.Date(now)
-	}
-	return subregions, window.At(now.Stamp()), err
+	return subregions, window.At(c.date.Stamp()), err
 }

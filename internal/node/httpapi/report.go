@@ -21,7 +21,7 @@ func (s *Server) report(c *call) error {
 	if err != nil {
 		return err
 	}
-	now := s.Now().Stamp()
+	now := c.date.Stamp()
 	if window.To == 0 || window.To > now {
 		window.To = now
 	}
@@ -50,6 +50,9 @@ func (s *Server) report(c *call) error {
 		if err := s.addPeak(c, &shift, q); err != nil {
 			return err
 		}
+	}
+	if err := s.checkSince(c.date, c.arrived); err != nil {
+		return err
 	}
 	if err := c.permit.Work(c.Context()); err != nil {
 		return err

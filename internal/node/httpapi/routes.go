@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // role is what a token may do. Each includes those before it.
@@ -41,6 +42,9 @@ type call struct {
 	admitted bool
 	// standing is set for a round of a stream that has begun, which no proxy can repeat at another replica.
 	standing bool
+	// date is the present as the clock was judged, for a route that reads the ledger. A later reading may have leapt.
+	date    roster.Time
+	arrived time.Time
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
 	// revisedBefore is what the process knew when the request was read, and metStall is set if it had just been stalled then.
@@ -165,7 +169,7 @@ func (s *Server) handler(r route) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		began := time.Now()
 		state := s.Node.Revisions.State()
-		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(state, tokenOf(req)), revisedBefore: state}
+		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(state, tokenOf(req)), revisedBefore: state, arrived: began}
 		c.server, c.route, c.absentBefore = s, &r, s.absent()
 		defer c.visitor().serve(c)()
 		c.metStall = s.stalls != nil && s.stalls.draining(began)
@@ -245,8 +249,11 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if !strings.HasSuffix(r.path, "/stream") { // its readers share the text of its events
 		c.gzip = s.compressorFor(c)
 	}
-	if err := r.serve(s, c); err != nil || !c.gzip.inPieces() {
-		return err
+	if err := r.serve(s, c); err != nil {
+		return s.checkRefusal(c, err)
+	}
+	if !c.gzip.inPieces() {
+		return nil
 	}
 	return c.send(c.gzip.end())
 }

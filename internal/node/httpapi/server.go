@@ -109,6 +109,8 @@ type Server struct {
 	stalls           *stallDetector // nil until Serve
 	absences         absences
 	refill           refill
+	// timedAfter counts the sleeps since which another server has agreed with the clock.
+	timedAfter atomic.Uint64
 	// sending counts the answers that are being sent as they are made.
 	sending atomic.Int32
 	// Tests lower these constants.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/internal/node/control/clock"
 	"example.com/levee/internal/platform/bell"
 )
 
@@ -27,6 +28,8 @@ type stallDetector struct {
 	ran, resumed time.Time
 	// absences counts the stalls, and the suspensions of the machine, which only the wall clock shows.
 	absences uint64
+	// sleeps counts the stalls that would put a clock out of step, had it stopped too.
+	sleeps uint64
 }
 
 func (w *stallDetector) run(ctx context.Context) {
@@ -42,6 +45,9 @@ func (w *stallDetector) draining(now time.Time) bool {
 	if !w.ran.IsZero() && now.Sub(w.ran) > stallAfter {
 		w.resumed = now
 	}
+	if !w.ran.IsZero() && now.Sub(w.ran) > clock.Tolerance {
+		w.sleeps++
+	}
 	if !w.ran.IsZero() && max(now.Sub(w.ran), now.Round(0).Sub(w.ran)) > stallAfter {
 		w.absences++
 	}
@@ -55,6 +61,14 @@ func (w *stallDetector) absent(now time.Time) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.absences
+}
+
+// slept is absent for sleeps.
+func (w *stallDetector) slept(now time.Time) uint64 {
+	w.draining(now)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.sleeps
 }
 
 // refuseStale refuses an action that may have waited out a stall. One that

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -140,5 +141,64 @@ func TestTheChangesThatAreDatedRoughlyAreRoutes(t *testing.T) {
 		if !slices.ContainsFunc(slices.Concat(routes, privateRoutes), func(r route) bool { return r.path == path }) {
 			t.Errorf("there is no route %s", path)
 		}
+	}
+}
+
+func TestAWokenReplicaCallsNoFairWindowBad(t *testing.T) {
+	for name, adjust := range map[string]func(*Options){"heard by nobody": func(o *Options) { o.Wake = func() {} }, "answered": func(*Options) {}} {
+		for _, path := range []string{"readings?kind=pressure&", "series?kind=pressure&", "latest?kind=pressure&", "proof?kind=pressure&", "report?"} {
+			t.Run(name+" "+path, func(t *testing.T) {
+				t.Parallel()
+				w := wokenWorld(t, 0, adjust)
+				resp, body := w.request("GET", fmt.Sprint("/v1/", path, "from=", w.now().Add(-asleepFor*3/4).Stamp()), viewerToken, "")
+				if resp.StatusCode != http.StatusServiceUnavailable {
+					t.Errorf("%s: %.200s", resp.Status, body)
+				}
+			})
+		}
+	}
+}
+
+func TestAWindowThatBeginsInTheFutureIsBad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	resp, body := w.request("GET", fmt.Sprint("/v1/readings?kind=pressure&from=", w.now().Add(time.Hour).Stamp()), viewerToken, "")
+	if resp.StatusCode != http.StatusBadRequest {
+		t.Errorf("%s: %.200s", resp.Status, body)
+	}
+}
+
+func TestAWokenReplicaIsNotReadyUntilItsClockIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	w := wokenWorld(t, 0)
+	w.servers[0].stalls = &stallDetector{ran: time.Now().Add(-asleepFor)}
+	ready := func() bool {
+		resp, _ := w.request("GET", "/readyz", "", "")
+		return resp.StatusCode == http.StatusOK
+	}
+	if ready() {
+		t.Error("it is ready, and its clock is a minute slow")
+	}
+	w.skew[0].Store(0)
+	w.eventually("it is ready", ready)
+}
+
+// The clock leaps while the list waits for a word from the other replica.
+func TestALeapAfterTheClockWasJudgedMovesNoWindowOfAList(t *testing.T) {
+	t.Parallel()
+	var leap atomic.Pointer[world]
+	w := newWorld(t, settled, func(o *Options) {
+		o.Wake = func() {
+			if w := leap.Load(); w != nil && o.Index == 0 {
+				w.skew[0].Store(int64(2 * time.Hour))
+			}
+		}
+	})
+	if status, reply := w.post("/v1/notes", operatorToken, `{"comment": "sandbags"}`, nothing); status != http.StatusOK {
+		t.Fatal(reply)
+	}
+	leap.Store(w)
+	if _, reply := w.request("GET", "/v1/actions?last=1h", operatorToken, ""); !strings.Contains(reply, "sandbags") {
+		t.Errorf("the last hour's actions are %s", reply)
 	}
 }

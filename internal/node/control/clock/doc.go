@@ -54,7 +54,8 @@
 //   - A machine that wakes learns the time from the first replies, and refuses a query during which it does, or its
 //     clock is set. If no reply comes, its own shard's parts are unavailable, for the window that it thinks is the
 //     present. Where it has a replica, each list waits for another server's time, and has the header Levee-Degraded
-//     unless that agrees.
+//     unless that agrees. So does the refusal of a window that ends at the present, which is a 503 unless that agrees,
+//     and /readyz after a stall. A sleep that stops the monotonic clock too shows in /readyz only with the first reply.
 //   - If a running process's clock stands still, or nearly, the process goes on at half the pace of the monotonic
 //     clock. It then raises alarms as one with a slow clock does. If quick steps back put a clock right, the process
 //     may be up to 2 s ahead of it for 3 s.
