@@ -67,7 +67,7 @@ func lockExport(dir string) (unlock func(), err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(dir, ".lock"))
+	lock := flock.New(filepath.Join(dir, manifest.LockFile))
 	if taken, err := lock.TryLock(); !taken {
 		return nil, cmp.Or(err, fmt.Errorf("another export is being written to %s: wait for it, or use another directory", dir))
 	}

@@ -3,12 +3,14 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/export/manifest"
 	"example.com/levee/internal/platform/files"
 )
 
@@ -34,13 +36,12 @@ func (e *exportDir) isBetter(old savedPiece, fetched []fetchedPiece) bool {
 	return hasMore
 }
 
-// mayHaveMore reports whether a saved piece may have a row that those which replace it lack.
+// mayHaveMore reports whether a saved piece may have a row that those which replace it lack. A gap counts, since its band can be all that is known of a flood.
 func mayHaveMore(old savedPiece, fetched []fetchedPiece) bool {
-	same := len(fetched) == 1 && slices.EqualFunc(old.Files, fetched[0].Files, func(a, b api.ExportFile) bool { return a == b || !hasFacts(a) })
-	if old.damaged || old.fresh || same || factsIn(old.ExportPiece) == 0 {
-		return false
-	}
-	return slices.ContainsFunc(fetched, func(p fetchedPiece) bool { return p.Label != api.Complete })
+	changes := slices.ContainsFunc(old.Files, func(f api.ExportFile) bool {
+		return f.Rows > 0 && f.Table != "labels" && !slices.Contains(fetched[0].Files, f)
+	})
+	return changes && !old.fresh && slices.ContainsFunc(fetched, func(p fetchedPiece) bool { return p.Label != api.Complete })
 }
 
 func hasFacts(f api.ExportFile) bool { return f.Table != "gaps" && f.Table != "labels" }
@@ -57,17 +58,30 @@ func factsIn(p api.ExportPiece) (rows int) {
 	return rows
 }
 
-// setAside keeps a copy of a piece that is to be replaced, and may be the last to have some rows.
+// setAside keeps what is left of a piece that is to be replaced, and may be the last to have some rows.
+// A damaged file may still be partly readable, so it is kept too, under a name that no reader takes for a table's.
 func (e *exportDir) setAside(p api.ExportPiece) error {
 	folder := filepath.Join(e.path(api.SupersededDir), fmt.Sprintf("%s-%d", strings.TrimSuffix(filepath.Base(p.Files[0].Name), ".parquet"), p.Issued))
+	if err := files.WriteJSON(filepath.Join(folder, api.PieceFile), p); err != nil {
+		return err
+	}
 	for _, f := range p.Files {
-		data, err := os.ReadFile(e.path(f.Name))
-		if err == nil {
-			err = files.Write(filepath.Join(folder, filepath.Base(f.Name)), data)
-		}
-		if err != nil {
+		if err := e.keepFile(f, filepath.Join(folder, filepath.Base(f.Name))); err != nil {
 			return err
 		}
 	}
-	return errors.Join(files.WriteJSON(filepath.Join(folder, api.PieceFile), p), files.Sync(folder), files.Sync(e.path(api.SupersededDir)), files.Sync(e.dir))
+	return errors.Join(files.Sync(folder), files.Sync(e.path(api.SupersededDir)), files.Sync(e.dir))
+}
+
+func (e *exportDir) keepFile(f api.ExportFile, as string) error {
+	data, err := fs.ReadFile(os.DirFS(e.dir), f.Name) // which refuses a name that leads out of dir
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("cannot keep a copy of %s: move it away to replace it all the same: %w", e.path(f.Name), err)
+	}
+	if manifest.CheckFile(e.dir, f) != nil {
+		as += ".damaged"
+	}
+	return files.Write(as, data)
 }

@@ -28,3 +28,12 @@ func TestMendingTakesNewRecordsAndDestroysNoOldOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestMendingKeepsBandsThatHaveSinceExpired(t *testing.T) {
+	outage := func(gaps int) api.ExportPiece {
+		return api.ExportPiece{Kind: "pressure", Label: api.Unavailable, Files: []api.ExportFile{{Table: "readings"}, {Table: "gaps", Rows: gaps}}}
+	}
+	if !mayHaveMore(savedPiece{ExportPiece: outage(40)}, []fetchedPiece{{ExportPiece: outage(0)}}) {
+		t.Error("the gaps are overwritten")
+	}
+}

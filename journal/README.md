@@ -525,8 +525,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A control process could hang for good just after a pause](bugs/deadlock-after-a-pause.md) | Fixed |
 | [A stream left its replica at a repair, and never said `missed`](bugs/stream-left-at-a-repair.md) | Fixed |
 | [A seep hid a boil that began in an outage](bugs/seep-hides-a-boil-in-an-outage.md) | Open |
-| [Mending overwrote the intact tables of a damaged piece](bugs/mending-overwrites-a-damaged-piece.md) | Open |
 | [A clear outlasted a repair that no replica saw](bugs/clear-outlasts-a-pause.md) | Fixed |
+| [Mending overwrote the intact tables of a damaged piece](bugs/mending-overwrites-a-damaged-piece.md) | Fixed |
 
 ## The link and replication
 

@@ -24,9 +24,10 @@ func verifyCommand() *cobra.Command {
 		Use:   "verify FILE|DIR...",
 		Short: "Check saved answers offline",
 		Long: `Check answers that 'levee query --proof FILE' or 'levee actions --save DIR' saved.
-A directory stands for every .json file and export in it, at any depth. An export's
-every byte is checked against the Authority's signatures. Files of other kinds are
-named as not checked. No cluster need be running.
+A directory, or its manifest.json, stands for every .json file and export in it, at
+any depth, hidden or behind a link. An export's every byte is checked against the
+Authority's signatures. Files of other kinds are named as not checked. No cluster
+need be running.
 
 With public.json, this checks the Authority's signature, that the file still says
 what was signed, and each withheld gap against the storage node's own signatures.

@@ -35,9 +35,7 @@ func (v *verification) checkExport(dir string) error {
 	out := v.cmd.OutOrStdout()
 	fmt.Fprintf(out, "verified    the Authority signed every Parquet file in %s, and none is missing\n", plain(dir))
 	printExport(out, m)
-	for _, doubt := range cannotShow(m) {
-		fmt.Fprintf(out, "cannot show %s\n", doubt)
-	}
+	v.printDoubts(cannotShow(m))
 	return nil
 }
 
@@ -56,11 +54,24 @@ func cannotShow(m *api.Manifest) (doubts []string) {
 // checkPiece is for a folder with one piece, as mending sets them aside.
 func (v *verification) checkPiece(dir string) error {
 	p, err := manifest.VerifyPiece(dir, v.public)
+	var doubts []string
+	if err == nil {
+		for _, name := range manifest.Lacking(dir, p) {
+			doubts = append(doubts, fmt.Sprintf("what %s had, which was signed with them and is not there", plain(name)))
+		}
+	}
 	if v.asJSON {
-		return v.printOutcome(exportOutcome{File: dir, Piece: p}, err)
+		return v.printOutcome(exportOutcome{File: dir, Piece: p, CannotShow: doubts}, err)
 	} else if err != nil {
 		return err
 	}
 	fmt.Fprintf(v.cmd.OutOrStdout(), "verified    the Authority signed the files in %s at %v. They are one piece, and no whole export\n", plain(dir), p.Issued)
+	v.printDoubts(doubts)
 	return nil
+}
+
+func (v *verification) printDoubts(doubts []string) {
+	for _, doubt := range doubts {
+		fmt.Fprintf(v.cmd.OutOrStdout(), "cannot show %s\n", doubt)
+	}
 }

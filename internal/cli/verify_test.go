@@ -59,7 +59,12 @@ func TestVerifySpeaksForEveryFileBesideAndBelowAnExport(t *testing.T) {
 		status int
 		words  string
 	}{
-		".hidden.json":          {0, "cannot show that its pieces were made for one export"},
+		".DS_Store":             {0, "cannot show that its pieces were made for one export"},
+		"._readings.parquet":    {0, "._readings.parquet: no such file carries a signature"},
+		".lock":                 {0, ".lock: no such file carries a signature"},
+		".hidden.json":          {1, ".hidden.json is NOT verified"},
+		".hidden.parquet":       {1, ".hidden.parquet is no part of the export"},
+		".more/answer.json":     {1, "answer.json is NOT verified"},
 		"answer.json":           {1, "answer.json is NOT verified"},
 		"piece.json":            {1, "piece.json is NOT verified"},
 		"public.json":           {1, "public.json is NOT verified"},
@@ -71,9 +76,15 @@ func TestVerifySpeaksForEveryFileBesideAndBelowAnExport(t *testing.T) {
 		if err := errors.Join(os.CopyFS(dir, os.DirFS(stored)), files.Write(filepath.Join(dir, name), []byte(`{"readings":[]}`))); err != nil {
 			t.Fatal(err)
 		}
-		var out bytes.Buffer
-		if status := Main([]string{"verify", dir, "--key", stored + "/public.json"}, &out, &out); status != want.status || !strings.Contains(out.String(), want.words) {
-			t.Errorf("with %s: status %d, %s", name, status, &out)
+		linking := t.TempDir()
+		if err := errors.Join(os.Symlink(dir, filepath.Join(linking, "export")), os.Symlink(".", filepath.Join(linking, "circle"))); err != nil {
+			t.Fatal(err)
+		}
+		for _, arg := range []string{dir, filepath.Join(dir, "manifest.json"), linking} {
+			var out bytes.Buffer
+			if status := Main([]string{"verify", arg, "--key", stored + "/public.json"}, &out, &out); status != want.status || !strings.Contains(out.String(), want.words) {
+				t.Errorf("%s with %s: status %d, %s", arg, name, status, &out)
+			}
 		}
 	}
 }

@@ -10,4 +10,4 @@
 
 **Cost.** A put-off window may still add to an exported danger's level or length.
 
-**Test.** None in the suite. The two cases were run again on real processes.
+**Test.** `TestATrickleOfLateReadingsHoldsNoExportUp`. The two cases were run again on real processes.

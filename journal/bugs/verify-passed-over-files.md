@@ -8,6 +8,8 @@
 
 **Fix.** One walk sorts every file in and below a directory: it is checked, or is a copy of the key, or is named as not checked. A summary cannot be told from a stripped answer, so it gives status 3, as saving one does.
 
+That walk still left out hidden files, only named a linked folder, and was not made for a `manifest.json` given by name. Those three exceptions are gone. It now passes only an export's empty lock without a word, and names the `._` files that macOS adds to a copy.
+
 **Cost.** An unrelated `.json` or `.parquet` file in or below the directory now fails the check.
 
 **Test.** `TestVerifySpeaksForEveryFileBesideAndBelowAnExport`, `TestSavedAnswersVerifyAndWhatIsLackingIsSaid`.

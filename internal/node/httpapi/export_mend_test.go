@@ -196,3 +196,70 @@ func TestMendingDestroysNoRow(t *testing.T) {
 		t.Errorf("%d of the %d readings of the shard that is now out are left", left, before.Rows["readings"])
 	}
 }
+
+// The second world is the same network without the note, as after a restore.
+func TestMendingKeepsWhatIsLeftOfADamagedPiece(t *testing.T) {
+	t.Parallel()
+	w, restored, saved := newWorld(t, 4*time.Minute), newWorld(t, 5*time.Minute), t.TempDir()
+	const note = "sand in the water"
+	if head, body := w.request("POST", "/v1/notes", operatorToken, string(must(json.Marshal(api.Note{By: "ana", Comment: note})))); head.StatusCode != http.StatusOK {
+		t.Fatal(body)
+	}
+	signed := must(w.client(0).SaveExport(t.Context(), saved, client.ExportRequest{Window: api.Window{From: start.Stamp(), To: w.now().Stamp() + 1}})).Pieces[0].Issued
+	restored.eventually("the export is past", func() bool { return restored.now().Stamp() > signed })
+	for _, left := range []string{"", "half of a table"} {
+		dir := t.TempDir()
+		alarms := filepath.Join(dir, "alarms.parquet")
+		err := cmp.Or(os.CopyFS(dir, os.DirFS(saved)), os.Remove(alarms))
+		if left != "" {
+			err = cmp.Or(err, os.WriteFile(alarms, []byte(left), 0o600))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m := must(restored.client(0).SaveExport(t.Context(), dir, client.ExportRequest{})); m.Rows["actions"] != 0 {
+			t.Fatal("the restored network has the note")
+		}
+		folder := filepath.Join(dir, api.SupersededDir, fmt.Sprintf("alarms-%d", signed))
+		if !slices.ContainsFunc(exported(folder, "actions"), func(r exportedRow) bool { return r.Comment == note }) {
+			t.Fatal("the only copy of the note is gone")
+		}
+		if lacking := manifest.Lacking(folder, must(manifest.VerifyPiece(folder, authorityKey))); !slices.Equal(lacking, []string{"alarms.parquet"}) {
+			t.Errorf("the piece that was set aside lacks %v", lacking)
+		}
+		if kept, _ := os.ReadFile(filepath.Join(folder, "alarms.parquet.damaged")); string(kept) != left {
+			t.Errorf("%q is kept of the damaged file, which had %q", kept, left)
+		}
+	}
+}
+
+func TestATrickleOfLateReadingsHoldsNoExportUp(t *testing.T) {
+	t.Parallel()
+	const periods = 16
+	w := newWorld(t, 0)
+	for w.now() < w.plan.PeriodStart(periods+4) {
+		w.step(100 * time.Millisecond)
+	}
+	home, _ := w.plan.Home(deadSensor)
+	began, waiting := w.now(), 0
+	for p := roster.Period(2); p < periods; p++ {
+		late := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: deadSensor, Period: p}, Subregion: home, X: 128, HasReading: true, Value: 1500}}
+		w.storage[home].Hear(w.now(), late.Encode(w.plan, w.ring.For(deadSensor)))
+		for range 10 {
+			w.step(100 * time.Millisecond)
+			if w.now().Sub(began) < 8*time.Second {
+				continue // the first pass may be yet to come
+			}
+			j := w.controls[2].JudgedIn(w.now(), []int{home}, start, w.plan.PeriodStart(periods))[0]
+			if j.Unread || j.Waiting || w.now().Add(-j.Behind) < began {
+				t.Fatalf("%v into the trickle: %+v", w.now().Sub(began), j)
+			}
+			if j.Behind > 0 {
+				waiting++
+			}
+		}
+	}
+	if waiting == 0 {
+		t.Error("no reading was ever waiting to be judged")
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,9 @@ import (
 
 // UnfinishedFile is in an export's directory until its manifest has been written.
 const UnfinishedFile = "UNFINISHED"
+
+// LockFile is an empty file in an export's directory, which whoever writes there holds.
+const LockFile = ".lock"
 
 // earliestSigned is how many milliseconds before its window's end an honest export of release 0.5.0 can have had its records
 // signed: it allowed an end 5 s ahead, by another process's clock. No later release signs any ahead.
@@ -110,7 +114,8 @@ func Verify(dir string, authority ed25519.PublicKey) (*api.Manifest, error) {
 	return m, nil
 }
 
-// VerifyPiece checks a directory that has one piece, with its api.PieceFile.
+// VerifyPiece checks a directory that has one piece, with its api.PieceFile. A piece can have been damaged before it
+// was set aside, so the directory need not have all of its files: see Lacking.
 func VerifyPiece(dir string, authority ed25519.PublicKey) (*api.ExportPiece, error) {
 	var p api.ExportPiece
 	text, err := readJSON(filepath.Join(dir, api.PieceFile), &p)
@@ -120,7 +125,19 @@ func VerifyPiece(dir string, authority ed25519.PublicKey) (*api.ExportPiece, err
 	if err := cmp.Or(checkSignature(p, authority), checkText(text, p)); err != nil {
 		return nil, err
 	}
-	return &p, CheckDirectory(dir, &api.Manifest{Pieces: []api.ExportPiece{p}})
+	left, lacking := p, Lacking(dir, &p)
+	left.Files = slices.DeleteFunc(slices.Clone(p.Files), func(f api.ExportFile) bool { return slices.Contains(lacking, f.Name) })
+	return &p, CheckDirectory(dir, &api.Manifest{Pieces: []api.ExportPiece{left}})
+}
+
+// Lacking names the files of a piece that dir does not have.
+func Lacking(dir string, p *api.ExportPiece) (names []string) {
+	for _, f := range p.Files {
+		if _, err := os.Lstat(filepath.Join(dir, f.Name)); errors.Is(err, fs.ErrNotExist) {
+			names = append(names, f.Name)
+		}
+	}
+	return names
 }
 
 // CheckDirectory fails unless dir has the manifest's files, and no other that a reader's *.parquet would take in.
@@ -143,11 +160,14 @@ func CheckDirectory(dir string, m *api.Manifest) error {
 	return err
 }
 
-// TablesIn lists a directory's Parquet files. It leaves out hidden ones, such as macOS adds to a copy.
+// IsSidecar reports whether a file is named like those in which macOS puts another's attributes, when it makes a copy.
+func IsSidecar(name string) bool { return strings.HasPrefix(name, "._") }
+
+// TablesIn lists a directory's Parquet files.
 func TablesIn(dir string) (names []string, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if name := e.Name(); strings.EqualFold(filepath.Ext(name), ".parquet") && name[0] != '.' {
+		if name := e.Name(); strings.EqualFold(filepath.Ext(name), ".parquet") && !IsSidecar(name) {
 			names = append(names, name)
 		}
 	}
@@ -162,7 +182,7 @@ func CheckFiles(dir string, pieces []api.ExportPiece) []error {
 	for i, p := range pieces {
 		group.Go(func() error {
 			for _, f := range p.Files {
-				faults[i] = cmp.Or(faults[i], checkFile(dir, f))
+				faults[i] = cmp.Or(faults[i], CheckFile(dir, f))
 			}
 			return nil
 		})
@@ -171,7 +191,8 @@ func CheckFiles(dir string, pieces []api.ExportPiece) []error {
 	return faults
 }
 
-func checkFile(dir string, f api.ExportFile) error {
+// CheckFile fails unless dir has the file as it was signed.
+func CheckFile(dir string, f api.ExportFile) error {
 	path := filepath.Join(dir, f.Name)
 	switch info, err := os.Stat(path); {
 	case errors.Is(err, fs.ErrNotExist):
