@@ -151,7 +151,7 @@ type LastReading struct {
 	State string `json:"state"`
 	// Unheard marks a silent sensor that may well work, since its subregion is unavailable.
 	Unheard bool `json:"unheard,omitempty"`
-	// Time and AgeSeconds, which counts up to the window's end, are nil if it was never heard.
+	// Time and AgeSeconds, which counts up to the window's end, are nil if no reading is on record: it was never heard, or its last has expired.
 	Time       *Time    `json:"time"`
 	AgeSeconds *float64 `json:"age_seconds"`
 	// Value is nil if the reading has expired, or was only witnessed. That one has a Band.

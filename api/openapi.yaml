@@ -1034,7 +1034,7 @@ components:
         subregion: {type: integer, description: "Where it was taken, or the sensor's home."}
         state: {type: string, enum: [reporting, silent], description: "Silent if nothing is known of the last slot that it owed by the watermark, nor of a later one."}
         unheard: {type: boolean, description: "It is silent, but may well work, since its subregion is unavailable."}
-        time: {type: string, format: date-time, nullable: true, description: Null if it was never heard.}
+        time: {type: string, format: date-time, nullable: true, description: "Null if no reading is on record: it was never heard, or its last has expired."}
         age_seconds: {type: number, nullable: true, description: From `time` to the reply's `to`.}
         value: {type: number, nullable: true, description: "Null if the reading has expired, or was only witnessed."}
         band: {$ref: "#/components/schemas/Band"}
@@ -1058,7 +1058,7 @@ components:
         census: {$ref: "#/components/schemas/Census"}
         mean: {type: number, nullable: true, description: Of the reporting sensors' newest readings.}
         highest: {type: number, nullable: true}
-        silent_mean: {type: number, nullable: true, description: "Of the silent sensors' last readings. Where most are silent, readings that got out only because they are alarming, as in an outage, count here and not in `mean`. But if several are far above the limit, they show a boil somewhere in the place, and `mean` is theirs."}
+        silent_mean: {type: number, nullable: true, description: "Of the silent sensors' last readings. Where most are silent, readings that got out only because they are alarming, as in an outage, count here and not in `mean`. But if several are far above the limit, they show a boil somewhere in the place, and `mean` is theirs. Once they have stopped, this is."}
         direction: {type: string, enum: [rising, falling, steady, unclear], description: That of the `rate`. It is unclear if there is none.}
         rate: {$ref: "#/components/schemas/Rate"}
     Proof:

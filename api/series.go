@@ -110,6 +110,7 @@ type Trend struct {
 	Started Time   `json:"started,omitempty"`
 	Steps   []Step `json:"steps"`
 	// Rate is that at the end of the series, whatever its step. It is nil if the readings show none.
+	// For one sensor, the subregion of its newest reading takes in its readings from the rest of the shard.
 	Rate *Rate `json:"rate,omitempty"`
 }
 

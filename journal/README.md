@@ -492,10 +492,12 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed, but for streams |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |
 | [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open once it falls silent |
+| [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Open |
+| [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open if it drowns in a seep that fills its subregion |
 | [A series across shards ended a whole `lag` ago](bugs/series-ends-a-lag-ago.md) | Fixed |
 | [The console lost dates, names and labels](bugs/console-loses-dates-names-and-labels.md) | Fixed |
 | [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Open |
-| [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | The ring is fixed |
+| [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Fixed; the rate is open between shards |
 | [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Fixed |
 | [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | Open |
 | [An export's operator log could be signed in advance, and swapped](bugs/export-log-signed-in-advance.md) | Fixed |
@@ -509,6 +511,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [`--watch` dropped the gaps that came and left between two lines](bugs/watch-dropped-gaps-between-lines.md) | Fixed |
 | [The Go client's `Overview` ignored `RequireComplete`](bugs/overview-ignored-require-complete.md) | Fixed |
 | [The report called a time before a stretch was added calm](bugs/report-called-unmeasured-time-calm.md) | Fixed |
+| [A report could have more readings over the limit than in all](bugs/report-counted-bands-once.md) | Fixed |
+| [Lengthening the retention condemned a sound store](bugs/longer-retention-condemned-a-store.md) | Fixed |
 | [A logger's `m3 m-3` was read 100 times too low](bugs/logger-unit-with-an-exponent.md) | Fixed |
 | [One unreadable sector kept a node down](bugs/bad-sector-kept-a-node-down.md) | Fixed |
 | [A store on a disk of its own could be neither rebuilt nor copied](bugs/store-on-its-own-disk.md) | Fixed |
@@ -524,8 +528,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Fixed |
 | [A control process could hang for good just after a pause](bugs/deadlock-after-a-pause.md) | Fixed |
 | [A stream left its replica at a repair, and never said `missed`](bugs/stream-left-at-a-repair.md) | Fixed |
-| [A seep hid a boil that began in an outage](bugs/seep-hides-a-boil-in-an-outage.md) | Open |
 | [A clear outlasted a repair that no replica saw](bugs/clear-outlasts-a-pause.md) | Fixed |
+| [A seep hid a boil that began in an outage](bugs/seep-hides-a-boil-in-an-outage.md) | Fixed |
 | [Mending overwrote the intact tables of a damaged piece](bugs/mending-overwrites-a-damaged-piece.md) | Fixed |
 
 ## The link and replication

@@ -45,7 +45,7 @@ func TestTheLatestReadingsShowNoOldValueAsIfItWereNew(t *testing.T) {
 		"subregion 3 is unavailable: storage 3 is down",
 		"1.500-2.000 3 (Pump house) - - unclear 0 of 0 30, last at 99.0 unavailable",
 		"2 of 90 reporting", "101 1 0.500 2s 90 to 95 kPa only witnessed; delivered 61.0 kPa 32s ago 201 2 0.500 12s 88.0 kPa 2 of 30 silent",
-		"301 3 0.500 30m silent last read 120.0 kPa; the subregion is unavailable 303 3 - - silent never heard",
+		"301 3 0.500 30m silent last read 120.0 kPa; the subregion is unavailable 303 3 - - silent no reading on record",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(text.String()), " "), want) || strings.Contains(text.String(), " \n") {
 			t.Errorf("%q is not in:\n%s", want, &text)

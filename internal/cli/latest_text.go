@@ -162,7 +162,7 @@ func beginLastReading(t *table, r *api.LastReading) {
 func lastWord(r *api.LastReading, reading string) string {
 	switch {
 	case r.Time == nil:
-		return "never heard"
+		return "no reading on record"
 	case r.Value == nil && r.Band == nil:
 		return "its last reading is no longer kept"
 	}

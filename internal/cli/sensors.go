@@ -60,7 +60,11 @@ func printSensors(cmd *cobra.Command, asJSON bool, list *api.Sensors, noun strin
 		if s.Unheard {
 			s.State = "unheard"
 		}
-		t.row(s.Sensor, s.Kind, s.State, s.Home, timeOrNever(s.LastHeard), s.Subregion, int(s.X), s.Dropped)
+		heard := "unknown" // its last reading may have expired
+		if s.LastHeard != nil {
+			heard = timeOrNever(s.LastHeard)
+		}
+		t.row(s.Sensor, s.Kind, s.State, s.Home, heard, s.Subregion, int(s.X), s.Dropped)
 	}
 	return errors.Join(t.flush(), partial(list.Coverage))
 }

@@ -8,6 +8,8 @@
 
 **Fix.** A part of `latest` is `unavailable` while a silent sensor that can be in it has no word after the unread history.
 
+Once the last reading has expired, a new disk cannot tell whether there was one. So the words are now "no reading on record".
+
 **Cost.** Near a long-dead sensor that lasts until the refill has gone back to its last reading.
 
 **Tests.** `TestTheLatestReadingsAreUnavailableWhileASilentSensorsLastMayBeUnread`.

@@ -69,6 +69,8 @@ type world struct {
 	ring     *keys.Ring
 	storage  []*storage.Node
 	controls []*control.Node
+	// measure has a sensor take and send a reading.
+	measure func(roster.Slot)
 	// disks are the control processes'.
 	disks []disk.Disk
 	// books has the revisions with which one next starts, if any.
@@ -239,6 +241,7 @@ func worldConfig(shards int) roster.Config {
 func newWorldWith(t testing.TB, config roster.Config, age time.Duration, adjust ...func(*Options)) *world {
 	t.Helper()
 	w := &world{TB: t, plan: must(roster.NewPlan(config)), ring: authority.Ring()}
+	w.measure = w.measureUsual
 	w.clock.Store(int64(start))
 	public := authority.Public(roster.Span{Last: subregions - 1})
 	for i := range subregions {
@@ -347,7 +350,7 @@ func delivered(slot roster.Slot) bool {
 	return slot != roster.Slot{Sensor: lostSensor, Period: 2} && (slot.Sensor != deadSensor || slot.Period <= 1)
 }
 
-func (w *world) measure(slot roster.Slot) {
+func (w *world) measureUsual(slot roster.Slot) {
 	home, _ := w.plan.Home(slot.Sensor)
 	if slot.Sensor == strayingSensor && w.strayed.Load() {
 		home++

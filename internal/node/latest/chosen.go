@@ -2,7 +2,6 @@ package latest
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"example.com/levee/internal/proto/roster"
@@ -32,34 +31,6 @@ func bearOut(all []Reading) {
 		}
 		r.Brief = r.Brief && agreeing < neighboursAsked
 	}
-}
-
-// markUnlocated finds the blind places in which a boil has begun. Bands have no position, so it cannot become a place of its own.
-// Where a subregion already has an alarming place, the bands are taken for those of sensors that have walked into it.
-func markUnlocated(places []Place, scale *roster.Scale) {
-	explained := map[int]bool{}
-	for i := range places {
-		p := &places[i]
-		p.unlocated = false
-		if p.level() > scale.Normal.Max.Float() {
-			explained[p.Subregion] = true
-		}
-	}
-	for i := range places {
-		p := &places[i]
-		whole := p.First == 0 && p.Last == Cells-1
-		p.unlocated = p.Census.Blind() && (whole || !explained[p.Subregion]) && p.chosen.farAbove(scale.Normal.Max)
-	}
-}
-
-// farAbove reports whether values are too far above a limit to be the scatter of ground below it, which only just passes it.
-// The fewer they are, the further it takes. The highest is left out, so that one faulty sensor decides nothing.
-func (t *tally) farAbove(limit roster.Value) bool {
-	if t.Count < fewestApart {
-		return false
-	}
-	rest := tally{Count: t.Count - 1, Sum: t.Sum - int64(t.Highest)}
-	return *rest.mean()-limit.Float() >= leastStep*(1+2/math.Sqrt(float64(rest.Count)))
 }
 
 // level returns what a sensor adds to its place's mean, if anything.

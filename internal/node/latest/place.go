@@ -29,10 +29,11 @@ type Place struct {
 	Census      api.Census
 	// Reporting and Silent are the newest values of the sensors in those states.
 	Reporting, Silent tally
-	// chosen is those of Reporting whose readings are Chosen. It travels in the Share.
-	chosen tally
-	// unlocated is set if those readings show high ground that no place accounts for. See markUnlocated.
-	unlocated bool
+	// chosen travels in the Share.
+	chosen []chosenWord
+	// unlocated is the present readings of high ground that may be here, and is no place of its own.
+	// lastUnlocated is the same for last words of any age. See markUnlocated.
+	unlocated, lastUnlocated tally
 }
 
 // tally sums up some values.
@@ -40,6 +41,13 @@ type tally struct {
 	_          struct{} `cbor:",toarray"`
 	Count, Sum int64
 	Highest    roster.Value
+}
+
+func tallyOf(values []roster.Value) (t tally) {
+	for _, v := range values {
+		t.add(v)
+	}
+	return t
 }
 
 func (t *tally) add(v roster.Value) {
@@ -58,21 +66,18 @@ func (t *tally) mean() *float64 {
 
 // means returns those of the reporting and of the silent sensors. Where most are silent, readings
 // that got out because they are alarming are no sample of the present. They count among the last known.
-// If they show high ground that is no place of its own, the present mean is that ground's.
+// If they show high ground that is no place of its own, the means are that ground's.
 func (p *Place) means() (present, lastKnown *float64) {
 	var moved tally
 	if p.Census.Blind() {
-		moved = p.chosen
+		moved = tallyOf(presentValues(p.chosen))
 		if 2*moved.Count >= p.Reporting.Count {
 			moved = p.Reporting // the few others may well have been picked too
 		}
 	}
 	reporting := tally{Count: p.Reporting.Count - moved.Count, Sum: p.Reporting.Sum - moved.Sum}
 	silent := tally{Count: p.Silent.Count + moved.Count, Sum: p.Silent.Sum + moved.Sum}
-	if p.unlocated {
-		reporting = p.chosen
-	}
-	return reporting.mean(), silent.mean()
+	return cmp.Or(p.unlocated.mean(), reporting.mean()), cmp.Or(p.lastUnlocated.mean(), silent.mean())
 }
 
 // level is what places are ranked by. One does not get better by losing its sensors.
@@ -107,14 +112,14 @@ func (p *Place) count(r *Reading, plan *roster.Plan, scale *roster.Scale) {
 	if cells := int(p.Last-p.First) + 1; cells < Cells && r.Delivered != None && !r.Alarming(scale) && r.walked(plan) > plan.Length*float64(cells)/Cells {
 		level = max(level, r.Value)
 	}
+	if values, known := r.values(scale); known && r.Chosen && r.State <= Silent {
+		p.chosen = append(p.chosen, chosenWord{Heard: r.Heard, Value: middle(values), Silent: r.State == Silent})
+	}
 	switch r.State {
 	case Reporting:
 		p.Census.Reporting++
 		if known {
 			p.Reporting.add(level)
-		}
-		if known && r.Chosen {
-			p.chosen.add(level)
 		}
 		if r.Alarming(scale) {
 			p.Census.Over++

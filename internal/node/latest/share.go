@@ -17,8 +17,8 @@ type Share struct {
 	// Border are the sensors that another shard follows too, wherever they are. Two shards may
 	// differ on that for a moment, so neither can say whose they are.
 	Border readings
-	// Chosen has that tally of each place. It is apart from them, since 0.5.0 takes only a Place of its own length.
-	Chosen []tally
+	// Chosen has those words of each place. It is apart from them, since 0.5.0 takes only a Place of its own length.
+	Chosen [][]chosenWord
 }
 
 // NewShare takes the newest reading of every sensor that can be in the subregions of a query, which are one shard's. The places have no rates yet.

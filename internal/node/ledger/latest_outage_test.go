@@ -163,7 +163,7 @@ func TestABoilThatBeginsInAnOutageRanksAboveDampGround(t *testing.T) {
 	})
 }
 
-func TestKnownIssueABoilThatBeginsAndFallsSilentInAnOutageLosesItsRank(t *testing.T) {
+func TestABoilThatBeginsAndFallsSilentInAnOutageKeepsItsRank(t *testing.T) {
 	const ends = outageBegins + 3
 	o := outageOf(t, ends, func(metres float64, p roster.Period) float64 {
 		return 50 + when(p >= outageBegins && math.Abs(metres-730) < 15, 70) + when(metres >= 1500, 14)
@@ -171,5 +171,44 @@ func TestKnownIssueABoilThatBeginsAndFallsSilentInAnOutageLosesItsRank(t *testin
 	if worst := o.before(ends, true).Places[0]; worst.Subregion != 1 {
 		t.Fatalf("while its bands get out, the worst place is %+v", worst)
 	}
-	known.IssueIf(t, o.before(ends+10, true).Places[0].Subregion != 1, "damp ground ranks above the boil")
+	if worst := o.before(ends+10, true).Places[0]; worst.Subregion != 1 || *worst.SilentMean < 100 {
+		t.Errorf("once they have stopped, the worst place is %+v", worst)
+	}
+}
+
+const boilBegins, boilDrowns = outageBegins + 60, outageBegins + 70
+
+// seepAndBoil has both in subregion 1, and a flood that lies between their heights in subregion 3.
+func seepAndBoil(seepLength float64) func(metres float64, p roster.Period) float64 {
+	return func(metres float64, p roster.Period) float64 {
+		if p >= boilBegins && math.Abs(metres-900) < 20 {
+			return 150 + when(p >= boilDrowns, math.NaN())
+		}
+		return 50 + when(metres >= 500 && metres < 500+seepLength, 35) + when(metres >= 1500, 55)
+	}
+}
+
+func TestASeepHidesNoBoilThatBeginsInAnOutage(t *testing.T) {
+	for length, periods := range map[float64]roster.Period{60: boilDrowns + 2, 200: boilDrowns + 2, 500: boilDrowns} {
+		outageOf(t, periods, seepAndBoil(length), func(o *outage, p roster.Period) {
+			worst := o.before(p, true).Places[0]
+			if p <= boilBegins && worst.Subregion != 3 || p > boilBegins && worst.Subregion != 1 {
+				t.Errorf("with a seep of %v m, before period %d, the worst place is %+v", length, p, worst)
+			}
+		})
+	}
+}
+
+func TestKnownIssueABoilThatDrownsInAnOutageRanksAsTheSeepAllAroundIt(t *testing.T) {
+	o := outageOf(t, boilDrowns+2, seepAndBoil(500), func(*outage, roster.Period) {})
+	known.IssueIf(t, o.before(boilDrowns+2, true).Places[0].Subregion != 1, "a lower flood ranks above it")
+}
+
+func TestAFloodIsNotLastAtTheMeanOfItsBandsAndOlderCalm(t *testing.T) {
+	o := outageOf(t, outageBegins+1, func(metres float64, p roster.Period) float64 {
+		return 50 + when(p == outageBegins && metres >= 1500, 90+when(int(metres/5)%3 != 0, math.NaN()))
+	}, func(*outage, roster.Period) {})
+	if last := *o.before(outageBegins+10, true).Places[0].SilentMean; math.Abs(last-140) > 8 {
+		t.Errorf("a flood of 140 kPa, a third of whose bands got out, is last at %v", last)
+	}
 }

@@ -25,6 +25,8 @@ type placeRater struct {
 	numbers map[uint32]int32
 	// inService counts the sensors of the subregion and kind that are being read.
 	inService int
+	// newest is the time of the newest reading that any panel has been given.
+	newest api.Time
 	// thin has the periods that wait to be judged fair.
 	thin thinRun
 	// recent has some of those at hand. Most rows then need no look in the map.
@@ -121,7 +123,9 @@ func (pr *placeRater) addRows(where source, period roster.Period, rs rows) {
 	for _, r := range narrow(&pr.q.Filter, pr.plan, where.subregion, rs) {
 		place := pr.placeOf[r.x()]
 		if number := pr.number(r.key().sensor(), place); number > 0 {
-			pr.panels[place].Add(r.x(), int(number-1), began+api.Time(r.key().millis()), r.value())
+			taken := began + api.Time(r.key().millis())
+			pr.panels[place].Add(r.x(), int(number-1), taken, r.value())
+			pr.newest = max(pr.newest, taken)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/latest"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/rate"
 	"example.com/levee/internal/proto/roster"
 )
@@ -62,13 +63,39 @@ func (tt *trendBuilder) lastRate() *api.Rate {
 	if from >= to {
 		return nil
 	}
-	if tt.sealedAt(to) && !tt.latest.Uneven() && len(tt.absences.Between(from, to)) == 0 {
+	id, alone := onlySensor(&t.Filter)
+	if !alone && tt.sealedAt(to) && !tt.latest.Uneven() && len(tt.absences.Between(from, to)) == 0 {
 		return tt.latest.PresentRate(nil, t.ledger.plan.Period, nil)
 	}
 	pr, whole := t.ledger.raterFor(new(t.Query)), []latest.Place{{Subregion: t.part.Subregion, Last: latest.Cells - 1}}
 	pr.from, pr.to = from, to
 	pr.rate(whole)
+	if alone && pr.newest != 0 {
+		return pr.followed(id, whole[0])
+	}
 	return whole[0].Rate
+}
+
+// onlySensor returns the sensor that a filter follows, if it is one, wherever that goes.
+func onlySensor(f *query.Filter) (_ roster.SensorID, alone bool) {
+	if len(f.Sensors) != 1 || f.KM != nil {
+		return 0, false
+	}
+	return roster.SensorID(f.Sensors[0][0]), f.Sensors[0][0] == f.Sensors[0][1]
+}
+
+// followed takes a whole subregion that has just been rated for one sensor. If that has the sensor's
+// newest reading, it returns the rate of all its readings, on either side of a border.
+func (pr *placeRater) followed(id roster.SensorID, here latest.Place) *api.Rate {
+	newestHere := pr.newest
+	pr.panels[0].Reset(pr.to, pr.plan.Period)
+	for s := range pr.plan.Territory(id).All {
+		pr.readAll(source{s, pr.q.Kind})
+	}
+	if pr.newest > newestHere {
+		return here.Rate
+	}
+	return pr.panels[0].PresentRate()
 }
 
 func (tt *trendBuilder) sealedAt(at roster.Time) bool {

@@ -392,3 +392,18 @@ func TestATraceIsOfARealSlotAndStaysWhereItWasFirstPlaced(t *testing.T) {
 		t.Errorf("it is in subregion %d, from %v", trace.home.index, trace.origin)
 	}
 }
+
+func TestATraceOfAReadingStaysWhereThatWasTakenThoughAnotherSubregionIsClaimed(t *testing.T) {
+	k := newDesk(t)
+	k.now = k.plan.PeriodStart(1)
+	k.detector.owned.Last++
+	r := reading(gauge, -present, true, 0)
+	r.X = 70
+	k.take(r)
+	r.Subregion++
+	k.detector.sensors.Get(gauge).position = position{watched + 1, 100}
+	trace := k.detector.claim(k.now, r.Claim(k.plan))
+	if k.detector.open(trace); trace.home != k.sub() || trace.origin != (position{watched, 70}) {
+		t.Errorf("it is in subregion %d, from %v", trace.home.index, trace.origin)
+	}
+}

@@ -266,7 +266,8 @@ func (hist *History) adopt(e catalog.Entry) {
 func (hist *History) expiring(id segment.ID) bool {
 	_, until := id.Times(hist.plan)
 	horizon, _ := hist.layout.Subregion(id.Subregion).Data.Horizon() // the retention may have been shorter
-	return hist.clock.Verdict() != clock.InStep || until <= horizon.Time || until <= hist.clock.Date().Add(clock.Tolerance-hist.plan.InForce().Retention)
+	return hist.clock.Verdict() != clock.InStep || until <= horizon.Time || id.Last < hist.ledger.Floor() ||
+		until <= hist.clock.Date().Add(clock.Tolerance-hist.plan.InForce().Retention)
 }
 
 // SealedBy returns when the last segment was made that stands in for deleted

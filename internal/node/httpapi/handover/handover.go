@@ -164,6 +164,8 @@ func (s *Shift) Verdict() Verdict {
 		return Verdict{"unknown", "Nothing was measured here in this window, which ends before these subregions were added."}
 	case trust.Steps[api.Unavailable]+trust.Steps[api.Suspect] > 0 || len(s.Unreachable()) > 0 || slices.ContainsFunc(s.Series.Subregions, s.wentUnheard):
 		return Verdict{"unknown", "No danger alarm, but part of the levee was out of sight or suspect for some of the time."}
+	case len(s.unmeasured()) > 0:
+		return Verdict{"unknown", "No danger alarm, but nothing was measured in " + s.Place(s.unmeasured()) + ", which had yet to be added."}
 	case len(s.unwatched()) > 0:
 		return Verdict{"unknown", "No danger alarm, but for some of the time nobody is known to have been watching."}
 	case trust.Retired > 0:
@@ -172,6 +174,16 @@ func (s *Shift) Verdict() Verdict {
 		return Verdict{"calm", fmt.Sprintf("No danger alarm. Of the pressure readings, %d are missing.", trust.Missing)}
 	}
 	return Verdict{"calm", "No danger alarm, and every pressure reading is accounted for."}
+}
+
+// unmeasured returns the subregions that began after the window.
+func (s *Shift) unmeasured() (subregions api.Subregions) {
+	for i := range s.Series.Subregions {
+		if trend := &s.Series.Subregions[i]; len(s.stepsOf(trend)) == 0 {
+			subregions = append(subregions, trend.Subregion)
+		}
+	}
+	return subregions
 }
 
 // wentUnheard reports whether most readings are missing, or retirements have left none, in a step or in all together.
@@ -233,7 +245,7 @@ func (s *Shift) Trust() Trust {
 		t.Retired += trend.Retired
 		for _, step := range s.stepsOf(&trend) {
 			t.Steps[step.Label]++
-			t.All, t.Readings, t.Over, t.Missing = t.All+1, t.Readings+step.Count, t.Over+step.Over+step.OverByBand, t.Missing+step.Missing
+			t.All, t.Readings, t.Over, t.Missing = t.All+1, t.Readings+step.Count+step.OverByBand, t.Over+step.Over+step.OverByBand, t.Missing+step.Missing
 		}
 	}
 	return t

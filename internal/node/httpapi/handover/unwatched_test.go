@@ -68,4 +68,9 @@ func TestNoTimeCountsBeforeASubregionWasAdded(t *testing.T) {
 	if v := s.Verdict(); v.Tone != "unknown" {
 		t.Errorf("before it had begun: %+v", v)
 	}
+	s.Subregions = []int{19, 20}
+	s.Series.Subregions = []api.Trend{{Subregion: 19, Steps: []api.Step{{From: 60*minute - 1, To: 90*minute - 1, Label: api.Complete, Count: 60}}}, s.Series.Subregions[0]}
+	if v := s.Verdict(); v.Tone != "unknown" || !strings.Contains(v.Text, "subregion 20") {
+		t.Errorf("before it had begun, beside one that had: %+v", v)
+	}
 }

@@ -54,7 +54,7 @@ export function trackOf(window) {
 
 /** How a sensor stands in the roster. @param {Sensor} sensor @param {boolean} [present] whether that is kept up to date */
 export const stateText = ({ kind, state, unheard, last_heard: heard, subregion, x }, present = true) => [`It is a ${kind} sensor, ${present ? '' : 'and was then '}${state}. `,
-  ...(heard ? ['It was last heard ', ...(present ? [age(heard), ' ago'] : [`at ${dated(heard)}`]), `, at ${whereText({ subregion, km: x / 1000 })}.`] : ['It has never been heard.']),
+  ...(heard ? ['It was last heard ', ...(present ? [age(heard), ' ago'] : [`at ${dated(heard)}`]), `, at ${whereText({ subregion, km: x / 1000 })}.`] : ['No reading of it is on record.']),
   unheard && ' It may well be working, and unheard because of an outage.'];
 
 /** Two readings are mostly noise, so the rate is the server's, from all of them. @param {Track} track */

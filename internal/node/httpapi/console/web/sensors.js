@@ -28,7 +28,7 @@ const enroll = (sensor) => actionButton('Enroll', subjectOf([sensor]),
 const columns = {
   Sensor: (s) => followButton(s.sensor, s.subregion),
   Kind: (s) => s.kind,
-  'Last heard': (s) => (s.last_heard ? [age(s.last_heard), ' ago'] : 'never'),
+  'Last heard': (s) => (s.last_heard ? [age(s.last_heard), ' ago'] : 'unknown'),
   '': (s) => (s.unheard ? html('span', { class: 'quiet' }, 'unheard') : s.state === 'silent' ? retire([s]) : enroll(s)),
 };
 
