@@ -199,7 +199,7 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 			}
 			if r.settle(o) {
 				r.winner = o.server
-				return o.reply, o.err
+				return o.reply, r.unlessInForce(o.err)
 			}
 		case <-stall.C:
 			if r.progress.quiet() >= stallAfter && servers[0].answers.Load() == answers && !r.hedge() {
@@ -313,6 +313,19 @@ func (r *race) settle(o outcome) bool {
 	r.running = slices.Delete(r.running, i, i+1)
 	r.askNext()
 	return false
+}
+
+// unlessInForce replaces the refusal of a token by an earlier server's word that the change is in force: the change may be what ended the token.
+func (r *race) unlessInForce(err error) error {
+	if p, ok := errors.AsType[*api.Problem](err); !ok || p.Status != http.StatusUnauthorized {
+		return err
+	}
+	for _, earlier := range r.failures {
+		if p, ok := errors.AsType[*api.Problem](earlier); ok && p.Type == api.UnstoredProblem {
+			return earlier
+		}
+	}
+	return err
 }
 
 // keepShard goes on with only the other replicas of a server that has answered. That one is not

@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,5 +71,22 @@ func TestRulesThatMayHaveBeenAppliedNameTheirRequest(t *testing.T) {
 	})
 	if _, err := c.ApplyRules(t.Context(), nil, api.Note{}); err == nil || !strings.Contains(err.Error(), "request id "+<-ids) {
 		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestATokenThatRevokesItselfInAnOutageIsToldThatItIsInForce(t *testing.T) {
+	var revoked atomic.Bool
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		if revoked.Swap(true) {
+			refuses(http.StatusUnauthorized)(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(api.Problem{Status: http.StatusServiceUnavailable, Type: api.UnstoredProblem})
+	}
+	_, err := connect(t, time.Minute, serve, serve).RevokeToken(t.Context(), "dana", api.Note{})
+	if p, ok := errors.AsType[*api.Problem](err); !ok || p.Type != api.UnstoredProblem {
+		t.Error(err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -89,6 +90,20 @@ func printActions(cmd *cobra.Command, asJSON bool, actions []api.Action) error {
 	}
 	return printLog(cmd.OutOrStdout(), actions, nil)
 }
+
+// printDone prints what a command has done. It gives statusPending if storage has yet to confirm any of that.
+func printDone(cmd *cobra.Command, asJSON bool, done ...api.Action) error {
+	return errors.Join(printActions(cmd, asJSON, done), unlessStored(done...))
+}
+
+func unlessStored(done ...api.Action) error {
+	if slices.ContainsFunc(done, func(a api.Action) bool { return a.Unstored }) {
+		return errUnstored
+	}
+	return nil
+}
+
+var errUnstored = exitError{statusPending, errors.New("this is in force, but not yet confirmed: storage is out, so only the control center has it. It goes on to storage by itself")}
 
 func printLog(out io.Writer, actions []api.Action, kept keptAnswers) error {
 	t := newTable(out, "AT", "ACTION", "SUBJECT", "BY", "COMMENT")

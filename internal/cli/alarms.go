@@ -72,15 +72,15 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 		// The action covers what was shown, so show it.
 		log := api.Actions{Actions: []api.Action{done.Action}}
 		if *asJSON {
-			return printJSON(cmd, struct {
+			return errors.Join(printJSON(cmd, struct {
 				api.Actions
 				Alarm *api.Alarm `json:"alarm,omitempty"`
-			}{log, done.Alarm})
+			}{log, done.Alarm}), unlessStored(done.Action))
 		}
 		if done.Alarm != nil {
 			printAlarm(cmd.OutOrStdout(), done.Alarm)
 		}
-		return printActions(cmd, false, log.Actions)
+		return printDone(cmd, false, done.Action)
 	})
 	return cmd
 }

@@ -33,7 +33,7 @@ func noteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printActions(cmd, *asJSON, []api.Action{*done})
+		return printDone(cmd, *asJSON, *done)
 	})
 	return cmd
 }

@@ -89,14 +89,19 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 	requestIDFlag(cmd, note)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
 		done := []api.Action{}
+		var pending error
 		for _, id := range ids {
 			action, err := actOnSensor(cmd, c, id, what, *note)
-			if err != nil {
+			if isPending(err) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Sensor %d is locked out, but no storage node has confirmed that.\n", id)
+				pending = errUnstored
+			} else if err != nil {
 				return errors.Join(printActions(cmd, *asJSON, done), err)
+			} else {
+				done = append(done, *action)
 			}
-			done = append(done, *action)
 		}
-		return printActions(cmd, *asJSON, done)
+		return errors.Join(printDone(cmd, *asJSON, done...), pending)
 	})
 	return cmd
 }

@@ -78,10 +78,11 @@ func addTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra.Co
 			return err
 		}
 		warnUnreached(cmd, added.Reach)
-		if added.Unstored {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Storage is out, so only control processes have the token until it is back.")
+		err = printToken(cmd, *asJSON, added, fmt.Sprintf("The %s token of %s is shown only this once:", added.Role, added.Name))
+		if err == nil && added.Unstored {
+			return errUnstored
 		}
-		return printToken(cmd, *asJSON, added, fmt.Sprintf("The %s token of %s is shown only this once:", added.Role, added.Name))
+		return err
 	})
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"example.com/levee/api"
@@ -17,5 +18,26 @@ func TestAChangeThatAnyReplicaHasPutInForceIsPending(t *testing.T) {
 	}
 	if isPending(pendingIfUnstored(errors.Join(down, down))) {
 		t.Error("it is pending, though nobody has taken it")
+	}
+}
+
+func TestWhatOnlyTheControlCenterHasIsPrintedAndHasStatus3(t *testing.T) {
+	reply := map[string]any{"subject": "done", "unstored": true}
+	for _, command := range []string{"note sandbags", "sensors retire 1 2", "alarms ack danger-1-1", "alarms clear danger-1-1 --json"} {
+		status, stdout, stderr := runAgainst(t, replying(http.StatusOK, reply), strings.Fields(command)...)
+		if status != statusPending || !strings.Contains(stdout, "done") || !strings.Contains(stderr, "in force, but not yet confirmed") {
+			t.Errorf("%s: status %d: %s%s", command, status, stdout, stderr)
+		}
+	}
+	if status, secret, stderr := runAgainst(t, replying(http.StatusOK, reply), "tokens", "add", "dana"); status != statusPending || secret == "" {
+		t.Errorf("a new token: status %d: %s%s", status, secret, stderr)
+	}
+}
+
+func TestEverySensorIsRevokedThoughStorageIsOut(t *testing.T) {
+	unstored := api.Problem{Status: http.StatusServiceUnavailable, Type: api.UnstoredProblem}
+	status, _, stderr := runAgainst(t, replying(unstored.Status, unstored), "sensors", "revoke", "7", "8", "9")
+	if status != statusPending || strings.Count(stderr, "is locked out") != 3 {
+		t.Errorf("status %d: %s", status, stderr)
 	}
 }

@@ -12,8 +12,12 @@ A process whose own links are down now asks its peers until one has seen the cha
 
 **Options that were not taken.** A 200 with a mark, as rotations have: programs that take 200 for confirmed would not read it. Withholding a new token's secret: relief staff need one in an outage, and a forgotten token lets nobody in. It is marked `unstored`.
 
-**Still open.** Two control disks still confirm an acknowledgement, a clear, a note or a retirement, since a flood must be acknowledged in an outage: `TestKnownIssueAListLacksWhatASnapshotOfAVolumeHasTakenBack`.
+**Other actions.** A flood must be acknowledged in an outage, so an acknowledgement, a clear, a note or a retirement still gets 200 from two control disks. That reply is now marked `unstored`, the command exits with 3, as it does for a new token, and the console says so. What is confirmed is therefore on a storage node.
+A 503 was not chosen, since every client would file the action again at each replica for as long as the outage lasted. Nor does the log call it `pending`: the checkers let a pending action be lost with one disk, and these must outlast that.
+An unstored action can still be missing from an unmarked list, for which [no fix is possible](w02-short-lists-look-whole.md): `TestKnownIssueAListLacksWhatASnapshotOfAVolumeHasTakenBack`.
+
+**Two faults of the fix,** which a model that tested it found. A token that revoked itself got the 503 from one replica and a 401 from the next, and the client told only the last. And `levee sensors revoke` took the 503 for a failure, and left the rest of its sensors in service.
 
 **Cost.** While all storage is out, scripts that revoke or apply rules see a failure where they saw success, and each change takes about a second longer.
 
-**Tests.** `TestWhileStorageIsOutRevocationsAndRulesAreInForceButNotConfirmed`, `TestAReplicaWithoutLinksConfirmsRulesThroughItsPeers`, `TestAChangeThatAnyReplicaHasPutInForceIsPending`.
+**Tests.** `TestWhileStorageIsOutRevocationsAndRulesAreInForceButNotConfirmed`, `TestAReplicaWithoutLinksConfirmsRulesThroughItsPeers`, `TestAChangeThatAnyReplicaHasPutInForceIsPending`, `TestAnActionThatOnlyReplicasHaveSaysSo`, `TestWhatOnlyTheControlCenterHasIsPrintedAndHasStatus3`, `TestATokenThatRevokesItselfInAnOutageIsToldThatItIsInForce`, `TestEverySensorIsRevokedThoughStorageIsOut`.

@@ -105,3 +105,10 @@ func (n *Node) Import(now roster.Time, seg *segment.Segment, reply *api.Imported
 	defer n.mu.Unlock()
 	n.history.Import(seg, reply)
 }
+
+// Unstored reports whether only control processes have an action that this one has taken, and has put on two disks.
+func (n *Node) Unstored(a api.Action) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.office.Unstored(a)
+}

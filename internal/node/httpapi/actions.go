@@ -165,25 +165,31 @@ func unconfirmed(what string) error {
 	return problem(http.StatusServiceUnavailable, "no storage node there has confirmed the action, so it is on one disk only; it may still take effect, and is safe to repeat")
 }
 
-// record starts an action and waits until it is confirmed.
-func (s *Server) record(c *call, what string, act func(now roster.Time, confirmed func()) error) (struct{}, error) {
+// recorded says how far an action has come.
+type recorded struct {
+	// Unstored is as in api.Action.
+	Unstored bool `json:",omitempty"`
+}
+
+// record starts an action and waits until it is on two disks. Once act has returned, a is as it is logged.
+func (s *Server) record(c *call, a *api.Action, act func(now roster.Time, confirmed func()) error) (recorded, error) {
 	done := make(chan struct{})
 	if err := act(s.Now(), func() { close(done) }); errors.Is(err, office.ErrNoTime) || errors.Is(err, office.ErrOrderWaits) {
-		return struct{}{}, problem(http.StatusServiceUnavailable, "%v", err)
+		return recorded{}, problem(http.StatusServiceUnavailable, "%v", err)
 	} else if err != nil {
-		return struct{}{}, problem(http.StatusConflict, "%v", err)
+		return recorded{}, problem(http.StatusConflict, "%v", err)
 	}
 	s.Wake()
 	select {
 	case <-done:
-		return struct{}{}, nil
+		return recorded{Unstored: s.Node.Unstored(*a)}, nil
 	case <-c.Context().Done():
-		return struct{}{}, c.Context().Err()
+		return recorded{}, c.Context().Err()
 	case <-time.After(confirmPatience):
 		if s.Node.DiskStalled() {
-			return struct{}{}, problem(http.StatusServiceUnavailable, "the disk of control %d is not taking writes, so ask another; the action may still take effect, and is safe to repeat", s.Index)
+			return recorded{}, problem(http.StatusServiceUnavailable, "the disk of control %d is not taking writes, so ask another; the action may still take effect, and is safe to repeat", s.Index)
 		}
-		return struct{}{}, unconfirmed(what)
+		return recorded{}, unconfirmed(a.What)
 	}
 }
 
@@ -193,14 +199,14 @@ type alarmAction struct {
 	By      *revision.Bearer
 }
 
-var shardAlarmAction = shardCall[alarmAction, struct{}]{"alarm-action", func(s *Server, c *call, in alarmAction) (struct{}, error) {
+var shardAlarmAction = shardCall[alarmAction, recorded]{"alarm-action", func(s *Server, c *call, in alarmAction) (recorded, error) {
 	if err := s.owns(in.Episode.Subregion); err != nil {
-		return struct{}{}, err
+		return recorded{}, err
 	}
 	if verdict, _ := s.Node.Clock(s.Now()); c.clockTrouble != nil && verdict.Wrong() && in.Action.What != api.VerbAck {
-		return struct{}{}, c.clockTrouble // a clear ends doubts, so its date matters
+		return recorded{}, c.clockTrouble // a clear ends doubts, so its date matters
 	}
-	return s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
+	return s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnAlarm(now, in.Episode, in.Action, in.By, confirmed)
 	})
 }}
@@ -241,10 +247,11 @@ func actOnAlarm(what string) func(*Server, *call) error {
 			}
 		}
 		s.keep(&action, kept.About(s.Plan, members, action.At), nil)
-		failures := make(chan error, len(members))
-		for _, e := range members {
+		failures, outcomes := make(chan error, len(members)), make([]recorded, len(members))
+		for i, e := range members {
 			go func() {
-				_, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
+				var err error
+				outcomes[i], err = shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
 				failures <- err
 			}()
 		}
@@ -254,6 +261,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
+		action.Unstored = slices.Contains(outcomes, recorded{Unstored: true})
 		s.logAction(c, action)
 		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: s.asLogged(action), Alarm: covered})
 	}
@@ -311,10 +319,12 @@ var shardSensorAction = shardCall[sensorAction, api.Action]{"sensor-action", fun
 	if err := s.readOrders(c, in.Sensor); err != nil {
 		return api.Action{}, err
 	}
-	_, err := s.record(c, in.Action.What, func(now roster.Time, confirmed func()) error {
+	outcome, err := s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnSensorInTurn(now, in.Sensor, &in.Action, in.By, confirmed)
 	})
-	return in.Action, err
+	logged := in.Action
+	logged.Unstored = outcome.Unstored
+	return logged, err
 }}
 
 // readOrders waits until the process has read what other replicas have ordered for a sensor. One that has no replica knows.

@@ -14,8 +14,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-var shardNote = shardCall[api.Action, struct{}]{"note", func(s *Server, c *call, a api.Action) (struct{}, error) {
-	return s.record(c, api.VerbNote, func(now roster.Time, confirmed func()) error {
+var shardNote = shardCall[api.Action, recorded]{"note", func(s *Server, c *call, a api.Action) (recorded, error) {
+	return s.record(c, &a, func(now roster.Time, confirmed func()) error {
 		s.Node.Note(now, a, confirmed)
 		return nil
 	})
@@ -66,10 +66,13 @@ func (s *Server) note(c *call) error {
 		}
 		s.keep(&action, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
 	}
-	if _, err := shardNote.on(s, c, shard, s.peers.patience+confirmPatience, action); err != nil {
+	outcome, err := shardNote.on(s, c, shard, s.peers.patience+confirmPatience, action)
+	if err != nil {
 		return err
 	}
-	return s.confirm(c, s.asLogged(action))
+	action = s.asLogged(action)
+	action.Unstored = outcome.Unstored
+	return s.confirm(c, action)
 }
 
 // shownQuery checks an answer that a note rests on, and returns its question.

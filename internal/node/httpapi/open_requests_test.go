@@ -99,6 +99,26 @@ func TestAProcessThatMayHaveMissedARevocationGivesOutNoKey(t *testing.T) {
 	require("alone", "GET", "/v1/backup", http.StatusOK)
 }
 
+// The silent process may have confirmed a rotation with a node that only its own shard talks to.
+func TestOnlyASilentProcessesOwnShardGivesOutTheKey(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	givesKey := func(control int) bool {
+		reply, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/webhook/secret", nil)
+		request.Header.Set("Authorization", "Bearer "+operatorToken)
+		w.servers[control].ServeHTTP(reply, request)
+		return reply.Code == http.StatusOK
+	}
+	w.kill(3)
+	w.eventually("its replica gives out the key", func() bool { return givesKey(2) })
+	w.dead[subregions-1].Store(true)
+	for control := range 3 {
+		if givesKey(control) {
+			t.Errorf("control %d gives out the key", control)
+		}
+	}
+}
+
 func TestALongAnswerThatEndsWithItsTokenDoesNotParse(t *testing.T) {
 	t.Parallel()
 	w := inPieces(t)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -104,4 +105,42 @@ func TestAPeerMayVouchThatStorageHasARevision(t *testing.T) {
 	}
 	exchange.withAll(t.Context())
 	w.eventually("a peer vouches for it", func() bool { return exchange.storedByAny(t.Context(), state) })
+}
+
+func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for s := range w.dead {
+		w.dead[s].Store(true)
+	}
+	for _, n := range w.controls {
+		w.eventually("each control process knows it", n.Isolated)
+	}
+	c, ctx, id := w.client(0), t.Context(), ""
+	w.eventually("an alarm", func() bool {
+		for _, a := range must(c.FindAlarms(ctx, api.AlarmQuery{})).Alarms {
+			id = a.ID
+		}
+		return id != ""
+	})
+	far, note := strconv.Itoa(subregions-1), api.Note{Comment: "patrol sent", RequestID: "a"}
+	actions := map[string]func() (*api.Action, error){
+		"an acknowledgement":            func() (*api.Action, error) { return c.ActOnAlarm(ctx, id, api.VerbAck, note) },
+		"a note":                        func() (*api.Action, error) { return c.Note(ctx, api.PlacedNote{Note: note}) },
+		"a note in another shard":       func() (*api.Action, error) { return c.Note(ctx, api.PlacedNote{Note: note, Subregions: far}) },
+		"a retirement":                  func() (*api.Action, error) { return c.ActOnSensor(ctx, 1, api.VerbRetire, note) },
+		"a retirement in another shard": func() (*api.Action, error) { return c.ActOnSensor(ctx, 40*subregions-1, api.VerbRetire, note) },
+	}
+	for name, act := range actions {
+		if a, err := act(); err != nil || !a.Unstored {
+			t.Errorf("%s: %+v, %v", name, a, err)
+		}
+	}
+	w.storageOut(false)
+	for name, act := range actions {
+		w.eventually("storage confirms the repeat of "+name, func() bool {
+			a, err := act()
+			return err == nil && !a.Unstored
+		})
+	}
 }

@@ -24,7 +24,8 @@ type pendingRecord struct {
 	replicas, keptBy []message.Addr
 	// enrols is set if the record is an enrolment, and retires if it is a retirement.
 	enrols, retires bool
-	confirmed       func()
+	// confirmed is told whether a holder has it.
+	confirmed func(stored bool)
 	// order is the record's, if it has one.
 	order *ledger.Order
 }
@@ -78,7 +79,7 @@ func (o *Office) Confirm() {
 		awaited := slices.ContainsFunc(f.sub.Holders, func(h view.Holder) bool { return !h.Node().Down() && !slices.Contains(f.storedBy, h.Node()) })
 		waited := now.Sub(f.filed)
 		if f.ticket <= o.synced && f.safe(awaited) && (!awaited || waited > deadline) && f.inTurn(waited) {
-			f.confirmed()
+			f.confirmed(len(f.storedBy) > 0)
 			return true
 		}
 		return waited > abandonAfter

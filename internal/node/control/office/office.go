@@ -61,6 +61,7 @@ type Office struct {
 
 	unconfirmed []*pendingRecord
 	pending     pendingActions
+	unstored    []pendingAction
 	// unsynced is what waits for this disk, in the order of its tickets.
 	unsynced      []unsynced
 	syncs, synced uint64
@@ -170,12 +171,16 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 		chain = o.clearChain(sub)
 	}
 	b := sub.Office.Append(o.signer, chain, [][]byte{codec.Encode(r)})
+	tell := func(bool) { confirmed() }
 	if r.Action != nil && confirmed != nil {
-		taken, tell := pendingAction{*r.Action, sub.Index, b.Head}, confirmed
+		taken := pendingAction{*r.Action, sub.Index, b.Head}
 		o.pending.add(taken, r)
-		confirmed = func() {
+		tell = func(stored bool) {
 			o.pending.settle(func(a pendingAction) bool { return a == taken })
-			tell()
+			if !stored {
+				o.unstored = append(o.unstored, taken)
+			}
+			confirmed()
 		}
 	}
 	if r.Action == nil {
@@ -186,7 +191,7 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 		o.AfterSync(func() { o.host.ReadRecords(sub, b) })
 	}
 	if confirmed != nil {
-		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: confirmed, order: r.Order,
+		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: tell, order: r.Order,
 			retires: r.Order != nil && r.Order.Verb == ledger.Retire, replicas: o.host.Replicas(sub), starts: map[view.Node]signedlog.Incarnation{}})
 	}
 	if enrols {

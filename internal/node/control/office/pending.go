@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
@@ -85,6 +84,7 @@ func (p *pendingActions) mark(log []api.Action) {
 
 // ReviewPending settles the actions that have reached another disk with nobody waiting for that any more.
 func (o *Office) ReviewPending() {
+	o.unstored = slices.DeleteFunc(o.unstored, o.held)
 	o.pending.settle(func(a pendingAction) bool {
 		if a.Action.Revision != 0 {
 			state := o.book.State()
@@ -95,8 +95,7 @@ func (o *Office) ReviewPending() {
 		}
 		sub := o.layout.Subregion(a.Subregion)
 		awaited := slices.ContainsFunc(o.unconfirmed, func(f *pendingRecord) bool { return f.batch.Head == a.Head && f.sub == sub })
-		held := slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return !h.LacksRecords(signedlog.Vector{a.Head}) })
-		return !awaited && (held || o.host.LevelWithReplica(sub))
+		return !awaited && (o.held(a) || o.host.LevelWithReplica(sub))
 	})
 }
 

@@ -2,10 +2,11 @@
 // Operators' actions.
 import { messageOf, post, Problem, refresh } from './api.js';
 import { byId, focusOn, html, update } from './dom.js';
+import { dated } from './format.js';
 import { status } from './link.js';
 import { entriesText, onPage, questionText } from './shown.js';
 
-/** @import {ShownAnswer} from './types.js' */
+/** @import {Action, ShownAnswer} from './types.js' */
 
 const dialog = byId('act', HTMLDialogElement);
 const [by, comment, confirm] = [byId('act-by', HTMLInputElement), byId('act-comment', HTMLTextAreaElement), byId('act-confirm', HTMLButtonElement)];
@@ -14,6 +15,13 @@ const keeping = byId('act-keep', HTMLInputElement);
 
 /** Ends the action that the dialog was last opened for. */
 let action = new AbortController();
+
+/** Tells of the last action, if only the control center had it. @param {Action} done */
+function showIfUnstored(done) {
+  const notice = byId('unstored');
+  notice.hidden = !done.unstored;
+  notice.textContent = `Your action of ${dated(done.at)} is in force, but was not confirmed, since storage was out. It goes on to storage by itself.`;
+}
 
 /** Has a field refuse more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} characters */
 function limit(field, characters) {
@@ -81,7 +89,8 @@ function confirmAction(verb, subject, effect, paths, more) {
     try {
       for (; done < paths.length && wanted(); done++) {
         progress.textContent = paths.length > 1 ? `${done} of ${paths.length} done…` : 'Saving…';
-        await post(paths[done], { ...note, request_id: draft.id }, signal);
+        const reply = await post(paths[done], { ...note, request_id: draft.id }, signal);
+        showIfUnstored(JSON.parse(await reply.body.text()));
       }
     } catch (problem) {
       // The refusal may be of this id, as a repeat that no longer stands. To press again is then a new request.
