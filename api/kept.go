@@ -51,6 +51,8 @@ type Kept struct {
 	Watermark Time         `json:"watermark,omitempty"`
 	Had       *EntryCounts `json:"had,omitempty"`
 	LeftOut   *EntryCounts `json:"left_out,omitempty"`
+	// Late sums up an answer that has failed only by coming too late. It may count readings that came after the action.
+	Late *ShownAnswer `json:"late,omitempty"`
 	// Shown is what the action's maker says that they had before them, if they have said.
 	Shown *ShownAnswer `json:"shown,omitempty"`
 }
@@ -109,6 +111,9 @@ func (k Kept) outcome() string {
 		return fmt.Sprintf("SUMMARY ONLY: was %s, %v", k.Label, k.Had)
 	case KeptTaking:
 		return "being taken"
+	}
+	if k.Late != nil {
+		return "LATE: " + k.Reason
 	}
 	return "NOT KEPT: " + k.Reason
 }

@@ -1208,6 +1208,7 @@ components:
         taken: {$ref: "#/components/schemas/Time"}
         control: {type: integer, description: The process that took the answer.}
         stand_in: {type: boolean, description: "That is not the one that took the action, which gave no answer."}
+        late: {$ref: "#/components/schemas/ShownAnswer"}
         label: {$ref: "#/components/schemas/Label"}
         watermark: {$ref: "#/components/schemas/Time"}
         had: {$ref: "#/components/schemas/EntryCounts"}

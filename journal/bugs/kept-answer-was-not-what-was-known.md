@@ -21,6 +21,7 @@ After a second without an answer, a brief one is asked for beside it. It has lab
 
 So in such a crowd, brief answers take CPU from the actions. More of those get 503 and must be repeated, and most kept answers are `unavailable`. Neither limit won the actions back.
 
-**Still open.** A process that takes over 10 s even for the brief answer keeps none, and says so. A later one would not be what was known.
+**Later still.** A process that took over 10 s even for the brief answer kept none. That answer now has no deadline, and ends only after 40 refusals. If it is late, its label and counts are signed and logged as `LATE`.
+Its state stays `failed`, with no file, since it may not be what was known. So a stand-in's timely answer beats it, and 0.5.0 shows it as the reason for `NOT KEPT`. A stand-in now waits 10 s for its taker at most.
 
-**Tests.** `TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, and `TestKnownIssueAProcessThatTakesOverTenSecondsForAnyAnswerKeepsNone`.
+**Tests.** `TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, `TestAStarvedProcessKeepsTheLabelAndCountsHoweverLate` and `TestAStandInsAnswerBeatsTheTakersLateOne`.

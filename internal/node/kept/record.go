@@ -87,19 +87,23 @@ func (s Signer) Failure(o Order, now api.Time, cause error) Record {
 	return Record{Head: codec.Sign(s.Key, kind, h)}
 }
 
-// Answer returns the record of a concluded answer, or a Failure if that came too late. Rows that it has only tallied count as left out.
+// Answer returns the record of a concluded answer, or if that came too late, a Failure with its label and counts.
+// Rows that it has only tallied count as left out.
 func (s Signer) Answer(o Order, taken api.Time, a *api.Answer) Record {
+	h, had := s.head(o, taken), countsOf(a)
+	for _, t := range a.Tallies {
+		had.Readings += t.Readings
+	}
 	if after := taken.UTC().Sub(o.Action.At.UTC()); after.Abs() > Within {
-		return s.Failure(o, taken, fmt.Errorf("the answer is dated %v from the action, so it may not be what was known", after))
+		h.Kept.State, h.Kept.Late = api.KeptFailed, &api.ShownAnswer{Label: a.Label, Had: had}
+		h.Kept.Reason = fmt.Sprintf("the answer is dated %v from the action, so it may not be what was known; it was %s, %v", after, a.Label, had)
+		return Record{Head: codec.Sign(s.Key, kind, h)}
 	}
 	body, fitted, err := fit(a)
 	if err != nil {
 		return s.Failure(o, taken, err)
 	}
-	h, had, sum := s.head(o, taken), countsOf(a), sha256.Sum256(body)
-	for _, t := range a.Tallies {
-		had.Readings += t.Readings
-	}
+	sum := sha256.Sum256(body)
 	h.Kept.State, h.Kept.Label, h.Kept.Watermark, h.Kept.Had, h.Body = api.KeptWhole, a.Label, a.Watermark, &had, sum[:]
 	if fitted != had {
 		if h.Kept.State = api.KeptCut; o.Brief {
@@ -136,9 +140,9 @@ func openHead(signed codec.Signed, hasBody bool) (h Head) {
 	return h
 }
 
-// worth orders the records of one id: entries are best, then a summary, and of two alike the taker's own.
+// worth orders the records of one id: entries are best, then a summary, then a late one, and of two alike the taker's own.
 func worth(k api.Kept) (n int) {
-	for _, good := range [...]bool{k.State.HasEntries(), k.State.Signed(), !k.StandIn} {
+	for _, good := range [...]bool{k.State.HasEntries(), k.State.Signed(), k.Late != nil, !k.StandIn} {
 		if n *= 2; good {
 			n++
 		}

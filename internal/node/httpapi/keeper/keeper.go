@@ -2,8 +2,8 @@
 //
 // Invariants:
 //   - Keep returns at once and cannot fail.
-//   - An answer is taken within kept.Within of its action, or never.
-//   - Load may leave only a brief answer, which is never refused for it.
+//   - An answer is taken within kept.Within of its action. Of a later one only the label and counts are kept, marked as late.
+//   - Load may leave only a brief answer, which is never refused for it, nor given up for being slow.
 //   - A second process takes one at the same time. That is kept only if the first gives none.
 package keeper
 
@@ -42,6 +42,8 @@ const (
 	pause      = 250 * time.Millisecond
 	// briefAfter is how long an answer may take before a brief one is asked for too.
 	briefAfter = time.Second
+	// mostTries are as many as an idle process begins within kept.Within. A starved one takes longer over them.
+	mostTries = int(kept.Within / pause)
 	// patience is how long another process may take over a small request.
 	patience = 2 * time.Second
 )
@@ -102,7 +104,7 @@ func (k *Keeper) begin(o kept.Order) {
 	}
 	k.taking[id] = done
 	go func() {
-		if r := k.take(o); o.Taker == k.signer.Control || len(r.Body) > 0 && !k.takerKeeps(o) {
+		if r := k.take(o); o.Taker == k.signer.Control || answered(r) && !k.takerKeeps(o) {
 			k.publish(r)
 		}
 		k.mu.Lock()
@@ -120,28 +122,34 @@ func (k *Keeper) take(o kept.Order) kept.Record {
 	trying, settle := context.WithCancel(ctx)
 	defer settle()
 	brief := make(chan kept.Record, 1)
+	wanted, drop := context.WithCancel(k.life)
+	defer drop()
 	go func(o kept.Order) {
-		sleep(ctx, briefAfter)
+		sleep(wanted, briefAfter)
 		o.Brief = true
-		r := k.answer(ctx, ctx, o, k.briefSeats)
-		if brief <- r; len(r.Body) > 0 {
+		r := k.answer(wanted, wanted, o, k.briefSeats)
+		if brief <- r; answered(r) {
 			settle()
 		}
 	}(o)
 	whole := k.answer(ctx, trying, o, k.seats)
-	if len(whole.Body) > 0 {
+	if answered(whole) {
 		return whole
 	}
-	if r := <-brief; len(r.Body) > 0 {
+	if r := <-brief; answered(r) {
 		return r
 	}
 	return whole
 }
 
-// answer returns a failure if it has none. It begins tries until trying ends, and each may last until ctx does.
+// answered reports whether a record that has just been made has at least a label and counts.
+func answered(r kept.Record) bool { return len(r.Body) > 0 || r.Open().Kept.Late != nil }
+
+// answer returns a failure if it has none. It begins up to mostTries until trying ends, and each may last until ctx does.
 func (k *Keeper) answer(ctx, trying context.Context, o kept.Order, seats chan struct{}) (r kept.Record) {
 	cause := fmt.Errorf("control %d was stopped, or had no answer within %v", k.signer.Control, kept.Within)
-	for ; trying.Err() == nil; sleep(trying, pause) {
+	for tries := 0; tries < mostTries && trying.Err() == nil; sleep(trying, pause) {
+		tries++
 		select {
 		case <-trying.Done():
 		case seats <- struct{}{}:
@@ -167,11 +175,11 @@ func (k *Keeper) sign(o kept.Order, a *api.Answer) kept.Record {
 	return k.signer.Answer(o, taken, a)
 }
 
-// takerKeeps waits for as long as the taker says that it is at work, and reports whether its answer has come.
+// takerKeeps waits for as long as the taker says that it is at work and may yet be in time, and reports whether its answer has come.
 func (k *Keeper) takerKeeps(o kept.Order) bool {
 	id := o.Action.Kept
 	has := func() bool { return k.store.Describe(id).State.HasEntries() }
-	for busy := true; busy && !has(); {
+	for busy, began := true, time.Now(); busy && !has() && time.Since(began) < kept.Within; {
 		if sleep(k.life, pause); !has() {
 			ctx, cancel := context.WithTimeout(k.life, patience)
 			taking, _ := k.fetch(ctx, o.Taker, []string{id}) // one that does not answer is at no work

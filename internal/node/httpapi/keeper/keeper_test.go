@@ -18,7 +18,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/kept"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 )
 
 // process is a control process in virtual time, 20 ms from the others.
@@ -258,15 +257,33 @@ func TestEveryActionOfACrowdKeepsAnAnswerThoughQueriesAreShed(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAProcessThatTakesOverTenSecondsForAnyAnswerKeepsNone(t *testing.T) {
+func TestAStarvedProcessKeepsTheLabelAndCountsHoweverLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := network(t, 1)[0]
 		p.queryTime.Store(int64(kept.Within + time.Second))
-		id, found := p.act("a"), ""
-		time.Sleep(2 * kept.Within)
-		if k, _ := p.describe(id); !k.State.Signed() {
-			found = k.String()
+		var ids []string
+		for i := range 3 * mostAtOnce {
+			ids = append(ids, p.act(i))
 		}
-		known.Issue(t, found)
+		time.Sleep(4 * kept.Within)
+		for _, id := range ids {
+			if k, _ := p.describe(id); k.Late == nil || k.Late.Label != api.Unavailable || k.State.Signed() || !strings.HasPrefix(k.String(), "LATE") {
+				t.Fatalf("%#v", k)
+			}
+		}
+	})
+}
+
+func TestAStandInsAnswerBeatsTheTakersLateOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := network(t, 2)
+		all[0].queryTime.Store(int64(time.Minute))
+		id := all[0].act("a")
+		for _, wait := range []time.Duration{2 * kept.Within, time.Minute} {
+			time.Sleep(wait)
+			if k, _ := all[1].describe(id); k.State != api.KeptWhole || !k.StandIn {
+				t.Errorf("%#v", k)
+			}
+		}
 	})
 }

@@ -40,7 +40,7 @@ function inWords(k) {
   if (k.state === 'taking') return 'The answer is being taken.';
   const about = k.query ? `About ${questionText(k.query)}. ` : '';
   const shown = k.shown && `${k.shown.label}, ${entriesText(k.shown.had)}`;
-  if (!k.had) return `${about}${shown ? `Shown then: ${shown}. ` : ''}No answer is kept: ${k.reason}.`;
+  if (!k.had) return `${about}${shown ? `Shown then: ${shown}. ` : ''}${k.late ? 'Only a late summary' : 'No answer'} is kept: ${k.reason}.`;
   const signed = `${k.label}, ${entriesText(k.had)}`;
   if (!shown || shown === signed) return `${about}Known then: ${signed}.${lackText(k)} `;
   return `${about}Shown then: ${shown}. The signed answer, taken at ${dated(k.taken ?? '')}, differs: ${signed}.${lackText(k)} `;

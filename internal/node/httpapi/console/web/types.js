@@ -47,7 +47,7 @@
 /** @typedef {{readings: number, gaps: number, pending: number}} EntryCounts */
 /**
  * @typedef {{id: string, state: string, reason?: string, query?: string, label?: Label, had?: EntryCounts, left_out?: EntryCounts,
- *   taken?: string, shown?: {label: Label, had: EntryCounts}}} Kept
+ *   taken?: string, late?: {label: Label, had: EntryCounts}, shown?: {label: Label, had: EntryCounts}}} Kept
  */
 /** @typedef {{query: string, label: Label, had: EntryCounts}} ShownAnswer */
 /**
