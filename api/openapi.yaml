@@ -791,10 +791,10 @@ components:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         application/json: {schema: {$ref: "#/components/schemas/Proof"}}
     Action:
-      description: The action is on two disks. It is confirmed, unless it is marked `unstored`.
+      description: The action is on two disks. One is a storage node's, unless it is marked `awaits_storage`.
       content: {application/json: {schema: {$ref: "#/components/schemas/Action"}}}
     AlarmAction:
-      description: The action is on two disks. It is confirmed, unless it is marked `unstored`.
+      description: The action is on two disks. One is a storage node's, unless it is marked `awaits_storage`.
       content: {application/json: {schema: {$ref: "#/components/schemas/AlarmAction"}}}
     Text:
       description: Plain text.
@@ -1183,7 +1183,7 @@ components:
         revision: {type: integer, description: "Its number, if it changed the network's keys, tokens or machines."}
         kept: {type: string, description: "The id of the answer that was to be kept with it: see `/v1/kept`."}
         pending: {type: boolean, description: "In the operator log: it is in force but unconfirmed, and may be lost with one disk."}
-        unstored: {type: boolean, description: "In the reply: it is in force, but not confirmed, since storage is out. Only two control disks have it until storage is back."}
+        awaits_storage: {type: boolean, description: "In the reply: it is in force, but storage is out. Only two control disks have it until storage is back."}
     AlarmAction:
       type: object
       required: *actionRequired

@@ -47,9 +47,9 @@ type Action struct {
 	Kept string `json:"kept,omitempty"`
 	// Pending is set in the operator log while the action is in force but unconfirmed. It may then be lost with one disk.
 	Pending bool `json:"pending,omitempty"`
-	// Unstored is set in the reply to an action that is in force and on two control disks, but not confirmed, since storage is out.
+	// AwaitsStorage is set in the reply to an action that is in force and on two control disks, but on no storage node, since storage is out.
 	// It goes on to storage by itself. Until then it can be missing, with no mark, if both of those disks fail or go back in time.
-	Unstored bool `json:"unstored,omitempty"`
+	AwaitsStorage bool `json:"awaits_storage,omitempty"`
 }
 
 // The states of a storage node.

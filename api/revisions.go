@@ -69,8 +69,6 @@ type NewToken struct {
 type Revised struct {
 	Action
 	Reach
-	// Unstored stands for that of both. It is false, since a revocation gets an UnstoredProblem instead.
-	Unstored bool `json:"unstored,omitempty"`
 }
 
 // UnstoredProblem is the Type of a Problem which says that a change is in force, but is not confirmed until a storage node has it.

@@ -58,8 +58,8 @@ func TestAFloodInsideAnOutageReachesTheEngineer(t *testing.T) {
 	p.enter("#act-comment", "tower down")
 	p.click("#act-confirm")
 	p.see("[data-kind=node-down]", "Acknowledged by Anna")
-	p.see("#unstored", "was not confirmed")
-	levee(t, 3, "alarms", "ack", "danger-5-1", "--comment", "patrol sent", "--dir", r.dir)
+	p.see("#unstored", "storage had yet to confirm it")
+	levee(t, 0, "alarms", "ack", "danger-5-1", "--comment", "patrol sent", "--dir", r.dir)
 	p.see("[data-kind=danger]", "patrol sent")
 
 	// The repair comes once the window has passed over some of the outage.

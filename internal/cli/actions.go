@@ -91,19 +91,18 @@ func printActions(cmd *cobra.Command, asJSON bool, actions []api.Action) error {
 	return printLog(cmd.OutOrStdout(), actions, nil)
 }
 
-// printDone prints what a command has done. It gives statusPending if storage has yet to confirm any of that.
+// printDone prints what a command has done.
 func printDone(cmd *cobra.Command, asJSON bool, done ...api.Action) error {
-	return errors.Join(printActions(cmd, asJSON, done), unlessStored(done...))
+	warnUnstored(cmd, done...)
+	return printActions(cmd, asJSON, done)
 }
 
-func unlessStored(done ...api.Action) error {
-	if slices.ContainsFunc(done, func(a api.Action) bool { return a.Unstored }) {
-		return errUnstored
+// warnUnstored leaves the status at 0: the action is on two disks, as the manual promises, and a flood must be acknowledged in an outage.
+func warnUnstored(cmd *cobra.Command, done ...api.Action) {
+	if slices.ContainsFunc(done, func(a api.Action) bool { return a.AwaitsStorage }) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "This is in force and on two control disks, but storage is out, and has yet to confirm it. It goes there by itself.")
 	}
-	return nil
 }
-
-var errUnstored = exitError{statusPending, errors.New("this is in force, but not yet confirmed: storage is out, so only the control center has it. It goes on to storage by itself")}
 
 func printLog(out io.Writer, actions []api.Action, kept keptAnswers) error {
 	t := newTable(out, "AT", "ACTION", "SUBJECT", "BY", "COMMENT")

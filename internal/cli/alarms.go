@@ -72,10 +72,11 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 		// The action covers what was shown, so show it.
 		log := api.Actions{Actions: []api.Action{done.Action}}
 		if *asJSON {
-			return errors.Join(printJSON(cmd, struct {
+			warnUnstored(cmd, done.Action)
+			return printJSON(cmd, struct {
 				api.Actions
 				Alarm *api.Alarm `json:"alarm,omitempty"`
-			}{log, done.Alarm}), unlessStored(done.Action))
+			}{log, done.Alarm})
 		}
 		if done.Alarm != nil {
 			printAlarm(cmd.OutOrStdout(), done.Alarm)

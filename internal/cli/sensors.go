@@ -94,7 +94,7 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 			action, err := actOnSensor(cmd, c, id, what, *note)
 			if isPending(err) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Sensor %d is locked out, but no storage node has confirmed that.\n", id)
-				pending = errUnstored
+				pending = exitError{statusPending, errors.New("storage is out. The revocations are in force, and go there by themselves")}
 			} else if err != nil {
 				return errors.Join(printActions(cmd, *asJSON, done), err)
 			} else {

@@ -78,11 +78,10 @@ func addTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra.Co
 			return err
 		}
 		warnUnreached(cmd, added.Reach)
-		err = printToken(cmd, *asJSON, added, fmt.Sprintf("The %s token of %s is shown only this once:", added.Role, added.Name))
-		if err == nil && added.Unstored {
-			return errUnstored
+		if added.Unstored {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Storage is out, so only control processes have the token until it is back.")
 		}
-		return err
+		return printToken(cmd, *asJSON, added, fmt.Sprintf("The %s token of %s is shown only this once:", added.Role, added.Name))
 	})
 	return cmd
 }

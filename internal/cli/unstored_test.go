@@ -21,16 +21,13 @@ func TestAChangeThatAnyReplicaHasPutInForceIsPending(t *testing.T) {
 	}
 }
 
-func TestWhatOnlyTheControlCenterHasIsPrintedAndHasStatus3(t *testing.T) {
-	reply := map[string]any{"subject": "done", "unstored": true}
+func TestWhatOnlyTheControlCenterHasIsDoneAndSaysSo(t *testing.T) {
+	reply := map[string]any{"subject": "done", "awaits_storage": true}
 	for _, command := range []string{"note sandbags", "sensors retire 1 2", "alarms ack danger-1-1", "alarms clear danger-1-1 --json"} {
 		status, stdout, stderr := runAgainst(t, replying(http.StatusOK, reply), strings.Fields(command)...)
-		if status != statusPending || !strings.Contains(stdout, "done") || !strings.Contains(stderr, "in force, but not yet confirmed") {
+		if status != 0 || !strings.Contains(stdout, "done") || !strings.Contains(stderr, "has yet to confirm it") {
 			t.Errorf("%s: status %d: %s%s", command, status, stdout, stderr)
 		}
-	}
-	if status, secret, stderr := runAgainst(t, replying(http.StatusOK, reply), "tokens", "add", "dana"); status != statusPending || secret == "" {
-		t.Errorf("a new token: status %d: %s%s", status, secret, stderr)
 	}
 }
 

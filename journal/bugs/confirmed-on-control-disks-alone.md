@@ -12,7 +12,8 @@ A process whose own links are down now asks its peers until one has seen the cha
 
 **Options that were not taken.** A 200 with a mark, as rotations have: programs that take 200 for confirmed would not read it. Withholding a new token's secret: relief staff need one in an outage, and a forgotten token lets nobody in. It is marked `unstored`.
 
-**Other actions.** A flood must be acknowledged in an outage, so an acknowledgement, a clear, a note or a retirement still gets 200 from two control disks. That reply is now marked `unstored`, the command exits with 3, as it does for a new token, and the console says so. What is confirmed is therefore on a storage node.
+**Other actions.** A flood must be acknowledged in an outage, so an acknowledgement, a clear, a note or a retirement still gets 200 from two control disks. That reply is now marked `awaits_storage`, and the command and the console say so.
+A first try gave such commands status 3. That broke scripts which follow the manual, in which two disks are success, and the retirement of a replica, with no gain: the action is as safe as was promised, and nothing is left to repeat.
 A 503 was not chosen, since every client would file the action again at each replica for as long as the outage lasted. Nor does the log call it `pending`: the checkers let a pending action be lost with one disk, and these must outlast that.
 An unstored action can still be missing from an unmarked list, for which [no fix is possible](w02-short-lists-look-whole.md): `TestKnownIssueAListLacksWhatASnapshotOfAVolumeHasTakenBack`.
 
@@ -20,4 +21,4 @@ An unstored action can still be missing from an unmarked list, for which [no fix
 
 **Cost.** While all storage is out, scripts that revoke or apply rules see a failure where they saw success, and each change takes about a second longer.
 
-**Tests.** `TestWhileStorageIsOutRevocationsAndRulesAreInForceButNotConfirmed`, `TestAReplicaWithoutLinksConfirmsRulesThroughItsPeers`, `TestAChangeThatAnyReplicaHasPutInForceIsPending`, `TestAnActionThatOnlyReplicasHaveSaysSo`, `TestWhatOnlyTheControlCenterHasIsPrintedAndHasStatus3`, `TestATokenThatRevokesItselfInAnOutageIsToldThatItIsInForce`, `TestEverySensorIsRevokedThoughStorageIsOut`.
+**Tests.** `TestWhileStorageIsOutRevocationsAndRulesAreInForceButNotConfirmed`, `TestAReplicaWithoutLinksConfirmsRulesThroughItsPeers`, `TestAChangeThatAnyReplicaHasPutInForceIsPending`, `TestAnActionThatOnlyReplicasHaveSaysSo`, `TestWhatOnlyTheControlCenterHasIsDoneAndSaysSo`, `TestATokenThatRevokesItselfInAnOutageIsToldThatItIsInForce`, `TestEverySensorIsRevokedThoughStorageIsOut`.

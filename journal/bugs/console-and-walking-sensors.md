@@ -6,6 +6,6 @@
 The page's address now carries the peak's km, and the map rings that too.
 
 **The rate.** Follow asks for the sensor's series in the subregion of its latest reading. Each subregion fits its own rate, so just past a border there are too few readings for one.
-A series of one sensor now fits all its readings, in the subregion of the newest. That failed across shards, since a ledger keeps no rows of another's subregions, so it is open there.
+A series of one sensor now fits all its readings, in the subregion of the newest. That works across shards too, since each follows the subregions beyond its ends. It first seemed not to, in a test whose lone sensor was judged too few to speak for a subregion.
 
-**Tests.** `TestAnAlarmsMapRingsWhereThePeakWas` and `TestASensorKeepsItsRateAcrossABorder`, with `TestKnownIssueASensorHasNoRateJustAfterCrossingIntoAnotherShard`.
+**Tests.** `TestAnAlarmsMapRingsWhereThePeakWas` and `TestASensorKeepsItsRateAcrossABorder`.

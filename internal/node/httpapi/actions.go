@@ -167,7 +167,7 @@ func unconfirmed(what string) error {
 
 // recorded says how far an action has come.
 type recorded struct {
-	// Unstored is as in api.Action.
+	// Unstored says that only control processes have it.
 	Unstored bool `json:",omitempty"`
 }
 
@@ -261,9 +261,10 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		action.Unstored = slices.Contains(outcomes, recorded{Unstored: true})
 		s.logAction(c, action)
-		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: s.asLogged(action), Alarm: covered})
+		logged := s.asLogged(action)
+		logged.AwaitsStorage = slices.Contains(outcomes, recorded{Unstored: true})
+		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: logged, Alarm: covered})
 	}
 }
 
@@ -323,7 +324,7 @@ var shardSensorAction = shardCall[sensorAction, api.Action]{"sensor-action", fun
 		return s.Node.ActOnSensorInTurn(now, in.Sensor, &in.Action, in.By, confirmed)
 	})
 	logged := in.Action
-	logged.Unstored = outcome.Unstored
+	logged.AwaitsStorage = outcome.Unstored
 	return logged, err
 }}
 

@@ -71,7 +71,7 @@ func (s *Server) note(c *call) error {
 		return err
 	}
 	action = s.asLogged(action)
-	action.Unstored = outcome.Unstored
+	action.AwaitsStorage = outcome.Unstored
 	return s.confirm(c, action)
 }
 

@@ -100,7 +100,7 @@ func TestAProcessThatMayHaveMissedARevocationGivesOutNoKey(t *testing.T) {
 }
 
 // The silent process may have confirmed a rotation with a node that only its own shard talks to.
-func TestOnlyASilentProcessesOwnShardGivesOutTheKey(t *testing.T) {
+func TestASilentProcessesStorageNodesMustAnswerBeforeTheKeyIsGiven(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	givesKey := func(control int) bool {
@@ -110,7 +110,9 @@ func TestOnlyASilentProcessesOwnShardGivesOutTheKey(t *testing.T) {
 		return reply.Code == http.StatusOK
 	}
 	w.kill(3)
-	w.eventually("its replica gives out the key", func() bool { return givesKey(2) })
+	for control := range 3 {
+		w.eventually("the others give out the key", func() bool { return givesKey(control) })
+	}
 	w.dead[subregions-1].Store(true)
 	for control := range 3 {
 		if givesKey(control) {

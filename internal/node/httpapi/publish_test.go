@@ -132,7 +132,7 @@ func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
 		"a retirement in another shard": func() (*api.Action, error) { return c.ActOnSensor(ctx, 40*subregions-1, api.VerbRetire, note) },
 	}
 	for name, act := range actions {
-		if a, err := act(); err != nil || !a.Unstored {
+		if a, err := act(); err != nil || !a.AwaitsStorage {
 			t.Errorf("%s: %+v, %v", name, a, err)
 		}
 	}
@@ -140,7 +140,7 @@ func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
 	for name, act := range actions {
 		w.eventually("storage confirms the repeat of "+name, func() bool {
 			a, err := act()
-			return err == nil && !a.Unstored
+			return err == nil && !a.AwaitsStorage
 		})
 	}
 }

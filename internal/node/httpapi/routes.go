@@ -124,7 +124,7 @@ var routes = []route{
 var privateRoutes = []route{
 	shardAnswer.route(), shardMissed.route(), shardRows.route(), shardWatermark.route(), shardNodes.route(), shardJudged.route(), shardRecords.route(), shardSensors.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(),
+	shardNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(), shardPollStorage.route(),
 	shardWatermarks.route(), shardAnswers.route(), shardDelegate.route(), shardTallies.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"example.com/levee/api"
 )
@@ -20,23 +22,51 @@ func (s *Server) webhookSecret(c *call) error {
 
 // authorizeKey is stricter than authorize, since a thief's change is made void later and a key cannot be taken back.
 // A confirmed revocation is on a control process and on one of its storage nodes. So every other control process must
-// tell what it knows. All of this process's storage nodes stand in for a replica, but not for another shard's process, which has others.
+// tell what it knows. For one that does not, all the storage nodes of its shard stand in.
 func (s *Server) authorizeKey(c *call) error {
 	var silent []int
+	shards := map[int]bool{}
 	for index, err := range s.revisionSync.withEach(c.Context(), func(int) bool { return true }) {
-		if err != nil && !errors.Is(err, errUnsaved) {
-			silent = append(silent, index)
+		if !toldRevisions(err) {
+			silent, shards[s.Plan.Serves(index)] = append(silent, index), true
 		}
 	}
-	sure := len(silent) == 0
-	if !sure && !slices.ContainsFunc(silent, func(index int) bool { return s.Plan.Serves(index) != s.shard }) {
-		answered := s.Node.PollAllStorage(s.Now())
-		sure = c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
+	var unsure atomic.Bool
+	var polling sync.WaitGroup
+	for shard := range shards {
+		polling.Go(func() {
+			if !s.learnFromStorageOf(c, shard) {
+				unsure.Store(true)
+			}
+		})
 	}
-	if err := s.checkAgain(c); err != nil || sure {
+	polling.Wait()
+	if err := s.checkAgain(c); err != nil || !unsure.Load() {
 		return err
 	}
 	slices.Sort(silent)
 	return problem(http.StatusServiceUnavailable, "control %d reaches neither control %v nor all of their storage nodes, so it cannot tell whether the token has been revoked, and gives out no key: "+
 		"ask another, or try again once they are back", s.Index, api.Subregions(silent))
 }
+
+// toldRevisions takes the error of an exchange of revisions.
+func toldRevisions(err error) bool { return err == nil || errors.Is(err, errUnsaved) }
+
+// learnFromStorageOf reports whether this process has learnt every revision that the storage nodes of a shard have.
+func (s *Server) learnFromStorageOf(c *call, shard int) bool {
+	polled, err := shardPollStorage.on(s, c, shard, 2*s.peers.patience+3*s.Node.RoundTrip(), struct{}{})
+	if err != nil || polled == s.Index {
+		return err == nil
+	}
+	_, err = s.revisionSync.with(c.Context(), polled)
+	return toldRevisions(err)
+}
+
+// shardPollStorage returns the index of a process that has just heard the revisions of all its storage nodes.
+var shardPollStorage = shardCall[struct{}, int]{"poll-storage", func(s *Server, c *call, _ struct{}) (int, error) {
+	answered := s.Node.PollAllStorage(s.Now())
+	if !c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) }) {
+		return 0, problem(http.StatusServiceUnavailable, "control %d does not reach all its storage nodes", s.Index)
+	}
+	return s.Index, nil
+}}

@@ -8,7 +8,6 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 )
@@ -27,6 +26,11 @@ func rateOfWalker(t *testing.T, owned roster.Span, asked, first, last int) *api.
 			subregion = last
 		}
 		l.Enter([]ledger.Verified{reading(sensor, p, subregion, roster.ValueOf(float64(50+5*p+p%2)))})
+		for other := range roster.SensorID(plan.Sensors[0] + plan.Sensors[1]) {
+			if home, _ := plan.Home(other); other != sensor && plan.Kind(other) == plan.Kind(sensor) {
+				l.Enter([]ledger.Verified{reading(other, p, home, roster.ValueOf(50))})
+			}
+		}
 	}
 	end := plan.PeriodStart(periods) - 1e6
 	q := query.Query{Kind: roster.Pressure, Values: roster.AllValues, From: plan.Start, To: end, Watermark: end}
@@ -43,15 +47,13 @@ func TestASensorKeepsItsRateAcrossABorder(t *testing.T) {
 		t.Fatalf("a sensor that stays has the rate %+v", staying)
 	}
 	for last := range 2 {
-		if r := rateOfWalker(t, both, last, 1-last, last); r == nil || *r != *staying {
-			t.Errorf("just inside subregion %d the rate is %+v, and not %+v", last, r, staying)
+		for _, shard := range []roster.Span{both, {First: last, Last: last}} {
+			if r := rateOfWalker(t, shard, last, 1-last, last); r == nil || *r != *staying {
+				t.Errorf("just inside subregion %d of shard %v the rate is %+v, and not %+v", last, shard, r, staying)
+			}
 		}
 	}
 	if r := rateOfWalker(t, both, 1, 0, 0); r != nil {
 		t.Errorf("a subregion in which it has not been has the rate %+v", r)
 	}
-}
-
-func TestKnownIssueASensorHasNoRateJustAfterCrossingIntoAnotherShard(t *testing.T) {
-	known.IssueIf(t, rateOfWalker(t, roster.Span{First: 1, Last: 1}, 1, 0, 1) == nil, "its new shard has too few of its readings")
 }

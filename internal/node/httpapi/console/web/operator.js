@@ -19,8 +19,8 @@ let action = new AbortController();
 /** Tells of the last action, if only the control center had it. @param {Action} done */
 function showIfUnstored(done) {
   const notice = byId('unstored');
-  notice.hidden = !done.unstored;
-  notice.textContent = `Your action of ${dated(done.at)} is in force, but was not confirmed, since storage was out. It goes on to storage by itself.`;
+  notice.hidden = !done.awaits_storage;
+  notice.textContent = `Your action of ${dated(done.at)} is in force and on two control disks. When it was saved, storage had yet to confirm it. It goes there by itself.`;
 }
 
 /** Has a field refuse more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} characters */
