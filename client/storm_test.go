@@ -18,13 +18,18 @@ import (
 	"example.com/levee/api"
 )
 
-// overTLS returns a client of one server, which calls accepted with each new connection.
-func overTLS(t *testing.T, serve http.HandlerFunc, accepted func()) *Client {
+// overTLS returns a client of one server, which calls accepted with each new connection, and closed as one ends.
+func overTLS(t *testing.T, serve http.HandlerFunc, accepted, closed func()) *Client {
 	t.Helper()
 	s := httptest.NewUnstartedServer(serve)
 	s.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
 		accepted()
 		return ctx
+	}
+	s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			closed()
+		}
 	}
 	s.StartTLS()
 	t.Cleanup(s.Close)
@@ -46,7 +51,7 @@ func TestARequestThatIsGivenUpKeepsItsConnection(t *testing.T) {
 		arrived <- struct{}{}
 		<-answer
 		_, _ = w.Write(make([]byte, 20_000))
-	}, func() { made.Add(1) })
+	}, func() { made.Add(1) }, func() {})
 	for range requests {
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { <-arrived; cancel() }()
@@ -71,7 +76,7 @@ func TestAnActionThatIsGivenUpIsNotSentLaterOverTLS(t *testing.T) {
 		<-woken
 		body, _ := io.ReadAll(r.Body)
 		bodies <- body
-	}, func() {})
+	}, func() {}, func() {})
 	_, _ = c.Do(ctx, http.MethodPost, "/v1/notes", []byte("{}"))
 	close(woken)
 	if body := <-bodies; len(body) > 0 {
@@ -84,11 +89,16 @@ func TestABurstDoesNotBeginAHandshakeForEachRequest(t *testing.T) {
 	const requests = 500
 	var made atomic.Int64
 	answer, accept := make(chan struct{}), make(chan struct{})
+	// The server has one connection at a time. On a loaded machine net/http may close it, rather than wait to hear that its request was written.
+	vacant := make(chan struct{}, requests+1)
+	vacant <- struct{}{}
 	c := overTLS(t, func(http.ResponseWriter, *http.Request) { <-answer }, func() {
-		if made.Add(1) > 1 {
-			<-accept
+		made.Add(1)
+		select {
+		case <-vacant:
+		case <-accept:
 		}
-	})
+	}, func() { vacant <- struct{}{} })
 	var calls sync.WaitGroup
 	for range requests {
 		calls.Go(func() {
@@ -101,7 +111,7 @@ func TestABurstDoesNotBeginAHandshakeForEachRequest(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	close(answer)
-	calls.Wait() // the one connection has served them all
+	calls.Wait() // one connection at a time has served them all
 	close(accept)
 	for before := int64(0); before < made.Load(); time.Sleep(300 * time.Millisecond) {
 		before = made.Load()

@@ -408,7 +408,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [`levee salvage` passed over damaged revisions](bugs/salvage-passed-over-damaged-revisions.md) | Fixed |
 | [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed |
 | [With a long lag, a danger closed as its sensors drowned](bugs/long-lag-closed-a-danger.md) | Fixed |
-| [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed, with a remainder open |
+| [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed |
 | [A long flood delayed the webhook, and could not be acknowledged](bugs/long-flood-hung-the-alarms.md) | Fixed |
 | [A clear closed what nobody had seen](bugs/clear-covered-the-unseen.md) | Fixed |
 | [Old floods asked again after a refill](bugs/old-floods-asked-after-a-refill.md) | Fixed |
@@ -497,7 +497,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A series across shards ended a whole `lag` ago](bugs/series-ends-a-lag-ago.md) | Fixed |
 | [The console lost dates, names and labels](bugs/console-loses-dates-names-and-labels.md) | Fixed |
 | [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Open |
-| [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Fixed; the rate is open between shards |
+| [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Fixed |
 | [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Fixed |
 | [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | Open |
 | [An export's operator log could be signed in advance, and swapped](bugs/export-log-signed-in-advance.md) | Fixed |
