@@ -41,7 +41,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [L15: a restore that was killed could be started, with no readings](bugs/l15-broken-restore-starts-empty.md) | Fixed |
 | [L16: a restore onto new control machines was empty](bugs/l16-restore-to-new-control-machines.md) | Fixed |
 | [L17: two operators' changes of the plan displaced each other](bugs/l17-two-operators.md) | Fixed |
-| [L18: a killed `grow` changed past answers](bugs/l18-killed-growth.md) | Fixed |
+| [L18: a killed `grow` changed past answers](bugs/l18-killed-growth.md) | Fixed, but for a kill just before the keys are sent |
 | [L19: readings that a cut-off primary had noted went to nobody else](bugs/l19-primarys-note-strands-readings.md) | Fixed |
 | [L20: a confirmed token was lost with the control disks](bugs/l20-revision-on-control-disks-only.md) | Fixed |
 
@@ -395,7 +395,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A backup that broke off left its snapshot](bugs/backup-left-its-snapshot.md) | Fixed |
 | [After a lost control site, an added shard had no process](bugs/lost-site-lost-an-added-shard.md) | Fixed |
 | [A move of sensors lost their last readings](bugs/move-lost-the-last-readings-in-flash.md) | Fixed |
-| [A failed upgrade could not go back](bugs/failed-upgrade-could-not-go-back.md) | Fixed, but for a crash after the trial |
+| [A failed upgrade could not go back](bugs/failed-upgrade-could-not-go-back.md) | Fixed |
 | [A command as root stopped a service user's network](bugs/command-as-root-stopped-the-service.md) | Fixed |
 | [`levee fault` struck only the first of a run](bugs/fault-struck-one-subregion-of-a-run.md) | Fixed |
 | [`levee salvage` read no kept answer of the first release](bugs/salvage-missed-the-first-releases-key.md) | Fixed |

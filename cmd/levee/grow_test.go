@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/deploy"
 )
 
 func TestANetworkGrowsUnderLoadAndItsBackupRestores(t *testing.T) {
@@ -72,5 +73,32 @@ func TestGrowthWarnsOfASubregionThatItsRadioCannotServe(t *testing.T) {
 	r.awaitComplete()
 	if out := levee(t, 0, "grow", "--dir", r.dir, "--subregions", "5", "--sensors", "101"); !strings.Contains(out, "warning: subregion 4 has 101 sensors") {
 		t.Errorf("it said %s", out)
+	}
+}
+
+func TestAGrowthThatIsInterruptedOnceItIsSettledStillSendsItsKeys(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small)
+	r.awaitComplete()
+	grow := begin(t, "grow", "--dir", r.dir, "--subregions", "5")
+	for settled := false; !settled; time.Sleep(time.Millisecond) {
+		select {
+		case <-grow.exited:
+			settled = true
+		default:
+			plan, _ := os.ReadFile(filepath.Join(r.dir, "network.json"))
+			settled = bytes.Contains(plan, []byte(`"keyed"`))
+		}
+	}
+	_ = grow.Process.Signal(syscall.SIGINT) // it may have ended
+	<-grow.exited
+	d, err := deploy.Open(r.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	added := d.Plan.Members(4)[0]
+	k, err := d.ReadKeys(d.RunnerOf(added))
+	if _, keyed := k.Sensors[added]; !keyed {
+		t.Errorf("sensor %d has no keys (%v), after: %s", added, err, grow.output.String())
 	}
 }

@@ -20,7 +20,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/run/cluster"
 )
@@ -42,10 +41,23 @@ func init() {
 	if name == "spoiling" && os.Args[1] == "up" {
 		_ = os.Chmod(filepath.Join(os.Args[slices.Index(os.Args, "--dir")+1], deploy.FallbackDir, "levee"), 0o600)
 	}
-	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role || os.Args[1] == role {
+	if name == "new" && os.Args[1] == "run" {
+		crashIfMarked(os.Args[slices.Index(os.Args, "--dir")+1])
+	}
+	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role {
 		os.Exit(9)
 	} else if os.Args[1] == "run" && "mute-"+os.Args[2] == role {
 		release.Name = "mute" // it starts, and nobody talks with it
+	}
+}
+
+// crashMark ends the name of a file beside a share whose supervisor dies as soon as it has started a process of the new release.
+const crashMark = ".crash"
+
+func crashIfMarked(share string) {
+	if _, err := os.Stat(share + crashMark); err == nil {
+		_ = syscall.Kill(os.Getppid(), syscall.SIGKILL)
+		os.Exit(9)
 	}
 }
 
@@ -383,20 +395,24 @@ func TestAFailedUpgradeGoesBackThoughTheCopyOfTheProgramCannotRun(t *testing.T) 
 	f.requireRelease("old")
 }
 
-func TestKnownIssueASupervisorThatCrashesAfterItsTrialDoesNotGoBack(t *testing.T) {
+func TestASupervisorThatCrashesAfterItsTrialGoesBackWhenItsServiceRestarts(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t)
-	f.install("old", "none", "desk")
-	supervisor := f.begin("desk", "up", small, "--dir", f.dir, "--listen", "127.0.0.1:0")
-	awaitReady(t, supervisor, f.dir)
-	open(t, f.dir).awaitComplete()
-	f.install("crashing", "up", "desk")
-	upgrade, found := f.begin("desk", "upgrade", "--dir", f.dir), ""
-	select {
-	case <-supervisor.exited:
-		found = "'levee up' has ended, and nothing runs"
-		upgrade.end(syscall.SIGKILL)
-	case <-upgrade.exited:
+	f := newFleet(t, fleetMachines...)
+	f.startOld()
+	f.install("new", "none", append(fleetHosts, "desk")...)
+	f.must(os.WriteFile(f.shares["b"]+crashMark, nil, 0o600))
+	upgrade := f.begin("desk", "upgrade", "--dir", f.dir)
+	for range 2 {
+		<-f.ups["b"].exited
+		eventually(t, "the end of its processes", func() bool {
+			held, err := deploy.Lock(f.shares["b"])
+			return err == nil && held.Close() == nil
+		})
+		f.ups["b"] = f.begin("b", "up", "--host", "b", "--dir", f.shares["b"], "--stop-on-death")
 	}
-	known.Issue(t, found)
+	<-upgrade.exited
+	if said := upgrade.output.String(); !strings.Contains(said, "has crashed in 2 starts") || !strings.Contains(said, "The old program is answering again") {
+		t.Fatalf("levee upgrade says: %s", said)
+	}
+	f.requireRelease("old")
 }

@@ -18,10 +18,14 @@ The supervisor hands its successor an open descriptor of its own file, and going
 
 One more field in the handover. The old program's file keeps its disk space until the supervisor ends.
 
-## Still open
+## A supervisor that crashes
 
-A supervisor that passes its trial and then crashes does not go back. Nothing of the old program is left running by then. A watchdog would have to be another process, and a service manager ends those when the supervisor dies. Keeping the old program as the parent was [turned down](../upgrade-together.md), since each upgrade would add one. Nothing stored is lost: install the old program, and start it.
+One that passed its trial and then crashed was started again by its service, for ever. Nothing of the old program is running by then. A watchdog would have to be another process, and a service manager ends those when the supervisor dies. Keeping the old program as the parent was [turned down](../upgrade-together.md), since each upgrade would add one.
+
+The new program now counts its own starts in `before-upgrade`, until one has ended without a crash. The third goes back, and `levee upgrade` then takes the other machines back. To go back after one would leave a machine behind for a power cut. This needs nothing of the old program, so it covers an upgrade from 0.5.0.
+
+Something must start `levee up` again, as after any crash. That start has no descriptor, so it runs the copy, which fails on a `noexec` mount or a low port. A crash after the machine was ready is no failed start.
 
 ## Tests
 
-`TestAFailedUpgradeGoesBackThoughTheCopyOfTheProgramCannotRun`, `TestAProgramThatMayNotOpenThePortFailsItsTrial` and `TestKnownIssueASupervisorThatCrashesAfterItsTrialDoesNotGoBack`.
+`TestAFailedUpgradeGoesBackThoughTheCopyOfTheProgramCannotRun`, `TestAProgramThatMayNotOpenThePortFailsItsTrial` and `TestASupervisorThatCrashesAfterItsTrialGoesBackWhenItsServiceRestarts`.

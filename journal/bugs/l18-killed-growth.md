@@ -51,4 +51,14 @@ Growth of spares alone needs no lapse, since they owe no slot: `TestSparesThatOn
 
 `TestGrowthThatIsKilledIsInForceOrNowhere`, on real processes, `TestGrowthIsTakenOnlyFromTheRootInItsTurnAndInGoodTime` and `TestNoAnswerIsVouchedForThatGrowthWhichOneProcessAloneMayHaveTakenWouldChange`.
 
-**Still open,** as `TestKnownIssueGrowthThatBreaksOffAfterItsSettlementLeavesGaps` shows.
+## Between the settlement and the keys
+
+Ctrl-C or SIGTERM just after the settlement kept the keys back, in 2 runs of 2. The command now finishes that step first, for up to a minute: `TestAGrowthThatIsInterruptedOnceItIsSettledStillSendsItsKeys`.
+
+**Still open** for SIGKILL, a power cut or a cut link, as `TestKnownIssueGrowthThatBreaksOffAfterItsSettlementLeavesGaps` shows. Those gaps are true: nobody measured there. These ways to excuse them were judged from the code, and not built:
+
+| Option | Why not |
+|---|---|
+| Send the keys first | A settlement could then never say that nobody had them |
+| Excuse the time later, if the sensors' machine has no keys | A machine that has gone back to a snapshot says the same, after its readings were lost. That is a wrong `complete` |
+| Send keys early, and have the control center switch the sensors on | After going back, 0.5.0 would start them before the settlement, which is what keeps `complete` true |

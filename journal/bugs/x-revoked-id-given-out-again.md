@@ -11,4 +11,5 @@
 **Tests.** `TestARevocationThatNamesOtherLogsTakesNoRowBack`, `TestOnlyAnIDThatTheBackupLackedIsGivenOutAgain`.
 
 **Still open.** If no disk that knows of the revocation survives, the new sensor is in service under the captured key. A model that audited the journal listed that again. It is the case of any revocation after the backup, except that the id now names another sensor.
-Mixing the era into the keys of added sensors would end it. That changes how storage nodes, stamps and `import` derive keys, and has not been tried. `TestKnownIssueGrowthAfterARestoreGivesOutARevokedSensorsKey`.
+With no such disk, the restored network's files are the same whether that sensor was captured or not. So it can only refuse the old keys of every added sensor, by mixing the era into them, or of none.
+The first was judged from the code, and not built. It would lock out the honest sensors that were added with it and are still in the field, and after going back 0.5.0 would derive the old keys, and refuse every reading of the new sensors. `TestKnownIssueGrowthAfterARestoreGivesOutARevokedSensorsKey`.

@@ -184,10 +184,12 @@ func (c *PlanChange) settle(ctx context.Context, w shareWriter) (_ shareWriter, 
 		}); err != nil {
 			return w, fmt.Errorf("the change is under way, but %w\nOnce that is over, %w", err, ErrUnfinished)
 		}
-		if err := c.publishPatiently(ctx); err != nil {
+		// The settlement says that the sensors owe their slots, so no interruption keeps their keys from them. Both steps have time limits.
+		sure := context.WithoutCancel(ctx)
+		if err := c.publishPatiently(sure); err != nil {
 			return w, fmt.Errorf("the change is under way, but no control process has confirmed it: %w\nOnce one answers, %w", err, ErrUnfinished)
 		}
-		_ = c.tellNeedy(ctx, w, nil) // it is tried again
+		_ = c.tellNeedy(sure, w, nil) // it is tried again
 	}
 	if got := w.issuer.book.State().Editions(); len(got) < len(wanted) || !slices.Equal(got[:len(wanted)], wanted) {
 		return w, unchanged(revision.ErrOutOfTurn)

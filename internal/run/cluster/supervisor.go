@@ -69,6 +69,8 @@ type Cluster struct {
 	options Options
 	// runningProgram, if set, is run under the name of options.Executable.
 	runningProgram string
+	// onProbation is set if an upgrade has brought this program, and no earlier start of it has ended.
+	onProbation bool
 	// webhookOrder names the start at which this machine was last given a webhook.
 	webhookOrder revision.WebhookOrder
 	// muted turns off, for this run, a webhook that was set as a setting.
@@ -131,7 +133,8 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.stop = sync.OnceValue(c.shutDown)
 	c.running.Store(new([]*member))
-	if err := c.start(ctx); err != nil {
+	err := c.start(ctx)
+	if c.endProbation(); err != nil {
 		c.abandoned = c.Directory() != nil && !c.resumed
 		if ctx.Err() == nil && o.Succession != nil && o.Succession.FallBack(err) {
 			c.notify("going back to the last program: %v", err)
@@ -256,6 +259,9 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 		return err
 	}
 	c.dir.Store(dir)
+	if err := c.beginProbation(); err != nil {
+		return err
+	}
 	c.discardTransit()
 	if err := dir.NoteRunsHere(); err != nil {
 		c.notify("a copy of this directory will not know that it is one: %v", err) // the disk may be full
