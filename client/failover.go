@@ -108,6 +108,8 @@ type Reply struct {
 	Status int
 	Header http.Header
 	Body   []byte
+	// Unheard is set on a degraded reply if some server gave none, and so may have a better one.
+	Unheard bool
 	// unread stands in for the Body of a long answer, if the request allows.
 	unread io.Reader
 }
@@ -174,7 +176,7 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 	patient := func() time.Duration { return c.patientFor(patience) } // a degraded reply may be the first to tell the round trip
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := race{waiting: servers, far: max(0, len(servers)-c.fleet.Load().near()), outcomes: make(chan outcome, len(servers)), progress: newProgress(), hedges: &c.hedges}
+	r := race{waiting: servers, unheard: len(servers), far: max(0, len(servers)-c.fleet.Load().near()), outcomes: make(chan outcome, len(servers)), progress: newProgress(), hedges: &c.hedges}
 	req.slow = patience != c.patience
 	defer r.account()
 	r.ask = func(s *server) (*Reply, error) { return c.attempt(ctx, s, req, r.progress) }
@@ -241,6 +243,8 @@ type race struct {
 	// The last far of those waiting are asked only while none has answered.
 	far      int
 	answered bool
+	// unheard counts those that have neither replied nor refused.
+	unheard int
 	// hedged are the servers that were asked alongside another, and winner is the one whose reply stands.
 	hedges *hedges
 	hedged []*server
@@ -284,7 +288,10 @@ func (r *race) settle(o outcome) bool {
 	if i < 0 { // keepShard has dropped it
 		return false
 	}
-	r.answered = r.answered || o.err == nil || refused(o.err)
+	if o.err == nil || refused(o.err) {
+		r.answered = true
+		r.unheard--
+	}
 	switch {
 	case o.err == nil && o.reply.onlyLate():
 		o.server.shun()
@@ -338,6 +345,7 @@ func (r *race) keepShard(of *server) {
 
 func (r *race) giveUp(why error) (*Reply, error) {
 	if r.fallback != nil {
+		r.fallback.Unheard = r.unheard > 0
 		return r.fallback, nil
 	}
 	return nil, errors.Join(append(r.failures, why)...)

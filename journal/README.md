@@ -489,7 +489,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [`levee_ready` was 1 while `/readyz` failed](bugs/ready-metric-of-a-cut-off-replica.md) | Fixed |
 | [A slow caller ended its stream for good](bugs/slow-caller-ends-a-stream.md) | Fixed |
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
-| [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed, but for streams |
+| [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |
 | [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open once it falls silent |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Open |

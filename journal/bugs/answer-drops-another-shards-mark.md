@@ -14,6 +14,8 @@ A model that checked a record of requests found its kind in a woken replica, who
 
 **Cost.** While a node and a replica of its shard are both dead, clients of other shards ask elsewhere in vain.
 
-**Still open.** Streams' labels, and the seconds until a replica is found silent.
+**Streams, and the first seconds.** That rule waited until the other replica had been found silent, and did not suit a stream, which would have moved for as long as a node and a replica were both dead.
+The call itself now tells: a marked reply that stood because another replica gave none marks that shard's `unavailable` parts, in answers and labels alike, as for a shard that is out of reach. An outage that both replicas see marks nothing.
+The mark can outlast its cause by twice the patience for a shard. While a shard has a dead replica and has lost most of its nodes, other shards' streams try their twins every 5 s.
 
-**Tests.** `TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach`, `TestAReplicasOwnReasonIsMarkedInAnyShard`.
+**Tests.** `TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach`, `TestAReplicasOwnReasonIsMarkedInAnyShard`, `TestAnotherShardsMarkIsKeptBeforeItsOtherReplicaIsFoundSilent`, `TestAStreamKeepsTheMarkOfAnotherShardsOnlyReplicaInReach`, `TestAnOutageThatBothReplicasOfAnotherShardSeeMarksNoStream`.

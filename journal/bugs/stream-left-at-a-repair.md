@@ -8,6 +8,9 @@
 
 **Fix.** That mark is for answers only, and not for a stream's labels.
 
-**Cost.** None. A reader that changes replica at that moment for another reason still gets the late readings and gaps, and no `missed`.
+**Any other move** at that moment lost the `missed` too, since only the feed remembered the lapse. An id now names the parts that have been `unavailable` for over 10 s, and since when. Whichever replica takes it says `missed` for what the window has passed, once the part is available.
+A shorter lapse is left out, or every failure of a replica would cause a `missed` in a short window. Another replica sends its readings and gaps as late.
 
-**Test.** `TestAFloodInsideAnOutageReachesTheEngineer`.
+**Cost.** A reader that comes back to the same replica in an outage is sent that outage's entries again.
+
+**Tests.** `TestAFloodInsideAnOutageReachesTheEngineer`, `TestAReaderThatChangesReplicaAsAnOutageEndsIsToldWhatItMissed`.

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Tests.** `TestAStreamsRoundMayWaitForAnotherShardsDistantNode`.
+
+**A later change made the limit looser.** So that a troubled shard cost no label, any round about another shard was allowed the whole patience for it, and the test was changed to fit. A round that this process had held up then passed too.
+That allowance now needs a slow call to one of the round's shards, or a shard that did not answer. The test has its first three cases again, and three for a slow shard.

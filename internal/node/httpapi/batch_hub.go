@@ -93,11 +93,12 @@ var shardDelegate = shardCall[batch, delegated]{"delegate", func(s *Server, c *c
 // marks every reply, and the asker would gain nothing by going through the same replicas again.
 func (s *Server) unaskedIn(shards []int) (unasked []int) {
 	for _, shard := range shards {
-		for _, index := range s.Plan.ReplicasOf(shard) {
-			if index != s.Index && (shard == s.shard || s.peers.states.allDown([]int{index})) {
-				unasked = append(unasked, index)
-			}
+		replicas := slices.DeleteFunc(slices.Clone(s.Plan.ReplicasOf(shard)), func(index int) bool { return index == s.Index })
+		down := slices.DeleteFunc(slices.Clone(replicas), func(index int) bool { return !s.peers.states.allDown([]int{index}) })
+		if shard == s.shard || len(down) == 0 && slices.Contains(s.makeshift(), shard) { // it has yet to find out which is silent
+			down = replicas
 		}
+		unasked = append(unasked, down...)
 	}
 	return unasked
 }
@@ -186,6 +187,11 @@ func (s *Server) askHub(ctx context.Context, hub int, way lane, queries []batche
 		o := &outcomes[i]
 		if o.query = queries[i].Query; len(a.Packed) != len(shards) || a.To < o.query.To || a.Watermark > s.Now() || !s.peers.states.allDown(a.Unasked) {
 			return nil, errHubTrouble
+		}
+		for _, index := range a.Unasked {
+			if shard := s.Plan.Serves(index); shard != s.shard {
+				s.peers.states.noteMakeshift(shard)
+			}
 		}
 		o.query.EndAt(a.To)
 		o.query.Watermark = a.Watermark

@@ -54,12 +54,15 @@ type controlStates struct {
 	reaches map[int]reach
 	// failedAt is when a call to each shard last got no reply.
 	failedAt map[int]time.Time
-	board    *bulletin.Board
+	// makeshiftAt is when each shard's parts last came marked from one replica, while another gave no reply.
+	makeshiftAt map[int]time.Time
+	board       *bulletin.Board
 }
 
 func newControlStates(controls int) *controlStates {
 	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{},
-		kept: map[int]bool{}, exchanged: map[int]bool{}, wellRead: map[int]bool{}, failedAt: map[int]time.Time{}, board: bulletin.New(controls)}
+		kept: map[int]bool{}, exchanged: map[int]bool{}, wellRead: map[int]bool{}, failedAt: map[int]time.Time{}, makeshiftAt: map[int]time.Time{},
+		board: bulletin.New(controls)}
 	for i := range controls {
 		w.states = append(w.states, api.Control{Control: i, State: api.ControlUnknown, Reason: "it has not been asked yet"})
 	}

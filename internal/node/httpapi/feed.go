@@ -282,9 +282,16 @@ func (f *feed) checkFresh(a *api.Answer) error {
 	if a == nil {
 		return nil
 	}
-	wait := s.Plan.Deadline + 2*s.Node.RoundTrip()
-	if slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return s.Plan.ShardOf(p.Subregion) != s.shard }) {
-		wait = max(wait, s.peers.patience+storageTrips*s.peers.roundTrip()) // or one shard's trouble would cost every label
+	trip := s.peers.roundTrip()
+	longest := s.peers.patience + storageTrips*trip
+	wait, shard := s.Plan.Deadline+2*s.Node.RoundTrip(), s.shard
+	for _, p := range a.Subregions {
+		if of := s.Plan.ShardOf(p.Subregion); of != shard && of != s.shard {
+			shard, wait = of, max(wait, s.Plan.Deadline+2*trip)
+			if query.Unanswered(p) || s.peers.clients().byShard[of].slowWithin(longest) {
+				wait = max(wait, longest) // or one shard's trouble would cost every label
+			}
+		}
 	}
 	if s.Now().Sub(query.Instant(a.To)) > wait+mostHeldUp {
 		return admit.ErrBusy

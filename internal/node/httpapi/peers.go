@@ -204,6 +204,9 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)
 		return err
 	}
+	if reply.Unheard && reply.Header.Get(api.LabelHeader) == string(api.Unavailable) {
+		p.states.noteMakeshift(shard)
+	}
 	if marked, ok := out.(markedReply); ok {
 		out, *marked.degraded = marked.out, reply.Header.Get(api.DegradedHeader) != ""
 	}

@@ -9,10 +9,10 @@ import (
 	"example.com/levee/internal/node/availability"
 )
 
-func TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
-	t.Parallel()
+// worldWithOnlyACutOffReplicaInReach has control 0 reach only control 2 of the other shard.
+func worldWithOnlyACutOffReplicaInReach(t *testing.T) *world {
 	beyond := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-	defer beyond.Close()
+	t.Cleanup(beyond.Close)
 	w := newWorld(t, settled, func(o *Options) {
 		if o.Index == 0 {
 			o.Controls = append(o.Controls[:3:3], beyond.URL)
@@ -20,6 +20,43 @@ func TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
 	})
 	w.cut[2].Store(true)
 	w.eventually("control 2 knows it", w.controls[2].Stranded)
+	return w
+}
+
+func TestAnotherShardsMarkIsKeptBeforeItsOtherReplicaIsFoundSilent(t *testing.T) {
+	t.Parallel()
+	w := worldWithOnlyACutOffReplicaInReach(t)
+	for _, first := range []int{7, 0} {
+		resp, _ := w.request(http.MethodGet, "/v1/readings?"+alarming(first, 7).Values().Encode(), operatorToken, "")
+		if h := resp.Header; h.Get(api.LabelHeader) != string(api.Unavailable) || h.Get(api.DegradedHeader) == "" {
+			t.Errorf("subregions %d-7 have the headers %v", first, h)
+		}
+	}
+}
+
+func TestAStreamKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
+	t.Parallel()
+	w := worldWithOnlyACutOffReplicaInReach(t)
+	if l := must(w.resume(0, standing(0, 7), "")).label; l.Label != api.Unavailable || !l.Degraded || !l.Doubts.KeepShard() {
+		t.Errorf("the label is %s, degraded is %t, and its doubts are %d", l.Label, l.Degraded, l.Doubts)
+	}
+}
+
+func TestAnOutageThatBothReplicasOfAnotherShardSeeMarksNoStream(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for n := 5; n < subregions; n++ {
+		w.dead[n].Store(true)
+	}
+	w.eventually("both mark their answers", func() bool { return w.servers[2].presentHealth().degraded && w.servers[3].presentHealth().degraded })
+	if l := must(w.resume(0, standing(7, 7), "")).label; l.Label != api.Unavailable || l.Degraded {
+		t.Errorf("the label is %s, and degraded is %t", l.Label, l.Degraded)
+	}
+}
+
+func TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
+	t.Parallel()
+	w := worldWithOnlyACutOffReplicaInReach(t)
 	ask := func(control int) http.Header {
 		resp, _ := w.requestAt(control, http.MethodGet, "/v1/readings?"+alarming(7, 7).Values().Encode(), operatorToken, "")
 		return resp.Header

@@ -114,7 +114,27 @@ func (s *Server) severance(a *api.Answer) api.Doubts {
 
 // lacksShard reports whether an answer lacks parts that another replica may get.
 func (s *Server) lacksShard(a *api.Answer) bool {
-	return a.Label == api.Unavailable && s.lacksAny(a, s.severed())
+	return a.Label == api.Unavailable && s.lacksAny(a, append(s.severed(), s.makeshift()...))
+}
+
+func (w *controlStates) noteMakeshift(shard int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.makeshiftAt[shard] = time.Now()
+}
+
+// makeshift returns the shards whose parts have just come from a replica that doubted them, for lack of a reply from
+// another. That lasts for as long as an answer may wait for its other shards.
+func (s *Server) makeshift() (shards []int) {
+	w, lasts := s.peers.states, 2*s.peers.patience+storageTrips*s.peers.roundTrip()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for shard, at := range w.makeshiftAt {
+		if time.Since(at) < lasts {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 func (s *Server) lacksAny(a *api.Answer, shards []int) bool {

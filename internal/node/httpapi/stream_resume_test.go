@@ -220,3 +220,31 @@ func TestAReaderThatBeganByAFastClockKeepsNoFutureDate(t *testing.T) {
 		t.Errorf("at %v, its id begins at %v, and claims all until %v", label.Asked, next.Origin, next.Floor)
 	}
 }
+
+func TestAReaderThatChangesReplicaAsAnOutageEndsIsToldWhatItMissed(t *testing.T) {
+	t.Parallel()
+	w, q := newWorld(t, settled), standing(0, 1)
+	q.Last = 5 * time.Second
+	until := w.follow(w.client(0), q)
+	vouched := until("a label", func(u client.Update) bool { return labelled(u) && u.Event.Label.Label != api.Unavailable }).Event.Label.Asked
+	w.dead[1].Store(true)
+	w.hurry.Store(int64(2 * time.Millisecond))
+	cut := w.now()
+	last := until("a long outage", func(u client.Update) bool {
+		return labelled(u) && u.Event.Label.Asked > cut.Add(13*time.Second).Stamp()
+	}).Event.Label
+	moved := must(w.resume(1, q, last.ID))
+	if moved.missed != nil && slices.Contains(moved.missed.Subregions, 1) {
+		t.Errorf("in the outage it is told to ask for %+v", moved.missed)
+	}
+	w.hurry.Store(0)
+	w.dead[1].Store(false)
+	for control := range 2 {
+		w.eventually("the outage is over", func() bool { return must(w.client(control).Query(t.Context(), q.Query)).Label != api.Unavailable })
+		for _, id := range []string{last.ID, moved.label.ID} {
+			if r := must(w.resume(control, q, id)); r.missed == nil || !slices.Contains(r.missed.Subregions, 1) || r.missed.From > vouched || r.missed.To < last.From {
+				t.Errorf("after an outage from %v, control %d says that it missed %+v", vouched, control, r.missed)
+			}
+		}
+	}
+}

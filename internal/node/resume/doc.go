@@ -6,7 +6,7 @@
 //
 // # When a label says missed, and what that covers
 //
-// If a part was unavailable for longer than the window, missed covers that time.
+// If a part was unavailable for longer than the window, missed covers that time, at whichever replica the reader then is.
 //
 // It covers the entries that were not sent if a break left over 100,000, shared among the shards, or more than the
 // reader's link carries in 10 s, or if they reached the replica as sealed history.
