@@ -499,7 +499,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Open |
 | [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Fixed |
 | [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Fixed |
-| [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | Open |
+| [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | The summary is fixed, and the label is right |
 | [An export's operator log could be signed in advance, and swapped](bugs/export-log-signed-in-advance.md) | Fixed |
 | [`levee verify` passed over doctored answers beside an export](bugs/verify-passed-over-files.md) | Fixed |
 | [A mended export had a flood's readings and not its alarm](bugs/mended-export-lacked-the-danger.md) | Fixed |

@@ -5,6 +5,8 @@ import (
 	"regexp"
 
 	"github.com/chromedp/chromedp"
+
+	"example.com/levee/internal/node/availability"
 )
 
 // showAltered asks a query, and passes its answer through a JavaScript function.
@@ -42,6 +44,13 @@ func recoveredOutsideTheKMIsCounted(p page, _ running) {
 	}`)
 	p.see("#verdict", "Storage withheld 3 readings; 3 recovered, 2 of them from outside km 0.72-0.76.")
 	p.see("#gaps", "withheld, recovered, outside the km")
+}
+
+func unavailableCheatIsStillCalledOne(p page, _ running) {
+	p.showAltered("?kind=pressure&subregions=7&last=10s", fmt.Sprintf(
+		`a => ({...a, label: 'unavailable', subregions: [{...a.subregions[0], label: 'unavailable', reason: %q}]})`, availability.Facts{}.Explain(availability.LogWithheld, 7)))
+	p.see("#verdict", "Nobody can vouch for subregion 7")
+	p.see("#verdict", "There are signs of misbehaviour in subregion 7.")
 }
 
 func filterKeepsTheFocus(p page, _ running) {

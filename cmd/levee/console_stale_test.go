@@ -24,6 +24,7 @@ func TestConsoleShowsNothingOldAsPresent(t *testing.T) {
 		{"an old answer keeps its window", oldAnswerKeepsItsWindow},
 		{"a flood's trend is of its worst place", trendIsOfTheWorstPlace},
 		{"what was recovered outside the km is counted", recoveredOutsideTheKMIsCounted},
+		{"a cheat that is unavailable is still called one", unavailableCheatIsStillCalledOne},
 		{"a filter keeps the focus", filterKeepsTheFocus},
 		{"a danger that asks again shows in the title and says why", dangerShowsInTheTitle},
 		{"a wrong token is no lost server", wrongTokenIsNoLostServer},

@@ -13,3 +13,6 @@ So was one about expired readings, from a replica that had been paused for longe
 **Tests.** `TestNoChallengeIsMadeBeforeThePrimaryHasBeenRead`, `TestNoChallengeIsAboutAPeriodThatHasExpired` and `TestNoChallengeIsAboutAPeriodWhoseSegmentIsUnread`.
 
 **An independent try** read when a challenge is made, and found nothing. Undoing the wait for the primary, or for segments, fails a test.
+
+**A denial is of its moment.** A model that tested the real system saw a cut-off replica's marked answers call stored readings `lost-in-transit`. A reading can come after its denial, and a replica that cannot read the log does not learn of that.
+The cause is now `undetermined` while the node is down or its log or the reading's sealed history is unread. So in an outage, earlier such gaps are `undetermined` too. That run was not repeated. `TestAReadingIsNotCalledLostInTransitWhileItsLogMayBeUnread`.

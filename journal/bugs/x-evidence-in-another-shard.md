@@ -9,3 +9,5 @@
 **Cost.** Such a request gets 503 while one of those is out of reach.
 
 **Test.** `TestEvidenceIsFoundInAnotherShardThanTheSensorsHome`.
+
+**A carried gap had none either.** Only the logs' witness records were looked up, so the reply lacked the band that the answer gave. Carried digests now count. `TestTheEvidenceOfACarriedGapHasItsBand`.

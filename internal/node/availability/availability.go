@@ -45,6 +45,11 @@ func Sound() Facts {
 // UnreadIn reports whether sealed history of the times from < t <= to is still to be read.
 func (f Facts) UnreadIn(from, to roster.Time) bool { return from < f.UnreadUntil && f.UnreadFrom <= to }
 
+// MayLack reports whether the subregion's storage may hold a reading of that time which has not been read.
+func (f Facts) MayLack(taken roster.Time) bool {
+	return f.Storage.State() == Down || f.Storage.State() == CatchingUp || f.UnreadIn(taken-1, taken)
+}
+
 // LostIn reports whether such sensors may have taken readings in from < t <= to. Only a part with no gap need say so.
 func (f Facts) LostIn(from, to roster.Time) bool {
 	return slices.ContainsFunc(f.Lost, func(s Span) bool { return from < s.Until && s.From <= to })

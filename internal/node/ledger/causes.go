@@ -150,5 +150,10 @@ func (l *Ledger) EvidenceFor(slot roster.Slot) (all []GapEvidence) {
 			}
 		}
 	}
+	for _, d := range l.carriedVersions(slot) {
+		if l.owned.Contains(d.Subregion) && l.shows(&d) {
+			all = append(all, GapEvidence{Subregion: d.Subregion, Band: query.Edges(l.plan.Scale(slot.Sensor).Range(d.Band))})
+		}
+	}
 	return all
 }

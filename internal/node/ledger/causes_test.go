@@ -2,10 +2,12 @@ package ledger_test
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/revision"
@@ -64,5 +66,45 @@ func TestARevokedSensorsReadingIsNotCalledLostInTransit(t *testing.T) {
 		if len(gaps) != 1 || gaps[0].Cause != want {
 			t.Errorf("sensor %d has %+v, want one that is %s", id, gaps, want)
 		}
+	}
+}
+
+// The reading may have come since the denial, and be a row at another replica.
+func TestAReadingIsNotCalledLostInTransitWhileItsLogMayBeUnread(t *testing.T) {
+	a := newAccount(t)
+	r := reading(a.id, 0, 2, 400)
+	a.enter(a.digest(r, a.id+1))
+	a.Deny(2, []roster.Slot{r.Slot}, ledger.Denial{})
+	q := query.Query{Kind: a.plan.Kind(a.id), Values: roster.AllValues, To: a.now, Watermark: a.now}
+	for _, c := range []struct {
+		facts availability.Facts
+		want  api.Cause
+	}{
+		{availability.Sound(), api.LostInTransit},
+		{availability.Facts{Storage: availability.RadioCut}, api.LostInTransit},
+		{availability.Facts{Storage: availability.NodeDown}, api.Undetermined},
+		{availability.Facts{Storage: availability.LogUnread}, api.Undetermined},
+		{availability.Facts{Storage: availability.Restarted}, api.Undetermined},
+		{availability.Facts{Storage: availability.Available, UnreadUntil: a.now}, api.Undetermined},
+	} {
+		answer := new(api.Answer)
+		a.AppendPart(answer, q, 2, ledger.Standing{Facts: c.facts})
+		if i := slices.IndexFunc(answer.Gaps, func(g api.Gap) bool { return g.Band != nil }); i < 0 || answer.Gaps[i].Cause != c.want {
+			t.Errorf("with %+v, no gap is %s", c.facts, c.want)
+		}
+	}
+}
+
+func TestTheEvidenceOfACarriedGapHasItsBand(t *testing.T) {
+	a := newAccount(t)
+	r := reading(a.id+1, 5, 2, 900)
+	a.allBut(r.Sensor)
+	a.carry(r)
+	gap := a.pressures(2, roster.Range{Min: 801, Max: roster.MaxValue}).Gaps[0]
+	if got := a.EvidenceFor(r.Slot); len(got) != 1 || got[0].Subregion != gap.Subregion || !reflect.DeepEqual(got[0].Band, *gap.Band) {
+		t.Errorf("the evidence for %+v is %+v", gap, got)
+	}
+	if a.enter(r); len(a.EvidenceFor(r.Slot)) > 0 {
+		t.Error("it outlasts the gap")
 	}
 }

@@ -14,6 +14,7 @@ const (
 	reasonWithheld   = "the primary signed for this reading and then left it out of a signed answer"
 	reasonLost       = "primary and backup both signed that it never reached them"
 	reasonUnanswered = "challenge unanswered: primary and backup have not both signed that it never reached them"
+	reasonOutdated   = "primary and backup once signed that it had not reached them, but not all that they hold has been read since"
 	reasonSuspicion  = "lost on a path under suspicion"
 	reasonRevoked    = "its sensor was revoked before it was logged"
 )
@@ -29,7 +30,7 @@ func (t *partBuilder) doubt(first, last roster.Time) *alarm.Doubt {
 }
 
 // cause says why a witnessed reading is a gap. It is lost in transit only if storage has
-// signed a denial and no alarm covers its time.
+// signed a denial and no alarm covers its time. A denial is of its moment, so all that has been stored since must have been read.
 func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 	switch {
 	case !n.missing():
@@ -40,6 +41,8 @@ func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 		return api.Undetermined, reasonSuspicion
 	case n.Denial == nil:
 		return api.Undetermined, reasonUnanswered
+	case t.Facts.MayLack(taken):
+		return api.Undetermined, reasonOutdated
 	}
 	return api.LostInTransit, reasonLost
 }

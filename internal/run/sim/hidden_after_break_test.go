@@ -6,24 +6,28 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/node/availability"
 )
 
-// What the cheat logs during the break is on no backup, and it may never hand that over. Not every break shows it, so this tries several.
-func TestKnownIssueAHidingNodeStaysUnavailableAfterAShortBreakOfAllReplicas(t *testing.T) {
+// What the cheat logs during the break is on no backup, so it can keep that back, as hide-batches does. Not every break lets it, so this tries several.
+func TestAHidingNodeIsUnavailableAndNamedOnlyWhileItKeepsItsLogBack(t *testing.T) {
 	t.Parallel()
-	var found string
-	for length := 21 * time.Second; length <= time.Minute && found == ""; length += 12 * time.Second {
+	keptBack := false
+	for length := 21 * time.Second; length <= time.Minute && !keptBack; length += 12 * time.Second {
 		s := tell(t, fmt.Sprintf(`
-attackers: [{kind: hide, subregions: 1, at: 20s}]
+attackers: [{kind: hide, subregions: 1, at: 20s, for: 225s}]
 faults: [{what: kill, who: control 0, at: 75s, for: %[1]v}, {what: kill, who: control 1, at: 75s, for: %[1]v}]`, length))
 		s.expect(55*time.Second, 1, api.Suspect)
-		if a := s.expect(4*time.Minute, 1, api.Suspect, api.Unavailable); a.Label == api.Unavailable {
-			found = fmt.Sprintf("long after a break of %v it is unavailable: %s", length, a.Subregions[0].Reason)
+		a := s.expect(4*time.Minute, 1, api.Suspect, api.Unavailable)
+		if keptBack = a.Label == api.Unavailable; keptBack && !availability.LogWithheld.SaidBy(a.Subregions[0].Reason, 1) {
+			t.Errorf("after a break of %v it is unavailable, and names no cheat: %s", length, a.Subregions[0].Reason)
 		}
 		if !s.hasOpen(4*time.Minute, api.Misbehaviour) {
 			t.Error("the misbehaviour alarm has gone")
 		}
+		s.expect(260*time.Second, 1, api.Suspect)
 	}
-	known.Issue(t, found)
+	if !keptBack {
+		t.Error("a log that the cheat keeps back is vouched for, or no break has let it keep one back")
+	}
 }

@@ -33,7 +33,9 @@ function withheldText(withheld, { query }) {
 function sentence(query, answer) {
   /** @param {Label} label */
   const labelled = (label) => answer.subregions.filter((p) => p.label === label).map((p) => p.subregion);
-  const [unavailable, suspect] = [labelled('unavailable'), labelled('suspect')];
+  const unavailable = labelled('unavailable');
+  // A cheat that keeps its log back is unavailable, which outranks suspect.
+  const suspect = answer.subregions.filter((p) => p.label === 'suspect' || p.reason?.includes(' is accused of cheating')).map((p) => p.subregion);
   const gaps = answer.gaps.filter((g) => !g.out_of_range);
   const withheld = gaps.filter((g) => g.cause === 'withheld');
   const banded = gaps.filter((g) => g.band && g.cause !== 'withheld');
