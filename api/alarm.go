@@ -38,7 +38,9 @@ type Alarm struct {
 	KM        *KMRange `json:"km,omitempty"`
 	Opened    Time     `json:"opened"`
 	// Raised is when the alarm last asked for attention: it opened, spread, grew or reminded.
-	Raised   Time     `json:"raised"`
+	Raised Time `json:"raised"`
+	// Asks is opaque, and says for Shown how far each subregion's asks went. A webhook's event lacks it.
+	Asks     string   `json:"asks,omitempty"`
 	Closed   *Time    `json:"closed"`
 	Suspects []string `json:"suspects"`
 	Proven   []string `json:"proven"`
@@ -79,12 +81,17 @@ func (a *Alarm) Place() string {
 	return text
 }
 
-// Shown is the state of an alarm that an operator saw: its Raised and its
-// Affected. An action then covers no more than that.
+// Shown is the state of an alarm that an operator saw: its Raised, Affected and
+// Asks. An action then covers no more than that.
 type Shown struct {
 	Raised   Time  `json:"raised"`
 	Affected []int `json:"affected"`
+	// Without Asks, every ask up to Raised counts as seen, even one that the list lacked.
+	Asks string `json:"asks,omitempty"`
 }
+
+// Shown returns the alarm's state, for an action that is to cover no more.
+func (a *Alarm) Shown() Shown { return Shown{Raised: a.Raised, Affected: a.Affected, Asks: a.Asks} }
 
 // AlarmNote is the body of a request about an alarm. Without Shown, the action
 // covers the alarm as it is when the request arrives, and a clear is refused if that has AskedAgain.

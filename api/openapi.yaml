@@ -696,6 +696,7 @@ components:
                 properties:
                   raised: {$ref: "#/components/schemas/Time"}
                   affected: {$ref: "#/components/schemas/Numbers"}
+                  asks: {type: string, description: "Without it, every ask up to `raised` counts as seen, even one that the list lacked."}
     Note:
       content:
         application/json:
@@ -1333,6 +1334,7 @@ components:
           type: array
           items: {type: string}
         stretches: {type: array, items: {type: string}, description: The named stretches that hold any of its `subregions`.}
+        asks: {type: string, description: "Opaque. Copy it into an action's `shown`. A webhook's event lacks it."}
         partly_in: {type: array, items: {type: string}, description: Those of its `stretches` that hold only some of them. A webhook's event lacks it.}
         km:
           description: The length of levee, if more is known than the subregions.

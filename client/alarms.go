@@ -11,7 +11,7 @@ import (
 // since, it still wants an acknowledgement afterwards.
 func (c *Client) Acknowledge(ctx context.Context, shown api.Alarm, note api.Note) (*api.Action, error) {
 	return post(ctx, c, "/v1/alarms/"+url.PathEscape(shown.ID)+"/ack",
-		api.AlarmNote{Note: identified(note), Shown: &api.Shown{Raised: shown.Raised, Affected: shown.Affected}})
+		api.AlarmNote{Note: identified(note), Shown: new(shown.Shown())})
 }
 
 // ActOnAlarm does "ack" or "clear" to the alarm as it is now, and returns once that is on two disks.
@@ -32,7 +32,7 @@ func (c *Client) AnswerAlarm(ctx context.Context, id, what string, note api.Note
 	var listed *api.Alarm
 	if list, err := c.FindAlarms(ctx, api.AlarmQuery{ID: id}); err == nil && id != "" && len(list.Alarms) == 1 {
 		if a := &list.Alarms[0]; what != api.VerbClear || !a.AskedAgain() {
-			listed, request.Shown = a, &api.Shown{Raised: a.Raised, Affected: a.Affected}
+			listed, request.Shown = a, new(a.Shown())
 		}
 	}
 	done, err := postFor[api.AlarmAction](ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, request)

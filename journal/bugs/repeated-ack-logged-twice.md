@@ -8,4 +8,4 @@
 
 **Test.** `TestARepeatedAnswerToAnAlarmIsLoggedOnceWhateverAnswerCameBetween`.
 
-**A model that checked a record of requests** found that the reply to a repeated note or acknowledgement had the repeat's date, and that a note repeated at another shard got a second kept answer. The reply is now the log's entry, and a note that keeps an answer first collects the other shards' records, which costs it a round of calls. `TestARepeatIsConfirmedAsItsFirstTry` shows it.
+**A model that checked a record of requests** found that the reply to a repeated note or acknowledgement had the repeat's date, and that a note repeated at another shard got a second kept answer. The reply is now the log's entry, and a note with a request id first collects the other shards' records, which costs it a round of calls. A first fix did that only for a note that keeps an answer, and a second such model found the plain note's date wrong. `TestARepeatIsConfirmedAsItsFirstTry` shows it.

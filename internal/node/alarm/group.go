@@ -180,15 +180,6 @@ func Members(episodes []Episode, id string) Incident {
 	return nil
 }
 
-// AsShown returns as much of the incident as an operator saw.
-func (in Incident) AsShown(shown api.Shown) Incident {
-	end := roster.TimeOf(shown.Raised.UTC().Add(time.Millisecond)) - 1 // the API's times are rounded down
-	return slices.DeleteFunc(AsOf(in, end), func(e Episode) bool {
-		subregions, _ := e.places(true)
-		return len(without(subregions, shown.Affected)) > 0
-	})
-}
-
 // AsFirstTried returns the incident as it was at the first try of a request, which is all that a repeat may cover.
 func (in Incident) AsFirstTried(a api.Action) Incident {
 	first := roster.Never

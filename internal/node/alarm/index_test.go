@@ -84,7 +84,7 @@ func randomEvent(r *rand.Rand, l *Log, now roster.Time, kind api.AlarmKind, turn
 func wholeList(events []PlacedEvent, q Query) (all []api.Alarm) {
 	for _, in := range Incidents(Replay(events)) {
 		a := in.Alarm()
-		a.History = in.History()
+		a.History, a.Asks = in.History(), in.asks(a.Raised)
 		ofProcess := slices.ContainsFunc(in, func(e Episode) bool {
 			return slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.Process != "" })
 		})

@@ -69,6 +69,7 @@ func (l *Listed) Alarm() *api.Alarm {
 	}
 	a, events := l.Incident.Alarm(), 0
 	a.History, a.PartlyIn = l.Incident.History(), l.Incident.partlyIn(&a)
+	a.Asks = l.Incident.asks(a.Raised) // a notice's id follows from its contents, so it goes without
 	for i := range l.Incident {
 		events += len(l.Incident[i].Events)
 	}

@@ -78,7 +78,7 @@ func TestAnOperatorAcknowledgesOnlyWhatTheCardShowed(t *testing.T) {
 	card := st.only(t)
 	st.raise(1, 20, silence(143))
 	st.raise(2, 9, silence(3)) // older, but learned later
-	seen := Members(st.episodes(), card.ID).AsShown(api.Shown{Raised: card.Raised, Affected: card.Affected})
+	seen, _, _ := Members(st.episodes(), card.ID).AsShown(api.Shown{Raised: card.Raised, Affected: card.Affected})
 	if len(seen) != 1 || seen[0].Subregion != 1 || seen[0].lastAsk().Size != 3 {
 		t.Fatalf("got %+v", seen)
 	}

@@ -293,11 +293,13 @@ func (s *Server) mayAcknowledge(members alarm.Incident, came roster.Time) error 
 // asShown returns what an operator's action covers. Clearing ends every cause
 // at once, so it cannot be narrowed to those that were shown.
 func asShown(members alarm.Incident, what string, shown api.Shown) (alarm.Incident, error) {
-	seen := members.AsShown(shown)
+	seen, whole, err := members.AsShown(shown)
 	switch now := members.Alarm(); {
+	case err != nil:
+		return nil, problem(http.StatusBadRequest, "shown: %v", err)
 	case len(seen) == 0:
-		return nil, problem(http.StatusConflict, "shown does not fit alarm %q: give its raised and affected as /v1/alarms listed them", now.ID)
-	case what == api.VerbClear && (len(seen) < len(members) || now.Raised > shown.Raised):
+		return nil, problem(http.StatusConflict, "shown does not fit alarm %q: give its raised, affected and asks as /v1/alarms listed them", now.ID)
+	case what == api.VerbClear && !whole:
 		return nil, problem(http.StatusConflict, "alarm %q has spread or grown since it was shown: look at it again", now.ID)
 	}
 	return seen, nil

@@ -43,8 +43,8 @@ func (s *Server) note(c *call) error {
 	if err != nil {
 		return err
 	}
-	if action.RequestID != "" && (note.Keep != "" || note.Shown != nil) {
-		s.collectRecords(c.Context(), c.client) // another shard may have kept an answer with its first try
+	if action.RequestID != "" {
+		s.collectRecords(c.Context(), c.client) // another shard may have its first try, and an answer that was kept with that
 	}
 	switch {
 	case note.Keep != "" && note.Shown != nil:

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"strconv"
 	"testing"
 
 	"example.com/levee/api"
@@ -29,9 +30,11 @@ func TestARequestSentToBothReplicasIsLoggedOnce(t *testing.T) {
 func TestARepeatIsConfirmedAsItsFirstTry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	for path, request := range map[string]string{
-		"/v1/notes":                         `{"request_id": "a", "comment": "sandbags", "subregions": "1", "keep": "pressure > 80"}`,
-		"/v1/alarms/" + cheatAlarm + "/ack": `{"request_id": "b"}`,
+	for request, path := range map[string]string{
+		`{"request_id": "a", "comment": "sandbags", "subregions": "1", "keep": "pressure > 80"}`: "/v1/notes",
+		`{"request_id": "b"}`: "/v1/alarms/" + cheatAlarm + "/ack",
+		`{"request_id": "c", "comment": "in its own shard", "subregions": "1"}`:                              "/v1/notes",
+		`{"request_id": "d", "comment": "in the other", "subregions": "` + strconv.Itoa(subregions-1) + `"}`: "/v1/notes",
 	} {
 		var tries [3]api.Action
 		for i, control := range []int{0, 0, 2} {

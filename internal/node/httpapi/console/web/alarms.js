@@ -82,13 +82,13 @@ const acknowledgement = (ack) => html('p', { class: 'note', title: `${dated(ack.
 /** @param {Alarm} alarm */
 function card(alarm) {
   const [tone, title] = kinds[alarm.kind] ?? ['', alarm.kind];
-  const { acknowledged: seen, closed, raised, affected } = alarm;
+  const { acknowledged: seen, closed, raised, affected, asks } = alarm;
   const proven = alarm.proven ?? [];
   const suspects = (alarm.suspects ?? []).filter((s) => !proven.includes(s));
   const recovered = affected.filter((s) => !alarm.subregions.includes(s));
   const path = `v1/alarms/${encodeURIComponent(alarm.id)}`;
   const subject = `the ${alarm.kind} alarm in ${placeOf(alarm)}`;
-  const shown = { shown: { raised, affected } }; // the alarm may grow while the dialog is open
+  const shown = { shown: { raised, affected, asks } }; // the alarm may grow while the dialog is open
   return html('article', { class: `alarm ${tone}${seen ? ' seen' : ''}`, 'data-kind': alarm.kind, 'data-key': alarm.id },
     html('div', { class: 'line' },
       html('h3', {}, `${title}${alarm.level ? ` (${alarm.level}${alarm.late ? ', late' : ''})` : ''} in ${placeOf(alarm)}`),

@@ -52,7 +52,7 @@
 /** @typedef {{query: string, label: Label, had: EntryCounts}} ShownAnswer */
 /**
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
- *   opened: string, raised: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
+ *   opened: string, raised: string, asks?: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
  *   acknowledged: Action | null, acknowledgements: Action[], weights?: Record<string, number>,
  *   stretches?: string[], partly_in?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rate?: Rate & {km: {from: number, to: number}}, why?: string,
  *   late?: boolean, during?: {from: string, to: string},
