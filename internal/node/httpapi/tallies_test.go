@@ -28,7 +28,10 @@ func TestAListAsksOnlyTheShardsThatTheHubFindsChangedAfterItCame(t *testing.T) {
 	asking.Go(func() { list(1) })
 	w.eventually("the shard has replied", func() bool { return w.count(records) > before })
 	must(w.client(3).ActOnSensor(t.Context(), deadSensor, "retire", api.Note{By: "ann"}))
-	must(w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{By: "ann", Comment: "at the hub"}}))
+	// With a request id, a note would first ask the far shard whether it is a repeat.
+	if resp, body := w.requestAt(0, "POST", "/v1/notes", operatorToken, `{"by": "ann", "comment": "at the hub"}`); resp.StatusCode != 200 {
+		t.Fatal(body)
+	}
 	asking.Go(func() {
 		if got := list(2); len(got.Actions) != 2 || got.Actions[0].Pending || got.Actions[1].Pending {
 			t.Errorf("a list that was asked for after two actions has %+v", got)
