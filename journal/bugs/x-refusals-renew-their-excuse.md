@@ -14,4 +14,4 @@ The count is in memory, so a control restart gives a cheat five minutes more.
 
 **What no rule can tell apart.** A cheat that also leaves an ordinary reading behind now and then, or logs most alarming ones, writes the log of an honest node behind a slow link. It is named by two sensors' notes, or by the other tests.
 
-**Test.** `TestAPrimarysOwnRefusalsDoNotKeepItsExcuseAlive`.
+**Test.** `TestAPrimarysOwnRefusalsDoNotKeepItsExcuseAlive`. The cost has `TestKnownIssueAnHonestPrimaryWhoseRadioMissesOnlyAlarmingReadingsIsAccused`.

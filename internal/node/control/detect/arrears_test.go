@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -97,4 +98,24 @@ func TestAPrimarysOwnRefusalsDoNotKeepItsExcuseAlive(t *testing.T) {
 			t.Errorf("%+v: ten minutes later it has named %v", k, l.named())
 		}
 	}
+}
+
+// The log of an honest primary whose radio misses only alarming readings, behind a link that stays behind, is that of a cheat.
+func TestKnownIssueAnHonestPrimaryWhoseRadioMissesOnlyAlarmingReadingsIsAccused(t *testing.T) {
+	l, sent := newLevee(t, 53), 0
+	l.run(time.Minute)
+	l.unwell = true
+	l.run(time.Minute)
+	l.unwell = false
+	l.deliver = func(r *report.Report) {
+		logger := watched
+		if r.Alarming(l.plan) {
+			if sent++; sent%10 < 7 { // its radio never took it, so no sensor says so
+				logger++
+			}
+		}
+		l.detector.Report(l.now, logger, r, nil, nil)
+	}
+	l.run(15 * time.Minute)
+	known.IssueIf(t, slices.Contains(l.named(), "storage 1"), "the primary is named")
 }
