@@ -44,6 +44,7 @@ For the same keys, an old sensor does not walk past the end that it knew. That a
 
 A relay drops a report from an id that it does not know, so old sensors must learn the roster. Asking a neighbour on meeting a stranger costs least, but then each hop loses a report
 before it learns. So a sensor also broadcasts a notice once when it learns it, unless it hears three neighbours do so. A notice is one frame with an Ed25519 signature.
+Once was [not enough](bugs/rebooted-relays-forgot-a-growth.md).
 
 ## What the campaign found
 

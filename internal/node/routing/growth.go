@@ -12,7 +12,8 @@ import (
 
 // A sensor has the roster as it was when the sensor was added, and learns of later growth from its
 // neighbours, in notices that the Authority has signed. One that learns a step broadcasts it once, so
-// it spreads along the levee. One that has missed it asks the first neighbour that shows it a stranger.
+// it spreads along the levee. One that has missed it, or has rebooted, asks the first neighbour that shows it a stranger.
+// Far from the added subregions none does until a train brings one, so the last step is also repeated now and then.
 
 const (
 	// A notice waits for up to noticeJitter, and is dropped if enoughNotices neighbours send it meanwhile.
@@ -21,6 +22,8 @@ const (
 	// askEvery bounds what a neighbour who invents strangers can cost, and tellEvery one who keeps asking.
 	askEvery  = 10 * time.Second
 	tellEvery = 10 * time.Second
+	// A sensor repeats the last step if it has not heard that for between half of repeatEvery and all of it.
+	repeatEvery = 5 * time.Minute
 )
 
 // growth is what a sensor knows of the roster's growth, and owes its neighbours.
@@ -31,6 +34,8 @@ type growth struct {
 	step, heard int
 	due         roster.Time
 	asked, told roster.Time
+	// repeat is when the last step is due again, or 0 if that has yet to be drawn.
+	repeat roster.Time
 }
 
 // Follow has the router learn of growth, and call replan with each later roster.
@@ -69,8 +74,14 @@ func (r *Router) hearNotice(now roster.Time, f transceiver.Frame) {
 	switch {
 	case err != nil || step < 0:
 	case step < len(g.Signed):
-		if step == g.step && slices.Equal(body, g.Signed[step]) {
+		if !slices.Equal(body, g.Signed[step]) {
+			return
+		}
+		if step == g.step {
 			g.heard++
+		}
+		if step == len(g.Signed)-1 {
+			g.repeat = 0
 		}
 	case step > len(g.Signed):
 		r.Stranger(now, f.From, roster.MaxSensors)
@@ -89,6 +100,18 @@ func (r *Router) tell(from roster.Time, step int) {
 	if g := r.growth; step < len(g.Signed) && (g.due == roster.Never || step < g.step) {
 		g.step, g.heard, g.due = step, 0, from.Add(time.Duration(r.random.Int64N(int64(noticeJitter))))
 	}
+}
+
+// repeatNotice needs no timer, since a sensor wakes in every period.
+func (r *Router) repeatNotice(now roster.Time) {
+	g := r.growth
+	if g == nil || len(g.Signed) == 0 || now < g.repeat {
+		return
+	}
+	if g.repeat != 0 {
+		r.tell(now, len(g.Signed)-1)
+	}
+	g.repeat = now.Add(repeatEvery/2 + time.Duration(r.random.Int64N(int64(repeatEvery/2))))
 }
 
 // sendNotice follows a step with the next, if it knows one.

@@ -22,6 +22,9 @@ const (
 // A captured sensor can stamp any number of its own, so one neighbour may bring only a few of each sensor's.
 func (r *Router) inspect(now roster.Time, p *passage, from transceiver.Addr, here int, t Ticket) (passenger, bool) {
 	d, ok := t.Digest(r.plan, now)
+	if !ok {
+		r.Stranger(now, from, d.Sensor)
+	}
 	if !ok || (d.Subregion-here)*p.step() > 1 {
 		return passenger{}, false
 	}

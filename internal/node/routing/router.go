@@ -113,6 +113,7 @@ func (r *Router) Wake(now roster.Time) {
 	}
 	r.resume(now)
 	r.runTrains(now)
+	r.repeatNotice(now)
 	r.sendNotice(now)
 }
 
