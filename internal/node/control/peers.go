@@ -196,6 +196,12 @@ func (ps *peers) choose() {
 	}
 }
 
+// passesOverLeader reports whether this process uses its own link to a node that is answering a peer in time.
+// Such a node is not late, so there is no contest to stand by for. Without its own probes the process would call it down.
+func (ps *peers) passesOverLeader(node *storageNode) bool {
+	return node.leader == nil && slices.ContainsFunc(ps.all, func(p *peer) bool { return p.leads(node) && !ps.shuns(p) })
+}
+
 // ahead counts the live processes of a node's shard that come before this one.
 func (ps *peers) ahead(node *storageNode) (count int) {
 	for _, p := range ps.all {
@@ -249,7 +255,8 @@ func (ps *peers) announce() {
 			said.Nodes[bit/8] |= 1 << (bit % 8)
 		}
 		stoodBy := node.standby
-		if node.standby = !timely && (ps.ahead(node) >= node.contenders(ps.clock.Steady()) || yields && node.down); stoodBy && !node.standby && node.leader == nil {
+		leftToOthers := ps.ahead(node) >= node.contenders(ps.clock.Steady()) && !ps.passesOverLeader(node)
+		if node.standby = !timely && (leftToOthers || yields && node.down); stoodBy && !node.standby && node.leader == nil {
 			ps.probes.probe(node) // so that it sends its batches here
 		}
 	}
