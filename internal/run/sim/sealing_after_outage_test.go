@@ -12,9 +12,9 @@ import (
 	"example.com/levee/internal/world/scenario"
 )
 
-// With so short a seal_after each period is a segment, and the outage's go first, one at a time.
-func TestKnownIssueSealingIsLateAfterALongOutageWithAShortSealAfter(t *testing.T) {
-	t.Parallel()
+// keptAfterOutage returns a test of whether the batches of the first minute after an outage of two hours are still there, so long after the repair.
+func keptAfterOutage(t *testing.T) func(time.Duration) bool {
+	t.Helper()
 	const repaired = 2 * time.Hour
 	sc, err := scenario.Parse(t.Name(), []byte(`
 extends: calm
@@ -36,16 +36,30 @@ faults: [{what: power-loss, who: storage 0-1, at: 1m, for: 119m}]`))
 		return log
 	}
 	written := logAt(repaired + time.Minute).Vector()
-	keptAt := func(at time.Duration) bool {
-		log := logAt(at)
+	return func(after time.Duration) bool {
+		log := logAt(repaired + after)
 		return slices.ContainsFunc(written, func(tip signedlog.Head) bool { return !log.Expired(tip) })
 	}
+}
+
+// The sensors' backlog adds to the oldest intervals for a quarter of an hour, and a round is due every 30 s.
+func TestSealingReachesTheNewestIntervalsWhileABacklogAddsToTheOldest(t *testing.T) {
+	t.Parallel()
+	if keptAfterOutage(t)(10 * time.Minute) {
+		t.Error("batches are still there ten minutes after the repair")
+	}
+}
+
+// With so short a seal_after each period is a segment, and each takes two round trips.
+func TestKnownIssueSealingIsLateAfterALongOutageWithAShortSealAfter(t *testing.T) {
+	t.Parallel()
+	keptAt := keptAfterOutage(t)
 	var found string
-	if keptAt(repaired + 6*time.Minute) {
+	if keptAt(6 * time.Minute) {
 		found = "batches are still there three minutes after they were due"
 	}
 	known.Issue(t, found)
-	if keptAt(repaired + 30*time.Minute) {
+	if keptAt(30 * time.Minute) {
 		t.Error("sealing has not caught up in half an hour")
 	}
 }

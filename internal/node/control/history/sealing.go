@@ -152,11 +152,17 @@ func (s *sealer) spend(sub *view.Subregion, cost int) bool {
 func (s *sealer) beginRound(sub *view.Subregion, due roster.Period) {
 	state := s.states.Of(sub)
 	state.deletesFirst = len(state.intervals) > 0 && !state.deletesFirst
-	state.due, state.intervals, state.deleteAt, state.pause = due, s.ledger.Unsealed(sub.Index, due), 0, time.Second
-	state.backlog = sub.Data.FirstPeriod() < due-8*s.plan.IntervalPeriods()
+	unsealed := s.ledger.Unsealed(sub.Index, due)
 	if s.rank%2 == 1 {
-		slices.Reverse(state.intervals) // two replicas with one backlog meet in the middle
+		slices.Reverse(unsealed) // two replicas with one backlog meet in the middle
 	}
+	// It goes on where the last round was cut short, or late readings would keep it among the first intervals.
+	if len(state.intervals) > 0 {
+		next := max(0, slices.Index(unsealed, state.intervals[0]))
+		unsealed = slices.Concat(unsealed[next:], unsealed[:next])
+	}
+	state.due, state.intervals, state.deleteAt, state.pause = due, unsealed, 0, time.Second
+	state.backlog = sub.Data.FirstPeriod() < due-8*s.plan.IntervalPeriods()
 }
 
 // advance does a subregion's next piece of work, and returns its cost.
