@@ -348,7 +348,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Sealing crowded a refill](bugs/sealing-crowds-a-refill.md) | Fixed |
 | [A node passed for down while it refilled](bugs/down-while-it-refills.md) | Fixed |
 | [A revoked sensor's reading was called lost in transit](bugs/revoked-and-called-lost.md) | Fixed |
-| [Sealing is late after a long outage](bugs/sealing-late-after-an-outage.md) | Open |
+| [Sealing is late after a long outage](bugs/sealing-late-after-an-outage.md) | Partly fixed |
 | [A sensor that gave two places was sought only from one](bugs/two-places-for-one-slot.md) | Fixed |
 | [The round of checks ran over while a backlog was sealed](bugs/round-of-checks-runs-over.md) | Fixed |
 | [Another shard vouched for a window from a clock that had crept ahead](bugs/window-from-a-clock-that-crept-ahead.md) | Fixed |
@@ -498,7 +498,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open if it drowns in a seep that fills its subregion |
 | [A series across shards ended a whole `lag` ago](bugs/series-ends-a-lag-ago.md) | Fixed |
 | [The console lost dates, names and labels](bugs/console-loses-dates-names-and-labels.md) | Fixed |
-| [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Open |
+| [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Traced. Adoption and the round of checks are open |
+| [A third or later replica called healthy nodes down](bugs/follower-stood-by-unprobed.md) | Fixed |
 | [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Fixed |
 | [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Fixed |
 | [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | The summary is fixed, and the label is right |
@@ -688,7 +689,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A third search for wrong answers](third-search.md)
 - [Running the faults that had only been read](known-but-unrun.md)
 - [Replaced tests, read a second time](replaced-tests.md)
-- [Making the recorder strict again](strict-checks.md)
+- [Making the recorder strict again](strict-checks.md), and [the checker and the campaign](strict-checker.md)
 - [A new user's trial, and a review of the design](new-user-trial.md)
 - [An independent check of the relayed link](independent-check.md)
 - [Growing a running network](growth.md)

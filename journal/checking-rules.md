@@ -301,7 +301,8 @@ proven, and if these hold too:
 | Labels return | Every replica is ready and has every node up, with no node-down alarm open. No part is `unavailable`, and none of the last 90 s is `suspect`, though if the first alarm about an attack of the storm opened only in the last 2 minutes, the operator clears it and looks again 2 minutes later |
 | Readings arrive again | Honest sensors lack at most 5% of the last 90 s's slots, leaving out those that had no chain of sensors in range to any storage node |
 | Every holder has every reading | Every acknowledged reading is synced on all its holders, counted by content, in a batch or a whole segment. Where the tolerance was exceeded it may be on none, but not on only some |
-| Old readings expire | With a short retention, no holder still has a reading that was acknowledged in the first 20 s |
+| Old readings expire | With a short retention, no holder still has a reading that was acknowledged in the first 20 s. A segment may stay until two periods after its end has expired |
+| A slow site has its alarm | Once a round trip of 500 ms or more has been the control center's only trouble for 20 s, the other sites show an alarm that names a process |
 | Settled readings are sealed | No holder still has the original of a reading that was acknowledged in the first 20 s. A copy that its sensor sent again in the last `seal_after` and 2 minutes may remain |
 | An altered segment is reported | A `disk` alarm has opened, unless the disk was replaced or the segment expired |
 | Readings end up at the primary | Every row that a query returns is in its primary's log 5 s later, unless a holder was wiped or captured |

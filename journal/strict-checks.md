@@ -3,7 +3,7 @@
 ## The problem
 
 A model that read the journal found 37 checks that had been loosened, or that excused a fault of the product. The recorder's README named drills that were free to fail, so a new breach there looked expected, and `run.py` could never exit with 0.
-Some promises had also been reworded to fit the code. This file has the recorder's share. The rest are in the Go checker, the campaign and the benchmarks.
+Some promises had also been reworded to fit the code. This file has the recorder's share. The rest are in [the Go checker and the campaign](strict-checker.md), and in the benchmarks.
 
 ## A drill that must fail
 

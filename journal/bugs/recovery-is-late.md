@@ -1,22 +1,37 @@
 # Recovery is late after long or many faults
 
-**Found by** the campaign. Open: no fix was tried this time, and no cause is confirmed.
+**Found by** the campaign. None of these loses a reading or gives a wrong answer.
 
-**How it showed.** Five seeds were run again at `66d3bdd4`, with `levee campaign --seed N --seeds 1`.
+| Seed | What it showed | Cause | State |
+|---|---|---|---|
+| 66501447 | One of eight replicas has a healthy node down | [A follower stood by without probing](follower-stood-by-unprobed.md) | Fixed |
+| 66501952 | Four minutes after a wipe on 256 kbit/s, a node lacks a copy | The link was full | The campaign was wrong |
+| 66500640, three hours shorter | A reading outstays its retention | It was in a segment | The campaign was wrong |
+| 66500640 | Nine minutes after 4.6 hours without power, a primary lacks a reading that a neighbour logged | The ration for adoption | Open |
+| 64900397 | A late adoption, after a neighbour had swamped its log | Not traced | Passes, perhaps by chance |
+| 66300014 | An altered copy was reported 148 s late | The pace of checks | Open, though the seed passes |
 
-| Seed | What it showed | Now |
-|---|---|---|
-| 66500640 | Nine minutes after 4.6 hours without power, four of them in a second power cut, a primary lacks a reading that a neighbour logged. It is in answers | Fails |
-| 66501447 | Four minutes after the last fault, one of eight replicas has a healthy node down | Fails |
-| 66501952 | Four minutes after a wipe on 256 kbit/s, the subregion is available and its `node-down` alarm is still open | Fails |
-| 66300014 | An altered copy was reported 148 s late | Passes |
-| 64900397 | A late adoption, after a neighbour had swamped its log | Passes |
+## A full link
 
-Nobody knows why the last two pass, so they do not count as fixed.
+The node is wiped in the storm's last second, after an outage of two hours, and must fetch 5.8 MB. Its link was busy for all of the next four minutes, and it was 60 kB short at the end of them.
+The campaign already allowed for an outage's bytes when it replaces disks after the storm. It now does so for a wipe in the storm too, less the time until the storm ends, and only for as long as a link is busy.
 
-**What is known.** The first needs only its two power cuts: no flood, query or other fault. With 20 sensors a subregion for 50 it passes, which points to the pace of adoption.
-With the outage, the retention and `seal_after` each three hours shorter, adoption is in time, but a reading outstays its retention. That is not traced.
-The second passes once its queries are left out.
+## A reading in a segment
 
-**Tests.** `TestKnownIssueAPrimaryAdoptsLateAfterHoursWithoutPower`, and for late sealing `TestKnownIssueSealingIsLateAfterALongOutageWithAShortSealAfter`.
-The others have none: the second turns on chance, and the third takes five minutes of a core.
+With `seal_after: 1h` a segment covers 15 minutes. It is signed whole, so it goes once its last period has expired, with or without an outage. No answer shows an expired reading meanwhile.
+The campaign wanted each reading gone two minutes after its own time was up. A sealed one may now stay until two periods after its segment's end has expired, which is no later for a segment of one period. `TestASegmentGoesOnceItsLastPeriodHasExpired` holds the product to both sides of that.
+
+## Adoption
+
+The two neighbours had logged 1.43 MB for the primary. It took 101 kB a minute from each, which is its ration to within 1%, and was done after seven minutes with power. Nothing is sent twice, and nothing waits.
+
+The ration is a sixth of what the node may write, since it cannot tell a true report from a captured neighbour's forgery. `TestANeighboursForgeriesTakeOnlyAPartOfTheLogAndTheLink` holds it there, so that forgeries cannot hold up the node's own readings on a narrow link.
+A larger share was not tried: it would give a forger as much more, and any fixed pace is late after a longer outage. Meanwhile the readings are in answers, and on the three disks that hold the neighbour's log.
+
+Test: `TestKnownIssueAPrimaryAdoptsLateAfterHoursWithoutPower`.
+
+## An altered copy
+
+A link takes 20 checks a second, so with `seal_after: 1m` a round of two minutes reaches 2,400 copies. With that setting each period is a segment, and a node has so many after seven hours, or sooner after an outage. [The pace is bounded on purpose](../catalog-at-any-age.md), since each check is paid for, and no bounded pace keeps a round's length as the copies grow. A faster one was not tried.
+
+Test: `TestKnownIssueTheRoundRunsOverWithThousandsOfCopiesAndAShortSealAfter`. [Late sealing](sealing-late-after-an-outage.md) and [fast sensors after a flood](reboot-forgot-the-budget.md#what-is-left-is-capacity) have files of their own.

@@ -20,6 +20,8 @@ After a restart it reads the logs again if the note is there, and each primary's
 **No fix is possible** if the sensor's primary is out for the taker's 5 s. The order is then confirmed, and the primary comes back with readings that nobody alive has read. The dead replica may have shown any of them or none, and the rest must be ignored.
 Nothing that can be read tells which, so a gap is the only true answer. To confirm only once the primary is back would let a dead node keep a captured sensor in. `TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown`.
 
+The row comes back with a replica that was paused or cut off. One that is killed within seconds of showing it loses the batch with its unsynced writes, and then nobody knows that it was shown. To prevent that, every answer would wait for a sync, which was not tried.
+
 **Not closed, by reading.** A reading that a captured sensor has dated ahead can be shown by the unaware replica, and fall among the excused slots. That needs the taker to miss its second reading of the logs as well.
 
 **Rejected.** Waiting for every replica would let a dead one keep the subregion from ever being `complete`. Reading again whenever a primary returns would let in hours of claims after a confirmed order. Taking only the chain that the primary wrote before it died would too: one that is only cut off keeps its chain, and a captured one can add to any.

@@ -85,6 +85,15 @@ func (c *Checker) Exchange(x *loadgen.Exchange) {
 	}
 }
 
+// Hasty checks an answer that its server has not sent, but asked for again, because a gap in it is not yet overdue.
+// Every other rule holds for it. No client has it, so it is in no figure.
+func (c *Checker) Hasty(x *loadgen.Exchange) {
+	for p := range c.judge.parts(x) {
+		p.unsent = true
+		c.judge.part(p)
+	}
+}
+
 // Observe checks a whole list of alarms and operator actions, closed alarms
 // included, and counts challenges.
 func (c *Checker) Observe(o loadgen.Observation) {

@@ -3,7 +3,6 @@ package check
 import (
 	"math"
 	"reflect"
-	"regexp"
 	"slices"
 	"time"
 
@@ -206,27 +205,9 @@ func (j *judge) realDanger(a *api.Alarm, listed []api.Alarm, at api.Time) {
 
 func (j *judge) mayHaveAlarmed(s int, during interval) bool {
 	h := j.history
-	return h.attackerNear(s) || slices.ContainsFunc(j.dangers.rulesIn(s), func(r *api.Rule) bool { return h.mayHaveMet(s, h.atItsLeast(s, r), during) })
-}
-
-// defaultRule matches the names of the rules whose counts follow the sensors in service.
-var defaultRule = regexp.MustCompile(`^(widespread|sudden|local|severe|extreme) (high|low) `)
-
-// atItsLeast returns a default rule with the least count that it can have, after the retirements and revocations of sensors
-// that can have begun in subregion s. A count falls more slowly than the number of sensors, and a window grows no faster.
-func (h *history) atItsLeast(s int, r *api.Rule) *api.Rule {
-	if s >= len(h.options.Sensors) || !defaultRule.MatchString(r.Name) {
-		return r
-	}
-	all := max(1, h.options.Sensors[s]/roster.Kinds)
-	left := all
-	for _, x := range h.sensors {
-		near := len(x.slots) == 0 || max(s-int(x.slots[0].subregion), int(x.slots[0].subregion)-s) <= h.options.Reach
-		left -= count(near && x.kind.String() == r.Kind && (len(x.orders.retired) > 0 || x.orders.revoked != 0))
-	}
-	least := *r
-	least.Count = max(1, r.Count*left/all)
-	return &least
+	return h.attackerNear(s) || slices.ContainsFunc(j.dangers.rulesIn(s), func(listed *api.Rule) bool {
+		return slices.ContainsFunc(h.formsOf(s, listed), func(r api.Rule) bool { return h.mayHaveMet(s, &r, during) })
+	})
 }
 
 // beyondOnBorder counts the readings past the limit that one of subregion s's borders can have for it:

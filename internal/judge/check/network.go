@@ -51,6 +51,8 @@ type Network struct {
 	Added []Addition
 	// Owes, if set, tells whether a sensor that was added is no spare.
 	Owes func(sensor int) bool
+
+	plan *roster.Plan
 }
 
 // Addition is some subregions, and when they began.
@@ -87,8 +89,8 @@ func (h *history) addedWith(s int) roster.Span {
 // NetworkOf describes a scenario's network.
 func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	n := Network{
-		Carries: carries(plan),
-		Calm:    sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag,
+		Carries: carries(plan), plan: plan,
+		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag,
 		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
 	}
 	for s := range plan.Subregions() {

@@ -19,6 +19,8 @@ type part struct {
 	bygone int
 	// own says that it is in the Checker's scope, and healthy that no fault or attacker was near.
 	own, healthy bool
+	// unsent says that its server found it hasty, and asked again.
+	unsent bool
 }
 
 func (j *judge) part(p *part) {

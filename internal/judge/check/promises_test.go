@@ -296,6 +296,20 @@ var plants = []struct {
 		w.observe(timeOf(50), nil)
 		w.observations[0].Stretch, w.observations[1].Stretch = &roster.Span{Last: 3}, &roster.Span{First: 4, Last: 7}
 	}},
+	{"a pending action that goes", allowed, func(w *world) {
+		w.observe(timeOf(10), nil, api.Action{At: start, What: "note", Pending: true})
+		w.observe(timeOf(50), nil)
+	}},
+	{"an action that goes once it is no longer pending", recordsAreKept, func(w *world) {
+		w.observe(timeOf(10), nil, api.Action{At: start, What: "note", Pending: true})
+		w.observe(timeOf(12), nil, api.Action{At: start, What: "note"})
+		w.observe(timeOf(50), nil)
+	}},
+	{"a confirmed action that is pending again, and goes", recordsAreKept, func(w *world) {
+		w.observe(timeOf(10), nil, api.Action{At: start, What: "note"})
+		w.observe(timeOf(12), nil, api.Action{At: start, What: "note", Pending: true})
+		w.observe(timeOf(50), nil)
+	}},
 	{"an alarm that leaves its subregion's label alone", alarmIsSuspect, func(w *world) {
 		w.capture("sensor 7", 1)
 		w.observe(timeOf(20), nil)

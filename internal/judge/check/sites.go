@@ -44,6 +44,16 @@ func (h *history) poorSite(s int, during interval) (poor *fault) {
 	return poor
 }
 
+// OnlyASiteWasPoor reports whether one site was poor from one moment to another, while the rest of the control center and some subregion had no fault.
+func (c *Checker) OnlyASiteWasPoor(from, to api.Time) bool {
+	for s := range c.history.subregions {
+		if c.history.poorSite(s, interval{from, to}) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // besidePoorSite demands that another site answers for a healthy part.
 func (j *judge) besidePoorSite(p *part) {
 	h := j.history
@@ -74,6 +84,13 @@ func (j *judge) blame(at api.Time, alarm *api.Alarm) {
 	h, raised := j.history, interval{alarm.Raised, alarm.Raised}
 	if alarm.Kind != api.NodeDown || j.accused[alarm.ID] || slices.ContainsFunc(h.controls, (*fault).skews) ||
 		slices.ContainsFunc(covered(alarm), func(s int) bool { return h.poorSite(s, raised) == nil }) {
+		return
+	}
+	// An alarm that a node's real fault had opened keeps its kind when a poor site raises it again.
+	struck := func(s int) bool {
+		return h.subregions[s].nodeFault(interval{alarm.Opened, alarm.Raised}, (*fault).down)
+	}
+	if alarm.Opened < alarm.Raised && !strings.Contains(alarm.Reason, "storage") && slices.ContainsFunc(covered(alarm), struck) {
 		return
 	}
 	if slices.ContainsFunc(h.controls, func(f *fault) bool {

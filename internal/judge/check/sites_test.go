@@ -33,3 +33,27 @@ func TestOnlyAProcessThatWasPoorOrCutOffMaySaySo(t *testing.T) {
 		}
 	}
 }
+
+func TestAPoorSiteMayRaiseANodesOldAlarmAgainIfItBlamesNoNode(t *testing.T) {
+	const opened, raised = start, start + 5*minute
+	for name, c := range map[string]struct {
+		reason          string
+		failed, allowed bool
+	}{
+		"it names the site":     {"Control 1 at site 1 is slow", true, true},
+		"it blames the node":    {"storage 1 is down or cut off", true, false},
+		"the node never failed": {"Control 1 at site 1 is slow", false, false},
+	} {
+		w := newWorld()
+		if c.failed {
+			w.wipe(1, opened)
+		}
+		w.fault(truth.Degrade, "control 1", 0, raised-5*second)
+		w.observe(raised+20*second, []api.Alarm{{ID: "a", Kind: api.NodeDown, Affected: []int{1}, Opened: opened, Raised: raised, Reason: c.reason}})
+		var o Options
+		o.SiteOf = func(control int) int { return control }
+		if r := w.check(o); (r.Broken[poorSiteIsNamed] == 0) != c.allowed {
+			t.Errorf("%s: %s", name, r.Details())
+		}
+	}
+}

@@ -14,7 +14,7 @@ func (j *judge) keepsUp(a *asked, now interval) {
 func (j *judge) notHasty(p *part, s *sensor, g *api.Gap) {
 	// An order or a second version may come to light just after the watermark is set.
 	ordinary := s.captured == 0 && s.orders.revoked == 0 && len(s.orders.retired)+len(s.orders.enrolled) == 0
-	if lag := millis(j.history.options.Lag); lag > 0 && ordinary && p.healthy && g.To > j.history.controlClock(p.asked).to-lag {
+	if lag := millis(j.history.options.Lag); lag > 0 && ordinary && !p.unsent && p.healthy && g.To > j.history.controlClock(p.asked).to-lag {
 		j.broke(watermarkKeepsUp, p, "%v is newer than lag", gapText{g})
 	}
 }

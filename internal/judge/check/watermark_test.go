@@ -14,3 +14,18 @@ func TestTheWatermarkIsHeldToLag(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatWasAskedForAgainIsHeldToEveryOtherRule(t *testing.T) {
+	w := newWorld()
+	c := New(Options{Subregions: subregions, Network: Network{Lag: time.Minute}})
+	for _, e := range w.events {
+		c.Record(e)
+	}
+	if c.Hasty(&w.Exchange); c.Result().BrokenPromises > 0 {
+		t.Error(c.Result().Details())
+	}
+	w.Answer.Readings[0].Value++
+	if c.Hasty(&w.Exchange); c.Result().BrokenPromises == 0 {
+		t.Error("a wrong row passes")
+	}
+}

@@ -6,7 +6,7 @@ import (
 	"example.com/levee/internal/platform/known"
 )
 
-// The reading is in answers meanwhile, from the neighbour's log. With 20 sensors a subregion, it is adopted in time.
+// The neighbours have logged 1.4 MB for it, and it takes 1.7 kB a second from each, since they may have forged that. The readings are in answers meanwhile.
 func TestKnownIssueAPrimaryAdoptsLateAfterHoursWithoutPower(t *testing.T) {
 	t.Parallel()
 	o := tried(t, `seed: 66500640

@@ -65,7 +65,7 @@ func (t *trial) checkExpiry() {
 	}
 }
 
-// onlyAmongFresh reports whether a slot is in no segment, and each batch with it also has a reading that need not have gone yet.
+// onlyAmongFresh reports whether each batch and segment with a slot also covers a time that need not have gone yet.
 func (t *trial) onlyAmongFresh(h *holding, slot roster.Slot) bool {
 	for b := range h.log.Since(nil) {
 		has, fresh := false, false
@@ -79,7 +79,9 @@ func (t *trial) onlyAmongFresh(h *holding, slot roster.Slot) bool {
 			return false
 		}
 	}
-	return !t.hasSealed(h, slot)
+	// Expiry goes by whole periods, and lets one more pass.
+	segmentEnd := t.Plan.PeriodStart(segment.IntervalAt(t.Plan, h.log.Log.Subregion, slot.Period).Last + 1)
+	return !t.hasSealed(h, slot) || t.Now().Sub(segmentEnd) < t.Plan.Retention+2*t.Plan.Period
 }
 
 // checkReceipt looks at the disks at the instant that a receipt goes on the

@@ -43,11 +43,11 @@ var plants = []plant{
 		{"node/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
-	{"sites/a-late-leader-is-followed", "the others answer", []edit{
-		{"node/control/paths/way.go", "w.Late = w.owed >= lateFor ||", "w.Late ="},
-		{"node/control/paths/gauge.go", "g.worseAt, g.Poor = now, true", "g.worseAt = now"},
-		{"node/control/peers.go", "leader != nil && leader.way.Slow() &&", "false &&"},
-	}},
+	{"sites/a-poor-site-goes-unnoticed", "slow control site", poorSiteUnnoticed},
+	// A leader whose own probes are late gives its nodes up, which hides that from the others' answers.
+	{"sites/a-late-leader-is-followed", "the others answer", slices.Concat(poorSiteUnnoticed, []edit{
+		{"node/control/peers.go", "timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)", "timely := node.leader == nil"},
+	})},
 
 	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"node/sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
 
@@ -117,6 +117,12 @@ var plants = []plant{
 	}},
 	{"recovery/ledger-not-replayed", "promise 4", []edit{{"node/control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
 	{"recovery/records-not-replayed", "are kept", []edit{{"node/control/checkpoint.go", "sub.office.Since(rd.history.PassOver(sub.view))", "sub.office.Since(sub.office.Vector())"}}},
+}
+
+var poorSiteUnnoticed = []edit{
+	{"node/control/paths/way.go", "w.Late = w.owed >= lateFor ||", "w.Late ="},
+	{"node/control/paths/gauge.go", "g.worseAt, g.Poor = now, true", "g.worseAt = now"},
+	{"node/control/peers.go", "leader != nil && leader.way.Slow() &&", "false &&"},
 }
 
 // narrowPlants show only within one round trip, or once a second guard has gone too, so the

@@ -1,8 +1,12 @@
 package campaign
 
 import (
+	"slices"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
 
@@ -33,5 +37,21 @@ func (d *dice) poorSites() {
 		}
 		d.Faults = append(d.Faults, f)
 		site, at = d.IntN(d.plan.Replicas), at+f.For+d.scaled(time.Second, 2*time.Minute)
+	}
+}
+
+// checkSlowSite wants the other sites to show a control-down alarm once a long round trip has been the control center's
+// only trouble for a while. A link that is also lossy or narrow can be as good as cut.
+// The checker cannot ask that, since the truth does not say how poor a site is.
+func (t *trial) checkSlowSite(sc *scenario.Scenario, o loadgen.Observation) {
+	const slow, namedWithin = 500 * time.Millisecond, 20 * time.Second
+	at := o.At.Sub(sim.Start)
+	isSlow := func(f scenario.Fault) bool {
+		return f.Who.Role == scenario.Site && f.Who.Index != o.Control && f.RoundTrip >= slow && f.Loss == 0 && f.Mbits == 0 &&
+			f.At+namedWithin <= at && at < f.At+f.For
+	}
+	names := func(a api.Alarm) bool { return len(a.Processes) > 0 && a.Closed == nil } // it may have joined a node's
+	if slices.ContainsFunc(sc.Faults, isSlow) && t.Checker().OnlyASiteWasPoor(o.At.Add(-namedWithin).Stamp(), o.At.Stamp()) && !slices.ContainsFunc(o.Alarms, names) {
+		t.breach(SlowSiteIsNamed, "site %d shows no control-down alarm after %v", o.Control, namedWithin)
 	}
 }

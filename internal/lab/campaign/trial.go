@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -26,6 +27,7 @@ const (
 	SyncedFirst     check.Rule = "a receipt follows syncs on the primary and a backup"
 	StoresAreWhole  check.Rule = "a node starts on a whole store or a new one"
 	RulesAreInReach check.Rule = "a flood can meet the default danger rules in a subregion of any size"
+	SlowSiteIsNamed check.Rule = "a slow control site has its alarm"
 	LabelsReturn    check.Rule = "recovery: labels return"
 	SensorsReturn   check.Rule = "recovery: readings arrive again"
 	ReadingsReturn  check.Rule = "recovery: every reading of a surviving sensor comes back"
@@ -88,7 +90,7 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
 		Truth: t, RememberAll: true, AskPoor: true, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0, CopyRate: [...]float64{0, 100e3, -1}[sc.Seed/3%3],
-		Confirmed: t.confirm,
+		Confirmed: t.confirm, Observation: func(o loadgen.Observation) { t.checkSlowSite(sc, o) },
 	})
 	if err == nil {
 		defer t.Close()
@@ -120,6 +122,8 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		}
 		if isReplacement(sc, step) {
 			refill = max(refill, t.outageRefill(sc, step.Who))
+		} else if step.What == scenario.Wipe && step.Who.Role == scenario.Storage { // it has had the rest of the storm already
+			refill = max(refill, t.outageRefill(sc, step.Who)-max(0, stormEnd(sc)-step.At))
 		}
 		t.answerAlarms(false)
 		recent := api.Query{Kind: "pressure", Last: min(endOf(sc)-end+2*time.Minute, t.Plan.Retention)}

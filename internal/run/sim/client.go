@@ -256,11 +256,14 @@ func (x *exchange) answered() {
 	for _, r := range x.requests {
 		r.Merge(x.Answer, r.answer, "")
 	}
-	if x.hasty() {
+	hasty := x.hasty()
+	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
+	if hasty {
+		x.Received = x.sim.now
+		x.sim.checker.Hasty(&x.Exchange)
 		x.sendAll(x.earliest, x.entry.time())
 		return
 	}
-	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 	x.finish()
 }
 

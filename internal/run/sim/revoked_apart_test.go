@@ -65,7 +65,7 @@ queries: {rate: 0, watch: 0, census: 0}
 faults:
   - {what: revoke, who: sensor %d, at: 66500ms}
   - {what: cut, who: control %d, at: %v, for: 6s}
-  - {what: kill, who: control %d, at: 71400ms}`, sensor, taker, cutAt, 1-taker)
+  - {what: kill, who: control %d, at: 71400ms, for: 100s}`, sensor, taker, cutAt, 1-taker)
 	if more != "" {
 		text = fmt.Appendf(text, "\n  - %s", more)
 	}
@@ -109,8 +109,11 @@ faults:
 	} else if rows != 1 {
 		t.Errorf("with control %d cut off at %v, the slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
 	}
-	excused := !strings.Contains(more, "storage") // otherwise that waits for the dead replica
-	if rows, gaps, label := slot(128*time.Second, 160*time.Second); rows > 0 || gaps > 0 && excused || label == api.Unavailable {
+	rows, gaps, label := slot(128*time.Second, 160*time.Second)
+	if strings.Contains(more, "storage") && rows == 0 && label != api.Unavailable { // the excuse then waits for the dead replica
+		rows, gaps, label = slot(188*time.Second, 220*time.Second)
+	}
+	if rows+gaps > 0 || label == api.Unavailable {
 		t.Errorf("with control %d cut off at %v, a later slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
 	}
 	return apart, gap

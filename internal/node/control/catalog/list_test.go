@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -133,5 +134,29 @@ func TestTheRoundEndsInTimeWhileABacklogAddsToIt(t *testing.T) {
 	}
 	if len(checkedAt) < 2 || checkedAt[1]-checkedAt[0] > 2*s.Plan.SealAfter {
 		t.Errorf("the oldest copy was checked at %v", checkedAt)
+	}
+}
+
+// A link takes 20 checks a second. With this seal_after, a node has so many copies after about eight hours, or sooner with late readings.
+func TestKnownIssueTheRoundRunsOverWithThousandsOfCopiesAndAShortSealAfter(t *testing.T) {
+	s := newSite(t)
+	s.Plan.SealAfter = time.Minute
+	s.addHours(3000)
+	s.run(10 * time.Minute)
+	checked := map[segment.ID]bool{}
+	checkedIn := func(span time.Duration) int {
+		s.sent = nil
+		s.run(span)
+		for _, q := range s.sent {
+			if q.node == 0 && q.Check != nil {
+				checked[q.Check.ID] = true
+			}
+		}
+		return len(checked)
+	}
+	inTime := checkedIn(2*s.Plan.SealAfter + time.Second)
+	known.IssueIf(t, inTime < 3000, fmt.Sprintf("%d copies of 3,000 are checked in twice seal_after", inTime))
+	if all := checkedIn(s.Plan.SealAfter); all != 3000 {
+		t.Errorf("a minute later it has checked %d", all)
 	}
 }
