@@ -24,6 +24,6 @@
 
 **The drill `drowned`** with seed 66977 breaks P17 for another reason. It kills 70 of a subregion's 100 sensors, and the node then reaches none for 10 s. That is [the lull of a sparse subregion](w19-radio-cut-in-a-sparse-network.md), which looks like a cut.
 
-**A replaced test.** `TestADetourThatLosesAFewSensorsForLongDrownsNobody` stranded sensors behind a clear detour, and wanted no alarm. Those leave no trace, exactly like the dead. It now has one witness, and `TestADetourThatShedsAFewSensorsForLongRaisesNoAlarm` demands the same of a detour that really sheds reports.
+**A replaced test.** `TestADetourThatLosesAFewSensorsForLongDrownsNobody` stranded sensors behind a clear detour, and wanted no alarm. Those leave no trace, and `TestStrandedSensorsBehindAClearDetourAlarmJustAsTheDeadDo` shows that they alarm at the same instant as the dead. The test now strands the same sensors with one witness, and with the usual witnesses behind a detour that loses nine reports in ten. The second case fails if the rule does not ask for a clear path. `TestADetourThatShedsAFewSensorsForLongRaisesNoAlarm` has a detour that is overloaded.
 
 **Tests.** `TestAFewThatDrownBehindAClearDetourAlarmAtOnce`, `TestNineTenthsThatDrownBehindACrowdedDetourAlarmAtOnce`, `TestKnownIssueAFewThatDrownBehindALossyDetourWaitForTheRepair`, `TestKnownIssueTheLivingBehindACrowdedDetourRaiseASilenceAlarm`.

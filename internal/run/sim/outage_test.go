@@ -196,13 +196,33 @@ faults: [{what: cut, who: storage 1, from: control, at: 3m, for: 115s}]`))
 	}
 }
 
-// The stranded sensors stand for those whose reports a detour sheds without a trace, as it can with one witness. They are heard again with their node.
-// With more witnesses, such a detour is seen to be lossy, and only the dead leave no trace.
+// aFifthUnheard has a fifth of the sensors behind a dead node stranded or killed. The stranded are heard again with their node.
+const aFifthUnheard = "{what: power-loss, who: storage 3, at: 40s, for: 6m}, {what: %s, who: subregion 3, share: 0.2, at: 50s, for: 6m}"
+
+// The stranded sensors stand for those whose reports a detour sheds. With one witness it can do so without a trace.
+// With more, it also leaves other readings that are known only by their digests.
 func TestADetourThatLosesAFewSensorsForLongDrownsNobody(t *testing.T) {
+	for name, setting := range map[string]string{
+		"one witness":         "protocol: {witnesses: 1}",
+		"the usual witnesses": "radio: {squalls: [{at: 40s, for: 6m10s, first: 3, last: 3, report_loss: 0.9}]}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if silence := outage(t, fmt.Sprintf(aFifthUnheard, "strand"), setting).alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
+				t.Errorf("got %+v", silence)
+			}
+		})
+	}
+}
+
+// Behind a detour that loses nothing else, no control center can tell the two apart, so to spare the stranded an alarm would hide the dead.
+func TestStrandedSensorsBehindAClearDetourAlarmJustAsTheDeadDo(t *testing.T) {
 	t.Parallel()
-	const faults = "{what: power-loss, who: storage 3, at: 40s, for: 6m}, {what: strand, who: subregion 3, share: 0.2, at: 50s, for: 6m}"
-	if silence := outage(t, faults, "protocol: {witnesses: 1}").alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
-		t.Errorf("got %+v", silence)
+	alarms := func(fault string) []api.Alarm {
+		return outage(t, fmt.Sprintf(aFifthUnheard, fault)).alarmsAt(3*time.Minute, api.Silence)
+	}
+	if stranded, dead := alarms("strand"), alarms("kill"); len(dead) != 1 || len(stranded) != 1 || stranded[0].Opened != dead[0].Opened {
+		t.Errorf("the stranded raise %+v, and the dead %+v", stranded, dead)
 	}
 }
 

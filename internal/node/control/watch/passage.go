@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/levee/api"
@@ -84,10 +85,29 @@ func (p *passages) reaches(sensor api.Sensor) bool {
 // Otherwise it may be alive behind a break, for a place that nobody hears from looks the same as one that has drowned.
 // So may one whose last sign was only a digest, since its path was failing already.
 func (p *passages) surrounds(plan *roster.Plan, sensor api.Sensor) bool {
-	from := func(west, east float64) bool {
-		return slices.ContainsFunc(p.through, func(x float64) bool { return west <= x && x <= east })
+	return sensor.Placed && p.comeFrom(sensor.X-plan.Range, sensor.X) && p.comeFrom(sensor.X, sensor.X+plan.Range)
+}
+
+// enclosed returns those of some silent sensors whose run is surrounded. In a run each is within range of the next,
+// so it would have a path to either end if they lived. Water can take a far longer run than one range spans.
+func (p *passages) enclosed(plan *roster.Plan, silent []api.Sensor) map[int]bool {
+	placed := slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return !s.Placed })
+	slices.SortFunc(placed, func(a, b api.Sensor) int { return cmp.Compare(a.X, b.X) })
+	fromWest, enclosed := make([]bool, len(placed)), map[int]bool{}
+	for i, s := range placed {
+		fromWest[i] = p.comeFrom(s.X-plan.Range, s.X) || i > 0 && fromWest[i-1] && s.X-placed[i-1].X <= plan.Range
 	}
-	return sensor.Placed && from(sensor.X-plan.Range, sensor.X) && from(sensor.X, sensor.X+plan.Range)
+	fromEast := false
+	for i, s := range slices.Backward(placed) {
+		fromEast = p.comeFrom(s.X, s.X+plan.Range) || fromEast && placed[i+1].X-s.X <= plan.Range
+		enclosed[s.Sensor] = fromWest[i] && fromEast
+	}
+	return enclosed
+}
+
+// comeFrom reports whether reports get through from some length of the levee.
+func (p *passages) comeFrom(west, east float64) bool {
+	return slices.ContainsFunc(p.through, func(x float64) bool { return west <= x && x <= east })
 }
 
 func (p *passages) clear() bool { return p.ownClear && p.besideClear }

@@ -244,11 +244,15 @@ func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *pass
 		return silent
 	}
 	var lost, doubted []api.Sensor
-	clearDetour := w.detourIsClear(sub, hearing, path)
+	var enclosed map[int]bool
+	if len(silent) > 0 && w.detourIsClear(sub, hearing, path) {
+		// A run may lie across a border.
+		beside := w.beside(sub.Index, func(s int) []api.Sensor { return w.ledger.SilentIn(s, view.WatermarkAt(w.plan, hearing.now)) })
+		enclosed = path.enclosed(w.plan, slices.Concat(silent, beside))
+	}
 	for _, sensor := range silent {
 		switch c := hearing.judge(sensor); {
-		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, w.states.Of(sub).silence.lost),
-			clearDetour && path.surrounds(w.plan, sensor):
+		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, w.states.Of(sub).silence.lost) || enclosed[sensor.Sensor]:
 			lost = append(lost, sensor)
 		case c == doubtful:
 			doubted = append(doubted, sensor)
