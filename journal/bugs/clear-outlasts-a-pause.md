@@ -11,3 +11,5 @@
 **Cost.** One field in the replicas' sign of life. After such a break of all of them, a cleared trouble that merely stands asks again, 15 s later.
 
 **Test.** `TestAClearOutlastsAPauseOnlyIfAReplicaWatched`.
+
+**A cleared silence that grew around such a pause** seemed to a tester not to open again. In 12 simulated stories it always did. Sensors that drowned during a pause of 100 s alarmed 80 s after its end, since a process that wakes cannot know whether the nodes listened meanwhile. `TestAClearedSilenceThatGrowsAroundAPauseOfEveryReplicaOpensAgain` holds that.

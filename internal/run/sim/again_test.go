@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -111,6 +112,22 @@ faults: [{what: kill, who: subregion 1, share: 0.3, at: 1m}, {what: kill, who: c
 	s.answer(4*time.Minute, api.Silence, api.VerbClear)
 	s.asksNothing(9*time.Minute, api.Silence)
 	s.answer(9*time.Minute+90*time.Second, api.Silence, api.VerbClear)
+}
+
+// A process that wakes cannot know whether the nodes listened meanwhile, so the two slots count from then.
+func TestAClearedSilenceThatGrowsAroundAPauseOfEveryReplicaOpensAgain(t *testing.T) {
+	const wake = 400 * time.Second
+	for name, at := range map[string]time.Duration{"before": 290 * time.Second, "during": 305 * time.Second, "after": 430 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := calmLevee(t, fmt.Sprintf(`mobility: {min_speed: 0, max_speed: 0}
+faults: [{what: kill, who: subregion 1, share: 0.3, at: 1m}, {what: pause, who: control 0, at: 5m, for: 100s}, {what: pause, who: control 1, at: 5m, for: 100s},
+  {what: kill, who: subregion 1, share: 0.36, at: %v}]`, at))
+			s.answer(4*time.Minute, api.Silence, api.VerbClear)
+			s.asksNothing(min(at, 299*time.Second), api.Silence)
+			s.answer(max(at, wake)+82*time.Second, api.Silence, api.VerbClear)
+		})
+	}
 }
 
 func TestAnOutageOfMostNodesHidesNothingWhereTheyWork(t *testing.T) {

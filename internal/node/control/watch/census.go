@@ -32,6 +32,20 @@ func (c *census) in(s int, now roster.Time) ledger.Headcount {
 	return count.Headcount
 }
 
+// fewestEvery is how finely fewest looks. No default rule has a shorter window.
+const fewestEvery = 20 * time.Second
+
+// fewest returns the fewest sensors of each kind that a subregion had in service in some time, as Headcount.Usual.
+func (c *census) fewest(s int, from, to roster.Time) [roster.Kinds]int {
+	fewest := c.in(s, to).Usual
+	for at := max(from, c.plan.Start); c.plan.PeriodAt(at) <= c.plan.PeriodAt(to-1); at = at.Add(max(c.plan.Period, fewestEvery)) {
+		for kind, n := range c.ledger.InService(s, c.plan.PeriodAt(at)).Usual {
+			fewest[kind] = min(fewest[kind], n)
+		}
+	}
+	return fewest
+}
+
 // density returns how thickly the sensors in service stand now.
 func (w *Watcher) density() roster.Density {
 	return roster.Density{Plan: w.plan, In: func(s int) int { return w.census.in(s, w.clock.Date()).All() }}

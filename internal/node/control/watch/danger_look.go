@@ -66,7 +66,8 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 	}
 	k := &look{evaluation: l, first: first, last: last, readFrom: o.readFrom(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
 	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
-		for _, r := range gravestFirst(o.rulesIn(e, s, min(to, until))) {
+		// The counts must be within reach throughout, whoever was enrolled afterwards.
+		for _, r := range gravestFirst(e.For(o.plan, s, o.census.fewest(s, min(from, until), min(to, until)))) {
 			to := min(to, until.Add(r.Window()))
 			if to > watermark {
 				// The windows that have yet to end are judged with the next period, even if that stays empty.

@@ -196,3 +196,31 @@ func TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard(t *testing.T) {
 		}
 	}
 }
+
+// The flood is judged afterwards, in one look with the enrolments. It has too few readings for the counts of a full subregion.
+func TestLaterEnrolmentsHideNoFloodInABacklog(t *testing.T) {
+	t.Parallel()
+	for _, enrolled := range []bool{false, true} {
+		f := newField(t)
+		for member, id := range f.members {
+			if member%10 > 1 {
+				f.retire(id)
+			}
+		}
+		f.run(3*time.Minute, func() {})
+		f.wet = []roster.SensorID{f.members[1], f.members[51], f.members[101], f.members[151]}
+		f.run(2*time.Minute, func() {})
+		f.wet = nil
+		f.run(2*time.Minute, func() {})
+		for id := range f.dead {
+			if enrolled {
+				f.Ledger.Obey(f.Ledger.NewOrder(f.Now(), f.Now(), id, ledger.Enroll))
+				delete(f.dead, id)
+			}
+		}
+		f.run(2*time.Minute, func() {})
+		if f.run(6*time.Minute, func() { f.watchDanger(f.Sub) }); f.dangerAsks() != 1 {
+			t.Errorf("enrolled: %v; it asks %d times", enrolled, f.dangerAsks())
+		}
+	}
+}
