@@ -105,8 +105,6 @@ def falters(r: Run) -> None:
 @drill(scenario(subregions=6, sensors=100, flood="4-5"))
 def next_door(r: Run) -> None:
     """A few sensors drown beside an outage that does not end, while their own node is out for a while."""
-    in_time = "a silence beside an outage alarms within 5 minutes"
-    r.known_issue("a small cluster beside an outage waits for the lag too", "P138", in_time)
     r.at(35)
     r.fault("cut storage 0-1 --from backhaul", "kill storage 2")
     r.sleep(10)
@@ -116,8 +114,8 @@ def next_door(r: Run) -> None:
     back = now()
     r.until(lambda: all(open_alarms(r, "silence", 2, c) for c in r.ports), 360)
     took = now() - back
-    r.expect("P138", in_time, took <= 303000, f"after {took} ms")  # Both give the node's start and the looks 3 s.
-    r.expect("P138", "a silence beside an outage alarms within 5 minutes and the lag", took <= 321000, f"after {took} ms")
+    # The node's start and the looks get 3 s.
+    r.expect("P138", "a silence beside an outage alarms within 5 minutes", took <= 303000, f"after {took} ms")
     r.fault("heal storage 0-1")
     r.finish(45)
 

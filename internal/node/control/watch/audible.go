@@ -192,7 +192,7 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 			return missing
 		}
 		return unheard
-	case h.now.Sub(max(since, heard)) < relayRecovery+h.plan.Lag && slices.Contains(cover(h.strained, h.around, relays), true) && !h.inSpells(places, heard, relayRecovery+h.plan.Lag):
+	case h.now.Sub(max(since, heard)) < h.patience() && slices.Contains(cover(h.strained, h.around, relays), true) && !h.inSpells(places, heard, h.patience()):
 		return doubtful
 	}
 	return certain
@@ -224,9 +224,12 @@ func (h *hearing) inSpells(places roster.Span, since roster.Time, d time.Duratio
 
 // listenedFor reports whether the subregion where a sensor was last heard has listened since for as long as worn relays take to recover.
 func (h *hearing) listenedFor(sensor api.Sensor) bool {
-	own, heard, long := roster.Span{First: sensor.Subregion, Last: sensor.Subregion}, h.lastHeard(sensor), max(relayRecovery+h.plan.Lag, h.twoSlots())
+	own, heard, long := roster.Span{First: sensor.Subregion, Last: sensor.Subregion}, h.lastHeard(sensor), h.patience()
 	return sensor.LastHeard != nil && (h.now.Sub(max(h.regainedIn(own), heard)) >= long || h.inSpells(own, heard, long))
 }
+
+// patience is the longest that an outage next door excuses a silence.
+func (h *hearing) patience() time.Duration { return max(relayRecovery, h.twoSlots()) }
 
 func (h *hearing) twoSlots() time.Duration { return 2*h.plan.Period + h.plan.Lag }
 
