@@ -13,9 +13,8 @@
 
 **Still open.** History that is lost with its list, in every subregion in view, raises no alarm. No disk then tells it from a network that was first started late, which must raise none. `TestKnownIssueHistoryThatIsLostEverywhereWithItsListsRaisesNoAlarm` shows it.
 
-Two breaches of P98 are open too:
+**Restarts** began the wait anew, since nothing stored said when sealing last got on. The oldest report's age will not do: a backlog that drains keeps it old for days. Nor will a date, since a network that was stopped for a day would alarm at its start. The process now stores for how long it has watched the stall, every five minutes. Nodes that only hear no sensor excuse no stall either, as for the `clock` alarm. See `TestRestartsOfEveryReplicaHideNoStalledSealing` and `TestAStoppedNetworksSealingHasNotStalled`.
 
-- A restart of the control process begins the wait anew, since nothing stored says when sealing last got on. The oldest report's age will not do: a backlog that drains keeps it old for days. See `TestKnownIssueRestartsOfEveryReplicaHideStalledSealing`.
-- A wide outage holds back the `clock` alarm for a day. Without that, each such outage of ten minutes pages a second time, which `TestAWideOutageIsNoFaultOfClocksOrDisks` forbids. See `TestKnownIssueDataThatIsKeptInAWideOutageHasNoClockAlarmForADay`.
+**A wide outage** held back the `clock` alarm for a day. P98 has no such exception, so it now holds only while the network is younger than its retention. Only sealing waits then, and P98 gives that a day. In an older network, a wide outage of two minutes pages a second time. `TestAWideOutageHoldsBackNoAlarmForReadingsThatCannotExpire` replaces a test that demanded the exception, and `TestAWideOutageIsNoFaultOfClocksOrDisks` is unchanged.
 
 **Tests.** `TestSealingThatHasStalledForADayAlarmsBesideAnOutageToo`, `TestStalledSealingIsNotExcusedForGood`, `TestNoOutageExcusesALackOfAgreementForGood`.

@@ -6,7 +6,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -41,7 +40,7 @@ func TestAgreementOnTheTimeLapsesWithEitherOfItsWitnesses(t *testing.T) {
 	}
 }
 
-func TestOnlyAWideOutageExcusesALackOfAgreementAndNotForLongAfterIt(t *testing.T) {
+func TestAWideOutageHoldsBackNoAlarmForReadingsThatCannotExpire(t *testing.T) {
 	r := newRig(t, keepsFiveMinutes)
 	r.allReport(59)
 	toldAfter := func(d time.Duration) bool {
@@ -52,13 +51,13 @@ func TestOnlyAWideOutageExcusesALackOfAgreementAndNotForLongAfterIt(t *testing.T
 	for _, s := range []int{1, 2} {
 		r.office.Raise(r.layout.subregion(s).view, alarm.Finding{Kind: api.NodeDown})
 	}
-	if toldAfter(time.Hour) {
-		t.Fatal("an alarm in the outage")
+	if toldAfter(0) || r.history.Agreed() == 0 {
+		t.Fatal("the reports are recent, and confirm no time")
 	}
-	if r.office.End(r.layout.subregion(2).view, api.NodeDown, ""); toldAfter(time.Minute) {
-		t.Fatal("an alarm before the sensors could report")
+	if !toldAfter(2*time.Minute) || r.history.Agreed() != 0 {
+		t.Error("no alarm in the outage")
 	}
-	if !toldAfter(time.Minute) {
+	if r.office.End(r.layout.subregion(2).view, api.NodeDown, ""); !toldAfter(2 * time.Minute) {
 		t.Error("no alarm with one node of five down")
 	}
 }
@@ -111,17 +110,4 @@ func TestNoOutageExcusesALackOfAgreementForGood(t *testing.T) {
 			t.Errorf("no alarm after %v, with %d nodes of three down", lasting, dead)
 		}
 	}
-}
-
-func TestKnownIssueDataThatIsKeptInAWideOutageHasNoClockAlarmForADay(t *testing.T) {
-	r := newRig(t, keepsFiveMinutes)
-	r.allReport(59)
-	for _, s := range []int{1, 2} {
-		r.office.Raise(r.layout.subregion(s).view, alarm.Finding{Kind: api.NodeDown})
-	}
-	r.after(23 * time.Hour)
-	if r.history.WatchAgreement(); r.history.Agreed() != 0 {
-		t.Fatal("a time is agreed")
-	}
-	known.IssueIf(t, r.layout.keeper().alarms.Standing(api.Clock, expiryCause) == nil, "no clock alarm after 23 hours in which nothing could expire")
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -311,13 +310,13 @@ func TestClocksAloneSealNothing(t *testing.T) {
 		t.Error("the originals are gone")
 	}
 	b.run(2 * sealedWithin)
-	if !slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason, "not being sealed") }) {
+	if !b.saysSealingStalled() {
 		t.Errorf("alarms: %+v", b.alarms(0))
 	}
 }
 
 // It is as long without sealing as TestClocksAloneSealNothing, twice over.
-func TestKnownIssueRestartsOfEveryReplicaHideStalledSealing(t *testing.T) {
+func TestRestartsOfEveryReplicaHideNoStalledSealing(t *testing.T) {
 	t.Parallel()
 	b := running(t, sealsSoon)
 	for id := range roster.SensorID(b.plan.Enrolled()) {
@@ -330,8 +329,28 @@ func TestKnownIssueRestartsOfEveryReplicaHideStalledSealing(t *testing.T) {
 	if !b.original(store(2), 2, 0) {
 		t.Fatal("the originals are gone")
 	}
-	alarmed := slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason, "not being sealed") })
-	known.IssueIf(t, !alarmed, "no disk alarm")
+	if !b.saysSealingStalled() {
+		t.Errorf("alarms: %+v", b.alarms(0))
+	}
+}
+
+func (b *bench) saysSealingStalled() bool {
+	return slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason, "not being sealed") })
+}
+
+func TestAStoppedNetworksSealingHasNotStalled(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon)
+	b.run(sealedWithin)
+	clear(b.nodes)
+	b.work, b.unacknowledged = nil, nil
+	b.now = b.now.Add(8 * sealedWithin)
+	for _, who := range b.order {
+		b.start(who, b.disks[who])
+	}
+	if b.run(2 * sealedWithin); b.saysSealingStalled() {
+		t.Errorf("alarms: %+v", b.alarms(0))
+	}
 }
 
 // A control process that only follows a log never asks about it, and so is never told that it has shrunk.

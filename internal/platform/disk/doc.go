@@ -49,6 +49,7 @@
 //   - Arrived/ (nothing; a subregion and a time): control only: since when it has the rest; the late readings that
 //     had come by then, kept for 7 days so that streams resume.
 //   - Attended/ (the start of a spell): control only: the end of that spell, in which the process was at work.
+//   - Waits for sealing: control only: for how long each subregion's sealing has not got on.
 //   - Judged under, Judges from, Webhook/: control only: the editions of the danger rules under which readings have
 //     been judged; the date from which it judges every segment; what the webhook has been told.
 //

@@ -78,7 +78,7 @@ func TestAnEmptyReplicaHasEverythingWhateverBecomesOfItsCopy(t *testing.T) {
 // A new key must be named here, or else in control's ownMarks.
 func TestACopyKeepsOnlyWhatIsTrueOfEveryReplica(t *testing.T) {
 	t.Parallel()
-	shared := []string{"Ahead", "Carried/", "Cursors", "Debts", "Era", "Floor", "Growth", "Holders", "Judged under", "Judges from", "Last fixes", "Rations", "Read under", "Relayed/", "Settled/"}
+	shared := []string{"Ahead", "Carried/", "Cursors", "Debts", "Era", "Floor", "Growth", "Holders", "Judged under", "Judges from", "Last fixes", "Rations", "Read under", "Relayed/", "Settled/", "Waits for sealing"}
 	s := tellWith(t, small(t, "protocol: {seal_after: 1m, retention: 3m}"), sim.Options{CopyRate: catchup.CopyRate})
 	s.runUntil(40 * time.Second)
 	s.RevokeSensor(70)

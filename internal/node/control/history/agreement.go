@@ -7,6 +7,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/clock"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
@@ -75,31 +76,41 @@ func (x *expirer) watchAgreement() {
 			x.warnOfKeeping("storage nodes have not confirmed that the settings are the latest", x.clock.Steady().Sub(a.proposedAt))
 		}
 	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
-	case inStep && x.process.Settled() && x.process.Age() > recentPeriods*x.plan.Period && x.clock.Date().Sub(x.plan.Start) > x.plan.InForce().Retention:
+	case inStep && x.process.Settled() && x.process.Age() > recentPeriods*x.plan.Period && x.expiryIsDue():
 		// A wrong clock has its own alarm, and after a start the sensors get time to report.
 		x.warnOfKeeping("sensors have not lately confirmed the time", x.clock.Date().Sub(max(a.reported, x.plan.Start)))
 	}
 }
 
+// expiryIsDue reports whether the network is older than its retention.
+func (x *expirer) expiryIsDue() bool {
+	return x.clock.Date().Sub(x.plan.Start) > x.plan.InForce().Retention
+}
+
 // wideOutage reports whether a third of the owned subregions have an outage's alarm. With some
-// sensors lost besides, that can leave no majority. A lone dead node of several excuses nothing,
-// and nor do nodes that only hear no sensor.
+// sensors lost besides, that can leave no majority. A lone dead node of several excuses nothing.
 func (x *expirer) wideOutage() bool {
 	owned, out := x.layout.OwnedSubregions(), 0
 	for _, sub := range owned {
-		if sub.OpenOutage() != nil && !x.watcher.RadioCut(sub) {
+		if x.isOut(sub) {
 			out++
 		}
 	}
 	return 3*out >= len(owned) && (out > 1 || len(owned) < 3)
 }
 
+// isOut reports whether a subregion has an outage's alarm. A node that only hears no sensor is not out.
+func (x *expirer) isOut(sub *view.Subregion) bool {
+	return sub.OpenOutage() != nil && !x.watcher.RadioCut(sub)
+}
+
 // longestExcuse is for how long an outage's alarm may stand for the disks that fill because of it.
 const longestExcuse = 24 * time.Hour
 
-// warnOfKeeping is told how long the cause has lasted. It leaves a wide outage to its own alarm for a day, and gives nodes and sensors time to be heard after it.
+// warnOfKeeping is told how long the cause has lasted. While no reading is due to expire, only sealing waits. That is
+// left to a wide outage's own alarm for a day, and until nodes and sensors have had time to be heard after it.
 func (x *expirer) warnOfKeeping(why string, lasted time.Duration) {
-	if at := x.agreement.outageAt; at != 0 && lasted < longestExcuse && x.clock.Steady().Sub(at) <= steady.Seldom+recentPeriods*x.plan.Period {
+	if at := x.agreement.outageAt; at != 0 && !x.expiryIsDue() && lasted < longestExcuse && x.clock.Steady().Sub(at) <= steady.Seldom+recentPeriods*x.plan.Period {
 		return
 	}
 	x.office.Raise(x.layout.Keeper(), alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(

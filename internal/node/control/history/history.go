@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -30,9 +31,6 @@ const (
 	reportFor = time.Minute
 	// dangerLead is how much of the time before a danger alarm counts as its evidence.
 	dangerLead = 15 * time.Minute
-	// Sealing has stalled once nothing has been deleted for stalledAges times the sealing age: a day, by default.
-	stalledAges  = 6
-	sealingCause = "sealing"
 )
 
 // Host is what a History needs of its process.
@@ -88,6 +86,7 @@ type History struct {
 	expirer     expirer
 	sealer      sealer
 	judgingDuty judgingDuty
+	stalls      stalls
 	chains      view.Table[entryChains]
 	// unsyncedFaults counts the faults of copies whose alarms are not yet on the disk.
 	unsyncedFaults int
@@ -105,6 +104,7 @@ func New(e view.Env, random *rand.ChaCha8, o Office, auditor Auditor, watcher Wa
 		Out: hist, Peers: host.LivePeers, Faulted: hist.recordFault,
 		Stored: hist.file, Arrived: hist.adopt, Expiring: hist.expiring,
 	})
+	hist.stalls.of = map[int]stall{}
 	hist.chains = view.NewTable[entryChains](e.Layout)
 	hist.expirer = expirer{plan: e.Plan, public: e.Public, signer: e.Signer, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger,
 		office: o, auditor: auditor, watcher: watcher, host: host, states: view.NewTable[expiry](e.Layout)}
@@ -115,7 +115,9 @@ func New(e view.Env, random *rand.ChaCha8, o Office, auditor Auditor, watcher Wa
 }
 
 // Load must come before any segment is read.
-func (hist *History) Load() error { return hist.judgingDuty.recall() }
+func (hist *History) Load() error {
+	return errors.Join(hist.judgingDuty.recall(), hist.stalls.recall(hist.disk))
+}
 
 // Catalog returns the list of the segments, which also fetches them and checks their copies.
 func (hist *History) Catalog() *catalog.Catalog { return hist.catalog }
@@ -208,40 +210,6 @@ func (hist *History) Tend(sub *view.Subregion) {
 		hist.sealer.states.Of(sub).entriesFrom = first
 		hist.expirer.expireEntries(sub, first)
 	}
-}
-
-// watchSealing raises an alarm while a subregion's originals pile up. The time for which an outage's alarm accounts is not counted, until the stall has lasted a day.
-func (hist *History) watchSealing(sub *view.Subregion) {
-	state, from := hist.sealer.states.Of(sub), min(hist.clock.Date(), hist.plan.PeriodStart(sub.Data.FirstPeriod()))
-	// While a backlog drains, the oldest report can stay or grow older for days, though its chain is deleted as usual.
-	now := hist.clock.Steady()
-	if deleted := sub.Data.DeletedOfOldest(); from > state.originalsFrom || deleted != state.deleted {
-		state.deletedAt, state.deleted, state.excused = now, deleted, 0
-	} else if hist.outageStopsSealing(sub) { // also one that is too wide for the process to be settled
-		state.excused += now.Sub(state.watchedAt)
-	}
-	state.originalsFrom, state.watchedAt = from, now
-	patience, stalled := stalledAges*hist.plan.InForce().SealAfter, now.Sub(state.deletedAt)
-	if stalled < longestExcuse {
-		stalled -= state.excused
-	}
-	switch {
-	case !hist.process.Settled() && state.excused < longestExcuse || patience >= hist.plan.InForce().Retention:
-	case hist.clock.Date().Sub(from) < patience:
-		hist.office.End(sub, api.Disk, sealingCause)
-	case stalled >= patience:
-		hist.office.Raise(sub, alarm.Finding{Kind: api.Disk, Cause: sealingCause, Reason: fmt.Sprintf(
-			"Old readings of subregion %d are not being sealed, so its disks fill some thirty times as fast. That takes all the copies of it "+
-				"and of its neighbours, and most sensors reporting: see `levee status`.", sub.Index)})
-	}
-}
-
-// outageStopsSealing reports whether an alarm is open about a holder of what a subregion's log tells of. Without an agreed time, any will do.
-func (hist *History) outageStopsSealing(sub *view.Subregion) bool {
-	near := hist.plan.Widen(roster.Span{First: sub.Index, Last: sub.Index}, roster.StorageReach+1)
-	return slices.ContainsFunc(hist.layout.Subregions, func(other *view.Subregion) bool {
-		return (near.Contains(other.Index) || hist.expirer.agreed() == 0) && other.OpenOutage() != nil
-	})
 }
 
 func (hist *History) adopt(e catalog.Entry) {

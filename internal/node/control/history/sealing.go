@@ -72,13 +72,9 @@ type sealState struct {
 	deleteAt steady.Time
 	pause    time.Duration
 	// originalsFrom is when the oldest original report left was taken, or 0 while the
-	// network is too young to seal. Sealing last got on at deletedAt. So many batches of that report's chain were gone by then.
+	// network is too young to seal. That is as of watchedAt.
 	originalsFrom roster.Time
-	deleted       uint64
-	deletedAt     steady.Time
-	// excused is for how much of the time from then to watchedAt an outage has stopped it.
-	excused   time.Duration
-	watchedAt steady.Time
+	watchedAt     steady.Time
 	// entriesFrom is the period before which the entries of segments have been let go.
 	entriesFrom roster.Period
 	// lostAt is when a segment was last found to be lost.
