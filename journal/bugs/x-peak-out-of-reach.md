@@ -51,4 +51,6 @@ Asks with such a peak hold up to 256 marks of about 6 bytes. An alarm that an ea
 
 A reading near a peak that two sensors had shown was covered anywhere in the subregion. So a second boil could double unasked, with no liar at all. It now asks if its sensor was already beyond the limit in that place, and nothing there was near that size. `TestAFloodAsksAsItGrowsToAPeakThatWasShownElsewhere`.
 
-**Still open** if liars claim the flood's own place, as `TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed` shows. Operators have then been shown that size in that place, and a sensor that walks in from a true boil's edge reads the same.
+A sensor that has risen by half in the very cell where it stood has walked into nothing, so it asks too, at most twice an hour. A first version went by any reading from the time of the earlier ask. In 12 simulated hours of steady floods and boils, half of them with fixed sensors, it asked 51 times for 48. But a late reading could then uncover a window that was not judged again, so the rule is narrower: it goes by that ask's own marks. `TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak`.
+
+**Still open** if liars claim the flood's own place and its sensors have moved, as `TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed` shows. Operators have then been shown that size in that place, and a sensor that walks in from a true boil's edge reads the same.

@@ -6,16 +6,10 @@ import (
 	"example.com/levee/internal/platform/known"
 )
 
-// The liars claim the flood's own place. Sensors that walk into a boil which was shown give the same readings.
+// The liars claim the flood's own place, and its sensor has moved. Those that walk into a boil which was shown give the same readings.
 func TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed(t *testing.T) {
-	asks := func(lies ...float64) int {
-		c := newCrowd(t, lies)
-		c.stands(20, 0, 100)
-		c.stands(20, 0, 200)
-		return c.dangerAsks()
-	}
-	if honest := asks(); honest != 2 {
+	if honest := asksAsItGrowsTo200(t, 1); honest != 2 {
 		t.Fatalf("with no liar it has asked %d times", honest)
 	}
-	known.IssueIf(t, asks(200, 200, 200, 200) == 1, "a flood has grown from 100 to 200 kPa, and nobody is asked again")
+	known.IssueIf(t, asksAsItGrowsTo200(t, 1, 200, 200, 200, 200) == 1, "a flood has grown from 100 to 200 kPa, and nobody is asked again")
 }

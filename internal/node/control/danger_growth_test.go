@@ -104,6 +104,8 @@ type crowd struct {
 	*rig
 	sensors []roster.SensorID
 	lies    []float64
+	// walked is how many cells the honest sensors have moved.
+	walked uint8
 }
 
 func newCrowd(t *testing.T, lies []float64) *crowd {
@@ -124,7 +126,7 @@ func (c *crowd) next(wet int, level float64) (reports []*report.Report) {
 		if rep.Subregion = 2; i < len(c.lies) {
 			rep.Value = roster.ValueOf(c.lies[i])
 		} else if i == len(c.lies)+wet%(len(c.sensors)-len(c.lies)) {
-			rep.Value = roster.ValueOf(level)
+			rep.Value, rep.X = roster.ValueOf(level), rep.X+c.walked
 		}
 		reports = append(reports, rep)
 	}
@@ -378,5 +380,20 @@ func TestASecondBoilAsksOnceHoweverLateItsReadingsAre(t *testing.T) {
 		if asks := c.dangerAsks(); asks != 2 {
 			t.Errorf("%d periods late, it has asked %d times", late, asks)
 		}
+	}
+}
+
+// asksAsItGrowsTo200 counts those of a flood whose one honest sensor moves by so many cells meanwhile.
+func asksAsItGrowsTo200(t *testing.T, walked uint8, lies ...float64) int {
+	c := newCrowd(t, lies)
+	c.stands(20, 0, 100)
+	c.walked = walked
+	c.stands(20, 0, 200)
+	return c.dangerAsks()
+}
+
+func TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak(t *testing.T) {
+	if asks := asksAsItGrowsTo200(t, 0, 200, 200, 200, 200); asks != 2 {
+		t.Errorf("it has asked %d times", asks)
 	}
 }

@@ -92,7 +92,7 @@ const (
 )
 
 // growthOver holds the mark of one rank against an earlier ask, by the limit of this one. Their times are so far apart.
-// elsewhere reports whether the earlier one showed that size only in other places.
+// elsewhere reports whether the earlier one showed that size only for other places.
 func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Duration, elsewhere func() bool) growth {
 	size := a.size(marks[rank].Value)
 	was := func(rank int) int {
@@ -160,7 +160,7 @@ func (t *trial) grown(end roster.Time) *Ask {
 		where |= adjoining(where, lively)
 		for a, strips := range t.inForce(end) {
 			if since := end.Sub(a.At).Abs(); strips&where != 0 || since <= t.memory || t.Rise != nil {
-				least = min(least, ask.growthOver(a, marks, rank, since, func() bool { return t.wasFarLower(ask, a, m, places[m]) }))
+				least = min(least, ask.growthOver(a, marks, rank, since, func() bool { return t.wasFarLower(ask, a, m, places[m]) || t.roseInPlace(ask, a, m, high) }))
 			}
 		}
 		if least == none {
@@ -199,6 +199,16 @@ func (t *trial) wasFarLower(ask, earlier *Ask, m Mark, strips uint64) (stood boo
 		}
 	}
 	return stood
+}
+
+// roseInPlace reports whether a sensor has made a mark in the very cell where it made that of an earlier ask.
+// It has then walked into nothing, whatever the sensors beside it have claimed.
+// It goes by that ask's own marks, since a reading that comes later has only its own windows judged again.
+func (t *trial) roseInPlace(ask, earlier *Ask, m Mark, high []Reading) bool {
+	return slices.ContainsFunc(t.heights(earlier.At), func(then Reading) bool {
+		return then.Sensor == m.Sensor && then.Placed && slices.Contains(earlier.Marks, ask.markFor(&then)) &&
+			slices.ContainsFunc(high, func(h Reading) bool { return h.Placed && h.X == then.X && ask.markFor(&h) == m })
+	})
 }
 
 // goingOn returns the strips that an ask about growth takes over from earlier ones. One that is unmet covers no
