@@ -31,7 +31,7 @@ type Alarm struct {
 	Processes  []string `json:"processes"`
 	// Affected is every subregion that the alarm has covered, recovered or not.
 	Affected []int `json:"affected"`
-	// PartlyIn names those of its Stretches that hold only some of its Subregions. A webhook's event lacks it.
+	// PartlyIn names those of its Stretches that hold only some of its Subregions.
 	PartlyIn []string `json:"partly_in,omitempty"`
 	// Stretches names those that hold any of its Subregions. KM is the length of levee, if more is known than the subregions.
 	Stretches []string `json:"stretches,omitempty"`

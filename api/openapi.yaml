@@ -1335,7 +1335,7 @@ components:
           items: {type: string}
         stretches: {type: array, items: {type: string}, description: The named stretches that hold any of its `subregions`.}
         asks: {type: string, description: "Opaque. Copy it into an action's `shown`. A webhook's event lacks it."}
-        partly_in: {type: array, items: {type: string}, description: Those of its `stretches` that hold only some of them. A webhook's event lacks it.}
+        partly_in: {type: array, items: {type: string}, description: Those of its `stretches` that hold only some of them.}
         km:
           description: The length of levee, if more is known than the subregions.
           type: object

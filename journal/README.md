@@ -290,7 +290,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A node that was only cut off raised a silence alarm with nobody dead](bugs/x-silence-behind-a-cut-off-node.md) | Fixed |
 | [A silence behind a dead node did not say that the node was out](bugs/x-silence-behind-a-lossy-detour.md) | Fixed |
 | [Sensors that drowned beside a dead node raised no alarm until its repair](bugs/x-silence-beside-a-lasting-outage.md) | Fixed |
-| [A small cluster beside an outage alarms a `lag` later than promised](bugs/silence-waits-for-the-lag-too.md) | Open |
+| [A small cluster beside an outage alarmed a `lag` later than promised](bugs/silence-waits-for-the-lag-too.md) | Fixed |
 | [After a slow boot, a primary never took its readings from a neighbour's log](bugs/x-slow-boot-adopts-nothing.md) | Fixed |
 | [A long query across a shard's border was 100 times slower, and starved live watches](bugs/x-slow-query-across-a-border.md) | Fixed |
 | [A power cut left small files empty](bugs/x-small-files-unsynced.md) | Fixed |
@@ -419,9 +419,11 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Asks gave wrong reasons](bugs/asks-gave-wrong-reasons.md) | Fixed |
 | [An upgrade or a new disk took the network back to an earlier webhook](bugs/webhook-reverts.md) | Fixed |
 | [Retirements muted alarms](bugs/planned-sensors-mute-alarms.md) | Fixed |
+| [Later enrolments hid a small flood in a backlog](bugs/enrolments-hid-a-late-flood.md) | Fixed |
 | [A small drowning behind a dead node waited for the repair](bugs/small-drowning-behind-a-dead-node.md) | Fixed where the detour is clear |
+| [A wide drowning behind a dead node raised no alarm](bugs/wide-drowning-behind-a-dead-node.md) | Fixed |
 | [No moisture could meet the default rule for action in one place](bugs/extreme-moisture-out-of-reach.md) | Fixed |
-| [A stretch was named after subregions that it held only some of](bugs/stretch-named-for-all-subregions.md) | Fixed, but for the webhook |
+| [A stretch was named after subregions that it held only some of](bugs/stretch-named-for-all-subregions.md) | Fixed |
 | [A second patch was told under the first one's km](bugs/second-patch-under-the-first-ones-km.md) | Fixed |
 | [With a wrong clock, a dead majority muted drownings and floods](bugs/dead-majority-and-a-wrong-clock.md) | Fixed |
 | [A failure that returned raised nothing](bugs/returning-failure-raises-nothing.md) | Fixed |
@@ -429,12 +431,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An alarm that only a lost disk had gets no end of its own](bugs/orphaned-alarm-has-no-end.md) | Open |
 | [Some replies go by a clock that has just leapt](bugs/replies-just-after-a-leap.md) | Fixed |
 | [Outages held back the disk and clock alarms for good](bugs/disk-alarms-excused-for-good.md) | Fixed in part |
+| [Nothing is sealed beside a dead storage node](bugs/nothing-sealed-beside-a-dead-node.md) | Open |
 | [An alarm kept a stale reason, or a future date](bugs/stale-reason-and-future-date.md) | Fixed |
 | [Late alarms at a poor site](bugs/late-alarms-at-a-poor-site.md) | Open |
 | [A clear muted a later failure](bugs/clear-muted-a-later-failure.md) | Fixed |
 | [Retiring dead sensors delayed the next alarms](bugs/retiring-delayed-alarms.md) | Fixed |
-| [Going back to 0.5.0 undoes the clear of a long flood](bugs/going-back-undoes-a-clear.md) | Fixed up to about 1,000 reminders |
-| [Going back to 0.5.0 leaves a second damaged store's alarm open](bugs/going-back-leaves-a-disk-alarm-open.md) | Fixed; open for a cut between replicas |
+| [Going back to 0.5.0 undoes the clear of a long flood](bugs/going-back-undoes-a-clear.md) | Fixed |
+| [Going back to 0.5.0 leaves a second damaged store's alarm open](bugs/going-back-leaves-a-disk-alarm-open.md) | Fixed |
 | [Masking in a boil was slow to find](bugs/boil-allowed-for-twice.md) | Fixed in part |
 | [A reading was judged where its sensor had since walked](bugs/reading-judged-where-its-sensor-walked.md) | Fixed |
 | [Control restarts renewed a captured primary's excuses](bugs/control-restarts-renew-a-cheats-excuses.md) | Fixed in part |

@@ -8,6 +8,6 @@ A model that tried to break the fixes found it, on real processes.
 
 **Fix.** There is one cause, whose level is the count. A higher level asks again, and both releases end it.
 
-**What stays.** A cut needs its own cause, so that the replica which reaches both does not end it. Clear that alarm by hand.
+**The cut** needs its own cause, so that the replica which reaches both does not end it. Each record of it is followed by an end that is marked `ForEarlier`. This release passes over that, and 0.5.0, which does not know the mark, applies it. If the cut stands, 0.5.0 tells of it in its own way.
 
-**Tests.** `TestAnEarlierReleaseCanEndTheAlarmForASecondDamagedStore`, `TestKnownIssueGoingBackLeavesTheAlarmForACutBetweenTwoReplicasOpen`.
+**Tests.** `TestAnEarlierReleaseCanEndTheAlarmForASecondDamagedStore`, `TestTheAlarmForACutBetweenTwoReplicasClosesAfterGoingBack`.

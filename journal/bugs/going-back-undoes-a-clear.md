@@ -6,8 +6,8 @@ A model that tried to break the fixes found it, on real processes.
 
 **Cause.** To [keep actions small](long-flood-hung-the-alarms.md), one covers the older reminders by `AndReminders`, which 0.5.0 ignores.
 
-**Fix.** The action that crosses to another shard stays small. The process that records it adds the reminders that it covers, by time and cause alone, which 0.5.0 reads.
+**Fix.** The action that crosses to another shard stays small. The process that records it first records acknowledgements of the reminders that it covers, by time and cause alone. They have the same action, so 0.5.0 shows them as one, and this release passes over them.
 
-**What stays.** A record must fit in a batch, so that list ends at 128 KB: about 1,000 reminders. An empty list, which 0.5.0 takes for all earlier asks, would cover what nobody was shown.
+**What failed.** One list in the action's own record had to fit in a batch, and ended at about 1,000 reminders. An empty list, which 0.5.0 takes for all earlier asks, would cover what nobody was shown.
 
-**Tests.** `TestTheClearOfALongFloodHoldsAfterGoingBack`, `TestListingRemindersCoversNoLaterOne`, `TestKnownIssueGoingBackUndoesTheClearOfADangerThatWaitedForWeeks`.
+**Tests.** `TestTheClearOfALongFloodHoldsAfterGoingBack`, `TestListingRemindersCoversNoLaterOne`.

@@ -119,6 +119,8 @@ type Event struct {
 	Stretches []string `cbor:",omitempty"`
 	Measure   *Measure `cbor:",omitempty"`
 	During    Span     `cbor:",omitzero"`
+	// MarksPartly says that the alarm's notices have PartlyIn from this event on. Earlier releases' go without, since their ids follow from their contents.
+	MarksPartly bool `cbor:",omitempty"`
 	// Asks is what a danger's Raise asks about, and may cover later readings. Earlier releases recorded none.
 	Asks []danger.Ask `cbor:",omitempty"`
 
@@ -145,6 +147,8 @@ type Event struct {
 	UntilEnd bool `cbor:",omitempty"`
 	// AndReminders says that the action also covers the reminders from before the asks that it lists whole, if those are as many as it may.
 	AndReminders bool `cbor:",omitempty"`
+	// ForEarlier marks an event that only release 0.5.0 is to apply: see going_back.go.
+	ForEarlier bool `cbor:",omitempty"`
 }
 
 // covers reports whether an operator's action answers an ask. It compares

@@ -79,7 +79,7 @@ func (l *Listed) Alarm() *api.Alarm {
 	return &a
 }
 
-// partlyIn returns the alarm's PartlyIn. Notices go without, since their ids follow from their contents, and old ones would be posted again.
+// partlyIn returns the alarm's PartlyIn.
 func (in Incident) partlyIn(a *api.Alarm) (names []string) {
 	for _, name := range a.Stretches {
 		if slices.ContainsFunc(in, func(e Episode) bool {

@@ -48,7 +48,7 @@ func (l *Log) replay(from roster.Time) []Episode {
 // standingFrom returns the events from a time on that have not been withdrawn, with their dates put right, in order.
 func (l *Log) standingFrom(from roster.Time) (events []*Event) {
 	for _, ev := range l.events {
-		if l.moved.of(ev.At) >= from && ev.Step != Redate && (ev.Action == nil || !l.withdrawn[*ev.Action]) {
+		if l.moved.of(ev.At) >= from && ev.Step != Redate && !ev.ForEarlier && (ev.Action == nil || !l.withdrawn[*ev.Action]) {
 			events = append(events, l.moved.apply(ev))
 		}
 	}

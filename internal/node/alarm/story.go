@@ -74,7 +74,11 @@ func (t *Teller) Story(l *Listed, networkID string) []api.Notice {
 // tell adds the notices of the moment that a bookmark has reached.
 func (t *Teller) tell(b *bookmark, networkID string) {
 	now := map[string]api.Alarm{}
-	for _, a := range Group(b.then) {
+	for _, in := range Incidents(b.then) {
+		a := in.Alarm()
+		if slices.ContainsFunc(in, func(e Episode) bool { return e.summary().marksPartly }) {
+			a.PartlyIn = in.partlyIn(&a)
+		}
 		a.Acknowledgements = t.shared(a.Acknowledgements)
 		for _, c := range changes(b.alarms, &a) {
 			n := api.Notice{Network: networkID, Event: c.event, Text: c.text(&a), Alarm: a}

@@ -5,18 +5,17 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 )
 
 var stretches = api.Stretches{{Name: "North", Subregions: api.Span(0, 5)}, {Name: "Pump house", Subregions: api.Span(2, 3)}}
 
 // outageAcrossStretches is in subregions 1 and 2.
-func outageAcrossStretches() Incident {
+func outageAcrossStretches(marksPartly bool) Incident {
 	var episodes []Episode
 	for _, s := range []int{1, 2} {
 		l := NewLog(s)
 		ev := l.Raise(at(0), down(""))
-		ev.Stretches = stretches.Holding(s)
+		ev.Stretches, ev.MarksPartly = stretches.Holding(s), marksPartly
 		l.Add(*ev)
 		episodes = append(episodes, l.Episodes()...)
 	}
@@ -24,14 +23,19 @@ func outageAcrossStretches() Incident {
 }
 
 func TestAStretchThatHoldsOnlySomeSubregionsIsMarked(t *testing.T) {
-	for _, got := range []string{listed(outageAcrossStretches(), 0).Alarm().Place(), stretches.Name(api.Span(1, 2))} {
+	for _, got := range []string{listed(outageAcrossStretches(false), 0).Alarm().Place(), stretches.Name(api.Span(1, 2))} {
 		if got != "subregions 1-2 (North, partly Pump house)" {
 			t.Errorf("got %q", got)
 		}
 	}
 }
 
-func TestKnownIssueAWebhookEventDoesNotMarkAStretchThatHoldsOnlySomeSubregions(t *testing.T) {
-	text := outageAcrossStretches().Notices("n")[0].Text
-	known.IssueIf(t, strings.Contains(text, "1-2 (North, Pump house)"), "subregion 1 is not in the Pump house")
+// A notice of an earlier release must keep its words, or it would be posted again.
+func TestAWebhookEventMarksAStretchThatHoldsOnlySomeSubregions(t *testing.T) {
+	for ofThisRelease, want := range map[bool]string{true: "1-2 (North, partly Pump house)", false: "1-2 (North, Pump house)"} {
+		n := outageAcrossStretches(ofThisRelease).Notices("n")[0]
+		if !strings.Contains(n.Text, want) || (len(n.Alarm.PartlyIn) == 1) != ofThisRelease {
+			t.Errorf("got %+v", n)
+		}
+	}
 }

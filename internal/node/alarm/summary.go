@@ -21,6 +21,8 @@ type summary struct {
 	// met has the ends of the first and the last window in which a rule was recorded as met.
 	met   Span
 	rates []rates
+	// marksPartly says that one of the events does.
+	marksPartly bool
 }
 
 // whereabouts is what some findings are about.
@@ -53,6 +55,7 @@ func (e *Episode) summary() summary {
 
 func (s *summary) add(ev *Event) {
 	m := ev.Measure
+	s.marksPartly = s.marksPartly || ev.MarksPartly
 	switch {
 	case ev.Step == Raise:
 		if s.ever.add(&ev.Finding); m == nil || !m.Unmet && m.Hold == NotHeld || s.events == 0 {

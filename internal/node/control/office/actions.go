@@ -33,12 +33,15 @@ func (o *Office) ActOnAlarm(e alarm.Episode, a api.Action, by *revision.Bearer, 
 		}
 	}
 	answer := e.Answer(given, step, a)
-	o.layout.Subregion(e.Subregion).Alarms.ListReminders(answer)
 	if o.answerWaits(e.Subregion, answer) {
 		return ErrOrderWaits
 	}
 	asker := o.withdrawer.doubtDate(o.withdrawer.asker(by), a)
-	o.Record(o.layout.Subregion(e.Subregion), Record{Action: &a, Event: answer, Asker: asker}, confirmed)
+	sub := o.layout.Subregion(e.Subregion)
+	for _, list := range sub.Alarms.ListReminders(answer) {
+		o.RecordEvent(sub, list)
+	}
+	o.Record(sub, Record{Action: &a, Event: answer, Asker: asker}, confirmed)
 	return nil
 }
 

@@ -159,11 +159,12 @@ func (o *Office) TakeSync(ticket uint64) {
 func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 	enrols := r.Order != nil && r.Order.Verb == ledger.Enroll
 	// An operator's action keeps the time at which it was given.
-	if r.Event != nil && r.Action == nil {
+	if r.Event != nil && r.Action == nil && !r.Event.ForEarlier {
 		sub.Alarms.Order(r.Event)
 		current, lostCount := o.host.Numbering(sub)
 		sub.Alarms.Number(r.Event, current, lostCount)
 		r.Event.Stretches = o.plan.InForce().Stretches.Holding(sub.Index)
+		r.Event.MarksPartly = len(o.plan.InForce().Stretches) > 0
 		o.placeSuspects(sub.Index, r.Event)
 	}
 	chain := o.incarnation

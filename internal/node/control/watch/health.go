@@ -155,9 +155,18 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 		}
 		w.office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who, Reason: reason})
 		if keeper.Alarms.Overruled(api.ControlDown, who) <= w.clock.Date().Add(-view.SettleAfter) {
-			w.office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: cutCause(who, w.index), Process: who,
-				Reason: fmt.Sprintf("Control %d cannot reach control %d, though another process has.", w.index, index)})
+			w.raiseCut(index, who)
 		}
+	}
+}
+
+// raiseCut is for a control process that another one has reached.
+func (w *Watcher) raiseCut(index int, who string) {
+	keeper := w.layout.Keeper()
+	if ev := keeper.Alarms.Raise(w.clock.Date(), alarm.Finding{Kind: api.ControlDown, Cause: cutCause(who, w.index), Process: who,
+		Reason: fmt.Sprintf("Control %d cannot reach control %d, though another process has.", w.index, index)}); ev != nil {
+		w.office.RecordEvent(keeper, ev)
+		w.office.RecordEvent(keeper, ev.EndForEarlier())
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -32,12 +31,16 @@ func TestARemovedReplicasAlarmsEnd(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGoingBackLeavesTheAlarmForACutBetweenTwoReplicasOpen(t *testing.T) {
-	const who = "control 1"
+func TestTheAlarmForACutBetweenTwoReplicasClosesAfterGoingBack(t *testing.T) {
 	r := newRig(t, func(c *roster.Config) { c.Replicas = 3 })
-	keeper := r.Layout.Keeper()
-	r.Office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: cutCause(who, 0), Process: who})
-	r.After(time.Minute)
-	r.Office.End(keeper, api.ControlDown, who) // the only such cause that 0.5.0 ends
-	known.IssueIf(t, len(keeper.Alarms.Open()) == 1, "the cut's own cause holds the alarm open")
+	r.watcher.raiseCut(1, "control 1")
+	var asEarlierReads []alarm.Event
+	for _, filed := range r.Layout.Keeper().Alarms.Events() {
+		ev := *filed
+		ev.ForEarlier = false
+		asEarlierReads = append(asEarlierReads, ev)
+	}
+	if now, back := r.Layout.Keeper().Alarms.Open(), alarm.Episodes(0, asEarlierReads); len(now) != 1 || len(back) != 1 || back[0].Open() {
+		t.Errorf("%d are open now, and 0.5.0 reads %+v", len(now), back)
+	}
 }
