@@ -457,6 +457,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [One viewer's exports, reports or scrapes brought a control process down](bugs/routes-that-passed-no-gate.md) | Fixed |
 | [An acknowledgement covered an ask that its list had lacked](bugs/shown-was-one-date.md) | Fixed |
 | [Rebooted relays forgot a growth, and carried no flood out of it](bugs/rebooted-relays-forgot-a-growth.md) | Fixed |
+| [One lost site left no whole operator log, export or backup](bugs/one-site-spoiled-the-log.md) | Fixed |
+| [A kept answer that 0.5.0 saved again did not verify](bugs/kept-answer-saved-by-the-last-release.md) | Fixed |
 | [A revoked token got a later backup, and a rotated one the webhook's key](bugs/open-request-outlived-its-token.md) | Fixed |
 | [A restart of the sensors' process forgot every rekey](bugs/sensors-forgot-rekeys.md) | Fixed |
 | [A wiped process of a new shard could take a revoked token](bugs/new-shard-forgot-a-revocation.md) | Fixed |

@@ -79,40 +79,46 @@ func (s *Server) findActions(c *call, scope listScope, only string) (found []*ap
 	}, end, err
 }
 
-// inSilentShards returns those of some subregions whose shards have a silent control process, if several shards do. Any two processes
-// can confirm a revision while they are away from storage, and it has an entry in the operator log. Two of one shard are noticed by that shard.
-// Beside a silent one, a process that may have lost its revisions counts as silent too.
+// inSilentShards returns those of some subregions whose shards have a silent control process that may have confirmed a revision with another
+// shard's, while both were away from storage. It has an entry in the operator log. Two of one shard are noticed by that shard.
 func (s *Server) inSilentShards(c *call, asked []int) []int {
 	controls, begun := s.peers.states.all(), s.Plan.SubregionsAt(s.Now())
-	down := func(index int) bool {
-		return controls[index].State == api.ControlIsDown && s.Plan.Owned(index).First < begun
-	}
+	toCome := func(index int) bool { return s.Plan.Owned(index).First >= begun }
+	down := func(index int) bool { return controls[index].State == api.ControlIsDown && !toCome(index) }
 	shardsOf := func(silent func(index int) bool) map[int]bool {
+		unheard := s.andRefilled(slices.DeleteFunc(slices.Clone(s.peers.others()), func(index int) bool { return !silent(index) }))
+		unheard = slices.DeleteFunc(unheard, func(index int) bool { return index != s.Index && toCome(index) })
 		shards := map[int]bool{}
-		for _, index := range s.peers.others() {
-			if silent(index) {
-				shards[s.Plan.Serves(index)] = true
+		for _, a := range unheard {
+			if slices.ContainsFunc(unheard, func(b int) bool { return s.Plan.Serves(a) != s.Plan.Serves(b) && !s.Plan.AtOneSite(a, b) }) {
+				shards[s.Plan.Serves(a)] = true
 			}
-		}
-		if len(shards) == 0 {
-			return shards
-		}
-		for _, index := range s.peers.others() {
-			if s.peers.states.mayBeRefilled(index) && s.Plan.Owned(index).First < begun {
-				shards[s.Plan.Serves(index)] = true
-			}
-		}
-		if s.Node.MayHaveLostRevisions() {
-			shards[s.shard] = true
 		}
 		return shards
 	}
-	silent := shardsOf(down)
-	if len(silent) > 1 { // they may be back
+	doubted := shardsOf(down)
+	if len(doubted) > 0 { // they may be back
 		ended := s.revisionSync.withEach(c.Context(), down)
-		silent = shardsOf(func(index int) bool { return ended[index] != nil })
+		doubted = shardsOf(func(index int) bool { return ended[index] != nil })
 	}
-	return slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return len(silent) < 2 || !silent[s.Plan.ShardOf(n)] })
+	return slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return !doubted[s.Plan.ShardOf(n)] })
+}
+
+// andRefilled adds to some silent processes, if there are any, those that may have lost their revisions, and so can tell as little.
+func (s *Server) andRefilled(silent []int) []int {
+	if len(silent) == 0 {
+		return nil
+	}
+	all := slices.Clone(silent)
+	for _, index := range s.peers.others() {
+		if s.peers.states.mayBeRefilled(index) && !slices.Contains(silent, index) {
+			all = append(all, index)
+		}
+	}
+	if s.Node.MayHaveLostRevisions() {
+		all = append(all, s.Index)
+	}
+	return all
 }
 
 // readNote dates an operator's request, reads its body, and makes sure that its token is still good and the date right.

@@ -111,10 +111,8 @@ func (s *Server) gatherKeptAnswers(ctx context.Context) bool {
 
 // mayLackRevisions reports whether a change may have been confirmed on just two control disks, of which each is unreached or has since been replaced.
 func (s *Server) mayLackRevisions(unreached []int) bool {
-	if len(unreached) != 1 {
-		return len(unreached) > 1
-	}
-	return s.Node.MayHaveLostRevisions() || slices.ContainsFunc(s.peers.others(), func(i int) bool { return i != unreached[0] && s.peers.states.mayBeRefilled(i) })
+	unheard := s.andRefilled(unreached)
+	return slices.ContainsFunc(unheard, func(i int) bool { return i != unheard[0] && !s.Plan.AtOneSite(i, unheard[0]) })
 }
 
 // catchUpForBackup returns a query about every owned subregion that is ready. It asks again for as long as that may help.

@@ -144,3 +144,18 @@ func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
 		})
 	}
 }
+
+// The operator log is whole while one site is out, so one site's disks must not confirm an entry.
+func TestOneSitesDisksConfirmNoChange(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.takeAway(1, 3)
+	w.storageOut(true)
+	resp, body := w.requestAt(0, "POST", "/v1/tokens/add", operatorToken, `{"name": "dana", "role": "viewer"}`)
+	if resp.StatusCode != http.StatusServiceUnavailable || !strings.Contains(body, api.UnstoredProblem) {
+		t.Errorf("%d: %s", resp.StatusCode, body)
+	}
+	if log := must(w.client(0).Actions(t.Context())).Actions; len(log) != 1 || !log[0].Pending {
+		t.Errorf("the log is %+v", log)
+	}
+}

@@ -50,19 +50,19 @@ func TestNoResponseWaitsForEverForACallerWithNoToken(t *testing.T) {
 	}
 }
 
-func TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAreSilent(t *testing.T) {
+func TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAndSitesAreSilent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	for _, step := range []struct {
 		killed []int
 		want   []int
-	}{{[]int{1}, nil}, {[]int{1, 3}, []int{3, 4}}, {nil, nil}} {
+	}{{[]int{1}, nil}, {[]int{1, 2}, []int{3, 4}}, {[]int{1, 3}, nil}, {nil, nil}} {
 		for control := 1; control < len(w.killed); control++ {
 			w.killed[control].Store(slices.Contains(step.killed, control))
 			w.servers[0].peers.check(t.Context(), control)
 		}
 		w.eventually(fmt.Sprint("the log may lack ", step.want), func() bool {
-			return slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, step.want)
+			return slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, step.want) && w.servers[0].mayLackRevisions(step.killed) == (step.want != nil)
 		})
 	}
 }

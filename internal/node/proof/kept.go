@@ -84,6 +84,10 @@ func VerifyKept(content []byte, authority ed25519.PublicKey) (*KeptVerdict, erro
 	if err != nil {
 		return nil, err
 	}
+	verdict := signed.KeptVerdict
+	if f.Kept.Shown == nil { // release 0.5.0 writes the file without it. The verdict still tells it
+		signed.Kept.Shown = nil
+	}
 	c := comparison{claim: "the file", source: "the signed answer", ordered: true}
 	if err := cmp.Or(c.field("action", text(f.Action), text(signed.Action)), c.field("description", text(f.Kept), text(signed.Kept))); err != nil {
 		return nil, err
@@ -103,5 +107,5 @@ func VerifyKept(content []byte, authority ed25519.PublicKey) (*KeptVerdict, erro
 			return nil, cmp.Or(err, errors.New("a field was added, removed or made null"))
 		}
 	}
-	return &signed.KeptVerdict, nil
+	return &verdict, nil
 }

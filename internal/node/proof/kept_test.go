@@ -59,6 +59,25 @@ func TestAKeptAnswerVerifiesOnlyAsItWasSigned(t *testing.T) {
 	}
 }
 
+func TestAKeptAnswerThatIsSavedWithoutWhatWasShownVerifiesAndTellsIt(t *testing.T) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	action := api.Action{At: 5000, What: api.VerbNote}
+	action.Kept = kept.IDOf(action)
+	order := kept.Order{Action: action, Shown: &api.ShownAnswer{Label: api.Complete}}
+	f, err := keptFileOf(kept.Signer{Key: private}.Answer(order, 5001, &api.Answer{Label: api.Unavailable}), public)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Kept.Shown = nil
+	if v, err := VerifyKept([]byte(text(f)), public); err != nil || !strings.Contains(v.Kept.String(), "DIFFERS") {
+		t.Errorf("%+v: %v", v, err)
+	}
+	f.Kept.Shown = &api.ShownAnswer{Label: api.Unavailable}
+	if _, err := VerifyKept([]byte(text(f)), public); err == nil {
+		t.Error("what was shown can be changed")
+	}
+}
+
 func TestAKeptAnswerOfTheFirstFormatStillVerifies(t *testing.T) {
 	content, err := os.ReadFile("testdata/kept-1.json")
 	var f keptFile

@@ -39,6 +39,7 @@ type Host interface {
 // Office writes the records, and keeps those that are not yet on enough disks.
 type Office struct {
 	plan        *roster.Plan
+	index       int
 	disk        disk.Disk
 	log         *slog.Logger
 	signer      ed25519.PrivateKey
@@ -69,7 +70,7 @@ type Office struct {
 
 // New returns an office that has read nothing. Load must come before any record is filed.
 func New(e view.Env, gossip *catchup.Gossip, host Host) *Office {
-	o := &Office{plan: e.Plan, disk: e.Disk, log: e.Log, signer: e.Signer, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, book: e.Revisions,
+	o := &Office{plan: e.Plan, index: e.Index, disk: e.Disk, log: e.Log, signer: e.Signer, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, book: e.Revisions,
 		gossip: gossip, peers: message.Controls(e.Plan.PeersOf(e.Index)), host: host, incarnation: e.Incarnation, logs: view.NewTable[operatorLog](e.Layout),
 		bypasses: view.NewTable[bypass](e.Layout)}
 	o.withdrawer = withdrawer{book: e.Revisions, office: o, clock: e.Clock, process: e.Process, saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
