@@ -484,7 +484,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [In an outage, reports vouched for a clock that was 3 s fast](bugs/reports-vouch-for-a-fast-clock.md) | Fixed |
 | [A woken replica's honest proof failed `levee verify`](bugs/woken-replicas-proof-fails.md) | Fixed |
 | [A woken replica gave a complete window false gaps](bugs/woken-replica-has-false-gaps.md) | Fixed |
-| [A new control disk charges a long-silent sensor to more subregions](bugs/new-disk-widens-a-silence.md) | Open |
+| [A new control disk charges a long-silent sensor to more subregions](bugs/new-disk-widens-a-silence.md) | Fixed |
 | [A late reading is a row, and also a silent gap next door](bugs/row-and-gap-at-once.md) | Open |
 | [A retired sensor's late readings broke off a long answer](bugs/retired-sensor-breaks-a-long-answer.md) | Fixed |
 | [A list lacked a confirmed note, and passed for whole](bugs/list-on-old-evidence.md) | Fixed |

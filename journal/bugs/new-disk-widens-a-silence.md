@@ -6,6 +6,12 @@
 
 **Cause.** The process has not read the sensor's last report, or that has expired. So the sensor can have been anywhere in its reach.
 
-**What is left.** Once the report has expired, nothing says where the sensor was, and `complete` would be a guess. During a refill the part could be `unavailable`, but that would hide true labels of the present for hours, near every dead sensor. Neither was built.
+**Fix.** When a silence's last report becomes old enough to be sealed or to expire, the control center files that place in the office log of the sensor's home. A new disk reads those logs before it answers.
+A recorded place accounts for no slot, so it can earn no `complete` for a reading that is unread or lost. It only narrows the silence after it. A proof carries the places that it used.
 
-**Tests.** `TestKnownIssueANewDiskChargesALongSilentSensorToMoreSubregions`.
+**Rejected.** Calling the part `unavailable` would hide true labels near every dead sensor: for the whole refill where sensors do not move, and for minutes after it with a short retention. Adding the place to the sensor's track would account for a slot that has no row.
+
+**Cost.** One record for each subregion and period in which such a silence passes that age, from each replica, kept for good. So a place is filed only if it narrows the charge of a slot that can be asked for without its report.
+0.5.0 passes over the record, and refuses a proof whose answer rests on one.
+
+**Tests.** `TestANewDiskKnowsWhereASensorFellSilentThoughTheReportHasExpired`, `TestANewDiskKnowsWhereASensorFellSilentThoughTheReportIsUnread` and `TestARecordedPlaceAccountsForNoSlot`.

@@ -205,6 +205,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	if !n.layout.owned.Contains(sub.index) {
 		return
 	}
+	n.office.RecordPlaces(sub.view, n.history.Agreed())
 	n.watcher.WatchDates(sub.view)
 	if begun {
 		n.watcher.WatchStuck(sub.view)

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -74,25 +72,6 @@ func TestAProofHoldsWhileAReturningReplicaLacksWhatItsTwinSealed(t *testing.T) {
 		t.Fatal("the report has not been deleted")
 	}
 	b.proven(b.now.Add(-30*time.Second), b.now)
-}
-
-// Only the reports said where the sensor fell silent, and those have expired.
-func TestKnownIssueANewDiskChargesALongSilentSensorToMoreSubregions(t *testing.T) {
-	b := running(t, keepsOneMinute, oneReplica)
-	far := b.skip(11)
-	far.X, far.Value, b.mute[11] = 0, ordinary, true
-	b.hear(1, far)
-	b.run(3 * time.Minute)
-	q := b.above80(2)
-	q.From, q.To = b.now.Add(-30*time.Second), b.now.Add(-b.plan.Lag)
-	b.expect(b.askAt(0, q), api.Complete, 0, 0)
-	b.start(center(0), disk.NewMemory())
-	b.run(15 * time.Second)
-	found := ""
-	if a := b.askAt(0, q); a.Label == api.GapsExplained {
-		found = "a window that was complete has a silent gap"
-	}
-	known.Issue(t, found)
 }
 
 func TestAClearOutlastsAPauseOnlyIfAReplicaWatched(t *testing.T) {

@@ -28,6 +28,8 @@ type Section struct {
 	Sightings []Sighting `cbor:",omitempty"`
 	// Kept are the expired fixes from before a silent sensor's last digest.
 	Kept []Sighting `cbor:",omitempty"`
+	// Places are the control center's word as well. They stand in for reports that it has not read, and account for no slot.
+	Places []Sighting `cbor:",omitempty"`
 	// Disputed are the slots beside a silence that have two versions. They can only add gaps.
 	// Releases up to 0.4.0 listed none, and went by the western version.
 	Disputed []roster.Slot `cbor:",omitempty"`
@@ -181,7 +183,7 @@ func (l *Ledger) DraftsFor(q query.Query, span roster.Span, refs []Reference) (d
 // bounds returns the fixes outside a window that decide where a sensor's silences in it are charged.
 func (l *Ledger) bounds(id roster.SensorID, t track, window run) []fix {
 	fixes := t.nearest(window)
-	for q := range t.silentRunsIn(window) {
+	for q := range l.placedSilences(id, t, window) {
 		for _, f := range l.beyond(id, q, window) {
 			if (f.Period < window.First || f.Period > window.Last) && f.Period >= l.beyondFrom() && !slices.Contains(fixes, f) {
 				fixes = append(fixes, f)

@@ -38,10 +38,10 @@ func (l *Ledger) DisputedFor(q query.Query, span roster.Span) (all []roster.Slot
 					all = append(all, slot)
 				}
 			}
-			for silent := range l.subregion(home).Tracks[member].silentRunsIn(window) {
+			for silent := range l.placedSilences(id, l.subregion(home).Tracks[member], window) {
 				add(silent.before)
 				add(silent.after)
-				for _, f := range l.beyond(id, silent, window) {
+				for _, f := range append(l.beyond(id, silent, window), silent.earlier...) {
 					add(&f)
 				}
 			}

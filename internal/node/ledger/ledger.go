@@ -68,6 +68,8 @@ type Ledger struct {
 	floor roster.Period
 	// kept has the expired fixes that still bear on a silence.
 	kept map[roster.SensorID][]fix
+	// recorded has each sensor's places that are on record, in order. The office logs hold them, and no checkpoint.
+	recorded map[roster.SensorID][]fix
 	// dirtyPages counts the pages changed since the last checkpoint.
 	dirtyPages int
 	// staged are changes that must reach the disk with the next checkpoint.
@@ -153,7 +155,7 @@ type saved struct {
 
 // Open reads the last checkpoint of a ledger that answers for owned.
 func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Authority, owned roster.Span) (*Ledger, error) {
-	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(),
+	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(), recorded: map[roster.SensorID][]fix{},
 		owned: owned, homes: plan.Widen(owned, plan.Reach), paged: plan.Widen(owned, 2*plan.Reach)}
 	l.changes.Store(new(query.Changes))
 	for i := range l.tagRings {

@@ -64,7 +64,7 @@ func (l *Ledger) silencesWhere(found []silence, where charge, s int, kind roster
 
 func (l *Ledger) silencesOf(found []silence, where charge, sub *subregionState, w *sensorIndex, s int, window run) []silence {
 	book := sub.orders[w.id]
-	for q := range sub.Tracks[w.member].silentRunsIn(window) {
+	for q := range l.placedSilences(w.id, sub.Tracks[w.member], window) {
 		charged := where(w.id, q, s, window)
 		if l.overrides.Excused != nil {
 			book = l.overrides.book(l.plan, w.id, q, s)
@@ -85,7 +85,7 @@ func (l *Ledger) excusedSilences(found []silence, s int, kind roster.Kind, from,
 				continue
 			}
 			window := l.slotsOf(id, from, to)
-			for q := range sub.Tracks[book.member].silentRunsIn(window) {
+			for q := range l.placedSilences(id, sub.Tracks[book.member], window) {
 				charged := l.inService(book, id, q.run).within(l.reachable(id, q, s, window))
 				for _, r := range book.excused {
 					if r = r.within(charged); !r.empty() {
@@ -103,6 +103,8 @@ func (l *Ledger) excusedSilences(found []silence, s int, kind roster.Kind, from,
 type silentRun struct {
 	run
 	before, after *fix
+	// earlier are the recorded places just before before, if that is one too.
+	earlier []fix
 }
 
 // silentRunsIn yields the runs of silence that can reach into a window.
@@ -192,7 +194,7 @@ func (l *Ledger) reachable(id roster.SensorID, q silentRun, s int, window run) r
 	if q.after != nil {
 		narrow(q.after)
 	}
-	for _, f := range l.beyond(id, q, r) {
+	for _, f := range append(l.beyond(id, q, r), q.earlier...) {
 		narrow(&f)
 	}
 	return r

@@ -50,6 +50,7 @@ func (v *verifier) recomputeWith(secret keys.Authority, checked []evidence, with
 			return err
 		}
 		l.RecallKept(s.Kept)
+		l.RecallPlaces(s.Places)
 		l.RecallDisputed(s.Disputed)
 		for _, sighting := range s.Sightings {
 			if !l.Recall(sighting, q.From) {

@@ -53,8 +53,10 @@ type Office struct {
 	host        Host
 	incarnation signedlog.Incarnation
 
-	logs        view.Table[operatorLog]
-	bypasses    view.Table[bypass]
+	logs     view.Table[operatorLog]
+	bypasses view.Table[bypass]
+	// placed has the last period for which RecordPlaces has looked at each subregion.
+	placed      view.Table[roster.Period]
 	entries     entries
 	withdrawer  withdrawer
 	endings     endingDater
@@ -72,7 +74,7 @@ type Office struct {
 func New(e view.Env, gossip *catchup.Gossip, host Host) *Office {
 	o := &Office{plan: e.Plan, index: e.Index, disk: e.Disk, log: e.Log, signer: e.Signer, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, book: e.Revisions,
 		gossip: gossip, peers: message.Controls(e.Plan.PeersOf(e.Index)), host: host, incarnation: e.Incarnation, logs: view.NewTable[operatorLog](e.Layout),
-		bypasses: view.NewTable[bypass](e.Layout)}
+		bypasses: view.NewTable[bypass](e.Layout), placed: view.NewTable[roster.Period](e.Layout)}
 	o.withdrawer = withdrawer{book: e.Revisions, office: o, clock: e.Clock, process: e.Process, saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
 	o.endings = endingDater{book: e.Revisions, signer: e.Signer, clock: e.Clock, disk: e.Disk, office: o, log: e.Log, seen: map[revision.ID]bool{}}
 	o.entries.revised = map[api.Action]bool{}
@@ -110,6 +112,9 @@ func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
 	}
 	if owned {
 		o.withdrawer.note(sub, in, r)
+	}
+	if r.Places != nil {
+		o.ledger.RecallPlaces(r.Places)
 	}
 	if r.Kept != nil {
 		kept.Store{Disk: o.disk}.Put(kept.Record{Head: r.Kept})

@@ -30,8 +30,10 @@ type Record struct {
 	Resumed  *eraDate  `cbor:"10,keyasint,omitempty"`
 	BackedUp *eraDate  `cbor:"11,keyasint,omitempty"`
 	// Kept is the signed head of a kept answer.
-	Kept    codec.Signed   `cbor:"12,keyasint,omitempty"`
-	Segment *catalog.Entry `cbor:"20,keyasint,omitempty"`
+	Kept codec.Signed `cbor:"12,keyasint,omitempty"`
+	// Places say where some silent sensors were last heard.
+	Places  []ledger.Sighting `cbor:"13,keyasint,omitempty"`
+	Segment *catalog.Entry    `cbor:"20,keyasint,omitempty"`
 	// Forgone names segments that an era's backup lacked while it had their originals.
 	Forgone []segment.ID `cbor:"21,keyasint,omitempty"`
 }

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Where a sensor was last heard decides where its silence is charged. A ledger that is filled anew lacks that
+// report while its segment is unread, and for good once it has expired. So the place goes on record before either can happen.
+//
+// Invariant: a recorded place accounts for no slot, not even its own. It only narrows the silence after it.
+
+// UnrecordedPlaces returns the last places of a home's sensors that have been silent from before a period into it.
+// It leaves out those that are on record, and those that narrow nothing.
+func (l *Ledger) UnrecordedPlaces(home int, edge roster.Period) (all []Sighting) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for member, id := range l.plan.Members(home) {
+		for q := range l.subregion(home).Tracks[member].silentRunsIn(run{edge, edge}) {
+			if q.before == nil || slices.Contains(l.recorded[id], *q.before) || !l.narrowedByItsStart(id, q) {
+				continue
+			}
+			all = append(all, Sighting{id, *q.before})
+			if !q.before.Exact {
+				for _, f := range l.appendPast(nil, id, q.before, -1) {
+					all = append(all, Sighting{id, f})
+				}
+			}
+		}
+	}
+	return all
+}
+
+// narrowedByItsStart reports whether a silence would be charged otherwise if the fix before it were unknown.
+func (l *Ledger) narrowedByItsStart(id roster.SensorID, q silentRun) bool {
+	blind, window := silentRun{run: q.run, after: q.after}, q.run
+	// Single slots are often lost, and records are kept for good. No window has the first slot after an expired report, and only a
+	// segment's first slot can be read before the report.
+	if q.First%l.plan.IntervalPeriods() != 0 {
+		window.First++
+	}
+	for s := range l.plan.Territory(id).All {
+		if known, unknown := l.reachable(id, q, s, window), l.reachable(id, blind, s, window); known != unknown && !(known.empty() && unknown.empty()) {
+			return true
+		}
+	}
+	return false
+}
+
+// RecallPlaces takes what any control process has had from UnrecordedPlaces, in any order.
+func (l *Ledger) RecallPlaces(all []Sighting) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range all {
+		if !l.plan.Exists(s.Sensor) || slices.Contains(l.recorded[s.Sensor], s.Fix) {
+			continue
+		}
+		fixes := append(l.recorded[s.Sensor], s.Fix)
+		slices.SortStableFunc(fixes, func(a, b fix) int { return cmp.Compare(a.Period, b.Period) })
+		// Of those that have expired, only the last and what lies just before it can still count.
+		if expired := fixesUpTo(fixes, l.floor-1); expired > 0 {
+			fixes = fixes[fixesUpTo(fixes, fixes[expired-1].Period-beyondPeriods-1):]
+		}
+		l.recorded[s.Sensor] = fixes
+	}
+}
+
+// fixesUpTo returns how many of some fixes, which are in order, are of a period or earlier.
+func fixesUpTo(fixes []fix, p roster.Period) int {
+	n, _ := slices.BinarySearchFunc(fixes, p+1, func(f fix, p roster.Period) int { return cmp.Compare(f.Period, p) })
+	return n
+}
+
+// recordedIn returns a sensor's recorded places within a silence that can bear on a window.
+func (l *Ledger) recordedIn(id roster.SensorID, silence, window run) []fix {
+	fixes := l.recorded[id]
+	fixes = fixes[:fixesUpTo(fixes, min(silence.Last, window.Last)-1)]
+	return fixes[fixesUpTo(fixes, silence.First-1):]
+}
+
+// placedSilences is a track's silentRunsIn, with each cut in two after every recorded place in it.
+func (l *Ledger) placedSilences(id roster.SensorID, t track, window run) iter.Seq[silentRun] {
+	return func(yield func(silentRun) bool) {
+		for q := range t.silentRunsIn(window) {
+			places := l.recordedIn(id, q.run, window)
+			for i := range places {
+				head := q
+				if head.Last = places[i].Period; !head.within(window).empty() && !yield(head) {
+					return
+				}
+				q.First, q.before, q.earlier = head.Last+1, &places[i], places[fixesUpTo(places, head.Last-beyondPeriods-1):i]
+			}
+			if !yield(q) {
+				return
+			}
+		}
+	}
+}
+
+// PlacesFor returns, for a proof, the recorded places that bear on where a query's silences are charged.
+func (l *Ledger) PlacesFor(q query.Query, span roster.Span) (all []Sighting) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
+	for home := range l.plan.Widen(span, l.plan.Reach).All {
+		for member, id := range l.plan.Members(home) {
+			if l.plan.Kind(id) != q.Kind {
+				continue
+			}
+			for silent := range l.subregion(home).Tracks[member].silentRunsIn(window) {
+				for _, f := range l.recordedIn(id, silent.run, window) {
+					all = append(all, Sighting{id, f})
+				}
+			}
+		}
+	}
+	return all
+}
