@@ -138,6 +138,8 @@ type Counted struct {
 	// Heard says only that the part's shard knows of them. They are sealed, and it has not looked up which of them it counted.
 	// Together with Missing, it says that they are excused: neither counted nor gaps.
 	Heard bool `json:",omitempty"`
+	// Again says that it is one slot, which another part has surely counted and may not have named.
+	Again bool `json:",omitempty"`
 }
 
 // Caveat says in words that the window begins before the network did, or before some of its subregions were added, or is empty.

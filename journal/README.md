@@ -485,7 +485,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A woken replica's honest proof failed `levee verify`](bugs/woken-replicas-proof-fails.md) | Fixed |
 | [A woken replica gave a complete window false gaps](bugs/woken-replica-has-false-gaps.md) | Fixed |
 | [A new control disk charges a long-silent sensor to more subregions](bugs/new-disk-widens-a-silence.md) | Fixed |
-| [A late reading is a row, and also a silent gap next door](bugs/row-and-gap-at-once.md) | Open |
+| [A late reading was a row, and also a silent gap next door](bugs/row-and-gap-at-once.md) | Fixed |
 | [A retired sensor's late readings broke off a long answer](bugs/retired-sensor-breaks-a-long-answer.md) | Fixed |
 | [A list lacked a confirmed note, and passed for whole](bugs/list-on-old-evidence.md) | Fixed |
 | [A stream's id passed readings that only the twin had](bugs/stream-id-trusts-a-prompt-twin.md) | Fixed |

@@ -371,5 +371,5 @@ A build with `-race` ran 18 subregions under TLS. Sensors were killed, stranded,
 
 **Twice a late reading was still listed as silent.** The first case was not kept. In the second, one answer had the slot as a silence in subregion 13 and as a row in 14, and the next answer was right.
 So the reading came between two parts, which need not be read under one hold of the lock. Nothing is hidden and no label is too good, but `totals` then counted the slot as delivered and as silent.
-Each part now names the slots that it has gained since the answer began: `TestTotalsCountOnceASlotThatIsHeardBetweenTwoParts`. Its cost was not timed. A second version that comes between two parts is still counted twice: `TestKnownIssueASecondVersionBetweenTwoPartsIsInTheTotalsTwice`.
+Each part now names the slots that it has gained since the answer began: `TestTotalsCountOnceASlotThatIsHeardBetweenTwoParts`. Its cost was not timed. [Two more cases](bugs/row-and-gap-at-once.md) were closed later.
 `a8ee8698` took the lock for each part, so it should be no better, but showed no case in 38,494 answers without `-race`.

@@ -74,7 +74,7 @@ func (p *packer) answer(a *api.Answer) {
 		packStep(p, &c.Sensor, last.Sensor)
 		packStep(p, &c.From, last.From)
 		packStep(p, &c.To, c.From)
-		p.flags(&c.Missing, &c.OutOfRange, &c.Heard)
+		p.flags(&c.Missing, &c.OutOfRange, &c.Heard, &c.Again)
 	})
 	packList(p, &a.Tallies, func(t, last *api.Tally) {
 		packStep(p, &t.Subregion, last.Subregion)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -113,7 +114,7 @@ func (w *writer) addedRun(s int, rs segment.Readings) {
 	sub, first, last := l.subregion(home), sealedFix(s, &rs[0]), sealedFix(s, &rs[len(rs)-1])
 	unheard := !sub.Tracks[member].heardIn(run{first.Period, last.Period})
 	if unheard {
-		l.noteHeard(id, s, run{first.Period, last.Period})
+		l.noteHeard(id, s, query.Unheard, run{first.Period, last.Period})
 		sub.Tracks[member].hearRun(first, last, func(f fix) { l.hear(id, f) })
 	}
 	for i, scale := 0, l.plan.Scale(id); i < len(rs) && (!unheard || l.listener.listens()); i++ {

@@ -22,6 +22,8 @@ type naming struct {
 	// conflicted and witnessed are of the present chunk: the slots with several versions or just gained, and those counted as missing.
 	conflicted []roster.Slot
 	witnessed  []witnessedSlot
+	// again are those of conflicted that another part has surely counted.
+	again []roster.Slot
 	// gained is what the part has taken from the query's Meanwhile, and unseen the rest of that list.
 	gained []query.Heard
 	unseen *query.Changes
@@ -73,7 +75,7 @@ func (t *partBuilder) nameCounted(periods run) {
 		for _, w := range t.witnessed {
 			if t.mayCountTwice(w.Slot) {
 				at := t.ledger.plan.TimeOf(w.Slot).Stamp()
-				t.named = append(t.named, api.Counted{Sensor: int(w.Sensor), From: at, To: at, Missing: true, OutOfRange: w.outOfRange})
+				t.named = append(t.named, api.Counted{Sensor: int(w.Sensor), From: at, To: at, Missing: true, OutOfRange: w.outOfRange, Again: slices.Contains(t.again, w.Slot)})
 			}
 		}
 		for p := max(periods.First, t.ledger.floor); p <= periods.Last; p++ {
@@ -82,7 +84,7 @@ func (t *partBuilder) nameCounted(periods run) {
 			}
 		}
 	}
-	t.conflicted, t.witnessed = t.conflicted[:0], t.witnessed[:0]
+	t.conflicted, t.witnessed, t.again = t.conflicted[:0], t.witnessed[:0], t.again[:0]
 }
 
 func (t *partBuilder) mayCountTwice(slot roster.Slot) bool {
@@ -161,6 +163,8 @@ func (t *partBuilder) nameRows(period roster.Period) {
 		}
 		switch wanted := t.crossing && o.canCross || len(t.conflicted) > 0 && t.mayCountTwice(slot); {
 		case !wanted:
+		case slices.Contains(t.again, slot):
+			t.named = append(t.named, api.Counted{Sensor: int(slot.Sensor), From: at, To: at, Again: true})
 		case o.named >= 0 && at-t.named[o.named].To == length:
 			t.named[o.named].To = at
 		default:

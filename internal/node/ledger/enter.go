@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -212,16 +213,20 @@ func (w *writer) added(c report.Claim, f fix) {
 // markHeard adds the version's slot to the sensor's track. If the slot was heard before and
 // now has two versions, it records that in the track, and in each page that has one.
 func (w *writer) markHeard(c report.Claim, f fix) {
-	w.ledger.noteHeard(c.Sensor, c.Subregion, run{c.Period, c.Period})
 	if !w.ledger.hear(c.Sensor, f) {
+		w.ledger.noteHeard(c.Sensor, c.Subregion, query.Unheard, run{c.Period, c.Period})
 		return
 	}
 	home, _ := w.ledger.plan.Home(c.Sensor)
 	kind, at := w.ledger.plan.Kind(c.Sensor), slotKeyOf(w.ledger.plan, c.Sensor)
-	total := 0
+	total, before := 0, c.Subregion
 	for s := range w.ledger.plan.Around(home).All {
-		total += w.ledger.lookUp(s, c.Period).versions(kind, at)
+		versions := w.ledger.lookUp(s, c.Period).versions(kind, at)
+		if total += versions; versions > 0 && s != c.Subregion {
+			before = s
+		}
 	}
+	w.ledger.noteHeard(c.Sensor, c.Subregion, before, run{c.Period, c.Period})
 	if total < 2 {
 		return
 	}

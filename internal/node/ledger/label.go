@@ -2,11 +2,11 @@ package ledger
 
 import (
 	"fmt"
-	"strconv"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -48,45 +48,27 @@ func (t *partBuilder) cause(n *note, taken roster.Time) (api.Cause, string) {
 }
 
 // label returns the part's label and the reason for it, trying the worst label first. No other
-// code calls a part complete.
+// code calls a part complete, but for query.Conclude if the last gaps of one turn out to be readings of another.
 func (t *partBuilder) label() (api.Label, string) {
 	doubt := t.doubt(t.From+1, t.To)
 	reason := availability.Of(t.ledger.plan, t.part.Subregion, t.Facts, availability.Window{From: t.From, To: t.To, Watermark: t.Watermark})
+	lost := ""
+	if t.Facts.LostIn(t.From, t.To) {
+		lost = t.Facts.Explain(availability.AfterBackup, t.part.Subregion)
+	}
 	switch {
 	case reason != availability.Available:
 		return api.Unavailable, t.Facts.Explain(reason, t.part.Subregion)
 	case t.withheld > 0:
-		return api.Suspect, fmt.Sprintf("storage %d withheld %s that it had signed for", t.part.Subregion, appendCount(nil, t.withheld, "reading"))
+		return api.Suspect, fmt.Sprintf("storage %d withheld %s that it had signed for", t.part.Subregion, query.AppendCount(nil, t.withheld, "reading"))
 	case t.equivocator != nil:
 		return api.Suspect, fmt.Sprintf("sensor %d gave two versions of one reading", *t.equivocator)
 	case doubt != nil:
 		return api.Suspect, doubt.Reason
 	case t.gaps > 0 || t.part.Silent > 0:
-		return api.GapsExplained, t.gapsInWords()
-	case t.Facts.LostIn(t.From, t.To):
-		return api.Unavailable, t.Facts.Explain(availability.AfterBackup, t.part.Subregion)
+		return api.GapsExplained, query.GapsInWords(&t.part, lost)
+	case lost != "":
+		return api.Unavailable, lost
 	}
 	return api.Complete, ""
-}
-
-func (t *partBuilder) gapsInWords() string {
-	const never, nothing = " that may be in range never arrived", "nothing is known of "
-	text := make([]byte, 0, 128)
-	if t.gaps > 0 {
-		text = append(appendCount(text, t.gaps, "witnessed reading"), never...)
-	}
-	if t.gaps > 0 && t.part.Silent > 0 {
-		text = append(text, ", and "...)
-	}
-	if t.part.Silent > 0 {
-		text = appendCount(append(text, nothing...), t.part.Silent, "slot")
-	}
-	return string(text)
-}
-
-func appendCount(text []byte, n int, thing string) []byte {
-	if text = append(append(strconv.AppendInt(text, int64(n), 10), ' '), thing...); n == 1 {
-		return text
-	}
-	return append(text, 's')
 }

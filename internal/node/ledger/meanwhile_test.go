@@ -1,13 +1,15 @@
 package ledger
 
 import (
-	"fmt"
+	"reflect"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -34,7 +36,7 @@ func lateReadingIn(s int) []Verified {
 
 // totalsAround returns the totals of subregions 0 and 1, with something happening between those parts.
 func totalsAround(l *Ledger, values roster.Range, between func(*Ledger)) api.Totals {
-	q := query.Query{Kind: l.plan.Kind(0), Values: values, From: l.plan.PeriodStart(9), To: l.plan.PeriodStart(12), Watermark: l.plan.PeriodStart(20), Meanwhile: l.Changes()}
+	q := query.Query{Kind: l.plan.Kind(0), Values: values, Subregions: []int{0, 1}, From: l.plan.PeriodStart(9), To: l.plan.PeriodStart(12), Watermark: l.plan.PeriodStart(20), Meanwhile: l.Changes()}
 	a := q.EmptyAnswer()
 	l.AppendPart(a, q, 0, Standing{})
 	between(l)
@@ -69,29 +71,82 @@ func TestTotalsCountOnceASlotThatIsHeardBetweenTwoParts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASecondVersionBetweenTwoPartsIsInTheTotalsTwice(t *testing.T) {
-	l, all, found := threeSubregions(t), roster.Range{Max: 1000}, ""
-	l.Enter(lateReadingIn(0))
-	if got := totalsAround(l, all, func(l *Ledger) { l.Enter(lateReadingIn(1)) }); got.Delivered != 1 {
-		found = fmt.Sprintf("one slot is delivered %d times", got.Delivered)
-	}
-	known.Issue(t, found)
-}
-
-func TestKnownIssueALateReadingIsARowAndAlsoASilentGapNextDoor(t *testing.T) {
-	l, found := threeSubregions(t), ""
-	q := query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, From: l.plan.PeriodStart(9), To: l.plan.PeriodStart(12), Watermark: l.plan.PeriodStart(20), Meanwhile: l.Changes()}
-	a := q.EmptyAnswer()
-	l.AppendPart(a, q, 0, Standing{})
-	l.Enter(lateReadingIn(1))
-	l.AppendPart(a, q, 1, Standing{})
-	query.Conclude(l.plan, api.Query{}, a)
-	for _, g := range a.Gaps {
-		if row := a.Readings[0]; g.Sensor == row.Sensor && g.From <= row.Time && row.Time <= g.To {
-			found = fmt.Sprintf("%+v is also a gap of subregion %d", row, g.Subregion)
+// Each of three versions is a reading or a digest, in either subregion. They come before, between and after the parts, which are read in either order.
+func TestTotalsCountOnceASlotWhoseVersionsComeWhileAnAnswerIsMade(t *testing.T) {
+	for try := range 4 * 4 * 4 * 3 * 3 * 2 {
+		left := try
+		pick := func(n int) (i int) { i, left = left%n, left/n; return i }
+		l, steps := threeSubregions(t), [3][][]Verified{}
+		for i, step := 0, 0; i < 3; i++ {
+			version := lateReadingIn(pick(2))
+			if version[0].Value += roster.Value(300 * i); pick(2) == 1 {
+				version = []Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: 1}}}, Witnessed: []report.Claim{version[0].Claim(l.plan)}}}
+			}
+			if i > 0 {
+				step = max(step, pick(3))
+			}
+			steps[step] = append(steps[step], version)
+		}
+		q := query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, Subregions: []int{0, 1}, From: l.plan.PeriodStart(9), To: l.plan.PeriodStart(12), Watermark: l.plan.PeriodStart(20)}
+		a, first := q.EmptyAnswer(), pick(2)
+		for step, versions := range steps {
+			for _, version := range versions {
+				l.Enter(version)
+			}
+			if step == 0 {
+				q.Meanwhile = l.Changes()
+			} else {
+				l.AppendPart(a, q, (first+step)%2, Standing{})
+			}
+		}
+		if got := query.Heading(l.plan, api.Query{}, a).Totals; got.Delivered+got.WitnessedOnly != 1 || min(got.Delivered, got.WitnessedOnly) != 0 {
+			t.Errorf("try %d: one slot is counted as %+v", try, got)
 		}
 	}
-	known.Issue(t, found)
+}
+
+func TestALateReadingIsNotBothARowAndASilentGapNextDoor(t *testing.T) {
+	lost := availability.Sound()
+	lost.Lost = []availability.Span{{Until: roster.Never}}
+	for name, tc := range map[string]struct {
+		first, last roster.Period
+		facts       availability.Facts
+		want        api.Label
+	}{
+		"inside a silence":        {9, 11, availability.Sound(), api.GapsExplained},
+		"the only gap":            {10, 10, availability.Sound(), api.Complete},
+		"of an unavailable part":  {10, 10, availability.Facts{}, api.Unavailable},
+		"after a backup":          {10, 10, lost, api.Unavailable},
+		"one of two after backup": {10, 11, lost, api.GapsExplained},
+	} {
+		for _, shared := range []*excerpt.List{nil, {WantsText: true}} {
+			l, standing := threeSubregions(t), Standing{Facts: tc.facts}
+			answer := func(shared *excerpt.List, between func()) *api.Answer {
+				q := query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, Subregions: []int{0, 1}, Filter: query.Filter{Sensors: api.SensorSet{{}}},
+					From: l.plan.PeriodStart(tc.first).Add(-time.Millisecond), To: l.plan.PeriodStart(tc.last + 1).Add(-time.Millisecond), Watermark: l.plan.PeriodStart(20), Meanwhile: l.Changes()}
+				if shared != nil {
+					q.Filter = query.Filter{}
+				}
+				a := q.EmptyAnswer()
+				_ = l.AppendLongPart(a, shared, q, 0, standing, func() error { return nil })
+				between()
+				_ = l.AppendLongPart(a, shared, q, 1, standing, func() error { return nil })
+				query.ConcludeSharing(l.plan, api.Query{}, a, shared)
+				shared.MoveAllTo(a)
+				a.Counted = nil
+				for i := range a.Gaps {
+					a.Gaps[i].KM = nil // the reading gives a newer last place
+				}
+				return a
+			}
+			onBorder := lateReadingIn(1) // so that it rules out no other slot
+			got := answer(shared, func() { l.Enter(onBorder) })
+			want := answer(shared, func() {})
+			if !reflect.DeepEqual(got, want) || got.Subregions[0].Label != tc.want || len(got.Readings) != 1 {
+				t.Errorf("%s: got %+v\nand afterwards %+v", name, got, want)
+			}
+		}
+	}
 }
 
 func TestALongAnswerLeavesOutTheLateReadingsOfARetiredSensor(t *testing.T) {

@@ -40,6 +40,9 @@ type Attestation struct {
 	// Sections has one entry for each shard that answered.
 	Sections []ledger.Section
 
+	// Reconciled is set by Sign. Up to 0.5.0, a silent gap stayed although another shard had its reading.
+	Reconciled bool `cbor:",omitempty"`
+
 	// ordersV1 has each section's orders, if Version is 1.
 	ordersV1 [][]ledger.OrderV1
 }
@@ -86,7 +89,7 @@ func textBeforeSigned(s *Attestation, authority []byte) ([]byte, error) {
 
 // Sign returns the text of a proof.
 func Sign(s *Attestation, authority keys.Authority) ([]byte, error) {
-	s.Version = version
+	s.Version, s.Reconciled = version, true
 	signer := authority.Signer()
 	text, err := textBeforeSigned(s, signer[ed25519.SeedSize:])
 	if err != nil {

@@ -70,7 +70,11 @@ func (v *verifier) recomputeWith(secret keys.Authority, checked []evidence, with
 	if v.Version < 3 { // its totals had each version of a slot
 		again.Counted = nil
 	}
-	query.Conclude(v.plan, asked, again)
+	if v.Reconciled {
+		query.Conclude(v.plan, asked, again)
+	} else {
+		again.Heading, again.Counted = query.Heading(v.plan, asked, again), nil
+	}
 	switch v.Version {
 	case 1:
 		v.asVersion1(again)

@@ -12,7 +12,12 @@ type Changes struct {
 
 // Heard is a run of one sensor's slots, First to Last inclusive, that have gained a reading or a digest in one subregion.
 type Heard struct {
-	Sensor      roster.SensorID
-	Subregion   int32
+	Sensor    roster.SensorID
+	Subregion int32
+	// Before is a subregion that had a version of the slot already, and another if there is one. It is Unheard if none had.
+	Before      int32
 	First, Last roster.Period
 }
+
+// Unheard is the Before of slots that were silent.
+const Unheard = -1

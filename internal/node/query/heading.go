@@ -6,11 +6,12 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Conclude gives an answer that has all its parts its heading, and drops what only served for that.
+// Conclude makes the parts of an answer agree, gives it its heading, and drops what only served for that.
 func Conclude(plan *roster.Plan, q api.Query, a *api.Answer) { ConcludeSharing(plan, q, a, nil) }
 
 // ConcludeSharing is Conclude for an answer that has some of its gaps in a list.
 func ConcludeSharing(plan *roster.Plan, q api.Query, a *api.Answer, shared *excerpt.List) {
+	reconcile(api.Time(plan.Period.Milliseconds()), a, shared)
 	a.Heading, a.Counted = heading(plan, &q, a, shared.Cuts()), a.Counted[:0]
 }
 

@@ -100,9 +100,14 @@ func runsFrom(runs []slotRun, sensor int, t api.Time) []slotRun {
 	return runs[sort.Search(len(runs), func(i int) bool { return runs[i].sensor > sensor || runs[i].sensor == sensor && runs[i].to >= t }):]
 }
 
+// overlaps reports whether some joined runs have any of a sensor's slots, from and to inclusive.
+func overlaps(runs []slotRun, sensor int, from, to api.Time) bool {
+	runs = runsFrom(runs, sensor, from)
+	return len(runs) > 0 && runs[0].sensor == sensor && runs[0].from <= to
+}
+
 func covers(runs []slotRun, row api.Reading) bool {
-	runs = runsFrom(runs, row.Sensor, row.Time)
-	return len(runs) > 0 && runs[0].sensor == row.Sensor && runs[0].from <= row.Time
+	return overlaps(runs, row.Sensor, row.Time, row.Time)
 }
 
 // add has a slice read in shorter ones, of about a length of time.

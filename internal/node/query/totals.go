@@ -25,6 +25,16 @@ const (
 	fates
 )
 
+func fateOf(c api.Counted) fate {
+	switch {
+	case c.OutOfRange:
+		return outOfRange
+	case c.Missing:
+		return inRange
+	}
+	return delivered
+}
+
 // slotRun is one sensor's slots, from and to inclusive.
 type slotRun struct {
 	sensor   int
@@ -54,6 +64,11 @@ func totals(period api.Time, a *api.Answer, shared []excerpt.Cut) (t api.Totals)
 		}
 		before = upTo
 	}
+	for _, c := range a.Counted {
+		if c.Again {
+			surplus[fateOf(c)]++
+		}
+	}
 	t.Delivered, t.WitnessedOnly, t.OutOfRange = -surplus[delivered], -surplus[inRange]-surplus[outOfRange], -surplus[outOfRange]
 	for _, p := range a.Subregions {
 		t.Delivered += p.Delivered
@@ -80,16 +95,9 @@ var runRooms = sync.Pool{New: func() any { return new(runRoom) }}
 func (room *runRoom) runsOf(period api.Time, a *api.Answer, shared []excerpt.Cut) (_ []slotRun, lone int) {
 	runs := room.runs[:0]
 	for _, c := range a.Counted {
-		if c.Heard {
-			continue
+		if !c.Heard && !c.Again {
+			runs = append(runs, slotRun{c.Sensor, c.From, c.To, fateOf(c)})
 		}
-		r := slotRun{c.Sensor, c.From, c.To, delivered}
-		if c.OutOfRange {
-			r.fate = outOfRange
-		} else if c.Missing {
-			r.fate = inRange
-		}
-		runs = append(runs, r)
 	}
 	room.runs = runs
 	silences := len(shared)
