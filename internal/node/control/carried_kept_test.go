@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/proto/report"
 )
 
 func TestARevocationTakesBackNoCarriedBandAndLetsNoMoreIn(t *testing.T) {
@@ -47,10 +48,20 @@ func TestACarriedBandIsShownOnlyOnceItIsSyncedOrTheDiskIsLate(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACarriedBandIsLostIfEveryDiskFreezesAndThenLosesPower(t *testing.T) {
-	found := ""
-	if shown, left := bandsAroundAPowerCut(t, time.Second); shown > left {
-		found = "a band was shown, and is a silent gap again"
+func TestAStorageNodeRepeatsTheCarriedBandsThatFrozenDisksHaveLost(t *testing.T) {
+	t.Parallel()
+	for _, frozen := range []time.Duration{time.Second, 3 * time.Minute} {
+		b := running(t, oneReplica)
+		r := b.skip(21)
+		b.run(b.plan.Lag + time.Second)
+		b.disks[center(0)].OnSync = func(uint64) {}
+		b.nodes[store(1)].(*storage.Node).Carry(b.now, []report.Carried{r.Claim(b.plan).Digest(b.ring.For(21)).Carried(b.plan)})
+		if b.run(frozen + time.Second); bandsIn(b.ask(2)) != 1 {
+			t.Fatal("a frozen disk hides the band")
+		}
+		b.start(center(0), b.afterPowerCut(center(0)))
+		if b.run(20 * time.Second); bandsIn(b.ask(2)) != 1 {
+			t.Errorf("after a freeze of %v, the band is a silent gap again", frozen)
+		}
 	}
-	known.Issue(t, found)
 }

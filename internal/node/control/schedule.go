@@ -184,6 +184,9 @@ func (n *Node) tendNode(node *storageNode) {
 			n.follower.offer(h)
 			n.follower.compareHorizons(h)
 		}
+		if n.Ready() && !node.disconnected && !n.startup.startedBy(n.Plan.Start) {
+			n.carried.RecallFrom(node.addr)
+		}
 	}
 	n.probes.beat(node)
 	n.tendCopies(node)

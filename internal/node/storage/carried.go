@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"slices"
+	"time"
+
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
@@ -13,6 +16,9 @@ import (
 const (
 	// Standbys have a ration of their own, so that they cannot use up the others'.
 	carriedPerSecond, standbysPerSecond = 64, 24
+	// The control center shows a digest even if its disk is frozen, and so can lose it. The node keeps the last few minutes' worth
+	// of a full ration in memory, and repeats them slowly enough for a process to take them beside the new ones.
+	carriedKept, repeatedEachSecond = 16 << 10, 32
 )
 
 // carriedDigests is those on their way to the control center.
@@ -21,6 +27,30 @@ type carriedDigests struct {
 	sendAt           steady.Time
 	repeats          report.Repeats
 	ration, standbys catchup.Ration
+	// passed are those that it has passed on, oldest first.
+	passed []passedDigest
+	// recalls are still to be repeated, from repeatAt on.
+	recalls  []recall
+	repeatAt steady.Time
+}
+
+// passedDigest has the control center's period in which a digest was passed on.
+type passedDigest struct {
+	report.Carried
+	in roster.Period
+}
+
+// recall is what one control process has asked to be sent again.
+type recall struct {
+	by   message.Addr
+	left []passedDigest
+}
+
+func (d *carriedDigests) due() steady.Time {
+	if len(d.recalls) == 0 {
+		return d.sendAt
+	}
+	return min(d.sendAt, d.repeatAt)
 }
 
 func newCarriedDigests() carriedDigests {
@@ -45,8 +75,38 @@ func (n *Node) Carry(now roster.Time, load []report.Carried) {
 }
 
 func (n *Node) passOnCarried() {
-	if d := &n.carried; n.now >= d.sendAt {
+	d := &n.carried
+	if n.now >= d.sendAt {
 		n.tellLeaders(&message.Message{Carried: d.gathered})
-		d.gathered, d.sendAt = nil, steady.Never
+		for _, c := range d.gathered {
+			d.passed = append(d.passed, passedDigest{c, n.Plan.PeriodAt(n.told)})
+		}
+		d.gathered, d.sendAt, d.passed = nil, steady.Never, d.passed[max(0, len(d.passed)-carriedKept):]
 	}
+	if len(d.recalls) > 0 && n.now >= d.repeatAt {
+		n.repeatCarried()
+	}
+}
+
+// takeRecall has the digests repeated that the node has passed on from a period on.
+func (n *Node) takeRecall(by message.Addr, from roster.Period) {
+	d := &n.carried
+	d.recalls = slices.DeleteFunc(d.recalls, func(r recall) bool { return r.by == by })
+	if first := slices.IndexFunc(d.passed, func(p passedDigest) bool { return p.in >= from }); first >= 0 {
+		d.recalls = append(d.recalls, recall{by, d.passed[first:]})
+	}
+}
+
+// repeatCarried sends each process that has asked a second's worth, the newest first.
+func (n *Node) repeatCarried() {
+	d := &n.carried
+	for i := range d.recalls {
+		r := &d.recalls[i]
+		var load []report.Carried
+		for ; len(r.left) > 0 && len(load) < repeatedEachSecond; r.left = r.left[:len(r.left)-1] {
+			load = append(load, r.left[len(r.left)-1].Carried)
+		}
+		n.Out.Send(r.by, &message.Message{Carried: load})
+	}
+	d.recalls, d.repeatAt = slices.DeleteFunc(d.recalls, func(r recall) bool { return len(r.left) == 0 }), n.now.Add(time.Second)
 }

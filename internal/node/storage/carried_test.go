@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 )
 
 func TestCarriedDigestsCrossTheLinkOnceAndStandbysCannotCrowdThemOut(t *testing.T) {
@@ -29,5 +31,36 @@ func TestCarriedDigestsCrossTheLinkOnceAndStandbysCannotCrowdThemOut(t *testing.
 	}
 	if firsts != 1 || standbys == 0 || standbys > 200 {
 		t.Errorf("the digest went %d times, with %d standbys", firsts, standbys)
+	}
+}
+
+func TestRecalledDigestsAreRepeatedSlowlyAndNewestFirst(t *testing.T) {
+	r := newRig(t)
+	r.lead()
+	const count = 100
+	for i := range count {
+		r.node.Carry(r.now, []report.Carried{{1, byte(i)}})
+	}
+	r.now = r.now.Add(300 * time.Millisecond)
+	r.node.Tick(r.now)
+	repeated := func(from roster.Period, seconds int) (all []report.Carried) {
+		r.node.Receive(r.now, message.ControlAddr(1), &message.Message{Recall: &message.Recall{From: from}})
+		r.sent = nil
+		for end := r.now.Add(time.Duration(seconds) * time.Second); r.now < end; r.now = r.now.Add(100 * time.Millisecond) {
+			r.node.Tick(r.now)
+		}
+		for _, s := range r.sent {
+			all = append(all, s.Carried...)
+		}
+		return all
+	}
+	if later := repeated(roster.MaxPeriods, 5); later != nil {
+		t.Errorf("it repeats %d from before the period", len(later))
+	}
+	if all := repeated(-1, 5); len(all) != count {
+		t.Errorf("it repeats %d", len(all))
+	}
+	if some := repeated(-1, 1); len(some) != 32 || some[0][1] != count-1 {
+		t.Errorf("in a second it repeats %v", some)
 	}
 }

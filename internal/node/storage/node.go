@@ -192,7 +192,7 @@ func (n *Node) held() time.Duration {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() roster.Time {
-	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue(), n.carried.sendAt).Sub(n.now)))
+	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue(), n.carried.due()).Sub(n.now)))
 }
 
 // Tick does the work that has come due.
@@ -232,6 +232,8 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.takeShares(m.Stored)
 	case m.Receipts != nil:
 		n.airFor(m.Receipts)
+	case m.Recall != nil:
+		n.takeRecall(from, m.Recall.From)
 	case m.Leave != nil:
 		n.leaveChain(*m.Leave)
 	case m.Errand != nil && n.Plan.HasControl(m.Errand.To) && n.Plan.Reaches(m.Errand.To, n.Index):

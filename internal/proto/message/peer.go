@@ -89,7 +89,7 @@ type Errand struct {
 }
 
 // Recall asks a peer for the carried digests that it has of some subregions, and brings them back a page at a time.
-// A last page may come unasked.
+// A last page may come unasked. A storage node heeds only From, and sends again as Carried what it has passed on since.
 type Recall struct {
 	_ struct{} `cbor:",toarray"`
 	// Left is the subregions still to come, and From the next period in the first of them.

@@ -41,6 +41,9 @@ type Receiver struct {
 	loads uint64
 	// unshown are the loads that wait for the disk, oldest first.
 	unshown []load
+	// savedUpTo is up to when the disk had most sensors' reports at the start, and recalledFrom the storage nodes that have been told so.
+	savedUpTo    roster.Time
+	recalledFrom map[message.Addr]bool
 	// linked is the other control processes within a digest's journey. It is fixed.
 	linked []*peer
 	me     *peer
@@ -62,7 +65,7 @@ func New(e view.Env, o Office, heard func(taken roster.Time)) *Receiver {
 		return &peer{addr: message.ControlAddr(c), owned: e.Plan.Owned(c), followed: e.Plan.Followed(c), distant: !slices.Contains(e.Plan.PeersOf(e.Index), c)}
 	}
 	t := &Receiver{plan: e.Plan, clock: e.Clock, ledger: e.Ledger, disk: e.Disk, out: e.Out, office: o, heard: heard,
-		transit: transit{plan: e.Plan, disk: e.Disk}, repeats: report.Repeats{Size: 1 << 14}, me: process(e.Index)}
+		transit: transit{plan: e.Plan, disk: e.Disk}, repeats: report.Repeats{Size: 1 << 14}, me: process(e.Index), recalledFrom: map[message.Addr]bool{}}
 	for _, c := range e.Plan.LinkedTo(e.Index) {
 		t.linked = append(t.linked, process(c))
 	}

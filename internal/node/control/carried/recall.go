@@ -31,6 +31,15 @@ func (t *Receiver) Recall() {
 	}
 }
 
+// RecallFrom asks a storage node for those that it has passed on since savedUpTo. The last start
+// may have shown them while that disk was frozen. Like Recall it must wait for the orders, and it asks once.
+func (t *Receiver) RecallFrom(node message.Addr) {
+	if !t.recalledFrom[node] {
+		t.recalledFrom[node] = true
+		t.out.Send(node, &message.Message{Recall: &message.Recall{From: t.plan.PeriodAt(t.savedUpTo) - 1}})
+	}
+}
+
 func (t *Receiver) takeRecall(p *peer, m *message.Recall) {
 	next := message.Recall{Left: m.Left, From: m.From, Reply: !m.Reply}
 	if m.Reply {

@@ -11,8 +11,8 @@ import (
 	"example.com/levee/internal/proto/steady"
 )
 
-// A carried digest is in no log, so nothing could bring it back after a power cut. Each load is therefore synced as it
-// comes, and entered again at a start, until a checkpoint has it. It is shown once it is synced.
+// A carried digest is in no log, and only a storage node's memory could bring it back after a power cut. Each load is therefore
+// synced as it comes, and entered again at a start, until a checkpoint has it. It is shown once it is synced.
 
 // syncPatience is how long a load waits for that, since a frozen disk must not hide a flood.
 const syncPatience = 500 * time.Millisecond
@@ -58,6 +58,7 @@ func (t *Receiver) showWhile(due func(load) bool) {
 
 // Replay must follow the reader's, since orders say which slots are owed.
 func (t *Receiver) Replay() (err error) {
+	t.savedUpTo = t.ledger.Reported()
 	var all []report.Digest
 	t.disk.Scan([]byte(firstLoadKey), []byte(endLoadKey), func(key, blob []byte) bool {
 		var digests []report.Digest
