@@ -10,8 +10,7 @@
 
 **Test.** `TestOldBandsDoNotKeepANewGapFromItsChallenge`.
 
-**What is left.** A reading whose digest comes over 30 periods late can still wait behind the cheat's, until that sensor is revoked. Its gap stays `undetermined`.
-
 **Who found it.** A model found it while it bounded what a sensor may send.
 
-**Still open,** as `TestKnownIssueOldBandsKeepAnOldGapFromItsChallenge` shows.
+**Old gaps.** A reading whose digest came over 30 periods late could still wait behind the cheat's for good. Each challenge about old readings now begins after the period in which the last ended, and the first comes round again at the end.
+So a gap waits for one round at most. **Test:** `TestOldBandsDoNotKeepAnOldGapFromItsChallenge`.

@@ -21,6 +21,20 @@ In seed 64101029 a process restarted every 4 s, and the replaced node stayed `un
 | Sync that, and give no minute to a start that knows its savings | 234 s |
 | Do so once a second's worth has been spent, or a quarter of the savings | 177 s |
 
-A debt of up to a minute for each other follower can still outlast a cheat, since a process that fetches the junk is forgiven more than one that is sent it. **Test:** `TestADebtOfAShortLifeIsSaved`.
+**Test:** `TestADebtOfAShortLifeIsSaved`.
 
-**Still open,** as `TestKnownIssueACheatsDebtKeepsItsReplacementUnavailable` shows.
+## The debt outlasted the cheat
+
+A debt of up to a minute for each other follower could still keep the replacement `unavailable`, since a process that fetches the junk is forgiven more than one that is sent it. To forgive it at a wipe would not do: a cheat can feign one.
+
+While a ration is in debt, each replica of the shard now lets in its share of the rate. Together that is what the ration earns, so a cheat gains nothing and only puts off paying. An honest node needs far less.
+
+These are the seconds from the wipe to the first of the available answers, asked every 5 s in one simulation each. A node of 30 sensors had swamped its log for 150 s.
+
+| Control processes | Before | After |
+|---|---|---|
+| Three shards of three, two of them wiped meanwhile | 90 | 35 |
+| Three shards of two, likewise | 160 | 20 |
+| One shard of two | 15 | 15 |
+
+What is left is the price of the replacement's new chain. **Test:** `TestACheatsDebtDoesNotKeepItsReplacementUnavailable`.

@@ -68,7 +68,7 @@ func (f *follower) beginsToLag(h *holder) bool {
 
 // overdrawn reports whether a fetch would go to the node itself, and what it brought be refused.
 func (f *follower) overdrawn(h *holder, s *source) bool {
-	return (h.node.leader == nil || s.direct) && !s.Ration.Left(f.clock.Steady())
+	return (h.node.leader == nil || s.direct) && !s.Ration.Admits(f.clock.Steady())
 }
 
 // pull asks the node's leader for batches, but the node itself for its tips, unless that cannot be reached.

@@ -14,8 +14,8 @@
 // nothing.
 //
 // A cheat's debt outlasts it, even once the node is wiped, by up to a minute for each other control process that
-// follows its log. A restart forgives none of it. Its own subregion is unavailable on and off until then, and its
-// alarm closes up to two minutes later.
+// follows its log. A restart forgives none of it. Meanwhile each replica of its shard still takes its share of the
+// ration, which is enough for an honest node and adds nothing to the debt.
 //
 // # A backup that claims more than its primary
 //

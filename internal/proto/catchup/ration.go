@@ -18,12 +18,20 @@ type Ration struct {
 	Saved     time.Duration
 	// Owed is the most debt that batches which come unasked can cause, if that is over a minute's worth.
 	Owed time.Duration
+	// Trickle, unless it is nil, lets a storage node's batches in while the ration is in debt. The debt may be a cheat's, and
+	// the node its replacement. All the trickles of a log add up to no more than PerSecond, so they pay off none and add none.
+	Trickle *Ration
 	// paidAt is when all the work so far will have been paid for.
 	paidAt steady.Time
 }
 
 // Left reports whether more work may begin.
 func (r *Ration) Left(now steady.Time) bool { return r == nil || r.paidAt <= now }
+
+// Admits reports whether a storage node's batch may be taken.
+func (r *Ration) Admits(now steady.Time) bool {
+	return r.Left(now) || r.Trickle != nil && r.Trickle.Left(now)
+}
 
 // CoversChain reports whether a WriteRation would be out of debt after paying for a new chain.
 func (r *Ration) CoversChain(now steady.Time) bool { return r.Left(now.Add(-r.price(tipCost))) }

@@ -257,13 +257,18 @@ func (s *Source) prepare(b *signedlog.Batch, most int) (done int, ready bool) {
 }
 
 func (s *Source) add(now steady.Time, from message.Role, b *signedlog.Batch, asked bool) signedlog.Outcome {
-	if from == message.Storage && !s.Ration.Left(now) && !s.Archive.Has(b.Head) || s.bars(b) {
+	if from == message.Storage && !s.Ration.Admits(now) && !s.Archive.Has(b.Head) || s.bars(b) {
 		return signedlog.Refused
 	}
 	tips := len(s.Archive.Vector())
 	outcome := s.Archive.Add(b)
-	if outcome.New() {
-		s.Ration.charge(now, Cost(b)+tipCost*(len(s.Archive.Vector())-tips), asked)
+	switch cost := Cost(b) + tipCost*(len(s.Archive.Vector())-tips); {
+	case !outcome.New():
+	case from == message.Storage && !s.Ration.Left(now):
+		s.Ration.Trickle.Spend(now, cost)
+		s.Ration.Spend(now, cost)
+	default:
+		s.Ration.charge(now, cost, asked)
 	}
 	return outcome
 }

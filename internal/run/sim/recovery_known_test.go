@@ -41,14 +41,3 @@ func TestKnownIssueAHealthyPartIsAtTimesUnavailableOnALossyLink(t *testing.T) {
 	}
 	known.IssueIf(t, seen, fmt.Sprintf("within %v, with no fault, an answer is unavailable", s.Elapsed()))
 }
-
-// The leader is charged for the junk that each other follower lets in, and one on a new disk lets in more.
-func TestKnownIssueACheatsDebtKeepsItsReplacementUnavailable(t *testing.T) {
-	t.Parallel()
-	w := watch(t, `
-layout: {subregions: 3, sensors: 30, length: 100}
-deployment: {shard_size: 1, replicas: 3}
-attackers: [{kind: swamp, subregions: 0, at: 90s, for: 150s}]
-faults: [{what: wipe, who: storage 0, at: 240s, for: 1s}, {what: wipe, who: control 3, at: 200s, for: 1s}, {what: wipe, who: control 4, at: 215s, for: 1s}]`)
-	known.IssueIf(t, w.ask(5*time.Minute, 0).Label == api.Unavailable, "it is unavailable a minute after it was replaced")
-}

@@ -127,6 +127,8 @@ type auditState struct {
 	auditing, challenging bool
 	// challengedOld is set if the last challenge began before the latestPeriods.
 	challengedOld bool
+	// nextOld is the period after the last such challenge.
+	nextOld roster.Period
 	// brokenOff is set if the last audit failed part way, and late then covers all that it left. The
 	// next goes on from there: over a backhaul, one of an hour might never get through in one go.
 	brokenOff            bool

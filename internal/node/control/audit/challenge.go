@@ -31,6 +31,9 @@ func (a *Auditor) Challenge(sub *view.Subregion, watermark roster.Time) {
 	for len(slots) > 1 && !fits(sub, a.challengeAbout(sub, slots)) {
 		slots = slots[:len(slots)/2]
 	}
+	if state.challengedOld {
+		state.nextOld = slots[len(slots)-1].Period + 1
+	}
 	state.challenging, state.challengeAt = true, a.clock.Now().Add(challengeEvery)
 	c := &challenge{sub: sub, slots: slots}
 	for _, h := range sub.Holders {
@@ -44,17 +47,22 @@ func (a *Auditor) Challenge(sub *view.Subregion, watermark roster.Time) {
 	}
 }
 
-// toChallenge returns the oldest missing readings. A captured sensor can always
-// list more of those, so after a challenge about old ones the latest go first.
+// toChallenge returns the oldest missing readings. A captured sensor can always list more of those. So after a challenge
+// about old ones the latest go first, and the next about old ones goes on from the period where that ended.
 func (a *Auditor) toChallenge(sub *view.Subregion, by roster.Time) (slots []roster.Slot) {
-	unseen, latest := a.host.Unseen(sub), a.plan.PeriodAt(by)-latestPeriods
-	if a.states.Of(sub).challengedOld {
-		slots = a.ledger.UnexplainedBut(sub.Index, by, maxChallenged, challengePeriods, func(p roster.Period) bool { return p < latest || unseen(p) })
+	state, unseen, latest := a.states.Of(sub), a.host.Unseen(sub), a.plan.PeriodAt(by)-latestPeriods
+	from := func(first roster.Period) []roster.Slot {
+		return a.ledger.UnexplainedBut(sub.Index, by, maxChallenged, challengePeriods, func(p roster.Period) bool { return p < first || unseen(p) })
 	}
-	if len(slots) == 0 {
-		slots = a.ledger.UnexplainedBut(sub.Index, by, maxChallenged, challengePeriods, unseen)
+	if state.challengedOld {
+		if slots, state.challengedOld = from(latest), false; len(slots) > 0 {
+			return slots
+		}
 	}
-	a.states.Of(sub).challengedOld = len(slots) > 0 && slots[0].Period < latest
+	if slots = from(state.nextOld); state.nextOld > 0 && (len(slots) == 0 || slots[0].Period >= latest) {
+		slots = from(0)
+	}
+	state.challengedOld, state.nextOld = len(slots) > 0 && slots[0].Period < latest, 0
 	return slots
 }
 
