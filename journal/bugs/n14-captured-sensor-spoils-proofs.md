@@ -12,4 +12,9 @@
 
 **Other tries, and what is left.** A node that also has a captured sensor can still put one new version in each batch of junk, and so can one that replays the report which bounds a silence. Its ration limits both.
 
+**No fix is possible** for the row that is taken back, while a slot's rows are bounded. A version that comes alone must be a row. Replicas, new disks and verifiers read the versions in different orders, and must agree. So if no row were ever taken back, every version would be one, and a slot has 16 million.
+
+**A fix for the swelling was designed, and not built.** The Authority could vouch for what a batch adds, and leave the batch out. But a cheat can pad a batch with genuine replays, and can add witness records in place of versions.
+So only the share of a batch that the window needs tells it from an honest one, and an outage's backlog has as small a share. Proofs of outages would then lose the nodes' signatures and the sensors' tags.
+
 **Still open,** as `TestKnownIssueASlotsThirtyThirdVersionTakesARowBack` and `TestKnownIssueACapturedNodeWithACapturedSensorSwellsAProof` show.

@@ -16,4 +16,8 @@ A clock that is fast by less than the time until the restart makes the end late 
 
 **Tests.** `TestARestartDoesNotMoveAnUndatedEndLater`, with each clock an hour off either way, and `TestAWrongClockAndItsRestartDoNotMoveAnEndBackToItsSigning`.
 
+**No fix is possible** for what is left. In one history the root's clock is right, the replica's is 30 s fast, and the ending arrives at noon. In the other the replica's is right, and an ending that was signed at noon arrives 30 s later.
+The replica is cut off in both, saves the same two dates, and restarts a minute after noon with a right clock. An action that its twin took 20 s after noon must be withdrawn in the first and stand in the second, and every disk is the same.
+Two slow clocks look just like an earlier ending. A monotonic clock would tell, but it does not outlast the machine's restart.
+
 **Still open,** as `TestKnownIssueAnEndThatAFastClockDatedLetsALaterActionStand` and `TestKnownIssueAnEndThatSlowClocksDatedWithdrawsAnEarlierAction` show.

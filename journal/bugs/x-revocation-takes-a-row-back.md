@@ -17,7 +17,9 @@ A slot that falls due between the two revisions is a gap.
 **After a restart.** The taker forgot that it was the taker, so the row became a gap; the test had allowed that. It now notes on its disk that it is taking an order, until that is known to have left it.
 After a restart it reads the logs again if the note is there, and each primary's first word shows that it lacks the order. Its 5 s then begin once it has caught up, or another control process has the order. A revocation takes one more sync, and the store has the key `Revoking/`.
 
-**No fix is possible** if the sensor's primary is out for the taker's 5 s. The order is then confirmed, and the primary comes back with readings that nobody alive has read. The dead replica may have shown any of them or none, and the rest must be ignored.
+**With the primary out.** This was first thought impossible, and the taker read nothing again. But the other replica had passed the row on to the backups. Halfway through its 5 s the taker now keeps what those have. It still excuses no slot, since the primary may have more.
+
+**No fix is possible** if every holder that has the row is out for the taker's 5 s. The order is then confirmed, and the primary comes back with readings that nobody alive has read. The dead replica may have shown any of them or none, and the rest must be ignored.
 Nothing that can be read tells which, so a gap is the only true answer. To confirm only once the primary is back would let a dead node keep a captured sensor in. `TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown`.
 
 The row comes back with a replica that was paused or cut off. One that is killed within seconds of showing it loses the batch with its unsynced writes, and then nobody knows that it was shown. To prevent that, every answer would wait for a sync, which was not tried.

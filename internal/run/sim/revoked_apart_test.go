@@ -18,29 +18,30 @@ import (
 // reading, and dies before the first is back. The cut must come within a millisecond or so, so this tries several.
 func TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack(t *testing.T) {
 	t.Parallel()
-	for name, more := range map[string]string{"the taker runs on": "", "the taker restarts": "{what: restart, who: control TAKER, at: 71500ms}"} {
+	for name, more := range map[string]string{"the taker runs on": "", "the taker restarts": "{what: restart, who: control TAKER, at: 71500ms}",
+		"the primary is out": "{what: kill, who: storage 0, at: 71400ms, for: 15s}"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if gaps := rowsMadeGaps(t, more); gaps != "" {
+			if gaps := rowsMadeGaps(t, 3, more); gaps != "" {
 				t.Error(gaps)
 			}
 		})
 	}
 }
 
-// The taker cannot read the logs again before the order may be confirmed, and must not afterwards.
+// With all three holders out, the taker cannot read the log again before the order may be confirmed, and must not afterwards.
 func TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, rowsMadeGaps(t, "{what: kill, who: storage 0, at: 71400ms, for: 15s}"))
+	known.Issue(t, rowsMadeGaps(t, 4, "{what: kill, who: storage 0-2, at: 71400ms, for: 15s}"))
 }
 
 // rowsMadeGaps describes the tries in which the row became a gap. more is a further fault, or empty.
-func rowsMadeGaps(t *testing.T, more string) (gaps string) {
+func rowsMadeGaps(t *testing.T, subregions int, more string) (gaps string) {
 	t.Helper()
 	met := 0
 	for try := range 48 {
 		taker, cutAt := try%2, 66500*time.Millisecond+time.Duration(try/2+1)*300*time.Microsecond
-		apart, gap := revokeApart(t, taker, cutAt, strings.ReplaceAll(more, "TAKER", strconv.Itoa(taker)))
+		apart, gap := revokeApart(t, subregions, taker, cutAt, strings.ReplaceAll(more, "TAKER", strconv.Itoa(taker)))
 		if apart {
 			met++
 		}
@@ -55,17 +56,17 @@ func rowsMadeGaps(t *testing.T, more string) (gaps string) {
 }
 
 // revokeApart reports whether the taker alone knew of the order while the row was shown, and whether the row then became a gap.
-func revokeApart(t *testing.T, taker int, cutAt time.Duration, more string) (apart, gap bool) {
+func revokeApart(t *testing.T, subregions, taker int, cutAt time.Duration, more string) (apart, gap bool) {
 	t.Helper()
 	const sensor = 2 // it reports at 67.1 s, and every 30 s
 	text := fmt.Appendf(nil, `extends: calm
 mobility: {roam: 60}
-layout: {subregions: 3, sensors: 30, length: 150}
+layout: {subregions: %d, sensors: 30, length: 150}
 queries: {rate: 0, watch: 0, census: 0}
 faults:
   - {what: revoke, who: sensor %d, at: 66500ms}
   - {what: cut, who: control %d, at: %v, for: 6s}
-  - {what: kill, who: control %d, at: 71400ms, for: 100s}`, sensor, taker, cutAt, 1-taker)
+  - {what: kill, who: control %d, at: 71400ms, for: 100s}`, subregions, sensor, taker, cutAt, 1-taker)
 	if more != "" {
 		text = fmt.Appendf(text, "\n  - %s", more)
 	}

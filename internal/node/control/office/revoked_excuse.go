@@ -21,6 +21,7 @@ import (
 // In the second case the process that took the order also reads the logs once more, and keeps what another may have
 // shown. It does so only before the order is confirmed, since nothing that the sensor claims after that may count.
 // If it misses that turn, only the first case will do: a row that was dated ahead could lie among the excused slots.
+// So too if a primary is out for the turn. The process then keeps what that node's backups have.
 
 // takersTurn is how long the process that took an order has for that, once the order has left it. The others wait as long.
 const takersTurn = 5 * time.Second
@@ -31,8 +32,8 @@ type lockout struct {
 	state *revision.State
 	since steady.Time
 	// taken is set if this process took the order, reading while it reads the logs again, and read once it has.
-	// kept is set if that was within its turn.
-	taken, reading, read, kept bool
+	// kept is set if that was within its turn. salvaged is set once it has read them without a primary.
+	taken, reading, read, kept, salvaged bool
 	// resumed is set if an earlier start took it, after so many revisions as before.
 	resumed bool
 	before  int
@@ -75,17 +76,16 @@ func (r *Revoker) excuse(order revision.Revocation, l *lockout) {
 		return unaware(node.Addr()) || inTurn && node.Down()
 	}
 	if slices.ContainsFunc(logs, readerUnaware) {
+		mayRead := inTurn && !l.read && !r.mayHaveLeft(l, logs)
 		if slices.ContainsFunc(logs, primaryUnaware) {
+			// Halfway, the links that were broken are up, and there is time left to read.
+			if mayRead && !l.salvaged && l.since != 0 && now.Sub(l.since) >= takersTurn/2 {
+				r.readAgain(order, l, func(bool) { l.salvaged = true })
+			}
 			return
 		}
-		if inTurn && !l.read && !r.mayHaveLeft(l, logs) {
-			l.reading = true
-			r.logs.ReadAfresh(r.clock.Now(), logs, func() {
-				if l.reading, l.read = false, true; !l.turnOver(r.clock.Steady()) && r.lockouts[order.Sensor] == l {
-					r.keepRead(order)
-					l.kept = true
-				}
-			})
+		if mayRead {
+			r.readAgain(order, l, func(kept bool) { l.read, l.kept = true, kept })
 			return
 		}
 		if !l.kept {
@@ -97,6 +97,19 @@ func (r *Revoker) excuse(order revision.Revocation, l *lockout) {
 		r.log.Error("cannot excuse a revoked sensor's slots", "sensor", order.Sensor, "error", err)
 	}
 	r.Follow()
+}
+
+// readAgain reads the sensor's logs, and keeps what they have unless the turn is over by then.
+func (r *Revoker) readAgain(order revision.Revocation, l *lockout, done func(kept bool)) {
+	l.reading = true
+	r.logs.ReadAfresh(r.clock.Now(), r.logsOf(order.Sensor), func() {
+		l.reading = false
+		inTurn := !l.turnOver(r.clock.Steady()) && r.lockouts[order.Sensor] == l
+		if inTurn {
+			r.keepRead(order)
+		}
+		done(inTurn)
+	})
 }
 
 // Revoking reports whether a sensor's revocation must not be confirmed yet, since the process that took it may still add to it.
