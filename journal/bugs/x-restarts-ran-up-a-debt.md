@@ -27,14 +27,15 @@ In seed 64101029 a process restarted every 4 s, and the replaced node stayed `un
 
 A debt of up to a minute for each other follower could still keep the replacement `unavailable`, since a process that fetches the junk is forgiven more than one that is sent it. To forgive it at a wipe would not do: a cheat can feign one.
 
-While a ration is in debt, each replica of the shard now lets in its share of the rate. Together that is what the ration earns, so a cheat gains nothing and only puts off paying. An honest node needs far less.
+Once a node that is in debt has started again, each replica of the shard now lets in its share of the rate. Together that is what the ration earns, so a cheat gains nothing and only puts off paying. An honest node needs far less.
+A first try did so for any debt. It failed two tests which hold that a cheat is refused until it has paid.
 
-These are the seconds from the wipe to the first of the available answers, asked every 5 s in one simulation each. A node of 30 sensors had swamped its log for 150 s.
+These are the seconds from the wipe until it stayed available, asked every 5 s in one simulation each. A node of 30 sensors had swamped its log for 150 s.
 
 | Control processes | Before | After |
 |---|---|---|
-| Three shards of three, two of them wiped meanwhile | 90 | 35 |
+| Three shards of three, two of them wiped meanwhile | 90 | 25 |
 | Three shards of two, likewise | 160 | 20 |
-| One shard of two | 15 | 15 |
+| One shard of two | 15 | 5 |
 
-What is left is the price of the replacement's new chain. **Test:** `TestACheatsDebtDoesNotKeepItsReplacementUnavailable`.
+What is left is the price of the replacement's new chain. **Tests:** `TestACheatsDebtDoesNotKeepItsReplacementUnavailable` and `TestACheatThatFeignsRestartsGetsNoMoreThanItsShareWhileInDebt`.

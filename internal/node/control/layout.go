@@ -90,11 +90,6 @@ func (l *layout) follow(plan *roster.Plan, public *keys.Public, d disk.Disk, s i
 	// The backups hold only what has passed this ration.
 	sub.holders[0].data.Ration = catchup.WriteRation(plan, s)
 	sub.holders[0].data.Ration.Saved = outageSaved
-	if l.owned.Contains(s) {
-		trickle := &catchup.Ration{PerSecond: sub.repeats.PerSecond / plan.Replicas, Saved: steady.Stall}
-		trickle.Restore(steady.Start, 0) // so that a restart gains a cheat nothing
-		sub.holders[0].data.Ration.Trickle = trickle
-	}
 	l.subregions, l.view.Subregions = append(l.subregions, sub), append(l.view.Subregions, sub.view)
 	return nil
 }

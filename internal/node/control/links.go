@@ -130,6 +130,9 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 
 func (l *links) takeClaims(node *storageNode, s *message.Status, relayed bool) {
 	restarted := s.Whole && (s.Incarnation != node.incarnation || node.replied == 0)
+	if l.layout.owned.Contains(node.addr.Index) {
+		l.layout.subregion(node.addr.Index).holders[0].data.Ration.Review(l.clock.Steady(), restarted, l.plan.Replicas)
+	}
 	if restarted {
 		if node.replied != 0 {
 			node.restartedAt[node.restarts%loopRestarts] = l.clock.Steady()

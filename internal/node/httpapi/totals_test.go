@@ -33,8 +33,13 @@ func TestTotalsCountEachSlotOnceWhileAShardIsCutOff(t *testing.T) {
 	// The shard that is cut off cannot tell that the sensors of subregion 5 have stayed away.
 	q.Sensors = api.SensorSet{{int(w.plan.Members(3)[0]), int(w.plan.Members(4)[39])}}
 	a := must(w.client(0).Query(t.Context(), q))
-	if parts := a.Subregions[0].Expected + a.Subregions[1].Expected; a.Totals.Expected != slots || parts <= slots {
+	if parts := a.Subregions[0].Expected + a.Subregions[1].Expected; a.Totals.Expected != slots || parts != slots {
 		t.Errorf("there are %d slots, the parts have %d, and the totals are %+v", slots, parts, a.Totals)
+	}
+	alone := q
+	alone.Subregions = q.Subregions[1:]
+	if part := must(w.client(0).Query(t.Context(), alone)).Subregions[0]; part.Silent <= a.Subregions[1].Silent {
+		t.Errorf("by itself, the shard that is cut off has no slot as silent that the other has read: %+v", part)
 	}
 	text := must(w.client(0).Proof(t.Context(), q)).Body
 	var signed api.Answer

@@ -66,7 +66,7 @@ func (t *partBuilder) label() (api.Label, string) {
 	case doubt != nil:
 		return api.Suspect, doubt.Reason
 	case t.gaps > 0 || t.part.Silent > 0:
-		return api.GapsExplained, query.GapsInWords(&t.part, lost)
+		return api.GapsExplained, query.GapsInWords(t.gaps, t.part.Silent, lost)
 	case lost != "":
 		return api.Unavailable, lost
 	}

@@ -44,7 +44,7 @@ func (l *Ledger) narrowedByItsStart(id roster.SensorID, q silentRun) bool {
 		window.First++
 	}
 	for s := range l.plan.Territory(id).All {
-		if known, unknown := l.reachable(id, q, s, window), l.reachable(id, blind, s, window); known != unknown && !(known.empty() && unknown.empty()) {
+		if known, unknown := l.reachable(id, q, s, window), l.reachable(id, blind, s, window); known != unknown && (!known.empty() || !unknown.empty()) {
 			return true
 		}
 	}

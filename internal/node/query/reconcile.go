@@ -59,12 +59,13 @@ func reconcile(period api.Time, a *api.Answer, shared *excerpt.List) {
 
 // endSilence takes some silent slots off a part's counts and reason.
 func endSilence(p *api.Part, slots int) {
-	besides := strings.TrimPrefix(p.Reason, GapsInWords(p, ""))
+	witnessed := p.WitnessedOnly - p.OutOfRange
+	besides := strings.TrimPrefix(p.Reason, GapsInWords(witnessed, p.Silent, ""))
 	p.Silent, p.Expected = p.Silent-slots, p.Expected-slots
 	switch {
 	case p.Label != api.GapsExplained:
-	case p.Silent > 0 || p.WitnessedOnly > p.OutOfRange:
-		p.Reason = GapsInWords(p, "") + besides
+	case p.Silent > 0 || witnessed > 0:
+		p.Reason = GapsInWords(witnessed, p.Silent, "") + besides
 	case besides != "":
 		p.Label, p.Reason = api.Unavailable, strings.TrimPrefix(besides, beforeDoubt)
 	default:
@@ -76,17 +77,17 @@ const beforeDoubt = ". Besides, "
 
 // GapsInWords returns the reason for a part that is gaps-explained. doubt is why it would be
 // unavailable if it had no gap, and is empty only if it would then be complete.
-func GapsInWords(p *api.Part, doubt string) string {
+func GapsInWords(witnessed, silent int, doubt string) string {
 	const never, nothing = " that may be in range never arrived", "nothing is known of "
-	text, witnessed := make([]byte, 0, 128), p.WitnessedOnly-p.OutOfRange
+	text := make([]byte, 0, 128)
 	if witnessed > 0 {
 		text = append(AppendCount(text, witnessed, "witnessed reading"), never...)
 	}
-	if witnessed > 0 && p.Silent > 0 {
+	if witnessed > 0 && silent > 0 {
 		text = append(text, ", and "...)
 	}
-	if p.Silent > 0 {
-		text = AppendCount(append(text, nothing...), p.Silent, "slot")
+	if silent > 0 {
+		text = AppendCount(append(text, nothing...), silent, "slot")
 	}
 	if doubt != "" {
 		text = append(append(text, beforeDoubt...), doubt...)

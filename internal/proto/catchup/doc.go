@@ -14,8 +14,8 @@
 // nothing.
 //
 // A cheat's debt outlasts it, even once the node is wiped, by up to a minute for each other control process that
-// follows its log. A restart forgives none of it. Meanwhile each replica of its shard still takes its share of the
-// ration, which is enough for an honest node and adds nothing to the debt.
+// follows its log. A restart forgives none of it. But once the node has started again, each replica of its shard
+// takes its share of the ration meanwhile. That is enough for an honest node, and adds nothing to the debt.
 //
 // # A backup that claims more than its primary
 //

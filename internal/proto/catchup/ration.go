@@ -18,9 +18,8 @@ type Ration struct {
 	Saved     time.Duration
 	// Owed is the most debt that batches which come unasked can cause, if that is over a minute's worth.
 	Owed time.Duration
-	// Trickle, unless it is nil, lets a storage node's batches in while the ration is in debt. The debt may be a cheat's, and
-	// the node its replacement. All the trickles of a log add up to no more than PerSecond, so they pay off none and add none.
-	Trickle *Ration
+	// trickle, unless it is nil, lets a storage node's batches in while the ration is in debt: see Review.
+	trickle *Ration
 	// paidAt is when all the work so far will have been paid for.
 	paidAt steady.Time
 }
@@ -28,9 +27,25 @@ type Ration struct {
 // Left reports whether more work may begin.
 func (r *Ration) Left(now steady.Time) bool { return r == nil || r.paidAt <= now }
 
+// Review must be called when the node replies. If that has started again while in debt, it may be a cheat's replacement.
+// Until the debt is paid, each of so many replicas then admits its share of PerSecond, so a cheat that feigns this gains nothing.
+func (r *Ration) Review(now steady.Time, restarted bool, replicas int) {
+	if r.Left(now) {
+		r.trickle = nil
+	} else if restarted && r.trickle == nil {
+		r.trickle = &Ration{PerSecond: r.PerSecond / replicas, Saved: steady.Stall, paidAt: now}
+	}
+}
+
 // Admits reports whether a storage node's batch may be taken.
 func (r *Ration) Admits(now steady.Time) bool {
-	return r.Left(now) || r.Trickle != nil && r.Trickle.Left(now)
+	return r.Left(now) || r.trickle != nil && r.trickle.Left(now)
+}
+
+// chargeTrickle pays for what was admitted in spite of a debt. None of it is forgiven.
+func (r *Ration) chargeTrickle(now steady.Time, cost int) {
+	r.trickle.Spend(now, cost)
+	r.Spend(now, cost)
 }
 
 // CoversChain reports whether a WriteRation would be out of debt after paying for a new chain.

@@ -265,8 +265,7 @@ func (s *Source) add(now steady.Time, from message.Role, b *signedlog.Batch, ask
 	switch cost := Cost(b) + tipCost*(len(s.Archive.Vector())-tips); {
 	case !outcome.New():
 	case from == message.Storage && !s.Ration.Left(now):
-		s.Ration.Trickle.Spend(now, cost)
-		s.Ration.Spend(now, cost)
+		s.Ration.chargeTrickle(now, cost)
 	default:
 		s.Ration.charge(now, cost, asked)
 	}
