@@ -201,6 +201,21 @@ func (n *Node) RecordsInDoubt(subregions []int) []int {
 	})
 }
 
+// RecordsOutOfReach reports whether some of its records are in doubt, and most of their holders are unread. One machine has at most one of them.
+func (n *Node) RecordsOutOfReach() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.layout.ownedSubregions(), func(sub *subregion) bool {
+		read := 0
+		for _, h := range sub.holders {
+			if n.comparer.recordsRead(h) {
+				read++
+			}
+		}
+		return 2*read <= len(sub.holders) && !n.comparer.whole(sub)
+	})
+}
+
 // RecordsInDoubt is the node's, and also has the subregions that may lack a record which was confirmed just before the look.
 func (l *Look) RecordsInDoubt(subregions []int) []int {
 	n, doubted := l.node, l.node.RecordsInDoubt(subregions)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 
 	"example.com/levee/internal/node/httpapi/keeper"
@@ -17,7 +18,7 @@ func (s *Server) takeOverKept(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	reply.Whole = r.Gather && s.Node.Ready() && !s.Node.Stranded() && s.gatherKeptAnswers(c.Context())
+	reply.Whole = r.Gather && s.hasEveryKeptAnswer(c.Context())
 	synced := make(chan struct{})
 	s.Node.AfterSync(s.Now(), func() { close(synced) })
 	select {
@@ -26,4 +27,9 @@ func (s *Server) takeOverKept(c *call) error {
 	case <-c.Context().Done():
 		return c.Context().Err()
 	}
+}
+
+// hasEveryKeptAnswer goes by the actions that name them, so it must be able to read those.
+func (s *Server) hasEveryKeptAnswer(ctx context.Context) bool {
+	return s.Node.Ready() && !s.Node.Stranded() && !s.Node.RecordsOutOfReach() && s.gatherKeptAnswers(ctx)
 }
