@@ -8,7 +8,7 @@
 
 **Fix.** They have to come from both ends of its run of silent sensors, in which each is within range of the next. To say that sensors have stopped still takes both sides of each.
 
-**Cost.** In the 30 runs of `levee study drowning --only outage --seeds 3`, no alarm is later, two are 18 and 28 s sooner, and the same three open with nobody dead.
+**Cost.** In the 30 runs of `levee study drowning --only outage --seeds 3`, no alarm is later, two are 18 and 28 s sooner, and the same three open with nobody dead. In 100 more outages with nobody dead, of 40 to 200 sensors in 250 to 1,000 m, 14 alarm, and each did at the same instant without the fix. All 14 have 70 sensors or fewer in 500 m.
 
 **What failed.** A lossy detour can look clear for some seconds, and its silent sensors then count. Asking that it stay clear for a period stopped that in one story, but delayed two of the study's drownings of 150 m from 44 to 376 s and from 63 to 191 s, and spared it no false alarm. Asking for 5 s did not stop it.
 
