@@ -44,6 +44,26 @@ func TestASilentMachinesOnlyKeptAnswerIsNotGivenUpForItsTwin(t *testing.T) {
 	}
 }
 
+func TestARestoredShareStandsInForNoAnswerThatWasKeptSince(t *testing.T) {
+	t.Parallel()
+	rest := []string{"b 2 storage,radio,sensors", "c 3 storage"}
+	s := newSite(t, append([]string{"hq 0 control", "a 1 storage"}, rest...), "--set", "deployment.replicas=1")
+	s.loseAndRestore(backUp(t, s.dir))
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	s.ups["hq"].end(syscall.SIGTERM)
+	list := s.list(append([]string{"a 1 storage,control"}, rest...)...)
+	if said := s.apply(3, list); !strings.Contains(said, "only copy of a kept answer") {
+		t.Errorf("it says: %s", said)
+	}
+	s.start("hq")
+	s.untilDone("hosts", "apply", list, "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+}
+
 func TestAnAnswerThatIsLostForGoodHoldsUpNoMove(t *testing.T) {
 	t.Parallel()
 	s, _ := leaveAnAnswerBehind(t)

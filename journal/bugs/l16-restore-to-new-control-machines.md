@@ -13,3 +13,8 @@ If there is no such store and no replica of the shard answers, a restored networ
 
 **A model tester of the operator's tools** found that the first fix did not outlast one `levee hosts apply`. It took a share's lock file to mean that the share had run, and that command locks every share to bring it up to date.
 `levee init --host` then made empty shares, with status 0. Whether a share has run no longer matters, since an old store is as safe as any old disk. The second test has that case.
+
+**Another such tester** found that a restored share excused a silent control machine for ever, though it has nothing that was kept since the backup. The machines were replaced with status 0, and those answers stayed summaries.
+The share still lets the process move, since it may never have run. But the old machine is removed only once the new process, or a replica, has every kept answer that storage names. Otherwise the command exits with 3, and takes them over when that machine is back.
+The first try still passed: once the move was made, every process answered, so an answer that none had counted as had. That also held after an interrupted move. Now it does not count, so a network with an answer that is lost for good needs `--force`.
+To ask for `--force` every time would have broken the restore onto new control machines. `TestARestoredShareStandsInForNoAnswerThatWasKeptSince`.

@@ -70,7 +70,7 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 		return err
 	}
 	unsure := slices.Sorted(slices.Values(append(pending.Unsure(), pending.Unlevel()...)))
-	if owned := s.Plan.Owned(s.Index); !s.gatherKeptAnswers(keeping) || s.mayLackRevisions(unreached) {
+	if owned := s.Plan.Owned(s.Index); !s.keeper.CatchUp(keeping, s.loggedActions()) || s.mayLackRevisions(unreached) {
 		unsure = api.Span(owned.First, owned.Last)
 	}
 	s.Node.Checkpoint()
@@ -97,16 +97,15 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 	return archive.Close()
 }
 
-// gatherKeptAnswers reports whether the store has them all. It must follow the reading of the office logs, which name them.
-func (s *Server) gatherKeptAnswers(ctx context.Context) bool {
-	var actions []api.Action
+// loggedActions returns those that name the kept answers. It must follow the reading of the office logs.
+func (s *Server) loggedActions() (actions []api.Action) {
 	entries, _ := s.Node.Entries()
 	for _, e := range entries {
 		if e.Action != nil {
 			actions = append(actions, *e.Action)
 		}
 	}
-	return s.keeper.CatchUp(ctx, actions)
+	return actions
 }
 
 // mayLackRevisions reports whether a change may have been confirmed on just two control disks, of which each is unreached or has since been replaced.

@@ -31,5 +31,5 @@ func (s *Server) takeOverKept(c *call) error {
 
 // hasEveryKeptAnswer goes by the actions that name them, so it must be able to read those.
 func (s *Server) hasEveryKeptAnswer(ctx context.Context) bool {
-	return s.Node.Ready() && !s.Node.Stranded() && !s.Node.RecordsOutOfReach() && s.gatherKeptAnswers(ctx)
+	return s.Node.Ready() && !s.Node.Stranded() && !s.Node.RecordsOutOfReach() && s.keeper.HasAll(ctx, s.loggedActions())
 }

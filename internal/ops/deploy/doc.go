@@ -16,6 +16,7 @@
 // If the old machine does not answer, the process starts empty and copies its data back. That is refused if the node
 // is in fact up or a neighbour's machine is silent too, since its store may have the only copy of a reading. In a
 // restored network it is also refused if all of a shard's replicas are silent and their restored shares are gone.
+// A process that starts from such a share must show that it has every kept answer, or its old machine is not removed.
 // --force goes on regardless, and whatever only that store has is lost. It does not skip the wait above.
 //
 // The command exits with status 3 if a machine did not answer. Status 3 also means that another operator's grow has

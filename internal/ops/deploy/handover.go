@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"example.com/levee/internal/proto/message"
 )
@@ -14,19 +15,25 @@ import (
 // backups too. But the old store may have the only copy of a kept answer, and the old flash of a reading.
 
 // oweHandOvers adds a round to the change's record, since a machine that falls silent cannot say what was left on it.
-func (c *HostChange) oweHandOvers(round []Move) {
+func (c *HostChange) oweHandOvers(w shareWriter, round []Move) {
 	c.serving.disturbed.add(Disturbed{HandOvers: slices.DeleteFunc(slices.Clone(round), func(m Move) bool {
-		return !c.answers(m.From) || m.Who.Role != message.Sensors && m.Who.Role != message.Control
+		return !c.answers(m.From) && (c.Force || w.restoredStore(m.Who) == "") || m.Who.Role != message.Sensors && m.Who.Role != message.Control
 	})})
 }
 
 // checkOwedHandOvers treats a machine that has fallen silent since a move like one that was silent before it.
 func (c *HostChange) checkOwedHandOvers(ctx context.Context, w shareWriter) error {
+	const gatherPatience = 15 * time.Second // for a process that has only just started
+	began := time.Now()
 	for _, m := range c.serving.disturbed.HandOvers {
 		if !w.Has(m.Who) || w.HostOf(m.Who) == m.From {
 			continue
 		}
-		if err := c.checkLoss(ctx, w, m); err != nil {
+		err := c.checkLoss(ctx, w, m)
+		for ; err != nil && m.Who.Role == message.Control && time.Since(began) < gatherPatience && ctx.Err() == nil; err = c.checkLoss(ctx, w, m) {
+			sleep(ctx, time.Second)
+		}
+		if err != nil {
 			return fmt.Errorf("%w\n%s has moved already. To end the change, %w", err, m.Who, ErrUnfinished)
 		}
 	}

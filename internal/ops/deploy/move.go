@@ -49,7 +49,7 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round, toCome []Mo
 		return w, err
 	}
 	replaced := c.starts(ctx, moving)
-	c.oweHandOvers(round)
+	c.oweHandOvers(w, round)
 	if err := errors.Join(c.disturb(w, moving), c.spreadDisturbed(ctx, w)); err != nil {
 		return w, err
 	}
@@ -101,14 +101,15 @@ func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error
 	return err
 }
 
-// checkControlLoss lets a control process start empty if it has a restored store to copy from, or a replica with every kept answer.
-// Storage has only the summaries of kept answers, and after a restore it may have yet to be filled.
+// checkControlLoss lets a control process leave its store behind if a replica has every kept answer, of which storage has only
+// the summaries. A restored store lets it move, since storage may have yet to be filled. That store has nothing that was kept
+// since the restore, so the process is asked again before its old machine is removed: see checkOwedHandOvers.
 func (c *HostChange) checkControlLoss(ctx context.Context, w shareWriter, m Move) error {
-	if w.restoredStore(m.Who) != "" {
+	if w.HostOf(m.Who) == m.From && w.restoredStore(m.Who) != "" {
 		return nil
 	}
 	var doubt error
-	for _, twin := range w.apartFrom(m.Who) {
+	for _, twin := range append(w.apartFrom(m.Who), m.Who.Index) {
 		if !c.answers(w.HostOf(message.ControlAddr(twin))) {
 			continue
 		}

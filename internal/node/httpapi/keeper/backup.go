@@ -21,6 +21,11 @@ func (k *Keeper) CatchUp(ctx context.Context, actions []api.Action) (whole bool)
 	return true
 }
 
+// HasAll is CatchUp for a store that is to stand in for one that no process has any more. So no answer counts as had that it lacks.
+func (k *Keeper) HasAll(ctx context.Context, actions []api.Action) bool {
+	return k.CatchUp(ctx, actions) && !slices.ContainsFunc(append(api.KeptIDs(actions), k.store.Summaries()...), k.lacks)
+}
+
 // mostSought bounds the ids in one request.
 const mostSought = 10_000
 

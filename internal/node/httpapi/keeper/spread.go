@@ -36,7 +36,7 @@ type Reply struct {
 	// Taking are the wanted ids that are in progress, and Rest those that did not fit.
 	Taking, Rest []string     `json:",omitempty"`
 	Digests      kept.Digests `json:",omitempty"`
-	// Whole answers Gather: the process has caught up, and one that is out has no answer that it lacks.
+	// Whole answers Gather: the process has caught up, and lacks no answer that the office logs name.
 	Whole bool `json:",omitempty"`
 }
 
