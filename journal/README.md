@@ -464,6 +464,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A wiped process of a new shard could take a revoked token](bugs/new-shard-forgot-a-revocation.md) | Fixed |
 | [A practice copy's token worked on the real network](bugs/practice-copy-had-the-real-tokens.md) | Fixed |
 | [As many rules as the manual allows made most of the levee unavailable](bugs/many-rules-blinded-the-levee.md) | Fixed |
+| [Old sets of rules kept a wiped storage node out](bugs/old-rules-slowed-a-refill.md) | Fixed |
 | [A replica with a frozen disk never answered a revocation](bugs/frozen-disk-hung-a-revocation.md) | Fixed |
 | [A repeated import revoked a token that the restored network had given out](bugs/import-revoked-a-new-token.md) | Fixed |
 | [A series said "steady" while a flood rose](bugs/series-steady-in-a-flood.md) | Fixed |

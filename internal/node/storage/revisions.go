@@ -17,6 +17,7 @@ func (o *Options) followRevisions() *catchup.Gossip {
 		o.Revisions, peers = revision.NewBook(revision.Signers{}), nil
 	}
 	g := catchup.NewGossip(o.Revisions, o.Out, peers, 0)
+	g.NeedsNoRules = true
 	o.Public = o.Public.Under(o.Plan)
 	o.Public.PresentEra = g.Book().PresentEra
 	o.Public.Later = func(node int) []ed25519.PublicKey { return g.Book().State().LaterKeys(node) }

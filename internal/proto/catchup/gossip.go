@@ -13,6 +13,9 @@ import (
 // Gossip keeps a node's revisions level with its peers'. Nothing is sent while
 // they agree. Its owner serialises the calls.
 type Gossip struct {
+	// NeedsNoRules is set for a node that only keeps the danger rules. It is current once it has all else.
+	NeedsNoRules bool
+
 	book *revision.Book
 	out  message.Sender
 	// servedPerSecond paces the bytes sent to each storage node, since it may be captured.
@@ -326,7 +329,7 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	if level && g.levelAt < note.Echo && note.Echo <= g.polledAt {
 		g.levelAt, g.vouched = note.Echo, c
 	}
-	if c.told = c.told || toldAll; !c.heard && toldAll {
+	if c.told = c.told || toldAll; !c.heard && (toldAll || g.NeedsNoRules && state.DiffersOnlyInRules(note)) {
 		g.hear(now, c, note)
 	}
 	if c.paidUntil.Sub(now) > steady.Patience {
@@ -335,13 +338,13 @@ func (g *Gossip) Take(now steady.Time, from message.Addr, note *revision.Note) {
 	reply := revision.Note{Echo: note.Poll}
 	switch {
 	case note.List:
-		reply.Revisions, reply.All = state.Beyond(note.Have, Portion/4)
+		reply.Revisions, reply.All = state.RulesLast(note.Have, Portion/4)
 		reply.List = behind && !note.All && note.Revisions == nil // never in reply to a reply
 	case !note.Ask:
 		return
 	case level:
 	case extends && (note.Count >= c.sentUpTo || now >= c.dueBy):
-		reply.Revisions, reply.All = state.Beyond(state.IDs()[:note.Count], Portion/4)
+		reply.Revisions, reply.All = state.RulesLast(state.IDs()[:note.Count], Portion/4)
 		c.sentUpTo, c.dueBy = note.Count+len(reply.Revisions), now.Add(steady.Lapse+crossing(&reply))
 	case extends: // they are on their way
 	case note.Count > state.Len():

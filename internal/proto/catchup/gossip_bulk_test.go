@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
 
@@ -43,5 +45,29 @@ func TestABulkyNoteThatWasOvertakenHidesNoLaterRevision(t *testing.T) {
 	k.Take(epoch, addr(0), slow)
 	if k.Book().State().Len() != 2 || !k.MayHaveMore(addr(0)) {
 		t.Errorf("it has %d revisions, and the peer may have more: %v", k.Book().State().Len(), k.MayHaveMore(addr(0)))
+	}
+}
+
+func TestANodeThatNeedsNoRulesIsCurrentOnlyOnceItHasAllElse(t *testing.T) {
+	for _, needsNoRules := range []bool{false, true} {
+		k, peer := newTalk(t), newTalk(t)
+		k.NeedsNoRules = needsNoRules
+		for range 3 {
+			if err := peer.Book().Revise(reviser.Signer(), &api.Action{Comment: strings.Repeat("x", 20<<10)}, revision.Change{Rules: &revision.Rules{}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		revise(t, peer.Gossip, "a lock-out")
+		note := &revision.Note{Current: true}
+		state := note.Stamp(peer.Book())
+		control := message.ControlAddr(0)
+		k.SetPeers([]message.Addr{control})
+		if k.Take(epoch, control, note); k.Current() {
+			t.Error("it is current without the lock-out")
+		}
+		note.Revisions, note.All = state.RulesLast(k.Book().State().IDs(), Portion/4)
+		if k.Take(epoch, control, note); k.Book().State().Len() != 2 || k.Current() != needsNoRules {
+			t.Errorf("with %d revisions, a node that needs no rules (%t) is current: %t", k.Book().State().Len(), needsNoRules, k.Current())
+		}
 	}
 }

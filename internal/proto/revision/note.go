@@ -33,6 +33,8 @@ type Note struct {
 	Bearing uint64 `cbor:"13,keyasint,omitempty"`
 	// InStorage says that the sender, a control process, has seen its book reach the storage nodes' disks.
 	InStorage bool `cbor:"14,keyasint,omitempty"`
+	// ButRules stands for all the sender's revisions but the sets of danger rules. It is 0 if there is no such set.
+	ButRules uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Stamp has the note describe the sender's book, and returns the state that it describes.
@@ -40,6 +42,9 @@ func (n *Note) Stamp(b *Book) *State {
 	state := b.State()
 	n.Digest, n.Unsaved = state.Digest, !b.Saved(state)
 	n.Count, n.Edition, n.Bearing = state.Len(), len(state.Amendments), state.Bearing()
+	if sum, hasRules := state.butRules(); hasRules {
+		n.ButRules = sum
+	}
 	return state
 }
 
@@ -71,6 +76,23 @@ func (s *State) Bearing() (sum uint64) {
 		}
 	}
 	return sum
+}
+
+func (s *State) butRules() (sum uint64, hasRules bool) {
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Change.Rules == nil {
+			sum += binary.BigEndian.Uint64(e.id[:])
+		} else {
+			hasRules = true
+		}
+	}
+	return sum | 1, hasRules
+}
+
+// DiffersOnlyInRules reports whether the sender of a note has some sets of danger rules, and otherwise just these revisions.
+func (s *State) DiffersOnlyInRules(n *Note) bool {
+	sum, _ := s.butRules()
+	return n.ButRules == sum
 }
 
 // Extends reports whether the sender of a note has just the first of these revisions, or all of them.
@@ -128,4 +150,22 @@ func (s *State) Beyond(have []ID, limit int) (revisions []Signed, all bool) {
 		}
 	}
 	return revisions, true
+}
+
+// RulesLast is Beyond, but leaves out the sets of danger rules if they do not all fit and something else is lacking.
+// Every set is kept for good, since old alarms are judged by them, so they can be most of a book.
+func (s *State) RulesLast(have []ID, limit int) (revisions []Signed, all bool) {
+	if revisions, all = s.Beyond(have, limit); all {
+		return revisions, true
+	}
+	have = slices.Clone(have)
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Change.Rules != nil {
+			have = append(have, e.id)
+		}
+	}
+	if others, _ := s.Beyond(have, limit); others != nil {
+		return others, false
+	}
+	return revisions, false
 }
