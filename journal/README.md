@@ -395,6 +395,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A backup that broke off left its snapshot](bugs/backup-left-its-snapshot.md) | Fixed |
 | [After a lost control site, an added shard had no process](bugs/lost-site-lost-an-added-shard.md) | Fixed |
 | [A move of sensors lost their last readings](bugs/move-lost-the-last-readings-in-flash.md) | Fixed |
+| [A move left the webhook's URL behind, and revived dead sensors](bugs/move-left-things-behind.md) | Fixed |
 | [A failed upgrade could not go back](bugs/failed-upgrade-could-not-go-back.md) | Fixed |
 | [A command as root stopped a service user's network](bugs/command-as-root-stopped-the-service.md) | Fixed |
 | [`levee fault` struck only the first of a run](bugs/fault-struck-one-subregion-of-a-run.md) | Fixed |
@@ -460,6 +461,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [One lost site left no whole operator log, export or backup](bugs/one-site-spoiled-the-log.md) | Fixed |
 | [A kept answer that 0.5.0 saved again did not verify](bugs/kept-answer-saved-by-the-last-release.md) | Fixed |
 | [A revoked token got a later backup, and a rotated one the webhook's key](bugs/open-request-outlived-its-token.md) | Fixed |
+| [The root's pass outlived the rekey of a machine that had seen it](bugs/root-pass-outlived-a-rekey.md) | Fixed |
 | [A restart of the sensors' process forgot every rekey](bugs/sensors-forgot-rekeys.md) | Fixed |
 | [A wiped process of a new shard could take a revoked token](bugs/new-shard-forgot-a-revocation.md) | Fixed |
 | [A practice copy's token worked on the real network](bugs/practice-copy-had-the-real-tokens.md) | Fixed |

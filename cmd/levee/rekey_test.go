@@ -13,6 +13,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/ops/deploy"
 )
 
 // with returns a client of one control process that shows another token.
@@ -167,4 +168,18 @@ func TestAnOlderCopyOfTheAuthorityLocksOutAllThatAMachineRuns(t *testing.T) {
 		<-publish.exited
 		return publish.ProcessState.ExitCode() == 0
 	})
+}
+
+func TestADirectoryThatMissedARekeyStillLearnsEveryRevision(t *testing.T) {
+	t.Parallel()
+	s, older := newSite(t, fourMachines), t.TempDir()
+	if err := os.CopyFS(older, os.DirFS(s.dir)); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 0, "tokens", "add", "dana", "--role", "viewer", "--dir", s.dir)
+	levee(t, 0, "rekey", "control", "1", "--dir", s.dir)
+	levee(t, 0, "revisions", "publish", "--dir", older)
+	if got, want := len(deploy.KeptRevisions(older)), len(deploy.KeptRevisions(s.dir)); got != want || want < 2 {
+		t.Errorf("it has %d revisions of %d", got, want)
+	}
 }

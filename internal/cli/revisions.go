@@ -117,7 +117,11 @@ func learnRevisions(ctx context.Context, root *deploy.Root) error {
 	} else if err != nil {
 		return err
 	}
-	return root.Learn(known.Revisions)
+	epoch := root.State().RootEpoch()
+	if err := root.Learn(known.Revisions); err != nil || root.State().RootEpoch() == epoch {
+		return err
+	}
+	return learnRevisions(ctx, root) // that pass was outdated, and got only the rekeys
 }
 
 func publishRevisions(ctx context.Context, root *deploy.Root) (*api.Reach, error) {

@@ -21,6 +21,9 @@ type bearer struct {
 	// root is set for a peer token signed with the CA's key. It carries no role, since a
 	// captured process may have seen it.
 	root bool
+	// outdated is set if that pass is from before the rekey of a control process, so a thief may have it.
+	// It can still publish what the root has signed, and learn of such rekeys.
+	outdated bool
 	// by stands for the token in a revision. It is nil for a peer token.
 	by *revision.Bearer
 }
@@ -55,7 +58,8 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 		return bearer{role: operator, duty: true}
 	}
 	permit, genuine := s.peerTokens.open(token)
-	return bearer{root: genuine && permit.Who.Role == message.Operator}
+	root := genuine && permit.Who.Role == message.Operator
+	return bearer{root: root, outdated: root && permit.Epoch < state.RootEpoch()}
 }
 
 // unauthorized refuses a call for its token.

@@ -41,7 +41,7 @@ func (s *Server) serveAside(r route, c *call) (err error) {
 		return r.serve(s, c)
 	}
 	c.client = c.clientOf(r.path)
-	c.client.Duty = c.duty || c.root
+	c.client.Duty = c.duty || c.root && !c.outdated
 	if c.permit, err = s.sideGate.Enter(c.client); err != nil {
 		return err
 	}

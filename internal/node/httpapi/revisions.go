@@ -45,7 +45,11 @@ func (s *Server) revisions(c *call) error {
 	if err := c.takeCore(); err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &api.Revisions{Revisions: s.Node.Revisions.State().Signed()})
+	state := s.Node.Revisions.State()
+	if s.bearerOf(state, tokenOf(c.Request)).outdated {
+		return c.writeJSON(http.StatusOK, &api.Revisions{Revisions: state.ControlRekeys()})
+	}
+	return c.writeJSON(http.StatusOK, &api.Revisions{Revisions: state.Signed()})
 }
 
 // takeRevisions takes only what the root has signed: a thief may have the Authority's key.

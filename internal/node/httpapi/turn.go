@@ -23,6 +23,9 @@ func (c *call) readFromRoot(v any) error {
 	if !c.root {
 		return problem(http.StatusForbidden, "this is for 'levee grow' and 'levee settings set', with the root key in operator.json")
 	}
+	if c.outdated {
+		return problem(http.StatusForbidden, "a control process has been rekeyed since this pass was made: give the command again")
+	}
 	return c.readJSON(maxRevisions, v)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -217,5 +218,27 @@ func TestSparesThatOneProcessAloneHasTakenChangeNoAnswerWhenTheyComeToLight(t *t
 	w.runUntil(w.now().Add(30 * time.Second))
 	if after := ask(2); len(w.plan.Growth) != 1 || !slices.Equal(after, before) {
 		t.Errorf("under the growth %v, the answer %+v has become %+v", w.plan.Growth, before, after)
+	}
+}
+
+func TestARekeyOfAControlProcessEndsThePassThatItWasShown(t *testing.T) {
+	t.Parallel()
+	w, thief := newWorld(t, settled, certified), newBook()
+	w.reviseAt(0, "a secret")
+	w.reviseAsRoot(rekeyControl(1))
+	if err := thief.Revise(authority.Signer(), nil, revision.Change{AddToken: &revision.Token{Name: "thief", Hash: revision.HashOf("stolen"), Operator: true}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{revision.CanvassPath, keeper.HandOverPath} {
+		if status := w.postAs(rootPass(), path, revision.Canvass{Revisions: thief.State().Signed()}, nil); status != http.StatusForbidden {
+			t.Errorf("%s gives %d", path, status)
+		}
+	}
+	for epoch, want := range []int{1, 2} {
+		var list api.Revisions
+		_, body := w.request(http.MethodGet, "/v1/revisions", peerToken(message.Operator, 0, 0, epoch), "")
+		if err := json.Unmarshal([]byte(body), &list); err != nil || len(list.Revisions) != want {
+			t.Errorf("a pass of epoch %d gets %d revisions: %v", epoch, len(list.Revisions), err)
+		}
 	}
 }

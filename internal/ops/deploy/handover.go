@@ -78,14 +78,5 @@ func (c *HostChange) handOverFlash(ctx context.Context, w shareWriter, host stri
 	if err := errors.Join(errFrom, errTo); err != nil {
 		return err
 	}
-	old, err := from.call(ctx, http.MethodGet, storePath(who), nil)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = old.Close() }()
-	reply, err := to.call(ctx, http.MethodPost, storePath(who)+"/flash", old)
-	if err != nil {
-		return err
-	}
-	return reply.Close()
+	return from.pass(ctx, storePath(who), to, http.MethodPost, storePath(who)+"/flash")
 }

@@ -157,7 +157,7 @@ func (r remote) readKept(ctx context.Context, who message.Addr, request keeper.R
 	return askFor[keeper.Reply](ctx, r, http.MethodPost, storePath(who)+"/kept", bytes.NewReader(body))
 }
 
-// copyStore returns once a copy of a process's store is on the other machine's disk.
+// copyStore returns once a copy of a process's store, or of sensors' flash and faults, is on the other machine's disk.
 func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) error {
 	store, err := r.do(ctx, http.MethodGet, storePath(who), nil)
 	if err != nil {
@@ -165,7 +165,24 @@ func (r remote) copyStore(ctx context.Context, who message.Addr, to remote) erro
 	}
 	defer func() { _ = store.Body.Close() }()
 	size, _ := strconv.ParseInt(store.Header.Get(StoreSize), 10, 64) // without it, the other machine stops only once it is nearly full
-	return to.giveStore(ctx, who, store.Body, size)
+	if err := to.giveStore(ctx, who, store.Body, size); err != nil || who.Role != message.Sensors {
+		return err
+	}
+	return r.pass(ctx, storePath(who)+"/faults", to, http.MethodPut, storePath(who)+"/faults")
+}
+
+// pass gives another machine what this one has at a path.
+func (r remote) pass(ctx context.Context, path string, to remote, method, toPath string) error {
+	content, err := r.call(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = content.Close() }()
+	reply, err := to.call(ctx, method, toPath, content)
+	if err != nil {
+		return err
+	}
+	return reply.Close()
 }
 
 // giveStore returns once a packed store is on the machine's disk. It closes the store.

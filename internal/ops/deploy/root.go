@@ -145,13 +145,13 @@ func (r *Root) Own() []revision.Signed {
 }
 
 // Token returns a token that shows the control center that the caller has the root,
-// whatever has become of the built-in tokens. It opens only the revisions.
+// whatever has become of the built-in tokens. It opens only the revisions, until a control process is rekeyed.
 func (r *Root) Token() (string, error) {
 	id, err := r.issuer.operator.CA.Issue(message.Addr{Role: message.Operator})
 	if err != nil {
 		return "", err
 	}
-	return id.Token(0)
+	return id.Token(r.State().RootEpoch())
 }
 
 // Learn takes the revisions that the network knows.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,7 +59,9 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	if own := new(transport.Identity); d.Spread() && (files.ReadChecked(d.File(machineFile), own) != nil || own.Generation() < u.Machine.Generation()) {
 		err = files.RewriteChecked(d.File(machineFile), u.Machine)
 	}
-	if text, _ := os.ReadFile(d.File(ScenarioFile)); rekeyed != nil && !bytes.Equal(text, u.Scenario) {
+	// Only a control machine's scenario has the webhook's URL.
+	losesControl := d.HasControlFolder() && !slices.ContainsFunc(u.Keys, func(k Keys) bool { return k.Authority != nil })
+	if text, _ := os.ReadFile(d.File(ScenarioFile)); (rekeyed != nil || losesControl) && !bytes.Equal(text, u.Scenario) {
 		err = errors.Join(err, files.Write(d.File(ScenarioFile), u.Scenario))
 	}
 	var held manifest
@@ -109,6 +112,12 @@ func (d *Directory) LeftBehind() (left []message.Addr) {
 		}
 	}
 	return left
+}
+
+// HasControlFolder reports whether a control process has its keys here, though it may have left.
+func (d *Directory) HasControlFolder() bool {
+	found, _ := fs.Glob(os.DirFS(d.Path), string(message.Control)+"/*/"+keysFile) // the pattern is valid
+	return found != nil
 }
 
 // DiscardFolders removes the keys and stores of those of the processes that run elsewhere.

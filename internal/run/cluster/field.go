@@ -2,8 +2,11 @@ package cluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
+	"net/http"
 	"time"
 
 	"example.com/levee/internal/ops/deploy"
@@ -13,8 +16,8 @@ import (
 )
 
 // fieldFile lists the faults that the command line has given to the sensors of
-// one process. It is kept, since a dead sensor stays dead through restarts of
-// the simulator.
+// one process. It is kept, since a dead sensor stays dead through restarts and
+// moves of the simulator.
 const fieldFile = "field-faults.json"
 
 // FieldFaults returns the faults that the process's sensors have been given,
@@ -26,6 +29,29 @@ func fieldFaults(d *deploy.Directory, who message.Addr) (faults []scenario.Fault
 		return faults, err
 	}
 	return nil, nil
+}
+
+// giveFieldFaults is for sensors that are about to move, which leaves the dead ones dead.
+func (c *Cluster) giveFieldFaults(w http.ResponseWriter, r *http.Request) error {
+	who, err := c.processIn(r)
+	if err != nil {
+		return err
+	}
+	faults, err := fieldFaults(c.Directory(), who)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(faults)
+}
+
+// takeFieldFaults keeps them for sensors that are about to move here.
+func (c *Cluster) takeFieldFaults(_ http.ResponseWriter, r *http.Request) error {
+	var faults []scenario.Fault
+	who, err := c.processIn(r)
+	if err := errors.Join(err, json.NewDecoder(io.LimitReader(r.Body, maxUpdate)).Decode(&faults)); err != nil || faults == nil {
+		return err
+	}
+	return files.WriteJSON(c.Directory().FileOf(who, fieldFile), faults)
 }
 
 // strikeSensors gives a fault in the field to the process that runs its victims.

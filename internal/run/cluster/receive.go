@@ -68,6 +68,8 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	mux.HandleFunc("PUT /stores/{role}/{index}", c.answerRoot(c.takeStore))
 	mux.HandleFunc("POST /stores/{role}/{index}/kept", c.answerRoot(c.giveKept))
 	mux.HandleFunc("POST /stores/{role}/{index}/flash", c.answerRoot(c.takeOldFlash))
+	mux.HandleFunc("GET /stores/{role}/{index}/faults", c.answerRoot(c.giveFieldFaults))
+	mux.HandleFunc("PUT /stores/{role}/{index}/faults", c.answerRoot(c.takeFieldFaults))
 	c.serveUpgrades(mux)
 	server := &http.Server{
 		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxRootCallers).Track,
@@ -237,7 +239,7 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 			err = errors.Join(err, unheard)
 		}
 	}
-	if err = errors.Join(err, c.Directory().DiscardFolders(u.Discard), c.publish()); err != nil {
+	if err = errors.Join(err, c.Directory().DiscardFolders(u.Discard), c.forgetWebhook(), c.publish()); err != nil {
 		return err
 	}
 	return json.NewEncoder(w).Encode(c.Directory().LeftBehind())

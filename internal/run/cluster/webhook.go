@@ -26,6 +26,7 @@ const webhookOrderFile = "webhook-order.json"
 // keepWebhook saves a webhook that this start was given, or else takes up the one that was saved.
 func (c *Cluster) keepWebhook() error {
 	path, given := c.Directory().File(deploy.WebhookFile), c.options.Webhook
+	c.webhookGiven = given != ""
 	var kept string
 	err := files.ReadChecked(path, &kept)
 	// A new directory cannot tell a changed flag from one that its service has had all along.
@@ -90,6 +91,21 @@ func (c *Cluster) orderWebhook(changed bool) error {
 		c.notify("the webhook that was given is not used: this machine has no control process")
 	}
 	return files.RewriteChecked(c.Directory().File(webhookOrderFile), c.webhookOrder)
+}
+
+// forgetWebhook removes the URL from a machine that has nothing left of a control process. One whose command
+// line has it keeps the record, or that would pass for a new order once a control process had come back.
+func (c *Cluster) forgetWebhook() error {
+	d := c.Directory()
+	if c.options.Host == "" || c.webhookGiven || c.options.Webhook == "" || d.HasControlFolder() {
+		return nil
+	}
+	c.options.Webhook, c.webhookOrder = "", ""
+	var err error
+	for _, path := range []string{d.File(webhookOrderFile), d.File(deploy.WebhookFile)} {
+		err = errors.Join(err, os.RemoveAll(path+files.ChecksumSuffix), os.RemoveAll(path))
+	}
+	return err
 }
 
 func (c *Cluster) controlsHere() (controls []message.Addr) {
