@@ -12,7 +12,6 @@ A cell in a column of units must be the scenario's unit, or a word for none. Of 
 **Tests.** `TestAFileIsReadRightOrRefused`.
 
 **Other tries, and what is left.** Refusing every last row without a line end refuses most typed files. A file's only row looks like any other number.
-An unknown word in a heading or a title may be no unit at all, and is still passed over.
 
 ## Torn, and then ended
 
@@ -29,4 +28,12 @@ None of 28 columns of three real loggers' files is refused. Of 124 random tears 
 **No fix is possible for the rest.** A logger that drops trailing zeros writes `85` for 85.0, and those are the very bytes of 85.7 torn. The same holds for a tear in a column whose true values jump as far.
 `TestKnownIssueARowThatIsTornInItsDecimalsAndThenEndedCanBeRead` shows it.
 
-**Still open,** as `TestKnownIssueAnUnknownUnitInAHeadingIsPassedOver` shows.
+## An unknown unit in a heading
+
+**How it showed.** `Pore (tsf)` was read in the scenario's kPa, and so was a column with `Hz` in the row of units.
+
+**Fix.** If nothing else gives the unit, a word that stands where units do, and is short or has a divisor, is refused as an unknown one. Labels such as `PZ3`, and common words such as `avg` and `toe`, are not. A list of more units would never be whole, and would fail in silence.
+
+**Cost.** A short name in brackets, such as `(Ems)`, needs `scale: 1`.
+
+**Still open.** Any part of a name such as `Pore_tsf` may be a place, so to refuse it would refuse most files: `TestKnownIssueAnUnknownUnitThatIsPartOfANameIsPassedOver`.

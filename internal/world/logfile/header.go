@@ -34,6 +34,8 @@ type header struct {
 	// zone is the time zone that the header gives, if any, and hasUnit whether it gives the unit.
 	zone    string
 	hasUnit bool
+	// unknownUnit is what it may give as the unit, if that is none of those known.
+	unknownUnit string
 }
 
 // form is how a file is written.
@@ -230,7 +232,16 @@ func (h *header) learn(r *record, spec *Spec) error {
 	heading := r.cell(h.at[valueCell])
 	found := unitIn(heading, spec.Kind())
 	h.hasUnit = h.hasUnit || found.written != ""
+	h.unknownUnit = cmp.Or(h.unknownUnit, unknownUnitIn(heading, h.names == nil || slices.Equal(r.cells, h.names)))
 	return found.check(heading, spec)
+}
+
+// checkUnknownUnit must follow all that may give the unit, and comes before the first row.
+func (h *header) checkUnknownUnit(spec *Spec) error {
+	if h.hasUnit || h.unitsAt != nil {
+		return nil
+	}
+	return checkUnit(h.unknownUnit, spec)
 }
 
 func (h *header) row(r *record) row {

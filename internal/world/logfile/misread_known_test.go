@@ -7,9 +7,9 @@ import (
 	"example.com/levee/internal/platform/known"
 )
 
-// A word in a heading may be no unit at all. Two tons a square foot are 191.5 kPa.
-func TestKnownIssueAnUnknownUnitInAHeadingIsPassedOver(t *testing.T) {
-	got, err := read(t, "time,Pore (tsf)"+oneRow, Spec{Column: "Pore (tsf)", Unit: "kPa", Zone: "UTC"})
+// A word of a name may be no unit at all. Two tons a square foot are 191.5 kPa.
+func TestKnownIssueAnUnknownUnitThatIsPartOfANameIsPassedOver(t *testing.T) {
+	got, err := read(t, "time,Pore_tsf"+oneRow, Spec{Column: "Pore_tsf", Unit: "kPa", Zone: "UTC"})
 	known.IssueIf(t, err == nil && strings.HasSuffix(got, "=2"), "2 tsf are read as 2 kPa, as the scenario says")
 }
 

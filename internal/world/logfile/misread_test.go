@@ -55,6 +55,13 @@ func TestAFileIsReadRightOrRefused(t *testing.T) {
 		"Abs.":                           {under("Abs. Pres (kPa)"), "Abs. Pres (kPa)", "", "absolute"},
 		"AbsPres":                        {under("AbsPres"), "AbsPres", "", "absolute"},
 		"Pabs":                           {under("Pabs"), "Pabs", "", "absolute"},
+		"an unknown unit in brackets":    {under("Pore (tsf)"), "Pore (tsf)", "", `in "tsf", which is no known unit`},
+		"an unknown quotient":            {under("P [t/m2]"), "P [t/m2]", "", `in "t/m2", which is no known unit`},
+		"a raw signal in a row of units": {under("P\nTS,Hz\n,Smp"), "P", "", `in "Hz", which is no known unit`},
+		"a statistic in that row":        {under("P\nTS,\n,Avg"), "P", "", both},
+		"a label in brackets":            {under("P (PZ3)"), "P (PZ3)", "", both},
+		"a place in brackets":            {under("P (toe)"), "P (toe)", "", both},
+		"a short word beside a unit":     {under("P (Ems)\n,kPa"), "P (Ems)", "", both},
 		"a place called Slabs":           {under("Slabs (kPa)"), "Slabs (kPa)", "", both},
 	} {
 		spec := Spec{Column: c.column, Unit: "kPa", Zone: "UTC"}
@@ -72,6 +79,7 @@ func TestAFileIsReadRightOrRefused(t *testing.T) {
 func TestALoggersCodeIsAGapUnlessItsNeighboursBearItOut(t *testing.T) {
 	for cells, gaps := range map[string]int{
 		"50100 -9999.9 51200": 1, "50100 -9999.99 -99999.9": 2, "50100 9999 51200": 1, "9999 9999.00 51200": 2, "50100 99999 9999.9": 2, "50100 7999 999.9": 2,
+		"50100 -99.99 51200": 1, "50100 -888.8 -99.90": 2, "50100 -99.0 -8888": 2, "50100 888.8 -777": 2, "-95.2 -99.9 -101.4": 0, "-870 -888.8 -99.8": 0, "20.5 88.8 99.9": 0,
 		"9950 9999 10020": 0, "99999 100010 100020": 0, "50100 9998 51200": 0,
 	} {
 		text := "time,P\n"

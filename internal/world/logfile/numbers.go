@@ -23,8 +23,9 @@ const digits = "0123456789"
 var (
 	// Loggers and spreadsheets write these words and codes for no measurement.
 	missingWords = []string{"nan", "na", "n/a", "#n/a", "null", "none", "-", "--", "---", "inf", "-inf", "+inf"}
-	// A positive code may also be a measurement, as 999.9 hPa is: see dropCodes.
-	missingCode = lazy.Regexp(`^-?(9{3,}(\.9+)?|[67]999)$`)
+	sureCode     = lazy.Regexp(`^-(9{3,}(\.9+)?|[67]999)$`)
+	// The other codes may also be measurements, as 999.9 hPa and a suction of -99.9 kPa are: see dropCodes.
+	missingCode = lazy.Regexp(`^(-?(9{3,}(\.9+)?|8{3,}(\.8+)?|[67]999)|-(99\.9+|9\.9{2,}|88\.8+|7{3,}(\.7+)?|77\.7+))$`)
 
 	signs   = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'")
 	numbers = map[string]func() *regexp.Regexp{
@@ -63,36 +64,37 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 			}
 		}
 	}
-	values := make([]float64, len(t.rows))
+	values, coded := make([]float64, len(t.rows)), false
 	for i, r := range t.rows {
 		text := r.cells[valueCell]
 		x, ok := parseNumber(text, mark)
 		switch {
-		case ok && !slices.Contains(codes, x) && (x > 0 || !likeCode(x)):
+		case ok && !slices.Contains(codes, x) && !sureCode().MatchString(shortest(x)):
 			values[i] = x
 		// RDB files give a reason, such as "Ice" or "Eqp", in place of the value.
 		case ok, index(missingWords, text) >= 0, text == "", index(spec.Missing, text) >= 0, t.rdb && !strings.ContainsAny(text, digits):
-			values[i] = math.NaN()
+			values[i], coded = math.NaN(), coded || ok
 		default:
 			return nil, fmt.Errorf("line %d: %.40q is not a number with a decimal %s: correct it, or list it under missing", r.line, text, mark)
 		}
 	}
-	dropCodes(values)
+	// Beside a longer code, -99 is rather that one torn.
+	dropCodes(values, func(x float64) bool { return missingCode().MatchString(shortest(x)) || x == -99 && !coded })
 	return values, nil
 }
 
-func likeCode(x float64) bool { return missingCode().MatchString(strconv.FormatFloat(x, 'f', -1, 64)) }
+func shortest(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 
 // dropCodes makes each value that is like a code missing, unless the measurement in a row before or after it is within a tenth of it.
 // A file's only row stays, since nothing speaks against it.
-func dropCodes(values []float64) {
+func dropCodes(values []float64, likeCode func(float64) bool) {
 	const near = 0.1
 	fits := make([]bool, len(values))
 	for _, rows := range []iter.Seq2[int, float64]{slices.All(values), slices.Backward(values)} {
 		measured := math.NaN()
 		for i, x := range rows {
 			if likeCode(x) {
-				fits[i] = fits[i] || math.Abs(x-measured) <= near*x
+				fits[i] = fits[i] || math.Abs(x-measured) <= near*math.Abs(x)
 			} else if fits[i] = true; !math.IsNaN(x) {
 				measured = x
 			}

@@ -60,6 +60,7 @@ func (p preamble) inform(h *header, spec *Spec) error {
 		}
 		err := found.check(r.text, spec)
 		if err == nil {
+			h.hasUnit = true
 			return nil
 		}
 		refusal = cmp.Or(refusal, fmt.Errorf("by line %d, %w", r.line, err))

@@ -41,12 +41,13 @@ func TestAUnitIsNoticedHoweverItIsWritten(t *testing.T) {
 		cases[column] = layout{Spec{Column: column, Unit: c.unit}, text, "05-01 10:00=" + c.value}
 		cases[column+" in another"] = layout{Spec{Column: column, Unit: wrong}, text, "refused: but the scenario says " + wrong}
 	}
-	for _, column := range []string{"Sand Bar well", "bar_pressure", "Ft Smith", "Head (in situ)", "PZ 2 m deep", "Head (ms)", "Head_mod"} {
+	for _, column := range []string{"Sand Bar well", "bar_pressure", "Ft Smith", "Head (in situ)", "PZ 2 m deep", "Head_ms", "Head_mod"} {
 		cases[column] = layout{Spec{Column: column}, `time,"` + column + `"` + oneRow, "05-01 10:00=2"}
 	}
 	for _, column := range []string{"Water (% v/v)", "Water v/v %", "Water (%v/v)", "Water (%, v/v)"} {
 		cases[column] = layout{Spec{Column: column, Unit: "percent"}, `time,"` + column + `"` + oneRow, "05-01 10:00=2"}
 	}
+	cases["Head (ms)"] = layout{Spec{Column: "Head (ms)", Unit: "m"}, "time,Head (ms)" + oneRow, "refused: no known unit"}
 	cases["a row of units"] = layout{Spec{}, "time,p\n,m w.c." + oneRow, "refused: in m w.c."}
 	cases["absolute"] = layout{Spec{Column: "Abs Pres (kPa)"}, "time,Abs Pres (kPa)" + oneRow, "refused: absolute pressure"}
 	check(t, cases)

@@ -159,6 +159,8 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 	if len(s.rows) == 0 {
 		if err := t.above.inform(h, spec); err != nil {
 			return err
+		} else if err := h.checkUnknownUnit(spec); err != nil {
+			return err
 		}
 	} else if len(t.above) > 0 {
 		later, err := t.above.amend(h, spec)

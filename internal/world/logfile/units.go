@@ -40,7 +40,7 @@ var units = []unit{
 	{[]string{"mm", "millimetre", "millimeter"}, roster.Pressure, metreOfWater / 1000},
 	{[]string{"ft", "feet", "foot"}, roster.Pressure, metreOfWater * 0.3048},
 	{[]string{"in", "inch", "inches"}, roster.Pressure, metreOfWater * 0.0254},
-	{[]string{"percent", "%", "vol%", "%vol"}, roster.Moisture, 1},
+	{[]string{"percent", "%", "vol%", "%vol", "%v/v", "%VWC"}, roster.Moisture, 1},
 	{[]string{"m3/m3", "cm3/cm3", "dm3/dm3", "mm3/mm3", "ft3/ft3", "in3/in3", "L/L", "LL-1", "LL−1", "L.L-1", "fraction"}, roster.Moisture, 100},
 }
 
