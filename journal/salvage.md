@@ -83,9 +83,9 @@ All of that is 277 lines, so giving up the old stores would not reach 1,000 eith
 
 ## What was given up
 
-- In a network that 0.3.0 restored, a survivor that was let in then, and still has the lost network's horizons, is no longer cured of them. They are [not obeyed](bugs/lost-horizon-obeyed-again.md), and its subregion can be `unavailable` until it is wiped.
-- A radio no longer tells a copy that 0.3.0 restored from the real network. The copy's storage node could push the real one off the air. It could give no receipt, since the real control processes refuse it.
-- A restore by 0.2.0 left no trace, so nothing can refuse `complete` after it.
+- In a network that 0.3.0 restored, a survivor that was let in then, and still has the lost network's horizons, is no longer cured of them. They are [not obeyed](bugs/lost-horizon-obeyed-again.md), and its subregion can be `unavailable` until it is wiped: `TestKnownIssueASurvivorThat030LetInWithALostHorizonStaysUnavailable`.
+- A radio no longer tells a copy that 0.3.0 restored from the real network. The copy's storage node could push the real one off the air. It could give no receipt, since the real control processes refuse it: `TestKnownIssueARadioTakesANodeOfACopyThat030Restored`.
+- A restore by 0.2.0 left no trace, so nothing can refuse `complete` after it: `TestKnownIssueAWindowThatARestoreBy020HasLostIsComplete`.
 - A copy that was restored without `--practice` is refused only by networks that are older than it. One that is restored later cannot tell it from a lost network, and takes its readings, though not over any that it has.
 
 ## Figures

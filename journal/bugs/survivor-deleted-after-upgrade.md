@@ -12,4 +12,4 @@ Found by a model that read the code. Only the changelog warned of it.
 
 **Test.** `TestASurvivorsStoreIsNotDiscardedAfterAnUpgradeInTheMiddleOfARestore`.
 
-**Still open,** as `TestKnownIssueASurvivorsLaterCertificateLocksOutTheRestoredNode` shows.
+**Still open,** as `TestKnownIssueASurvivorsLaterCertificateLocksOutTheRestoredNode` shows. A later certificate of the same era is all that a radio ever sees of a rekey, so forgetting it would let thieves back in.

@@ -32,6 +32,8 @@ The page ignored `Levee-Degraded`, called an empty list with `unreachable` empty
 Its content security policy named the replicas of the time that it was loaded, and so did its stored copy. Loading it again on a change would fail once its own server is dead.
 The policy now names only their scheme. Cost: it no longer limits where the page's own scripts may connect. Test: *the page moves to an added replica*, also over TLS.
 
+Naming only the replicas was tried again in Chromium. The page's calls to an added replica were blocked. A script could still send text to another host by navigating there, which no directive forbids. So the narrow policy costs a failover, and would not keep a token in.
+
 ## A process numbered after a removed one served a broken page
 
 The page took a process's number for its place in the list. Test: the last step over TLS.

@@ -13,4 +13,6 @@
 
 **Cost.** A thief is believed if it is the only node in reach, and every control process in reach has missed its rekey. So it was already by a process that had not restarted. No part is available with one node. In the second case only rules that carried bands can meet raise an alarm, as in any outage.
 
+Nothing in reach tells that node from an honest one, so only ignoring both would end this, and that is the bug above. `TestKnownIssueARekeyedNodeIsBelievedByReplicasThatReachNobodyWhoKnows` shows it.
+
 **Tests.** `TestTheOneNodeThatIsLeftRaisesItsFloodAfterTheControlCenterHasStarted` and `TestAControlProcessStandsInForASecondNodeOnlyAfterAWait`.

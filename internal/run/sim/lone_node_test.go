@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -54,4 +55,32 @@ faults: [%s{what: cut, who: storage 1-4, from: backhaul, at: 20s}]`, tc.replicas
 			}
 		})
 	}
+}
+
+// Storage 0 keeps its old keys. Only control 0 and the other nodes hear of its rekey, and they are then out.
+func TestKnownIssueARekeyedNodeIsBelievedByReplicasThatReachNobodyWhoKnows(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: calm
+layout: {subregions: 5, sensors: 40, length: 100, width: 30}
+protocol: {period: 10s}
+deployment: {replicas: 3}
+queries: {rate: 0, watch: 0, census: 0}
+faults:
+- {what: kill, who: control 1, at: 20s, for: 30s}
+- {what: kill, who: control 2, at: 20s, for: 30s}
+- {what: cut, who: storage 0, from: backhaul, at: 20s, for: 30s}
+- {what: rekey, who: storage 0, at: 30s, for: 1h}
+- {what: kill, who: control 0, at: 45s}
+- {what: cut, who: storage 1-4, from: backhaul, at: 45s}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := tellWith(t, sc, sim.Options{})
+	s.runUntil(2 * time.Minute)
+	a := s.askOf(1, api.Query{Kind: "pressure", Subregions: []int{0}, Last: 30 * time.Second})
+	if a.Label != api.Unavailable {
+		t.Errorf("its part is %s", a.Label)
+	}
+	known.IssueIf(t, len(a.Readings) > 0, "the answer has rows that it logged under its old keys, a minute after the rekey")
 }
