@@ -335,6 +335,22 @@ func TestAnInterruptedUpgradeStillGoesBack(t *testing.T) {
 	f.requireRelease("old")
 }
 
+// Release 0.5.0 takes any such flag for a new order.
+func TestTheNextProgramFindsNoWebhookInItsCommandLine(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.install("old", "none", "desk")
+	supervisor := f.begin("desk", "up", small, "--webhook", "none", "--dir", f.dir, "--listen", "127.0.0.1:0")
+	awaitReady(t, supervisor, f.dir)
+	open(t, f.dir).awaitComplete()
+	f.install("new", "none", "desk")
+	f.upgrade(0, "it is answering")
+	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", supervisor.Process.Pid))
+	if words := strings.Split(string(line), "\x00"); err != nil || slices.Contains(words, "--webhook") || slices.Contains(words, "none") {
+		t.Errorf("it runs as %q: %v", words, err)
+	}
+}
+
 func TestASecondUpgradeAtOnceIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)

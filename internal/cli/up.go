@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -95,7 +94,7 @@ func (f *upFlags) supervise(ctx context.Context, cmd *cobra.Command, args []stri
 			return err
 		}
 	}
-	f.options.Webhook = cmp.Or(f.options.Webhook, os.Getenv("LEVEE_WEBHOOK"))
+	f.options.Webhook = f.options.Succession.Webhook(f.options.Webhook)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// These would end or stop the network if nobody read its output. A hangup also follows a renewal, by custom.

@@ -15,3 +15,4 @@
 **A second tester** found that a silent machine was given up without `--force` if its twin's machine answered, though the twin had been off when the answer was kept. Now the twin fetches what it can, and must say that it has all. So an answer that was lost earlier also calls for `--force`, as does a twin that is not ready. `TestASilentMachinesOnlyKeptAnswerIsNotGivenUpForItsTwin` shows it.
 
 **A third** found that the twin went only by the actions that it had. It had been cut off as a note was kept, and the note's three storage nodes were then lost with the other site. Now it vouches for nothing while a subregion's records are in doubt and most of their holders unread: `TestAReplicaThatCannotReadTheActionsVouchesForNoKeptAnswers`. Any doubt at all was not taken for the rule, since one lost machine with a replica and a storage node causes that, and its plain replacement would need `--force`.
+Unless the move is forced, the check is also made again before the silent machine is removed.

@@ -19,3 +19,8 @@ The store keeps the URL sealed. An older store's copy is sealed at the first sta
 **A second tester** found that a new disk under a standing `--webhook none` still muted its machine, or ended the network's webhook: a directory with no record took the flag for a change. Now `none` is never an order at a directory's first start, and the flag is recorded beside a setting too. `TestOnlyNoneOverridesAWebhookThatIsASetting` shows the fix.
 
 **A restored share** has a store and no record, so its standing flag still passed for a change. A share now has a past only once a control process has left its log there. To rehearse without alarms takes `--practice`. `TestARestoredShareTakesNoStandingWebhookForAnOrder`.
+
+**A third tester** found two more ways, on real processes.
+
+- Going back in place handed 0.5.0 the flag, which it takes for a new order. It also obeys any saved order that no revision has. The flag now passes from one program to the next in a field that 0.5.0 ignores, and an order that is not due is marked as obeyed in the store. So a run that `none` has muted beside a setting posts again after going back. A later start of 0.5.0 by its service still obeys the flag, as it always did. `TestTheNextProgramFindsNoWebhookInItsCommandLine` and `TestAFlagThatWasNoOrderIsNoneTo050Either`.
+- A URL that was ignored at an added machine became an order on its new disk, since the network had never had it. A process that ignores one now says so in a revision. To ignore every first flag would have left a restored network's new URL unused. `TestOnlyANewOrderChangesTheWebhook` has the case.

@@ -60,17 +60,27 @@ func (a *webhookAddress) unseal(sealed []byte) string {
 // It goes by the revisions alone, so no loss of a store can make an old order new.
 func (a *webhookAddress) ordered() bool {
 	given, changed := a.order.Given()
-	if a.order == "" || !changed && a.own == webhook.None { // every network began with none, so that may be an old setting
+	if a.order == "" || !changed && a.seen() {
 		return false
 	}
 	for w := range a.server.Node.Revisions.State().Webhooks() {
 		other, _ := w.Order.Given()
 		overtaken := given < other && other <= a.server.Now() // a date that is yet to come is a wrong clock's
-		if w.Order == a.order || overtaken || !changed && a.unseal(w.Address) == a.own {
+		if w.Order == a.order || overtaken {
 			return false
 		}
 	}
 	return true
+}
+
+// seen reports whether own may be an old setting of some machine. Every network began with none.
+func (a *webhookAddress) seen() bool {
+	for sealed := range a.server.Node.Revisions.State().SeenWebhooks() {
+		if a.unseal(sealed) == a.own {
+			return true
+		}
+	}
+	return a.own == "" || a.own == webhook.None
 }
 
 // current returns the URL, or "" if nothing is to be posted.
@@ -86,30 +96,52 @@ func (a *webhookAddress) current() string {
 	return address
 }
 
-// share puts this process's address in a revision, if it is an order or the network has none.
-// It first hears from a storage node, so that the revision comes after all earlier ones.
+// share puts this process's address in a revision: as the network's if it is an order or the network has none, and otherwise
+// as one that was ignored, so that it is no order on a new disk. It first hears from a storage node, so that the revision
+// comes after all earlier ones.
 func (a *webhookAddress) share(ctx context.Context) {
 	s := a.server
-	if a.fixed() != "" || !a.ordered() && (a.own == "" || a.own == webhook.None || a.networks() != "") {
+	if a.fixed() != "" {
 		return
 	}
+	if a.due() != nil && !a.awaitLevel(ctx) {
+		return
+	}
+	if change := a.due(); change != nil {
+		if err := s.Node.Revise(nil, *change); err != nil {
+			s.Log.Error("the other control processes cannot be told of the webhook", "error", err)
+			return
+		}
+		s.Wake()
+		s.Log.Info("the network has been told of the webhook that this process was given", "in_force", change.Webhook != nil)
+	} else if a.order != "" {
+		s.Node.Deliveries().SetObeyed(a.order)
+	}
+}
+
+// awaitLevel reports whether the process has caught up before ctx ended.
+func (a *webhookAddress) awaitLevel(ctx context.Context) bool {
+	s := a.server
 	for level := s.Node.Poll(s.Now()); !s.Node.Ready() || !level(s.Now()); {
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-bell.Next(askReplicaEvery):
 		}
 	}
-	change := &revision.Webhook{Address: s.Authority.SealWebhook(a.own)}
-	if a.ordered() {
-		change.Order = a.order
-	} else if a.networks() != "" {
-		return
+	return true
+}
+
+// due returns what the revisions still lack of this process's address, or nil.
+func (a *webhookAddress) due() *revision.Change {
+	sealed := a.server.Authority.SealWebhook(a.own)
+	switch {
+	case a.ordered():
+		return &revision.Change{Webhook: &revision.Webhook{Address: sealed, Order: a.order}}
+	case a.networks() == "" && a.own != "" && a.own != webhook.None:
+		return &revision.Change{Webhook: &revision.Webhook{Address: sealed}}
+	case !a.seen():
+		return &revision.Change{IgnoredWebhook: sealed}
 	}
-	if err := s.Node.Revise(nil, revision.Change{Webhook: change}); err != nil {
-		s.Log.Error("the other control processes cannot be told of the webhook", "error", err)
-		return
-	}
-	s.Wake()
-	s.Log.Info("the webhook that this process was given is now the network's")
+	return nil
 }

@@ -81,6 +81,7 @@ func TestAWebhookThatOneProcessIsGivenIsTheNetworks(t *testing.T) {
 func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
 	t.Parallel()
 	const first, second, third = "https://alarms.invalid/first", "https://alarms.invalid/second", "https://alarms.invalid/third"
+	const fourth, ignored = "https://alarms.invalid/fourth", "https://alarms.invalid/ignored"
 	w := newWorld(t, settled)
 	order := func(second int, changed bool) revision.WebhookOrder {
 		return revision.NewWebhookOrder("order", w.plan.Start.Add(time.Duration(second)*time.Second), changed)
@@ -101,7 +102,10 @@ func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
 		{"an order that waited while a later one was given", 2, third, order(2, true), first},
 		{"a new machine with an old setting", 2, second, order(4, false), first},
 		{"a new disk under a standing none", 2, webhook.None, order(4, false), first},
-		{"a new machine with a new one", 2, third, order(5, false), third},
+		{"a process that moves to a machine with its own", 2, ignored, "", first},
+		{"a new disk for that machine", 2, ignored, order(4, false), first},
+		{"a new disk for the machine whose order was overtaken", 2, third, order(4, false), first},
+		{"a new machine with a new one", 2, fourth, order(5, false), fourth},
 		{"an order by a fast clock", 1, first, order(1e6, true), first},
 		{"the next by a right one", 0, second, order(6, true), second},
 	} {
@@ -117,6 +121,17 @@ func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
 		if bytes.Contains(s.Node.Deliveries().Address(), []byte(step.given)) {
 			t.Fatal("the store has the address in the clear")
 		}
+	}
+}
+
+func TestAFlagThatWasNoOrderIsNoneTo050Either(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s := w.servers[0]
+	s.Webhook, s.WebhookOrder = webhook.None, revision.NewWebhookOrder("standing", w.now(), false)
+	must(s.newWebhookAddress()).share(t.Context())
+	if obeyed := w.disks[0].Get([]byte("Webhook/obeyed")); string(obeyed) != string(s.WebhookOrder) {
+		t.Errorf("that release finds %q carried out", obeyed)
 	}
 }
 

@@ -15,9 +15,9 @@ import (
 // backups too. But the old store may have the only copy of a kept answer, and the old flash of a reading.
 
 // oweHandOvers adds a round to the change's record, since a machine that falls silent cannot say what was left on it.
-func (c *HostChange) oweHandOvers(w shareWriter, round []Move) {
+func (c *HostChange) oweHandOvers(round []Move) {
 	c.serving.disturbed.add(Disturbed{HandOvers: slices.DeleteFunc(slices.Clone(round), func(m Move) bool {
-		return !c.answers(m.From) && (c.Force || w.restoredStore(m.Who) == "") || m.Who.Role != message.Sensors && m.Who.Role != message.Control
+		return !c.answers(m.From) && c.Force || m.Who.Role != message.Sensors && m.Who.Role != message.Control
 	})})
 }
 

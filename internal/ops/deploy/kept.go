@@ -106,7 +106,7 @@ func (c *HostChange) checkHasAllKept(ctx context.Context, w shareWriter, control
 	}
 	reply, err := ask(keeper.Request{Gather: true})
 	if err == nil && !reply.Whole {
-		return fmt.Errorf("control %d lacks one, or has yet to catch up", control)
+		return fmt.Errorf("control %d lacks one, or cannot read all of the operator log", control)
 	}
 	return err
 }

@@ -49,7 +49,7 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round, toCome []Mo
 		return w, err
 	}
 	replaced := c.starts(ctx, moving)
-	c.oweHandOvers(w, round)
+	c.oweHandOvers(round)
 	if err := errors.Join(c.disturb(w, moving), c.spreadDisturbed(ctx, w)); err != nil {
 		return w, err
 	}
@@ -103,7 +103,7 @@ func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error
 
 // checkControlLoss lets a control process leave its store behind if a replica has every kept answer, of which storage has only
 // the summaries. A restored store lets it move, since storage may have yet to be filled. That store has nothing that was kept
-// since the restore, so the process is asked again before its old machine is removed: see checkOwedHandOvers.
+// since the restore, so the check is made again before the old machine is removed: see checkOwedHandOvers.
 func (c *HostChange) checkControlLoss(ctx context.Context, w shareWriter, m Move) error {
 	if w.HostOf(m.Who) == m.From && w.restoredStore(m.Who) != "" {
 		return nil

@@ -38,6 +38,8 @@ type Change struct {
 	RevokeSensor *Revocation `cbor:"13,keyasint,omitempty"`
 	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
 	Webhook      *Webhook    `cbor:"21,keyasint,omitempty"`
+	// IgnoredWebhook is a sealed address that a machine has had without giving an order.
+	IgnoredWebhook []byte `cbor:"22,keyasint,omitempty"`
 
 	// Undated says that no checked clock gave the date of a change that ends tokens. A Dating then does.
 	Undated bool    `cbor:"30,keyasint,omitempty"`

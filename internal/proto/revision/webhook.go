@@ -56,3 +56,18 @@ func (s *State) Webhooks() iter.Seq[*Webhook] {
 		}
 	}
 }
+
+// SeenWebhooks yields the sealed addresses of Webhooks, and those that have been ignored.
+func (s *State) SeenWebhooks() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, e := range s.entries {
+			sealed := e.Change.IgnoredWebhook
+			if w := e.Change.Webhook; w != nil {
+				sealed = w.Address
+			}
+			if sealed != nil && !yield(sealed) {
+				return
+			}
+		}
+	}
+}

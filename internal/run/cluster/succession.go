@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +21,9 @@ import (
 // handoverVariable has a handover, as JSON.
 const handoverVariable = "LEVEE_HANDOVER"
 
+// webhookVariable stands for the flag webhookFlag.
+const webhookVariable, webhookFlag = "LEVEE_WEBHOOK", "--webhook"
+
 // handover is what a supervisor tells the next. That is of another release, so fields may only be added.
 type handover struct {
 	// Fallback is the program to go back to if the start fails, and Failure why that was done.
@@ -28,6 +33,9 @@ type handover struct {
 	Held int `json:",omitempty"`
 	// API has the addresses of a single machine's control processes.
 	API map[int]string `json:",omitempty"`
+	// Webhook is the one that the first program was given. It is taken out of the command line and the environment,
+	// where 0.5.0 would take it for a new order.
+	Webhook string `json:",omitempty"`
 }
 
 // successor is a program that is to take a supervisor's place.
@@ -70,6 +78,12 @@ func NewSuccession(stop func()) *Succession {
 	return s
 }
 
+// Webhook returns the one that this start was given, by a flag with this value or otherwise. It must be called before Pass.
+func (s *Succession) Webhook(flag string) string {
+	s.inherited.Webhook = cmp.Or(flag, os.Getenv(webhookVariable), s.inherited.Webhook)
+	return s.inherited.Webhook
+}
+
 // heldPath names an open file, even one that has been deleted.
 func heldPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
 
@@ -101,13 +115,26 @@ func (s *Succession) Pass(ctx context.Context) error {
 			s.next.Held = fd
 		}
 	}
+	s.next.Webhook = s.inherited.Webhook
 	err := s.next.exec()
-	return (&successor{runningProgram, handover{Failure: err.Error(), API: s.next.API}}).exec()
+	return (&successor{runningProgram, handover{Failure: err.Error(), API: s.next.API, Webhook: s.next.Webhook}}).exec()
 }
 
 func (s *successor) exec() error {
 	text, _ := json.Marshal(s.handover) // strings always encode
-	return fmt.Errorf("%s: %w", s.path, syscall.Exec(s.path, os.Args, append(os.Environ(), handoverVariable+"="+string(text))))
+	_ = os.Unsetenv(webhookVariable)    // the name is valid
+	return fmt.Errorf("%s: %w", s.path, syscall.Exec(s.path, withoutWebhook(os.Args), append(os.Environ(), handoverVariable+"="+string(text))))
+}
+
+func withoutWebhook(args []string) (rest []string) {
+	for i := 0; i < len(args); i++ {
+		if args[i] == webhookFlag {
+			i++
+		} else if !strings.HasPrefix(args[i], webhookFlag+"=") {
+			rest = append(rest, args[i])
+		}
+	}
+	return rest
 }
 
 // inherit needs the directory's lock.
