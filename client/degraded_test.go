@@ -61,3 +61,25 @@ func TestALimpingServersAnswerIsTakenAtOnceUnlessItIsUnavailable(t *testing.T) {
 		}
 	}
 }
+
+func TestADegradedReplySaysWhetherAnotherServerMayHaveABetterOne(t *testing.T) {
+	refusing := func(kind string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = fmt.Fprintf(w, `{"type": %q}`, kind)
+		}
+	}
+	for name, c := range map[string]struct {
+		other   http.HandlerFunc
+		unheard bool
+	}{
+		"is degraded too": {doubting(0), false},
+		"is not ready":    {refusing("about:blank"), false},
+		"is overloaded":   {refusing(api.OverloadProblem), true},
+		"gives no reply":  {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, true},
+	} {
+		if reply, err := connect(t, time.Hour, doubting(0), c.other).Do(t.Context(), http.MethodGet, "/v1/alarms", nil); err != nil || reply.Unheard != c.unheard {
+			t.Errorf("the other %s: %+v, %v", name, reply, err)
+		}
+	}
+}

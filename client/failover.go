@@ -108,7 +108,7 @@ type Reply struct {
 	Status int
 	Header http.Header
 	Body   []byte
-	// Unheard is set on a degraded reply if some server gave none, and so may have a better one.
+	// Unheard is set on a degraded reply if some server gave none or had no time, and so may have a better one.
 	Unheard bool
 	// unread stands in for the Body of a long answer, if the request allows.
 	unread io.Reader
@@ -243,7 +243,7 @@ type race struct {
 	// The last far of those waiting are asked only while none has answered.
 	far      int
 	answered bool
-	// unheard counts those that have neither replied nor refused.
+	// unheard counts those that have neither replied, nor refused for another reason than overload.
 	unheard int
 	// hedged are the servers that were asked alongside another, and winner is the one whose reply stands.
 	hedges *hedges
@@ -289,8 +289,9 @@ func (r *race) settle(o outcome) bool {
 		return false
 	}
 	if o.err == nil || refused(o.err) {
-		r.answered = true
-		r.unheard--
+		if r.answered = true; !overloaded(o.err) {
+			r.unheard--
+		}
 	}
 	switch {
 	case o.err == nil && o.reply.onlyLate():

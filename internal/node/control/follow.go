@@ -51,7 +51,7 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 // expected returns when a holder that is behind could have been read, or Never.
 func (h *holder) expected() steady.Time {
 	if since := h.reading.BehindSince(); since != 0 {
-		return since.Add(h.node.probing.allowed())
+		return since.Add(h.node.allowed())
 	}
 	return steady.Never
 }

@@ -204,6 +204,9 @@ func (l *links) broken(node *storageNode) {
 
 // reroute has the process deal with a node through another leader, or by itself if that is nil.
 func (l *links) reroute(node *storageNode, leader *peer) {
+	if node.leader != nil {
+		node.formerGrace = node.leader.last.Grace
+	}
 	node.leader, node.routedAt, node.answering = leader, l.clock.Steady(), false
 	node.forgetFetches()
 	if leader == nil && node.disconnected {

@@ -261,7 +261,7 @@ func (ps *peers) announce() {
 		}
 	}
 	ps.hear(&ps.me, said)
-	said.Records, said.Watched = ps.comparer.tell(), ps.watched()
+	said.Records, said.Watched, said.Grace = ps.comparer.tell(), ps.watched(), ps.probes.deadline.LastingGrace()
 	for _, p := range ps.all {
 		if said.Clock = ps.clock.toPeer(p); ps.isReplica(p) || p.cadence.Sends(said) {
 			ps.out.Send(p.addr, &message.Message{Leading: new(said)})

@@ -83,17 +83,25 @@ func (p *probing) allowed() time.Duration {
 	return min(paths.Allowance(p.trip, p.catchingUp), heartbeat)
 }
 
+// allowed adds the grace of the node's leader. One that is short of CPU holds up all that it passes on, and the node is not to blame for that.
+func (node *storageNode) allowed() time.Duration {
+	if node.leader == nil {
+		return node.probing.allowed()
+	}
+	return node.probing.allowed() + node.leader.last.Grace
+}
+
 // expected returns when a reply could have come to the probes that a query needs, or Never.
 //
 // A leader gives a silent node up after half the deadline. Each other process then has the rest of
 // it to try for itself, so none calls a node down only because its leader has lost it. A node can
 // make its leader change at will, so changes add only so much to one wait.
 func (p *prober) expected(node *storageNode) steady.Time {
-	since, allowed := node.probing.WaitingSince(), node.probing.allowed()
+	since, allowed := node.probing.WaitingSince(), node.allowed()
 	if since == 0 {
 		return steady.Never
 	}
-	rerouted := min(node.routedAt.Add(-p.deadline.Length/2), since.Add(allowed+p.deadline.Length))
+	rerouted := min(node.routedAt.Add(-p.deadline.Length/2), since.Add(allowed+p.deadline.Length+node.formerGrace))
 	if node.leader != nil {
 		since = since.Add(p.deadline.Length)
 	}
@@ -323,7 +331,7 @@ func (p *prober) answered(node *storageNode, took, relayed time.Duration) (reviv
 		node.crowdedAt = p.clock.Steady()
 	}
 	p.pace.answered(node.addr.Index)
-	revived = node.down && took < probing.allowed()+p.deadline.Length
+	revived = node.down && took < node.allowed()+p.deadline.Length
 	if revived {
 		node.down = false
 		p.countDown()

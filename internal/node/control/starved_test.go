@@ -120,3 +120,46 @@ func TestAStarvedProcessRaisesASilenceAsSoonButCallsItAStopLater(t *testing.T) {
 		t.Errorf("the alarms opened after %v", opened)
 	}
 }
+
+// Its leader's stalls come on top of the way between them. In the end the leader answers, or leaves the node to the poor site's own link.
+func TestAPoorSiteGivesNoNodeUpForItsLeadersWantOfCPU(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		b := newBench(t)
+		b.grace = func() time.Duration { return 3 * time.Second }
+		b.start(center(0), b.afterPowerCut(center(0)))
+		b.run(time.Minute)
+		stalls, leads := false, true
+		var stalled []message.Reply
+		run := b.delayTo(1, func(_ message.Addr, m *message.Message) (*message.Message, bool) {
+			if stalls {
+				stalled, m.Replies = append(stalled, m.Replies...), nil
+			}
+			if m.Leading != nil && !leads {
+				clear(m.Leading.Nodes)
+			}
+			return m, true
+		})
+		b.grace = nil
+		b.start(center(1), b.afterPowerCut(center(1)))
+		if run(time.Minute); !b.control(1).Limping() {
+			t.Fatal("it does not know that it is the poor one")
+		}
+		q, ready := b.above80(2), false
+		q.Watermark, stalls = b.control(1).Watermark(b.now), true
+		ticket := b.control(1).Begin(b.now, q, func() { ready = true })
+		run(2500 * time.Millisecond)
+		if stalls, leads = !answers, answers; answers {
+			b.control(1).Receive(b.now, center(0), &message.Message{Replies: stalled})
+		}
+		if run(2 * time.Second); !ready || ticket.Answer().Label != api.Complete {
+			t.Fatalf("the query is not complete; the leader answers: %v, ready: %v", answers, ready)
+		}
+
+		b.kill(store(2))
+		q.Watermark, ready = b.control(1).Watermark(b.now), false
+		ticket = b.control(1).Begin(b.now, q, func() { ready = true })
+		if run(5 * time.Second); !ready || ticket.Answer().Label != api.Unavailable {
+			t.Errorf("a dead node is not given up; ready: %v", ready)
+		}
+	}
+}

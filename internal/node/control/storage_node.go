@@ -45,6 +45,8 @@ type storageNode struct {
 	leader    *peer
 	routedAt  steady.Time
 	answering bool
+	// formerGrace is that of its last leader, for which a query may have waited.
+	formerGrace time.Duration
 	// standby is set while the node, if it has no leader, is left to others but for a probe at triesAt. See contenders.
 	standby bool
 	triesAt steady.Time

@@ -64,7 +64,7 @@ func (st *stranding) mute() bool {
 	now := st.clock.Steady()
 	return slices.ContainsFunc(st.layout.nodes, func(node *storageNode) bool {
 		return node.down && node.leader != nil && st.peers.isReplica(node.leader) &&
-			now.Sub(max(st.repliedAt, node.routedAt)) >= node.probing.allowed()+st.peers.probes.deadline.Length
+			now.Sub(max(st.repliedAt, node.routedAt)) >= node.allowed()+st.peers.probes.deadline.Length
 	})
 }
 

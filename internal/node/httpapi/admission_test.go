@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/query"
 )
 
 func TestAFullShardRefusesTheCrowdAndAnswersTheOperator(t *testing.T) {
@@ -73,5 +74,26 @@ func TestOnlyAFewQueriesOnDutyAmongManyAreHurried(t *testing.T) {
 	}
 	if got := []bool{alone, w.enter(duty), w.enter(duty), w.enter(duty)}; !slices.Equal(got, []bool{false, true, true, false}) {
 		t.Errorf("alone, and then three among eight: %v", got)
+	}
+}
+
+// A shard that is short of CPU reads a query so late that its sender's clock seems slow.
+func TestAQueryThatAnOverloadedShardReadsLateIsRefusedAndBlamesNoClock(t *testing.T) {
+	t.Parallel()
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			time.Sleep(query.LongestJourney)
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		}
+	}))
+	defer replica.Close()
+	for _, overloaded := range []bool{false, true} {
+		p := shardAt(time.Minute, replica)
+		if overloaded {
+			p.overloadedAt = time.Now().Add(time.Hour)
+		}
+		if _, err := p.post(t.Context(), "/shard/answer", nil); err == nil || misdated(err) || (overloadIn(err) != nil) != overloaded {
+			t.Errorf("overloaded is %t, and the call gave %v", overloaded, err)
+		}
 	}
 }

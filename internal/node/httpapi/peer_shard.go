@@ -13,6 +13,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/query"
 )
 
 // All waits for another shard come from one patience. A call that has taken a quarter of it, beyond the round trip to storage, is slow,
@@ -22,7 +23,16 @@ import (
 //   - Otherwise a call has its own patience and three round trips.
 //   - A call that fails counts as refused only if the shard, or this process, says that it is overloaded.
 
-var errSilent = errors.New("its replicas have stopped answering")
+var (
+	errSilent = errors.New("its replicas have stopped answering")
+	errLate   = errors.New("its replicas took the query up too late")
+)
+
+// misdated reports whether a shard has refused a query for its dates. It cannot tell a slow clock from a slow journey, but the caller can.
+func misdated(err error) bool {
+	p := asProblem(err)
+	return p != nil && p.Status == http.StatusUnprocessableEntity
+}
 
 // peerShard calls another shard's replicas.
 type peerShard struct {
@@ -81,6 +91,8 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 		return reply, nil
 	case overloadIn(err) != nil:
 		return nil, err
+	case misdated(err) && time.Since(began) > query.LongestJourney:
+		err = errLate
 	case ctx.Err() != nil:
 		if asProblem(err) == nil {
 			err = context.Cause(ctx)

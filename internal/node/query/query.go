@@ -59,12 +59,15 @@ func (q *Query) EndAt(to roster.Time) {
 	q.From, q.To = q.From+to-q.To, to
 }
 
+// LongestJourney is how long a query may take until another shard takes it up.
+const LongestJourney = time.Second
+
 // DatedWrongly reports whether a process whose checked clock reads now must refuse the query. It must
 // if the query would have it vouch for a time still in its future. It must also if the window was set
 // by an unchecked clock that differs from its own by more than tolerance, or by one that is further off than
 // that and the journey explain. That machine has just woken, or its clock has crept, and it has yet to find out.
 func (q *Query) DatedWrongly(now roster.Time, tolerance time.Duration) bool {
-	return q.Watermark > now || q.Unchecked != 0 && now.Sub(q.Unchecked).Abs() > tolerance || q.Sent != 0 && now.Sub(q.Sent).Abs() > tolerance+time.Second
+	return q.Watermark > now || q.Unchecked != 0 && now.Sub(q.Unchecked).Abs() > tolerance || q.Sent != 0 && now.Sub(q.Sent).Abs() > tolerance+LongestJourney
 }
 
 // Resolve fixes a query against the plan and the clock. Its times are whole

@@ -42,6 +42,8 @@ type Leading struct {
 	Links   OwnLinks
 	// Watched is for how long it has had its storage nodes in view, without a break.
 	Watched time.Duration
+	// Grace is how much longer it waits for a node, because it is short of CPU.
+	Grace time.Duration
 }
 
 // OwnLinks is what a control process has measured of its own links to storage.

@@ -29,6 +29,9 @@ func (d *Deadline) Beat() {
 	}
 }
 
+// LastingGrace returns the grace as it fades.
+func (d *Deadline) LastingGrace() time.Duration { return 4 * d.Slack }
+
 // Watch has the timer cover a wait that could have ended at the given time, unless that is Never.
 func (d *Deadline) Watch(expected steady.Time) {
 	if expected != steady.Never {
@@ -49,7 +52,7 @@ func (d *Deadline) Review(now steady.Time) bool {
 	}
 	d.next, d.excused = steady.Never, false
 	if d.Grace != nil {
-		d.granted = max(d.Grace(), 4*d.Slack)
+		d.granted = max(d.Grace(), d.LastingGrace())
 	}
 	return true
 }
