@@ -498,6 +498,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A crowd broke off the long series of whoever was on duty](bugs/crowd-breaks-a-long-series.md) | Fixed |
 | [`levee_ready` was 1 while `/readyz` failed](bugs/ready-metric-of-a-cut-off-replica.md) | Fixed |
 | [A slow caller ended its stream for good](bugs/slow-caller-ends-a-stream.md) | Fixed |
+| [An answer was refused for the gaps of one shard](bugs/gaps-in-one-shard.md) | Fixed, up to a million |
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |

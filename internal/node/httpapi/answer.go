@@ -68,7 +68,7 @@ const slowestSplit = 100
 
 // answer answers a query about any subregions. It returns holding a core.
 func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
-	return s.answerSharing(c, q, nil, maxEntries)
+	return s.answerSharing(c, q, nil, s.maxEntries)
 }
 
 // answerSharing is answer for a caller that can take the last rows in shared. It must be
@@ -113,7 +113,7 @@ func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration, limit 
 
 // shareOf is partOf with a size limit of its own, since a reply is read before it can be charged to the client.
 func (s *Server) shareOf(q query.Query, subregions []int, limit int) shardQuery {
-	share := shardQuery{s.partOf(q, subregions), min(limit, 4*maxEntries*len(subregions)/len(q.Subregions))}
+	share := shardQuery{s.partOf(q, subregions), min(limit, 4*s.maxEntries*len(subregions)/len(q.Subregions))}
 	first, _ := slices.BinarySearch(q.Bordering, subregions[0])
 	end, _ := slices.BinarySearch(q.Bordering, subregions[len(subregions)-1]+1)
 	share.Bordering = q.Bordering[first:end]
@@ -125,6 +125,11 @@ func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.
 	a := emptyAnswer(q)
 	a.Readings = slices.Grow(a.Readings, rows)
 	for sh := range shares {
+		if p := asProblem(sh.err); p != nil && p.Type == api.TooManyProblem {
+			if err := s.askForMore(c, q, &sh, limit-len(a.Readings)-len(a.Gaps)); err != nil {
+				return nil, err
+			}
+		}
 		sh.err = s.excuseStraggler(sh.Shard, sh.err, q.Subregions)
 		if err := s.merge(a, sh); err != nil {
 			return nil, err
@@ -138,6 +143,19 @@ func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.
 		a.Subregions[i].Started = cmp.Or(a.Subregions[i].Started, query.StartedAfter(s.Plan, a.Subregions[i].Subregion, q.From))
 	}
 	return a, nil
+}
+
+// askForMore asks a shard again that had too much for its share, if the answer has more room than that. A storm's gaps lie in a few
+// shards. They are asked one at a time, so that no more than the room is ever unaccounted for. The caller holds a core.
+func (s *Server) askForMore(c *call, q *query.Query, sh *splitCall[*api.Answer], room int) error {
+	share := s.shareOf(*q, sh.Subregions, room)
+	if share.MaxEntries == room {
+		return nil
+	}
+	share.MaxEntries = room
+	c.permit.Rest()
+	*sh = shardAnswer.across(s, c, sh.Subregions, s.peers.patience+slowestSplit*s.costOf(q), func([]int) shardQuery { return share })[0]
+	return c.permit.Work(c.Context())
 }
 
 // merge appends a shard's parts.

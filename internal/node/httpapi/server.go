@@ -114,7 +114,7 @@ type Server struct {
 	// sending counts the answers that are being sent as they are made.
 	sending atomic.Int32
 	// Tests lower these constants.
-	longFrom, pieceRows, mostToCut int
+	longFrom, pieceRows, mostToCut, maxEntries int
 	// life is a random id of this start of the process.
 	life       uint64
 	records    *records
@@ -144,7 +144,7 @@ func New(o Options) (*Server, error) {
 	o.Limits.HeldUp = o.Node.HeldUp
 	o.Plan = o.Plan.Following(o.Node.Revisions.Amendments)
 	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
-	s.life, s.longFrom, s.pieceRows, s.mostToCut = rand.Uint64(), longFrom, pieceRows, mostToCut
+	s.life, s.longFrom, s.pieceRows, s.mostToCut, s.maxEntries = rand.Uint64(), longFrom, pieceRows, mostToCut, maxEntries
 	s.sideGate, s.strangers = admit.New(sideLimits(o.Limits)), newStrangers()
 	s.saving = make(chan struct{}, 1)
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
