@@ -46,6 +46,9 @@
 // client and the console do. A process that has just started or is cut off answers 503, not 401, to a token that it
 // has never heard of, unless another that has caught up does not know it either.
 //
+// An answer or a stream's label is marked in the same way if it has unavailable parts that one replica of another shard has
+// marked, while the other gave no reply or was overloaded.
+//
 // A replica that is ready may still be reading sealed history, as after a new disk. It marks the answers that rest on that, and gives
 // them the status 503 while a ready replica has it all. For a minute after a start, a pause or a cut, it also marks a part whose log or audit is behind.
 //
