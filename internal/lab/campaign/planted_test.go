@@ -217,24 +217,33 @@ func passesUnplanted(t *testing.T, seed uint64) bool {
 	return err == nil && len(outcome.Violations) == 0
 }
 
-// apply returns the file's path and its text with the bug.
-func (e edit) apply(t *testing.T) (string, []byte) {
-	source, err := filepath.Abs(filepath.Join("..", "..", e.file))
-	if err != nil {
-		t.Fatal(err)
+// patched returns the text of each file that has the bug, by its path. One file may take several edits.
+func (p plant) patched(t *testing.T) map[string]string {
+	texts := map[string]string{}
+	for _, e := range p.edits {
+		source, err := filepath.Abs(filepath.Join("..", "..", e.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		text, edited := texts[source]
+		if !edited {
+			original, err := os.ReadFile(source)
+			if err != nil {
+				t.Fatal(err)
+			}
+			text = string(original)
+		}
+		if n := strings.Count(text, e.right); n != 1 {
+			t.Errorf("%s has %q %d times; point the plant at the code as it is now", e.file, e.right, n)
+		}
+		texts[source] = strings.Replace(text, e.right, e.wrong, 1)
 	}
-	text, err := os.ReadFile(source)
-	if n := strings.Count(string(text), e.right); n != 1 {
-		t.Errorf("%s has %q %d times (%v); point the plant at the code as it is now", e.file, e.right, n, err)
-	}
-	return source, []byte(strings.Replace(string(text), e.right, e.wrong, 1))
+	return texts
 }
 
 func TestPlantsFitTheCode(t *testing.T) {
 	for _, p := range slices.Concat(plants, narrowPlants, []plant{smallLimits}) {
-		for _, e := range p.edits {
-			e.apply(t)
-		}
+		p.patched(t)
 	}
 	for _, p := range narrowPlants {
 		pkg, name, _ := strings.Cut(p.caughtBy, " ")
@@ -257,10 +266,9 @@ func (p plant) build(t *testing.T, pkg string, command ...string) string {
 		}
 	}
 	dir, patches := t.TempDir(), map[string]string{}
-	for i, e := range p.edits {
-		source, text := e.apply(t)
-		patches[source] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		must(os.WriteFile(patches[source], text, 0o600))
+	for source, text := range p.patched(t) {
+		patches[source] = filepath.Join(dir, fmt.Sprint(len(patches), ".go"))
+		must(os.WriteFile(patches[source], []byte(text), 0o600))
 	}
 	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted")
 	replace, err := json.Marshal(map[string]any{"Replace": patches})
