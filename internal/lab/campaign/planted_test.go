@@ -29,7 +29,7 @@ var plants = []plant{
 	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"node/ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
 	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"node/ledger/accounted.go", "l.valuesOf(q.Kind, n).Overlaps(q.Values)", "q.Values.Contains(l.valuesOf(q.Kind, n).Min)"}}},
 	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
-		{"node/ledger/silence.go", "for _, f := range l.beyond(", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nfor _, f := range l.beyond("},
+		{"node/ledger/silence.go", "for _, f := range append(l.beyond(", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nfor _, f := range append(l.beyond("},
 	}},
 	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"node/control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"proto/roster/quiet.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
