@@ -16,7 +16,7 @@ This is their share of the [37 loosened checks](strict-checks.md), with three th
 
 `a-late-leader-is-followed` kept a process from ever finding a site poor. It was to break the rule that the others answer, and did not, even as the only fault, with a round trip of 600 or 1,500 ms. A leader whose own probes are late gives its nodes up, so the others take over anyway. What the plant did break was the site's alarm, for which the campaign had no rule.
 
-The same three edits are now `a-poor-site-goes-unnoticed`, which the new rule catches. With a fourth, by which the leader keeps its nodes, they are `a-late-leader-is-followed`, which the old rule catches. Both take until seed 182, since few seeds have a slow site and no other fault of the control center.
+The same three edits are now `a-poor-site-goes-unnoticed`, which the new rule catches. With a fourth, by which the leader keeps its nodes, they are `a-late-leader-is-followed`, which the old rule catches at seed 3. The first takes until seed 182, since few seeds have a slow site and no other fault of the control center.
 
 The new rule first covered every link with a long round trip, and 12 of 158 such seeds broke it with no plant. Of the five that were read, two had the alarm within a node's. In three, a link that also lost 20 or 40% of its packets had no alarm after 20 s. The simulator does not model the requests by which real processes find each other down, and such links are left out. Real processes behind one of them (1.87 s, 40%, 256 kbit/s) showed the alarm at the first look, after 10 s.
 
