@@ -13,6 +13,10 @@
 
 **Still open.** History that is lost with its list, in every subregion in view, raises no alarm. No disk then tells it from a network that was first started late, which must raise none. `TestKnownIssueHistoryThatIsLostEverywhereWithItsListsRaisesNoAlarm` shows it.
 
+- **Tried:** an alarm for any past that is blank and older than `seal_after`. It told of the loss. It also said that history was lost in all five subregions of a network that was first started late, and in one that was added during a stop. It was undone.
+- **No rule on these inputs can do better.** One network ran for eight minutes and lost every disk, and another first started at that moment. Given the same random numbers, their processes exchanged the same 2,767 messages in the next two minutes, byte for byte. The sensors were the test's own. A real one's report does not say how long it has run either.
+- **One shard's loss does alarm** if the next has its disks: `TestAWholeShardsLostHistoryRaisesAnAlarmIfAnotherShardHasItsOwn`.
+
 **Restarts** began the wait anew, since nothing stored said when sealing last got on. The oldest report's age will not do: a backlog that drains keeps it old for days. Nor will a date, since a network that was stopped for a day would alarm at its start. The process now stores for how long it has watched the stall, every five minutes. Nodes that only hear no sensor excuse no stall either, as for the `clock` alarm. See `TestRestartsOfEveryReplicaHideNoStalledSealing` and `TestAStoppedNetworksSealingHasNotStalled`.
 
 **A wide outage** held back the `clock` alarm for a day. P98 has no such exception, so it now holds only while the network is younger than its retention. Only sealing waits then, and P98 gives that a day. In an older network, a wide outage of two minutes pages a second time. `TestAWideOutageHoldsBackNoAlarmForReadingsThatCannotExpire` replaces a test that demanded the exception, and `TestAWideOutageIsNoFaultOfClocksOrDisks` is unchanged.

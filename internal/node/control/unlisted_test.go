@@ -78,6 +78,22 @@ func TestKnownIssueHistoryThatIsLostEverywhereWithItsListsRaisesNoAlarm(t *testi
 	known.Issue(t, found)
 }
 
+func TestAWholeShardsLostHistoryRaisesAnAlarmIfAnotherShardHasItsOwn(t *testing.T) {
+	t.Parallel()
+	b := running(t, sealsSoon, oneReplica, func(c *roster.Config) { c.ShardSize, c.Sensors = 5, slices.Repeat(c.Sensors, 2) })
+	b.run(sealedWithin)
+	b.work = nil
+	for s := range b.plan.Followed(0).All {
+		b.start(store(s), disk.NewMemory())
+	}
+	b.start(center(0), disk.NewMemory())
+	// The other shard's control process has copies of the nearer three subregions.
+	b.run(2 * time.Minute)
+	if all := b.unlistedAlarms(); len(all) != 1 || !slices.Equal(all[0].Subregions, []int{0, 1}) {
+		t.Errorf("alarms: %+v", b.alarms(0))
+	}
+}
+
 func TestASubregionThatWasNeverHeardHasLostNoHistory(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, sealsSoon, oneReplica)
