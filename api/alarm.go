@@ -39,7 +39,7 @@ type Alarm struct {
 	Opened    Time     `json:"opened"`
 	// Raised is when the alarm last asked for attention: it opened, spread, grew or reminded.
 	Raised Time `json:"raised"`
-	// Asks is opaque, and says for Shown how far each subregion's asks went. A webhook's event lacks it.
+	// Asks is opaque, and names for Shown the asks that the list has. A webhook's event lacks it.
 	Asks     string   `json:"asks,omitempty"`
 	Closed   *Time    `json:"closed"`
 	Suspects []string `json:"suspects"`

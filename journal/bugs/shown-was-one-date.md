@@ -6,7 +6,9 @@
 
 **Cause.** `shown` was one date for the whole incident, so an earlier ask that the list lacked counted as seen. [The stored record](../acknowledgements.md) had been designed to avoid just that, but the request had not.
 
-**Fix.** A listed alarm has `asks`, which says for each subregion when it last asked, and the highest level and size that waited. The console, the commands and the Go client send it back. A subregion is covered up to its own date, and not at all if something graver waits before that.
+**Fix.** A listed alarm has `asks`, which has the times of each subregion's last ask, and of those that wait with something new. The console, the commands and the Go client send it back. The server replays the episode without any other such ask, and answers that. What else this covers follows from the asks' contents, as it always did.
+
+**A first fix** gave each subregion's last date, and the highest level and size that waited. A model that tested it found two faults. A danger whose last ask was lower than an answered one could no longer be cleared, and at times not acknowledged. And a twin's ask about a second boil of the same height still passed for seen.
 
 **Options that were not taken.** A hash of the asks would refuse whenever a twin's word for the same trouble came a moment late. The server cannot work it out alone, since it does not know which process made the list, or when.
 
@@ -14,4 +16,4 @@
 
 **Cost.** About 12 bytes a subregion in each listed alarm.
 
-**Test.** `TestAnActionCoversNoEarlierAskThatItsListLacked`.
+**Tests.** `TestAnActionCoversNoEarlierAskThatItsListLacked`, `TestAnActionCoversNoBoilThatOnlyAnotherReplicaAskedAbout` and `TestAnAlarmCanAlwaysBeAnsweredAsItIsListed`.

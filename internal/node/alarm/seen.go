@@ -4,24 +4,21 @@ import (
 	"encoding/base64"
 	"errors"
 	"slices"
-	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/codec"
-	"example.com/levee/internal/proto/roster"
 )
 
 // One date cannot say what a list showed: the process that made it may have lacked an earlier ask, of another
-// shard or replica. So a listed alarm says how far each subregion's asks went, and an action brings that back.
+// shard or replica. So a listed alarm names its asks by their times, and an action brings those back.
 
-// seen is how far a subregion's asks went. Its fields are encoded in order.
+// seen is an episode's last ask, and those that waited with something new. Its fields are encoded in order.
 type seen struct {
 	_         struct{} `cbor:",toarray"`
 	Subregion int
-	// Earlier is how many milliseconds before the alarm's Raised the subregion last asked.
-	Earlier int64
-	// Level and Size are the highest of its last ask and those that waited.
-	Level, Size int
+	// Earlier has how many milliseconds before the alarm's Raised each was.
+	Earlier []api.Time
 }
 
 // asks returns the Asks of the incident's alarm, which was last raised then.
@@ -29,62 +26,113 @@ func (in Incident) asks(raised api.Time) string {
 	all := make([]seen, len(in))
 	for i := range in {
 		e := &in[i]
-		_, waiting := e.acknowledgements()
 		last := e.lastAsk()
-		all[i] = seen{Subregion: e.Subregion, Earlier: int64(raised - last.At.Stamp()), Level: last.Level, Size: last.Size}
+		all[i] = seen{Subregion: e.Subregion, Earlier: []api.Time{raised - last.At.Stamp()}}
+		_, waiting := e.acknowledgements()
 		for _, a := range waiting {
-			all[i].Level, all[i].Size = max(all[i].Level, a.Level), max(all[i].Size, a.Size)
+			if !a.reminds() && a.At != last.At {
+				all[i].Earlier = append(all[i].Earlier, raised-a.At.Stamp())
+			}
 		}
 	}
 	return base64.RawURLEncoding.EncodeToString(codec.Encode(all))
 }
 
-// readAsks returns what was seen of each subregion, which may have several episodes.
-func readAsks(asks string) (map[int]seen, error) {
+// readAsks returns the times of the asks that were seen in each subregion, or nil if the request does not say.
+func readAsks(shown api.Shown) (map[int][]api.Time, error) {
+	if shown.Asks == "" {
+		return nil, nil
+	}
 	var all []seen
-	if encoded, err := base64.RawURLEncoding.DecodeString(asks); err != nil || codec.Decode(encoded, &all) != nil {
+	if encoded, err := base64.RawURLEncoding.DecodeString(shown.Asks); err != nil || codec.Decode(encoded, &all) != nil {
 		return nil, errors.New("its asks are not an alarm's: copy them unchanged")
 	}
-	bySubregion := map[int]seen{}
+	times := map[int][]api.Time{}
 	for _, s := range all {
-		if o, twice := bySubregion[s.Subregion]; twice {
-			s.Earlier, s.Level, s.Size = min(s.Earlier, o.Earlier), max(s.Level, o.Level), max(s.Size, o.Size)
+		for _, earlier := range s.Earlier {
+			times[s.Subregion] = append(times[s.Subregion], shown.Raised-earlier)
 		}
-		bySubregion[s.Subregion] = s
 	}
-	return bySubregion, nil
+	return times, nil
 }
 
-// AsShown returns as much of the incident as an operator saw, and whether that is all that it has asked.
+// AsShown returns as much of the incident as an operator saw, and whether an answer to that covers all that it has asked.
 func (in Incident) AsShown(shown api.Shown) (saw Incident, whole bool, err error) {
-	var asks map[int]seen
-	if shown.Asks != "" {
-		if asks, err = readAsks(shown.Asks); err != nil {
-			return nil, false, err
-		}
+	asks, err := readAsks(shown)
+	if err != nil {
+		return nil, false, err
 	}
 	whole = true
 	for i := range in {
-		e, ok := in[i].asShown(shown, asks)
-		if ok {
-			saw = append(saw, e)
+		e := &in[i]
+		var past Episode
+		if asks == nil { // every ask up to the date counts as seen
+			past = e.upTo(shown.Raised, nil)
+		} else if times := asks[e.Subregion]; times != nil {
+			past = e.withOnly(times)
 		}
-		whole = whole && ok && len(e.Asks) == len(in[i].Asks)
+		if len(past.Asks) > 0 {
+			if subregions, _ := past.places(true); len(without(subregions, shown.Affected)) == 0 {
+				saw, whole = append(saw, past), whole && e.lastAsk().At.Stamp() <= shown.Raised && e.answeredWith(&past)
+				continue
+			}
+		}
+		whole = false
 	}
 	return saw, whole, nil
 }
 
-// asShown goes by the alarm's date alone if asks is nil.
-func (e *Episode) asShown(shown api.Shown, asks map[int]seen) (_ Episode, ok bool) {
-	s, listed := asks[e.Subregion]
-	end := roster.TimeOf((shown.Raised - api.Time(s.Earlier)).UTC().Add(time.Millisecond)) - 1 // the API's times are rounded down
-	if asks != nil && !listed || e.Opened > end {
-		return Episode{}, false
-	}
+// upTo replays the episode's events to the end of a millisecond, but for the Raises of some times.
+func (e *Episode) upTo(end api.Time, lacked map[api.Time]bool) Episode {
 	past := e.unopened()
-	past.advance(e.Events, end)
-	subregions, _ := past.places(true)
-	_, waiting := past.acknowledgements()
-	graver := listed && slices.ContainsFunc(waiting, func(a Ask) bool { return a.exceeds(Extent{s.Level, s.Size}) })
-	return past, !graver && len(without(subregions, shown.Affected)) == 0
+	for _, ev := range e.Events {
+		at := ev.At.Stamp()
+		if at <= end && (ev.Step == Raise && !lacked[at] || ev.Step != Raise && len(past.Asks) > 0) {
+			past.apply(ev)
+		}
+	}
+	return past
+}
+
+// withOnly returns the episode as a process had it whose list named the asks of these times. It lacks any other
+// that has something new and no answer. Without that one, a later Raise may ask in its place, and is judged in turn.
+func (e *Episode) withOnly(times []api.Time) Episode {
+	known, lacked := map[api.Time]bool{}, map[api.Time]bool{}
+	for _, a := range e.Asks {
+		known[a.At.Stamp()] = true
+	}
+	_, waiting := e.acknowledgements()
+	for _, a := range waiting {
+		delete(known, a.At.Stamp())
+	}
+	for _, at := range times {
+		known[at] = true
+	}
+	for {
+		past := e.upTo(slices.Max(times), lacked)
+		unseen := slices.IndexFunc(past.Asks, func(a Ask) bool { return !a.reminds() && !known[a.At.Stamp()] && !lacked[a.At.Stamp()] })
+		if unseen < 0 {
+			past.blankRemindersBut(known)
+			return past
+		}
+		lacked[past.Asks[unseen].At.Stamp()] = true
+	}
+}
+
+// blankRemindersBut has an answer cover other reminders, but not what they showed: they may be another replica's.
+func (e *Episode) blankRemindersBut(known map[api.Time]bool) {
+	for _, asks := range [][]Ask{e.Asks, e.sum.unanswered} {
+		for i, a := range asks {
+			if a.reminds() && !known[a.At.Stamp()] {
+				asks[i].Shows = []danger.Ask{}
+			}
+		}
+	}
+}
+
+// answeredWith reports whether an answer to a part of the episode would leave no ask waiting.
+func (e *Episode) answeredWith(part *Episode) bool {
+	answer := part.Answer(e.Events[len(e.Events)-1].At, Acknowledge, api.Action{})
+	_, waiting := e.acknowledgements()
+	return !slices.ContainsFunc(waiting, func(a Ask) bool { return !answer.covers(a) })
 }
