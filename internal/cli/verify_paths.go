@@ -108,6 +108,10 @@ func (w treeWalk) addEntry(dir, name string) error {
 
 // isPiece reports whether dir has a piece that mending has set aside. Anywhere else, one piece is an export with the rest left out.
 func isPiece(dir string) bool {
-	return hasFile(dir, api.PieceFile) && !hasFile(dir, api.ManifestFile) && filepath.Base(filepath.Dir(dir)) == api.SupersededDir &&
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	return err == nil && hasFile(dir, api.PieceFile) && !hasFile(dir, api.ManifestFile) && filepath.Base(filepath.Dir(dir)) == api.SupersededDir &&
 		hasFile(filepath.Join(dir, "..", ".."), api.ManifestFile)
 }

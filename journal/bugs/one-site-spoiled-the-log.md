@@ -6,8 +6,10 @@
 
 **Cause.** Any two control processes could confirm a revision while away from storage, so [the log was in doubt](w02-short-lists-look-whole.md) while two shards each had a silent one. A site always has that.
 
-**Fix.** Two processes of one site no longer confirm a revision between them, so their silence hides nothing that was confirmed.
+**Fix.** As with an action, only a replica's disk now confirms a revision, so the silence of one replica of each shard hides nothing that was confirmed. Where shards have no replicas, the old rule stands.
 
-**Cost.** While storage and every other site are out, a new token or a change of the root's is in force but gets 503. A network of one shard always had that.
+**A first fix** let any two processes of different rank confirm, and took a rank for a site. A model that tested it found that three control machines hold mixed ranks, so that one lost machine still spoiled the log.
 
-**Tests.** `TestOneSitesDisksConfirmNoChange`. `TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAndSitesAreSilent` had demanded the doubt for one site. It now demands it for two shards' processes at different sites, and none for one site.
+**Cost.** While storage is out and no shard has two replicas up, a new token or a change of the root's is in force but gets 503. A network of one shard always had that.
+
+**Tests.** `TestAnotherShardsDiskConfirmsNoChange` and `TestTheOperatorLogIsInDoubtOnlyWhileTwoThatCanConfirmARevisionAreSilent`, which replaces a test that demanded the doubt. Two tests of new disks now play a network without replicas, where it remains.

@@ -13,3 +13,5 @@ That walk still left out hidden files, only named a linked folder, and was not m
 **Cost.** An unrelated `.json` or `.parquet` file in or below the directory now fails the check.
 
 **Test.** `TestVerifySpeaksForEveryFileBesideAndBelowAnExport`, `TestSavedAnswersVerifyAndWhatIsLackingIsSaid`.
+
+**A model that tested the fix** found that a superseded piece did not verify as `.` or through a link, since its place was read from the path as typed: `TestASupersededPieceIsKnownByAnyPath`.

@@ -24,11 +24,11 @@ So lists name a subregion in `unreachable` while a replica and one of its holder
 | Two replicas of three or more | The holders stand in for only one replica that cannot be compared |
 | Two replicas, of which one then lost its disk, or went back to an earlier copy | They stand in for none while a replica on a new or copied disk has yet to meet the others: see below |
 | A replica and a process of the next shard | Only a replica's disk confirms a record |
-| Processes of two shards, for a revision | The operator log names both shards' subregions while a process of each is down, unless both are of one site: see [why](one-site-spoiled-the-log.md) |
+| Processes of two shards, for a revision | The operator log names both shards' subregions while a process of each is down, where shards have no replicas. Elsewhere they confirm nothing: see [why](one-site-spoiled-the-log.md) |
 
 Two that are cut off look like two that are down, so that is the cost: lists name a shard's subregions while two of its replicas are down. That lasts until one returns, or is replaced or removed. `levee alarms` and `levee actions` then exit with 1, and `levee backup` with 3.
 Answers are not affected.
-Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAnotherShardsDiskDoesNotConfirmARecord` and `TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAndSitesAreSilent`.
+Tests: `TestAReplicaDoubtsItsRecordsWhileTwoOthersMayBeTogether`, `TestAnotherShardsDiskDoesNotConfirmARecord` and `TestTheOperatorLogIsInDoubtOnlyWhileTwoThatCanConfirmARevisionAreSilent`.
 
 **A fix that was undone.** For the second row, a replica doubted its lists from its start until it had met every other. An older disk looks just like a restart, so after any power cut that one control machine did not come back from,
 `levee alarms` and `levee actions` exited with 1, and no backup could exit with 0. That breaks the promise that any one control process may fail, and it stopped the cases that had first shown this bug and L13.

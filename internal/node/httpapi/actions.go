@@ -90,7 +90,7 @@ func (s *Server) inSilentShards(c *call, asked []int) []int {
 		unheard = slices.DeleteFunc(unheard, func(index int) bool { return index != s.Index && toCome(index) })
 		shards := map[int]bool{}
 		for _, a := range unheard {
-			if slices.ContainsFunc(unheard, func(b int) bool { return s.Plan.Serves(a) != s.Plan.Serves(b) && !s.Plan.AtOneSite(a, b) }) {
+			if slices.ContainsFunc(unheard, func(b int) bool { return s.Plan.Serves(a) != s.Plan.Serves(b) && s.Plan.ConfirmTogether(a, b) }) {
 				shards[s.Plan.Serves(a)] = true
 			}
 		}

@@ -111,7 +111,9 @@ func (s *Server) loggedActions() (actions []api.Action) {
 // mayLackRevisions reports whether a change may have been confirmed on just two control disks, of which each is unreached or has since been replaced.
 func (s *Server) mayLackRevisions(unreached []int) bool {
 	unheard := s.andRefilled(unreached)
-	return slices.ContainsFunc(unheard, func(i int) bool { return i != unheard[0] && !s.Plan.AtOneSite(i, unheard[0]) })
+	return slices.ContainsFunc(unreached, func(a int) bool {
+		return slices.ContainsFunc(unheard, func(b int) bool { return s.Plan.ConfirmTogether(a, b) })
+	})
 }
 
 // catchUpForBackup returns a query about every owned subregion that is ready. It asks again for as long as that may help.

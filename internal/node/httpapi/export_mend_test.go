@@ -241,18 +241,31 @@ func TestATrickleOfLateReadingsHoldsNoExportUp(t *testing.T) {
 		w.step(100 * time.Millisecond)
 	}
 	home, _ := w.plan.Home(deadSensor)
-	began := w.now()
+	began, waiting := w.now(), 0
+	whole := began
 	for p := roster.Period(2); p < periods; p++ {
 		late := report.Report{Header: report.Header{Slot: roster.Slot{Sensor: deadSensor, Period: p}, Subregion: home, X: 128, HasReading: true, Value: 1500}}
 		w.storage[home].Hear(w.now(), late.Encode(w.plan, w.ring.For(deadSensor)))
 		for range 10 {
 			w.step(100 * time.Millisecond)
-			// An export that began with the trickle asks again until all that had come by then is judged.
+			if w.now().Sub(began) < 8*time.Second {
+				whole = w.now() // the first pass may be yet to come
+				continue
+			}
+			// An export asks again while the process cannot say how far it has judged, which must never last.
 			j := w.controls[2].JudgedIn(w.now(), []int{home}, start, w.plan.PeriodStart(periods))[0]
-			if someWait := j.Behind > 0; someWait && !j.Unread && !j.Waiting && w.now().Add(-j.Behind) > began {
-				return
+			if !j.Waiting {
+				whole = w.now()
+			}
+			if j.Unread || w.now().Sub(whole) > 3*time.Second || w.now().Add(-j.Behind) < began {
+				t.Fatalf("%v into the trickle: %+v", w.now().Sub(began), j)
+			}
+			if j.Behind > 0 {
+				waiting++
 			}
 		}
 	}
-	t.Error("the records were never whole while a late reading was waiting")
+	if waiting == 0 {
+		t.Error("no reading was ever waiting to be judged")
+	}
 }

@@ -17,7 +17,7 @@ const askPeersEvery = 100 * time.Millisecond
 const longestCrossing = 45 * time.Second
 
 // publish spreads the revisions that this process has, and waits until they are on its disk and in storage.
-// While storage is out, the disk of a control process at another site will do, and the result is marked Unstored.
+// While storage is out, a replica's disk will do, and the result is marked Unstored.
 func (s *Server) publish(c *call) (api.Reach, error) {
 	book := s.Node.Revisions
 	state := book.State()
@@ -28,10 +28,10 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 			"control %d cannot write the change to its disk, which may be full or stalled; it is in force for now, but a restart may lose it, so repeat it", s.Index)
 	}
 	seconds := slices.DeleteFunc(slices.Clone(s.peers.others()), func(i int) bool { return slices.Contains(reach.Unreached, i) || s.Node.LeavesWith(i) })
-	byOtherSite := slices.ContainsFunc(seconds, func(i int) bool { return !s.Plan.AtOneSite(s.Index, i) })
+	byReplica := slices.ContainsFunc(seconds, func(i int) bool { return s.Plan.ConfirmTogether(s.Index, i) })
 	reach.Unstored = !s.awaitStorage(c, state)
 	switch _, awaited := s.Node.Copies(state); {
-	case !reach.Unstored || byOtherSite && (awaited == 0 || s.Node.Isolated()):
+	case !reach.Unstored || byReplica && (awaited == 0 || s.Node.Isolated()):
 		s.Node.ConfirmRevisions(state, !reach.Unstored)
 		return reach, nil
 	case len(seconds) > 0:

@@ -145,11 +145,11 @@ func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
 	}
 }
 
-// The operator log is whole while one site is out, so one site's disks must not confirm an entry.
-func TestOneSitesDisksConfirmNoChange(t *testing.T) {
+// The operator log is whole while one replica of each shard is out, so their disks must not confirm an entry.
+func TestAnotherShardsDiskConfirmsNoChange(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	w.takeAway(1, 3)
+	w.takeAway(1)
 	w.storageOut(true)
 	resp, body := w.requestAt(0, "POST", "/v1/tokens/add", operatorToken, `{"name": "dana", "role": "viewer"}`)
 	if resp.StatusCode != http.StatusServiceUnavailable || !strings.Contains(body, api.UnstoredProblem) {

@@ -50,13 +50,13 @@ func TestNoResponseWaitsForEverForACallerWithNoToken(t *testing.T) {
 	}
 }
 
-func TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAndSitesAreSilent(t *testing.T) {
+func TestTheOperatorLogIsInDoubtOnlyWhileTwoThatCanConfirmARevisionAreSilent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	for _, step := range []struct {
 		killed []int
 		want   []int
-	}{{[]int{1}, nil}, {[]int{1, 2}, []int{3, 4}}, {[]int{1, 3}, nil}, {nil, nil}} {
+	}{{[]int{1}, nil}, {[]int{1, 2}, nil}, {[]int{1, 3}, nil}, {[]int{2, 3}, []int{4}}, {nil, nil}} {
 		for control := 1; control < len(w.killed); control++ {
 			w.killed[control].Store(slices.Contains(step.killed, control))
 			w.servers[0].peers.check(t.Context(), control)
@@ -69,7 +69,7 @@ func TestTheOperatorLogIsInDoubtWhileProcessesOfTwoShardsAndSitesAreSilent(t *te
 
 func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDisk(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, settled)
+	w := newWorldOf(t, 4, settled) // with no replicas, any two processes confirm a revision
 	expect := func(when string, want ...int) {
 		t.Helper()
 		for _, asked := range []int{0, 2} {
@@ -78,7 +78,7 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 					w.servers[asked].peers.check(t.Context(), other)
 				}
 				return w.servers[2].unready() == nil && len(w.servers[2].presentDoubts()) == 0 &&
-					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want) && w.servers[asked].mayLackRevisions([]int{1}) == (want != nil)
+					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want) && w.servers[asked].mayLackRevisions([]int{1}) == (len(want) > 1)
 			})
 		}
 	}
@@ -89,7 +89,7 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 	}
 	w.kill(1)
 	restart()
-	expect("after a restart")
+	expect("after a restart", 3)
 	w.disks[2] = w.disk(func(pending uint64) { w.controls[2].Synced(w.now(), pending) })
 	restart()
 	expect("after a wipe", 3, 4)
@@ -99,12 +99,12 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 	w.killed[1].Store(false)
 	w.eventually("it has met them all", func() bool { return !w.controls[2].MayHaveLostRevisions() })
 	w.kill(1)
-	expect("once the other has been back")
+	expect("once the other has been back", 3)
 }
 
 func TestAProcessThatIsNotReadyMayHaveANewDisk(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, settled)
+	w := newWorldOf(t, 4, settled) // with no replicas, any two processes confirm a revision
 	w.kill(1)
 	w.skew[2].Store(int64(time.Hour))
 	w.eventually("the operator log may lack what the two confirmed", func() bool {

@@ -94,9 +94,11 @@ func (p *Plan) Serves(c int) int {
 // Rank returns the place of control process c among its shard's replicas.
 func (p *Plan) Rank(c int) int { return slices.Index(p.EverIn(p.Serves(c)), c) }
 
-// AtOneSite reports whether two control processes are of one site among several. A site has the replicas of one rank.
-// Two such can be lost in one fault, so their disks alone confirm nothing.
-func (p *Plan) AtOneSite(a, b int) bool { return p.Replicas > 1 && p.Rank(a) == p.Rank(b) }
+// ConfirmTogether reports whether the disks of two control processes can confirm a revision while storage is out. Only
+// replicas are sure to be on two machines, and at two sites. Where shards have none, any two processes must do.
+func (p *Plan) ConfirmTogether(a, b int) bool {
+	return a != b && (p.Replicas == 1 || p.Serves(a) == p.Serves(b))
+}
 
 // Owned returns the subregions that control process c answers for.
 func (p *Plan) Owned(c int) Span {

@@ -88,7 +88,7 @@ func (o *Office) ReviewPending() {
 	o.pending.settle(func(a pendingAction) bool {
 		if a.Action.Revision != 0 {
 			state := o.book.State()
-			return o.gossip.Spread(state) || !needsStorage(a.Action) && o.otherSiteKeeps(state)
+			return o.gossip.Spread(state) || !needsStorage(a.Action) && o.replicaKeeps(state)
 		}
 		if !o.layout.Followed.Contains(a.Subregion) {
 			return true // its growth was void
@@ -114,9 +114,9 @@ func needsStorage(a api.Action) bool {
 // NoteRevision marks an action as pending that this process has just made a revision for.
 func (o *Office) NoteRevision(a api.Action) { o.pending.add(pendingAction{Action: a}, Record{}) }
 
-// otherSiteKeeps is peerKeeps for a process whose disk can confirm a revision with this one's.
-func (o *Office) otherSiteKeeps(s *revision.State) bool {
-	return slices.ContainsFunc(o.peers, func(p message.Addr) bool { return !o.plan.AtOneSite(o.index, p.Index) && o.gossip.Keeps(p, s) })
+// replicaKeeps is peerKeeps for a process whose disk can confirm a revision with this one's.
+func (o *Office) replicaKeeps(s *revision.State) bool {
+	return slices.ContainsFunc(o.peers, func(p message.Addr) bool { return o.plan.ConfirmTogether(o.index, p.Index) && o.gossip.Keeps(p, s) })
 }
 
 // peerKeeps reports whether another control process has the revisions of a state on its disk.
