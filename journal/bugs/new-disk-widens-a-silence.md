@@ -9,6 +9,8 @@
 **Fix.** When a silence's last report becomes old enough to be sealed or to expire, the control center files that place in the office log of the sensor's home. A new disk reads those logs before it answers.
 A recorded place accounts for no slot, so it can earn no `complete` for a reading that is unread or lost. It only narrows the silence after it. A proof carries the places that it used.
 
+**On real processes,** three fixed sensors died in the middle one of three subregions, and both control disks were wiped once their reports had expired. Before the fix all three parts then had gaps. Now only the middle one has.
+
 **Rejected.** Calling the part `unavailable` would hide true labels near every dead sensor: for the whole refill where sensors do not move, and for minutes after it with a short retention. Adding the place to the sensor's track would account for a slot that has no row.
 
 **Cost.** One record for each subregion and period in which such a silence passes that age, from each replica, kept for good. So a place is filed only if it narrows the charge of a slot that can be asked for without its report.
