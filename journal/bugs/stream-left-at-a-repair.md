@@ -8,9 +8,9 @@
 
 **Fix.** That mark is for answers only, and not for a stream's labels.
 
-**Any other move** at that moment lost the `missed` too, since only the feed remembered the lapse. An id now names the parts that have been `unavailable` for over 10 s, and since when. Whichever replica takes it says `missed` for what the window has passed, once the part is available.
-A shorter lapse is left out, or every failure of a replica would cause a `missed` in a short window. Another replica sends its readings and gaps as late.
+**Cost.** None.
 
-**Cost.** A reader that comes back to the same replica in an outage is sent that outage's entries again.
+**Any other move** at that moment gets no `missed` either, and needs none: `missed` stands for what a replica cannot send, and the one that takes the id sends the outage's readings as late.
+I tried to have ids name the parts that had long been `unavailable`, and to say `missed` for those. That broke the promise that a replica which can tell sends none, 108 times in the drill `resume-split` and 4 times in `resume`, so I took it out again.
 
-**Tests.** `TestAFloodInsideAnOutageReachesTheEngineer`, `TestAReaderThatChangesReplicaAsAnOutageEndsIsToldWhatItMissed`.
+**Tests.** `TestAFloodInsideAnOutageReachesTheEngineer`, `TestAReaderThatChangesReplicaAsAnOutageEndsGetsItsReadings`.

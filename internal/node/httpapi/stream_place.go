@@ -27,11 +27,6 @@ type feedLabel struct {
 	untold bool
 }
 
-func (l *feedLabel) vouchesFor(subregion int) bool {
-	i, listed := slices.BinarySearchFunc(l.Subregions, subregion, func(p api.Part, subregion int) int { return p.Subregion - subregion })
-	return !listed || l.Subregions[i].Label != api.Unavailable
-}
-
 // place is what one reader does not share with the others of its feed: its half of each id, and what it missed in a break.
 //
 // That goes out between the feed's events, so that it holds up no fresh reading. Meanwhile its labels repeat the position with which it came.
@@ -45,8 +40,6 @@ type place struct {
 	owed []owed
 	// missed goes with its next label.
 	missed *api.Missed
-	// lapse was passed while it was unavailable at an earlier connection. Each part is named as missed once it is available.
-	lapse *api.Missed
 }
 
 // owed is one reader's progress through a share.
@@ -79,7 +72,6 @@ func (p *place) open(f *feed, o *opening) {
 		all := f.resolved.Subregions
 		if id.Stream == p.Stream {
 			p.Floor, p.owed = id.Oldest(all[len(all)-1]+1), o.missedBy(f, *id)
-			p.lapse = id.Lapse(f.feeds.server.Plan, all, o.from)
 			if p.Floor > o.label.label.Asked { // it began by a clock that was fast
 				p.Floor = o.from
 			}
@@ -135,21 +127,7 @@ func (p *place) writeOwed(conn outlet, more func(written int) bool) error {
 }
 
 // shares reports whether the reader's label is the feed's, but for its id.
-func (p *place) shares(l *feedLabel) bool {
-	return len(p.owed) == 0 && p.missed == nil && !l.untold && (p.lapse == nil || !slices.ContainsFunc(p.lapse.Subregions, l.vouchesFor))
-}
-
-// endLapses moves to missed those that a label ends.
-func (p *place) endLapses(l *feedLabel) {
-	if p.lapse == nil {
-		return
-	}
-	ended := slices.DeleteFunc(slices.Clone(p.lapse.Subregions), func(subregion int) bool { return !l.vouchesFor(subregion) })
-	if len(ended) > 0 {
-		p.missed = p.missed.Join(&api.Missed{Subregions: ended, From: p.lapse.From, To: max(p.lapse.To, l.From)})
-		p.lapse.Subregions = slices.DeleteFunc(p.lapse.Subregions, l.vouchesFor)
-	}
-}
+func (p *place) shares(l *feedLabel) bool { return len(p.owed) == 0 && p.missed == nil && !l.untold }
 
 // shared returns as much of a chunk's text as the reader shares. appendOwn gives the rest.
 func (p *place) shared(c *feedChunk) []byte {
@@ -173,7 +151,6 @@ func (p *place) appendOwn(text []byte, c *feedChunk) ([]byte, error) {
 		if c.label.untold {
 			p.missAll(l.Missed.Subregions, l.Missed.To)
 		}
-		p.endLapses(c.label)
 		l.Missed, l.Resuming, p.missed = l.Missed.Join(p.missed), len(p.owed) > 0, nil
 		whole, err := export.Event(text, api.Event{Label: &l})
 		if err != nil {

@@ -221,30 +221,31 @@ func TestAReaderThatBeganByAFastClockKeepsNoFutureDate(t *testing.T) {
 	}
 }
 
-func TestAReaderThatChangesReplicaAsAnOutageEndsIsToldWhatItMissed(t *testing.T) {
+func TestAReaderThatChangesReplicaAsAnOutageEndsGetsItsReadings(t *testing.T) {
 	t.Parallel()
 	w, q := newWorld(t, settled), standing(0, 1)
 	q.Last = 5 * time.Second
 	until := w.follow(w.client(0), q)
-	vouched := until("a label", func(u client.Update) bool { return labelled(u) && u.Event.Label.Label != api.Unavailable }).Event.Label.Asked
+	until("a label", func(u client.Update) bool { return labelled(u) && u.Event.Label.Label != api.Unavailable })
 	w.dead[1].Store(true)
 	w.hurry.Store(int64(2 * time.Millisecond))
-	cut := w.now()
-	last := until("a long outage", func(u client.Update) bool {
-		return labelled(u) && u.Event.Label.Asked > cut.Add(13*time.Second).Stamp()
+	passed := alarming(1, 1)
+	passed.From = w.now().Add(time.Second).Stamp()
+	last := until("the window has passed some of the outage's readings", func(u client.Update) bool {
+		if labelled(u) {
+			passed.To = u.Event.Label.From
+		}
+		return labelled(u) && len(w.produced(passed)) > 1
 	}).Event.Label
-	moved := must(w.resume(1, q, last.ID))
-	if moved.missed != nil && slices.Contains(moved.missed.Subregions, 1) {
-		t.Errorf("in the outage it is told to ask for %+v", moved.missed)
-	}
 	w.hurry.Store(0)
 	w.dead[1].Store(false)
+	owed := w.produced(passed)
 	for control := range 2 {
-		w.eventually("the outage is over", func() bool { return must(w.client(control).Query(t.Context(), q.Query)).Label != api.Unavailable })
-		for _, id := range []string{last.ID, moved.label.ID} {
-			if r := must(w.resume(control, q, id)); r.missed == nil || !slices.Contains(r.missed.Subregions, 1) || r.missed.From > vouched || r.missed.To < last.From {
-				t.Errorf("after an outage from %v, control %d says that it missed %+v", vouched, control, r.missed)
-			}
+		c := w.client(control)
+		w.eventually("the backlog is in", func() bool { return len(must(c.Query(t.Context(), passed)).Readings) == len(owed) })
+		r := must(w.resume(control, q, last.ID))
+		if slices.ContainsFunc(owed, func(want api.Reading) bool { return !slices.Contains(r.late.Readings, want) }) {
+			t.Errorf("of %+v, control %d sent %+v", owed, control, r.late.Readings)
 		}
 	}
 }

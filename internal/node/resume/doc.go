@@ -6,7 +6,8 @@
 //
 // # When a label says missed, and what that covers
 //
-// If a part was unavailable for longer than the window, missed covers that time, at whichever replica the reader then is.
+// If a part was unavailable for longer than the window, missed covers that time. A reader that resumes meanwhile, or as
+// that ends, is sent the readings of the time before its break instead, as they come.
 //
 // It covers the entries that were not sent if a break left over 100,000, shared among the shards, or more than the
 // reader's link carries in 10 s, or if they reached the replica as sealed history.

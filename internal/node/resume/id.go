@@ -53,12 +53,10 @@ const (
 	// Unproven says that no sensor has been heard since At, so that all the servers' clocks may have crept ahead.
 	// It is AllBut only until that process restarts, since only so long do its dates never go back.
 	Unproven
-	// Lapsed is All, and says that the reader's labels have long had those parts unavailable. The last that did not was asked At.
-	Lapsed
 )
 
 func (h *Hold) applies(subregion, control int, began api.Time) bool {
-	all := h.For == All || h.For == Lapsed || h.For == Unproven && (began == 0 || began > h.At)
+	all := h.For == All || h.For == Unproven && (began == 0 || began > h.At)
 	return h.First <= subregion && subregion <= h.Last && (all || (h.For == Only) == (h.Control == control))
 }
 
@@ -109,17 +107,6 @@ func (id *ID) Oldest(end int) api.Time {
 		at = min(at, h.At)
 	}
 	return id.orFloor(at)
-}
-
-// Lapse returns what a window that begins at a time has passed of some subregions, while they were unavailable to the reader. It may be nil.
-func (id *ID) Lapse(plan *roster.Plan, subregions []int, window api.Time) (all *api.Missed) {
-	for _, h := range id.Holds {
-		held := slices.DeleteFunc(slices.Clone(subregions), func(s int) bool { return h.For != Lapsed || s < h.First || s > h.Last })
-		if at := max(id.orFloor(h.At), id.Origin); len(held) > 0 && at < window {
-			all = all.Join(&api.Missed{Subregions: held, From: max(at-api.Time(plan.Lag.Milliseconds()), id.Origin), To: window})
-		}
-	}
-	return all
 }
 
 // Text returns the first half of an id.

@@ -15,8 +15,6 @@ const (
 	mostHolds = 12
 	// alike is how far apart two times may be for the earlier to stand for both.
 	alike = api.Time(5 * time.Second / time.Millisecond)
-	// lapseAfter is longer than a reader takes to leave a replica that has failed.
-	lapseAfter = api.Time(10 * time.Second / time.Millisecond)
 )
 
 // Sources says how far a feed had been told its news when a round began. It never changes.
@@ -32,14 +30,12 @@ type Tracker struct {
 	Control int
 	// caughtUp has, for each subregion, the time of its source at the latest round in which that had read all its logs.
 	caughtUp map[int]api.Time
-	// available has, for each, the end of the latest answer in which it was.
-	available map[int]api.Time
 }
 
 // Confirm takes a round's answer, and returns the position of a reader who has been sent that.
 func (t *Tracker) Confirm(from Sources, a *api.Answer) Position {
 	if t.caughtUp == nil {
-		t.caughtUp, t.available = map[int]api.Time{}, map[int]api.Time{}
+		t.caughtUp = map[int]api.Time{}
 	}
 	p := Position{By: t.Control, At: from.common()}
 	own, shard := t.Plan.Serves(t.Control), -1
@@ -68,13 +64,6 @@ func (t *Tracker) Confirm(from Sources, a *api.Answer) Position {
 			p.hold(h)
 		}
 		p.End = s + 1
-	}
-	for _, part := range a.Subregions {
-		if s := part.Subregion; part.Label != api.Unavailable {
-			t.available[s] = a.To
-		} else if a.To-t.available[s] > lapseAfter {
-			p.hold(Hold{First: s, Last: s, At: t.available[s], For: Lapsed})
-		}
 	}
 	p.shorten()
 	return p
@@ -126,9 +115,7 @@ func (p *Position) hold(h Hold) {
 
 // cover makes a hold say no more than either did.
 func (h *Hold) cover(o Hold) {
-	if h.For == Lapsed || o.For == Lapsed {
-		h.For, h.Control = Lapsed, 0
-	} else if h.For != o.For || h.Control != o.Control {
+	if h.For != o.For || h.Control != o.Control {
 		h.For, h.Control = All, 0
 	}
 	h.First, h.Last, h.At = min(h.First, o.First), max(h.Last, o.Last), min(h.At, o.At)
