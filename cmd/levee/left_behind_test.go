@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -36,11 +38,17 @@ func TestAMachineThatLosesItsControlProcessForgetsTheWebhook(t *testing.T) {
 func TestADeadSensorStaysDeadWhenItsProcessMoves(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, fourMachines)
-	levee(t, 0, "fault", "kill", "sensor", "3", "--dir", s.shares["hq"])
+	dead := s.awaitComplete().Readings[0].Sensor
+	levee(t, 0, "fault", "kill", "sensor", strconv.Itoa(dead), "--dir", s.shares["hq"])
 	s.untilDone("hosts", "apply", s.list("hq 0 control,radio", "a 1 storage,control", "b 2 storage,sensors", "c 3 storage"), "--dir", s.dir)
 	moved := api.TimeOf(time.Now())
-	eventually(t, "an answer that lacks only that sensor, and begins after the move", func() bool {
-		a, err := s.client.Query(t.Context(), recent(0))
-		return err == nil && a.From > moved && len(a.Gaps) == 1 && a.Gaps[0].Sensor == 3
+	var since *api.Answer
+	eventually(t, "readings from a window that begins after the move", func() bool {
+		var err error
+		since, err = s.client.Query(t.Context(), recent())
+		return err == nil && since.From > moved && since.Label != api.Unavailable && len(since.Readings) > 0
 	})
+	if slices.ContainsFunc(since.Readings, func(r api.Reading) bool { return r.Sensor == dead }) {
+		t.Errorf("sensor %d measures again", dead)
+	}
 }
