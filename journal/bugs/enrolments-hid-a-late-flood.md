@@ -6,8 +6,10 @@
 
 **Cause.** One look covers ten minutes, and fitted the default rules' counts to the sensors at its end.
 
-**Fix.** It fits them to the fewest that were in service during it.
+**Fix.** A look is divided where the count changes, so each window has the counts of its own time.
 
-**Cost.** In the look that holds an enrolment, the later windows have the lower counts too. Their shares still apply.
+**A first fix** took the fewest in the whole look. A model that tested it found that a time with nobody in service then stretched every window to 12 minutes, and a later flood got `warning` for `action`.
 
-**Test.** `TestLaterEnrolmentsHideNoFloodInABacklog`.
+**Cost.** A look tries its rules once more for each change of the count, at most every 20 s.
+
+**Tests.** `TestLaterEnrolmentsHideNoFloodInABacklog` and `TestEarlierRetirementsLowerNoFloodInABacklog`.

@@ -32,18 +32,37 @@ func (c *census) in(s int, now roster.Time) ledger.Headcount {
 	return count.Headcount
 }
 
-// fewestEvery is how finely fewest looks. No default rule has a shorter window.
-const fewestEvery = 20 * time.Second
+// countEvery is how finely spells looks. No default rule has a shorter window.
+const countEvery = 20 * time.Second
 
-// fewest returns the fewest sensors of each kind that a subregion had in service in some time, as Headcount.Usual.
-func (c *census) fewest(s int, from, to roster.Time) [roster.Kinds]int {
-	fewest := c.in(s, to).Usual
-	for at := max(from, c.plan.Start); c.plan.PeriodAt(at) <= c.plan.PeriodAt(to-1); at = at.Add(max(c.plan.Period, fewestEvery)) {
-		for kind, n := range c.ledger.InService(s, c.plan.PeriodAt(at)).Usual {
-			fewest[kind] = min(fewest[kind], n)
+// steadySpell is a time, from the end of the one before, in which a subregion had at least so many sensors of each kind in service, as Headcount.Usual.
+type steadySpell struct {
+	until  roster.Time
+	fewest [roster.Kinds]int
+}
+
+// spells divides a time where the count changes. It returns at least one.
+func (c *census) spells(s int, from, to roster.Time) (all []steadySpell) {
+	countAt := func(at roster.Time) [roster.Kinds]int {
+		if c.plan.PeriodAt(at) >= c.plan.PeriodAt(to) {
+			return c.in(s, to).Usual
 		}
+		return c.ledger.InService(s, c.plan.PeriodAt(at)).Usual
 	}
-	return fewest
+	at := min(to, max(from, c.plan.Start))
+	for before := countAt(at); at < to || all == nil; {
+		at = min(to, at.Add(max(c.plan.Period, countEvery)))
+		after := countAt(at)
+		next := steadySpell{until: at}
+		for kind := range next.fewest {
+			next.fewest[kind] = min(before[kind], after[kind])
+		}
+		if before = after; all != nil && all[len(all)-1].fewest == next.fewest {
+			all = all[:len(all)-1]
+		}
+		all = append(all, next)
+	}
+	return all
 }
 
 // density returns how thickly the sensors in service stand now.

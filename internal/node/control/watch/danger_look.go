@@ -65,9 +65,8 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 		checked = l.date
 	}
 	k := &look{evaluation: l, first: first, last: last, readFrom: o.readFrom(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
-	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
-		// The counts must be within reach throughout, whoever was enrolled afterwards.
-		for _, r := range gravestFirst(e.For(o.plan, s, o.census.fewest(s, min(from, until), min(to, until)))) {
+	addTrials := func(e *edition, inService [roster.Kinds]int, began, from, to roster.Time) {
+		for _, r := range gravestFirst(e.For(o.plan, s, inService)) {
 			to := min(to, until.Add(r.Window()))
 			if to > watermark {
 				// The windows that have yet to end are judged with the next period, even if that stays empty.
@@ -86,6 +85,15 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 				}
 				k.trials = append(k.trials, t)
 			}
+		}
+	}
+	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
+		// Each window has the counts of its own time, whoever was enrolled or retired before or after.
+		spells := o.census.spells(s, min(from, until), min(to, until))
+		spells[len(spells)-1].until = to
+		for _, spell := range spells {
+			addTrials(e, spell.fewest, began, from, spell.until)
+			from = spell.until
 		}
 	})
 	return k

@@ -224,3 +224,28 @@ func TestLaterEnrolmentsHideNoFloodInABacklog(t *testing.T) {
 		}
 	}
 }
+
+// With no sensor in service the rules look back for many minutes, in which a short flood is too small a share.
+func TestEarlierRetirementsLowerNoFloodInABacklog(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	for _, id := range f.members {
+		f.retire(id)
+	}
+	f.run(2*time.Minute, func() {})
+	for member, id := range f.members {
+		if member%10 <= 1 {
+			f.Ledger.Obey(f.Ledger.NewOrder(f.Now(), f.Now(), id, ledger.Enroll))
+			delete(f.dead, id)
+		}
+	}
+	f.run(3*time.Minute, func() {})
+	f.wet = []roster.SensorID{f.members[1], f.members[51], f.members[101], f.members[151]}
+	f.run(150*time.Second, func() {})
+	f.wet = nil
+	f.run(2*time.Minute, func() {})
+	f.run(6*time.Minute, func() { f.watchDanger(f.Sub) })
+	if !slices.ContainsFunc(f.Sub.Alarms.Episodes(), func(e alarm.Episode) bool { return alarm.Incident{e}.Alarm().Level == api.LevelAction }) {
+		t.Errorf("the alarms are %+v", alarm.Group(f.Sub.Alarms.Episodes()))
+	}
+}
