@@ -17,3 +17,5 @@ A recorded place accounts for no slot, so it can earn no `complete` for a readin
 0.5.0 passes over the record, and refuses a proof whose answer rests on one.
 
 **Tests.** `TestANewDiskKnowsWhereASensorFellSilentThoughTheReportHasExpired`, `TestANewDiskKnowsWhereASensorFellSilentThoughTheReportIsUnread` and `TestARecordedPlaceAccountsForNoSlot`.
+
+**A model that read the fix** found that a replica which had been away beyond the retention would record a stale place again in every period, since a later one had pushed it out of memory: `TestAPlaceThatALaterOneHasReplacedIsNotRecordedAgain`.

@@ -21,7 +21,7 @@ func (l *Ledger) UnrecordedPlaces(home int, edge roster.Period) (all []Sighting)
 	defer l.mu.RUnlock()
 	for member, id := range l.plan.Members(home) {
 		for q := range l.subregion(home).Tracks[member].silentRunsIn(run{edge, edge}) {
-			if q.before == nil || slices.Contains(l.recorded[id], *q.before) || !l.narrowedByItsStart(id, q) {
+			if q.before == nil || l.onRecord(id, *q.before) || !l.narrowedByItsStart(id, q) {
 				continue
 			}
 			all = append(all, Sighting{id, *q.before})
@@ -33,6 +33,11 @@ func (l *Ledger) UnrecordedPlaces(home int, edge roster.Period) (all []Sighting)
 		}
 	}
 	return all
+}
+
+// onRecord reports whether a place has been recorded, or a later one that has expired, after which it bears on no window.
+func (l *Ledger) onRecord(id roster.SensorID, place fix) bool {
+	return slices.ContainsFunc(l.recorded[id], func(f fix) bool { return f == place || place.Period < f.Period && f.Period < l.floor })
 }
 
 // narrowedByItsStart reports whether a silence would be charged otherwise if the fix before it were unknown.

@@ -33,3 +33,17 @@ func TestARecordedPlaceAccountsForNoSlot(t *testing.T) {
 		t.Errorf("the gap at home is %v, and next door %v", home, next)
 	}
 }
+
+// The process was away while the sensor last reported, and those reports have expired.
+func TestAPlaceThatALaterOneHasReplacedIsNotRecordedAgain(t *testing.T) {
+	l := threeSubregions(t)
+	l.Enter(lateReadingIn(0))
+	stale := l.UnrecordedPlaces(0, 11)
+	later := stale[0]
+	later.Fix.Period += 1000
+	l.Expire(l.plan.PeriodStart(2000))
+	l.RecallPlaces([]Sighting{later})
+	if l.RecallPlaces(l.UnrecordedPlaces(0, 2010)); l.UnrecordedPlaces(0, 2011) != nil {
+		t.Errorf("it records %+v in every period", l.UnrecordedPlaces(0, 2011))
+	}
+}
