@@ -64,6 +64,25 @@ func TestARestoredShareStandsInForNoAnswerThatWasKeptSince(t *testing.T) {
 	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 }
 
+func TestTheMachineOfAReplicaThatWasRemovedWhileSilentKeepsItsOnlyAnswer(t *testing.T) {
+	t.Parallel()
+	rest := []string{"hq 0 control", "b 2 storage,radio,sensors", "c 3 storage", "d 4 storage"}
+	s := newSite(t, append(slices.Clone(rest), "a 1 control"))
+	s.ups["hq"].end(syscall.SIGTERM)
+	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	s.ups["a"].end(syscall.SIGTERM)
+	s.start("hq")
+	s.awaitComplete()
+	s.untilDone("grow", "--replicas", "1", "--dir", s.dir)
+	if said := s.apply(3, s.list(rest...)); !strings.Contains(said, "only copy of a kept answer") {
+		t.Errorf("it says: %s", said)
+	}
+	s.start("a")
+	s.untilDone("hosts", "apply", s.list(rest...), "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+}
+
 func TestAnAnswerThatIsLostForGoodHoldsUpNoMove(t *testing.T) {
 	t.Parallel()
 	s, _ := leaveAnAnswerBehind(t)

@@ -16,3 +16,5 @@
 
 **A third** found that the twin went only by the actions that it had. It had been cut off as a note was kept, and the note's three storage nodes were then lost with the other site. Now it vouches for nothing while a subregion's records are in doubt and most of their holders unread: `TestAReplicaThatCannotReadTheActionsVouchesForNoKeptAnswers`. Any doubt at all was not taken for the rule, since one lost machine with a replica and a storage node causes that, and its plain replacement would need `--force`.
 Unless the move is forced, the check is also made again before the silent machine is removed.
+
+**A fourth** lowered the replicas first. The silent machine then had no process to move, so nothing was checked before its removal. Now a replica that took no part in its own removal must hand over its answers before its machine goes, or a running one must have them all: `TestTheMachineOfAReplicaThatWasRemovedWhileSilentKeepsItsOnlyAnswer`.

@@ -314,7 +314,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 	if err := c.checkSeats(ctx, c.wants); errors.Is(err, ErrUnfinished) { // any other failure shows below
 		return err
 	}
-	if err := errors.Join(c.handOverAll(ctx, w, settled), c.checkOwedHandOvers(ctx, w)); err != nil {
+	if err := errors.Join(c.handOverAll(ctx, w, settled), c.checkOwedHandOvers(ctx, w), c.relieveRemovedReplicas(ctx, w)); err != nil {
 		return err
 	}
 	if err := c.forgetDisturbed(ctx, w); err != nil { // while those that are to go still take calls

@@ -40,6 +40,25 @@ func (c *HostChange) checkOwedHandOvers(ctx context.Context, w shareWriter) erro
 	return nil
 }
 
+// relieveRemovedReplicas comes before a machine is removed on which a replica took no part in its own removal.
+func (c *HostChange) relieveRemovedReplicas(ctx context.Context, w shareWriter) error {
+	for index := range w.Plan.Controls() {
+		who := message.ControlAddr(index)
+		host := w.HostOf(who)
+		if c.Force || w.Has(who) || w.handedOver(index) || c.wants(host) || w.Removed(host) {
+			continue
+		}
+		if c.answers(host) {
+			if err := c.handOver(ctx, w, host, who); err != nil {
+				return err
+			}
+		} else if err := c.checkHasAllKept(ctx, w, w.Plan.ReplicasOf(w.Plan.Serves(index))[0]); err != nil {
+			return fmt.Errorf("%s does not answer, and the removed %s there may have the only copy of a kept answer: %w. %s\nTo end the change, %w", host, who, err, lossAdvice, ErrUnfinished)
+		}
+	}
+	return nil
+}
+
 // handOverAll is handOver for every folder that some processes have left behind.
 func (c *HostChange) handOverAll(ctx context.Context, w shareWriter, processes []message.Addr) error {
 	for host := range c.left {

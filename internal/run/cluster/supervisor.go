@@ -71,7 +71,7 @@ type Cluster struct {
 	runningProgram string
 	// onProbation is set if an upgrade has brought this program, and no earlier start of it has ended.
 	onProbation bool
-	// webhookGiven is set if this start was given a webhook.
+	// webhookGiven is set if this start was given a webhook, or its service may have one.
 	webhookGiven bool
 	// webhookOrder names the start at which this machine was last given a webhook.
 	webhookOrder revision.WebhookOrder
@@ -286,6 +286,9 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 	}
 	if err := c.keepWebhook(); err != nil {
 		return err
+	}
+	if err := c.forgetWebhook(); err != nil {
+		c.notify("the webhook's URL is still on this machine: %v", err)
 	}
 	o.Record = o.Record || c.Directory().Records()
 	_, err = os.Stat(dir.File(deploy.InfoFile))

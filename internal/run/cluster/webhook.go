@@ -26,7 +26,9 @@ const webhookOrderFile = "webhook-order.json"
 // keepWebhook saves a webhook that this start was given, or else takes up the one that was saved.
 func (c *Cluster) keepWebhook() error {
 	path, given := c.Directory().File(deploy.WebhookFile), c.options.Webhook
-	c.webhookGiven = given != ""
+	// Release 0.5.0 passes on no flag that was taken from it, so after an upgrade the service may have one all the same.
+	unknown := given == "" && c.options.Succession != nil && c.options.Succession.Inherited
+	c.webhookGiven = given != "" || unknown
 	var kept string
 	err := files.ReadChecked(path, &kept)
 	// A new directory cannot tell a changed flag from one that its service has had all along.
@@ -44,7 +46,7 @@ func (c *Cluster) keepWebhook() error {
 		if given != "" { // a service's old setting must not keep it from starting
 			c.notify("the webhook that was given is not used: this network's is the one from 'levee settings set'")
 		}
-		if err == nil && given == kept {
+		if unknown || err == nil && given == kept {
 			return nil
 		}
 		return files.RewriteChecked(path, given)

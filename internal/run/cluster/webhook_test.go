@@ -73,6 +73,27 @@ func TestOnlyNoneOverridesAWebhookThatIsASetting(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeThatBringsNoFlagKeepsTheRecordOfAStandingNone(t *testing.T) {
+	sc := scenario.Default()
+	if err := sc.Resize(2); err != nil {
+		t.Fatal(err)
+	}
+	d, err := Create(t.TempDir(), sc, deploy.Options{})
+	if err == nil {
+		d.Plan, err = d.Plan.Amended(roster.Amendment{Edition: 1, Webhook: []byte("sealed")})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, o := range []Options{{Webhook: "none"}, {Succession: &Succession{Inherited: true}}, {Webhook: "none"}} {
+		c := &Cluster{options: o}
+		c.dir.Store(d)
+		if err := c.keepWebhook(); err != nil || c.muted {
+			t.Errorf("at start %d, muted is %t: %v", i, c.muted, err)
+		}
+	}
+}
+
 func TestTheSameWebhookAgainIsNoOrder(t *testing.T) {
 	sc := scenario.Default()
 	if err := sc.Resize(2); err != nil {

@@ -62,6 +62,8 @@ func TestAFileIsReadRightOrRefused(t *testing.T) {
 		"a label in brackets":            {under("P (PZ3)"), "P (PZ3)", "", both},
 		"a place in brackets":            {under("P (toe)"), "P (toe)", "", both},
 		"a short word beside a unit":     {under("P (Ems)\n,kPa"), "P (Ems)", "", both},
+		"water with a zero":              {under("P (mH20)"), "P (mH20)", "", "in mH20"},
+		"a median in the row below":      {under("P\nTS,\n,Med"), "P", "", both},
 		"a place called Slabs":           {under("Slabs (kPa)"), "Slabs (kPa)", "", both},
 	} {
 		spec := Spec{Column: c.column, Unit: "kPa", Zone: "UTC"}
@@ -80,6 +82,7 @@ func TestALoggersCodeIsAGapUnlessItsNeighboursBearItOut(t *testing.T) {
 	for cells, gaps := range map[string]int{
 		"50100 -9999.9 51200": 1, "50100 -9999.99 -99999.9": 2, "50100 9999 51200": 1, "9999 9999.00 51200": 2, "50100 99999 9999.9": 2, "50100 7999 999.9": 2,
 		"50100 -99.99 51200": 1, "50100 -888.8 -99.90": 2, "50100 -99.0 -8888": 2, "50100 888.8 -777": 2, "-95.2 -99.9 -101.4": 0, "-870 -888.8 -99.8": 0, "20.5 88.8 99.9": 0,
+		"11.1 -9999 11.2 -99.0 -99.0 11.3": 3, "85.1 -9999 85.2 -99 85.3": 2, "-7.45 -9.99 -12.31": 0, "701 888 1040": 0,
 		"9950 9999 10020": 0, "99999 100010 100020": 0, "50100 9998 51200": 0,
 	} {
 		text := "time,P\n"

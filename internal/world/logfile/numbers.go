@@ -25,7 +25,7 @@ var (
 	missingWords = []string{"nan", "na", "n/a", "#n/a", "null", "none", "-", "--", "---", "inf", "-inf", "+inf"}
 	sureCode     = lazy.Regexp(`^-(9{3,}(\.9+)?|[67]999)$`)
 	// The other codes may also be measurements, as 999.9 hPa and a suction of -99.9 kPa are: see dropCodes.
-	missingCode = lazy.Regexp(`^(-?(9{3,}(\.9+)?|8{3,}(\.8+)?|[67]999)|-(99\.9+|9\.9{2,}|88\.8+|7{3,}(\.7+)?|77\.7+))$`)
+	missingCode = lazy.Regexp(`^(-?(9{3,}(\.9+)?|8{3,}(\.8+)?|[67]999)|-(99(\.9+)?|9\.9{2,}|88\.8+|7{3,}(\.7+)?|77\.7+))$`)
 
 	signs   = strings.NewReplacer("\u2212", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'")
 	numbers = map[string]func() *regexp.Regexp{
@@ -64,7 +64,7 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 			}
 		}
 	}
-	values, coded := make([]float64, len(t.rows)), false
+	values := make([]float64, len(t.rows))
 	for i, r := range t.rows {
 		text := r.cells[valueCell]
 		x, ok := parseNumber(text, mark)
@@ -73,35 +73,39 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 			values[i] = x
 		// RDB files give a reason, such as "Ice" or "Eqp", in place of the value.
 		case ok, index(missingWords, text) >= 0, text == "", index(spec.Missing, text) >= 0, t.rdb && !strings.ContainsAny(text, digits):
-			values[i], coded = math.NaN(), coded || ok
+			values[i] = math.NaN()
 		default:
 			return nil, fmt.Errorf("line %d: %.40q is not a number with a decimal %s: correct it, or list it under missing", r.line, text, mark)
 		}
 	}
-	// Beside a longer code, -99 is rather that one torn.
-	dropCodes(values, func(x float64) bool { return missingCode().MatchString(shortest(x)) || x == -99 && !coded })
+	dropCodes(values)
 	return values, nil
 }
 
 func shortest(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 
-// dropCodes makes each value that is like a code missing, unless the measurement in a row before or after it is within a tenth of it.
-// A file's only row stays, since nothing speaks against it.
-func dropCodes(values []float64, likeCode func(float64) bool) {
+// dropCodes makes each value that is like a code missing, unless the measurement in a row before or after it is within a
+// tenth of it, or it lies between the two. A file's only row stays, since nothing speaks against it.
+func dropCodes(values []float64) {
 	const near = 0.1
-	fits := make([]bool, len(values))
-	for _, rows := range []iter.Seq2[int, float64]{slices.All(values), slices.Backward(values)} {
+	coded := make([]bool, len(values))
+	for i, x := range values {
+		coded[i] = missingCode().MatchString(shortest(x))
+	}
+	var beside [2][]float64
+	for side, rows := range []iter.Seq2[int, float64]{slices.All(values), slices.Backward(values)} {
+		beside[side] = make([]float64, len(values))
 		measured := math.NaN()
 		for i, x := range rows {
-			if likeCode(x) {
-				fits[i] = fits[i] || math.Abs(x-measured) <= near*math.Abs(x)
-			} else if fits[i] = true; !math.IsNaN(x) {
+			if beside[side][i] = measured; !coded[i] && !math.IsNaN(x) {
 				measured = x
 			}
 		}
 	}
-	for i := range values {
-		if !fits[i] && len(values) > 1 {
+	for i, x := range values {
+		before, after := x-beside[0][i], x-beside[1][i]
+		fits := math.Abs(before) <= near*math.Abs(x) || math.Abs(after) <= near*math.Abs(x) || before*after < 0
+		if coded[i] && !fits && len(values) > 1 {
 			values[i] = math.NaN()
 		}
 	}

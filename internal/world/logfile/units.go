@@ -46,7 +46,7 @@ var units = []unit{
 
 // afterLength is what may follow a length and leave its size alone: what the
 // column is of, as in "ft H2O", or what it is measured from, as in "cm t.o.v. NAP".
-var afterLength = lazy.Regexp(`(?i) ?(h2o|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|(?-i:NN|A?OD)|ngf|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
+var afterLength = lazy.Regexp(`(?i) ?(h2[o0]|w\.?[cgsk]\.?|(of )?water|([+-]|t\.?o\.?v\.?|[uü]\.?)? ?(nap|taw|n?hn|(?-i:NN|A?OD)|ngf|ahd|a?[ms]sl|asl|bg[ls]|n[ag]vd ?\d*))$`)
 
 // reference says after a pressure's unit that it is gauge, absolute or differential: "barg", "psia", "kPa(g)", "bar abs.".
 var reference = lazy.Regexp(`(?i)^(.*(?:pa|bar|psi|psf)) ?[(\[-]?(g|a|d|gauge|abs\.?|absolute)[)\]]?$`)

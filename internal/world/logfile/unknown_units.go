@@ -14,8 +14,8 @@ import (
 
 var (
 	// otherWords say how or where a column is measured.
-	otherWords = strings.Fields("avg mean min max smp tot sum std sd inst raw corr calc cal comp adj abs rel net vwc swc pwp " +
-		"east west left toe top mid deep low high up down out new old main well land core dike dam sand clay peat soil air baro")
+	otherWords = strings.Fields("avg mean med min max smp tot tmx tmn wvc hst fft mmt sum std sd inst raw corr calc cal comp adj abs rel net vwc swc pwp " +
+		"east west left toe top mid deep low high up down out new old main well land berm core dike dam sand clay peat soil air baro u/s d/s")
 	longUnits = strings.Fields("volt volts millivolts digits counts hertz b-units")
 	// label matches "3", "PZ-12", "B" and "NE", but not the letters of volts and degrees.
 	label = lazy.Regexp(`^(?:[^/^]*\d[a-zA-Z]?|[ABDEG-JL-UW-Z]|[NS][EW])$`)
@@ -25,7 +25,7 @@ var (
 func likeUnit(word string) bool {
 	switch {
 	case strings.ContainsFunc(word, unicode.IsSpace), !strings.ContainsFunc(word, unicode.IsLetter), label().MatchString(word),
-		index(otherWords, word) >= 0, index(missingWords, word) >= 0, afterLength().ReplaceAllString(word, "") == "":
+		index(otherWords, strings.TrimSuffix(word, ".")) >= 0, index(missingWords, word) >= 0, afterLength().ReplaceAllString(word, "") == "":
 		return false
 	}
 	return utf8.RuneCountInString(word) <= 4 || strings.ContainsAny(word, "/^") || index(longUnits, word) >= 0
