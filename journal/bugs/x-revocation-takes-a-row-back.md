@@ -22,7 +22,12 @@ After a restart it reads the logs again if the note is there, and each primary's
 **No fix is possible** if every holder that has the row is out for the taker's 5 s. The order is then confirmed, and the primary comes back with readings that nobody alive has read. The dead replica may have shown any of them or none, and the rest must be ignored.
 Nothing that can be read tells which, so a gap is the only true answer. To confirm only once the primary is back would let a dead node keep a captured sensor in. `TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown`.
 
-The row comes back with a replica that was paused or cut off. One that is killed within seconds of showing it loses the batch with its unsynced writes, and then nobody knows that it was shown. To prevent that, every answer would wait for a sync, which was not tried.
+**A replica that was killed lost the row for good.** The batch went with its unsynced writes, which could be 30 s of them, and then nobody knew that it had been shown. The known issue's test now demands the row once that replica is back, and failed in one of its two cases.
+An order can only be unknown for long if its taker is silent or late. While a peer is, a process now syncs each batch as it comes, and a query waits for that. `TestARowIsSyncedBeforeItIsShownWhileAPeerIsUnheard`.
+
+That costs syncs for as long as a peer is down, and some queries wait for one, or for 0.2 s if the disk is slow. Neither was timed on real processes. A network with every process up pays nothing.
+What is left needs a death within a moment. A peer counts as silent only after 125 ms. A stream, an answer that is already being written and a query that has given the disk up can each show a row just before its sync ends.
+To close the first, every query of a sound network would wait for syncs.
 
 **Not closed, by reading.** A reading that a captured sensor has dated ahead can be shown by the unaware replica, and fall among the excused slots. That needs the taker to miss its second reading of the logs as well.
 

@@ -61,10 +61,12 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.intake = intake{plan: plan, public: n.public, clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: n.auditor, follower: &n.follower,
 		assessor: &n.assessor, history: n.history, pinner: &n.pinner}
 	n.reader = reader{plan: plan, startup: &n.startup, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
-		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker}
+		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution}
+	n.precaution = precaution{plan: plan, clock: &n.clock, layout: &n.layout, peers: &n.peers, office: n.office, settle: n.assessor.settle}
 	n.carried = carried.New(env, n.office, func(taken roster.Time) { n.clock.HearCarried(taken) })
 
-	n.assessor = assessor{plan: plan, layout: &n.layout, ledger: n.ledger, office: n.office, revoker: n.revoker, auditor: n.auditor, book: n.Revisions, clock: &n.clock, follower: &n.follower, history: n.history}
+	n.assessor = assessor{plan: plan, layout: &n.layout, ledger: n.ledger, office: n.office, revoker: n.revoker, auditor: n.auditor, book: n.Revisions, clock: &n.clock, follower: &n.follower, history: n.history,
+		precaution: &n.precaution}
 }
 
 // assembleRevisions has the process learn of changes from its peers and storage nodes, and check signatures by them.

@@ -19,18 +19,19 @@ import (
 
 // assessor says whether a subregion can be answered for, and releases the queries that wait for it.
 type assessor struct {
-	plan     *roster.Plan
-	book     *revision.Book
-	clock    *timekeeping
-	layout   *layout
-	follower *follower
-	ledger   *ledger.Ledger
-	office   *office.Office
-	revoker  *office.Revoker
-	auditor  *audit.Auditor
-	history  *history.History
-	wipes    *wipes
-	waking   waking
+	plan       *roster.Plan
+	book       *revision.Book
+	clock      *timekeeping
+	layout     *layout
+	follower   *follower
+	ledger     *ledger.Ledger
+	office     *office.Office
+	revoker    *office.Revoker
+	auditor    *audit.Auditor
+	history    *history.History
+	wipes      *wipes
+	precaution *precaution
+	waking     waking
 }
 
 // condition returns what the latest replies say of a subregion's storage.
@@ -106,7 +107,7 @@ func (a *assessor) settle(sub *subregion) {
 			a.follower.reckon(backup)
 		}
 	}
-	if len(sub.waiting) == 0 {
+	if a.precaution.holdsBack(sub) || len(sub.waiting) == 0 {
 		return
 	}
 	// While the primary lags the part is unavailable, and its backups may be as slow to read.

@@ -40,10 +40,11 @@ type subregion struct {
 	asked   bool
 	waiting []waiter
 	// repeats rations the batches that are passed on again.
-	repeats *catchup.Ration
-	pinning pinning
-	alarms  *alarm.Log
-	view    *view.Subregion
+	repeats  *catchup.Ration
+	pinning  pinning
+	unsynced unsynced
+	alarms   *alarm.Log
+	view     *view.Subregion
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.

@@ -100,15 +100,16 @@ type Node struct {
 	errands    errands
 
 	// Reading the logs.
-	peers    peers
-	links    links
-	probes   prober
-	follower follower
-	intake   intake
-	reader   reader
-	carried  *carried.Receiver
-	savings  *local.Savings
-	level    resume.Gauge
+	peers      peers
+	links      links
+	probes     prober
+	follower   follower
+	intake     intake
+	reader     reader
+	precaution precaution
+	carried    *carried.Receiver
+	savings    *local.Savings
+	level      resume.Gauge
 
 	// Passing them on.
 	replicator replicator

@@ -15,17 +15,18 @@ import (
 
 // reader takes the batches of the logs into the ledger, and saves how far it has got.
 type reader struct {
-	plan     *roster.Plan
-	disk     disk.Disk
-	clock    *timekeeping
-	layout   *layout
-	ledger   *ledger.Ledger
-	startup  *startup
-	detector *detect.Detector
-	office   *office.Office
-	auditor  *audit.Auditor
-	history  *history.History
-	revoker  *office.Revoker
+	plan       *roster.Plan
+	disk       disk.Disk
+	clock      *timekeeping
+	layout     *layout
+	ledger     *ledger.Ledger
+	startup    *startup
+	detector   *detect.Detector
+	office     *office.Office
+	auditor    *audit.Auditor
+	history    *history.History
+	revoker    *office.Revoker
+	precaution *precaution
 }
 
 // enter takes a batch that is new to the archive into the ledger, and returns its authentic reports.
@@ -42,6 +43,7 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
 	}
 	rd.enterVerified(sub, reports)
 	rd.revoker.NoteRead(sub.view, b)
+	rd.precaution.noteBatch(sub)
 	return reports
 }
 

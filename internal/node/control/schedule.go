@@ -96,6 +96,7 @@ func (n *Node) beginBeat() {
 	n.step()
 	n.auditor.FailOverdue()
 	n.carried.ShowOverdue()
+	n.precaution.review()
 	n.office.Confirm()
 	// A fetch that is late because its reply lies unread, or in a queue, keeps its turn. More would bury the replies to probes.
 	if (n.Behind == nil || n.Behind() == 0) && !n.follower.fillsWay() || n.schedule.beat%beats == 0 {

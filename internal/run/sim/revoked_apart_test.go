@@ -30,6 +30,7 @@ func TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack(t *testing.T) {
 }
 
 // With all three holders out, the taker cannot read the log again before the order may be confirmed, and must not afterwards.
+// The row must come back with the replica that showed it, though that died within a second.
 func TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown(t *testing.T) {
 	t.Parallel()
 	known.Issue(t, rowsMadeGaps(t, 4, "{what: kill, who: storage 0-2, at: 71400ms, for: 15s}"))
@@ -116,6 +117,11 @@ faults:
 	}
 	if rows+gaps > 0 || label == api.Unavailable {
 		t.Errorf("with control %d cut off at %v, a later slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
+	}
+	if gap { // the replica that showed it is back at 171.4 s
+		if rows, gaps, label := slot(68*time.Second, 230*time.Second); rows != 1 || gaps != 0 {
+			t.Errorf("with control %d cut off at %v and the other back, the slot has %d rows and %d gaps, and is %s", taker, cutAt, rows, gaps, label)
+		}
 	}
 	return apart, gap
 }
