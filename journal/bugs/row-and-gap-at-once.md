@@ -11,10 +11,13 @@ A part that is left with no gap is `complete`, as its ledger would now say. Betw
 
 A part that gains a further version of a slot which another part has had since before the answer began tells the totals to leave its own out. They are then those of that moment.
 
+Under a `km` filter that was off by one, since it went by the other part's page as it was by then. A later version may pass where the first did not, and a digest may give way to a reading that does not pass.
+It now goes by where the first version lay, and under that filter a part names every slot that it has counted by a digest.
+
 **Rejected.** Asking again cannot end while a backlog drains or a shard lags, and adds load just then.
 
 **Cost.** An answer with gaps sorts the slots that its parts have named. A proof says that its parts were joined so, and 0.5.0 refuses one in which that took out a gap.
 
-**Not closed, by reading.** With a `km` filter, the totals of a `suspect` answer can be off by one if a slot gains two versions while it is made, and the filter passes only one. A 0.5.0 shard's reason does not speak of a restore, which matters only during an upgrade.
+**Not closed, by reading.** A 0.5.0 shard's reason does not speak of a restore, which matters only during an upgrade.
 
-**Tests.** `TestALateReadingIsNotBothARowAndASilentGapNextDoor` and `TestTotalsCountOnceASlotWhoseVersionsComeWhileAnAnswerIsMade`.
+**Tests.** `TestALateReadingIsNotBothARowAndASilentGapNextDoor`, `TestTotalsCountOnceASlotWhoseVersionsComeWhileAnAnswerIsMade` and `TestTotalsUnderAKMFilterCountOnceASlotWhoseVersionsComeWhileAnAnswerIsMade`.

@@ -114,7 +114,7 @@ func (w *writer) addedRun(s int, rs segment.Readings) {
 	sub, first, last := l.subregion(home), sealedFix(s, &rs[0]), sealedFix(s, &rs[len(rs)-1])
 	unheard := !sub.Tracks[member].heardIn(run{first.Period, last.Period})
 	if unheard {
-		l.noteHeard(id, s, query.Unheard, run{first.Period, last.Period})
+		l.noteHeard(id, s, query.Version{}, run{first.Period, last.Period})
 		sub.Tracks[member].hearRun(first, last, func(f fix) { l.hear(id, f) })
 	}
 	for i, scale := 0, l.plan.Scale(id); i < len(rs) && (!unheard || l.listener.listens()); i++ {

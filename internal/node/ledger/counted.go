@@ -70,10 +70,10 @@ func (t *partBuilder) nameCounted(periods run) {
 			t.spared = append(t.spared, periods)
 		}
 	}
-	if t.addGained(periods); t.crossing || len(t.conflicted) > 0 {
+	if t.addGained(periods); t.crossing || len(t.conflicted) > 0 || t.namesEveryDigest() {
 		slices.SortFunc(t.conflicted, compareSlots)
 		for _, w := range t.witnessed {
-			if t.mayCountTwice(w.Slot) {
+			if t.namesEveryDigest() || t.mayCountTwice(w.Slot) {
 				at := t.ledger.plan.TimeOf(w.Slot).Stamp()
 				t.named = append(t.named, api.Counted{Sensor: int(w.Sensor), From: at, To: at, Missing: true, OutOfRange: w.outOfRange, Again: slices.Contains(t.again, w.Slot)})
 			}

@@ -214,7 +214,7 @@ func (w *writer) added(c report.Claim, f fix) {
 // now has two versions, it records that in the track, and in each page that has one.
 func (w *writer) markHeard(c report.Claim, f fix) {
 	if !w.ledger.hear(c.Sensor, f) {
-		w.ledger.noteHeard(c.Sensor, c.Subregion, query.Unheard, run{c.Period, c.Period})
+		w.ledger.noteHeard(c.Sensor, c.Subregion, query.Version{}, run{c.Period, c.Period})
 		return
 	}
 	home, _ := w.ledger.plan.Home(c.Sensor)
@@ -226,7 +226,7 @@ func (w *writer) markHeard(c report.Claim, f fix) {
 			before = s
 		}
 	}
-	w.ledger.noteHeard(c.Sensor, c.Subregion, before, run{c.Period, c.Period})
+	w.ledger.noteHeard(c.Sensor, c.Subregion, w.ledger.versionBefore(c, f, before), run{c.Period, c.Period})
 	if total < 2 {
 		return
 	}

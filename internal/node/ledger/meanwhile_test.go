@@ -105,6 +105,49 @@ func TestTotalsCountOnceASlotWhoseVersionsComeWhileAnAnswerIsMade(t *testing.T) 
 	}
 }
 
+// As above, and a reading lies within the filter or outside it. The slot counts if either part has counted it.
+func TestTotalsUnderAKMFilterCountOnceASlotWhoseVersionsComeWhileAnAnswerIsMade(t *testing.T) {
+	const digest, within, outside = 0, 1, 2
+	for try := range 6 * 6 * 6 * 3 * 3 * 2 {
+		left := try
+		pick := func(n int) (i int) { i, left = left%n, left/n; return i }
+		l, steps := threeSubregions(t), [3][][]Verified{}
+		for i, step := 0, 0; i < 3; i++ {
+			s := pick(2)
+			version := lateReadingIn(s)
+			switch version[0].Value += roster.Value(300 * i); pick(3) {
+			case digest:
+				version = []Verified{{Report: &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: 1}}}, Witnessed: []report.Claim{version[0].Claim(l.plan)}}}
+			case within:
+				version[0].X = [...]uint8{200, 50}[s]
+			case outside:
+				version[0].X = [...]uint8{50, 200}[s]
+			}
+			if i > 0 {
+				step = max(step, pick(3))
+			}
+			steps[step] = append(steps[step], version)
+		}
+		q := query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, Subregions: []int{0, 1}, From: l.plan.PeriodStart(9), To: l.plan.PeriodStart(12), Watermark: l.plan.PeriodStart(20),
+			Filter: query.Filter{KM: &api.KMRange{From: l.plan.KM(0, 128), To: l.plan.KM(1, 128)}}}
+		a, first, counted := q.EmptyAnswer(), pick(2), 0
+		for step, versions := range steps {
+			for _, version := range versions {
+				l.Enter(version)
+			}
+			if step == 0 {
+				q.Meanwhile = l.Changes()
+			} else {
+				l.AppendPart(a, q, (first+step)%2, Standing{})
+				counted += a.Subregions[step-1].Delivered + a.Subregions[step-1].WitnessedOnly
+			}
+		}
+		if got := query.Heading(l.plan, api.Query{}, a).Totals; got.Delivered+got.WitnessedOnly != min(counted, 1) || min(got.Delivered, got.WitnessedOnly) != 0 {
+			t.Errorf("try %d: a slot that the parts count %d times is in the totals as %+v", try, counted, got)
+		}
+	}
+}
+
 func TestALateReadingIsNotBothARowAndASilentGapNextDoor(t *testing.T) {
 	lost := availability.Sound()
 	lost.Lost = []availability.Span{{Until: roster.Never}}

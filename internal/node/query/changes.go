@@ -14,10 +14,15 @@ type Changes struct {
 type Heard struct {
 	Sensor    roster.SensorID
 	Subregion int32
-	// Before is a subregion that had a version of the slot already, and another if there is one. It is Unheard if none had.
-	Before      int32
+	// Before is a version that the slot had already, and one of another subregion if there is one.
+	Before      Version
 	First, Last roster.Period
 }
 
-// Unheard is the Before of slots that were silent.
-const Unheard = -1
+// Version says where a reading or a digest lies. The zero Version is none.
+type Version struct {
+	Subregion int32
+	// X is known only of a reading.
+	X                 uint8
+	Exists, IsReading bool
+}
