@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -71,6 +72,7 @@ func (r *rig) open(o Options) {
 		r.signers[node.addr.Index] = r.Authority.Storage(node.addr.Index)
 	}
 	r.startup.ready.Store(true)
+	r.precaution.synced = math.MaxUint64 // nobody plays its twin, or ends its syncs unasked
 	r.at(o.Plan.PeriodStart(60))
 }
 
