@@ -1185,6 +1185,7 @@ components:
         kept: {type: string, description: "The id of the answer that was to be kept with it: see `/v1/kept`."}
         pending: {type: boolean, description: "In the operator log: it is in force but unconfirmed, and may be lost with one disk."}
         awaits_storage: {type: boolean, description: "In the reply: it is in force, but storage is out. Only two control disks have it until storage is back."}
+        date_unconfirmed: {type: boolean, description: "In the reply: no sensor's report has confirmed the servers' clocks since they started or jumped, so `at` may be wrong."}
     AlarmAction:
       type: object
       required: *actionRequired

@@ -50,6 +50,9 @@ type Action struct {
 	// AwaitsStorage is set in the reply to an action that is in force and on two control disks, but on no storage node, since storage is out.
 	// It goes on to storage by itself. Until then it can be missing, with no mark, if both of those disks fail or go back in time.
 	AwaitsStorage bool `json:"awaits_storage,omitempty"`
+	// DateUnconfirmed is set in the reply if no sensor's report has confirmed the servers' clocks since they started or jumped.
+	// They may all be wrong together, and At with them.
+	DateUnconfirmed bool `json:"date_unconfirmed,omitempty"`
 }
 
 // The states of a storage node.

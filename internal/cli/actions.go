@@ -93,14 +93,17 @@ func printActions(cmd *cobra.Command, asJSON bool, actions []api.Action) error {
 
 // printDone prints what a command has done.
 func printDone(cmd *cobra.Command, asJSON bool, done ...api.Action) error {
-	warnUnstored(cmd, done...)
+	warnUnconfirmed(cmd, done...)
 	return printActions(cmd, asJSON, done)
 }
 
-// warnUnstored leaves the status at 0: the action is on two disks, as the manual promises, and a flood must be acknowledged in an outage.
-func warnUnstored(cmd *cobra.Command, done ...api.Action) {
+// warnUnconfirmed leaves the status at 0: the action is on two disks, as the manual promises, and a flood must be acknowledged in an outage.
+func warnUnconfirmed(cmd *cobra.Command, done ...api.Action) {
 	if slices.ContainsFunc(done, func(a api.Action) bool { return a.AwaitsStorage }) {
 		fmt.Fprintln(cmd.ErrOrStderr(), "This is in force and on two control disks, but storage is out, and has yet to confirm it. It goes there by itself.")
+	}
+	if slices.ContainsFunc(done, func(a api.Action) bool { return a.DateUnconfirmed }) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Check this date: no sensor has confirmed the servers' clocks since they started or jumped.")
 	}
 }
 

@@ -72,7 +72,7 @@ func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, 
 		// The action covers what was shown, so show it.
 		log := api.Actions{Actions: []api.Action{done.Action}}
 		if *asJSON {
-			warnUnstored(cmd, done.Action)
+			warnUnconfirmed(cmd, done.Action)
 			return printJSON(cmd, struct {
 				api.Actions
 				Alarm *api.Alarm `json:"alarm,omitempty"`

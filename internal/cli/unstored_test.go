@@ -31,6 +31,13 @@ func TestWhatOnlyTheControlCenterHasIsDoneAndSaysSo(t *testing.T) {
 	}
 }
 
+func TestACommandSaysThatItsDateIsUnconfirmed(t *testing.T) {
+	status, _, stderr := runAgainst(t, replying(http.StatusOK, map[string]any{"date_unconfirmed": true}), "note", "sandbags")
+	if status != 0 || !strings.Contains(stderr, "Check this date") {
+		t.Errorf("status %d: %s", status, stderr)
+	}
+}
+
 func TestEverySensorIsRevokedThoughStorageIsOut(t *testing.T) {
 	unstored := api.Problem{Status: http.StatusServiceUnavailable, Type: api.UnstoredProblem}
 	status, _, stderr := runAgainst(t, replying(unstored.Status, unstored), "sensors", "revoke", "7", "8", "9")

@@ -52,6 +52,8 @@ type bench struct {
 	// wall and grace are given to the control processes that start.
 	wall  func() roster.Time
 	grace func() time.Duration
+	// setAhead is how much of now came by setting the wall clocks, and so is not on the monotonic ones.
+	setAhead time.Duration
 }
 
 const (
@@ -131,7 +133,7 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 	if who.Role == message.Control {
 		node, err = control.Open(b.now, control.Options{Plan: b.plan, Index: who.Index, Authority: b.authority, Public: b.firstKeys, Revisions: b.book,
 			Incarnation: b.starts, Disk: d, Origin: b.origins[who], Out: outlet{b, who}, Wall: b.wall, Grace: b.grace,
-			Monotonic: func() steady.Time { return steady.Start.Add(b.now.Sub(b.plan.Start)) }})
+			Monotonic: func() steady.Time { return steady.Start.Add(b.now.Sub(b.plan.Start) - b.setAhead) }})
 	} else {
 		own := b.authority.Storage(who.Index)
 		if signer := b.signers[who]; signer != nil {

@@ -129,6 +129,20 @@ func (n *Node) Clock(wall roster.Time) (_ clock.Verdict, by time.Duration) {
 	return n.clock.Verdict(), n.clock.Offset()
 }
 
+// ClockConfirmed is the keeper's Confirmed.
+func (n *Node) ClockConfirmed() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.clock.Confirmed()
+}
+
+// ClockOutvotedByOne is the keeper's OutvotedByOne.
+func (n *Node) ClockOutvotedByOne() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.clock.OutvotedByOne()
+}
+
 // Date returns the time by which this process dates its records, when the wall clock reads as given.
 func (n *Node) Date(wall roster.Time) roster.Time {
 	n.lock(wall)

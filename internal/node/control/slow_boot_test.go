@@ -9,6 +9,37 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
+func TestASpellByAClockThatAllServersHadWrongHidesNoBreak(t *testing.T) {
+	t.Parallel()
+	const outage = 70 * time.Second
+	for _, slowBy := range []time.Duration{0, 50 * time.Second} {
+		b := running(t)
+		stopped := b.now
+		b.now, b.work, b.unacknowledged = b.now.Add(outage-slowBy), nil, nil
+		for _, who := range b.order {
+			b.start(who, b.disks[who])
+		}
+		record := b.control(0).Attendance()
+		attend := func(hearsSensors bool) {
+			for id := range roster.SensorID(b.plan.Enrolled()) {
+				b.mute[id] = !hearsSensors
+			}
+			for range 40 {
+				b.run(time.Second)
+				record.Note(b.now)
+			}
+		}
+		attend(false)
+		unproven := b.control(0).Attended()
+		b.now, b.setAhead = b.now.Add(slowBy), slowBy
+		attend(true)
+		spells := b.control(0).Attended()
+		if len(unproven) != 1 || len(spells) != 1 || spells[0].From < stopped.Add(outage).Stamp() || slowBy == 0 && spells[0].From != unproven[0].From {
+			t.Errorf("%v slow after a stop at %v, it has %+v, and then %+v", slowBy, stopped, unproven, spells)
+		}
+	}
+}
+
 func TestReportsThatSlowClocksTookForAbsurdAreSealedBeforeTheyGo(t *testing.T) {
 	const sealAfter = 10 * time.Minute
 	b := running(t, func(c *roster.Config) { c.SealAfter = sealAfter })

@@ -154,6 +154,7 @@ func (s *Server) logAction(c *call, a api.Action) {
 
 func (s *Server) confirm(c *call, a api.Action) error {
 	s.logAction(c, a)
+	a.DateUnconfirmed = c.dateUnconfirmed
 	return c.writeJSON(http.StatusOK, &a)
 }
 
@@ -270,6 +271,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		s.logAction(c, action)
 		logged := s.asLogged(action)
 		logged.AwaitsStorage = slices.Contains(outcomes, recorded{Unstored: true})
+		logged.DateUnconfirmed = c.dateUnconfirmed
 		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: logged, Alarm: covered})
 	}
 }

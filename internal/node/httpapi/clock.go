@@ -128,6 +128,7 @@ func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) (roster.
 	})
 	// The clock may have been put right since.
 	if vouched && !s.setSince(taken, began) {
+		c.dateUnconfirmed = !s.Node.ClockConfirmed()
 		return taken.Add(lead), nil
 	}
 	return 0, problem(http.StatusServiceUnavailable,

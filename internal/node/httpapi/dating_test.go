@@ -82,6 +82,29 @@ func TestAnAlarmIsAcknowledgedWhileStorageIsOutAndTheClocksAreFarApart(t *testin
 	}
 }
 
+func TestADateThatOnlyReplicasWithOneWrongSourceVouchForIsMarked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.runFor(settled)
+	stop := w.keepRunning()
+	if a := must(w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "before"}})); a.DateUnconfirmed {
+		t.Errorf("with sound clocks: %+v", a)
+	}
+	stop()
+	for s := range subregions {
+		w.dead[s].Store(true)
+	}
+	for i := range w.controls {
+		w.skew[i].Store(int64(time.Hour))
+		w.restart(i)
+	}
+	w.runFor(time.Minute)
+	w.keepRunning()
+	if a := must(w.client(0).Note(t.Context(), api.PlacedNote{Note: api.Note{Comment: "after"}})); !a.DateUnconfirmed {
+		t.Errorf("an hour fast: %+v", a)
+	}
+}
+
 func TestTheLogHasASensorsOrdersInTurnThoughOneClockIsALittleFast(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)

@@ -47,6 +47,8 @@ type call struct {
 	arrived time.Time
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
+	// dateUnconfirmed is set if a change has been dated by the servers' word alone.
+	dateUnconfirmed bool
 	// revisedBefore is what the process knew when the request was read, and metStall is set if it had just been stalled then.
 	revisedBefore *revision.State
 	metStall      bool

@@ -20,7 +20,7 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	notices, record := s.newIncidentNotices(), s.Node.Deliveries()
 	return webhook.New(webhook.Options{
 		Address: s.webhookAddress.current, Secret: s.Authority.Webhook(), Stories: notices.current, Told: notices.told, Whole: notices.whole, Partial: notices.partial,
-		Era: int(s.Node.Revisions.State().Era), Restores: s.restores, Began: func() api.Time { return notices.began }, Record: record, Words: record, Log: s.Log, Now: s.trueTime,
+		Era: int(s.Node.Revisions.State().Era), Restores: s.restores, Began: func() api.Time { return notices.began }, Record: record, Words: record, Log: s.Log, Now: s.trueTime, NowInDoubt: s.Node.ClockOutvotedByOne,
 		Hold:  s.webhookHold(),
 		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
 	})

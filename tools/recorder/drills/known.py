@@ -12,7 +12,6 @@ def known_lone_replica(r: Run) -> None:
     """The only replica hears one node and no sensor, and that node's clock leaps ahead."""
     issue = "a lone replica goes by the clock of the one node that it hears"
     r.known_issue(issue, "P18", "a sound replica answers", "the clock of control 0 is wrong")
-    r.known_issue(issue, "P70", "webhook-timestamp is within a receiver's 5 minutes")
     r.at(45)
     r.fault("kill radio 0", "cut storage 0-1 --from backhaul", "cut storage 3-4 --from backhaul")
     r.sleep(20)
@@ -25,7 +24,6 @@ def known_lone_replica(r: Run) -> None:
 def known_slow_boot(r: Run) -> None:
     """After an outage every server starts with the same slow clock, and hears no sensor at first."""
     r.known_issue(ONE_SOURCE, "P27", "an action is dated when it was given")
-    r.known_issue(ONE_SOURCE, "P128", "the report names a time with no replica")
     r.at(45)
     r.fault("power-loss cluster")
     r.sleep(70)

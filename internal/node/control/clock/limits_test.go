@@ -61,6 +61,21 @@ func TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard(t *te
 	known.IssueIf(t, playedFor(one, time.Minute).keepers[0].Verdict() != InStep, "its right clock is not in step")
 }
 
+func TestOnlyALeapThatNothingSecondsOutvotesAClockByOne(t *testing.T) {
+	leap := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, how: stepped, by: time.Hour}
+	if !playedFor(leap, time.Minute).keepers[0].OutvotedByOne() {
+		t.Error("the one node has leapt, and its word is not in doubt")
+	}
+	setBack := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, control: true, how: stepped, by: -time.Hour}
+	slept := mishap{replicas: 1, nodes: 7, up: 2, outageFirst: true, control: true, how: stopped, by: -10 * time.Minute}
+	sleptAndHears := mishap{replicas: 1, nodes: 7, up: 1, outageFirst: true, radio: true, control: true, how: stopped, by: -10 * time.Minute}
+	for _, one := range []mishap{setBack, slept, sleptAndHears} {
+		if k := playedFor(one, 11*time.Minute).keepers[0]; k.Verdict() != Slow || k.OutvotedByOne() {
+			t.Errorf("%+v: it is %v, and that is in doubt: %v", one, k.Verdict(), k.OutvotedByOne())
+		}
+	}
+}
+
 // The process has restarted in an outage, an hour fast. Rules are judged at its date, so they then pass over the present.
 func TestKnownIssueACapturedSensorLeadsAFastUncheckedClockAhead(t *testing.T) {
 	const present = roster.Time(1.8e18)

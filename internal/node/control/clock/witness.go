@@ -37,5 +37,11 @@ func (k *Keeper) Confirmed() bool {
 	return k.verdict == InStep && k.Witnessed() && (k.arrears.confirmed || k.arrears.leap == 0)
 }
 
+// OutvotedByOne reports whether all that finds the clock Slow is one storage node, whose own was seen to leap ahead.
+// That node's may have been set wrong. Or both machines have slept, and it has been put right.
+func (k *Keeper) OutvotedByOne() bool {
+	return k.verdict == Slow && k.mayHaveStopped && !k.jumped && k.votes[Slow] == 1 && !k.peersSay().verdict.Wrong() && !k.heard.early() && !k.sensors.verdict.Wrong()
+}
+
 // Proven returns the latest time that the sensors' reports show to be no further ahead than a clock in step may be.
 func (k *Keeper) Proven() roster.Time { return k.proven.Add(Tolerance) }

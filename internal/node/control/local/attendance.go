@@ -21,6 +21,17 @@ const attendedPrefix = "Attended/"
 type Attendance struct {
 	notes           *Notes
 	from, to, saved roster.Time
+	// unproven are the spells that began since the sensors last confirmed the clock. All the servers may share a wrong one.
+	unproven []spellStart
+}
+
+type spellStart struct {
+	date   roster.Time
+	moment view.Moment
+}
+
+func spellKey(from roster.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte(attendedPrefix), uint64(from))
 }
 
 // Note must be called about once a heartbeat. A crash takes up to downAfter off the last spell.
@@ -34,13 +45,31 @@ func (a *Attendance) Note(wall roster.Time) {
 	date := n.clock.Date()
 	if date.Sub(a.to).Abs() > view.DownAfter {
 		a.from, a.saved = date, 0
+		a.unproven = append(a.unproven, spellStart{date, n.clock.Moment()})
+	}
+	if n.clock.Confirmed() {
+		a.dropMisdated(date)
 	}
 	a.to = date
-	n.disk.Write(disk.Change{Key: binary.BigEndian.AppendUint64([]byte(attendedPrefix), uint64(a.from)), Value: binary.BigEndian.AppendUint64(nil, uint64(a.to))})
+	n.disk.Write(disk.Change{Key: spellKey(a.from), Value: binary.BigEndian.AppendUint64(nil, uint64(a.to))})
 	if date.Sub(a.saved) >= view.DownAfter-time.Second {
 		a.saved = date
 		n.sync()
 	}
+}
+
+// dropMisdated deletes the spells that a confirmed clock dates otherwise. They could cover a time in which nobody was there.
+func (a *Attendance) dropMisdated(now roster.Time) {
+	for _, start := range a.unproven {
+		if a.notes.clock.DateOf(start.moment).Sub(start.date).Abs() <= clock.Tolerance {
+			continue
+		}
+		a.notes.disk.Write(disk.Delete(spellKey(start.date)))
+		if a.saved = 0; start.date == a.from {
+			a.from = now
+		}
+	}
+	a.unproven = nil
 }
 
 // Attended returns the spells on record, the oldest first.

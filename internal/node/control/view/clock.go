@@ -18,6 +18,7 @@ type Clock interface {
 	Offset() time.Duration
 	Verdict() clock.Verdict
 	Seconded() bool
+	Confirmed() bool
 	Checking() bool
 	Listening() bool
 	Raced(within time.Duration) bool

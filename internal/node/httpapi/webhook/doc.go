@@ -22,7 +22,7 @@
 // # Delivery
 //
 // A replica whose clock is known to be wrong takes the timestamp from the other clocks, and tries its own in turn
-// while the receiver rejects the event.
+// while the receiver rejects the event. If only one node's leap says that it is wrong, its own comes first.
 //
 // An event that the receiver objects to with 400, 409, 413 or 422 lets its alarm's later events pass after 2
 // minutes. It is then tried every 2 minutes, and once it is accepted the alarm's last event follows it again.

@@ -44,6 +44,8 @@ type Options struct {
 	Hold time.Duration
 	// Now is the best guess at the true time, for signatures. It may be nil.
 	Now func() time.Time
+	// NowInDoubt reports whether the machine's own clock should be tried before that guess. It may be nil.
+	NowInDoubt func() bool
 	// Count is told of each attempt.
 	Count func(Outcome)
 	Log   *slog.Logger
@@ -129,6 +131,9 @@ func New(o Options) (_ *Sender, err error) {
 	}
 	if err == nil {
 		s.poster, err = newPoster(o.Secret, o.Now, s.attempted)
+	}
+	if err == nil {
+		s.poster.stamps.inDoubt = o.NowInDoubt
 	}
 	return s, err
 }

@@ -10,8 +10,9 @@ import (
 type timeSource int
 
 const (
-	networksGuess timeSource = iota
-	machinesClock
+	// The first choice is the network's guess and the second the machine's clock, unless that guess is in doubt.
+	firstChoice timeSource = iota
+	secondChoice
 	receiversClock
 )
 
@@ -21,8 +22,9 @@ const receiverDiffers = time.Minute
 // timestamps chooses the time that a notice is signed with, since receivers reject one that is far from their own.
 // Any clock can be the wrong one, so each rejection turns to the next.
 type timestamps struct {
-	// guess may be nil.
-	guess func() time.Time
+	// guess and inDoubt may be nil.
+	guess   func() time.Time
+	inDoubt func() bool
 
 	mu     sync.Mutex
 	source timeSource
@@ -34,10 +36,10 @@ func (t *timestamps) now() (time.Time, timeSource) {
 	t.mu.Lock()
 	source, told, toldAt := t.source, t.told, t.toldAt
 	t.mu.Unlock()
-	switch {
+	switch inDoubt := t.inDoubt != nil && t.inDoubt(); {
 	case source == receiversClock:
 		return told.Add(time.Since(toldAt)), source
-	case source == networksGuess && t.guess != nil:
+	case (source == secondChoice) == inDoubt && t.guess != nil:
 		return t.guess(), source
 	}
 	return time.Now(), source
@@ -48,11 +50,11 @@ func (t *timestamps) rejected(source timeSource, reply http.Header) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch date, err := http.ParseTime(reply.Get("Date")); {
-	case source == networksGuess:
-		t.source = machinesClock
-	case source == machinesClock && err == nil && time.Until(date).Abs() > receiverDiffers:
+	case source == firstChoice:
+		t.source = secondChoice
+	case source == secondChoice && err == nil && time.Until(date).Abs() > receiverDiffers:
 		t.source, t.told, t.toldAt = receiversClock, date, time.Now()
 	default:
-		t.source = networksGuess
+		t.source = firstChoice
 	}
 }

@@ -215,6 +215,23 @@ func TestEventsArriveIfEitherTheGuessAtTheTimeOrTheMachinesClockIsRight(t *testi
 	}
 }
 
+func TestAGuessThatIsInDoubtSignsOnlyWhatTheMachinesClockCouldNotDeliver(t *testing.T) {
+	for receiversLead, want := range map[time.Duration]int{0: 1, time.Hour: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			attempts := 0
+			s, err := New(Options{URL: "http://127.0.0.1/hook", Secret: secret, Count: func(Outcome) { attempts++ }, Log: slog.New(slog.DiscardHandler),
+				Now: func() time.Time { return time.Now().Add(time.Hour) }, NowInDoubt: func() bool { return true }})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.poster.url, s.poster.client.Transport = "http://127.0.0.1/hook", strictClock(receiversLead)
+			if outcome := s.poster.post(t.Context(), &api.Notice{ID: "a1"}, objectionPatience); outcome != Delivered || attempts != want {
+				t.Errorf("with the receiver %v ahead, it is %s after %d attempts", receiversLead, outcome, attempts)
+			}
+		})
+	}
+}
+
 // strictClock is a receiver that is so far ahead, and rejects any other timestamp.
 type strictClock time.Duration
 

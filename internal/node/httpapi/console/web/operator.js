@@ -16,11 +16,13 @@ const keeping = byId('act-keep', HTMLInputElement);
 /** Ends the action that the dialog was last opened for. */
 let action = new AbortController();
 
-/** Tells of the last action, if only the control center had it. @param {Action} done */
-function showIfUnstored(done) {
+/** Tells of the last action, if only the control center had it, or its date may be wrong. @param {Action} done */
+function showIfUnconfirmed(done) {
   const notice = byId('unstored');
-  notice.hidden = !done.awaits_storage;
-  notice.textContent = `Your action of ${dated(done.at)} is in force and on two control disks. When it was saved, storage had yet to confirm it. It goes there by itself.`;
+  notice.hidden = !done.awaits_storage && !done.date_unconfirmed;
+  const unstored = ' and on two control disks. When it was saved, storage had yet to confirm it. It goes there by itself';
+  const undated = " Check its date: no sensor had confirmed the servers' clocks since they started or jumped.";
+  notice.textContent = `Your action of ${dated(done.at)} is in force${done.awaits_storage ? unstored : ''}.${done.date_unconfirmed ? undated : ''}`;
 }
 
 /** Has a field refuse more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} characters */
@@ -90,7 +92,7 @@ function confirmAction(verb, subject, effect, paths, more) {
       for (; done < paths.length && wanted(); done++) {
         progress.textContent = paths.length > 1 ? `${done} of ${paths.length} done…` : 'Saving…';
         const reply = await post(paths[done], { ...note, request_id: draft.id }, signal);
-        showIfUnstored(JSON.parse(await reply.body.text()));
+        showIfUnconfirmed(JSON.parse(await reply.body.text()));
       }
     } catch (problem) {
       // The refusal may be of this id, as a repeat that no longer stands. To press again is then a new request.

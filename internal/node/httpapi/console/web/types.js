@@ -43,7 +43,7 @@
  * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, query: Question, totals: {silent: number}, subregions: Part[],
  *   gaps: Gap[], pending: Pending[], readings: Reading[]}} Answer
  */
-/** @typedef {{at: string, what: string, subject: string, by: string, comment: string, kept?: string, pending?: boolean, awaits_storage?: boolean}} Action */
+/** @typedef {{at: string, what: string, subject: string, by: string, comment: string, kept?: string, pending?: boolean, awaits_storage?: boolean, date_unconfirmed?: boolean}} Action */
 /** @typedef {{readings: number, gaps: number, pending: number}} EntryCounts */
 /**
  * @typedef {{id: string, state: string, reason?: string, query?: string, label?: Label, had?: EntryCounts, left_out?: EntryCounts,
