@@ -7,9 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/known"
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/proto/signedlog"
 )
 
 func TestKnownIssueASlotsThirtyThirdVersionTakesARowBack(t *testing.T) {
@@ -37,19 +35,3 @@ func TestKnownIssueASlotsThirtyThirdVersionTakesARowBack(t *testing.T) {
 }
 
 // Each batch of junk also has a new version of one slot, which a captured sensor has tagged.
-func TestKnownIssueACapturedNodeWithACapturedSensorSwellsAProof(t *testing.T) {
-	t.Parallel()
-	const junk = 5
-	b := running(t)
-	from, to := b.plan.Start, b.now.Add(-b.plan.Lag)
-	_, before := b.proven(from, to)
-	head := signedlog.Head{Incarnation: 1}
-	for i := range roster.Value(junk) {
-		batch := b.signedBy2(head, make([]byte, report.MaxSize), b.seal(b.reading(21, 0, alarming+i)))
-		b.push(batch, center(0))
-		head = batch.Head
-		b.run(time.Second)
-	}
-	_, after := b.proven(from, to)
-	known.IssueIf(t, len(after.Batches) >= len(before.Batches)+junk, "the proof has every batch of junk")
-}

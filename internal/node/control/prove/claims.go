@@ -27,6 +27,8 @@ type provenClaims struct {
 	slots map[roster.Slot]*[slotsTogether]slotState
 	putBy []chained
 	seen  map[claim]bool
+	// latest is why the last batch was taken.
+	latest cause
 }
 
 const slotsTogether = 16
@@ -62,6 +64,13 @@ type claim struct {
 	by      roster.SensorID
 	// ignoredIn is set for a revoked sensor's report.
 	ignoredIn signedlog.Log
+}
+
+func (c claim) cause() cause {
+	if c.reading == (report.Header{}) {
+		return cause{by: c.by, period: c.band.Period}
+	}
+	return cause{by: c.reading.Sensor, period: c.reading.Period, version: c.reading.HasReading}
 }
 
 // entry is one report of a batch.
@@ -103,12 +112,19 @@ func (cs *provenClaims) adds(b *signedlog.Batch) (taken bool) {
 }
 
 // note adds a report's claims to those seen, and reports whether any is new.
-func (cs *provenClaims) note(e entry) bool {
-	before := len(cs.seen)
+func (cs *provenClaims) note(e entry) (news bool) {
 	for _, c := range cs.in(e) {
-		cs.seen[c] = true
+		if !cs.seen[c] {
+			cs.seen[c], cs.latest, news = true, c.cause(), true
+		}
 	}
-	return len(cs.seen) > before
+	return news
+}
+
+// wants is adds, with the cause.
+func (cs *provenClaims) wants(b *signedlog.Batch) (cause, bool) {
+	wanted := cs.adds(b)
+	return cs.latest, wanted
 }
 
 func (cs *provenClaims) counts(slot roster.Slot) bool {
@@ -117,7 +133,15 @@ func (cs *provenClaims) counts(slot roster.Slot) bool {
 
 // anyIn reports whether in would return a claim. The reading is mostly one, and it has one tag where the witness records have ten.
 func (cs *provenClaims) anyIn(e entry, h *report.Header) bool {
-	return h.HasReading && cs.counts(h.Slot) && cs.verifier.TakesReading(e.batch, e.batch.Entries[e.index]) || len(cs.in(e)) > 0
+	if h.HasReading && cs.counts(h.Slot) && cs.verifier.TakesReading(e.batch, e.batch.Entries[e.index]) {
+		cs.latest = claim{reading: *h}.cause()
+		return true
+	}
+	claims := cs.in(e)
+	if len(claims) > 0 {
+		cs.latest = claims[0].cause()
+	}
+	return len(claims) > 0
 }
 
 // in returns a report's genuine claims that count.

@@ -29,13 +29,17 @@ type collector struct {
 	// batches are those in the section.
 	batches []*signedlog.Batch
 	// genuine checks a batch's tags.
-	genuine func(*signedlog.Batch) []report.Claim
+	genuine func(*signedlog.Batch) []ledger.Verified
+	quota   quota
 }
 
 // take adds the wanted batches among those with a report from the periods first to last.
-func (c *collector) take(log int, first, last roster.Period, wanted func(*signedlog.Batch) bool) {
+func (c *collector) take(log int, first, last roster.Period, wants func(*signedlog.Batch) (cause, bool)) {
 	for b := range c.layout.Subregion(log).Data.Touching(c.plan.PeriodStart(first), c.plan.PeriodStart(last+1)-1) {
-		if c.asOf[log].Holds(b.Head) && wanted(b) {
+		if !c.asOf[log].Holds(b.Head) {
+			continue
+		}
+		if why, wanted := wants(b); wanted && !c.taken[b.Head.Hash] && c.quota.admits(why) {
 			c.add(b)
 		}
 	}
@@ -93,18 +97,20 @@ func (c *collector) seek(refs []ledger.Reference, first, last roster.Period, tol
 	for _, ref := range refs {
 		bySlot[ref.Slot], near = append(bySlot[ref.Slot], ref), append(near, ref.Subregion)
 	}
-	tells := func(b *signedlog.Batch) (wanted bool) {
+	tells := func(b *signedlog.Batch) (why cause, wanted bool) {
 		if !slices.ContainsFunc(view.SlotsIn(c.plan, b), func(slot roster.Slot) bool { return bySlot[slot] != nil }) {
-			return false
+			return why, false
 		}
-		for _, claim := range c.genuine(b) {
-			for _, ref := range bySlot[claim.Slot] {
-				if ref.ToldBy(claim) {
-					told[ref], wanted = true, true
+		for _, t := range c.genuine(b) {
+			for _, claim := range c.claimsOf(t) {
+				for _, ref := range bySlot[claim.Slot] {
+					if ref.ToldBy(claim) {
+						told[ref], why, wanted = true, cause{by: t.Sensor, period: claim.Period}, true
+					}
 				}
 			}
 		}
-		return wanted
+		return why, wanted
 	}
 	slices.Sort(near)
 	for _, log := range view.Sources(c.plan, near) {
@@ -112,4 +118,12 @@ func (c *collector) seek(refs []ledger.Reference, first, last roster.Period, tol
 			c.take(log, first, last, tells)
 		}
 	}
+}
+
+func (c *collector) claimsOf(t ledger.Verified) []report.Claim {
+	claims := slices.Concat(t.Earlier, t.Witnessed)
+	if t.HasReading {
+		claims = append(claims, t.Claim(c.plan))
+	}
+	return claims
 }

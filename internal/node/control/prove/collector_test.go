@@ -26,7 +26,7 @@ func newRig(t *testing.T, adjust ...func(*roster.Config)) *rig {
 // collector gathers from some logs, as they are now.
 func (r *rig) collector(logs ...int) *collector {
 	c := &collector{plan: r.Plan, layout: r.Layout, disk: r.Disk, logs: logs, asOf: map[int]signedlog.Snapshot{},
-		taken: map[signedlog.Hash]bool{}, section: new(ledger.Section), genuine: New(r.Env, new(sync.Mutex), nil, nil, nil).genuineClaims}
+		taken: map[signedlog.Hash]bool{}, section: new(ledger.Section), genuine: New(r.Env, new(sync.Mutex), nil, nil, nil).verify, quota: quota{used: map[cause]int{}}}
 	for _, log := range logs {
 		c.asOf[log] = r.Layout.Subregion(log).Data.Snapshot()
 	}
@@ -55,7 +55,7 @@ func TestAProofHasEachBatchOnceAndNoneThatCameAfterItsAnswer(t *testing.T) {
 	c := r.collector(2)
 	r.Report(parttest.Reading(23, 5))
 	for period := range roster.Period(8) {
-		c.take(2, period, period, func(*signedlog.Batch) bool { return true })
+		c.take(2, period, period, func(*signedlog.Batch) (cause, bool) { return cause{}, true })
 	}
 	r.requireCollected(c, before)
 }
@@ -73,7 +73,7 @@ func TestAProofTakesTheKeptOriginalsThatTellOfItsWindow(t *testing.T) {
 	id, signed := kept.Sign(r.Authority.Signer())
 	segment.Store{Disk: r.Disk}.Put(id, signed)
 	c := r.collector()
-	c.takeKept([]segment.ID{{Hash: signedlog.Hash{1}}, id}, 5, 7, func(*signedlog.Batch) bool { return true }) // the first has expired
+	c.takeKept([]segment.ID{{Hash: signedlog.Hash{1}}, id}, 5, 7, func(*signedlog.Batch) (cause, bool) { return cause{}, true }) // the first has expired
 	r.requireCollected(c, batches[:3]...)
 }
 

@@ -12,7 +12,6 @@ import (
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -58,11 +57,22 @@ func New(e view.Env, mu sync.Locker, r Revoker, h History, a Auditor) *Prover {
 // Prove appends every part to an empty answer, and
 // returns the evidence from which they can be worked out again.
 func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer) ledger.Section {
-	section := ledger.Section{Subregions: q.Subregions, Standings: standings}
+	empty := *a
+	section, whole := p.prove(q, standings, a, false)
+	if !whole { // what is vouched for must be read together with the answer
+		*a = empty
+		section, _ = p.prove(q, standings, a, true)
+	}
+	return section
+}
+
+// prove reports false if it has left batches out, and does not vouch for what they add.
+func (p *Prover) prove(q query.Query, standings []ledger.Standing, a *api.Answer, vouches bool) (section ledger.Section, whole bool) {
+	section = ledger.Section{Subregions: q.Subregions, Standings: standings}
 	near := view.Sources(p.plan, q.Subregions)
 	logs := slices.DeleteFunc(AllSources(p.plan, q.Subregions), func(s int) bool { return !p.layout.Followed.Contains(s) })
 	c := collector{plan: p.plan, layout: p.layout, disk: p.disk, logs: logs, asOf: map[int]signedlog.Snapshot{},
-		taken: map[signedlog.Hash]bool{}, section: &section, genuine: p.genuineClaims}
+		taken: map[signedlog.Hash]bool{}, section: &section, genuine: p.verify, quota: quota{used: map[cause]int{}}}
 
 	// The ledger changes only under this lock, so the answer is exactly what
 	// the logs say up to these positions.
@@ -94,7 +104,8 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 		primary := p.layout.Subregion(s).Holders[0]
 		return primary.Lagging() || !primary.HasBeenRead()
 	}
-	if slices.ContainsFunc(c.logs, unread) || p.history.DeletedAhead(c.logs) || p.ledger.Inherits(section.Span()) || p.outlived(refs, q, c.logs) {
+	vouches = vouches || slices.ContainsFunc(c.logs, unread) || p.history.DeletedAhead(c.logs) || p.ledger.Inherits(section.Span()) || p.outlived(refs, q, c.logs)
+	if vouches {
 		drafts = p.ledger.DraftsFor(q, section.Span(), refs)
 	}
 	latest := p.plan.PeriodAt(p.clock.Date())
@@ -109,7 +120,7 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 	first, last := p.plan.PeriodAt(q.From), p.plan.PeriodAt(q.To)
 	window := newProvenClaims(p.plan, locked{p}, first, last)
 	for _, log := range nearestFirst(near, section.Span()) {
-		c.take(log, first, last+view.WitnessPeriods, window.adds)
+		c.take(log, first, last+view.WitnessPeriods, window.wants)
 	}
 	homes := p.plan.Widen(section.Span(), p.plan.Reach)
 	window.only = func(slot roster.Slot) bool {
@@ -117,8 +128,11 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 		return homes.Contains(home)
 	}
 	for _, log := range slices.DeleteFunc(slices.Clone(logs), func(s int) bool { return slices.Contains(near, s) }) {
-		c.take(log, first, last+view.WitnessPeriods, func(b *signedlog.Batch) bool {
-			return slices.ContainsFunc(view.SlotsIn(p.plan, b), window.only) && window.adds(b)
+		c.take(log, first, last+view.WitnessPeriods, func(b *signedlog.Batch) (cause, bool) {
+			if !slices.ContainsFunc(view.SlotsIn(p.plan, b), window.only) {
+				return cause{}, false
+			}
+			return window.wants(b)
 		})
 	}
 	c.takeKept(kept, first, last, p.knows)
@@ -132,7 +146,7 @@ func (p *Prover) Prove(q query.Query, standings []ledger.Standing, a *api.Answer
 			told[slot], section.Evidence = true, append(section.Evidence, p.evidence(slot)...)
 		}
 	}
-	return section
+	return section, vouches || !c.quota.exceeded
 }
 
 // outlived reports whether the logs may have lost a report that the ledger still has in a page. A replica that
@@ -181,16 +195,6 @@ func (p *Prover) knows(b *signedlog.Batch) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.ledger.Knows(p.ledger.Verify(b))
-}
-
-func (p *Prover) genuineClaims(b *signedlog.Batch) (claims []report.Claim) {
-	for _, t := range p.verify(b) {
-		if t.HasReading {
-			claims = append(claims, t.Claim(p.plan))
-		}
-		claims = append(append(claims, t.Earlier...), t.Witnessed...)
-	}
-	return claims
 }
 
 // rivalsAmong returns a section's Rivals. It takes the lock.

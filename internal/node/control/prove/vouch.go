@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -22,14 +23,14 @@ func (p *Prover) vouch(drafts []*segment.Segment, batches []*signedlog.Batch) (a
 		segment.Reading
 		subregion int
 	}
-	shown, witnessed := map[placed]bool{}, map[report.Claim]bool{}
+	shown, witnessed := map[placed]bool{}, map[report.Claim][]roster.SensorID{}
 	for _, b := range batches {
 		for _, t := range p.verify(b) {
 			if t.HasReading {
 				shown[placed{segment.Reading{Slot: t.Slot, Value: t.Value, X: t.X}, t.Subregion}] = true
 			}
 			for _, c := range slices.Concat(t.Earlier, t.Witnessed) {
-				witnessed[c] = true
+				witnessed[c] = append(witnessed[c], t.Sensor)
 			}
 		}
 	}
@@ -37,7 +38,8 @@ func (p *Prover) vouch(drafts []*segment.Segment, batches []*signedlog.Batch) (a
 		seg.Readings = slices.DeleteFunc(seg.Readings, func(r segment.Reading) bool { return shown[placed{r, seg.Subregion}] })
 		// Withheld readings have their own proofs, and conflicts follow from the versions.
 		seg.Conflicts, seg.Notes = nil, slices.DeleteFunc(seg.Notes, func(note segment.Note) bool {
-			return note.Proof != nil || witnessed[report.Claim{Slot: note.Slot, Band: note.Band, Subregion: seg.Subregion}]
+			told := witnessed[report.Claim{Slot: note.Slot, Band: note.Band, Subregion: seg.Subregion}]
+			return note.Proof != nil || told != nil && !slices.ContainsFunc(note.Witnesses, func(id roster.SensorID) bool { return !slices.Contains(told, id) })
 		})
 		if len(seg.Readings)+len(seg.Notes) > 0 {
 			_, signed := seg.Sign(p.signer)
