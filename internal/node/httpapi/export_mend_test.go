@@ -257,7 +257,7 @@ func TestATrickleOfLateReadingsHoldsNoExportUp(t *testing.T) {
 			if !j.Waiting {
 				whole = w.now()
 			}
-			if j.Unread || w.now().Sub(whole) > 3*time.Second || w.now().Add(-j.Behind) < began {
+			if j.Unread || w.now().Sub(whole) > 3*time.Second || w.now().Add(-j.Behind) <= began {
 				t.Fatalf("%v into the trickle: %+v", w.now().Sub(began), j)
 			}
 			if j.Behind > 0 {

@@ -87,6 +87,9 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 		w.later(func() { w.restart(2); close(done) })
 		<-done
 	}
+	if !w.servers[0].mayLackRevisions([]int{1, 2}) {
+		t.Error("two shards' processes are silent, and the revisions are not in doubt")
+	}
 	w.kill(1)
 	restart()
 	expect("after a restart", 3)
@@ -100,6 +103,31 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 	w.eventually("it has met them all", func() bool { return !w.controls[2].MayHaveLostRevisions() })
 	w.kill(1)
 	expect("once the other has been back", 3)
+}
+
+func TestRevisionsAreInDoubtWhileAReplicaIsSilentAndItsTwinHasANewDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	w.kill(3)
+	for _, wiped := range []bool{false, true} {
+		done := make(chan struct{})
+		w.later(func() {
+			if wiped {
+				w.disks[2] = w.disk(func(pending uint64) { w.controls[2].Synced(w.now(), pending) })
+			}
+			w.restart(2)
+			close(done)
+		})
+		<-done
+		for _, asked := range []int{0, 2} {
+			w.eventually(fmt.Sprint("control ", asked, " doubts the revisions: ", wiped), func() bool {
+				for _, other := range w.servers[asked].peers.others() {
+					w.servers[asked].peers.check(t.Context(), other)
+				}
+				return w.servers[2].unready() == nil && w.servers[asked].mayLackRevisions([]int{3}) == wiped
+			})
+		}
+	}
 }
 
 func TestAProcessThatIsNotReadyMayHaveANewDisk(t *testing.T) {
