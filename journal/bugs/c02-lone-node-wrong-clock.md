@@ -30,3 +30,6 @@ But that let a clock that gains 0.5 s a second pass at 4 s, so a small drift ahe
 In the other both machines are suspended for an hour, as on one host, and the node's clock is put right as it wakes. Each history ends with one wrong clock, and no node is captured.
 Every clock, monotonic ones included, reads the same in both, no session lapses, and the replies are the same. In the first the replica should answer, and in the second it must refuse.
 Only `unavailable` answers and changes are lost. `TestKnownIssueALoneReplicaIsOutvotedByTheOneNodeLeftIfNoSensorIsHeard`.
+
+**The webhook** was then signed by that node's time, an hour ahead, until the receiver rejected it. While nothing but one node's leap speaks against a clock, that clock now signs first and the node's second. If the machines did sleep, an event takes one more try.
+`TestOnlyALeapThatNothingSecondsOutvotesAClockByOne` and `TestAGuessThatIsInDoubtSignsOnlyWhatTheMachinesClockCouldNotDeliver`.

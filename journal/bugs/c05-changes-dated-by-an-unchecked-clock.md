@@ -32,3 +32,10 @@ judge late readings beside those before them. `TestRulesThatAreDatedAheadJudgeLa
 - The fix itself stopped acknowledgements once the replicas had drifted 2 s apart with storage out. A first mend let them go on up to a minute apart. Now acknowledgements and notes go on at any distance, and after jumps too.
   They get the earliest date by the control clocks that is not before what the disk shows to have passed. While one clock is right that is never in the future, where it would drag the alarm's later records along. It can be early by as long as storage has been out.
   `TestClocksThatPartWhileStorageIsOutStopNoAcknowledgement`, `TestAnAlarmIsAcknowledgedWhileStorageIsOutAndTheClocksAreFarApart`.
+
+**If storage shares the wrong source,** it vouches for the date, and only a sensor can tell. Until one is heard the two histories are again the same. To refuse would leave a network whose radios are out with no acknowledgement, and no way to end a token.
+So the reply to an action on an alarm or a sensor, or to a note, is marked `date_unconfirmed` until the sensors have confirmed the clock, and the command and the console say so. That covers storage being out too. The log, and replies about tokens and rules, have no such mark.
+`TestADateThatOnlyReplicasWithOneWrongSourceVouchForIsMarked`.
+
+A slow source also dated a replica's record of being at work into the outage before, which a report then left out. Once the sensors confirm the clock, a spell that the monotonic clock dates otherwise is now deleted.
+The report then has nobody watching in that time, as with any wrong clock. A restart before that keeps the spell. `TestASpellByAClockThatAllServersHadWrongHidesNoBreak`.

@@ -10,11 +10,12 @@
 
 **Tests.** `TestAProofHoldsWhicheverOfTwoPlacesCameFirst`, `TestAProofHoldsWhicheverOfManyVersionsCameFirst`, `TestJunkAndReplaysAddNothingToAProof`.
 
-**Other tries, and what is left.** A node that also has a captured sensor can still put one new version in each batch of junk, and so can one that replays the report which bounds a silence. Its ration limits both.
+**With a captured sensor too,** a node could put one new version or witness record in each batch of junk. So could one that replayed the report which bounds a silence.
+A first design left out batches of which the window needs little, but an outage's backlog looks the same. A batch is now charged to the sensor whose word made it wanted. What one says of a period brings in 2 batches with versions, and 16 with anything else.
+If any is left out, the proof is made again, and the Authority vouches for what the ledger has beyond the batches. `TestACapturedSensorsVersionsBringNoJunkIntoAProof` and `TestNothingThatACapturedSensorSaysSwellsAProofWithoutEnd`.
+
+Such a proof takes twice as long, and its further versions and witnesses rest on the Authority's word. A captured node can still pad each batch that a proof needs, up to a batch's size, so the bound grows with the window's reports.
 
 **No fix is possible** for the row that is taken back, while a slot's rows are bounded. A version that comes alone must be a row. Replicas, new disks and verifiers read the versions in different orders, and must agree. So if no row were ever taken back, every version would be one, and a slot has 16 million.
 
-**A fix for the swelling was designed, and not built.** The Authority could vouch for what a batch adds, and leave the batch out. But a cheat can pad a batch with genuine replays, and can add witness records in place of versions.
-So only the share of a batch that the window needs tells it from an honest one, and an outage's backlog has as small a share. Proofs of outages would then lose the nodes' signatures and the sensors' tags.
-
-**Still open,** as `TestKnownIssueASlotsThirtyThirdVersionTakesARowBack` and `TestKnownIssueACapturedNodeWithACapturedSensorSwellsAProof` show.
+**Still open,** as `TestKnownIssueASlotsThirtyThirdVersionTakesARowBack` shows.

@@ -73,7 +73,7 @@ func TestAProofTakesTheKeptOriginalsThatTellOfItsWindow(t *testing.T) {
 	id, signed := kept.Sign(r.Authority.Signer())
 	segment.Store{Disk: r.Disk}.Put(id, signed)
 	c := r.collector()
-	c.takeKept([]segment.ID{{Hash: signedlog.Hash{1}}, id}, 5, 7, func(*signedlog.Batch) (cause, bool) { return cause{}, true }) // the first has expired
+	c.takeKept([]segment.ID{{Hash: signedlog.Hash{1}}, id}, 5, 7, func(*signedlog.Batch) bool { return true }) // the first has expired
 	r.requireCollected(c, batches[:3]...)
 }
 

@@ -13,6 +13,7 @@ import (
 // A report that is dated absurdly far ahead keeps no batch, and is sealed only once its date is old.
 // Meanwhile a ledger that has read it has a row that neither a batch nor a segment shows. A proof
 // carries such rows in segments of its own, which are as true as any: the ledger has checked their tags.
+// So too for what lies in batches that are over their quota.
 
 // vouch signs what some drafts say and a proof's batches do not. It takes the lock.
 func (p *Prover) vouch(drafts []*segment.Segment, batches []*signedlog.Batch) (all []codec.Signed) {
