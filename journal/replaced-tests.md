@@ -571,3 +571,12 @@ A model that wrote none of these changes read them, and the product's changes in
 | The oracle in `alarm/index_test.go`, and the other changed tests in Go | No assertion went. The oracle demands an alarm in more lists, and takes that from the events, not from the index |
 
 It also read three changes that came after its drills, and found them sound: a revoked sensor's gaps are `undetermined`, a node that refills gets longer to reply, and a simulated node has one call to each peer. None weakens a test.
+
+## Totals, revocations, the operator log and exports
+
+| Test | Verdict |
+|---|---|
+| `TestTotalsCountEachSlotOnceWhileAShardIsCutOff` | As strict. The parts must now add up exactly, and a second query shows that the two shards still overlap |
+| `TestKnownIssueARevokedSensorsRow…` | Its old fault is now an ordinary case. It never asked for the row once the replica was back, and now does |
+| The three tests of doubts about the operator log | They follow the new rule, but had lost two cases: two silent shards without replicas, and a new disk where there are replicas. Both are back |
+| `TestATrickleOfLateReadingsHoldsNoExportUp` | Stricter, as it holds at every step, but for one bound that had become inclusive. That is put back |
