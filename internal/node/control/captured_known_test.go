@@ -33,5 +33,3 @@ func TestKnownIssueASlotsThirtyThirdVersionTakesARowBack(t *testing.T) {
 		t.Errorf("the answer is %s", a.Label)
 	}
 }
-
-// Each batch of junk also has a new version of one slot, which a captured sensor has tagged.

@@ -54,6 +54,7 @@ func TestJunkAndReplaysAddNothingToAProof(t *testing.T) {
 	}
 }
 
+// Each batch of junk also has a new version of one slot, which a captured sensor has tagged.
 func TestACapturedSensorsVersionsBringNoJunkIntoAProof(t *testing.T) {
 	t.Parallel()
 	const junk = 5
