@@ -15,6 +15,8 @@
 //   - until the strip has had a calm: 30 s, and a period, under half of each rule that is as grave;
 //   - until the strip flares: the share of its readings that are beyond the limit grows by more than chance explains,
 //     from under the rule's share or to two and a half times what it has been for some minutes;
+//   - under a rule with within, until readings that are carried without a place grow by half in number, and by more
+//     than chance explains, from under a quarter of the subregion's;
 //   - after an hour, only where the rule has been met in the last hour;
 //   - less than remind after it, which is 30 minutes by default. When one subregion reminds, so do those that are
 //     half way there.

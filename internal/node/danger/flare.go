@@ -2,6 +2,7 @@ package danger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,12 +11,18 @@ import (
 
 // A seep can become a boil with no calm between, and without reading half as high again. Far more of its readings
 // are then beyond the limit. That is a flare, and no ask covers a reading across one.
+// Readings that are carried out of an outage have no place, so there a second boil shows only as a flare of the whole subregion.
 
 const (
 	// flareTimes is how much the share of a place's readings that are beyond the limit must grow, where it was already that of the rule.
 	flareTimes = 2.5
 	// flareOdds is the log of the likelihood ratio above which chance is not taken to explain that.
 	flareOdds = 7
+	// swellTimes is how much the number of readings beyond the limit must grow, where most have no place. There is
+	// then one test and not one for each run of strips, so swellOdds is lower than flareOdds.
+	swellTimes, swellOdds = 1.5, 4
+	// floodShare of a subregion's usual readings are more than boils make.
+	floodShare = 0.25
 	// flareStrips is the most that are judged together.
 	flareStrips = 3
 	// flareEvery is the grain of the earlier windows that a strip is held against.
@@ -55,7 +62,9 @@ func (t *trial) flaredSince(a *Ask, strips uint64, now roster.Time) (flared uint
 	var before profile
 	add := func(end roster.Time, strips uint64) {
 		before.add(t.profileAt(end))
-		flared |= t.flaresAmong(&before, present, strips)
+		if flared |= t.flaresAmong(&before, present, strips); t.swells(&before, present) {
+			flared |= strips
+		}
 	}
 	end := during.To.Add(-length)
 	for end -= end % roster.Time(flareEvery); end > settled.Add(length/2); end = end.Add(-length) {
@@ -76,13 +85,13 @@ func (t *trial) flaresAmong(before, now *profile, strips uint64) (flared uint64)
 		for east := west; east < west+flareStrips && strips&(1<<east) != 0; east++ {
 			// Only the cells from the first high reading to the last count. Sensors that crowd into a narrow boil do not make it grow.
 			first, end := t.grid.firstCell(west), t.grid.firstCell(east+1)
-			for first < end && now[first+1].beyond == now[first].beyond {
+			for first < end && now.westOf[first+1].beyond == now.westOf[first].beyond {
 				first++
 			}
-			for first < end && now[end-1].beyond == now[end].beyond {
+			for first < end && now.westOf[end-1].beyond == now.westOf[end].beyond {
 				end--
 			}
-			if t.flares(before[end].minus(before[first]), now[end].minus(now[first])) {
+			if t.flares(before.westOf[end].minus(before.westOf[first]), now.westOf[end].minus(now.westOf[first])) {
 				flared |= 2<<east - 1<<west
 			}
 		}
@@ -90,23 +99,30 @@ func (t *trial) flaresAmong(before, now *profile, strips uint64) (flared uint64)
 	return flared
 }
 
-// profile has the tally of the readings that are placed west of each cell.
-type profile [cells + 1]tally
+// profile sums up some windows.
+type profile struct {
+	// westOf has the tally of the logged readings that are placed west of each cell.
+	westOf [cells + 1]tally
+	// beyond counts all that are beyond the limit, and loose those of them that were carried without a place.
+	windows, beyond, loose int32
+}
 
 func (p *profile) add(o *profile) {
-	for x := range p {
-		p[x] = p[x].plus(o[x])
+	for x := range p.westOf {
+		p.westOf[x] = p.westOf[x].plus(o.westOf[x])
 	}
+	p.windows, p.beyond, p.loose = p.windows+o.windows, p.beyond+o.beyond, p.loose+o.loose
 }
 
 // profileAt goes by a short window whatever the rule's is, since a long one takes as long to fill.
 func (t *trial) profileAt(end roster.Time) *profile {
 	p := t.profiles[end]
 	if p == nil {
-		p = new(profile)
-		placed, _ := t.byCell(logged(t.Heard(0, end.Add(-shortestMemory(t.Plan)), end)))
+		window := t.Heard(0, end.Add(-shortestMemory(t.Plan)), end)
+		p = &profile{windows: 1, beyond: t.tally(window).beyond, loose: t.loose(window)}
+		placed, _ := t.byCell(logged(window))
 		for x, here := range placed {
-			p[x+1] = p[x].plus(here)
+			p.westOf[x+1] = p.westOf[x].plus(here)
 		}
 		t.profiles[end] = p
 	}
@@ -119,4 +135,18 @@ func (r *Rule) flares(before, now tally) bool {
 		return false
 	}
 	return before.logLikelihood()+now.logLikelihood() > before.plus(now).logLikelihood()+flareOdds
+}
+
+// swells reports whether most readings beyond the limit are now loose ones, and there are far more than before.
+// It goes by their number, since the calm ones are not heard. Only a rule about a length needs that, and only
+// short of a flood, whose number follows the room on the trains.
+func (t *trial) swells(before, now *profile) bool {
+	rate := func(p *profile) float64 { return float64(p.beyond) / float64(p.windows) }
+	likelihood := func(p *profile) float64 { return float64(p.beyond) * math.Log(rate(p)) }
+	if t.Within == 0 || 2*now.loose <= now.beyond || before.beyond == 0 ||
+		rate(now) < swellTimes*rate(before) || rate(before) > floodShare*t.usualIn(shortestMemory(t.Plan)) {
+		return false
+	}
+	both := &profile{windows: before.windows + now.windows, beyond: before.beyond + now.beyond}
+	return likelihood(before)+likelihood(now) > likelihood(both)+swellOdds
 }
