@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -62,5 +63,23 @@ func TestRecalledDigestsAreRepeatedSlowlyAndNewestFirst(t *testing.T) {
 	}
 	if some := repeated(-1, 1); len(some) != 32 || some[0][1] != count-1 {
 		t.Errorf("in a second it repeats %v", some)
+	}
+}
+
+func TestADigestThatWentIntoADyingLinkIsPassedOnWhenItComesAgain(t *testing.T) {
+	r := newRig(t)
+	passesOn := func() bool {
+		r.lead()
+		r.node.Carry(r.now, []report.Carried{{1}})
+		r.sent, r.now = nil, r.now.Add(300*time.Millisecond)
+		r.node.Tick(r.now)
+		return slices.ContainsFunc(r.sent, func(s sent) bool { return len(s.Carried) > 0 })
+	}
+	if !passesOn() || passesOn() {
+		t.Fatal("it should cross a sound link once")
+	}
+	r.node.Connected(r.now, r.leader)
+	if !passesOn() || passesOn() {
+		t.Error("it should cross the next link once too")
 	}
 }

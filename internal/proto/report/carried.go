@@ -69,6 +69,9 @@ type Repeats struct {
 // Has reports whether a digest has been noted.
 func (r *Repeats) Has(c Carried) bool { return r.recent[c.Marked(false)] || r.older[c.Marked(false)] }
 
+// Forget lets every digest come anew.
+func (r *Repeats) Forget() { r.recent, r.older = nil, nil }
+
 // Note remembers a digest.
 func (r *Repeats) Note(c Carried) {
 	if r.recent == nil || len(r.recent) >= r.Size {
