@@ -459,6 +459,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [One viewer's exports, reports or scrapes brought a control process down](bugs/routes-that-passed-no-gate.md) | Fixed |
 | [An acknowledgement covered an ask that its list had lacked](bugs/shown-was-one-date.md) | Fixed |
 | [Rebooted relays forgot a growth, and carried no flood out of it](bugs/rebooted-relays-forgot-a-growth.md) | Fixed |
+| [A denser growth changed the radios' schedule and the trains' timetable](bugs/growth-changed-the-schedule.md) | Fixed |
 | [One lost site left no whole operator log, export or backup](bugs/one-site-spoiled-the-log.md) | Fixed |
 | [A kept answer that 0.5.0 saved again did not verify](bugs/kept-answer-saved-by-the-last-release.md) | Fixed |
 | [A revoked token got a later backup, and a rotated one the webhook's key](bugs/open-request-outlived-its-token.md) | Fixed |

@@ -75,13 +75,13 @@ type (
 	Cell int64
 )
 
-// ScheduleOf returns a network's schedule.
+// ScheduleOf returns a network's schedule. It goes by the first subregions alone, since sensors learn of growth only by radio.
 func ScheduleOf(plan *roster.Plan) Schedule {
 	if plan.MAC == roster.AlwaysOn {
 		return Schedule{}
 	}
 	s := Schedule{slot: contention + plan.Guard + exchange, guard: plan.Guard}
-	cycle := beaconsPerSlot * float64(plan.Period) / plan.Neighbours(slices.Max(plan.Sensors))
+	cycle := beaconsPerSlot * float64(plan.Period) / plan.Neighbours(slices.Max(plan.Sensors[:plan.SubregionsAt(plan.Start)]))
 	s.cycle = int64(within(cycle, shortestCycle, longestCycle) / s.slot)
 	interval := cmp.Or(plan.WakeInterval, within(float64(waitAcross)*plan.Range/plan.Length, shortestInterval, longestInterval))
 	s.interval = max(1, (int64(interval/s.slot)*(s.cycle-1)+s.cycle/2)/s.cycle)

@@ -50,3 +50,20 @@ func TestEverySlotIsSharedOrOneCell(t *testing.T) {
 		t.Errorf("a sensor uses %d channels", len(used))
 	}
 }
+
+// A sensor that has yet to learn of a growth must still meet its neighbours, and the same trains.
+func TestGrowthKeepsTheSchedule(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(0, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := ScheduleOf(plan)
+	for _, sensors := range []int{250, 300, 20} {
+		if plan, err = plan.Grown(roster.Growth{From: 1, Subregions: 2, Sensors: sensors}); err != nil {
+			t.Fatal(err)
+		}
+		if s := ScheduleOf(plan); s != first {
+			t.Errorf("with %d more, it wakes every %v with a shared slot every %v, and not %v and %v", sensors, s.WakeTime(), s.CycleTime(), first.WakeTime(), first.CycleTime())
+		}
+	}
+}
