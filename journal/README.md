@@ -396,6 +396,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A backup that broke off left its snapshot](bugs/backup-left-its-snapshot.md) | Fixed |
 | [After a lost control site, an added shard had no process](bugs/lost-site-lost-an-added-shard.md) | Fixed |
 | [A move of sensors lost their last readings](bugs/move-lost-the-last-readings-in-flash.md) | Fixed |
+| [A hand-over to a full flash counts drops twice](bugs/hand-over-counts-drops-twice.md) | Open |
 | [A move left the webhook's URL behind, and revived dead sensors](bugs/move-left-things-behind.md) | Fixed |
 | [A failed upgrade could not go back](bugs/failed-upgrade-could-not-go-back.md) | Fixed |
 | [A command as root stopped a service user's network](bugs/command-as-root-stopped-the-service.md) | Fixed |

@@ -1,9 +1,14 @@
 package flash
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/roster"
 )
 
 func TestAHandOverBringsAllThatTheOldFlashGainedAfterItsCopy(t *testing.T) {
@@ -49,4 +54,39 @@ func TestAHandOverBringsAllThatTheOldFlashGainedAfterItsCopy(t *testing.T) {
 			t.Errorf("%s: a second hand-over would bring %+v", name, lacking)
 		}
 	}
+}
+
+// Nothing on the new flash says which readings it has dropped, and to bring none would lose those that it never had.
+func TestKnownIssueAHandOverToAFullFlashCountsDropsTwice(t *testing.T) {
+	const size = 8 * PageSize
+	old, moved := filepath.Join(t.TempDir(), "flash"), filepath.Join(t.TempDir(), "flash")
+	taken := 0
+	take := func(path string, count int) (accounted int) {
+		if err := withFile(path, func(f *File) {
+			b := Open(f.Chip(1, size))
+			for range count {
+				taken++
+				b.Add(Reading{Period: roster.Period(taken)})
+			}
+			accounted = b.Len() + int(b.Dropped())
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return accounted
+	}
+	take(old, 2*perPage)
+	if err := os.CopyFS(filepath.Dir(moved), os.DirFS(filepath.Dir(old))); err != nil {
+		t.Fatal(err)
+	}
+	if accounted := take(moved, 10*perPage); accounted != taken {
+		t.Fatalf("before the hand-over, %d of %d are held or dropped", accounted, taken)
+	}
+	lacking, err := ReadHoldings(old)
+	own, ownErr := ReadHoldings(moved)
+	lacking.Remove(own)
+	if err := errors.Join(err, ownErr, lacking.AddTo(moved)); err != nil {
+		t.Fatal(err)
+	}
+	accounted := take(moved, perPage)
+	known.IssueIf(t, accounted > taken, fmt.Sprintf("%d readings are held or dropped, and %d were taken", accounted, taken))
 }

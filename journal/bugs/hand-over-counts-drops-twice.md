@@ -1,0 +1,12 @@
+# A hand-over to a full flash counts drops twice
+
+Open. **Found by** a model that read the code.
+
+**How it shows.** Only in a test of the flash. One with 52 readings is copied, and the copy then fills and drops them. The hand-over from the old one brings them back, and they are dropped again: 390 are held or dropped, of 338 taken.
+That takes an outage which fills the flash between a move's copy and its hand-over. No reading is lost by it, and no answer is wrong.
+
+**Cause.** A flash keeps the number of its drops, and not their periods. So a hand-over cannot tell a reading that the new flash has dropped from one that it never had.
+
+**Not taken.** To bring nothing to a flash that has dropped more than the old one would lose the readings that only the old one has, alarming ones too.
+
+**Test.** `TestKnownIssueAHandOverToAFullFlashCountsDropsTwice`.
