@@ -288,7 +288,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A clock that stood for just under 4 s gave `complete` for an old window](bugs/x-short-stop-old-window.md) | Fixed |
 | [A danger closed between two slots of its drowned sensor](bugs/x-short-window-closes-a-danger.md) | Fixed |
 | [Nodes that had just been cut off raised a silence alarm](bugs/x-silence-after-the-last-reply.md) | Fixed |
-| [A node that was only cut off raised a silence alarm with nobody dead](bugs/x-silence-behind-a-cut-off-node.md) | Fixed |
+| [A node that was only cut off raised a silence alarm with nobody dead](bugs/x-silence-behind-a-cut-off-node.md) | Fixed; open on a thin levee |
 | [A silence behind a dead node did not say that the node was out](bugs/x-silence-behind-a-lossy-detour.md) | Fixed |
 | [Sensors that drowned beside a dead node raised no alarm until its repair](bugs/x-silence-beside-a-lasting-outage.md) | Fixed |
 | [A small cluster beside an outage alarmed a `lag` later than promised](bugs/silence-waits-for-the-lag-too.md) | Fixed |

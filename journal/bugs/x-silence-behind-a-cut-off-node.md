@@ -11,3 +11,12 @@
 **Test.** `TestALossyDetourRoundACutOffNodeDrownsNobody`.
 
 **A model tester** measured that cost on real processes: with half of the sensors drowned, 308 s in place of 68 s. The fix stands, since `node-down` is open meanwhile and the manual gives that time.
+
+## On a thin levee
+
+Open. In 80 simulated outages of one node with nobody dead, of 40 to 100 sensors in 250 to 1,000 m, 32 had a silence alarm. None of those had over 50 sensors in 500 m.
+
+In two the checker objected, both with the node cut from the control center alone. Each alarm said only that the sensors were unheard and their node was out.
+The checker allows those words behind a node that is cut from everything. Behind one that is cut from control, it wants a quarter of the readings to have found no witness, as if the node were dead. But that node too takes witnesses of which nobody hears. The checker was left as it is.
+
+**Test.** `TestKnownIssueTheLivingBehindACutOffNodeOnAThinLeveeRaiseASilenceAlarm`.

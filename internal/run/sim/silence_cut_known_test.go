@@ -1,0 +1,38 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
+)
+
+// The node still takes their reports and digests, so the checker finds nothing that kept them from being heard, and objects too.
+func TestKnownIssueTheLivingBehindACutOffNodeOnAThinLeveeRaiseASilenceAlarm(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`extends: storm
+seed: 3
+layout: {subregions: 3, sensors: 40, length: 500}
+deployment: {replicas: 1}
+queries: {rate: 0, watch: 0, census: 0}
+faults: [{what: cut, who: storage 1, from: control, at: 2m}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := sim.New(sc, sim.Options{CopyRate: -1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	alarms := story{t, s}.alarmsAt(5*time.Minute, api.Silence)
+	for _, a := range alarms {
+		if check.SaysStopped(&a) {
+			t.Errorf("it says that they have stopped: %s", a.Reason)
+		}
+	}
+	known.IssueIf(t, len(alarms) > 0, "an alarm says that sensors are unheard, and none is dead")
+}
