@@ -450,7 +450,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Two endless waits are fixed. The lateness is open |
 | [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Open |
 | [A wrong clock that nothing could check kept every alarm from the webhook](bugs/unchecked-clock-stopped-the-webhook.md) | Fixed |
-| [In a wide outage some alarms wait for the repair](bugs/alarms-that-wait-for-the-repair.md) | Fixed for a second boil as large as the first. The rest is open |
+| [In a wide outage some alarms wait for the repair](bugs/alarms-that-wait-for-the-repair.md) | Mostly fixed for a second boil as large as the first. The rest is open |
 | [A kept answer's rows are lost with every control disk](bugs/kept-rows-only-on-control-disks.md) | Open |
 | [A control process's memory grows with every past alarm](bugs/past-alarms-stay-in-memory.md) | Open |
 | [A command's own retry undid another operator's rules](bugs/retry-of-rules-undid-later-rules.md) | Fixed |

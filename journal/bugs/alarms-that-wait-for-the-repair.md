@@ -24,12 +24,13 @@ These are simulated outages of three nodes, with 100 sensors in 250 m, four spee
 | Before | 2 | 0 | 2 |
 | With the odds that a placed flare needs | 8 | 0 | not run |
 | With lower odds | 11 | 2 | 12 |
-| The same, but not in a flood: **the fix** | 11 | 2 | 2 |
+| The same, but not in a flood. It asked again after a lull of two minutes | 11 | 2 | 2 |
+| The same, but held against all the time since the ask: **the fix** | 10 | 2 | 2 |
 
-They asked 50 to 160 s after they began. The one that did not was among fixed sensors, whose carried readings keep their places. With the default rules, 9 of these 12 asked even before, since in so short a subregion two boils tip a graver rule.
+They asked 50 to 160 s after they began. Of the two that did not, one was among fixed sensors, whose carried readings keep their places, and one among slow ones. With the default rules, 9 of these 12 asked even before, since in so short a subregion two boils tip a graver rule.
 
 **Cost.** A lone boil asked once more in one run of six, each of 14 minutes.
 
-**Still open.** A second boil that adds under half, or lies in a flood, is within what chance and crowded trains do to the number.
+**Still open.** A second boil that adds under half, or lies in a flood, or has few sensors just then, is within what chance and crowded trains do to the number.
 
 **Tests.** `TestASecondBoilAsksAmongCarriedReadings`, `TestKnownIssueASmallerSecondBoilIsLostAmongCarriedReadings`.

@@ -60,11 +60,11 @@ func (t *trial) flaredSince(a *Ask, strips uint64, now roster.Time) (flared uint
 	// The present is held against the last few minutes, and then against ever more. Any one window of them may be low by chance.
 	present, length, settled := t.profileAt(during.To), shortestMemory(t.Plan), max(during.From, a.At.Add(onset))
 	var before profile
+	var most int32
 	add := func(end roster.Time, strips uint64) {
 		before.add(t.profileAt(end))
-		if flared |= t.flaresAmong(&before, present, strips); t.swells(&before, present) {
-			flared |= strips
-		}
+		flared |= t.flaresAmong(&before, present, strips)
+		most = max(most, t.profileAt(end).beyond)
 	}
 	end := during.To.Add(-length)
 	for end -= end % roster.Time(flareEvery); end > settled.Add(length/2); end = end.Add(-length) {
@@ -75,6 +75,10 @@ func (t *trial) flaredSince(a *Ask, strips uint64, now roster.Time) (flared uint
 	}
 	if strips&^rising != 0 {
 		add(during.From, strips&^rising)
+	}
+	// A swell is held against all of that time, since a break in the carrying empties a window. A flood's number follows the room on the trains.
+	if t.swells(&before, present) && float64(most) <= floodShare*t.usualIn(length) {
+		return strips
 	}
 	return flared
 }
@@ -138,13 +142,11 @@ func (r *Rule) flares(before, now tally) bool {
 }
 
 // swells reports whether most readings beyond the limit are now loose ones, and there are far more than before.
-// It goes by their number, since the calm ones are not heard. Only a rule about a length needs that, and only
-// short of a flood, whose number follows the room on the trains.
+// It goes by their number, since the calm ones are not heard. Only a rule about a length needs that.
 func (t *trial) swells(before, now *profile) bool {
 	rate := func(p *profile) float64 { return float64(p.beyond) / float64(p.windows) }
 	likelihood := func(p *profile) float64 { return float64(p.beyond) * math.Log(rate(p)) }
-	if t.Within == 0 || 2*now.loose <= now.beyond || before.beyond == 0 ||
-		rate(now) < swellTimes*rate(before) || rate(before) > floodShare*t.usualIn(shortestMemory(t.Plan)) {
+	if t.Within == 0 || 2*now.loose <= now.beyond || before.beyond == 0 || rate(now) < swellTimes*rate(before) {
 		return false
 	}
 	both := &profile{windows: before.windows + now.windows, beyond: before.beyond + now.beyond}
