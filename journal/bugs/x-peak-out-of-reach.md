@@ -51,6 +51,18 @@ Asks with such a peak hold up to 256 marks of about 6 bytes. An alarm that an ea
 
 A reading near a peak that two sensors had shown was covered anywhere in the subregion. So a second boil could double unasked, with no liar at all. It now asks if its sensor was already beyond the limit in that place, and nothing there was near that size. `TestAFloodAsksAsItGrowsToAPeakThatWasShownElsewhere`.
 
-A sensor that has risen by half in the very cell where it stood has walked into nothing, so it asks too, at most twice an hour. A first version went by any reading from the time of the earlier ask. In 12 simulated hours of steady floods and boils, half of them with fixed sensors, it asked 51 times for 48. But a late reading could then uncover a window that was not judged again, so the rule is narrower: it goes by that ask's own marks. `TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak`.
+**Still open** if liars claim the flood's own place and its sensors move as they rise. Operators have then been shown that size in that place, and a sensor that walks in from a true boil's edge reads the same. Likewise if a sensor rises from dry by lesser steps, or just as an ask is made, since a true flood's edge does that. See `TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed` and `TestKnownIssueADrySensorCatchesUpUnaskedWithAPeakThatLiarsHaveClaimed`.
 
-**Still open** if liars claim the flood's own place and its sensors have moved, as `TestKnownIssueAFloodGrowsUnaskedToAPeakThatLiarsHaveClaimed` shows. Operators have then been shown that size in that place, and a sensor that walks in from a true boil's edge reads the same.
+## Sensors that stand still
+
+A sensor that has risen by half without leaving its cell has walked into nothing, so it asks, whatever was claimed beside it.
+
+**The first fix** went by the earlier ask's marks. A model that tested the fixes broke it on real processes: an ask has no mark for a sensor that was dry then, or under its rule's limit, and one such ask was enough to cover the rise.
+
+**Fix.** It goes by the sensor's own readings of the last 30 minutes, and of the time of an older ask. It must have risen from beyond the limit, or from dry in one leap that lasts for two readings. Another sensor's rise does not put that off for 30 minutes.
+
+**Tried.** To ask for any sensor that stands still and was lower at the earlier ask. That asked for a flood's edge as it caught up, and twice for one surge. To ask for a leap of one reading made 10 asks of a steady boil's 1 to 4.
+
+**Cost.** A lower reading that arrives after the high ones have been judged does not have them judged again. The ask then comes only if the sensor is still high.
+
+**Tests.** `TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak`, `TestASensorThatRisesWhereItStandsAsksWhateverTheEarlierAsksWere`, `TestADrySensorThatLeapsWhereItStandsAsksThoughLiarsHaveClaimedThatPeak`.

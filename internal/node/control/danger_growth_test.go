@@ -108,9 +108,9 @@ type crowd struct {
 	walked uint8
 }
 
-func newCrowd(t *testing.T, lies []float64) *crowd {
+func newCrowd(t *testing.T, lies []float64, more ...api.Rule) *crowd {
 	c := &crowd{lies: lies, rig: newRevisedRig(t, func(c *roster.Config) {
-		c.Reach, c.Sensors, c.Danger = 0, slices.Repeat([]int{200}, 5), []api.Rule{floodRule("high", api.LevelWarning)}
+		c.Reach, c.Sensors, c.Danger = 0, slices.Repeat([]int{200}, 5), append([]api.Rule{floodRule("high", api.LevelWarning)}, more...)
 		c.Remind = 24 * time.Hour // no reminder may pass for an ask about growth
 	})}
 	c.sensors = slices.DeleteFunc(slices.Clone(c.Plan.Members(2)[:200]), func(id roster.SensorID) bool { return c.Plan.Kind(id) != roster.Pressure })
@@ -395,5 +395,53 @@ func asksAsItGrowsTo200(t *testing.T, walked uint8, lies ...float64) int {
 func TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak(t *testing.T) {
 	if asks := asksAsItGrowsTo200(t, 0, 200, 200, 200, 200); asks != 2 {
 		t.Errorf("it has asked %d times", asks)
+	}
+}
+
+func TestASensorThatRisesWhereItStandsAsksWhateverTheEarlierAsksWere(t *testing.T) {
+	lies := slices.Repeat([]float64{200}, 4)
+	for name, before := range map[string]func(c *crowd){
+		"it was dry at the first": func(c *crowd) { c.stands(20, 0, 83) },
+		"one had a limit above it": func(c *crowd) {
+			c.stands(20, 0, 100)
+			if asks := c.sub.alarms.Latest(api.Danger).Asks; asks[len(asks)-1].Level != 2 {
+				t.Fatalf("the asks are %+v", asks)
+			}
+		},
+		"the liars rose in turn": func(c *crowd) {
+			c.lies = []float64{200, 200, 200, 200, 83}
+			c.stands(20, 0, 100)
+			c.lies[4] = 200
+		},
+	} {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, late %v", name, late), func(t *testing.T) {
+				extreme, limit := floodRule("extreme", api.LevelAction), 120.0
+				extreme.Above = &limit
+				c := newCrowd(t, lies, extreme)
+				before(c)
+				c.stands(20, 0, 100)
+				asks := c.dangerAsks()
+				if late {
+					backlog := slices.Concat(c.next(0, 200), c.next(0, 200), c.next(0, 200))
+					c.stands(20, 0, 100)
+					c.log(backlog...)
+					c.stands(20, 0, 100)
+				} else {
+					c.stands(60, 0, 200)
+				}
+				if more := c.dangerAsks() - asks; more != 1 {
+					t.Errorf("its rise has asked %d times", more)
+				}
+			})
+		}
+	}
+}
+
+func TestADrySensorThatLeapsWhereItStandsAsksThoughLiarsHaveClaimedThatPeak(t *testing.T) {
+	c := newCrowd(t, slices.Repeat([]float64{200}, 4))
+	c.stands(20, 0, 83)
+	if c.stands(20, 0, 200); c.dangerAsks() != 2 {
+		t.Errorf("it has asked %d times", c.dangerAsks())
 	}
 }

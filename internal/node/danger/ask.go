@@ -234,9 +234,10 @@ func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 
 // Answers reports whether one who is shown this ask need not be shown another, which a second replica made about the same time.
 func (a *Ask) Answers(other *Ask) bool {
+	no := func() bool { return false }
 	return SameClass(a.Rule, other.Rule) && asGrave(a.Rule, other.Rule) && a.At.Sub(other.At).Abs() <= time.Duration(other.Rule.Over) &&
 		other.Strips&^a.Strips == 0 && (other.Unmet || !a.Unmet) &&
 		!slices.ContainsFunc(other.Marks, func(m Mark) bool {
-			return grown(other.size(m.Value), int(other.Limit)) && other.growthOver(a, other.Marks, slices.Index(other.Marks, m), risenRest, func() bool { return false }) != none
+			return grown(other.size(m.Value), int(other.Limit)) && other.growthOver(a, other.Marks, slices.Index(other.Marks, m), risenRest, no, no) != none
 		})
 }

@@ -3,6 +3,7 @@ package danger
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// risenRest is how long an ask about one sensor's rise stands for others to about that size.
 	// Sensors that walk into the lesser of two boils rise just so, for as long as it lasts.
 	risenRest = 30 * time.Minute
+	// surgePeriods is for how many periods around an ask a sensor's rise can be a part of that, since sensors report in turn.
+	surgePeriods = 2
 	// growthEvery is how far apart the past windows are that are tried for growth. Each reading is in several.
 	growthEvery = defaultOver / 4
 )
@@ -92,8 +95,8 @@ const (
 )
 
 // growthOver holds the mark of one rank against an earlier ask, by the limit of this one. Their times are so far apart.
-// elsewhere reports whether the earlier one showed that size only for other places.
-func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Duration, elsewhere func() bool) growth {
+// elsewhere reports whether the earlier one showed that size only for other places, and inPlace whether the sensor has risen where it stood.
+func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Duration, elsewhere, inPlace func() bool) growth {
 	size := a.size(marks[rank].Value)
 	was := func(rank int) int {
 		if rank < 0 || rank >= len(earlier.Marks) {
@@ -108,7 +111,11 @@ func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Durati
 		return none
 	case rank < leaders && grown(size, was(rank)):
 		return outranks
-	case earlier.Risen && alike(size, earlier.Grown) && apart < risenRest, !grown(size, was(earlier.markOf(marks[rank].Sensor))):
+	case !grown(size, was(earlier.markOf(marks[rank].Sensor))):
+		return none
+	case inPlace(): // what follows excuses only sensors that walk
+		return risen
+	case earlier.Risen && alike(size, earlier.Grown) && apart < risenRest:
 		return none
 	// Sensors rise as they walk into the very boil that was shown. One sensor's word is not enough to say that it was.
 	case alike(size, was(0)) && alike(size, was(1)) && !elsewhere():
@@ -160,7 +167,8 @@ func (t *trial) grown(end roster.Time) *Ask {
 		where |= adjoining(where, lively)
 		for a, strips := range t.inForce(end) {
 			if since := end.Sub(a.At).Abs(); strips&where != 0 || since <= t.memory || t.Rise != nil {
-				least = min(least, ask.growthOver(a, marks, rank, since, func() bool { return t.wasFarLower(ask, a, m, places[m]) || t.roseInPlace(ask, a, m, high) }))
+				least = min(least, ask.growthOver(a, marks, rank, since,
+					func() bool { return t.wasFarLower(ask, a, m, places[m]) }, func() bool { return t.roseInPlace(ask, a, m, end) }))
 			}
 		}
 		if least == none {
@@ -201,14 +209,51 @@ func (t *trial) wasFarLower(ask, earlier *Ask, m Mark, strips uint64) (stood boo
 	return stood
 }
 
-// roseInPlace reports whether a sensor has made a mark in the very cell where it made that of an earlier ask.
-// It has then walked into nothing, whatever the sensors beside it have claimed.
-// It goes by that ask's own marks, since a reading that comes later has only its own windows judged again.
-func (t *trial) roseInPlace(ask, earlier *Ask, m Mark, high []Reading) bool {
-	return slices.ContainsFunc(t.heights(earlier.At), func(then Reading) bool {
-		return then.Sensor == m.Sensor && then.Placed && slices.Contains(earlier.Marks, ask.markFor(&then)) &&
-			slices.ContainsFunc(high, func(h Reading) bool { return h.Placed && h.X == then.X && ask.markFor(&h) == m })
-	})
+// roseInPlace reports whether a mark's sensor has risen by half without leaving its cell, from beyond the limit or in one leap that has lasted.
+// It has then walked into nothing, whatever the sensors beside it have claimed. A rise just as the earlier ask was made
+// is a part of the same surge, if that ask was about such growth, or about new water and the sensor was still dry.
+func (t *trial) roseInPlace(ask, earlier *Ask, m Mark, end roster.Time) bool {
+	var next *Reading
+	lasted, surge := 0, false
+	for h := range t.trail(m.Sensor, earlier, end) {
+		size := ask.size(ask.markFor(h).Value)
+		lower := grown(ask.size(m.Value), size)
+		switch {
+		case next == nil && lower:
+			continue
+		case next != nil && h.X != next.X:
+			return false
+		case lower && size > int(ask.Limit):
+			return !surge || earlier.Grown == 0 || !alike(ask.size(m.Value), earlier.Grown)
+		case lower:
+			return (!surge || earlier.Reminder) && lasted > 1 && grown(ask.size(ask.markFor(next).Value), int(ask.Limit))
+		}
+		next, lasted, surge = h, lasted+1, surge || h.Taken.Sub(earlier.At).Abs() <= surgePeriods*t.Plan.Period
+	}
+	return false
+}
+
+// trail yields a sensor's readings whose places are sure, the newest first: those of the last risenRest, and then those of an older ask.
+func (t *trial) trail(sensor roster.SensorID, earlier *Ask, end roster.Time) iter.Seq[*Reading] {
+	return func(yield func(*Reading) bool) {
+		read := func(to roster.Time) bool {
+			heard := t.Heard(0, to.Add(-t.memory), to)
+			for i := len(heard) - 1; i >= 0; i-- {
+				// A band has only the last known place.
+				if h := &heard[i]; h.Sensor == sensor && h.Placed && h.Value.Min == h.Value.Max && !yield(h) {
+					return false
+				}
+			}
+			return true
+		}
+		to := end
+		for ; end.Sub(to) < risenRest; to = to.Add(-t.memory) {
+			if !read(to) {
+				return
+			}
+		}
+		read(min(to, earlier.At))
+	}
 }
 
 // goingOn returns the strips that an ask about growth takes over from earlier ones. One that is unmet covers no
