@@ -21,4 +21,6 @@
 
 **A wide outage** held back the `clock` alarm for a day. P98 has no such exception, so it now holds only while the network is younger than its retention. Only sealing waits then, and P98 gives that a day. In an older network, a wide outage of two minutes pages a second time. `TestAWideOutageHoldsBackNoAlarmForReadingsThatCannotExpire` replaces a test that demanded the exception, and `TestAWideOutageIsNoFaultOfClocksOrDisks` is unchanged.
 
+**With most nodes out** there was still no `clock` alarm, as a model that tested the fixes found on real processes. It waited for the process to be settled, which one that lacks most of its nodes never is. The test's process always was. Such a process now tells, even with no way to check its clock, unless a replica says that it reaches half of the nodes. The cost is that a site which is cut off from everything for a minute raises the alarm too, since it cannot know that its twin is at work. Where the readings still come round the outage, the alarm waits 10 minutes for the nodes to confirm the settings, as before. See `TestReadingsThatCannotExpireAlarmWithMostNodesOut` and `TestAnIsolatedProcessLeavesExpiryToAReplicaThatHasTheNodes`.
+
 **Tests.** `TestSealingThatHasStalledForADayAlarmsBesideAnOutageToo`, `TestStalledSealingIsNotExcusedForGood`, `TestNoOutageExcusesALackOfAgreementForGood`.

@@ -111,3 +111,18 @@ func TestNoOutageExcusesALackOfAgreementForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIsolatedProcessLeavesExpiryToAReplicaThatHasTheNodes(t *testing.T) {
+	for nodes, told := range map[byte]bool{0b00011: true, 0b00111: false} {
+		r := newRig(t, keepsFiveMinutes, func(c *roster.Config) { c.Replicas = 2 })
+		r.allReport(59)
+		r.after(2 * time.Minute)
+		r.probes.isolated.Store(true)
+		r.startup.watchIsolation()
+		twin := r.peers.all[0]
+		twin.heardAt, twin.last.Nodes = r.steady(), []byte{nodes}
+		if r.history.WatchAgreement(); r.startup.Settled() || told != (r.layout.keeper().alarms.Standing(api.Clock, expiryCause) != nil) {
+			t.Errorf("the twin reaches the nodes %05b, and an alarm is wanted: %v", nodes, told)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -111,6 +112,16 @@ func (h host) MayBePoor() bool     { return h.n.peers.mayBePoor() }
 func (h host) SeenBetter(s int) bool {
 	return slices.ContainsFunc(h.n.peers.heardWithin(view.DownAfter), func(p *peer) bool {
 		return p.way.Troubled(h.n.clock.Steady()) && p.sound() && p.names(p.last.Nodes, s) && p.last.Links.Wait < h.n.peers.gauge.Wait
+	})
+}
+
+func (h host) ReplicaReachesNodes() bool {
+	return slices.ContainsFunc(h.n.peers.heardWithin(view.SettleAfter), func(p *peer) bool {
+		reached := 0
+		for _, b := range p.last.Nodes {
+			reached += bits.OnesCount8(b)
+		}
+		return 2*reached >= p.owned.Len()
 	})
 }
 

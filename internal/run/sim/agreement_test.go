@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 func TestAWideOutageIsNoFaultOfClocksOrDisks(t *testing.T) {
@@ -42,5 +44,35 @@ func TestNodesThatHearNoSensorExcuseNoLackOfAgreement(t *testing.T) {
 	s.runUntil(6 * time.Minute)
 	if o, _ := s.Observe(0); !slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Clock }) {
 		t.Errorf("the alarms are %+v", o.Alarms)
+	}
+}
+
+// A process that lacks most of its nodes is never settled.
+func TestReadingsThatCannotExpireAlarmWithMostNodesOut(t *testing.T) {
+	const mostCut, allCut = "{what: cut, who: storage 0-4, from: backhaul, at: 2m}", "{what: cut, who: storage 0-5, from: backhaul, at: 2m}"
+	for name, k := range map[string]struct {
+		replicas int
+		faults   string
+	}{
+		"most are cut off":        {2, mostCut},
+		"most are dead":           {2, "{what: power-loss, who: storage 1-5, at: 2m}"},
+		"all are cut off":         {2, allCut},
+		"from a lone replica":     {1, allCut},
+		"and the twin is dead":    {2, allCut + ", {what: power-loss, who: control 1, at: 2m}"},
+		"and the process reboots": {1, allCut + ", {what: power-loss, who: control 0, at: 2m10s, for: 10s}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc, err := scenario.Parse(t.Name(), fmt.Appendf(nil, "extends: calm\nlayout: {subregions: 6, sensors: 20, length: 100}\nqueries: {rate: 0, watch: 0, census: 0}\n"+
+				"protocol: {retention: 3m}\ndeployment: {replicas: %d}\nfaults: [%s]", k.replicas, k.faults))
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := tellWith(t, sc, sim.Options{})
+			s.runUntil(5 * time.Minute)
+			if o, _ := s.Observe(0); !slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Clock && a.Closed == nil }) {
+				t.Errorf("the alarms are %+v", o.Alarms)
+			}
+		})
 	}
 }

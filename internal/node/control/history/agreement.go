@@ -76,10 +76,18 @@ func (x *expirer) watchAgreement() {
 			x.warnOfKeeping("storage nodes have not confirmed that the settings are the latest", x.clock.Steady().Sub(a.proposedAt))
 		}
 	case x.plan.SubregionsAt(x.clock.Date().Add(-recentPeriods*x.plan.Period)) < x.plan.Subregions(): // added sensors get time to report too
-	case inStep && x.process.Settled() && x.process.Age() > recentPeriods*x.plan.Period && x.expiryIsDue():
-		// A wrong clock has its own alarm, and after a start the sensors get time to report.
+	case x.missesReports() && x.process.Age() > recentPeriods*x.plan.Period && x.expiryIsDue(): // after a start the sensors get time to report
 		x.warnOfKeeping("sensors have not lately confirmed the time", x.clock.Date().Sub(max(a.reported, x.plan.Start)))
 	}
+}
+
+// missesReports reports whether a lack of agreement is for this process to tell of. A wrong clock has its own alarm.
+// One that lacks most of its nodes is never settled, and may have nothing to check its clock by. It tells unless a replica has them.
+func (x *expirer) missesReports() bool {
+	if x.process.Isolated() {
+		return x.process.Awake() && !x.clock.Verdict().Wrong() && !x.host.ReplicaReachesNodes()
+	}
+	return x.process.Settled() && x.clock.Verdict() == clock.InStep
 }
 
 // expiryIsDue reports whether the network is older than its retention.

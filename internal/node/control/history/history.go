@@ -39,6 +39,8 @@ type Host interface {
 	PlanIsLatest() bool
 	// Canvassed reports whether the peers and storage nodes, asked since a time, knew of no other revision. It also does the asking.
 	Canvassed(since steady.Time) bool
+	// ReplicaReachesNodes reports whether a replica has lately said that at least half of the storage nodes answer it.
+	ReplicaReachesNodes() bool
 	// LivePeers returns the other control processes that follow a subregion, and are neither silent nor late.
 	LivePeers(s int) []message.Addr
 	// PassOnHorizon sends one that the process has just obeyed to the others that have the log.
