@@ -427,6 +427,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A wide drowning behind a dead node raised no alarm](bugs/wide-drowning-behind-a-dead-node.md) | Fixed |
 | [No moisture could meet the default rule for action in one place](bugs/extreme-moisture-out-of-reach.md) | Fixed |
 | [A stretch was named after subregions that it held only some of](bugs/stretch-named-for-all-subregions.md) | Fixed |
+| [Going back to 0.5.0 announced old alarms again](bugs/going-back-announces-old-alarms.md) | Fixed in part |
 | [A second patch was told under the first one's km](bugs/second-patch-under-the-first-ones-km.md) | Fixed |
 | [With a wrong clock, a dead majority muted drownings and floods](bugs/dead-majority-and-a-wrong-clock.md) | Fixed |
 | [A failure that returned raised nothing](bugs/returning-failure-raises-nothing.md) | Fixed |

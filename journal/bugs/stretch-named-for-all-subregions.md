@@ -6,6 +6,6 @@
 
 **Fix.** Lists, the console, notes and rules say "partly Pump house". An alarm has `partly_in` for it.
 
-**The webhook.** An event's id is a hash of its contents, so new words would have an upgrade post old events again. Each record now says whether it marks stretches, and an alarm's events do from its first such record on. After going back, 0.5.0 posts the events that had the word again, under its own ids.
+**The webhook.** An event's id is a hash of its contents, so new words would have an upgrade post old events again. Each record now says whether it marks stretches, and an alarm's events do from its first such record on.
 
 **Tests.** `TestAStretchThatHoldsOnlySomeSubregionsIsMarked`, `TestAWebhookEventMarksAStretchThatHoldsOnlySomeSubregions`.

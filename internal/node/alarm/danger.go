@@ -29,7 +29,7 @@ type Measure struct {
 	Rule *api.Threshold `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`
-	// Speaks says that the alarm gives this Raise's words while it is the latest ask. Earlier releases' notices must stay as they were.
+	// Speaks says that the alarm gives this Raise's words while it is the latest ask. Earlier releases' notices keep their words.
 	Speaks bool `cbor:",omitempty"`
 	// GoesOn says that a late danger has lasted until after its alarm last asked, so that its reminder is no part of one backlog.
 	GoesOn bool `cbor:",omitempty"`
@@ -134,7 +134,7 @@ func (e *Episode) touched() roster.Span {
 }
 
 // describeDanger fills in what a danger alarm says of the water, but for its history.
-func (in Incident) describeDanger(a *api.Alarm) {
+func (in Incident) describeDanger(a *api.Alarm, w wording) {
 	var findings, speaking []Finding
 	for i := range in {
 		own := in[i].findings(a.Closed != nil)
@@ -155,8 +155,9 @@ func (in Incident) describeDanger(a *api.Alarm) {
 		a.Reason += " The peak is " + a.Peak.String() + "."
 		in.describeRates(a)
 	}
-	in.describeLate(a)
-	a.Reason += in.latestAsk(gravest)
+	if in.describeLate(a); w == inFull {
+		a.Reason += in.latestAsk(gravest)
+	}
 	if a.Why = in.why(); a.Why != "" && a.Why != danger.FirstWhy {
 		a.Reason += " " + a.Why
 	}

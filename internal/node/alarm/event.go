@@ -119,7 +119,7 @@ type Event struct {
 	Stretches []string `cbor:",omitempty"`
 	Measure   *Measure `cbor:",omitempty"`
 	During    Span     `cbor:",omitzero"`
-	// MarksPartly says that the alarm's notices have PartlyIn from this event on. Earlier releases' go without, since their ids follow from their contents.
+	// MarksPartly says that the alarm's notices have PartlyIn from this event on. Earlier releases' keep their words.
 	MarksPartly bool `cbor:",omitempty"`
 	// Asks is what a danger's Raise asks about, and may cover later readings. Earlier releases recorded none.
 	Asks []danger.Ask `cbor:",omitempty"`

@@ -1,9 +1,12 @@
 package alarm
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -38,4 +41,54 @@ func TestListingRemindersCoversNoLaterOne(t *testing.T) {
 	if f.asEarlierReads(t, answer).Closed != nil {
 		t.Error("a reminder that nobody was shown is cleared")
 	}
+}
+
+// toldBothWays returns the notices of some records, and those of the same without the fields that 0.5.0 passes over.
+func toldBothWays(events ...PlacedEvent) (now, earlier []api.Notice) {
+	var read []PlacedEvent
+	for _, p := range events {
+		p.Event.MarksPartly, p.Event.Newly = false, ""
+		if p.Event.Measure != nil {
+			p.Event.Measure = new(*p.Event.Measure)
+			p.Event.Measure.Speaks, p.Event.Measure.GoesOn = false, false
+		}
+		read = append(read, p)
+	}
+	return Incidents(Replay(events))[0].Notices("n"), Incidents(Replay(read))[0].Notices("n")
+}
+
+func sameID(a, b api.Notice) bool { return a.ID == b.ID }
+
+func TestWordsThatAnEarlierReleaseLacksChangeNoID(t *testing.T) {
+	outage := func(s int) PlacedEvent {
+		return PlacedEvent{s, Event{At: secondsIn(0), Step: Raise, Finding: down(""), Stretches: stretches.Holding(s), MarksPartly: true}}
+	}
+	boil := inRound(met(600, 4, "local", api.LevelWarning, 100), 2)
+	boil.Measure.Speaks = true
+	for name, events := range map[string][]PlacedEvent{
+		"a stretch that is partly in it": {outage(1), outage(2)},
+		"the latest ask":                 {{3, met(0, 3, "severe", api.LevelAction, 150)}, {4, boil}},
+		"the latest cluster": {{3, Event{At: secondsIn(0), Step: Raise, Finding: silence(100)}},
+			{3, Event{At: secondsIn(60), Step: Raise, Finding: silence(104), Round: 1, Newly: "The latest cluster was at km 0.29."}}},
+	} {
+		now, earlier := toldBothWays(events...)
+		if now[len(now)-1].Text == earlier[len(earlier)-1].Text {
+			t.Errorf("%s: both say %q", name, now[len(now)-1].Text)
+		}
+		if !slices.EqualFunc(now, earlier, sameID) {
+			t.Errorf("%s: the ids differ", name)
+		}
+	}
+}
+
+// Here the releases differ about what has happened, not about its words: 0.5.0 takes the reminder for a part of one backlog.
+func TestKnownIssueGoingBackTellsALateDangersReminderAnew(t *testing.T) {
+	reminder := inRound(found(4000, 1800, 1860, 3, api.LevelWarning, 100), 2)
+	reminder.Asks, reminder.Measure.GoesOn = []danger.Ask{{At: secondsIn(1860), Reminder: true}}, true
+	first := found(2000, 0, 1800, 3, api.LevelWarning, 100)
+	answer := Incidents(Replay([]PlacedEvent{{3, first}}))[0][0].Answer(secondsIn(5000), Acknowledge, api.Action{By: "ana"})
+	now, earlier := toldBothWays(PlacedEvent{3, first}, PlacedEvent{3, reminder}, PlacedEvent{3, *answer})
+	known.IssueIf(t, slices.ContainsFunc(earlier, func(n api.Notice) bool {
+		return !slices.ContainsFunc(now, func(told api.Notice) bool { return sameID(n, told) })
+	}), "0.5.0 posts an old event under a new id")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/levee/api"
@@ -214,7 +215,9 @@ func (in Incident) Closed() (closed roster.Time) {
 }
 
 // Alarm returns the incident as operators see it.
-func (in Incident) Alarm() api.Alarm {
+func (in Incident) Alarm() api.Alarm { return in.alarm(inFull) }
+
+func (in Incident) alarm(w wording) api.Alarm {
 	a := api.Alarm{ID: in[0].ID(), Kind: shownAs(in[0].Kind), Opened: in[0].Opened.Stamp(), Subregions: []int{}, Processes: []string{},
 		Affected: []int{}, Suspects: []string{}, Proven: []string{}}
 	if closed := in.Closed(); closed != roster.Never {
@@ -247,9 +250,9 @@ func (in Incident) Alarm() api.Alarm {
 		a.KM = &km
 	}
 	if a.Kind == api.Danger {
-		in.describeDanger(&a)
+		in.describeDanger(&a, w)
 	} else {
-		a.Reason = in.reason()
+		a.Reason = in.reason(w)
 	}
 	if len(a.Subregions) > 1 {
 		a.Reason += fmt.Sprintf(" In all, %d subregions are affected.", len(a.Subregions))
@@ -315,7 +318,7 @@ func (in Incident) acknowledgements() (all []api.Action, latest *api.Action) {
 }
 
 // reason gives the gravest trouble that stands, and the newest if that is another.
-func (in Incident) reason() string {
+func (in Incident) reason(w wording) string {
 	standing := slices.DeleteFunc(slices.Clone(in), func(e Episode) bool { return !e.Open() })
 	if len(standing) == 0 {
 		standing = in
@@ -324,6 +327,9 @@ func (in Incident) reason() string {
 		return cmp.Or(cmp.Compare(len(a.Proven), len(b.Proven)), cmp.Compare(a.lastAsk().Level, b.lastAsk().Level), cmp.Compare(a.lastAsk().Size, b.lastAsk().Size))
 	})
 	newest := slices.MaxFunc(standing, func(a, b Episode) int { return cmp.Compare(a.lastAsk().At, b.lastAsk().At) })
+	if w == forID {
+		newest.Reason, gravest.Reason = strings.TrimSuffix(newest.Reason, newest.lastCluster()), strings.TrimSuffix(gravest.Reason, gravest.lastCluster())
+	}
 	if newest.Reason == gravest.Reason {
 		return gravest.Reason
 	}

@@ -119,6 +119,11 @@ func differences(was, a *api.Alarm) (gained, lost bool) {
 
 func (c change) text(a *api.Alarm) string { return NoticeText(c.event, c.words, a) }
 
+// notice returns one that has yet to be given its id.
+func (c change) notice(networkID string, a api.Alarm) api.Notice {
+	return api.Notice{Network: networkID, Event: c.event, Text: c.text(&a), Alarm: a}
+}
+
 // NoticeText returns the line for people, given the words for what has happened.
 func NoticeText(event, words string, a *api.Alarm) string {
 	line := fmt.Sprintf("Levee alarm %s %s: %s in %s.", a.ID, words, a.Title(), a.Place())

@@ -14,10 +14,20 @@ import (
 // Notices tells the incident's story, in order. It is replayed from the events,
 // so there is no queue to lose, and every replica tells the same story.
 //
-// A notice's id ends in a hash of its body and of the alarm's notice before it.
+// A notice's id ends in a hash of its body, as worded forID, and of the alarm's notice before it.
 // So if a late event changes the story, after a partition say, it is told again
 // from there under new ids, and the last that a receiver hears is the present.
 func (in Incident) Notices(networkID string) []api.Notice { return new(Teller).Notices(in, networkID) }
+
+// wording is how much an alarm says.
+type wording int
+
+const (
+	inFull wording = iota
+	// forID is just what release 0.5.0 says of the same records. It computes the ids too after an upgrade has gone
+	// back, and posts each event whose id differs. So whatever is added to an alarm must be left out of this wording.
+	forID
+)
 
 // bookmarks is how many of a story's last moments a Teller can go on from. Another replica's events come a few moments late.
 const bookmarks = 16
@@ -81,8 +91,8 @@ func (t *Teller) tell(b *bookmark, networkID string) {
 		}
 		a.Acknowledgements = t.shared(a.Acknowledgements)
 		for _, c := range changes(b.alarms, &a) {
-			n := api.Notice{Network: networkID, Event: c.event, Text: c.text(&a), Alarm: a}
-			sum := sha256.Sum256(append(codec.Encode(n), b.lastID[a.ID]...))
+			n := c.notice(networkID, a)
+			sum := sha256.Sum256(append(codec.Encode(c.notice(networkID, in.alarm(forID))), b.lastID[a.ID]...))
 			n.ID = fmt.Sprintf("%s/%s/%s/%x", networkID, a.ID, c.event, sum[:8])
 			t.notices, b.lastID[a.ID] = append(t.notices, n), n.ID
 		}

@@ -30,7 +30,7 @@ func TestAStretchThatHoldsOnlySomeSubregionsIsMarked(t *testing.T) {
 	}
 }
 
-// A notice of an earlier release must keep its words, or it would be posted again.
+// A notice of an earlier release keeps its words.
 func TestAWebhookEventMarksAStretchThatHoldsOnlySomeSubregions(t *testing.T) {
 	for ofThisRelease, want := range map[bool]string{true: "1-2 (North, partly Pump house)", false: "1-2 (North, Pump house)"} {
 		n := outageAcrossStretches(ofThisRelease).Notices("n")[0]
