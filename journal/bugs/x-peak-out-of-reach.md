@@ -63,6 +63,7 @@ A sensor that has risen by half without leaving its cell has walked into nothing
 
 **Tried.** To ask for any sensor that stands still and was lower at the earlier ask. That asked for a flood's edge as it caught up, and twice for one surge. To ask for a leap of one reading made 10 asks of a steady boil's 1 to 4.
 
-**Cost.** A lower reading that arrives after the high ones have been judged does not have them judged again. The ask then comes only if the sensor is still high.
+**Cost.** In the hurricane, stretched to 4 hours on 9 small subregions with seed 64021 and a light load, fixed sensors made 45 asks for 44. The new one was of a rise to 126 kPa. Moving sensors made the same 45 asks in the first 2 hours 11 minutes, where that run was stopped.
+A lower reading that arrives after the high ones have been judged does not have them judged again. The ask then comes only if the sensor is still high.
 
 **Tests.** `TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak`, `TestASensorThatRisesWhereItStandsAsksWhateverTheEarlierAsksWere`, `TestADrySensorThatLeapsWhereItStandsAsksThoughLiarsHaveClaimedThatPeak`.
