@@ -9,6 +9,7 @@
 **Fix.** A listed alarm has `asks`, which has the times of each subregion's last ask, and of those that wait with something new. The console, the commands and the Go client send it back. The server replays the episode without any other such ask, and answers that. What else this covers follows from the asks' contents, as it always did.
 
 **A first fix** gave each subregion's last date, and the highest level and size that waited. A model that tested it found two faults. A danger whose last ask was lower than an answered one could no longer be cleared, and at times not acknowledged. And a twin's ask about a second boil of the same height still passed for seen.
+The second fix blanked a twin's reminder, and a model that tested it found that the request then panicked if that was the last ask.
 
 **Options that were not taken.** A hash of the asks would refuse whenever a twin's word for the same trouble came a moment late. The server cannot work it out alone, since it does not know which process made the list, or when.
 

@@ -202,7 +202,7 @@ func (in Incident) why() string {
 
 func (e *Episode) why() string {
 	switch last := e.lastAsk(); {
-	case last.Shows != nil && (len(e.Asks) > 1 || !last.Shows[0].Reminder):
+	case len(last.Shows) > 0 && (len(e.Asks) > 1 || !last.Shows[0].Reminder):
 		return last.Shows[max(0, slices.IndexFunc(last.Shows, func(a danger.Ask) bool { return !a.Reminder }))].Why
 	case !slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.At == last.At && ev.Name != "" }):
 		return ""

@@ -71,6 +71,9 @@ func answerAsListed(t *testing.T, second int, had, all []Event) (_ []Event, whol
 	if err != nil || len(saw) != 1 {
 		t.Fatalf("it saw %+v: %v", saw, err)
 	}
+	if a := saw.Alarm(); a.Kind != api.Danger { // the answer that is kept with the action goes by it
+		t.Fatalf("it saw %+v", a)
+	}
 	brief := saw[0].ToAnswer()
 	return append(slices.Clone(all), *brief.Answer(secondsIn(second), Acknowledge, api.Action{At: secondsIn(second).Stamp()})), whole
 }
