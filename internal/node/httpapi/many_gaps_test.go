@@ -1,11 +1,15 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/httpapi/admit"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/known"
 )
 
@@ -47,4 +51,30 @@ func TestKnownIssueAnAnswerWithTooManyGapsIsRefused(t *testing.T) {
 		t.Errorf("%s: %s", resp.Status, body)
 	}
 	known.Issue(t, found)
+}
+
+func TestKnownIssueShardsMaySendMoreAtOnceThanAnAnswerCanKeep(t *testing.T) {
+	t.Parallel()
+	s := newWorldOf(t, 4, settled).servers[0]
+	q, total := must(s.resolve(alarming(0, 7))), 0
+	for _, sh := range query.Split(s.Plan, q.Subregions) {
+		total += s.shareOf(q, sh.Subregions, s.maxEntries).MaxEntries
+	}
+	known.IssueIf(t, total > s.maxEntries, "the shards may send more than an answer's limit before any of it is charged")
+}
+
+// The memory and 600,000 gaps are both scaled down.
+func TestKnownIssueGapsThatFitAnAnswerCannotBeSentToAnotherShard(t *testing.T) {
+	t.Parallel()
+	const scale = 16
+	c := callWith(t.Context(), DefaultLimits().Bytes/scale)
+	a := &api.Answer{Label: api.Unavailable, Gaps: slices.Repeat([]api.Gap{{}}, 600_000/scale)}
+	if err := hold(c, footprint(a)); err != nil {
+		t.Fatal(err)
+	}
+	err := c.writeParts(a)
+	if err != nil && !errors.Is(err, admit.ErrFull) {
+		t.Fatal(err)
+	}
+	known.IssueIf(t, err != nil, "the only request is told that others fill the memory")
 }
