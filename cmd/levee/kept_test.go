@@ -83,6 +83,28 @@ func TestTheMachineOfAReplicaThatWasRemovedWhileSilentKeepsItsOnlyAnswer(t *test
 	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 }
 
+func TestASilentMachineKeepsItsOnlyAnswerThoughItsReplicaIsAddedAgainElsewhere(t *testing.T) {
+	t.Parallel()
+	rest := []string{"hq 0 control", "b 2 storage,radio,sensors", "c 3 storage", "d 4 storage"}
+	s := newSite(t, append(slices.Clone(rest), "a 1 control"))
+	s.ups["hq"].end(syscall.SIGTERM)
+	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	s.ups["a"].end(syscall.SIGTERM)
+	s.start("hq")
+	s.awaitComplete()
+	s.untilDone("grow", "--replicas", "1", "--dir", s.dir)
+	rest[2] += ",control"
+	s.apply(3, s.list(append(slices.Clone(rest), "a 1 control")...))
+	s.untilDone("grow", "--replicas", "2", "--dir", s.dir)
+	if said := s.apply(3, s.list(rest...)); !strings.Contains(said, "only copy of a kept answer") {
+		t.Errorf("it says: %s", said)
+	}
+	s.start("a")
+	s.untilDone("hosts", "apply", s.list(rest...), "--dir", s.dir)
+	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+}
+
 func TestAnAnswerThatIsLostForGoodHoldsUpNoMove(t *testing.T) {
 	t.Parallel()
 	s, _ := leaveAnAnswerBehind(t)

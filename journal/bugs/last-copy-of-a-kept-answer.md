@@ -18,3 +18,5 @@
 Unless the move is forced, the check is also made again before the silent machine is removed.
 
 **A fourth** lowered the replicas first. The silent machine then had no process to move, so nothing was checked before its removal. Now a replica that took no part in its own removal must hand over its answers before its machine goes, or a running one must have them all: `TestTheMachineOfAReplicaThatWasRemovedWhileSilentKeepsItsOnlyAnswer`.
+
+**A fifth** raised the replicas again, which seated that replica on another machine, and the check looked only at its present seat. It now covers every machine that the revisions have ever given it: `TestASilentMachineKeepsItsOnlyAnswerThoughItsReplicaIsAddedAgainElsewhere`.

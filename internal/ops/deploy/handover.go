@@ -41,22 +41,50 @@ func (c *HostChange) checkOwedHandOvers(ctx context.Context, w shareWriter) erro
 }
 
 // relieveRemovedReplicas comes before a machine is removed on which a replica took no part in its own removal.
+// That replica may have been added again since, on another machine and without its store.
 func (c *HostChange) relieveRemovedReplicas(ctx context.Context, w shareWriter) error {
 	for index := range w.Plan.Controls() {
-		who := message.ControlAddr(index)
-		host := w.HostOf(who)
-		if c.Force || w.Has(who) || w.handedOver(index) || c.wants(host) || w.Removed(host) {
+		if c.Force || !w.everRemovedUnheard(index) {
 			continue
 		}
-		if c.answers(host) {
-			if err := c.handOver(ctx, w, host, who); err != nil {
-				return err
+		who := message.ControlAddr(index)
+		for _, host := range w.everHostsOf(who) {
+			if c.wants(host) || w.Removed(host) {
+				continue
 			}
-		} else if err := c.checkHasAllKept(ctx, w, w.Plan.ReplicasOf(w.Plan.Serves(index))[0]); err != nil {
-			return fmt.Errorf("%s does not answer, and the removed %s there may have the only copy of a kept answer: %w. %s\nTo end the change, %w", host, who, err, lossAdvice, ErrUnfinished)
+			if c.answers(host) {
+				if err := c.handOver(ctx, w, host, who); err != nil {
+					return err
+				}
+			} else if err := c.checkHasAllKept(ctx, w, w.Plan.ReplicasOf(w.Plan.Serves(index))[0]); err != nil {
+				return fmt.Errorf("%s does not answer, and the removed %s there may have the only copy of a kept answer: %w. %s\nTo end the change, %w", host, who, err, lossAdvice, ErrUnfinished)
+			}
 		}
 	}
 	return nil
+}
+
+// everRemovedUnheard reports whether any amendment has removed a replica without its vote.
+func (w shareWriter) everRemovedUnheard(control int) bool {
+	amendments := w.Plan.Amendments()
+	had := func(edition int) bool { return w.Plan.Origin().Under(amendments[:edition]).HasControl(control) }
+	for edition := 1; edition <= len(amendments); edition++ {
+		if had(edition-1) && !had(edition) && !w.issuer.book.State().Voted(control, edition) {
+			return true
+		}
+	}
+	return false
+}
+
+// everHostsOf returns every machine that a process has been on.
+func (w shareWriter) everHostsOf(who message.Addr) []string {
+	hosts := w.issuer.book.State().EverSeated(who.Process())
+	if origin := w.origin(); origin.Has(who) {
+		first, _ := origin.firstPlace(who)
+		hosts = append(hosts, first.Name)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // handOverAll is handOver for every folder that some processes have left behind.

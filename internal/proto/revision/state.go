@@ -166,6 +166,18 @@ func (s *State) IssuedAt(key ed25519.PublicKey) api.Time {
 	return 0
 }
 
+// EverSeated returns the machine of each seat that a revision has given a process.
+func (s *State) EverSeated(who Process) (machines []string) {
+	for _, e := range s.entries {
+		if place := e.Change.Place; place != nil {
+			if seat, ok := place.Seats[who.String()]; ok {
+				machines = append(machines, seat.Machine)
+			}
+		}
+	}
+	return machines
+}
+
 // Signed returns the revisions, in order.
 func (s *State) Signed() []Signed {
 	all := make([]Signed, len(s.entries))
