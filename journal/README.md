@@ -398,7 +398,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A move of sensors lost their last readings](bugs/move-lost-the-last-readings-in-flash.md) | Fixed |
 | [A hand-over to a full flash counts drops twice](bugs/hand-over-counts-drops-twice.md) | Open |
 | [A move left the webhook's URL behind, and revived dead sensors](bugs/move-left-things-behind.md) | Fixed |
-| [A failed upgrade could not go back](bugs/failed-upgrade-could-not-go-back.md) | Fixed |
+| [A failed upgrade could not go back](bugs/failed-upgrade-could-not-go-back.md) | Fixed, but for the earliest crashes, or with no service |
 | [A command as root stopped a service user's network](bugs/command-as-root-stopped-the-service.md) | Fixed |
 | [`levee fault` struck only the first of a run](bugs/fault-struck-one-subregion-of-a-run.md) | Fixed |
 | [`levee salvage` read no kept answer of the first release](bugs/salvage-missed-the-first-releases-key.md) | Fixed |
@@ -420,7 +420,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Under a copy of the old default rules, no boil called for action](bugs/copied-default-rules-lacked-extreme.md) | Fixed |
 | [A flood whose readings always came late never reminded](bugs/late-flood-never-reminded.md) | Fixed |
 | [Asks gave wrong reasons](bugs/asks-gave-wrong-reasons.md) | Fixed |
-| [An upgrade or a new disk took the network back to an earlier webhook](bugs/webhook-reverts.md) | Fixed |
+| [An upgrade or a new disk took the network back to an earlier webhook](bugs/webhook-reverts.md) | Fixed, but for a `none` that 0.5.0 did not record |
 | [Retirements muted alarms](bugs/planned-sensors-mute-alarms.md) | Fixed |
 | [Later enrolments hid a small flood in a backlog](bugs/enrolments-hid-a-late-flood.md) | Fixed |
 | [A small drowning behind a dead node waited for the repair](bugs/small-drowning-behind-a-dead-node.md) | Fixed where the detour is clear |

@@ -20,6 +20,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/run/cluster"
 )
@@ -44,7 +45,7 @@ func init() {
 	if name == "new" && os.Args[1] == "run" {
 		crashIfMarked(os.Args[slices.Index(os.Args, "--dir")+1])
 	}
-	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role {
+	if release.Name = name; os.Args[1] == "run" && os.Args[2] == role || os.Args[1] == role {
 		os.Exit(9)
 	} else if os.Args[1] == "run" && "mute-"+os.Args[2] == role {
 		release.Name = "mute" // it starts, and nobody talks with it
@@ -431,4 +432,22 @@ func TestASupervisorThatCrashesAfterItsTrialGoesBackWhenItsServiceRestarts(t *te
 		t.Fatalf("levee upgrade says: %s", said)
 	}
 	f.requireRelease("old")
+}
+
+func TestKnownIssueASupervisorThatCrashesAfterItsTrialDoesNotGoBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.install("old", "none", "desk")
+	supervisor := f.begin("desk", "up", small, "--dir", f.dir, "--listen", "127.0.0.1:0")
+	awaitReady(t, supervisor, f.dir)
+	open(t, f.dir).awaitComplete()
+	f.install("crashing", "up", "desk")
+	upgrade, found := f.begin("desk", "upgrade", "--dir", f.dir), ""
+	select {
+	case <-supervisor.exited:
+		found = "'levee up' has ended, and nothing runs"
+		upgrade.end(syscall.SIGKILL)
+	case <-upgrade.exited:
+	}
+	known.Issue(t, found)
 }

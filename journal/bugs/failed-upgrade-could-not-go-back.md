@@ -29,3 +29,5 @@ Something must start `levee up` again, as after any crash. That start has no des
 ## Tests
 
 `TestAFailedUpgradeGoesBackThoughTheCopyOfTheProgramCannotRun`, `TestAProgramThatMayNotOpenThePortFailsItsTrial` and `TestASupervisorThatCrashesAfterItsTrialGoesBackWhenItsServiceRestarts`.
+
+**Still open** with no service, or for a crash before the start is counted, as `TestKnownIssueASupervisorThatCrashesAfterItsTrialDoesNotGoBack` shows.

@@ -25,3 +25,7 @@ The store keeps the URL sealed. An older store's copy is sealed at the first sta
 - Going back in place handed 0.5.0 the flag, which it takes for a new order. It also obeys any saved order that no revision has. The flag now passes from one program to the next in a field that 0.5.0 ignores, and an order that is not due is marked as obeyed in the store. So a run that `none` has muted beside a setting posts again after going back. A later start of 0.5.0 by its service still obeys the flag, as it always did. `TestTheNextProgramFindsNoWebhookInItsCommandLine` and `TestAFlagThatWasNoOrderIsNoneTo050Either`.
 - That fix lost the flag in an upgrade from 0.5.0 after going back. The record of a standing `none` was then erased, so the next restart muted a setting. An upgrade that brings no flag now leaves the record alone: `TestAnUpgradeThatBringsNoFlagKeepsTheRecordOfAStandingNone`.
 - A URL that was ignored at an added machine became an order on its new disk, since the network had never had it. A process that ignores one now says so in a revision. To ignore every first flag would have left a restored network's new URL unused. `TestOnlyANewOrderChangesTheWebhook` has the case.
+
+**A fourth tester** gave the control machines new disks under 0.5.0, which records no flag beside a setting. Their standing `none` then passed for a change at every start. An upgrade that brings an unrecorded `none` now records it: `TestAnUpgradeRecordsAStandingNoneThat050DidNot`. The cost is that it also ends a mute that was meant for that run.
+
+**Still open** where no upgrade brings the flag. That start looks just like an operator's first `none`: `TestKnownIssueAStandingNoneThat050DidNotRecordMutesAPlainStart`.

@@ -27,18 +27,21 @@ const webhookOrderFile = "webhook-order.json"
 func (c *Cluster) keepWebhook() error {
 	path, given := c.Directory().File(deploy.WebhookFile), c.options.Webhook
 	// Release 0.5.0 passes on no flag that was taken from it, so after an upgrade the service may have one all the same.
-	unknown := given == "" && c.options.Succession != nil && c.options.Succession.Inherited
+	inherited := c.options.Succession != nil && c.options.Succession.Inherited
+	unknown := given == "" && inherited
 	c.webhookGiven = given != "" || unknown
 	var kept string
 	err := files.ReadChecked(path, &kept)
 	// A new directory cannot tell a changed flag from one that its service has had all along.
 	changed := given != kept && (err == nil || errors.Is(err, fs.ErrNotExist) && c.hasPast())
+	// Release 0.5.0 records no flag beside a setting, so one that comes from it may have stood all along.
+	unrecorded := inherited && err != nil
 	switch {
 	case c.Directory().Practice():
 		c.muted = true
 		c.notify("this is a copy for practice, so no alarm is posted to any webhook")
 		return nil
-	case c.Plan().Webhook() != nil && given == webhook.None && changed:
+	case c.Plan().Webhook() != nil && given == webhook.None && changed && !unrecorded:
 		c.muted = true
 		c.notify("no alarm is posted during this run; 'levee settings set webhook=%s' ends the webhook for good", webhook.None)
 		return nil

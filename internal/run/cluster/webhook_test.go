@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -92,6 +94,45 @@ func TestAnUpgradeThatBringsNoFlagKeepsTheRecordOfAStandingNone(t *testing.T) {
 			t.Errorf("at start %d, muted is %t: %v", i, c.muted, err)
 		}
 	}
+}
+
+// mutedAfter reports whether any of some starts is muted, on a machine that has run beside a setting and has no record of a flag.
+func mutedAfter(t *testing.T, starts ...Options) (muted bool) {
+	t.Helper()
+	sc := scenario.Default()
+	if err := sc.Resize(2); err != nil {
+		t.Fatal(err)
+	}
+	d, err := Create(t.TempDir(), sc, deploy.Options{})
+	if err == nil {
+		d.Plan, err = d.Plan.Amended(roster.Amendment{Edition: 1, Webhook: []byte("sealed")})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	store := d.DataDir(message.ControlAddr(0))
+	if err := errors.Join(os.MkdirAll(store, 0o700), os.WriteFile(filepath.Join(store, "000001.log"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, o := range starts {
+		c := &Cluster{options: o}
+		c.dir.Store(d)
+		if err := c.keepWebhook(); err != nil {
+			t.Fatal(err)
+		}
+		muted = muted || c.muted
+	}
+	return muted
+}
+
+func TestAnUpgradeRecordsAStandingNoneThat050DidNot(t *testing.T) {
+	if mutedAfter(t, Options{Webhook: "none", Succession: &Succession{Inherited: true}}, Options{Webhook: "none"}) {
+		t.Error("it is muted")
+	}
+}
+
+func TestKnownIssueAStandingNoneThat050DidNotRecordMutesAPlainStart(t *testing.T) {
+	known.IssueIf(t, mutedAfter(t, Options{Webhook: "none"}), "no alarm is posted")
 }
 
 func TestTheSameWebhookAgainIsNoOrder(t *testing.T) {
