@@ -136,7 +136,7 @@ def operator(r: Api) -> None:
             reply = r.call(rng.choice(list(r.ports)), "/v1/alarms")
             alarms = json.loads(reply["body"])["alarms"] if reply.get("status") == 200 else []
             for a in [a for a in alarms if not a["acknowledged"] and not a["closed"]][:2]:
-                r.post("/v1/alarms/%s/ack" % a["id"], shown={"raised": a["raised"], "affected": a["affected"], "asks": a["asks"]})
+                r.post("/v1/alarms/%s/ack" % a["id"], shown={k: a[k] for k in ("raised", "affected", "asks") if k in a})
         elif shape < 0.87:
             name, secret = r.add_token()
             if name:
