@@ -1,4 +1,6 @@
-# What the fixes of 0.4.0 cost
+# What the fixes cost
+
+## The fixes of 0.4.0
 
 `2a44dd6` and `b7758cd` ran in turn, three times each, on a quiet machine with 32 AMD EPYC cores. A figure is the median, with the worst in brackets. Nothing was tuned, and no promise broke.
 Each bug's own file has what its fix costs during faults.
@@ -61,3 +63,20 @@ After the later fixes, `2a44dd6` and `37c1d304` ran Peak in the same way, for 60
 | Memory | 2.93 GB each time | 3.03 GB each time |
 
 The machine slowed from run to run, and the later commit always ran second, so the cores and waits cannot be told apart. Memory did grow: by 57 MB in the sensors, which now have a flash, and 35 MB in the 200 storage processes.
+
+## The fixes of 0.6.0
+
+`f1603248` and `e904c9c3` ran `levee bench peak --seed 77411 --warmup 20s --for 70s` in turn, three times each, on 32 AMD EPYC cores. No promise broke, and every guard held. The host was busy with other work, so waits and cores are above those of a quiet machine.
+
+| Figure, run by run | 0.5.0 | After |
+|---|--:|--:|
+| Time to surface, p99 of 257 readings | 0.88, 0.91, 0.71 s | 0.88, 0.80, 0.89 s |
+| Query wait, p50 | 9, 26, 10 ms | 37, 12, 24 ms |
+| Query wait, p99 | refused, 299, 157 ms | 297, 183, 228 ms |
+| Cores | 3.73, 4.01, 3.34 | 4.58, 3.67, 3.95 |
+| Of those, control | 1.16, 1.24, 1.09 | 1.34, 1.32, 1.24 |
+| Memory | 2.91, 2.87, 2.86 GB | 2.88, 2.88, 2.87 GB |
+| First battery | 451, 446, 452 days | 444, 446, 443 days |
+
+The first run of 0.5.0 refused 495 of 21,639 queries for lack of CPU. The waits cannot be told apart. The whole runs took 13% more CPU time at the median, which is above the range of 0.5.0's, and control, radio and sensors each took 10 to 15% more cores.
+Earlier, on 12 quiet cores with seed 73301, `f1603248` took 1.89 to 2.29 cores and `b61d8605` 1.92 to 2.03, with a query p99 of 90 ms for both.

@@ -34,3 +34,19 @@ func TestAPendingActionIsStillPendingAfterAPowerCut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnActionWhoseConfirmationsWereLostIsNotPendingOnceStorageHasIt(t *testing.T) {
+	b := running(t)
+	b.tamper = func(_, _ message.Addr, m *message.Message) *message.Message {
+		without := *m
+		without.Stored = nil
+		return &without
+	}
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	b.run(10 * time.Second)
+	if log := b.control(0).Actions(); len(log) != 1 || log[0].Pending {
+		t.Errorf("the log is %+v", log)
+	}
+}

@@ -94,7 +94,10 @@ func (o *Office) ReviewPending() {
 			return true // its growth was void
 		}
 		sub := o.layout.Subregion(a.Subregion)
-		awaited := slices.ContainsFunc(o.unconfirmed, func(f *pendingRecord) bool { return f.batch.Head == a.Head && f.sub == sub })
+		// A confirmation that is overdue may have been lost. The claims of other disks then do, but not for an enrolment's quorum.
+		awaited := slices.ContainsFunc(o.unconfirmed, func(f *pendingRecord) bool {
+			return f.batch.Head == a.Head && f.sub == sub && (f.enrols || o.clock.Steady().Sub(f.filed) <= 2*o.host.Patience())
+		})
 		return !awaited && (o.held(a) || o.host.LevelWithReplica(sub))
 	})
 }
