@@ -11,3 +11,5 @@
 **Cost.** After a break or a change of leader, a digest may cross the link once more, within the same ration.
 
 **Test.** `TestADigestThatWentIntoADyingLinkIsPassedOnWhenItComesAgain`.
+
+**It may be partial.** A model that tested the fix cut the only linked node seven times for 12 s. Then 9 of 66 alarming readings had not been carried out 150 s later, against 15 before the fix. With three cuts none of 33 was missing. Each is one run, and the cause is not traced.

@@ -13,3 +13,5 @@ The first sensors also kept the old schedule for good, when they reckoned which 
 **Cost.** An added subregion that is denser than those has fewer shared slots than suits it, so more of its beacons collide. That was not measured. In such a network, sensors of this release and of 0.5.0 differ in the same way while an upgrade is under way.
 
 **Test.** `TestGrowthKeepsTheSchedule`.
+
+**Measured since,** by a model that tested the fix on real processes, in one run each. Collisions rose from 5.9% to 11.2% where a levee of 100 sensors a subregion grows by subregions of 300. With 500 they rose from 5.5% to 19.5%. The answers that were sampled stayed `complete`.
