@@ -112,8 +112,9 @@ func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration, limit 
 }
 
 // shareOf is partOf with a size limit of its own, since a reply is read before it can be charged to the client.
+// All the shards' limits add up to no more than one answer's.
 func (s *Server) shareOf(q query.Query, subregions []int, limit int) shardQuery {
-	share := shardQuery{s.partOf(q, subregions), min(limit, 4*s.maxEntries*len(subregions)/len(q.Subregions))}
+	share := shardQuery{s.partOf(q, subregions), min(limit, s.maxEntries*len(subregions)/len(q.Subregions))}
 	first, _ := slices.BinarySearch(q.Bordering, subregions[0])
 	end, _ := slices.BinarySearch(q.Bordering, subregions[len(subregions)-1]+1)
 	share.Bordering = q.Bordering[first:end]

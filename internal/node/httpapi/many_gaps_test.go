@@ -13,7 +13,7 @@ import (
 	"example.com/levee/internal/platform/known"
 )
 
-// Only subregion 6 has these sensors, and its shard's share of the limit is four sevenths.
+// Only subregion 6 has these sensors, and its shard's share of the limit is one seventh.
 func TestOneShardMayHaveAllOfAnAnswersEntries(t *testing.T) {
 	t.Parallel()
 	w, q := newWorldOf(t, 4, settled), alarming(0, 6)
@@ -53,14 +53,16 @@ func TestKnownIssueAnAnswerWithTooManyGapsIsRefused(t *testing.T) {
 	known.Issue(t, found)
 }
 
-func TestKnownIssueShardsMaySendMoreAtOnceThanAnAnswerCanKeep(t *testing.T) {
+func TestShardsMaySendNoMoreAtOnceThanAnAnswerCanKeep(t *testing.T) {
 	t.Parallel()
 	s := newWorldOf(t, 4, settled).servers[0]
 	q, total := must(s.resolve(alarming(0, 7))), 0
 	for _, sh := range query.Split(s.Plan, q.Subregions) {
 		total += s.shareOf(q, sh.Subregions, s.maxEntries).MaxEntries
 	}
-	known.IssueIf(t, total > s.maxEntries, "the shards may send more than an answer's limit before any of it is charged")
+	if total > s.maxEntries {
+		t.Errorf("the shards may send %d entries before any is charged, for an answer of at most %d", total, s.maxEntries)
+	}
 }
 
 // The memory and 600,000 gaps are both scaled down.
