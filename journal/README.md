@@ -117,7 +117,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W16: the console showed old things as present, and went blind after growth](bugs/w16-console-shows-old-as-present.md) | Fixed |
 | [W17: carrying was measured only while the relays' budgets were fresh](bugs/w17-carrying-measured-too-briefly.md) | Fixed |
 | [W18: a replica never got the carried digests that it had missed](bugs/w18-carried-digests-missed.md) | Fixed |
-| [A digest that went into a dying link was never passed on again](bugs/digest-lost-in-a-dying-link.md) | Fixed |
+| [A digest that went into a dying link was never passed on again](bugs/digest-lost-in-a-dying-link.md) | Fixed in part |
 | [W18: a cell's distance could lie in the next cell](bugs/w18-cell-of-a-km.md) | Fixed |
 | [W19: many masking relays hide for longer among lost reports](bugs/w19-many-relays-among-lost-reports.md) | Open |
 | [W19: a radio cut showed late in a sparse network](bugs/w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
@@ -465,6 +465,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [One lost site left no whole operator log, export or backup](bugs/one-site-spoiled-the-log.md) | Fixed |
 | [A kept answer that 0.5.0 saved again did not verify](bugs/kept-answer-saved-by-the-last-release.md) | Fixed |
 | [A confirmed action was listed as pending for half a minute](bugs/pending-after-lost-confirmations.md) | Fixed |
+| [The campaign misses the mark on a short list](bugs/campaign-misses-a-lists-mark.md) | Open, in the checker |
 | [A revoked token got a later backup, and a rotated one the webhook's key](bugs/open-request-outlived-its-token.md) | Fixed |
 | [The root's pass outlived the rekey of a machine that had seen it](bugs/root-pass-outlived-a-rekey.md) | Fixed |
 | [A restart of the sensors' process forgot every rekey](bugs/sensors-forgot-rekeys.md) | Fixed |
@@ -509,8 +510,6 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |
-| [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open once it falls silent |
-| [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Open |
 | [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open if it drowns in a seep that fills its subregion |
 | [A series across shards ended a whole `lag` ago](bugs/series-ends-a-lag-ago.md) | Fixed |
 | [The console lost dates, names and labels](bugs/console-loses-dates-names-and-labels.md) | Fixed |

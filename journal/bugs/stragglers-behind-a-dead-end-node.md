@@ -19,4 +19,4 @@ In one simulated run of the hurricane's scenario, the first fix left 12 readings
 
 **Tests.** `TestABacklogBehindADeadEndNodeIsNotStarved` and `TestKnownIssueABacklogBehindADeadEndNodeIsLateLongAfterAnOutage`.
 
-**With no outage.** A case on real processes kills the first node of `storm` with 5 subregions at 35 s, and allows a tenth of its readings of 100 to 280 s to be out at 340 s. On a busy machine it failed 2 of 5 runs of later commits (8 to 15% out), and neither of 2 of 0.5.0 (4 and 7%). In 16 simulated seeds, 0.5.0 has 4.9% out (2.9 to 10.0) and this release 4.6% (2.6 to 8.7), with or without the two fixes above.
+**With no outage.** A case on real processes kills the first node of `storm` with 5 subregions at 35 s, and allows a tenth of its readings of 100 to 280 s to be out at 340 s. On a busy machine it failed 4 of 8 runs of later commits (7 to 15% out, 10.0% on average), and 1 of 5 of 0.5.0 (4 to 12%, 7.9%). In 16 simulated seeds, 0.5.0 has 4.9% out (2.9 to 10.0) and this release 4.6% (2.6 to 8.7), with or without the two fixes above.

@@ -8,7 +8,7 @@ And a process that did judge before it had caught up, as one with an unchecked c
 **Fix.** From 15 s after its start, a process judges every subregion's present, and the past of each that it has read. Nothing ends meanwhile.
 The webhook tells the open dangers of the subregions where this start has recorded something. Other alarms wait, since their closing may be unread.
 
-**What stays.** The process refuses requests until it has caught up, so only the webhook and its log show the alarm. With a wrong clock it first needs fresh reports, since until then its date moves through the backlog.
+**Open, with no fix tried.** The process refuses requests until it has caught up, so only the webhook and its log show the alarm: `TestKnownIssueALoneReplicaThatIsCatchingUpListsNoFlood`. With a wrong clock it first needs fresh reports, since until then its date moves through the backlog.
 
 Rules within the alarm limits, whose readings no sensor carries, were suspected of waiting still. They do not, since the primary is asked for a new chain: `TestARuleWithinTheAlarmLimitsDoesNotWaitForTheBacklogAfterAStart`.
 
