@@ -580,3 +580,7 @@ It also read three changes that came after its drills, and found them sound: a r
 | `TestKnownIssueARevokedSensorsRow…` | Its old fault is now an ordinary case. It never asked for the row once the replica was back, and now does |
 | The three tests of doubts about the operator log | They follow the new rule, but had lost two cases: two silent shards without replicas, and a new disk where there are replicas. Both are back |
 | `TestATrickleOfLateReadingsHoldsNoExportUp` | Stricter, as it holds at every step, but for one bound that had become inclusive. That is put back |
+
+## `TestEveryViewAgreesWithThePlainQuery` missed a short outage
+
+It failed in 2 of 12 runs of seed 1. With 30 of 40 sensors drowned, a lull made the subregion `unavailable` for under a second, as the README's known issues say. That fell between the two queries by which the test knows that the past has stood still, so an export and its reference differed. The test now also tries again if any node's state has changed meanwhile, and compares as before. It then passed 66 of 66 runs.

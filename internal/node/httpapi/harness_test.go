@@ -71,6 +71,8 @@ type world struct {
 	controls []*control.Node
 	// measure has a sensor take and send a reading.
 	measure func(roster.Slot)
+	// stepped, if it is set, is called after each step.
+	stepped func()
 	// disks are the control processes'.
 	disks []disk.Disk
 	// books has the revisions with which one next starts, if any.
@@ -338,11 +340,14 @@ func (w *world) step(d time.Duration) {
 		w.events = nil
 		w.mu.Unlock()
 		if len(events) == 0 {
-			return
+			break
 		}
 		for _, event := range events {
 			event()
 		}
+	}
+	if w.stepped != nil {
+		w.stepped()
 	}
 }
 

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,14 +24,31 @@ type stormy struct {
 	flooded [subregions]bool
 	drowned map[roster.SensorID]bool
 	backlog []report.Report
+	// states has each node's at each control process, and flips counts the steps in which one has changed.
+	states []string
+	flips  atomic.Int64
 }
 
 func newStormy(t *testing.T, seed uint64) *stormy {
 	config := worldConfig(2)
 	config.SealAfter = time.Minute
 	w := &stormy{world: newWorldWith(t, config, 0), seed: seed, random: rand.New(rand.NewPCG(seed, 0)), stop: func() {}, drowned: map[roster.SensorID]bool{}}
-	w.measure = w.take
+	w.measure, w.stepped = w.take, w.countFlips
 	return w
+}
+
+// countFlips notices a node that is out for less time than a view takes, as in a lull among a few surviving sensors.
+func (w *stormy) countFlips() {
+	var states []string
+	for i, control := range w.controls {
+		for _, node := range control.Nodes(w.clockOf(i)) {
+			states = append(states, string(node.State))
+		}
+	}
+	if !slices.Equal(states, w.states) {
+		w.states = states
+		w.flips.Add(1)
+	}
 }
 
 func (w *stormy) take(slot roster.Slot) {

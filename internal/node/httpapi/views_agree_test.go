@@ -229,7 +229,8 @@ func (v *comparison) stream() {
 }
 
 // compareViews takes a window that has ended. The network runs on, so a gap may get its cause or a period expire
-// meanwhile. A view is judged only if the query about all the past says the same before and after it.
+// meanwhile. A view is judged only if the query about all the past says the same before and after it,
+// and no node has come or gone in between.
 func (w *stormy) compareViews(event string) {
 	end := w.now().Add(-w.plan.Lag - time.Second).Stamp()
 	at := func(share float64) api.Time { return start.Stamp() + api.Time(share*float64(end-start.Stamp())) }
@@ -238,11 +239,12 @@ func (w *stormy) compareViews(event string) {
 	v := &comparison{stormy: w, c: w.client(w.random.IntN(len(w.controls))), q: api.Query{Kind: "pressure", From: min(at(from), at(to)-60_000), To: at(to)}}
 	for _, view := range []func(){v.overview, v.series, v.latest, v.stream, v.report, v.proof, v.export} {
 		w.eventually("the past stands still", func() bool {
+			flips := w.flips.Load()
 			before := v.between(start.Stamp(), end)
 			v.plain, v.conflicts = v.between(v.q.From, v.q.To), nil
 			view()
 			after := v.between(start.Stamp(), end)
-			return slices.Equal(before.Subregions, after.Subregions) && slices.Equal(entriesOf(before), entriesOf(after))
+			return w.flips.Load() == flips && slices.Equal(before.Subregions, after.Subregions) && slices.Equal(entriesOf(before), entriesOf(after))
 		})
 		for _, conflict := range v.conflicts[:min(3, len(v.conflicts))] {
 			w.Errorf("after the %s, at %v, from %v to %v: %s", event, w.now(), v.q.From, v.q.To, conflict)
