@@ -42,7 +42,7 @@ func (w *stormy) countFlips() {
 	var states []string
 	for i, control := range w.controls {
 		for _, node := range control.Nodes(w.clockOf(i)) {
-			states = append(states, string(node.State))
+			states = append(states, node.State)
 		}
 	}
 	if !slices.Equal(states, w.states) {
