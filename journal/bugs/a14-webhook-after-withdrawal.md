@@ -22,3 +22,5 @@ therefore salts that alarm's ids with what it has said, so that the notice after
 A replica with a new disk could send an event that lists every open alarm, so that the receiver closes the rest. But no receiver that follows the manual acts on that, and its last word would stay false.
 Nor can the replica close every id that it may have used: one that is cut off numbers by the second, and the receiver would hear of alarms that never were.
 To announce only what is on two disks would keep a flood back when one process is all that is left. `TestKnownIssueAWordIsNotCorrectedOnceItsDiskIsLost`.
+
+**Later.** Since `7a56c56a` a replica on a new disk lists the open alarms: `TestAReplicaOnANewDiskListsTheOpenAlarmsOnceAllAreInTouch`. What is left has `TestKnownIssueAnAlarmThatOnlyALostDiskHadGetsNoEndOfItsOwn`.

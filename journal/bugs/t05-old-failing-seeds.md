@@ -38,3 +38,5 @@ What could close the gap is one report with several readings. That is a new form
 **Tests.** `TestKnownIssueSensorsThatDoNotRoamFallBehind`, `TestAnActionMayGoOnlyWithEveryDiskThatCanHaveHadIt`.
 
 **An independent try** found the excuse for 2001392 too wide, since it allowed any time between the wipes, and that any node's full link excused a slow refill. Both were narrowed.
+
+**Later.** `813cba8b` keeps relays at thin places from running dry, and the expected failure became `TestSensorsThatDoNotRoamKeepUp`.

@@ -58,3 +58,5 @@ Sensors that turn every few seconds also measure a fringe of 0.10 to 0.15, wheth
 Beside busy relays more beacons compete with digests. In seed 2000485, which asks for only two witnesses, 82% of readings have both, against 85%. A forged beacon can pass for a busy relay, which costs each fast neighbour at most a beacon in 3 s.
 
 **Tests.** `TestFastSensorsLeaveTheirRelaysRoomForTheBacklog`, `TestAmongFastSensorsAReportTakesTheRelayWhosePlaceIsSurest`, `TestASensorThatStraysFromItsCourseSaysSoWhileHopsFailOrRelaysAreBusy`. What is open has `TestKnownIssueSensorsThatDoNotRoamFallBehind`.
+
+**Later.** `813cba8b` keeps relays at thin places from running dry, and the expected failure became `TestSensorsThatDoNotRoamKeepUp`.

@@ -21,3 +21,5 @@ Only the eras that the network has come through now count, and an old backup goe
 
 **Tests.** `TestAnotherRestoresBackupCastsNoDoubtOnWhatThisOneHas`, `TestABackupWithNoDateIsNotTakenForLaterThanItsNewestReading`, `TestABackupWithNoDateGoesByTheSubregionsThatLive`, `TestKnownIssueAfterAnEarlierReleasesRestoreASurvivorCanCompleteAWindowThatLacksAddedSensors`, `TestAWindowInWhichALostNetworkHadMoreSensorsIsNeverComplete`, `TestASurvivorsGrowthTellsOfThoseSensorsAfterAnEarlierReleasesRestore`.
 Two older tests had demanded any label but `unavailable` of a window with such sensors, and so had accepted the wrong `complete`. They now accept only gaps or this reason.
+
+**Later.** Since `ad9693ab` a survivor never joins, and only its readings are imported. The expected failure named here went with that change.

@@ -14,3 +14,5 @@
 
 **What is left.** A lost control store still passes if only its `data` folder is brought over, or if the share is copied over an earlier release's folder with no revisions. The runbook does neither. Such a folder has the same files as a restored one that has run and lost its `revisions.json`, which must start.
 `TestKnownIssueALostControlStorePassesOnceTheShareIsCopiedOverIt`.
+
+**Later.** Since `ad9693ab` a survivor never joins, and only its readings are imported. The expected failure named here went with that change.
