@@ -184,6 +184,9 @@ type Place struct {
 	Mean       *float64 `json:"mean"`
 	Highest    *float64 `json:"highest"`
 	SilentMean *float64 `json:"silent_mean"`
+	// SilentBoil says that a boil somewhere in the place has fallen silent in an outage, though most sensors are still
+	// heard. SilentMean is then the boil's, and the place ranks by it, as a blind one does.
+	SilentBoil bool `json:"silent_boil,omitempty"`
 	// Direction is that of the Rate, or Unclear if too few readings arrive for one.
 	Direction Direction `json:"direction"`
 	Rate      *Rate     `json:"rate,omitempty"`

@@ -1060,6 +1060,7 @@ components:
         mean: {type: number, nullable: true, description: Of the reporting sensors' newest readings.}
         highest: {type: number, nullable: true}
         silent_mean: {type: number, nullable: true, description: "Of the silent sensors' last readings. Where most are silent, readings that got out only because they are alarming, as in an outage, count here and not in `mean`. But if several are far above the limit, they show a boil somewhere in the place, and `mean` is theirs. Once they have stopped, this is."}
+        silent_boil: {type: boolean, description: "A boil somewhere in the place has fallen silent in an outage, though most sensors are still heard. `silent_mean` is the boil's, and the place ranks by it, as when most are silent."}
         direction: {type: string, enum: [rising, falling, steady, unclear], description: That of the `rate`. It is unclear if there is none.}
         rate: {$ref: "#/components/schemas/Rate"}
     Proof:

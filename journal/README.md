@@ -510,7 +510,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |
-| [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open if it drowns in a seep that fills its subregion |
+| [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open for a boil that is within the scatter of its ground, or whose sensors walk out into a seep |
 | [A series across shards ended a whole `lag` ago](bugs/series-ends-a-lag-ago.md) | Fixed |
 | [The console lost dates, names and labels](bugs/console-loses-dates-names-and-labels.md) | Fixed |
 | [Recovery is late after long or many faults](bugs/recovery-is-late.md) | Traced. Adoption and the round of checks are open |

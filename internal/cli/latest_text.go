@@ -89,7 +89,7 @@ func addPlaces(w *bufio.Writer, previous *table, l *api.Latest) *table {
 		} else if p.Direction == api.Steady {
 			trend += fmt.Sprintf(" to within %.*f", api.RateDecimals(p.Rate.Margin), math.Abs(p.Rate.PerMinute)+p.Rate.Margin)
 		}
-		if p.SilentMean != nil && p.Census.Blind() {
+		if p.SilentMean != nil && (p.Census.Blind() || p.SilentBoil) {
 			silent += ", last at " + figure(p.SilentMean, 1, "")
 		}
 		t.row(fmt.Sprintf("%.3f-%.3f", p.KM.From, p.KM.To), strings.TrimPrefix(api.Subregions{p.Subregion}.Named(p.Stretches), "subregion "),

@@ -11,6 +11,28 @@ Going by the number of bands was rejected: a damp subregion gives as many as a b
 
 **Once it fell silent,** its last bands were pooled with the old calm values again. A flood of 140 kPa, a third of whose bands got out, was "last at" 60. The same test is now made of the last words of any two periods in a row, and gives the last mean.
 
-**What is left.** A boil that is only just over the limit is not told from damp ground. Where a seep keeps most sensors reporting, the place ranks by their mean, and a drowned boil shows only in `silent_mean`: see `TestKnownIssueABoilThatDrownsInAnOutageRanksAsTheSeepAllAroundIt`.
+**Amid a seep** most sensors go on reporting, so the place ranked by their mean once the boil had drowned. It now ranks by the boil's last words, if those are 10 kPa higher. The reply says so with `silent_boil`, since a client could not tell the order otherwise.
+Ranking every `unavailable` place by its silent sensors was rejected: one dead, faulty sensor would top the list at each hiccup.
 
-**Tests.** `TestABoilThatBeginsInAnOutageRanksAboveDampGround`, `TestABoilThatBeginsAndFallsSilentInAnOutageKeepsItsRank`, `TestAFloodIsNotLastAtTheMeanOfItsBandsAndOlderCalm`.
+**A low boil** gives too few bands in two periods, so last words are also taken eight periods at a time.
+
+The table has how often a subregion ranked first, of 108 looks: 6 seeds of the tests' outage, with a boil of 40 m and a scatter of 13 kPa. The last three rows have no boil, and should have 0.
+
+| Ground, boil and rival, in kPa | Before | 8 periods (kept) | 32 too | 3 bands 35 over the median, not 40 | 4 bands 30 over | 5 bands 25 over |
+|---|---|---|---|---|---|---|
+| 50, 85, 64 | 7 | 12 | 13 | 7 | 7 | 7 |
+| 50, 90, 64 | 20 | 39 | 47 | 20 | 20 | 20 |
+| 50, 95, 64 | 67 | 95 | 97 | 67 | 67 | 67 |
+| 50, 100, 64 | 101 | 108 | 108 | 101 | 101 | 101 |
+| 85, 110, 100 | 3 | 5 | 5 | 20 | 27 | 40 |
+| 85, 120, 100 | 44 | 49 | 49 | 75 | 88 | 75 |
+| 72, none, 80 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 85, none, 100 | 0 | 0 | 0 | 1 | 1 | 5 |
+| 100, none, 112 | 1 | 1 | 1 | 3 | 6 | 15 |
+
+**What failed.** A lower bar over a seep finds more boils, but also makes boils of an even flood's scatter, and ranks that above a higher flood. None found the boil of 110 in half of the looks.
+
+**What is left.** A boil within 10 kPa of the limit, or under 40 over a wide seep: `TestKnownIssueABoilJustOverTheLimitGetsNoRankInAnOutage` and `TestKnownIssueABoilJustOverAWideSeepGetsNoRankInAnOutage`. Bands with positions would tell them apart, but sensors do not send those.
+The new rank does not help where a boil is no longer heard, and its sensors walk out alive. Two periods later their last words are the seep's, and `latest` has only last words: `TestKnownIssueAnUnheardBoilWhoseSensorsWalkOutRanksAsTheSeepAllAroundIt`.
+
+**Tests.** `TestABoilThatBeginsInAnOutageRanksAboveDampGround`, `TestABoilThatBeginsAndFallsSilentInAnOutageKeepsItsRank`, `TestAFloodIsNotLastAtTheMeanOfItsBandsAndOlderCalm`, `TestABoilThatDrownsInAnOutageKeepsItsRankAmidASeep`, `TestALowBoilInAnOutageShowsInTheBandsOfSeveralPeriods`.

@@ -98,7 +98,7 @@ func (m merger) place(p *Place) api.Place {
 		return math.Round((float64(p.Subregion)+float64(cell)/Cells)*m.plan.Length) / 1000
 	}
 	place := api.Place{KM: api.KMRange{From: edge(int(p.First)), To: edge(int(p.Last) + 1)}, Subregion: p.Subregion, Stretches: m.plan.InForce().Stretches.Holding(p.Subregion),
-		Label: m.part(p.Subregion).Label, Census: p.Census, Direction: api.Unclear}
+		Label: m.part(p.Subregion).Label, Census: p.Census, SilentBoil: p.silentBoil(), Direction: api.Unclear}
 	place.Mean, place.SilentMean = p.means()
 	if place.Mean != nil {
 		place.Highest = new(p.Reporting.Highest.Float())

@@ -80,6 +80,12 @@ func (p *Place) means() (present, lastKnown *float64) {
 	return cmp.Or(p.unlocated.mean(), reporting.mean()), cmp.Or(p.lastUnlocated.mean(), silent.mean())
 }
 
+// silentBoil reports whether high ground has fallen silent amid lower ground whose bands still get out. Those say nothing of it.
+func (p *Place) silentBoil() bool {
+	present, lastKnown := p.means()
+	return p.lastUnlocated.Count > 0 && !p.Census.Blind() && (present == nil || *lastKnown >= *present+leastStep)
+}
+
 // level is what places are ranked by. One does not get better by losing its sensors.
 func (p *Place) level() float64 {
 	level := math.Inf(-1)
@@ -87,7 +93,7 @@ func (p *Place) level() float64 {
 	if present != nil {
 		level = *present
 	}
-	if lastKnown != nil && p.Census.Blind() {
+	if lastKnown != nil && (p.Census.Blind() || p.silentBoil()) {
 		level = max(level, *lastKnown)
 	}
 	return level

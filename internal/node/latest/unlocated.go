@@ -87,7 +87,11 @@ func presentValues(words []chosenWord) (values []roster.Value) {
 	return values
 }
 
-// highestAtOneTime looks at two periods at a time. All together, an hour's scatter would outweigh a boil's last words.
+// atOneTime are the numbers of periods whose last words are looked at together. With more, an hour's scatter would outweigh
+// the last words of a short boil. But a boil that is not far over the limit shows only in the bands of several periods.
+var atOneTime = []roster.Period{2, 8}
+
+// highestAtOneTime returns the highest ground that the words of any such time show.
 func highestAtOneTime(words []chosenWord, explained float64) (highest tally) {
 	slices.SortFunc(words, func(a, b chosenWord) int { return cmp.Compare(a.Heard, b.Heard) })
 	var values []roster.Value
@@ -95,12 +99,14 @@ func highestAtOneTime(words []chosenWord, explained float64) (highest tally) {
 		if i > 0 && words[i-1].Heard == first.Heard {
 			continue
 		}
-		values = values[:0]
-		for j := i; j < len(words) && words[j].Heard <= first.Heard+1; j++ {
-			values = append(values, words[j].Value)
-		}
-		if high := highGround(values, explained); high.Count > 0 && (highest.Count == 0 || *high.mean() > *highest.mean()) {
-			highest = high
+		for _, periods := range atOneTime {
+			values = values[:0]
+			for j := i; j < len(words) && words[j].Heard < first.Heard+periods; j++ {
+				values = append(values, words[j].Value)
+			}
+			if high := highGround(values, explained); high.Count > 0 && (highest.Count == 0 || *high.mean() > *highest.mean()) {
+				highest = high
+			}
 		}
 	}
 	return highest

@@ -27,17 +27,19 @@ type outage struct {
 const outageBegins = 10
 
 // outageOf calls after at the end of each period, with the number of the next.
+// Where the mean is NaN a sensor is not heard. Where it is infinite, the sensor drowns for good.
 func outageOf(t *testing.T, periods roster.Period, mean func(metres float64, p roster.Period) float64, after func(*outage, roster.Period)) *outage {
 	o := &outage{t: t, disk: disk.NewMemory()}
 	o.plan, _ = roster.NewPlan(roster.DefaultConfig(1e15, 4))
 	o.open(0)
 	random, at := rand.New(rand.NewPCG(4, 4)), make([]float64, o.plan.Enrolled())
+	drowned := map[roster.SensorID]bool{}
 	for p := range periods {
 		for id := roster.SensorID(1); int(id) < len(at); id += 2 {
 			at[id] += 30 * float64(2*random.IntN(2)-1)
 			s, x := int(id/200), math.Mod(2.5*float64(id)+at[id]+5000, 500)
 			value := mean(500*float64(s)+x, p) + 13*random.NormFloat64()
-			if math.IsNaN(value) {
+			if drowned[id] = drowned[id] || math.IsInf(value, 0); drowned[id] || math.IsNaN(value) {
 				continue
 			}
 			r := reading(id, p, s, roster.ValueOf(value))
@@ -199,9 +201,61 @@ func TestASeepHidesNoBoilThatBeginsInAnOutage(t *testing.T) {
 	}
 }
 
-func TestKnownIssueABoilThatDrownsInAnOutageRanksAsTheSeepAllAroundIt(t *testing.T) {
+func TestABoilThatDrownsInAnOutageKeepsItsRankAmidASeep(t *testing.T) {
+	outageOf(t, boilDrowns+20, func(metres float64, p roster.Period) float64 {
+		if p == boilDrowns && math.Abs(metres-900) < 50 {
+			return math.Inf(1)
+		}
+		return seepAndBoil(500)(metres, p)
+	}, func(o *outage, p roster.Period) {
+		places := o.before(p, true).Places
+		if worst := places[0]; p > boilDrowns+1 && (worst.Subregion != 1 || !worst.SilentBoil || *worst.SilentMean < 135 || *worst.Mean > 100) {
+			t.Errorf("before period %d, the worst place is %+v", p, worst)
+		}
+		for _, place := range places {
+			if place.SilentBoil && (place.Subregion != 1 || p <= boilDrowns) {
+				t.Errorf("before period %d, no boil has fallen silent in %+v", p, place)
+			}
+		}
+	})
+}
+
+func TestKnownIssueAnUnheardBoilWhoseSensorsWalkOutRanksAsTheSeepAllAroundIt(t *testing.T) {
 	o := outageOf(t, boilDrowns+2, seepAndBoil(500), func(*outage, roster.Period) {})
 	known.IssueIf(t, o.before(boilDrowns+2, true).Places[0].Subregion != 1, "a lower flood ranks above it")
+}
+
+// timesFirst returns in how many of 40 periods a boil of 40 m ranks first. It begins in an outage, in ground of some height, beside a rival.
+func timesFirst(t *testing.T, ground, boil, rival float64) (first int) {
+	const begins, shows = outageBegins + 20, outageBegins + 28
+	outageOf(t, shows+40, func(metres float64, p roster.Period) float64 {
+		if p >= begins && math.Abs(metres-730) < 20 {
+			return boil
+		}
+		return []float64{50, ground, 50, rival}[int(metres/500)]
+	}, func(o *outage, p roster.Period) {
+		if p > shows && o.before(p, true).Places[0].Subregion == 1 {
+			first++
+		}
+	})
+	return first
+}
+
+func TestALowBoilInAnOutageShowsInTheBandsOfSeveralPeriods(t *testing.T) {
+	if first := timesFirst(t, 50, 100, 64); first < 40 {
+		t.Errorf("a boil of 100 kPa ranks above damp ground in %d of 40 periods", first)
+	}
+	if first := timesFirst(t, 72, 72, 80); first > 0 {
+		t.Errorf("ground of 72 kPa ranks above some of 80 in %d of 40 periods", first)
+	}
+}
+
+func TestKnownIssueABoilJustOverTheLimitGetsNoRankInAnOutage(t *testing.T) {
+	known.IssueIf(t, timesFirst(t, 50, 85, 64) < 20, "damp ground mostly ranks above it")
+}
+
+func TestKnownIssueABoilJustOverAWideSeepGetsNoRankInAnOutage(t *testing.T) {
+	known.IssueIf(t, timesFirst(t, 85, 110, 100) < 20, "a lower flood mostly ranks above it")
 }
 
 func TestAFloodIsNotLastAtTheMeanOfItsBandsAndOlderCalm(t *testing.T) {

@@ -96,7 +96,7 @@ def sensors(rec: Record, e: Json, q: Query, a: Json, owed: dict[int, tuple[int, 
 
 def level(p: Json) -> float:
     blind = not p["census"]["reporting"] or p["census"]["silent"] > p["census"]["reporting"]
-    return float(max([x for x in (p["mean"], p["silent_mean"] if blind else None) if x is not None], default=-INF))
+    return float(max([x for x in (p["mean"], p["silent_mean"] if blind or p.get("silent_boil") else None) if x is not None], default=-INF))
 
 
 def places(rec: Record, e: Json, q: Query, a: Json, owed: dict[int, tuple[int, bool]]) -> None:
@@ -112,6 +112,8 @@ def places(rec: Record, e: Json, q: Query, a: Json, owed: dict[int, tuple[int, b
             total = sum(p["mean"] * p["census"]["reporting"] for p in own if p["mean"] is not None)
             rec.must("P262", "complete means are true", abs(total - sum(values)) <= 0.051 * len(values), lambda: here("%s, truly %s" % (own, values)))
     for p in a["places"]:
+        if p.get("silent_boil"):
+            rec.must("P262", "worst first", p["census"]["silent"] and p["silent_mean"] > max(a["limits"]["high"], p["mean"] or -INF), lambda: here(p))
         if p["direction"] in ("rising", "falling"):
             taken = within(rec.truth.taken[q.kind, p["subregion"]], ms(p["rate"]["from"]) - 1, ms(p["rate"]["to"]))
             inside = [(t, v) for t, _, v, km in taken if p["km"]["from"] - 0.001 <= km <= p["km"]["to"] + 0.001]

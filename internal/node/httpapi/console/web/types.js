@@ -31,7 +31,7 @@
 /** @typedef {{sensor: number, subregion: number, time: string | null, value: number | null, band?: Band, km?: number}} LastReading */
 /**
  * @typedef {{km: {from: number, to: number}, subregion: number, stretches?: string[], label: Label, census: Census,
- *   mean: number | null, silent_mean: number | null, direction: Rate['direction'], rate?: Rate}} Place
+ *   mean: number | null, silent_mean: number | null, silent_boil?: boolean, direction: Rate['direction'], rate?: Rate}} Place
  */
 /**
  * @typedef {{label: Label, query: Question, limits: Limits, census: Census, subregions: (Part & {census: Census})[],

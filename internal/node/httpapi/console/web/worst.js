@@ -32,7 +32,7 @@ function placeButton({ query }, { km, subregion }) {
 function meanOf(latest, place) {
   const { mean, silent_mean: last, census } = place;
   const shown = mean !== null && marked(latest, mean, measure(mean, latest.query.unit));
-  if (!isBlind(place)) return shown;
+  if (!isBlind(place) && !place.silent_boil) return shown;
   const silent = census.silent ? `${number(census.silent)} silent${last === null ? '' : `, last at ${last.toFixed(1)}`}` : 'no sensor heard';
   return [shown, ` ? ${silent}`];
 }
