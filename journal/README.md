@@ -117,7 +117,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W16: the console showed old things as present, and went blind after growth](bugs/w16-console-shows-old-as-present.md) | Fixed |
 | [W17: carrying was measured only while the relays' budgets were fresh](bugs/w17-carrying-measured-too-briefly.md) | Fixed |
 | [W18: a replica never got the carried digests that it had missed](bugs/w18-carried-digests-missed.md) | Fixed |
-| [A digest that went into a dying link was never passed on again](bugs/digest-lost-in-a-dying-link.md) | Fixed in part |
+| [A digest that went into a dying link was never passed on again](bugs/digest-lost-in-a-dying-link.md) | Fixed |
 | [W18: a cell's distance could lie in the next cell](bugs/w18-cell-of-a-km.md) | Fixed |
 | [W19: many masking relays hide for longer among lost reports](bugs/w19-many-relays-among-lost-reports.md) | Open |
 | [W19: a radio cut showed late in a sparse network](bugs/w19-radio-cut-in-a-sparse-network.md) | Fixed in part |

@@ -12,4 +12,22 @@
 
 **Test.** `TestADigestThatWentIntoADyingLinkIsPassedOnWhenItComesAgain`.
 
-**It may be partial.** A model that tested the fix cut the only linked node seven times for 12 s. Then 9 of 66 alarming readings had not been carried out 150 s later, against 15 before the fix. With three cuts none of 33 was missing. Each is one run, and the cause is not traced.
+## A link that keeps breaking
+
+**Found by** a model that tested that fix. It cut the only linked node seven times for 12 s, and 9 of 66 alarming readings had not been carried out 150 s later.
+
+**Cause.** A node dropped every digest that it was shown while cut off, and the first fix waited for a lost one to come again. But a sensor's repeats go only with spare budget, and meet the next break as often as the first try did. After four, the next may be five minutes away.
+
+**Fix.** The node keeps what it is shown while cut off. A new leader gets those, newest first, and then what the node sent from 20 s before the last leader's last probe. It keeps 2,048, and sends 32 a second, which it shares with recalls. So it stays within what a control process takes from one node.
+
+Alarming readings of 60 to 220 s that no answer showed, of 434 in six simulated seeds of that case:
+
+| Asked at | Before | After |
+|---|--:|--:|
+| 260 s | 36 | 0 |
+| 385 s | 26 | 0 |
+| 600 s | 3 | 0 |
+
+**Cost.** Up to 29 kB on a node's link after a break or a change of leader, if digests were carried. Trains still pass a node by once it has been cut off for two custody notes, and a restart empties its memory. Those digests wait for the sensors' repeats.
+
+**Tests.** `TestAlarmingReadingsComeOutThroughALinkThatKeepsBreaking`, `TestANewLeaderGetsTheDigestsThatABreakMayHaveCost` and `TestALinkThatKeepsBreakingGetsEachHeldDigestBeforeAnyTwice`.

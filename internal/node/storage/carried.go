@@ -19,6 +19,8 @@ const (
 	// The control center shows a digest even if its disk is frozen, and so can lose it. The node keeps the last few minutes' worth
 	// of a full ration in memory, and repeats them slowly enough for a process to take them beside the new ones.
 	carriedKept, repeatedEachSecond = 16 << 10, 32
+	// carriedOwed is how many wait for a link that works: about a minute's repeats. Sensors have older ones carried again.
+	carriedOwed = 2048
 )
 
 // carriedDigests is those on their way to the control center.
@@ -29,14 +31,21 @@ type carriedDigests struct {
 	ration, standbys catchup.Ration
 	// passed are those that it has passed on, oldest first.
 	passed []passedDigest
-	// recalls are still to be repeated, from repeatAt on.
+	// sinceNewLeader counts the last of those, which went since it last got a new leader.
+	sinceNewLeader int
+	// owed came while the node was cut off, or may have gone into a dying link. The last goes first.
+	owed []report.Carried
+	// probed is when a leader last probed the node.
+	probed steady.Time
+	// recalls are still to be repeated, from repeatAt on. What is owed goes after them, at the same pace.
 	recalls  []recall
 	repeatAt steady.Time
 }
 
-// passedDigest has the control center's period in which a digest was passed on.
+// passedDigest has when a digest was passed on, and the control center's period then.
 type passedDigest struct {
 	report.Carried
+	at steady.Time
 	in roster.Period
 }
 
@@ -46,11 +55,13 @@ type recall struct {
 	left []passedDigest
 }
 
-func (d *carriedDigests) due() steady.Time {
-	if len(d.recalls) == 0 {
-		return d.sendAt
+func (n *Node) carriedDue() steady.Time { return min(n.carried.sendAt, n.repeatDue()) }
+
+func (n *Node) repeatDue() steady.Time {
+	if d := &n.carried; len(d.recalls) > 0 || len(d.owed) > 0 && !n.cutOff() {
+		return d.repeatAt
 	}
-	return min(d.sendAt, d.repeatAt)
+	return steady.Never
 }
 
 func newCarriedDigests() carriedDigests {
@@ -67,25 +78,57 @@ func (n *Node) Carry(now roster.Time, load []report.Carried) {
 		if c.Standby() {
 			ration = &d.standbys
 		}
-		if !n.cutOff() && !d.repeats.Has(c) && ration.Take(n.now, 1) {
-			d.repeats.Note(c)
+		if d.repeats.Has(c) || !ration.Take(n.now, 1) {
+			continue
+		}
+		if d.repeats.Note(c); n.cutOff() {
+			d.owed = lastOf(append(d.owed, c), carriedOwed)
+		} else {
 			d.gathered, d.sendAt = append(d.gathered, c), min(d.sendAt, n.now.Add(steady.Moment))
 		}
 	}
 }
 
+func lastOf[T any](all []T, most int) []T { return all[max(0, len(all)-most):] }
+
+// doubtLink owes a new leader what went out in the last leader's final moments, since nothing says that a digest has arrived.
+// Those go after any that have never been sent, so a link that keeps breaking does not spend itself on the same ones.
+func (d *carriedDigests) doubtLink() {
+	var doubted []report.Carried
+	for _, p := range lastOf(d.passed, d.sinceNewLeader) {
+		if d.probed.Sub(p.at) < steady.Timeout {
+			doubted = append(doubted, p.Carried)
+		}
+	}
+	d.owed, d.sinceNewLeader = lastOf(append(doubted, d.owed...), carriedOwed), 0
+	d.repeats.Forget()
+}
+
 func (n *Node) passOnCarried() {
 	d := &n.carried
 	if n.now >= d.sendAt {
-		n.tellLeaders(&message.Message{Carried: d.gathered})
-		for _, c := range d.gathered {
-			d.passed = append(d.passed, passedDigest{c, n.Plan.PeriodAt(n.told)})
-		}
-		d.gathered, d.sendAt, d.passed = nil, steady.Never, d.passed[max(0, len(d.passed)-carriedKept):]
+		n.passOn(d.gathered)
+		d.gathered, d.sendAt = nil, steady.Never
 	}
-	if len(d.recalls) > 0 && n.now >= d.repeatAt {
+	if n.now < n.repeatDue() {
+		return
+	}
+	if d.repeatAt = n.now.Add(time.Second); len(d.recalls) > 0 {
 		n.repeatCarried()
+	} else {
+		load := slices.Clone(lastOf(d.owed, repeatedEachSecond))
+		d.owed = d.owed[:len(d.owed)-len(load)]
+		n.passOn(load)
 	}
+}
+
+func (n *Node) passOn(load []report.Carried) {
+	d := &n.carried
+	n.tellLeaders(&message.Message{Carried: load})
+	for _, c := range load {
+		d.passed = append(d.passed, passedDigest{c, n.now, n.Plan.PeriodAt(n.told)})
+	}
+	d.passed, d.sinceNewLeader = lastOf(d.passed, carriedKept), min(d.sinceNewLeader+len(load), carriedKept)
 }
 
 // takeRecall has the digests repeated that the node has passed on from a period on.
@@ -108,5 +151,5 @@ func (n *Node) repeatCarried() {
 		}
 		n.Out.Send(r.by, &message.Message{Carried: load})
 	}
-	d.recalls, d.repeatAt = slices.DeleteFunc(d.recalls, func(r recall) bool { return len(r.left) == 0 }), n.now.Add(time.Second)
+	d.recalls = slices.DeleteFunc(d.recalls, func(r recall) bool { return len(r.left) == 0 })
 }

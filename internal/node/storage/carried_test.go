@@ -83,3 +83,61 @@ func TestADigestThatWentIntoADyingLinkIsPassedOnWhenItComesAgain(t *testing.T) {
 		t.Error("it should cross the next link once too")
 	}
 }
+
+// passedOn lets time pass, and returns the digests that the node sends meanwhile.
+func (r *rig) passedOn(d time.Duration) (all []report.Carried) {
+	r.sent = nil
+	r.wait(d)
+	for _, s := range r.sent {
+		all = append(all, s.Carried...)
+	}
+	return all
+}
+
+func TestANewLeaderGetsTheDigestsThatABreakMayHaveCost(t *testing.T) {
+	r := newRig(t)
+	arrived, dying, held := report.Carried{1}, report.Carried{2}, report.Carried{3}
+	r.lead()
+	r.node.Carry(r.now, []report.Carried{arrived})
+	r.wait(30 * time.Second)
+	r.cut = true
+	r.node.Carry(r.now, []report.Carried{dying})
+	r.wait(time.Minute)
+	r.node.Carry(r.now, []report.Carried{held})
+	if got := r.passedOn(time.Minute); got != nil {
+		t.Errorf("while it is cut off it sends %v", got)
+	}
+	r.cut = false
+	if got := r.passedOn(30 * time.Second); !slices.Equal(got, []report.Carried{dying, held}) {
+		t.Errorf("after the break it sends %v", got)
+	}
+	r.node.Connected(r.now, r.leader)
+	if got := r.passedOn(30 * time.Second); got != nil {
+		t.Errorf("after a link that lasted it sends %v again", got)
+	}
+}
+
+func TestALinkThatKeepsBreakingGetsEachHeldDigestBeforeAnyTwice(t *testing.T) {
+	r := newRig(t)
+	r.lead()
+	r.cut = true
+	r.wait(10 * time.Second)
+	const count = 320
+	for i := range count {
+		r.node.Carry(r.now, []report.Carried{{1, byte(i), byte(i >> 8)}})
+	}
+	r.cut = false
+	seen, sent := map[report.Carried]bool{}, 0
+	for range 5 {
+		r.node.Connected(r.now, r.leader)
+		for _, c := range r.passedOn(2 * time.Second) {
+			seen[c], sent = true, sent+1
+		}
+	}
+	if len(seen) != count || sent != count {
+		t.Errorf("in ten seconds it sends %d digests, %d of them different", sent, len(seen))
+	}
+	if again := r.passedOn(time.Minute); len(again) > count {
+		t.Errorf("the breaks have multiplied them to %d", len(again))
+	}
+}

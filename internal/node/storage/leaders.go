@@ -19,15 +19,16 @@ type leader struct {
 
 // probedBy makes a process a leader for a Lapse, and one that leads probes each second. It sends
 // a new leader the batches that await confirmation, since the last one may have lost them.
-// For the same reason it passes on a carried digest again if that comes again.
+// For the same reason it passes on the latest carried digests again.
 func (n *Node) probedBy(from message.Addr) {
 	n.leaders = slices.DeleteFunc(n.leaders, func(l leader) bool { return n.now >= l.until })
 	if i := slices.IndexFunc(n.leaders, func(l leader) bool { return l.addr == from }); i >= 0 {
-		n.leaders[i].until = n.now.Add(steady.Lapse)
+		n.leaders[i].until, n.carried.probed = n.now.Add(steady.Lapse), n.now
 		return
 	}
 	n.leaders, n.outage, n.upkeep.due = append(n.leaders, leader{from, n.now.Add(steady.Lapse)}), outage{}, 0
-	n.carried.repeats.Forget()
+	n.carried.doubtLink()
+	n.carried.probed = n.now
 	for _, f := range n.flights {
 		n.Out.Send(from, &message.Message{Push: f.batch})
 	}

@@ -192,7 +192,7 @@ func (n *Node) held() time.Duration {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() roster.Time {
-	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue(), n.carried.due()).Sub(n.now)))
+	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue(), n.carriedDue()).Sub(n.now)))
 }
 
 // Tick does the work that has come due.
