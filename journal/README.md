@@ -121,6 +121,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W18: a cell's distance could lie in the next cell](bugs/w18-cell-of-a-km.md) | Fixed |
 | [W19: many masking relays hide for longer among lost reports](bugs/w19-many-relays-among-lost-reports.md) | Open |
 | [W19: a radio cut showed late in a sparse network](bugs/w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
+| [A node reached no sensor for 20 s, with no fault](bugs/lull-in-the-flapping-drill.md) | Traced to a lull in a sparse subregion. Open |
 
 | Tests and checks | State |
 |---|---|

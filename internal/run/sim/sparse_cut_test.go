@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 const radioCutAt = 2 * time.Minute
@@ -78,6 +81,43 @@ func TestKnownIssueASparseSubregionIsAtTimesUnavailableWithNoFault(t *testing.T)
 		s.runUntil(at)
 		if a, err := s.Ask(t.Context(), api.Query{Kind: "pressure", Last: time.Minute}); err == nil && a.Label == api.Unavailable {
 			found = "the answer is unavailable at " + at.String()
+		}
+	}
+	known.Issue(t, found)
+}
+
+// With this seed of the drill flapping, the last sensor leaves node 10's range at 383 s, and the next one comes at 406 s.
+func TestKnownIssueANodeIsUnavailableWhileAllEightNeighboursAreAway(t *testing.T) {
+	t.Parallel()
+	const node = 10
+	sc, err := scenario.Parse(t.Name(), []byte("extends: storm\nseed: 77502\nlayout: {subregions: 12, sensors: 40}\nqueries: {rate: 0, watch: 0, census: 0}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := sc.Plan(sim.Start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ground, err := sc.Field(plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	x, y := plan.StorageAt(node)
+	w, found := tellWith(t, sc, sim.Options{}), ""
+	for at := 370 * time.Second; at < 420*time.Second; at += time.Second {
+		w.runUntil(at)
+		a, err := w.Ask(t.Context(), api.Query{Kind: "pressure", Subregions: []int{node}, Last: time.Minute})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if a.Label != api.Unavailable {
+			continue
+		}
+		found = "the subregion is unavailable at " + at.String()
+		for id := range roster.SensorID(12 * 40) {
+			if p := ground.Locate(id, sim.Start.Add(at-2500*time.Millisecond)); math.Hypot(p.X-x, p.Y-y) < plan.Range {
+				t.Errorf("%s, though sensor %d has been in range", found, id)
+			}
 		}
 	}
 	known.Issue(t, found)
