@@ -466,7 +466,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [One lost site left no whole operator log, export or backup](bugs/one-site-spoiled-the-log.md) | Fixed |
 | [A kept answer that 0.5.0 saved again did not verify](bugs/kept-answer-saved-by-the-last-release.md) | Fixed |
 | [A confirmed action was listed as pending for half a minute](bugs/pending-after-lost-confirmations.md) | Fixed |
-| [The campaign misses the mark on a short list](bugs/campaign-misses-a-lists-mark.md) | Open, in the checker |
+| [The campaign misses the mark on a short list](bugs/campaign-misses-a-lists-mark.md) | Fixed, in the checker |
 | [A revoked token got a later backup, and a rotated one the webhook's key](bugs/open-request-outlived-its-token.md) | Fixed |
 | [The root's pass outlived the rekey of a machine that had seen it](bugs/root-pass-outlived-a-rekey.md) | Fixed |
 | [A restart of the sensors' process forgot every rekey](bugs/sensors-forgot-rekeys.md) | Fixed |

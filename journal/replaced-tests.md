@@ -584,3 +584,12 @@ It also read three changes that came after its drills, and found them sound: a r
 ## `TestEveryViewAgreesWithThePlainQuery` missed a short outage
 
 It failed in 2 of 12 runs of seed 1. With 30 of 40 sensors drowned, a lull made the subregion `unavailable` for under a second, as the README's known issues say. That fell between the two queries by which the test knows that the past has stood still, so an export and its reference differed. The test now also tries again if any node's state has changed meanwhile, and compares as before. It then passed 66 of 66 runs.
+
+## Two of the checker's rules demanded what is not true
+
+Each now allows one more case, and has a test of both sides of it. Nobody else has checked them yet.
+
+| Change | Why |
+|---|---|
+| `onlyOutOfReach`: a record is not missed while every holder that must have it is out, after a control disk is lost | [It took two holders that are up for two that have the record](bugs/campaign-misses-a-lists-mark.md) |
+| `crowdedOut`: a cut from control counts as a cut from everything does | [It took that node for dead](bugs/x-silence-behind-a-cut-off-node.md#on-a-thin-levee) |

@@ -6,4 +6,8 @@
 
 **Cause.** Four faults left one copy, out of reach: one holder's disk was full as the action was filed, another's was damaged afterwards, the third was cut off, and the control disk was wiped. The process doubted those subregions' records meanwhile, as a print of `RecordsInDoubt` showed, so its API would have marked the list. But the simulator's observations never have that mark, and the checker takes two holders that are up for two that have the record.
 
-**Open.** To give the observations the mark would excuse every marked list, which is looser than today. The checker should instead know which holders can have a record.
+**Fix.** The checker follows which holders must have a record: those that were up for 15 s while a control disk had it, or together with a holder that had it, and have kept their disks since. It misses no record while all of those are out and no other replica shows it. It demands the record again once one is back. The seed passes.
+
+To give the observations the mark would have excused every marked list, which is looser.
+
+**Test.** `TestARecordIsNotMissedWhileItsOnlyCopyIsOutOfReach`. It leaves out each of the four faults in turn, and demands the record then.

@@ -28,6 +28,8 @@ Alarming readings of 60 to 220 s that no answer showed, of 434 in six simulated 
 | 385 s | 26 | 0 |
 | 600 s | 3 | 0 |
 
+On real processes, that model's case left out 8 of 66 in both of two runs before, and none in one run after.
+
 **Cost.** Up to 29 kB on a node's link after a break or a change of leader, if digests were carried. Trains still pass a node by once it has been cut off for two custody notes, and a restart empties its memory. Those digests wait for the sensors' repeats.
 
 **Tests.** `TestAlarmingReadingsComeOutThroughALinkThatKeepsBreaking`, `TestANewLeaderGetsTheDigestsThatABreakMayHaveCost` and `TestALinkThatKeepsBreakingGetsEachHeldDigestBeforeAnyTwice`.

@@ -17,6 +17,7 @@
 Open. In 80 simulated outages of one node with nobody dead, of 40 to 100 sensors in 250 to 1,000 m, 32 had a silence alarm. None of those had over 50 sensors in 500 m.
 
 In two the checker objected, both with the node cut from the control center alone. Each alarm said only that the sensors were unheard and their node was out.
-The checker allows those words behind a node that is cut from everything. Behind one that is cut from control, it wants a quarter of the readings to have found no witness, as if the node were dead. But that node too takes witnesses of which nobody hears. The checker was left as it is.
+The checker allowed those words only behind a node that was cut from everything. Behind one that was cut from control, it wanted a quarter of the readings to have found no witness, as if the node were dead.
+But a node goes by the control center's probes alone, and acts alike in both cuts: it takes witnesses of which nobody hears. The checker now treats the two alike, and a cut from only the backups as before (`TestWitnessesProveNoDetourRoundANodeThatIsCutFromControl`). The alarm itself is still needless.
 
 **Test.** `TestKnownIssueTheLivingBehindACutOffNodeOnAThinLeveeRaiseASilenceAlarm`.

@@ -29,12 +29,19 @@ type record struct {
 	owed api.Time
 }
 
-// spreads is history.spreads, wherever the record is kept.
-func (r *record) spreads(h *history, at api.Time, reading bool) bool {
+// keptWhere reports whether the record is sure to be kept in a subregion that passes a test.
+func (r *record) keptWhere(such func(s int) bool) bool {
 	if r.inAll {
-		return slices.ContainsFunc(r.among, func(s int) bool { return h.spreads(s, at, reading) })
+		return slices.ContainsFunc(r.among, such)
 	}
-	return h.spreads(r.subregion, at, reading) && !slices.ContainsFunc(r.among, func(s int) bool { return !h.spreads(s, at, reading) })
+	return such(r.subregion) && !slices.ContainsFunc(r.among, func(s int) bool { return !such(s) })
+}
+
+// readable reports whether a control process that lacks an owed record could have read it by a moment.
+func (r *record) readable(h *history, control int, at api.Time) bool {
+	since, elsewhere := interval{r.owed, at}, r.shownElsewhere(control, at)
+	return r.keptWhere(func(s int) bool { return h.spreads(s, at, true) && (elsewhere || !h.onlyOutOfReach(s, since)) }) &&
+		(elsewhere || !h.lostEverywhere(r.subregion, since))
 }
 
 // shownElsewhere reports whether another control process has just shown the record, which is then not lost.
@@ -140,7 +147,7 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observa
 			records[text] = r
 		}
 		r.shown[o.Control] = at
-		if r.owed == 0 && r.spreads(j.history, at, false) {
+		if r.owed == 0 && r.keptWhere(func(s int) bool { return j.history.spreads(s, at, false) }) {
 			r.owed = at
 		}
 	}
@@ -155,8 +162,7 @@ func (j *judge) kept(records map[string]*record, at api.Time, o *loadgen.Observa
 			continue
 		case last != 0 && !j.history.restarted(o.Control, interval{last - spreadTime, at}):
 			j.breach(recordsAreKept, at, "control %d has forgotten %s, which it showed at %v", o.Control, text, last)
-		case before(r.owed, at-spreadTime) && r.spreads(j.history, at, true) &&
-			(r.shownElsewhere(o.Control, at) || !j.history.lostEverywhere(r.subregion, interval{r.owed, at})):
+		case before(r.owed, at-spreadTime) && r.readable(j.history, o.Control, at):
 			j.breach(recordsAreKept, at, "control %d lacks %s, shown since %v", o.Control, text, r.owed)
 		default:
 			continue
@@ -194,13 +200,43 @@ func (h *history) spreads(s int, at api.Time, reading bool) bool {
 	for s := range h.keepers(s).All {
 		sound := 0
 		for n := range h.holders(s).All {
-			sound += count(!h.subregions[n].nodeFault(lately, func(f *fault) bool { return !f.onRadio() }))
+			sound += count(h.sharesRecords(n, at))
 		}
 		if sound < 2 {
 			return false
 		}
 	}
 	return true
+}
+
+// sharesRecords reports whether a storage node could take and give records throughout the spreadTime before a moment.
+func (h *history) sharesRecords(n int, at api.Time) bool {
+	return !h.subregions[n].nodeFault(interval{at - spreadTime, at}, func(f *fault) bool { return !f.onRadio() })
+}
+
+// onlyOutOfReach reports whether a record of subregion s, owed from the start of an interval, has copies at its end only on holders that are out.
+// That takes the loss of a control disk, and two holders that are up but cannot have it: each was out or lost its disk, and has met no copy since.
+func (h *history) onlyOutOfReach(s int, since interval) bool {
+	for s := range h.keepers(s).All {
+		var copies []int
+		for at := since.from; at <= since.to; at += second {
+			copies = slices.DeleteFunc(copies, func(n int) bool { return h.subregions[n].nodeFault(interval{at - second, at}, (*fault).destroys) })
+			shares := func(n int) bool { return h.sharesRecords(n, at) }
+			forgotten := slices.ContainsFunc(h.controls, func(f *fault) bool { return f.destroys() && since.from < f.from && f.from <= at })
+			if forgotten && !slices.ContainsFunc(copies, shares) {
+				continue
+			}
+			for n := range h.holders(s).All {
+				if shares(n) && !slices.Contains(copies, n) {
+					copies = append(copies, n)
+				}
+			}
+		}
+		if len(copies) > 0 && !slices.ContainsFunc(copies, func(n int) bool { return h.sharesRecords(n, since.to) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // lostEverywhere reports whether a record of subregion s may have lost every

@@ -83,7 +83,7 @@ func (j *judge) realSilence(a *api.Alarm, at api.Time) {
 }
 
 // crowdedOut reports whether an alarm says only that sensors cannot get round their dead node, and is right. That node must have been
-// out for two slots, and a quarter of their readings must have found no witness. One that is only cut off takes witnesses of which nobody hears.
+// out for two slots, and a quarter of their readings must have found no witness. One that is only cut off from control takes witnesses of which nobody hears.
 // One that is slow is out only if it has acknowledged none of those slots.
 func (h *history) crowdedOut(a *api.Alarm, s int) bool {
 	lately := interval{a.Raised - 2*h.period, a.Raised}
@@ -91,7 +91,7 @@ func (h *history) crowdedOut(a *api.Alarm, s int) bool {
 	stops := func(f *fault) bool { return f.disables() && (f.what != slowFault || acknowledged == 0) }
 	out := func(cut bool) bool {
 		return h.subregions[s].nodeFault(interval{a.Opened, a.Raised}, func(f *fault) bool {
-			return stops(f) && f.from <= lately.from && (f.what == truth.Cut) == cut
+			return stops(f) && f.from <= lately.from && (f.what == truth.Cut || f.what == truth.CutControl) == cut
 		})
 	}
 	missed := interval{a.Raised - h.twoSlots(), a.Raised - h.twoSlots() + 2*h.period}

@@ -153,3 +153,19 @@ func TestAnAlarmMayNotBlameADetourThatWorks(t *testing.T) {
 		t.Error(r.Details())
 	}
 }
+
+// A node that no control process reaches takes the witnesses' reports itself. One that lacks only its backups keeps nothing from control.
+func TestWitnessesProveNoDetourRoundANodeThatIsCutFromControl(t *testing.T) {
+	const opened = start + 8*minute
+	for what, broken := range map[string]int{truth.Cut: 0, truth.CutControl: 0, truth.CutBackup: 1, truth.Kill: 1} {
+		w := new(world)
+		w.storageFault(what, 3, 3, start+minute)
+		for t := start; t < opened; t += 30 * second {
+			w.add(produce(1, t, 50, 3), witness(1, t, 2))
+		}
+		w.observe(opened+second, []api.Alarm{{ID: "silence-3-1", Kind: api.Silence, Opened: opened, Raised: opened, Affected: []int{3}, Reason: "Their storage node is out."}})
+		if r := w.checker(Options{}).Result(); r.Broken[silenceIsReal] != broken {
+			t.Errorf("%s: %s", what, r.Details())
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/world/scenario"
 )
 
-// The node still takes their reports and digests, so the checker finds nothing that kept them from being heard, and objects too.
+// The node still takes their reports and digests, and can pass on neither.
 func TestKnownIssueTheLivingBehindACutOffNodeOnAThinLeveeRaiseASilenceAlarm(t *testing.T) {
 	t.Parallel()
 	sc, err := scenario.Parse(t.Name(), []byte(`extends: storm
@@ -33,6 +33,9 @@ faults: [{what: cut, who: storage 1, from: control, at: 2m}]`))
 		if check.SaysStopped(&a) {
 			t.Errorf("it says that they have stopped: %s", a.Reason)
 		}
+	}
+	if r := s.Result(); len(r.Broken) > 0 {
+		t.Error(r.Details())
 	}
 	known.IssueIf(t, len(alarms) > 0, "an alarm says that sensors are unheard, and none is dead")
 }

@@ -1,0 +1,51 @@
+package check
+
+import (
+	"testing"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/world/truth"
+)
+
+// Node 1 is down as the alarm is filed. Then node 0 is cut off, node 2 loses its disk, and so does the only control process.
+func TestARecordIsNotMissedWhileItsOnlyCopyIsOutOfReach(t *testing.T) {
+	const filed, struck, looked = start + minute, start + 3*minute, start + 6*minute
+	type faults struct {
+		back, cut, healed, wiped api.Time
+		control                  string
+		shownElsewhere           bool
+	}
+	for name, tc := range map[string]struct {
+		change func(*faults)
+		broken int
+	}{
+		"all four faults":                       {func(*faults) {}, 0},
+		"the cut has healed":                    {func(f *faults) { f.healed = looked - minute }, 1},
+		"node 1 was back in time to get a copy": {func(f *faults) { f.back = struck - minute }, 1},
+		"node 1 met node 0 before the cut":      {func(f *faults) { f.cut = struck + minute }, 1},
+		"node 1 met node 2 before the wipe":     {func(f *faults) { f.wiped = struck + minute }, 1},
+		"the control process kept its disk":     {func(f *faults) { f.control = truth.Kill }, 1},
+		"another replica shows it":              {func(f *faults) { f.shownElsewhere = true }, 1},
+	} {
+		f := faults{back: struck + 10*second, cut: struck, healed: looked + minute, wiped: struck, control: truth.Wipe}
+		tc.change(&f)
+		w, alarms := new(world), []api.Alarm{{ID: "a", Kind: api.NodeDown, Subregions: []int{1}}}
+		outage := func(what, who string, s int, from, to api.Time) {
+			w.fault(what, who, s, from)
+			w.repair(who, s, to)
+		}
+		outage(truth.Kill, "storage 1", 1, start, f.back)
+		outage(truth.Cut, "storage 0", 0, f.cut, f.healed)
+		outage(truth.Wipe, "storage 2", 2, f.wiped, f.wiped+second)
+		outage(f.control, "control 0", 0, struck, struck+second)
+		w.observe(filed, alarms)
+		if f.shownElsewhere {
+			w.observe(looked-1, alarms)
+			w.observations[1].Control = 1
+		}
+		w.observe(looked, nil)
+		if r := w.checker(Options{}).Result(); r.Broken[recordsAreKept] != tc.broken {
+			t.Errorf("%s: %s", name, r.Details())
+		}
+	}
+}
