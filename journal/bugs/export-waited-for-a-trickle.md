@@ -6,8 +6,11 @@
 
 **Cause.** The export wanted an instant at which no late reading was waiting to be judged, and some always are. Storage that had not begun counted as unread.
 
-**Fix.** The records are dated by the last pass through the waiting readings, and the client waits until that is later than its readings. Windows that are put off count only where no danger is recorded within ten minutes. A subregion that began after the window is passed over.
+**Fix.** The records are dated by the last pass through the waiting readings, and the client waits until that is later than its readings. A subregion that began after the window is passed over.
 
-**Cost.** A put-off window may still add to an exported danger's level or length.
+**Windows that are put off** for want of calm readings at first counted only where no danger was recorded within ten minutes. In a simulated outage, an export was then called whole for 30 s with a `warning` that was about to become an `action`.
+Such a window is now also tried as it will be once it has waited. It holds an export up unless the alarms already have that level, length, peak and ask. Counting every one was rejected, since a flood with dead sensors keeps putting windows off.
 
-**Test.** `TestATrickleOfLateReadingsHoldsNoExportUp`. The two cases were run again on real processes.
+**Cost.** A thin window is tried twice. After a restart, and while a long backlog drains, every window that is put off holds an export up, for at most five minutes after its readings have stopped coming. In simulated floods of 4 subregions with 12 and 30% of frames lost, none did in 600 looks.
+
+**Test.** `TestATrickleOfLateReadingsHoldsNoExportUp`. The two cases were run again on real processes. For windows that are put off: `TestNoExportIsWholeWhileAPutOffWindowHasAGraverDanger` and `TestAPutOffWindowThatAddsNothingHoldsNoExportUp`.

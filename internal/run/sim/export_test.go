@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"time"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/control"
 )
 
 // SendTo is Send for a client that stays with one control process.
@@ -38,3 +41,9 @@ var Begin = begin
 
 // Edition returns how many changes of the plan have been signed.
 func (s *Simulation) Edition() int { return s.signed.Edition() }
+
+// JudgedAt says how far a control process has judged a subregion's readings of some time since the start.
+func (s *Simulation) JudgedAt(c, subregion int, until time.Duration) control.Judged {
+	h := s.controls[c]
+	return h.control.JudgedIn(h.time(), []int{subregion}, Start, Start.Add(until))[0]
+}

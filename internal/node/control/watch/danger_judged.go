@@ -4,8 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
@@ -14,12 +13,13 @@ import (
 // behind have been judged, unless it reports false. In a lossy flood some are always waiting, but none for long.
 func (w *Watcher) Unjudged(s int, first, last roster.Period) (behind time.Duration, known bool) {
 	o := &w.danger
+	state := &o.reviews[s-o.owned.First]
 	if _, _, partial := o.ledger.Listed(ledger.Partial, s, first, last); partial {
 		return 0, false
 	}
-	// A window that is put off may meet a rule. In a time that has a danger already, that gives no further alarm.
+	// A window that is put off may raise an alarm, or add to one. In a lossy flood some always are, but they only repeat it.
 	for p, _, found := o.ledger.Listed(ledger.Postponed, s, first, last); found; p, _, found = o.ledger.Listed(ledger.Postponed, s, p+1, last) {
-		if !o.hasDangerNear(s, p) {
+		if !state.idle[p] {
 			return 0, false
 		}
 	}
@@ -27,7 +27,6 @@ func (w *Watcher) Unjudged(s int, first, last roster.Period) (behind time.Durati
 	if !arrived {
 		return 0, true
 	}
-	state := &o.reviews[s-o.owned.First]
 	covered := state.ofArrived.recent.covered
 	if oldest < o.firstRecent(state.due) {
 		covered = min(covered, state.ofArrived.older.covered)
@@ -35,10 +34,33 @@ func (w *Watcher) Unjudged(s int, first, last roster.Period) (behind time.Durati
 	return w.clock.Now().Sub(covered).Abs(), covered != 0
 }
 
-// hasDangerNear allows for the length of a look, all of whose periods are put off together.
-func (o *dangerMonitor) hasDangerNear(s int, p roster.Period) bool {
-	from, to := o.plan.PeriodStart(p).Add(-reviewAtOnce), o.plan.PeriodStart(p+1).Add(reviewAtOnce)
-	return slices.ContainsFunc(o.logOf(s).Episodes(), func(e alarm.Episode) bool {
-		return e.Kind == api.Danger && e.Opened <= to && from <= e.Closed || e.Kind == alarm.LateDanger && e.During.From <= to && from <= e.During.To
-	})
+// postpone puts a look's periods off. One is idle only if it has been so each time since it came on that docket.
+func (o *dangerMonitor) postpone(k *look, idle bool) {
+	state := &o.reviews[k.subregion-o.owned.First]
+	if state.idle == nil {
+		state.idle = map[roster.Period]bool{}
+	}
+	for p := k.first; p <= k.last; p++ {
+		_, _, listed := o.ledger.Listed(ledger.Postponed, k.subregion, p, p)
+		state.idle[p] = idle && (!listed || state.idle[p])
+	}
+	o.ledger.List(ledger.Postponed, k.subregion, k.first, k.last)
+}
+
+// addsNothing reports whether the alarms have all that a trial's thin windows can give: its level, length, peak and asks.
+func (o *dangerMonitor) addsNothing(k *look, t *trial) bool {
+	if t.unwaited == nil {
+		return false
+	}
+	asks := slices.Clone(t.unwaited.asks)
+	for _, spell := range t.unwaited.spells {
+		own := take(&asks, func(a danger.Ask) bool { return spell.First <= a.At && a.At <= spell.Last })
+		if spell.Last <= t.ends.From {
+			continue
+		}
+		if told := o.toldOf(k.subregion, t.rule, &spell, own); told == nil || o.peakOfSpell(k.evaluation, &t.edition, t.rule, &spell).Beats(told.Peak()) {
+			return false
+		}
+	}
+	return len(asks) == 0
 }

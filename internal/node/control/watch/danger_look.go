@@ -52,6 +52,8 @@ type trial struct {
 	// thin and unsure say that the spells and the asks have had to leave a window out.
 	thin, unsure bool
 	hasSpells    bool
+	// unwaited is then the same trial with none left out, as it will be once they have waited.
+	unwaited *trial
 }
 
 // beginLook takes periods off a docket, to try the rules of their time on every window that holds part of them.
@@ -131,6 +133,8 @@ func (o *dangerMonitor) brief(k *look, t *trial) {
 // try finds the spells only once, since they owe nothing to the alarms.
 func (t *trial) try() {
 	r, c := t.rule, &t.given
+	whole := trial{rule: r, ends: t.ends, from: t.from, given: *c}
+	whole.given.AtLeast, whole.given.Stood = 0, slices.Clone(c.Stood)
 	if !t.hasSpells {
 		t.spells, t.thin = r.Spells(c.Heard(0, t.from.Add(-r.Window()), t.ends.To), t.from, t.ends.To, c.AtLeast, c.Beside(r))
 		t.hasSpells = true
@@ -139,6 +143,10 @@ func (t *trial) try() {
 		c.Stood = append(c.Stood, alarm.Span{From: spell.First, To: spell.Last})
 	}
 	t.asks, t.unsure = r.Uncovered(*c, t.ends.From, t.ends.To)
+	if t.unwaited = nil; c.AtLeast > 0 && (t.thin || t.unsure) {
+		whole.try()
+		t.unwaited = &whole
+	}
 }
 
 // conclude records what the trials have found, for as long as the alarms are those that they were given. It reports whether the look is over.
@@ -153,8 +161,8 @@ func (o *dangerMonitor) conclude(k *look, now evaluation) (over bool) {
 			o.brief(k, t)
 			t.try()
 		}
-		if o.tellFindings(k, t) || t.thin || t.unsure {
-			o.ledger.List(ledger.Postponed, k.subregion, k.first, k.last)
+		if waits := o.tellFindings(k, t); waits || t.thin || t.unsure {
+			o.postpone(k, !waits && o.addsNothing(k, t))
 		}
 	}
 	if whole := max(k.first, k.readFrom); whole <= k.last {

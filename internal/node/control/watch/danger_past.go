@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/danger"
@@ -46,6 +47,8 @@ type review struct {
 	ofArrived, ofPostponed passes
 	// waiting and postponed are since when those dockets have had old periods, or 0. arrived is when one last came.
 	waiting, postponed, arrived roster.Time
+	// idle has the postponed periods that are known to add nothing to the alarms. After a restart none is.
+	idle map[roster.Period]bool
 	// askedLate is when it last asked about a late danger of each level.
 	askedLate [3]roster.Time
 	// margins are those of the rules with long windows.
@@ -96,7 +99,7 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 	state.ofPostponed.setOpen(postponed && (settled || l.now.Sub(state.postponed) >= postponeAtMost))
 	// While a backlog drains, that docket is never empty. But all that it has was put off since its last pass began.
 	if older := &state.ofPostponed.older; !postponed {
-		older.followed = nil
+		older.followed, state.idle = nil, nil
 	} else if !settled && older.looks == 0 && l.now.Sub(older.began).Abs() < postponeAtMost {
 		older.open = false
 	}
@@ -219,7 +222,7 @@ func (o *dangerMonitor) putOffShown(k *look) {
 		return o.logOf(k.subregion).StoodThroughout(t.ends, levelOf(t.rule), likeOf(t.rule)) != nil
 	})
 	if len(k.trials) < all {
-		o.ledger.List(ledger.Postponed, k.subregion, k.first, k.last)
+		o.postpone(k, false) // they may have a higher peak
 	}
 }
 
@@ -318,9 +321,8 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 			o.raise(then, r, fresh)
 		}
 	}
-	m := &alarm.Measure{Rule: new(r.Threshold), Stirring: roster.Span{First: s, Last: s},
-		Peak: o.peakOf(l, e, r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})}
-	if told := log.StoodThroughout(during, levelOf(r), likeOf(r)); told != nil && told.Repeats(asks, o.plan.InForce().Remind) {
+	m := &alarm.Measure{Rule: new(r.Threshold), Stirring: roster.Span{First: s, Last: s}, Peak: o.peakOfSpell(l, e, r, spell)}
+	if told := o.toldOf(s, r, spell, asks); told != nil {
 		if m.Peak.Beats(told.Peak()) {
 			o.record(s, told[0].Amendment(l.date, m))
 		}
@@ -338,6 +340,19 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	o.recordAsking(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{Kind: alarm.LateDanger,
 		Cause: causeOf(r), Name: r.Name, Reason: r.Explain(s, spell.Worst), KM: hull(places), Extent: alarm.DangerExtent(r.Level, m.Peak)}}, asks)
 	return true
+}
+
+func (o *dangerMonitor) peakOfSpell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) *api.Peak {
+	return o.peakOf(l, e, r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})
+}
+
+// toldOf returns the alarms that have shown all of a spell and made its asks, or nil.
+func (o *dangerMonitor) toldOf(s int, r *danger.Rule, spell *danger.Spell, asks []danger.Ask) alarm.Incident {
+	told := o.logOf(s).StoodThroughout(alarm.Span{From: spell.First, To: spell.Last}, levelOf(r), likeOf(r))
+	if told == nil || !told.Repeats(asks, o.plan.InForce().Remind) {
+		return nil
+	}
+	return told
 }
 
 // BacklogAt returns when late readings of an owned subregion were last waiting to be judged, or 0.
