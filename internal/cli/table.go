@@ -132,6 +132,6 @@ func partial(c api.Coverage) error {
 		return nil
 	}
 	return fmt.Errorf("the list lacks subregions %v: no control process that is sure to have their records answered. "+
-		"Act on what is shown, and ask again once the processes that 'levee status' names are back. Nothing watches a subregion whose control processes are all out. "+
+		"Act on what is shown, and ask again once the processes that 'levee status' names are back and have caught up. Nothing watches a subregion whose control processes are all out. "+
 		"If a storage node is gone for good, replace it: delete its machine from the list and run 'levee hosts apply', or on one machine 'levee fault wipe' and 'restart' it", api.Subregions(c.Unreachable))
 }

@@ -8,7 +8,7 @@ And a process that did judge before it had caught up, as one with an unchecked c
 **Fix.** From 15 s after its start, a process judges every subregion's present, and the past of each that it has read. Nothing ends meanwhile.
 The webhook tells the open dangers of the subregions where this start has recorded something. Other alarms wait, since their closing may be unread.
 
-**Open, with no fix tried.** The process refuses requests until it has caught up, so only the webhook and its log show the alarm: `TestKnownIssueALoneReplicaThatIsCatchingUpListsNoFlood`. With a wrong clock it first needs fresh reports, since until then its date moves through the backlog.
+With a wrong clock it first needs fresh reports, since until then its date moves through the backlog.
 
 Rules within the alarm limits, whose readings no sensor carries, were suspected of waiting still. They do not, since the primary is asked for a new chain: `TestARuleWithinTheAlarmLimitsDoesNotWaitForTheBacklogAfterAStart`.
 
@@ -16,3 +16,19 @@ Rules within the alarm limits, whose readings no sensor carries, were suspected 
 
 **Tests.** `TestAPresentFloodDoesNotWaitForTheBacklogAfterAStart`, `TestADangerIsToldBeforeTheProcessHasCaughtUpAndOtherAlarmsAfterwards`.
 `TestADangerFollowsTheWaterEvenWhileTheViewIsUnclear` required silence at any time before catching up, and now requires it just after a start.
+
+## No client could list that flood
+
+**Found** by a model that read this file against the routes.
+
+**Cause.** Every route that reads the ledger was refused until the process had caught up, and the gauges left out every danger level.
+
+**Fix.** From 15 s after its first node has called, and unless a replica is ready, it lists alarms and takes acknowledgements, for other shards too. Its whole shard is in `unreachable`, which every client shows already.
+Tokens are checked as on any route after a start: it must have been told the revisions, and an acknowledgement asks again. The gauges give a danger level that is above 0.
+
+**Not chosen.** To serve `/v1/status` too would tell `levee upgrade`, and others' scripts, that the start is over. The console has a path of its own for that.
+A clear still waits, since it would end causes that are unread.
+
+**Cost.** A process on an empty disk can show an old flood as open until it has read its end. It keeps no answer with an acknowledgement, since it cannot label one yet.
+
+**Tests.** `TestAFloodIsListedAndAcknowledgedWhileItsShardCatchesUp`, `TestAProcessThatIsCatchingUpLeavesTheListToAReplicaThatIsReady`, `TestAProcessThatIsCatchingUpRefusesATokenThatWasRevokedWhileItWasAway`.

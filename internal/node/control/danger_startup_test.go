@@ -8,7 +8,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/platform/disk"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -57,7 +56,7 @@ func TestAPresentFloodDoesNotWaitForTheBacklogAfterAStart(t *testing.T) {
 			expect := func(ready bool) {
 				t.Helper()
 				dangers := slices.DeleteFunc(s.Episodes(), func(e alarm.Episode) bool { return e.Kind != api.Danger })
-				if s.Ready() != ready || len(dangers) != 1 || !dangers[0].Open() {
+				if s.Ready() != ready || !s.LongStarted() || len(dangers) != 1 || !dangers[0].Open() {
 					t.Fatalf("ready is %v, with the dangers %+v", s.Ready(), dangers)
 				}
 			}
@@ -68,21 +67,6 @@ func TestAPresentFloodDoesNotWaitForTheBacklogAfterAStart(t *testing.T) {
 			expect(true)
 		})
 	}
-}
-
-// The API refuses every list until the process is ready.
-func TestKnownIssueALoneReplicaThatIsCatchingUpListsNoFlood(t *testing.T) {
-	t.Parallel()
-	b := running(t, oneReplica)
-	b.killControls()
-	b.run(20 * time.Minute)
-	b.crawl()
-	b.work = nil
-	b.start(center(0), b.afterPowerCut(center(0)))
-	if b.flooding(90 * time.Second); len(b.alarmsOfKind(api.Danger)) != 1 {
-		t.Fatalf("the alarms are %+v", b.alarms(0))
-	}
-	known.IssueIf(t, !b.control(0).Ready(), "it knows of the flood, and is not ready to tell a client")
 }
 
 // Sensors carry no reading that is within the alarm limits. It passes the backlog on a new chain.

@@ -150,6 +150,13 @@ func (su *startup) judges(sub *subregion) (judges, presentOnly bool) {
 	return true, su.reading(sub)
 }
 
+// LongStarted reports whether the process has run for long enough to judge the present, and to have heard every node that is up, even if it has yet to catch up.
+func (n *Node) LongStarted() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.startup.calledAt != 0 && n.clock.Steady().Sub(n.startup.calledAt) > stragglerWait
+}
+
 // dateLags reports whether a wrong clock's date has yet to reach the other clocks. Until a fresh report
 // comes it moves through the backlog, and would take each old flood for a present one.
 func (su *startup) dateLags() bool {

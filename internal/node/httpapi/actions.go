@@ -210,6 +210,9 @@ var shardAlarmAction = shardCall[alarmAction, recorded]{"alarm-action", func(s *
 	if err := s.owns(in.Episode.Subregion); err != nil {
 		return recorded{}, err
 	}
+	if !s.Node.Ready() && in.Action.What != api.VerbAck {
+		return recorded{}, s.notReady()
+	}
 	if verdict, _ := s.Node.Clock(s.Now()); c.clockTrouble != nil && verdict.Wrong() && in.Action.What != api.VerbAck {
 		return recorded{}, c.clockTrouble // a clear ends doubts, so its date matters
 	}

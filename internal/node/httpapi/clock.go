@@ -14,7 +14,7 @@ import (
 // servedOnWrongClock are the paths that a process still serves when its clock is wrong or unchecked. The public ones
 // are how an operator finds out. By the others a flood reaches the other shards, which give the window or the date.
 var servedOnWrongClock = map[string]bool{
-	"/v1/status": true, "/v1/alarms": true, "/v1/actions": true, "/v1/kept": true, "/v1/kept/{id}": true,
+	"/v1/status": true, consoleStatusPath: true, "/v1/alarms": true, "/v1/actions": true, "/v1/kept": true, "/v1/kept/{id}": true,
 	shardPrefix + "records": true, shardPrefix + "news": true, shardPrefix + "alarm-action": true,
 	shardPrefix + "answer": true, shardPrefix + "answers": true, shardPrefix + "trends": true,
 }

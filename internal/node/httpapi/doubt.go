@@ -29,7 +29,7 @@ func (c *call) markDoubtful(why api.Doubts) {
 // markIfBehind marks any reply without a label that comes from a process which is cut off or limping, waits for its disk, may have just woken, or may have lost revisions.
 func (s *Server) markIfBehind(c *call, r route) {
 	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
-	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path)
+	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path) || r.path == consoleStatusPath
 	if (public || betweenShards && !slices.Contains(shardOrders, name)) && s.Node.Limping() {
 		c.markDoubtful(0)
 	}

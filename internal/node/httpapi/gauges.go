@@ -57,7 +57,7 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(d *prometheus.Desc, value float64, s int, labels ...string) {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, append([]string{strconv.Itoa(s)}, labels...)...)
 	}
-	levels := map[int]int{}
+	levels, ready, longStarted := map[int]int{}, c.s.Node.Ready(), c.s.Node.LongStarted()
 	for _, l := range c.s.alarmIndex().Open() {
 		for _, e := range l.Incident {
 			levels[e.Subregion] = max(levels[e.Subregion], e.OpenLevel())
@@ -72,11 +72,10 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 			gauge(stretchDesc, 1, s, name)
 		}
 		// A process that is catching up may not have read an alarm yet, and 0 would end it for a reader.
-		if !c.s.Node.Ready() {
-			continue
+		if ready || longStarted && levels[s] > 0 {
+			gauge(dangerDesc, float64(levels[s]), s)
 		}
-		gauge(dangerDesc, float64(levels[s]), s)
-		if !c.knowsTime {
+		if !ready || !c.knowsTime {
 			continue // the readings may be of any other two minutes
 		}
 		gauge(readingsDesc, float64(step.Count), s)

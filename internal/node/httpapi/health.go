@@ -121,7 +121,7 @@ func (s *Server) worthLeaving(a *api.Answer) bool {
 
 // behindReplica reports whether the process is cut off or has yet to catch up after that, while a replica is ready.
 func (s *Server) behindReplica() bool {
-	return s.Node.Trailing() && slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), func(c int) bool { return c != s.Index && s.peers.states.isUp(c) })
+	return s.Node.Trailing() && s.replicaIsReady()
 }
 
 // lacksOwn reports whether another replica may have more of this shard's parts of an unavailable answer.

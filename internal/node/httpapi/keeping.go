@@ -86,6 +86,9 @@ func (h keeperHost) Peers() (indexes []int, all bool) {
 // Answer is a query like any other of a client on duty, so a crowd cannot keep it out. A brief one passes even a process that is short of CPU.
 func (h keeperHost) Answer(ctx context.Context, o kept.Order, use func(*api.Answer)) error {
 	s := h.s
+	if !s.Node.Ready() {
+		return s.notReady()
+	}
 	checkWindow := s.watchWindow()
 	params, err := url.ParseQuery(o.Query)
 	if err != nil {

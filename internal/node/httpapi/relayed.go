@@ -126,6 +126,9 @@ func (s *Server) newsAfter(had mirror.Cursors, by doubter) mirror.News {
 // It gives replicas that have just been linked a moment to compare theirs.
 func (s *Server) ownDoubts(by doubter) (_ []int, sureSince api.Time) {
 	const moment, poll = 500 * time.Millisecond, 10 * time.Millisecond
+	if !s.Node.Ready() { // it has yet to judge the backlog, whatever records it has
+		return slices.Collect(s.Plan.Owned(s.Index).All), 0
+	}
 	for waited := time.Duration(0); ; waited += poll {
 		doubted := by.RecordsInDoubt(slices.Collect(s.Plan.Owned(s.Index).All))
 		if len(doubted) == 0 {

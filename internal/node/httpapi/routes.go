@@ -70,7 +70,7 @@ type route struct {
 	method, path string
 	needs        role
 	// ledger marks a route that reads the ledger. Its calls pass the main gate, and are refused until the
-	// process has caught up.
+	// process has caught up, but see tooEarlyFor.
 	ledger bool
 	// serve returns an *api.Problem to refuse the request.
 	serve func(*Server, *call) error
@@ -135,6 +135,7 @@ var privateRoutes = []route{
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
 	{"POST", revision.ProposePath, operator, false, (*Server).takeProposal},
 	{"POST", keeper.HandOverPath, operator, false, (*Server).takeOverKept},
+	{"GET", consoleStatusPath, viewer, true, (*Server).status},
 	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},
@@ -226,12 +227,12 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
 	case strings.HasPrefix(r.path, shardPrefix) && !s.isPeer(c):
 		return problem(http.StatusForbidden, "this is for control processes")
-	case r.needs == operator && strings.HasPrefix(r.path, "/v1/") && !s.Node.Ready():
+	case r.needs == operator && strings.HasPrefix(r.path, "/v1/") && s.tooEarlyFor(r):
 		return s.notReady() // it may not know yet that the token is revoked
 	case !r.ledger:
 		s.markIfBehind(c, r)
 		return s.serveAside(r, c)
-	case !s.Node.Ready():
+	case s.tooEarlyFor(r):
 		return s.notReady()
 	}
 	if err := s.refuseOnWrongClock(c, r.path); err != nil {

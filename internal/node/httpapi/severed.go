@@ -98,7 +98,7 @@ func (s *Server) listLacksShard(c *call, r route) bool {
 		params["subregions"] = one
 	}
 	subregions, err := s.subregions(params)
-	return r.path == "/v1/status" || err != nil || slices.ContainsFunc(subregions, func(n int) bool { return slices.Contains(severed, s.Plan.ShardOf(n)) })
+	return r.path == "/v1/status" || r.path == consoleStatusPath || err != nil || slices.ContainsFunc(subregions, func(n int) bool { return slices.Contains(severed, s.Plan.ShardOf(n)) })
 }
 
 // severance returns the doubt of an answer that lacks such a shard. It keeps clients with this shard only if it has parts that they would lose.

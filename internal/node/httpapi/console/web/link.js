@@ -93,8 +93,10 @@ function showFitness() {
 
 /** @param {string} from @returns {Promise<Status>} */
 async function statusOf(from) {
+  const ask = (/** @type {string} */ path) => get(path, { subregions: '0' }, patience, from);
+  // A process that takes long to catch up lists its alarms meanwhile, and has its status at another path.
   /** @type {Doubted} */
-  const found = await get('v1/status', { subregions: '0' }, patience, from);
+  const found = await ask('v1/status').catch((error) => (error.status === 503 ? ask('console/status').catch(() => Promise.reject(error)) : Promise.reject(error)));
   // A process that is cut off or has a wrong clock says so of itself. One that lacks another shard is up until it knows that a replica runs.
   const { state, reason } = ownEntry(found);
   return state === 'up' && !((found.doubts ?? 0) & severed) ? found : Promise.reject(Object.assign(new Problem(503, reason ?? state), { found, from }));

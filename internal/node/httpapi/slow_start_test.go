@@ -1,0 +1,129 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+)
+
+const floodedInStart = 2
+
+// startInFlood restarts some control processes so that they do not catch up, and floods a subregion of the first shard.
+func (w *world) startInFlood(controls ...int) {
+	w.unaudited.Store(true)
+	for _, c := range controls {
+		w.restart(c)
+	}
+	if got, body := w.request("GET", "/v1/alarms", viewerToken, ""); got.StatusCode != http.StatusServiceUnavailable {
+		w.Errorf("just after its start: %s %s", got.Status, body)
+	}
+	for range 4 {
+		w.runFor(w.plan.Period)
+		w.carryOut(floodedInStart)
+	}
+	w.runFor(5 * time.Second)
+	w.keepRunning()
+}
+
+// floodListedBy returns the danger, and what the list may lack.
+func (w *world) floodListedBy(control int) (api.Alarm, []int) {
+	w.Helper()
+	list, err := w.client(control).Alarms(w.Context())
+	if err != nil {
+		w.Fatal(err)
+	}
+	i := slices.IndexFunc(list.Alarms, func(a api.Alarm) bool { return a.Kind == api.Danger })
+	if i < 0 {
+		w.Fatalf("control %d lists %+v", control, list)
+	}
+	return list.Alarms[i], list.Unreachable
+}
+
+func TestAFloodIsListedAndAcknowledgedWhileItsShardCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, asked := range map[string]int{"there": 0, "at another shard": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 0)
+			w.runFor(settled)
+			w.startInFlood(0, 1)
+			w.kill(1)
+			flood, lacking := w.floodListedBy(asked)
+			if flood.Closed != nil || !slices.Equal(among(lacking, api.Span(0, 3)), api.Span(0, 3)) {
+				t.Errorf("it lists %+v, and may lack %v", flood, lacking)
+			}
+			for _, step := range []struct {
+				method, path, token string
+				want                int
+			}{
+				{"GET", "/v1/alarms", "", http.StatusUnauthorized},
+				{"GET", "/v1/status", viewerToken, http.StatusServiceUnavailable},
+				{"GET", consoleStatusPath, viewerToken, http.StatusOK},
+				{"POST", "/v1/alarms/" + flood.ID + "/ack", viewerToken, http.StatusForbidden},
+			} {
+				if got, body := w.request(step.method, step.path, step.token, ""); got.StatusCode != step.want {
+					t.Errorf("%s with the token %q: %s %s", step.path, step.token, got.Status, body)
+				}
+			}
+			const note = `{"by": "duty", "comment": "patrol sent"}`
+			if got, body := w.requestAt(asked, "POST", "/v1/alarms/"+flood.ID+"/ack", operatorToken, note); got.StatusCode != http.StatusOK {
+				t.Fatalf("the acknowledgement: %s %s", got.Status, body)
+			}
+			if got, body := w.requestAt(asked, "POST", "/v1/alarms/"+flood.ID+"/clear", operatorToken, note); got.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("the clear: %s %s", got.Status, body)
+			}
+			if _, metrics := w.request("GET", "/metrics", viewerToken, ""); !strings.Contains(metrics, `levee_danger_level{subregion="2"} 1`) ||
+				strings.Contains(metrics, `levee_danger_level{subregion="0"}`) {
+				t.Errorf("the gauges are %s", metrics)
+			}
+			if w.controls[0].Ready() {
+				t.Fatal("it has caught up")
+			}
+			w.unaudited.Store(false)
+			w.hurry.Store(int64(20 * time.Millisecond))
+			w.eventually("it has caught up", w.controls[0].Ready)
+			if flood, _ = w.floodListedBy(0); len(flood.Acknowledgements) != 1 {
+				t.Errorf("once it has caught up it lists %+v", flood)
+			}
+		})
+	}
+}
+
+func TestAProcessThatIsCatchingUpLeavesTheListToAReplicaThatIsReady(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.runFor(settled)
+	w.startInFlood(0)
+	w.eventually("it knows that its replica is ready", func() bool {
+		return w.servers[0].peers.check(t.Context(), 1) && w.servers[0].replicaIsReady()
+	})
+	if got, body := w.request("GET", "/v1/alarms", viewerToken, ""); got.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("%s %s", got.Status, body)
+	}
+}
+
+func TestAProcessThatIsCatchingUpRefusesATokenThatWasRevokedWhileItWasAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.runFor(settled)
+	stop := w.keepRunning()
+	kept, revoked := w.operator("kept"), w.operator("revoked")
+	w.cut[0].Store(true)
+	w.kill(0)
+	if got, body := w.requestAt(1, "POST", "/v1/tokens/revoked/revoke", operatorToken, `{"by": "duty", "comment": "lost"}`); got.StatusCode != http.StatusOK {
+		t.Fatalf("the revocation: %s %s", got.Status, body)
+	}
+	stop()
+	w.cut[0].Store(false)
+	w.killed[0].Store(false)
+	w.startInFlood(0, 1)
+	for token, served := range map[string]bool{kept: true, revoked: false} {
+		if got, body := w.request("GET", "/v1/alarms", token, ""); (got.StatusCode == http.StatusOK) != served {
+			t.Errorf("served should be %v: %s %s", served, got.Status, body)
+		}
+	}
+}
