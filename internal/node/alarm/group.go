@@ -218,7 +218,7 @@ func (in Incident) Closed() (closed roster.Time) {
 func (in Incident) Alarm() api.Alarm { return in.alarm(inFull) }
 
 func (in Incident) alarm(w wording) api.Alarm {
-	a := api.Alarm{ID: in[0].ID(), Kind: shownAs(in[0].Kind), Opened: in[0].Opened.Stamp(), Subregions: []int{}, Processes: []string{},
+	a := api.Alarm{ID: in[0].ID(), Kind: in.kind(w), Opened: in[0].Opened.Stamp(), Subregions: []int{}, Processes: []string{},
 		Affected: []int{}, Suspects: []string{}, Proven: []string{}}
 	if closed := in.Closed(); closed != roster.Never {
 		a.Closed = new(closed.Stamp())
@@ -230,9 +230,6 @@ func (in Incident) alarm(w wording) api.Alarm {
 			a.Includes = append(a.Includes, e.ID())
 		}
 		a.Includes = append(a.Includes, e.IDs()[1:]...)
-		if e.Kind == Isolation || e.Kind == api.NodeDown {
-			a.Kind = api.NodeDown
-		}
 		subregions, processes := e.places(a.Closed != nil)
 		affected, _ := e.places(true)
 		a.Subregions, a.Processes, a.Affected = append(a.Subregions, subregions...), append(a.Processes, processes...), append(a.Affected, affected...)
@@ -263,6 +260,21 @@ func (in Incident) alarm(w wording) api.Alarm {
 		a.Reason += " Where neighbours are down together, it is not known whether their sensors still report."
 	}
 	return a
+}
+
+// kind goes, as the places do, by the episodes that are open, or by all once none is. A storage node's trouble outweighs a control process's.
+func (in Incident) kind(w wording) (kind api.AlarmKind) {
+	ever := w == forID || in.Closed() != roster.Never
+	for i := range in {
+		switch e := &in[i]; {
+		case !ever && !e.Open():
+		case e.Kind == Isolation || e.Kind == api.NodeDown:
+			return api.NodeDown
+		default:
+			kind = shownAs(e.Kind)
+		}
+	}
+	return kind
 }
 
 // carried returns the subregions whose nodes are out, and whose alarming readings come along the levee.

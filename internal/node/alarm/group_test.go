@@ -141,3 +141,21 @@ func TestAnIsolationJoinsOnlyAnOutageAcrossItsShardsBorder(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOpenAlarmHasTheKindOfWhatStillStands(t *testing.T) {
+	for _, nodeFails := range []int{0, 4} { // before the control process, or after it
+		st := story{}
+		st.raise(0, 2, Finding{Kind: api.ControlDown, Process: "control 1"})
+		st.raise(3, nodeFails, Finding{Kind: api.NodeDown})
+		both := st.only(t)
+		st.end(3, 20, api.NodeDown)
+		eased := st.only(t)
+		if forID := Incidents(st.episodes())[0].alarm(forID); forID.Kind != api.NodeDown {
+			t.Errorf("its notice's id, which 0.5.0 computes too, is of the kind %s", forID.Kind)
+		}
+		st.end(0, 40, api.ControlDown)
+		if closed := st.only(t); both.Kind != api.NodeDown || eased.Kind != api.ControlDown || closed.Kind != api.NodeDown {
+			t.Errorf("it is %s, then %s, and once closed %s", both.Kind, eased.Kind, closed.Kind)
+		}
+	}
+}
