@@ -136,6 +136,8 @@ type Notice struct {
 	Text string `json:"text"`
 	// Alarm is as it was just after the event.
 	Alarm Alarm `json:"alarm"`
+	// EarlierAcknowledgements counts those that Alarm leaves out, so that an event of a long incident stays small. /v1/alarms has them all.
+	EarlierAcknowledgements int `json:"earlier_acknowledgements,omitempty"`
 	// OpenAlarms is set after a loss, when the end of an announced alarm may never be told. Alarm is then only a closed stand-in.
 	OpenAlarms *OpenAlarms `json:"open_alarms,omitempty"`
 }

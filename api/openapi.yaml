@@ -1537,6 +1537,7 @@ components:
         event: {type: string, enum: [opened, merged, spread, grew, proven, eased, acknowledged, closed]}
         text: {type: string}
         alarm: {$ref: "#/components/schemas/Alarm"}
+        earlier_acknowledgements: {type: integer, description: "How many the alarm leaves out, if they would take over 32 KiB. It has the latest, and /v1/alarms has all."}
         open_alarms: {$ref: "#/components/schemas/OpenAlarms"}
     OpenAlarms:
       description: Sent after a loss, in a `closed` event whose alarm is only a stand-in. An alarm that was last raised before `as_of`, and is not in `ids`, is closed.

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -92,6 +93,8 @@ func (t *Teller) tell(b *bookmark, networkID string) {
 		a.Acknowledgements = t.shared(a.Acknowledgements)
 		for _, c := range changes(b.alarms, &a) {
 			n := c.notice(networkID, a)
+			n.EarlierAcknowledgements = tooEarly(a.Acknowledgements)
+			n.Alarm.Acknowledgements = a.Acknowledgements[n.EarlierAcknowledgements:]
 			sum := sha256.Sum256(append(codec.Encode(c.notice(networkID, in.alarm(forID))), b.lastID[a.ID]...))
 			n.ID = fmt.Sprintf("%s/%s/%s/%x", networkID, a.ID, c.event, sum[:8])
 			t.notices, b.lastID[a.ID] = append(t.notices, n), n.ID
@@ -99,6 +102,21 @@ func (t *Teller) tell(b *bookmark, networkID string) {
 		now[a.ID] = a
 	}
 	b.alarms, b.told = now, len(t.notices)
+}
+
+// mostAcknowledged is how many bytes of a notice its acknowledgements may take. Receivers often refuse a body of over 100 KB.
+const mostAcknowledged = 32 << 10
+
+// tooEarly returns how many acknowledgements a notice has no room for. It always has the latest.
+func tooEarly(all []api.Action) int {
+	room := mostAcknowledged
+	for i := range slices.Backward(all) {
+		text, _ := json.Marshal(&all[i]) // an action is only text and times
+		if room -= len(text) + len(","); room < 0 {
+			return min(i+1, len(all)-1)
+		}
+	}
+	return 0
 }
 
 // shared returns an equal list. With one of its own for each notice, a story's memory would grow with the square of its length.

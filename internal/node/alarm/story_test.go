@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.com/levee/api"
@@ -16,6 +18,8 @@ import (
 type longFlood struct {
 	logs   []*Log
 	rounds int
+	// comment is that of each answer.
+	comment string
 }
 
 func newLongFlood(subregions, rounds int, answered bool) *longFlood {
@@ -44,7 +48,7 @@ func (f *longFlood) remind() {
 func (f *longFlood) answer(step Step) {
 	now := secondsIn(1800*f.rounds + 60 + int(step))
 	for _, l := range f.logs {
-		l.Add(*l.Episodes()[0].Answer(now, step, api.Action{At: now.Stamp(), What: api.VerbAck, RequestID: fmt.Sprint(now)}))
+		l.Add(*l.Episodes()[0].Answer(now, step, api.Action{At: now.Stamp(), What: api.VerbAck, Comment: f.comment, RequestID: fmt.Sprint(now)}))
 	}
 }
 
@@ -95,6 +99,28 @@ func TestNewsOfALongFloodIsToldWithoutItsPast(t *testing.T) {
 	})
 	if news > afresh/30 {
 		t.Errorf("one more notice takes %v allocations, and all 300 take %v", news, afresh)
+	}
+}
+
+func TestANoticeOfALongFloodHasOnlyItsLatestAcknowledgements(t *testing.T) {
+	f := newLongFlood(1, 0, false)
+	f.comment = strings.Repeat("<", 100) // which JSON writes with six bytes
+	for range 200 {
+		f.remind()
+		f.answer(Acknowledge)
+	}
+	all, told := f.incident().Alarm().Acknowledgements, 0
+	for _, n := range f.incident().Notices("n") {
+		if n.Event == api.Acknowledged {
+			told++
+		}
+		body, _ := json.Marshal(n)
+		if len(body) > 40<<10 || told <= 40 && n.EarlierAcknowledgements > 0 || !slices.Equal(n.Alarm.Acknowledgements, all[n.EarlierAcknowledgements:told]) {
+			t.Fatalf("after %d acknowledgements, a notice of %d bytes has %d and leaves out %d", told, len(body), len(n.Alarm.Acknowledgements), n.EarlierAcknowledgements)
+		}
+	}
+	if told != 200 {
+		t.Errorf("%d acknowledgements were told", told)
 	}
 }
 
