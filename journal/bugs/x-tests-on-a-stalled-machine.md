@@ -1,4 +1,4 @@
-# Two tests of the API failed on a busy machine
+# Tests of the API failed on a busy machine
 
 **How it showed.** A model that ran the tests saw `TestEveryListOfACutOffReplicaSaysSo` and `TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne` each fail once, at a load of about 120. Their output was not kept.
 
@@ -14,3 +14,7 @@
 **Cost.** None.
 
 **Failed try.** Fourteen copies on one core made neither fail.
+
+**Five more** could fail in the same way. A model that ran the tests on starved cores saw `TestAListHasWhatAReplicaBeyondACutHasJustConfirmed` do so. Just after its cut, the holders confirm a note to the twin that leads them, so the writer waits out their deadline of 2 s. With 48 copies on one core, that happened in 7, and took up to 5.2 s of real time, against the server's patience of 5 s.
+A turn every 5 ms made it fail, and also `TestAnotherShardsDiskConfirmsNoChange`, `TestAKeptAnswerStaysAsItWasAtAnyProcess` and `TestMendingKeepsWhatIsLeftOfADamagedPiece`. `TestAnExportGoesByTheNetworksTime` failed beside a real network on three cores. Their worlds are now `paced`: a step is as long as the real time since the last. No limit or check has changed.
+The other worlds are not, since a test may rely on little time passing between two requests.

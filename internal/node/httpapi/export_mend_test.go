@@ -108,6 +108,7 @@ func TestAMendedExportHasTheAlarmsOfItsLateReadings(t *testing.T) {
 func TestAnExportGoesByTheNetworksTime(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4*time.Minute)
+	w.paced.Store(true) // the export waits for the watermark
 	w.skew[0].Store(int64(-2 * time.Minute))
 	proxy := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/status" {
@@ -201,6 +202,7 @@ func TestMendingDestroysNoRow(t *testing.T) {
 func TestMendingKeepsWhatIsLeftOfADamagedPiece(t *testing.T) {
 	t.Parallel()
 	w, restored, saved := newWorld(t, 4*time.Minute), newWorld(t, 5*time.Minute), t.TempDir()
+	w.paced.Store(true) // the export waits for the watermark
 	const note = "sand in the water"
 	if head, body := w.request("POST", "/v1/notes", operatorToken, string(must(json.Marshal(api.Note{By: "ana", Comment: note})))); head.StatusCode != http.StatusOK {
 		t.Fatal(body)

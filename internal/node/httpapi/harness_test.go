@@ -108,6 +108,9 @@ type world struct {
 	events []func()
 	// hurry is added to each step of a running world.
 	hurry atomic.Int64
+	// paced has virtual time keep up with real time. On a busy machine it otherwise falls behind, and a request that
+	// must wait out one of the nodes' deadlines then loses to its server's patience, which is in real time.
+	paced atomic.Bool
 }
 
 func (w *world) now() roster.Time { return roster.Time(w.clock.Load()) }
@@ -264,7 +267,7 @@ func newWorldWith(t testing.TB, config roster.Config, age time.Duration, adjust 
 		w.connect(i)
 	}
 	for w.now().Sub(start) < age {
-		w.step(100 * time.Millisecond)
+		w.step(longestStep)
 	}
 	if age > 0 {
 		w.keepRunning()
@@ -302,12 +305,19 @@ func (w *world) kill(control int) {
 	w.web[control].CloseClientConnections()
 }
 
+const longestStep = 100 * time.Millisecond
+
 func (w *world) keepRunning() (stop func()) {
 	var stepping sync.WaitGroup
 	w.running.Store(true)
 	stepping.Go(func() {
-		for w.running.Load() {
-			w.step(time.Millisecond + time.Duration(w.hurry.Load()))
+		for last := time.Now(); w.running.Load(); {
+			length := time.Millisecond
+			if w.paced.Load() {
+				length = max(length, min(time.Since(last).Truncate(time.Millisecond), longestStep))
+			}
+			last = time.Now()
+			w.step(length + time.Duration(w.hurry.Load()))
 			time.Sleep(time.Millisecond)
 		}
 	})

@@ -32,6 +32,7 @@ func (w *world) keptAt(control int, a *api.Action) (answer api.Answer, q api.Que
 func TestAKeptAnswerStaysAsItWasAtAnyProcess(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
+	w.paced.Store(true)
 	w.dead[4].Store(true)
 	// The node's deadline is in virtual time, which on a busy machine is slower than the time that an answer gets.
 	w.eventually("it is seen to be down", func() bool { return w.controls[2].Nodes(w.now())[0].State == api.StateDown })

@@ -21,6 +21,7 @@ func (w *world) noteAt(control int, comment string) {
 func TestAListHasWhatAReplicaBeyondACutHasJustConfirmed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
+	w.paced.Store(true) // just after the cut, the holders confirm a note to the twin, so its writer waits out their deadline
 	w.twinsApart.Store(true)
 	for i := range 5 {
 		for wrote, reads := range map[int]int{0: 1, 3: 0} { // control 0 asks control 2 for the other shard's
@@ -38,6 +39,7 @@ func TestAListHasWhatAReplicaBeyondACutHasJustConfirmed(t *testing.T) {
 func TestAListNamesAShardWhoseOnlyReplicaHasJustBeenCutOff(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
+	w.paced.Store(true)
 	w.cut[2].Store(true)
 	w.eventually("its twin has taken over", func() bool { return w.controls[3].Led() >= w.plan.Owned(3).Len() })
 	w.noteAt(3, "patrol sent")

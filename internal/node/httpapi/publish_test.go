@@ -149,6 +149,7 @@ func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
 func TestAnotherShardsDiskConfirmsNoChange(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
+	w.paced.Store(true)
 	w.takeAway(1)
 	w.storageOut(true)
 	resp, body := w.requestAt(0, "POST", "/v1/tokens/add", operatorToken, `{"name": "dana", "role": "viewer"}`)
