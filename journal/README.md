@@ -506,9 +506,9 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A crowd broke off the long series of whoever was on duty](bugs/crowd-breaks-a-long-series.md) | Fixed |
 | [`levee_ready` was 1 while `/readyz` failed](bugs/ready-metric-of-a-cut-off-replica.md) | Fixed |
 | [A slow caller ended its stream for good](bugs/slow-caller-ends-a-stream.md) | Fixed |
-| [An answer was refused for the gaps of one shard](bugs/gaps-in-one-shard.md) | Fixed, up to the limit in the next row |
-| [Another shard cannot send half a million gaps](bugs/gaps-from-another-shard.md) | Open |
-| [One query for millions of gaps takes gigabytes](bugs/gaps-decoded-before-they-are-charged.md) | Partly fixed: about 1 GB is left |
+| [An answer was refused for the gaps of one shard](bugs/gaps-in-one-shard.md) | Fixed, up to a million |
+| [Another shard cannot send half a million gaps](bugs/gaps-from-another-shard.md) | Fixed |
+| [One query for millions of gaps takes gigabytes](bugs/gaps-decoded-before-they-are-charged.md) | Fixed |
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |

@@ -10,6 +10,11 @@
 
 **Cost.** A shard does its work twice from a quarter as many entries as before: 40,000 with 25 shards. That delay was not measured.
 
-**What is left.** Replies are still charged only once they are decoded, and nothing limits how many requests are in that state. An answer with about 650,000 gaps from twelve shards adds 800 MB, as it did before.
+**What that left.** Replies were still charged only once they were decoded, and nothing limited how many requests were in that state. An answer with about 650,000 gaps from twelve shards added 800 MB.
 
-**Test.** `TestShardsMaySendNoMoreAtOnceThanAnAnswerCanKeep`.
+**Second fix.** A shard's parts travel in the packed form that batches use. As a reply comes, its client is charged for eight times its length, which is about what it unpacks to. Replies are unpacked one at a time, on a core, as they are merged. The same query for millions of gaps now gets 400, and took the process from 168 to 510 MB, about where its collector begins to work.
+The asker says in a parameter that it takes that form. 0.5.0 ignores it and sends none, so two releases still exchange Arrow.
+
+**Cost.** Shards' rows are read in turn, not at once. That delay was not measured. A reply is uncharged while it is on its way, at about 25 B a gap.
+
+**Tests.** `TestShardsMaySendNoMoreAtOnceThanAnAnswerCanKeep`, `TestAShardsReplyIsChargedAsItComes`, `TestAReplyForWhichThereIsNoMemoryChangesNoLabel` and `TestAShardOfAnEarlierReleaseGivesTheSameParts`.

@@ -6,6 +6,9 @@
 
 **Cause.** A process has 160 MB for answers. A client's answer is written in pieces, but `writeParts` makes a reply to another shard in one, and is charged for all of it. The gate calls a request that is too large by itself overload.
 
-**Open.** No fix was tried. The reply would have to go in pieces, without load making its parts `unavailable`. A request that can never fit should get 400.
+**Fix.** The reply is [packed](gaps-decoded-before-they-are-charged.md), which takes under a tenth of the room. And the gate counts no answer for more than 120 MB, so one within the limit on entries can be served when it is alone. One that would keep over 256 MB gets 400. On the real network that showed it, 517,000 and 641,000 gaps came through another shard, 3 of 3.
 
-**Test.** `TestKnownIssueGapsThatFitAnAnswerCannotBeSentToAnotherShard`.
+**Cost.** An answer of over about 700,000 gaps keeps more than it is charged for. No two such fit at once.
+While the other shard or the asked process still runs 0.5.0, the reply is Arrow, and the old limit holds.
+
+**Tests.** `TestAllOfAnAnswersGapsCanComeFromOtherShards` and `TestAnAnswerThatCanNeverFitIsTheClientsToShorten`.

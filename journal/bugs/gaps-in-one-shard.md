@@ -10,6 +10,6 @@
 
 **Cost.** Such a shard does its work twice, and several are asked in turn.
 
-**What is left.** Another shard [runs out of memory sooner](gaps-from-another-shard.md). A million gaps are still refused, since they go in the answer's head, before any row. To send them in pieces would change every format, and was not tried. An answer whose rows expire meanwhile can no longer keep its label, so it must end with an error.
+**What is left.** A million gaps are still refused, since they go in the answer's head, before any row. To send them in pieces would change every format, and was not tried. An answer whose rows expire meanwhile can no longer keep its label, so it must end with an error.
 
 **Tests.** `TestOneShardMayHaveAllOfAnAnswersEntries`, and `TestKnownIssueAnAnswerWithTooManyGapsIsRefused`, which lowers the limit.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
@@ -28,7 +29,7 @@ func DefaultLimits() admit.Limits {
 		}
 		return max(1, (int(known.Load())*3+2)/4)
 	}
-	return admit.Limits{Cores: cores, Seats: 4096, Bytes: 160 << 20, Backlog: 250 * time.Millisecond}
+	return admit.Limits{Cores: cores, Seats: 4096, Bytes: 160 << 20, Largest: 120 << 20, Backlog: 250 * time.Millisecond}
 }
 
 // clientOf says which client a request is charged to. Programs at one address differ by their
@@ -87,6 +88,9 @@ func overloadProblem(r *admit.Refusal) *api.Problem {
 	p.Type = api.OverloadProblem
 	return p
 }
+
+// refusedHere reports whether an error is of this process's own gate.
+func refusedHere(err error) bool { return errors.As(err, new(*admit.Refusal)) }
 
 // overloadIn returns the refusal, if any replica that was asked gave one for overload.
 func overloadIn(err error) *api.Problem {

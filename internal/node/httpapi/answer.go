@@ -34,19 +34,20 @@ func (s *Server) checkShare(q *query.Query, knowsTime bool) error {
 	return s.owns(q.Subregions...)
 }
 
-var shardAnswer = shardCall[shardQuery, *api.Answer]{"answer", func(s *Server, c *call, q shardQuery) (*api.Answer, error) {
+var shardAnswer = shardCall[shardQuery, parts]{"answer", func(s *Server, c *call, q shardQuery) (parts, error) {
 	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
-		return nil, err
+		return parts{}, err
 	}
 	if _, err := s.expect(c, &q.Query); err != nil {
-		return nil, err
+		return parts{}, err
 	}
 	defer c.permit.Rest()
 	pending, err := s.await(c, q.Query)
 	if err != nil {
-		return nil, err
+		return parts{}, err
 	}
-	return s.share(c, pending, q)
+	a, err := s.share(c, pending, q)
+	return parts{answer: a}, err
 }}
 
 // share is gatherParts for another process, and sets the headers by which that chooses between replicas.
@@ -105,6 +106,14 @@ func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration, limit 
 	shares := shardAnswer.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) shardQuery {
 		return s.shareOf(q, subregions, limit)
 	})
+	defer func() {
+		for _, sh := range shares {
+			sh.out.release()
+		}
+	}()
+	if i := slices.IndexFunc(shares, func(sh splitCall[parts]) bool { return refusedHere(sh.err) }); i >= 0 {
+		return nil, shares[i].err
+	}
 	if err := c.permit.Work(c.Context()); err != nil {
 		return nil, err
 	}
@@ -122,17 +131,11 @@ func (s *Server) shareOf(q query.Query, subregions []int, limit int) shardQuery 
 }
 
 // mergeAll joins the shards' answers, which have at least so many rows. The caller holds a core.
-func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.Seq[splitCall[*api.Answer]]) (*api.Answer, error) {
+func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.Seq[splitCall[parts]]) (*api.Answer, error) {
 	a := emptyAnswer(q)
 	a.Readings = slices.Grow(a.Readings, rows)
 	for sh := range shares {
-		if p := asProblem(sh.err); p != nil && p.Type == api.TooManyProblem {
-			if err := s.askForMore(c, q, &sh, limit-len(a.Readings)-len(a.Gaps)); err != nil {
-				return nil, err
-			}
-		}
-		sh.err = s.excuseStraggler(sh.Shard, sh.err, q.Subregions)
-		if err := s.merge(a, sh); err != nil {
+		if err := s.unpackInto(a, c, q, sh, limit); err != nil {
 			return nil, err
 		}
 		if err := cmp.Or(checkEntries(a, limit), hold(c, footprint(a))); err != nil {
@@ -146,9 +149,24 @@ func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.
 	return a, nil
 }
 
+// unpackInto adds a shard's parts to an answer, and ends their own charge.
+func (s *Server) unpackInto(a *api.Answer, c *call, q *query.Query, sh splitCall[parts], limit int) error {
+	defer sh.out.release()
+	if p := asProblem(sh.err); p != nil && p.Type == api.TooManyProblem {
+		if err := s.askForMore(c, q, &sh, limit-len(a.Readings)-len(a.Gaps)); err != nil {
+			return err
+		}
+	}
+	unpacked := splitCall[*api.Answer]{ShardSplit: sh.ShardSplit, err: s.excuseStraggler(sh.Shard, sh.err, q.Subregions)}
+	if sh.err == nil {
+		unpacked.out, unpacked.err = sh.out.unpack(q)
+	}
+	return s.merge(a, unpacked)
+}
+
 // askForMore asks a shard again that had too much for its share, if the answer has more room than that. A storm's gaps lie in a few
 // shards. They are asked one at a time, so that no more than the room is ever unaccounted for. The caller holds a core.
-func (s *Server) askForMore(c *call, q *query.Query, sh *splitCall[*api.Answer], room int) error {
+func (s *Server) askForMore(c *call, q *query.Query, sh *splitCall[parts], room int) error {
 	share := s.shareOf(*q, sh.Subregions, room)
 	if share.MaxEntries == room {
 		return nil
@@ -178,7 +196,7 @@ func (s *Server) merge(a *api.Answer, sh splitCall[*api.Answer]) error {
 // that refuses the query refuses it for all, so that load changes no label.
 func (s *Server) shardFailure(shard int, failure error) (detail string, err error) {
 	switch p := asProblem(failure); {
-	case shard == s.shard:
+	case shard == s.shard || refusedHere(failure):
 		return "", failure
 	case overloadIn(failure) != nil:
 		return "", overloadIn(failure)

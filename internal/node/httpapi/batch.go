@@ -124,12 +124,11 @@ func (s *Server) answerBatched(c *call, q *query.Query, limit int) (*api.Answer,
 	if rows > limit {
 		return nil, tooMany(limit)
 	}
-	return s.mergeAll(c, q, rows, limit, func(yield func(splitCall[*api.Answer]) bool) {
-		for _, packed := range o.shares {
-			sh := splitCall[*api.Answer]{ShardSplit: packed.ShardSplit, err: packed.err}
+	return s.mergeAll(c, q, rows, limit, func(yield func(splitCall[parts]) bool) {
+		for _, shared := range o.shares {
+			sh := splitCall[parts]{shared.ShardSplit, parts{packed: shared.out}, shared.err}
 			if sh.err == nil {
-				sh.out = emptyAnswer(q)
-				sh.err = export.ReadPacked(packed.out, sh.out)
+				sh.err = sh.out.charge(c)
 			}
 			if !yield(sh) {
 				return

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 
 	gojson "github.com/goccy/go-json"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
-	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
@@ -171,9 +169,5 @@ func (s *Server) packShare(c *call, pending *control.PendingQuery, q shardQuery)
 	if err != nil {
 		return nil, err
 	}
-	defer recycle(a)
-	const entryBytes = 12
-	room := takeBuffer(export.Piece + entryBytes*len(a.Readings))
-	defer returnBuffer(room)
-	return slices.Clone(export.AppendPacked(*room, a)), nil
+	return pack(a), nil
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// maxEntries bounds the gaps and readings that an answer keeps in memory.
 	maxEntries = 1_000_000
+	// maxFootprint has room for that many. It bounds what an answer keeps without listing it, such as the gaps that two shards may both count.
+	maxFootprint = 256 << 20
 	// From longCost on, a query is long work, which gets several cores and gives way to live queries. That is a day of three subregions.
 	longCost = 12 * time.Millisecond
 )
@@ -66,7 +68,12 @@ func checkEntries(a *api.Answer, limit int) error {
 }
 
 // hold counts an answer's bytes, and a piece of its text, against the client's share of memory.
-func hold(c *call, bytes int64) error { return c.permit.Hold(bytes + 2*export.Piece) }
+func hold(c *call, bytes int64) error {
+	if bytes > maxFootprint {
+		return tooMany(maxEntries)
+	}
+	return c.permit.HoldAnswer(bytes + 2*export.Piece)
+}
 
 // footprint returns the memory that an answer keeps, used or not.
 func footprint(a *api.Answer) int64 {

@@ -20,7 +20,7 @@ const maxHeaderFields = 200
 func sideLimits(main admit.Limits) admit.Limits {
 	side := DefaultLimits()
 	side.Cores = func() int { return max(1, main.Cores()/4) }
-	side.Bytes, side.MakeWay = side.Bytes/2, main.MakeWay
+	side.Bytes, side.Largest, side.MakeWay = side.Bytes/2, side.Largest/2, main.MakeWay
 	return side
 }
 

@@ -42,7 +42,7 @@ func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
 	// The helpers do the rest. If the gate still expected work on duty of this call, it would keep half the cores from them.
 	_ = c.permit.Expect(0) // it has been admitted already
 	helpers = max(1, s.helpers()/int(s.sending.Load()))
-	return helpers, hold(c, head+int64(ahead*helpers+1)*pieceText)
+	return helpers, c.permit.HoldAnswer(head + int64(ahead*helpers+1)*pieceText)
 }
 
 // longAnswer is readings for a query with more than longFrom entries.

@@ -1,14 +1,11 @@
 package httpapi
 
 import (
-	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/known"
 )
@@ -63,20 +60,4 @@ func TestShardsMaySendNoMoreAtOnceThanAnAnswerCanKeep(t *testing.T) {
 	if total > s.maxEntries {
 		t.Errorf("the shards may send %d entries before any is charged, for an answer of at most %d", total, s.maxEntries)
 	}
-}
-
-// The memory and 600,000 gaps are both scaled down.
-func TestKnownIssueGapsThatFitAnAnswerCannotBeSentToAnotherShard(t *testing.T) {
-	t.Parallel()
-	const scale = 16
-	c := callWith(t.Context(), DefaultLimits().Bytes/scale)
-	a := &api.Answer{Label: api.Unavailable, Gaps: slices.Repeat([]api.Gap{{}}, 600_000/scale)}
-	if err := hold(c, footprint(a)); err != nil {
-		t.Fatal(err)
-	}
-	err := c.writeParts(a)
-	if err != nil && !errors.Is(err, admit.ErrFull) {
-		t.Fatal(err)
-	}
-	known.IssueIf(t, err != nil, "the only request is told that others fill the memory")
 }

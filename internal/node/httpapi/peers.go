@@ -215,6 +215,9 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 
 func decodeReply(reply *client.Reply, out any) error {
 	switch out := out.(type) {
+	case *parts:
+		*out = partsIn(reply)
+		return nil
 	case **api.Answer:
 		*out = new(api.Answer)
 		return reply.Answer(*out)

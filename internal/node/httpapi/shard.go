@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/query"
 )
@@ -49,9 +48,12 @@ func (op shardCall[In, Out]) route() route {
 			return err
 		}
 		switch out := any(out).(type) {
+		case parts:
+			markRoundTrip(c, s.Node.RoundTrip())
+			return c.writeParts(out.answer)
 		case *api.Answer:
 			markRoundTrip(c, s.Node.RoundTrip())
-			return c.writeParts(out)
+			return c.writeArrow(out)
 		case binaryReply:
 			return c.writeBinary(out)
 		}
@@ -67,22 +69,8 @@ func (c *call) shareStatus() int {
 	return http.StatusOK
 }
 
-// writeParts sends an answer as Arrow, which the caller reads several times as fast as JSON. It is made in one
-// piece: one that waited for a core halfway could be cut off, and load would then make its parts unavailable.
-func (c *call) writeParts(a *api.Answer) error {
-	arrow := export.SharingFormats["arrow"]
-	body, err := arrow.Append(make([]byte, 0, arrow.Size(a, nil)), a, nil)
-	if recycle(a); err != nil {
-		return err
-	}
-	if err := c.permit.Hold(int64(cap(body))); err != nil {
-		return err
-	}
-	return c.writeWhole(c.shareStatus(), export.ContentTypes["arrow"], body)
-}
-
 func (op shardCall[In, Out]) path(who admit.Client) string {
-	return shardPrefix + op.name + "?" + onBehalfOf(who)
+	return shardPrefix + op.name + "?" + onBehalfOf(who) + "&" + takesPacked
 }
 
 // remote asks another shard's replicas.
@@ -139,6 +127,9 @@ func (op shardCall[In, Out]) acrossNoting(s *Server, c *call, subregions []int, 
 		if sh := &shares[i]; sh.Shard != s.shard {
 			others.Go(func() {
 				sh.err = s.peers.askShard(c.Context(), sh.Shard, op.path(c.client), patience, in(sh.Subregions), markedReply{&sh.out, &degraded[i]})
+				if reply, ok := any(&sh.out).(*parts); ok && sh.err == nil {
+					sh.err = reply.charge(c)
+				}
 			})
 		}
 	}

@@ -37,6 +37,8 @@ type Limits struct {
 	// Seats is for the clients on duty, and as many again for the rest.
 	Seats int
 	Bytes int64
+	// Largest, unless it is zero, is the most that one answer counts for. It must leave a quarter of Bytes, for the margins.
+	Largest int64
 	// Backlog is how long a request may have waited for a core before new ones
 	// are refused, and for its client to read before others may have its memory.
 	Backlog time.Duration
@@ -94,6 +96,13 @@ func (g *Gate) Enter(who Client) (*Permit, error) {
 
 // Queued returns about how many requests wait for a core.
 func (g *Gate) Queued() int { return int(g.queued.Load()) }
+
+// Held returns the bytes that all requests are charged for.
+func (g *Gate) Held() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.limits.Bytes - g.memory.free
+}
 
 // dispatch gives the free cores to the requests whose turn it is.
 func (g *Gate) dispatch() {

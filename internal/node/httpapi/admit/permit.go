@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"time"
@@ -9,7 +10,7 @@ import (
 // turnLength is how long a request keeps a core before it lets others have it.
 const turnLength = 2 * time.Millisecond
 
-// Permit is one admitted request. It belongs to one goroutine.
+// Permit is one admitted request. It belongs to one goroutine, though others may call Borrow.
 type Permit struct {
 	gate    *Gate
 	lane    *fairQueue
@@ -23,8 +24,8 @@ type Permit struct {
 	unbroken time.Duration
 	// bytes is the memory that it has, and wanted what it last asked for. It keeps at least setAside.
 	bytes, wanted, setAside int64
-	// kept is the part of those that Keep has added.
-	kept int64
+	// kept is the part of those that Keep has added, and borrowed that of Borrow.
+	kept, borrowed int64
 	// began is set by Begin, and inLine is how long it has waited for memory.
 	began  time.Time
 	inLine time.Duration
@@ -188,6 +189,36 @@ func (p *Permit) Hold(bytes int64) error {
 		return ErrFull
 	}
 	return p.gate.memory.hold(p, p.kept+bytes)
+}
+
+// HoldAnswer is Hold for an answer, which has its own limit on entries. It counts for no more than Limits.Largest,
+// so one within that limit can be served when it is alone, and a refusal is always due to other requests.
+func (p *Permit) HoldAnswer(bytes int64) error {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	return p.holdUpToLargest(p.kept + p.borrowed + bytes)
+}
+
+// Borrow adds to an answer's bytes. After giveBack, which may be repeated, the next HoldAnswer leaves them out.
+func (p *Permit) Borrow(bytes int64) (giveBack func(), err error) {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if err := p.holdUpToLargest(p.bytes + bytes); err != nil {
+		return nil, err
+	}
+	p.borrowed += bytes
+	return func() {
+		p.gate.mu.Lock()
+		defer p.gate.mu.Unlock()
+		p.borrowed, bytes = p.borrowed-bytes, 0
+	}, nil
+}
+
+func (p *Permit) holdUpToLargest(bytes int64) error {
+	if p.cut {
+		return ErrFull
+	}
+	return p.gate.memory.hold(p, min(bytes, cmp.Or(p.gate.limits.Largest, bytes)))
 }
 
 // Send gives up the core and calls write, which waits for the client to read.
