@@ -272,6 +272,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A flood among retired sensors raised no alarm during an outage](bugs/x-retired-sensors-carried-readings.md) | Fixed |
 | [A place whose sensors were all retired was shown as calm](bugs/x-retired-sensors-shown-as-calm.md) | Fixed |
 | [A wiped replica took a token that only its dead twin knew to be revoked](bugs/x-revision-on-a-dead-twin.md) | Fixed in part |
+| [One sensor's failure skipped the rest of the command](bugs/one-sensors-failure-skipped-the-rest.md) | Fixed |
 | [A revoked sensor's rows hung on one batch that no backup had](bugs/x-revocation-names-a-lost-batch.md) | Fixed |
 | [A revocation that one replica alone knew took a row back](bugs/x-revocation-takes-a-row-back.md) | Fixed in part |
 | [A lost network's revocation took back the rows of another sensor](bugs/x-revoked-id-given-out-again.md) | Fixed |
@@ -409,6 +410,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A network that root had restored could not be started by its user](bugs/restore-as-root-could-not-start.md) | Fixed |
 | [The link to an upgrade's copy on another disk dangled](bugs/upgrade-copy-link-dangled.md) | Fixed |
 | [Replacing a silent control machine gave up its kept answers without a word](bugs/silent-control-machine-gave-up-answers.md) | Fixed |
+| [An answer that was never kept held up every replacement of a lost control machine](bugs/failed-answer-held-up-a-replacement.md) | Fixed, but for one that is lost |
 | [An interrupted move skipped the hand-over from a machine that fell silent](bugs/interrupted-move-skipped-the-hand-over.md) | Fixed |
 | [`levee salvage` passed over damaged revisions](bugs/salvage-passed-over-damaged-revisions.md) | Fixed |
 | [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed |

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -88,22 +91,42 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 	note := noteFlags(cmd)
 	requestIDFlag(cmd, note)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
-		done := []api.Action{}
-		var pending error
-		for _, id := range ids {
-			action, err := actOnSensor(cmd, c, id, what, *note)
-			if isPending(err) {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Sensor %d is locked out, but no storage node has confirmed that.\n", id)
-				pending = exitError{statusPending, errors.New("storage is out. The revocations are in force, and go there by themselves")}
-			} else if err != nil {
-				return errors.Join(printActions(cmd, *asJSON, done), err)
-			} else {
-				done = append(done, *action)
-			}
-		}
-		return errors.Join(printDone(cmd, *asJSON, done...), pending)
+		return actOnSensors(cmd, c, ids, what, *note, *asJSON)
 	})
 	return cmd
+}
+
+// actOnSensors goes on after a sensor's failure, since the others may be of another subregion or shard.
+func actOnSensors(cmd *cobra.Command, c *client.Client, ids []int, what string, note api.Note, asJSON bool) error {
+	done := []api.Action{}
+	var pending, failures error
+	var left []int
+	for i, id := range ids {
+		action, err := actOnSensor(cmd, c, id, what, note)
+		if err == nil {
+			done = append(done, *action)
+			continue
+		}
+		if isPending(err) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Sensor %d is locked out, but no storage node has confirmed that.\n", id)
+			pending = exitError{statusPending, errors.New("storage is out. The revocations are in force, and go there by themselves")}
+			continue
+		}
+		failures, left = errors.Join(failures, fmt.Errorf("sensor %d: %w", id, err)), append(left, id)
+		if cmd.Context().Err() != nil || refusesToken(err) {
+			left = append(left, ids[i+1:]...)
+			break
+		}
+	}
+	if len(ids) > 1 && left != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Not done, or not confirmed:", strings.Trim(fmt.Sprint(left), "[]"))
+	}
+	return errors.Join(printDone(cmd, asJSON, done...), cmp.Or(failures, pending))
+}
+
+func refusesToken(err error) bool {
+	p := refusal(err)
+	return p != nil && (p.Status == http.StatusUnauthorized || p.Status == http.StatusForbidden)
 }
 
 func actOnSensor(cmd *cobra.Command, c *client.Client, id int, what string, note api.Note) (*api.Action, error) {

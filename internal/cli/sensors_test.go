@@ -17,3 +17,24 @@ func TestRevokingASensorSaysWhoHasNotConfirmedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSensorsFailureSkipsNoOther(t *testing.T) {
+	for _, what := range []string{api.VerbRevoke, api.VerbRetire, api.VerbEnroll} {
+		for refusal, left := range map[int]string{http.StatusServiceUnavailable: "7", http.StatusNotFound: "7", http.StatusForbidden: "7 8"} {
+			status, stdout, stderr := runAgainst(t, func(w http.ResponseWriter, r *http.Request) {
+				done := api.Action{What: what, Subject: "sensor 8"}
+				switch {
+				case strings.Contains(r.URL.Path, "/7/"):
+					replying(refusal, api.Problem{Status: refusal, Detail: "not this time"})(w, r)
+				case what == api.VerbRevoke:
+					replying(http.StatusOK, api.Revised{Action: done})(w, r)
+				default:
+					replying(http.StatusOK, done)(w, r)
+				}
+			}, "sensors", what, "7", "8")
+			if status != statusError || strings.Contains(stdout, "sensor 8") != (left == "7") || !strings.Contains(stderr, "not this time") || !strings.Contains(stderr, "not confirmed: "+left+"\n") {
+				t.Errorf("%s, with %d for the first: status %d: %s%s", what, refusal, status, stdout, stderr)
+			}
+		}
+	}
+}
