@@ -16,3 +16,6 @@ If one is silent or differs, the holders are probed. A subregion with neither ki
 The two messages between replicas have changed.
 
 **Tests.** `TestAListHasWhatAReplicaBeyondACutHasJustConfirmed` and `TestAListNamesAShardWhoseOnlyReplicaHasJustBeenCutOff`.
+
+**A later lead was no bug.** A model that tested control sites saw no mark on a process's lists for 8 to 9 s after a cut from another shard. That is the wait for `Levee-Degraded`, which only sends clients to the twin, and comes once the twin has reached that shard 6 s after the loss. The mark that a list is short is `unreachable`.
+On real processes, with two shards cut apart by dropped or reset packets, alarms, actions, sensors and maintenance named the other shard's subregions from the first request on, in 4 runs of 4. In the two runs that added tokens beyond the cut, no list lacked a confirmed one.

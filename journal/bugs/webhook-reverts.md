@@ -29,3 +29,5 @@ The store keeps the URL sealed. An older store's copy is sealed at the first sta
 **A fourth tester** gave the control machines new disks under 0.5.0, which records no flag beside a setting. Their standing `none` then passed for a change at every start. An upgrade that brings an unrecorded `none` now records it: `TestAnUpgradeRecordsAStandingNoneThat050DidNot`. The cost is that it also ends a mute that was meant for that run.
 
 **Still open** where no upgrade brings the flag. That start looks just like an operator's first `none`: `TestKnownIssueAStandingNoneThat050DidNotRecordMutesAPlainStart`.
+
+**Failed try.** Never muting without a record made that test pass. But a network of this release that began with no flag, and got its setting while it ran, has no record either. Its operator's first `none` then posted alarms, at that start and the next, where it mutes both today. To tell the two apart takes a new file, which an upgrade, a restore and going back would each have to get right. The try was undone.
