@@ -35,7 +35,7 @@ func TestAnAlarmSaysWhenSilenceHoldsItOpen(t *testing.T) {
 			if a := s.danger(140 * time.Second); strings.Contains(a.Reason, held) {
 				t.Errorf("during the boil: %s", a.Reason)
 			}
-			dated := regexp.MustCompile(`^As of \d{4}-\d\d-\d\d [\d:]{8} UTC: \d of `)
+			dated := regexp.MustCompile(`^\d of [^.]*, as of \d{4}-\d\d-\d\d [\d:]{8} UTC\. `)
 			if a := s.danger(6 * time.Minute); a.Closed != nil || !strings.Contains(a.Reason, held) || !dated.MatchString(a.Reason) {
 				t.Errorf("after it: %+v", a)
 			}

@@ -381,7 +381,7 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, asks []danger.Ask) {
 // raising returns a rule's Raise, which keeps the place of the last if the rule is not met.
 func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, met bool) *alarm.Event {
 	s, heard := l.subregion, o.read(l.subregion, r, r.Window(), l.present)
-	f := alarm.Finding{Kind: api.Danger, Cause: causeOf(r), Name: r.Name, Reason: l.asOf() + r.Explain(s, heard)}
+	f := alarm.Finding{Kind: api.Danger, Cause: causeOf(r), Name: r.Name, Reason: l.dated(r.Explain(s, heard))}
 	places := r.Places(o.plan, s, heard)
 	if st := o.standsAs(s, r); st != nil {
 		if f.Cause = st.last.Cause; !met {

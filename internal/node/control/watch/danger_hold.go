@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/levee/internal/node/alarm"
@@ -46,7 +47,9 @@ func silenceText(silent int, met bool, hold alarm.Hold) string {
 	return ""
 }
 
-// asOf dates a finding's counts. They may stand for minutes, and while storage is out for as long as that lasts.
-func (l *evaluation) asOf() string {
-	return "As of " + l.present.Stamp().UTC().Format(time.DateTime) + " UTC: "
+// dated says when a finding's figures were true. They may stand for minutes, and while storage is out for as long as that lasts.
+// The date stays inside their sentence, since an alarm's reason goes on with a peak and rates that may be later.
+func (l *evaluation) dated(finding string) string {
+	figures, rest, _ := strings.Cut(finding+" ", ". ")
+	return strings.TrimSpace(figures + ", as of " + l.present.Stamp().UTC().Format(time.DateTime) + " UTC. " + rest)
 }
