@@ -463,6 +463,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A wiped control process called itself ready before a sound node could call](bugs/wiped-process-ready-too-soon.md) | Fixed |
 | [Callers with no token ran a control process out of memory](bugs/headers-filled-the-memory.md) | Fixed |
 | [One viewer's exports, reports or scrapes brought a control process down](bugs/routes-that-passed-no-gate.md) | Fixed |
+| [Calls on duty waited behind a crowd for a connection to another shard](bugs/duty-waits-for-a-connection.md) | Fixed |
 | [An acknowledgement covered an ask that its list had lacked](bugs/shown-was-one-date.md) | Fixed |
 | [Rebooted relays forgot a growth, and carried no flood out of it](bugs/rebooted-relays-forgot-a-growth.md) | Fixed |
 | [A denser growth changed the radios' schedule and the trains' timetable](bugs/growth-changed-the-schedule.md) | Fixed |

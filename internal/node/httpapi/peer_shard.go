@@ -39,6 +39,8 @@ type peerShard struct {
 	// client asks whichever answers, and replicas has one for each.
 	client   *client.Client
 	replicas []*client.Client
+	// spare is like client, with connections that a crowd cannot take. See clientFor.
+	spare    *client.Client
 	patience time.Duration
 	// shortOfCPU, if set, reports whether this process is.
 	shortOfCPU func() bool
@@ -79,9 +81,10 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 		return nil, errSilent
 	}
 	defer time.AfterFunc(p.patience/4+p.roundTrip(), func() { p.noteSlow(ctx, call) }).Stop()
-	do := p.client.Do
+	via := p.clientFor(path)
+	do := via.Do
 	if slices.Contains(shardOrders, callName(path)) {
-		do = p.client.DoAction
+		do = via.DoAction
 	}
 	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { call.replied.Store(true) }}
 	reply, err := do(httptrace.WithClientTrace(ctx, trace), http.MethodPost, path, body)
@@ -106,6 +109,21 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 		return nil, overloadProblem(admit.ErrBusy)
 	}
 	return nil, err
+}
+
+// crowdedCalls is well under the connections that a client keeps to one server. Further calls wait for one, in order of arrival.
+const crowdedCalls = 512
+
+// clientFor keeps actions and the calls of those on duty out of that queue. Without a
+// crowd all share one client, since that knows best which replica answers.
+func (p *peerShard) clientFor(path string) *client.Client {
+	p.mu.Lock()
+	crowded := len(p.calls) > crowdedCalls
+	p.mu.Unlock()
+	if crowded && (forDuty(path) || slices.Contains(shardOrders, callName(path))) {
+		return p.spare
+	}
+	return p.client
 }
 
 // begin reports false if the shard is silent.

@@ -22,7 +22,7 @@ func shardAt(patience time.Duration, replicas ...*httptest.Server) *peerShard {
 		all.Servers = append(all.Servers, r.URL)
 		p.replicas = append(p.replicas, must(client.New(client.Config{Servers: []string{r.URL}})))
 	}
-	p.client = must(client.New(all))
+	p.client, p.spare = must(client.New(all)), must(client.New(all))
 	return p
 }
 
@@ -155,4 +155,34 @@ func TestAReplyThatIsCutOffForMemoryCountsAsOverload(t *testing.T) {
 	}
 	forMemory.Store(true)
 	(&world{TB: t}).eventually("load changes no label", overloaded)
+}
+
+func TestACrowdsCallsToAnotherShardHoldUpNeitherDutyNorActions(t *testing.T) {
+	const connections = 1024 // all that a client keeps to one server
+	var held atomic.Int32
+	release := make(chan struct{})
+	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("client") == "crowd" {
+			held.Add(1)
+			<-release
+		}
+	}))
+	defer replica.Close()
+	p := shardAt(time.Hour, replica)
+	defer p.client.Close()
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	defer close(release)
+	for range connections + 50 {
+		crowd.Go(func() { _, _ = p.post(t.Context(), shardAnswer.path(admit.Client{Name: "crowd"}), nil) })
+	}
+	(&world{TB: t}).eventually("the crowd has every connection", func() bool { return held.Load() >= connections })
+	before := held.Load()
+	for _, path := range []string{shardAnswer.path(admit.Client{Name: "ana", Duty: true}), shardPrefix + "alarm-action?" + onBehalfOf(admit.Client{Name: "ben"})} {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		if _, err := p.post(ctx, path, nil); err != nil {
+			t.Errorf("%s waits behind %d calls: %v", path, before, err)
+		}
+		cancel()
+	}
 }

@@ -133,11 +133,13 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		for r := range p.plan.Replicas {
 			replicas = append(replicas, p.plan.ReplicasOf(shard)[(p.plan.Rank(p.index)+r)%p.plan.Replicas])
 		}
-		c, err := dial(p.plan.Deadline+25*time.Millisecond, replicas...)
-		if err != nil {
-			return nil, err
+		other := &peerShard{patience: p.patience, shortOfCPU: p.shortOfCPU}
+		for _, c := range []**client.Client{&other.client, &other.spare} {
+			if *c, err = dial(p.plan.Deadline+25*time.Millisecond, replicas...); err != nil {
+				return nil, err
+			}
 		}
-		all.byShard[shard] = &peerShard{client: c, patience: p.patience, shortOfCPU: p.shortOfCPU}
+		all.byShard[shard] = other
 		for _, i := range replicas {
 			all.byShard[shard].replicas = append(all.byShard[shard].replicas, all.byIndex[i])
 		}
@@ -154,6 +156,7 @@ func (all *clients) close() {
 	for _, shard := range all.byShard {
 		if shard != nil {
 			shard.client.Close()
+			shard.spare.Close()
 		}
 	}
 }
