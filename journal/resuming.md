@@ -24,7 +24,7 @@ Only a clock that sensors have confirmed dates a run, and one without a date is 
 A subregion's time stands still while it is `unavailable`, a log within hearing has a backlog, or its shard's stream is broken. A replica's stands still while it is out of touch.
 Beyond 12 exceptions, neighbours are joined, which costs only repeats.
 
-**It rests on one assumption about time.** A process that has read a subregion's logs, and has heard its twin promptly for 5 s, has all that the twin had 10 s before.
+**It rests on one assumption about time.** A process that has read a subregion's logs, has recalled its twin's carried digests, and has heard its twin promptly for 5 s, has all that the twin had 10 s before.
 No label rests on that. A proof would need the replicas to compare every arrival, over links that may be narrow.
 
 ## Sharing

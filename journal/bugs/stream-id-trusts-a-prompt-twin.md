@@ -11,6 +11,9 @@ A reader who resumed at the twin would not have been sent what that log tells of
 
 **Cost.** More repeats after such a break.
 
-**What stays.** Carried digests are in no log, so for them the [assumption about time](../resuming.md) holds as before.
+**Carried digests** are in no log. New ones wait in the same queue as the words by which the twins time their link, so they are as prompt as those. But older ones are recalled a page at a time whenever the link comes up, and ids moved on meanwhile.
+A twin now counts as in touch only once its last page has come.
 
-**Test.** `TestAStreamsIDDoesNotPassReadingsThatOnlyAPromptTwinHas`.
+**What stays.** With three replicas, two of which are cut from each other, a band can reach the third from one and not go on to the other. That one lacks it only if the storage node that took it cannot reach it either.
+
+**Tests.** `TestAStreamsIDDoesNotPassReadingsThatOnlyAPromptTwinHas` and `TestAStreamsIDDoesNotPassCarriedBandsThatOnlyAPromptTwinHas`.

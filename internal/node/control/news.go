@@ -52,7 +52,7 @@ func (n *Node) dateArrivals() {
 	for _, p := range n.peers.all {
 		if n.peers.isReplica(p) {
 			prompt := now.Sub(p.heardAt) < heartbeat && now.Sub(p.backAt) > 2*heartbeat && !p.way.Late
-			replicas = append(replicas, resume.Replica{Control: p.addr.Index, InTouch: prompt && n.Ready() && !n.Rejoining()})
+			replicas = append(replicas, resume.Replica{Control: p.addr.Index, InTouch: prompt && n.Ready() && !n.Rejoining() && n.carried.Recalled(p.addr)})
 		}
 	}
 	for _, sub := range n.layout.subregions {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/node/resume"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
@@ -29,5 +30,35 @@ func TestAStreamsIDDoesNotPassReadingsThatOnlyAPromptTwinHas(t *testing.T) {
 	b.heal()
 	if b.run(10 * time.Second); held() {
 		t.Error("the id stands still, though the twin's readings have come")
+	}
+}
+
+func TestAStreamsIDDoesNotPassCarriedBandsThatOnlyAPromptTwinHas(t *testing.T) {
+	b := running(t)
+	b.kill(center(1))
+	b.carryTo(4, b.skip(21))
+	b.run(time.Minute)
+	var page *message.Message
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(0) && to == center(1) && m.Recall != nil && m.Recall.Reply && len(m.Recall.Digests) > 0 {
+			page = m
+			return nil
+		}
+		return m
+	}
+	held := func() bool {
+		return slices.ContainsFunc(b.control(1).Level().Apart, func(h resume.Hold) bool { return h.For == resume.Only && h.Control == 0 })
+	}
+	b.start(center(1), b.disks[center(1)])
+	if b.run(time.Minute); page == nil || !held() {
+		t.Fatal("a reader who resumes at the twin would not be sent the bands that are still being recalled")
+	}
+	b.control(1).Receive(b.now, center(0), &message.Message{Recall: &message.Recall{Left: roster.Span{First: 1}, Reply: true}})
+	if b.run(10 * time.Second); !held() {
+		t.Error("a page that the twin passed on was taken for the end of the recall")
+	}
+	b.control(1).Receive(b.now, center(0), page)
+	if b.run(10 * time.Second); held() {
+		t.Error("the id stands still, though the twin's bands have come")
 	}
 }

@@ -35,7 +35,7 @@ type contact struct {
 	at      api.Time
 }
 
-// Replica is another of the shard. It is InTouch if its words come promptly, and this process has caught up.
+// Replica is another of the shard. It is InTouch if its words come promptly, and this process has caught up, with its carried digests too.
 type Replica struct {
 	Control int
 	InTouch bool

@@ -57,6 +57,8 @@ type peer struct {
 	distant bool
 	// unrecalled is set until it has been asked, on its present link, for the digests that were carried.
 	unrecalled bool
+	// recalled is set once the last page of those has come.
+	recalled bool
 }
 
 // New returns a receiver, which gives heard the time of each reading that it enters.

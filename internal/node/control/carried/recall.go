@@ -14,11 +14,21 @@ import (
 // recallPage is about how many digests one reply brings.
 const recallPage = 2048
 
+// unasked is what is Left of a page that passes on another recall's digests.
+var unasked = roster.Span{First: 1}
+
 // Connected takes the news that a link has come up.
 func (t *Receiver) Connected(who message.Addr) {
 	if p := t.find(who); p != nil {
-		p.unrecalled = true
+		p.unrecalled, p.recalled = true, false
 	}
+}
+
+// Recalled reports whether a peer has sent all that it had when its link came up. Later digests share a queue with the words
+// by which a link is timed, so they are no later than those. A recall goes a page at a time, and can take minutes on a prompt link.
+func (t *Receiver) Recalled(who message.Addr) bool {
+	p := t.find(who)
+	return p != nil && p.recalled
 }
 
 // Recall asks on the new links. It must wait until the process has read the orders, which say whether a slot is owed.
@@ -45,6 +55,8 @@ func (t *Receiver) takeRecall(p *peer, m *message.Recall) {
 	if m.Reply {
 		t.takeRecalled(p, slices.DeleteFunc(slices.Clone(m.Digests), func(d report.Digest) bool { return !t.ledger.Vouched(d) }))
 		if m.Left.First > m.Left.Last {
+			// With one subregion the two sorts of last page look alike.
+			p.recalled = p.recalled || !p.unrecalled && (m.Left != unasked || t.plan.Subregions() == 1)
 			return
 		}
 	} else {
@@ -61,7 +73,7 @@ func (t *Receiver) takeRecalled(from *peer, vouched []report.Digest) {
 	t.enter(vouched)
 	for _, p := range t.linked {
 		if onward := t.onward(p, from, news); len(onward) > 0 {
-			t.out.Send(p.addr, &message.Message{Recall: &message.Recall{Left: roster.Span{First: 1}, Reply: true, Digests: onward}})
+			t.out.Send(p.addr, &message.Message{Recall: &message.Recall{Left: unasked, Reply: true, Digests: onward}})
 		}
 	}
 }
