@@ -17,6 +17,10 @@ In one simulated run of the hurricane's scenario, the first fix left 12 readings
 
 **Open.** The lateness, since the relays have no more room. A sensor also cannot tell that a living primary has been wiped, so what that one had noted rests for up to six minutes after the sensor's other packs have gone.
 
-**Tests.** `TestABacklogBehindADeadEndNodeIsNotStarved` and `TestKnownIssueABacklogBehindADeadEndNodeIsLateLongAfterAnOutage`.
+**Tried for that:** no rest for what only the primary has noted. Of a wiped primary's 1,479 readings of a simulated outage of 8 minutes, the last then came within 3 minutes, and not 9.
+But it delays readings that no node has, where no disk was lost. After 12 minutes' outage of 5 flooded subregions with two nodes dead, 425 to 517 were still out 7 minutes after the repair, against 172 to 183. A minute later it was 74 to 127, against 9 to 14 (three seeds).
+Dead nodes are the commoner fault, and those readings drown with their sensors, so it was undone. To tell the two apart, a note would have to name the primary's disk, which is a change of the radio protocol.
+
+**Tests.** `TestABacklogBehindADeadEndNodeIsNotStarved`, `TestKnownIssueWhatAWipedPrimaryHadNotedRestsAfterAnOutage` and `TestKnownIssueABacklogBehindADeadEndNodeIsLateLongAfterAnOutage`.
 
 **With no outage.** A case on real processes kills the first node of `storm` with 5 subregions at 35 s, and allows a tenth of its readings of 100 to 280 s to be out at 340 s. On a busy machine it failed 4 of 8 runs of later commits (7 to 15% out, 10.0% on average), and 1 of 5 of 0.5.0 (4 to 12%, 7.9%). In 16 simulated seeds, 0.5.0 has 4.9% out (2.9 to 10.0) and this release 4.6% (2.6 to 8.7), with or without the two fixes above.

@@ -27,6 +27,22 @@ faults:
 	known.Issue(t, found)
 }
 
+// A sensor cannot tell that the primary which noted its readings has lost them, so they make way as if they lacked only a receipt.
+func TestKnownIssueWhatAWipedPrimaryHadNotedRestsAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	w := watch(t, `
+layout: {subregions: 3}
+faults:
+  - {what: cut, who: storage 0-2, from: backhaul, at: 30s, for: 6m}
+  - {what: wipe, who: storage 1, at: 6m20s, for: 5s}`)
+	w.runUntil(10*time.Minute + 30*time.Second)
+	var found string
+	if late, all := w.unshown(0, 6*time.Minute, false, func(e truth.Event) bool { return e.Subregion == 1 }); 2*late > all {
+		found = fmt.Sprintf("%d of %d readings are no rows four minutes after the outage", late, all)
+	}
+	known.Issue(t, found)
+}
+
 // This is a third of the greatest distance from a link, which is quicker to simulate, in a flood that is deeper to match.
 func TestKnownIssueAlarmingReadingsFarFromALinkStayInAPowerCut(t *testing.T) {
 	t.Parallel()
