@@ -24,3 +24,6 @@ Dead nodes are the commoner fault, and those readings drown with their sensors, 
 **Tests.** `TestABacklogBehindADeadEndNodeIsNotStarved`, `TestKnownIssueWhatAWipedPrimaryHadNotedRestsAfterAnOutage` and `TestKnownIssueABacklogBehindADeadEndNodeIsLateLongAfterAnOutage`.
 
 **With no outage.** A case on real processes kills the first node of `storm` with 5 subregions at 35 s, and allows a tenth of its readings of 100 to 280 s to be out at 340 s. On a busy machine it failed 4 of 8 runs of later commits (7 to 15% out, 10.0% on average), and 1 of 5 of 0.5.0 (4 to 12%, 7.9%). In 16 simulated seeds, 0.5.0 has 4.9% out (2.9 to 10.0) and this release 4.6% (2.6 to 8.7), with or without the two fixes above.
+
+That is no regression. Played side by side on four shared cores, 20 times each, 0.5.0 failed 6 runs and this release 5. They had 9.4% (5 to 17) and 9.2% (5 to 15) out. The case's tenth lies in the middle of the spread, which comes from timing alone, since every run has the same seed.
+Half of those runs were followed further. Of the readings that were out, 71% were under two minutes old, and on such a detour a sensor [gathers four readings](../../docs/protocol.md) before it sends them. Four minutes later one reading was out, in one run of 0.5.0, and after seven minutes none.
