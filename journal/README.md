@@ -204,7 +204,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Alarms were late after a clock that had crept ahead was put right](bugs/x-late-alarms-after-a-creep.md) | Fixed |
 | [A late boil between two acknowledged ones asked nobody](bugs/x-late-boil-between-two.md) | Fixed |
 | [A second boil that was a little late asked nobody if it met another rule](bugs/x-late-boil-of-another-rule.md) | Fixed |
-| [A part that was `complete` gained a silent gap when a late digest came](bugs/x-late-digest-widens-a-silence.md) | Fixed |
+| [A part that was `complete` gained a silent gap when a late digest came](bugs/x-late-digest-widens-a-silence.md) | Fixed, but for a slow sensor with hundreds of digests and no reading |
 | [Late growth on a border boil's far side asked nobody while its rule stood unmet](bugs/x-late-growth-across-a-border-unmet.md) | Fixed |
 | [An action was listed before it was confirmed, and went with its only disk](bugs/x-listed-before-it-was-confirmed.md) | Fixed |
 | [A fast clock hid recent actions and closed alarms](bugs/x-lists-by-a-fast-clock.md) | Fixed |

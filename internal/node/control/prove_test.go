@@ -358,3 +358,23 @@ func TestTheSilenceAfterTwoPlacesIsAGapAndProvable(t *testing.T) {
 	b.run(time.Minute)
 	require("after a refill", true)
 }
+
+func TestADigestLongAfterAFixedSensorsLastReadingLeavesTheSubregionNextDoorCompleteAndProvable(t *testing.T) {
+	b := running(t, oneReplica, func(c *roster.Config) { c.TopSpeed = 0 })
+	far := b.skip(11)
+	far.X, far.Value = 0, ordinary
+	b.hear(1, far)
+	b.mute[11] = true
+	b.run(40 * b.plan.Period)
+	lost := b.skip(11)
+	b.mute[11] = true
+	b.run(3 * b.plan.Period)
+	from, to := b.plan.TimeOf(lost.Slot).Add(b.plan.Period), b.now
+	b.run(b.plan.Lag)
+	b.witness(lost, 12, 13)
+	b.run(3 * time.Second)
+	a, section := b.proven(from, to)
+	if b.expect(a, api.Complete, 0, 0); len(section.Far) != 1 {
+		t.Errorf("the proof's far fixes are %+v", section.Far)
+	}
+}

@@ -30,6 +30,8 @@ type Section struct {
 	Kept []Sighting `cbor:",omitempty"`
 	// Places are the control center's word as well. They stand in for reports that it has not read, and account for no slot.
 	Places []Sighting `cbor:",omitempty"`
+	// Far are its word too: the fixes beyond a digest that a verifier would not look for.
+	Far []FarFix `cbor:",omitempty"`
 	// Disputed are the slots beside a silence that have two versions. They can only add gaps.
 	// Releases up to 0.4.0 listed none, and went by the western version.
 	Disputed []roster.Slot `cbor:",omitempty"`

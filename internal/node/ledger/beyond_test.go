@@ -17,8 +17,18 @@ import (
 
 // An honest sensor wanders, and its readings and digests come one at a time in any order, or never.
 func TestWhatArrivesLateChargesNoSlotToAnotherSubregion(t *testing.T) {
+	wanderAndArriveLate(t, roster.DefaultConfig(1e15, 3).TopSpeed, 0.5)
+}
+
+// Readings are so few that over 32 periods often lie between one and a digest.
+func TestWhatArrivesLateChargesNoSlotOfASlowSensorToAnotherSubregion(t *testing.T) {
+	wanderAndArriveLate(t, 0.05, 0.02)
+	wanderAndArriveLate(t, 0, 0.02)
+}
+
+func wanderAndArriveLate(t *testing.T, speed, mostReadings float64) {
 	config := roster.DefaultConfig(1e15, 3)
-	config.Sensors, config.Spares = []int{1, 1, 1}, 0
+	config.Sensors, config.Spares, config.TopSpeed = []int{1, 1, 1}, 0, speed
 	plan, err := roster.NewPlan(config)
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +46,7 @@ func TestWhatArrivesLateChargesNoSlotToAnotherSubregion(t *testing.T) {
 			t.Fatal(err)
 		}
 		var late []Verified
-		x, readings := plan.Length*(1+random.Float64()), random.Float64()/2
+		x, readings := plan.Length*(1+random.Float64()), random.Float64()*mostReadings
 		for p := range roster.Period(periods) {
 			h := report.Header{Slot: roster.Slot{Sensor: sensor, Period: p}, Subregion: plan.SubregionAt(x), HasReading: true, Value: 900}
 			h.X = uint8((x/plan.Length - float64(h.Subregion)) * 256)
@@ -48,7 +58,7 @@ func TestWhatArrivesLateChargesNoSlotToAnotherSubregion(t *testing.T) {
 			if random.IntN(2) == 0 {
 				late = append(late, Verified{Report: &report.Report{}, Witnessed: []report.Claim{h.Claim(plan)}})
 			}
-			x = max(0, min(3*plan.Length-1, x+45*(2*random.Float64()-1)))
+			x = max(0, min(3*plan.Length-1, x+speed*plan.Period.Seconds()*(2*random.Float64()-1)))
 		}
 		charged := func() map[place]bool {
 			a, all := new(api.Answer), map[place]bool{}

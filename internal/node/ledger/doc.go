@@ -26,5 +26,5 @@
 // # Where a silent sensor can have been
 //
 // A silent slot is charged to every subregion where its sensor can have been. A digest places it only in a
-// subregion, so what was heard in the 32 periods beyond a digest counts too, until it expires.
+// subregion, so what was heard beyond a digest counts too, until it expires.
 package ledger

@@ -38,8 +38,10 @@ func (l *Ledger) keepBefore(floor roster.Period) []disk.Change {
 		for member, id := range l.plan.Members(home) {
 			t := l.subregion(home).Tracks[member]
 			t.expire(floor)
-			for i := 0; i < len(t) && t[i].Last.Period-beyondPeriods < unpaged; i++ {
-				if t[i].Last.Exact {
+			// A search from the end of any later run passes through the last of these.
+			t = t[:min(len(t), t.from(unpaged+beyondPeriods)+1)]
+			for i := range t {
+				if last := t[i].Last; last.Exact || !l.canReachBack(t[i], unpaged) {
 					continue
 				}
 				for _, f := range l.appendPast(nil, id, &t[i].Last, -1) {
@@ -55,6 +57,12 @@ func (l *Ledger) keepBefore(floor roster.Period) []disk.Change {
 		return nil
 	}
 	return []disk.Change{{Key: keptKey, Value: codec.Encode(all)}}
+}
+
+// canReachBack reports whether a search from the end of a run can get to the periods before p.
+func (l *Ledger) canReachBack(r heardRun, p roster.Period) bool {
+	distance := r.Last.Period - p
+	return distance < beyondPeriods || l.tooFewToCross(distance) && min(distance, r.Last.Period-r.First.Period) < beyondPeriods+farPeriods
 }
 
 func (l *Ledger) keep(all []Sighting) {

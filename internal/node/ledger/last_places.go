@@ -66,12 +66,25 @@ func (l *Ledger) RecallPlaces(all []Sighting) {
 		}
 		fixes := append(l.recorded[s.Sensor], s.Fix)
 		slices.SortStableFunc(fixes, func(a, b fix) int { return cmp.Compare(a.Period, b.Period) })
-		// Of those that have expired, only the last and what lies just before it can still count.
+		// Of those that have expired, only the last and some before it can still count.
 		if expired := fixesUpTo(fixes, l.floor-1); expired > 0 {
-			fixes = fixes[fixesUpTo(fixes, fixes[expired-1].Period-beyondPeriods-1):]
+			fixes = fixes[l.firstThatCounts(fixes[:expired]):]
 		}
 		l.recorded[s.Sensor] = fixes
 	}
+}
+
+// firstThatCounts returns the first of some places, which are in order, that can narrow the silence after the last.
+func (l *Ledger) firstThatCounts(places []fix) int {
+	last := places[len(places)-1].Period
+	first := fixesUpTo(places, last-beyondPeriods-1)
+	if slices.ContainsFunc(places[first:], func(f fix) bool { return f.Exact }) {
+		return first
+	}
+	for first > 0 && !places[first].Exact && l.tooFewToCross(last-places[first-1].Period) {
+		first--
+	}
+	return first
 }
 
 // fixesUpTo returns how many of some fixes, which are in order, are of a period or earlier.
@@ -97,7 +110,7 @@ func (l *Ledger) placedSilences(id roster.SensorID, t track, window run) iter.Se
 				if head.Last = places[i].Period; !head.within(window).empty() && !yield(head) {
 					return
 				}
-				q.First, q.before, q.earlier = head.Last+1, &places[i], places[fixesUpTo(places, head.Last-beyondPeriods-1):i]
+				q.First, q.before, q.earlier = head.Last+1, &places[i], places[l.firstThatCounts(places[:i+1]):i]
 			}
 			if !yield(q) {
 				return

@@ -18,6 +18,8 @@ type Overrides struct {
 	FirstStands bool
 	// BeyondFrom replaces what the method of that name gives.
 	BeyondFrom *roster.Period
+	// Far has all the far fixes beyond each end of a silence, if BeyondFrom is set.
+	Far map[roster.Slot][]fix
 	// Disputed, unless it is nil, has all the slots whose two versions leave their sensor's place open.
 	Disputed map[roster.Slot]bool
 	// Excused returns the periods of a silence that are not owed in subregion s. It replaces the orders.

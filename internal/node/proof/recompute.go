@@ -51,6 +51,7 @@ func (v *verifier) recomputeWith(secret keys.Authority, checked []evidence, with
 		}
 		l.RecallKept(s.Kept)
 		l.RecallPlaces(s.Places)
+		l.RecallFar(s.Far)
 		l.RecallDisputed(s.Disputed)
 		for _, sighting := range s.Sightings {
 			if !l.Recall(sighting, q.From) {

@@ -89,6 +89,7 @@ func (p *Prover) prove(q query.Query, standings []ledger.Standing, a *api.Answer
 	section.Sightings = p.ledger.ExpiredSightings(q, section.Span())
 	section.Kept = p.ledger.KeptFor(q.Kind, section.Span())
 	section.Places = p.ledger.PlacesFor(q, section.Span())
+	section.Far = p.ledger.FarFor(q, section.Span())
 	section.Disputed = p.ledger.DisputedFor(q, section.Span())
 	section.BeyondFrom = new(p.ledger.BeyondFrom())
 	section.Revocations = p.revoker.CutToHeld(p.ledger.RevocationsNear(section.Span()))
