@@ -19,3 +19,6 @@ A recorded place accounts for no slot, so it can earn no `complete` for a readin
 **Tests.** `TestANewDiskKnowsWhereASensorFellSilentThoughTheReportHasExpired`, `TestANewDiskKnowsWhereASensorFellSilentThoughTheReportIsUnread` and `TestARecordedPlaceAccountsForNoSlot`.
 
 **A model that read the fix** found that a replica which had been away beyond the retention would record a stale place again in every period, since a later one had pushed it out of memory: `TestAPlaceThatALaterOneHasReplacedIsNotRecordedAgain`.
+
+**In the recorder.** `jammed` with seed 61207 once had such a gap, under 3 s after both control disks were wiped. Nothing expires in that drill and its window is sealed, which is the case of the unread report. That record is gone, so the match is by reading.
+The recorder had also excused these gaps once a report had expired. That excuse is removed, and `jammed` and `expiry` pass with that seed.

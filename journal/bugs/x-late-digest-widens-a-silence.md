@@ -19,7 +19,7 @@ To trust that a fixed sensor never crosses a border would have turned an error o
 
 **A fixed or slow sensor** still gained a gap if its last reading lay over 32 periods before the digest, or had expired. A model that audited the journal listed it.
 The search now goes on for as long as the sensor needs to cross its reach. It passes over silent periods by the sensor's track, which also has an expired last reading. At the default speed it reads no more pages than before.
-A verifier lacks the reports between, so a proof lists what that search found, in `Far`. 0.5.0 refuses such a proof, and its own verify by the old rule. A replica with a new disk [has the places on record](new-disk-widens-a-silence.md).
+A verifier lacks the reports between, so a proof lists what that search found, in `Far`. 0.5.0 refuses a proof whose answer rests on that, and its own proofs verify by the old rule. A replica with a new disk [has the places on record](new-disk-widens-a-silence.md).
 
 **What is left.** The search reads the pages of 288 periods at most, so more digests than that with no reading between them still widen a silence. That errs towards a gap. `TestKnownIssueHundredsOfDigestsWithNoReadingWidenAFixedSensorsSilence`.
 It was tried with no limit. One fixed sensor with a week of digests then cost each part next to it 2.9 ms instead of 0.06 ms, with every page in memory. Each silence pays that again, and sealed pages must first be decoded, so one captured sensor could slow every query near it without bound.

@@ -22,7 +22,7 @@
 // # What is signed, and not recomputed
 //
 //   - the roster, retirements and enrolments, and which batches came before a revocation;
-//   - where a silent sensor was last heard, if that report has expired or is unread;
+//   - where a silent sensor was last heard, if that report has expired, is unread or is far from its last digest;
 //   - whether a node answered in time (unavailable), and which alarms stood (suspect without a withheld gap);
 //   - whether any other gap is lost-in-transit or undetermined, and its number of witnesses.
 package proof

@@ -63,10 +63,7 @@ def charged_more_widely(rec: Record, e: Json, gap: Json) -> bool:
     """Whether a replica has to list a slot in further subregions, since it cannot tell where the sensor was."""
     sensor, first = gap["sensor"], ms(gap["from"])
     true = rec.truth.read.get((sensor, first))
-    if not true:  # Its last place has expired, which only a replica that has kept its disk remembers.
-        forgot = any(rec.touched("control %d" % c, 0, e["r"], ("wipe", "rollback", "corrupt")) for c in rec.replicas(gap["subregion"]))
-        return forgot and bool(e["s"] - rec.retention > max(t for t in [0] + rec.truth.by_sensor[sensor] if t < first) > 0)
-    if true[2] == gap["subregion"]:
+    if not true or true[2] == gap["subregion"]:
         return False
     # It cannot read the log of the place where the reading was taken, or has yet to, over a narrow link.
     refilling = rec.said["slow-refill"] and rec.touched("control %d" % e["c"], e["s"] - 60000, e["r"], ("wipe",))
