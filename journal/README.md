@@ -541,6 +541,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A store on a disk of its own could be neither rebuilt nor copied](bugs/store-on-its-own-disk.md) | Fixed |
 | [`levee salvage` exited with 0 on a log that had lost its end](bugs/salvage-of-a-cut-log.md) | Fixed |
 | [A power cut could take any of the readings that waited in flash](bugs/flash-was-never-synced.md) | Fixed |
+| [An end node could not start after growth that became void](bugs/void-growth-kept-an-end-node-down.md) | Fixed |
+| [A leftover copy that had filled the disk kept a control process from starting](bugs/leftover-copy-kept-a-store-shut.md) | Fixed |
 | [Drops went uncounted once a sensor had lost its count](bugs/drops-after-a-lost-count.md) | Fixed |
 | [Enrolled spares stayed off after a restart in an outage](bugs/spares-stay-off-in-an-outage.md) | Fixed |
 | [A command whose output was lost exited with 0](bugs/lost-output-had-status-0.md) | Fixed |

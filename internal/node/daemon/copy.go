@@ -76,9 +76,6 @@ func (d *Control) openStore(ctx context.Context, copying func(message.Addr, int6
 	if d.disk, err = d.process.OpenDisk(d.synced); err != nil {
 		return false, err
 	}
-	if err := d.disk.DiscardCopies(); err != nil {
-		return false, err
-	}
 	if d.disk.Get(disk.OwnerKey) != nil || d.process.Revisions == nil || len(d.replicas()) == 0 {
 		return false, nil
 	}

@@ -169,10 +169,11 @@ func (n *Node) resumeAdoption() error {
 	marks := make([]signedlog.Vector, len(n.copies))
 	blob := n.Disk.Get(adoptedKey)
 	if blob != nil {
-		if err := codec.DecodeOwn(blob, &marks); err != nil || len(marks) > len(n.copies) || len(marks) < len(n.copies) && len(n.Plan.Growth) == 0 {
+		if err := codec.DecodeOwn(blob, &marks); err != nil || len(marks) < len(n.copies) && len(n.Plan.Growth) == 0 {
 			return fmt.Errorf("the record of adopted reports is damaged; empty this directory to rebuild it from the backups: %w", err)
 		}
-		marks = append(marks, make([]signedlog.Vector, len(n.copies)-len(marks))...) // the logs of added subregions come last
+		// The logs of added subregions come last. So do those of void growth, whose marks are dropped.
+		marks = append(marks, make([]signedlog.Vector, max(0, len(n.copies)-len(marks)))...)
 	}
 	for i, c := range n.copies {
 		if blob == nil {

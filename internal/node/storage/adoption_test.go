@@ -223,3 +223,20 @@ func TestStraysWaitOnTheDiskAndNotInMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndNodeStartsAgainAfterGrowthThatBecameVoid(t *testing.T) {
+	const end = 6
+	r := newRig(t)
+	first := r.plan
+	grown, err := first.Grown(roster.Growth{Subregions: 2, Sensors: 10, From: first.PeriodAt(r.now) + 2})
+	if err != nil || len(grown.Held(end)) <= len(first.Held(end)) {
+		t.Fatalf("the growth gives the node no more logs: %v", err)
+	}
+	r.become(end)
+	for i, plan := range []*roster.Plan{grown, first, grown} {
+		r.plan, r.now = plan, r.now+1
+		if err := r.open(end); err != nil {
+			t.Fatalf("start %d: %v", i, err)
+		}
+	}
+}

@@ -86,7 +86,7 @@ type store struct {
 func Open(dir string, o Options) (*Disk, error) {
 	s := store{dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Log, slog.New(slog.DiscardHandler)), o.Fail, o.SetAside}
 	if o.FS == nil {
-		if err := errors.Join(dropUnwanted(dir), dropCopiedOrigin(dir)); err != nil {
+		if err := errors.Join(s.discardCopies(), dropUnwanted(dir), dropCopiedOrigin(dir)); err != nil {
 			return nil, fmt.Errorf("opening %s: %w", dir, err)
 		}
 	}

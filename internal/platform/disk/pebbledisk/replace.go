@@ -3,6 +3,7 @@ package pebbledisk
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,10 +25,22 @@ const (
 	copiedFile = "COPIED"
 )
 
-func (d *Disk) transit() string { return Near(d.dir, filepath.Base(d.dir)+transitSuffix) }
+func (s store) transit() string { return Near(s.dir, filepath.Base(s.dir)+transitSuffix) }
 
-// DiscardCopies deletes the copies that were on their way when the process last stopped.
-func (d *Disk) DiscardCopies() error { return os.RemoveAll(d.transit()) }
+// discardCopies deletes the copies that were on their way when the process last stopped. It must come before any write, since they may have filled the disk.
+func (s store) discardCopies() error {
+	if _, err := os.Stat(s.transit()); err != nil {
+		return nil //nolint:nilerr // opening the store reports why it cannot be read
+	}
+	lock, err := s.lock() // a process that still runs may be using them
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return os.RemoveAll(s.transit())
+	case err != nil:
+		return err
+	}
+	return errors.Join(os.RemoveAll(s.transit()), lock.Close())
+}
 
 // inTransit gives use a path for a store, and then deletes whatever is there.
 func (d *Disk) inTransit(use func(dir string) error) error {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,4 +88,26 @@ func TestACopyThatIsCutShortRottenOrRefusedLeavesNoTrace(t *testing.T) {
 	try("refused", archive, io.EOF)
 	archive[bytes.Index(archive, []byte(".sst"))/512*512+512+20]++
 	try("rotten", archive, nil)
+}
+
+func TestALeftoverCopyThatHasFilledTheDiskDoesNotKeepTheStoreShut(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	d := openAt(t, dir)
+	d.Write(disk.Change{Key: []byte("kept"), Value: []byte{1}})
+	leftover := filepath.Join(d.transit(), "1", "store")
+	if err := errors.Join(d.Close(), os.MkdirAll(leftover, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	d, err := Open(dir, Options{Synced: func(uint64) {}, Fail: func(err error) { panic(err) }, Interfere: func(bool) error {
+		if _, err := os.Stat(leftover); err == nil {
+			return syscall.ENOSPC
+		}
+		return nil
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if d.Get([]byte("kept")) == nil || d.Close() != nil {
+		t.Error("the store is not as it was")
+	}
 }
