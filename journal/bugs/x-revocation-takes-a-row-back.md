@@ -23,11 +23,12 @@ After a restart it reads the logs again if the note is there, and each primary's
 Nothing that can be read tells which, so a gap is the only true answer. To confirm only once the primary is back would let a dead node keep a captured sensor in. `TestKnownIssueARevokedSensorsRowIsAGapWhileTheOnlyReplicaThatShowedItIsDown`.
 
 **A replica that was killed lost the row for good.** The batch went with its unsynced writes, which could be 30 s of them, and then nobody knew that it had been shown. The known issue's test now demands the row once that replica is back, and failed in one of its two cases.
-An order can only be unknown for long if its taker is silent or late. While a peer is, a process now syncs each batch as it comes, and a query waits for that. `TestARowIsSyncedBeforeItIsShownWhileAPeerIsUnheard`.
+A process that has a peer now syncs each batch as it comes, and a query waits for that. `TestARowIsSyncedBeforeItIsShown`.
+At first it did so only while a peer was silent, but that takes 125 ms to notice, and a row could be shown and lost meanwhile.
 
-That costs syncs for as long as a peer is down, and some queries wait for one, or for 0.2 s if the disk is slow. Neither was timed on real processes. A network with every process up pays nothing.
-What is left needs a death within a moment. A peer counts as silent only after 125 ms. A stream, an answer that is already being written and a query that has given the disk up can each show a row just before its sync ends.
-To close the first, every query of a sound network would wait for syncs.
+That costs a sync for each run of batches, and some queries wait for one, or for 0.2 s if the disk is slow.
+What is left needs a death within one sync. A stream, an answer that is already being written and a query that has given the disk up can each show a row just before its sync ends.
+To close that, a batch would have to be on the disk before the ledger has it, so a slow disk would hold up alarms. That was not built.
 
 **Not closed, by reading.** A reading that a captured sensor has dated ahead can be shown by the unaware replica, and fall among the excused slots. That needs the taker to miss its second reading of the logs as well.
 

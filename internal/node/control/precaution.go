@@ -9,8 +9,8 @@ import (
 )
 
 // What a process has shown can be read again from storage, unless a sensor has been revoked meanwhile. Then only its
-// own copy of the logs says that the row must stay. A peer that it does not hear may have taken such an order.
-// So while there is one, the process syncs each batch as it comes, and a query waits for that.
+// own copy of the logs says that the row must stay. A peer may have taken such an order a moment ago, and been cut off.
+// So a process that has a peer syncs each batch as it comes, and a query waits for that.
 
 // syncPatience is how long, since a slow disk must not make the last replica's answers late.
 const syncPatience = heartbeat / beats
@@ -48,10 +48,8 @@ func (p *precaution) noteBatch(log *subregion) {
 
 // holdsBack reports whether a subregion's queries must wait for a sync, and has that begun.
 func (p *precaution) holdsBack(sub *subregion) bool {
-	unheard := func(peer *peer) bool {
-		return peer.followed.Contains(sub.index) && (peer.said.Nodes == nil || peer.way.Late)
-	}
-	if sub.unsynced.last <= p.synced || !slices.ContainsFunc(p.peers.all, unheard) {
+	mayRevoke := func(peer *peer) bool { return peer.followed.Contains(sub.index) }
+	if sub.unsynced.last <= p.synced || !slices.ContainsFunc(p.peers.all, mayRevoke) {
 		sub.unsynced.since = 0
 		return false
 	}

@@ -5,12 +5,13 @@ import (
 	"time"
 )
 
-func TestARowIsSyncedBeforeItIsShownWhileAPeerIsUnheard(t *testing.T) {
+func TestARowIsSyncedBeforeItIsShown(t *testing.T) {
 	t.Parallel()
 	for name, tc := range map[string]struct{ twinIsDown, frozen, wantsKept bool }{
 		"the twin is down":       {twinIsDown: true, wantsKept: true},
 		"and the disk is frozen": {twinIsDown: true, frozen: true},
-		"the twin is up":         {frozen: true},
+		"the twin is up":         {wantsKept: true},
+		"and this one is frozen": {frozen: true},
 	} {
 		b := running(t)
 		late := b.skip(21)
