@@ -11,8 +11,11 @@
 
 **Cost.** One more chain for each such spell. A holder that pretends to lag gets one for every 17 actions, and one a minute, at most.
 
-**Limit.** A confirmation still promises two disks. Alarms' own events stay in one chain, since a peer's audit relies on their order. Repeats of a note are not limited.
+**Alarms' own events** at first stayed in one chain, since a peer's audit relied on their order. In a test, a danger that opened 7 s after the holder's return was lost in the same way, and opened again 15 s later.
+They now take the new chain too, and an audit names the ends of all its sender's chains. An event begins one only if the holder is over 16 records behind, so that a burst leaves none.
+
+**Limit.** A confirmation still promises two disks, and what is in the backlog itself has only those. Repeats of a note are not limited, but hold up no later record.
 
 The seed later failed for [another reason](wiped-process-ready-too-soon.md).
 
-**Tests.** `TestAnActionReachesAHolderAheadOfItsBacklogOfRecords`, `TestRepeatsDuringALongOutageLeaveNoBacklogOfRecords`.
+**Tests.** `TestAnActionReachesAHolderAheadOfItsBacklogOfRecords`, `TestAnAlarmsOwnEventReachesAHolderAheadOfItsBacklogOfRecords`, `TestRepeatsDuringALongOutageLeaveNoBacklogOfRecords`.

@@ -13,6 +13,9 @@ To work them out from the holders' claims instead would have marked years of con
 
 The first version left another shard's confirmed action marked for good, since a relayed list is a union. Nine drills showed that.
 
+**A frozen disk.** A model that read the code saw that the mark went once a replica had the same records, even if only in memory. A test showed that for a storage node's claim too.
+A replica now says when it has records that are unsynced, and a storage node claims a record only once that is on its disk. `TestAnActionIsPendingWhileOnlyAFrozenDisksProcessHasItToo`.
+
 **Cost.** One small write for each action. An alarm does not repeat the mark: if its acknowledgement is lost, it asks again.
 
 **Tests.** `TestAnActionThatCanGoWithItsOnlyDiskIsListedAsPending`, `TestRecordsAndRevisionsArePendingOnlyUntilASecondDiskHasThem`, `TestAPendingActionIsStillPendingAfterAPowerCut` and `TestARelayedActionIsPendingOnlyUntilAReplicaShowsItConfirmed`.

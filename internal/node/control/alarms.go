@@ -55,7 +55,7 @@ func (n *Node) Recorded() (subregions []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, sub := range n.layout.ownedSubregions() {
-		if n.office.Written(sub.view).Seq > 0 {
+		if len(n.office.Written(sub.view)) > 0 {
 			subregions = append(subregions, sub.index)
 		}
 	}

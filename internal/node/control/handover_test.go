@@ -27,7 +27,7 @@ func TestReplicasThatAreBeingRemovedConfirmNothingBetweenThem(t *testing.T) {
 		confirmed := false
 		r.office.Record(r.sub.view, office.Record{Action: &api.Action{What: api.VerbNote}}, func() { confirmed = true })
 		r.Synced(r.now(), r.office.Sync())
-		r.Receive(r.now(), message.ControlAddr(tc.peer), &message.Message{Stored: &message.Stored{Log: r.sub.office.Log, Head: r.office.Written(r.sub.view)}})
+		r.Receive(r.now(), message.ControlAddr(tc.peer), &message.Message{Stored: &message.Stored{Log: r.sub.office.Log, Head: r.office.Written(r.sub.view)[0]}})
 		if confirmed != tc.confirms {
 			t.Errorf("%+v: confirmed is %v", tc, confirmed)
 		}

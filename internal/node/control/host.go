@@ -89,7 +89,10 @@ func (h host) Replicas(sub *view.Subregion) (all []message.Addr) {
 
 func (h host) LevelWithReplica(v *view.Subregion) bool {
 	sub := h.own(v)
-	return slices.ContainsFunc(h.n.peers.answeringFor(sub), func(p *peer) bool { return h.n.comparer.state(sub).level[p].Digest == recordsDigest(sub) })
+	return slices.ContainsFunc(h.n.peers.answeringFor(sub), func(p *peer) bool {
+		word := h.n.comparer.state(sub).level[p]
+		return word.Digest == recordsDigest(sub) && !word.Unsynced
+	})
 }
 
 func (h host) Numbering(sub *view.Subregion) (current bool, lostCount int) {

@@ -43,8 +43,10 @@ type subregion struct {
 	repeats  *catchup.Ration
 	pinning  pinning
 	unsynced unsynced
-	alarms   *alarm.Log
-	view     *view.Subregion
+	// confirming counts the syncs that peers' records await.
+	confirming int
+	alarms     *alarm.Log
+	view       *view.Subregion
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.

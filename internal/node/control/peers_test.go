@@ -1,6 +1,7 @@
 package control
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -185,7 +186,7 @@ func TestAFollowerAsksTheHolderItselfToListItsTips(t *testing.T) {
 func TestAPeersAuditCountsOnlyWithItsRecordsAndByACheckedClock(t *testing.T) {
 	for name, spoil := range map[string]func(*rig, *message.Audited){
 		"":                       func(*rig, *message.Audited) {},
-		"a record is unread":     func(r *rig, m *message.Audited) { m.Records = r.record(root).Head },
+		"a record is unread":     func(r *rig, m *message.Audited) { m.Records = signedlog.Vector{r.record(root).Head} },
 		"the clock is unchecked": func(r *rig, _ *message.Audited) { r.doubtClock(r.now()) },
 		"it is about another":    func(_ *rig, m *message.Audited) { m.Subregion = 99 },
 	} {
@@ -387,10 +388,10 @@ func TestAnAuditIsSharedWithItsRecordsAndWhatItLeftButNotByAWrongClock(t *testin
 	r.auditor.Audit(r.sub.view)
 	r.log(late)
 	r.answerAll(hideAll)
-	want := message.Audited{Subregion: 2, To: r.now(), Late: r.Plan.TimeOf(late.Slot), Records: r.sub.office.Vector()[0]}
+	want := message.Audited{Subregion: 2, To: r.now(), Late: r.Plan.TimeOf(late.Slot), Records: r.sub.office.Vector()[:1]}
 	r.setClock(r.now().Add(r.Plan.Lag), time.Hour)
 	r.auditor.Audit(r.sub.view)
-	if asked := r.answerAll(); len(asked) == 0 || len(shared()) != 1 || *shared()[0] != want {
+	if asked := r.answerAll(); len(asked) == 0 || len(shared()) != 1 || !reflect.DeepEqual(*shared()[0], want) {
 		t.Errorf("it tells of %d audits, the first as %+v", len(shared()), shared()[0])
 	}
 }

@@ -50,3 +50,36 @@ func TestAnActionWhoseConfirmationsWereLostIsNotPendingOnceStorageHasIt(t *testi
 		t.Errorf("the log is %+v", log)
 	}
 }
+
+func TestAnActionIsPendingWhileOnlyAFrozenDisksProcessHasItToo(t *testing.T) {
+	for _, other := range []message.Addr{center(1), store(2)} {
+		b := running(t)
+		b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+			if from == center(0) && to == other || from == other && to == center(0) {
+				return m
+			}
+			return nil
+		}
+		b.run(10 * time.Second)
+		frozen, asked := b.disks[other], []uint64(nil)
+		sync := frozen.OnSync
+		frozen.OnSync = func(ticket uint64) { asked = append(asked, ticket) }
+		if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		for range 40 { // beyond the wait for a confirmation
+			b.run(time.Second)
+			if log := b.control(0).Actions(); len(log) != 1 || !log[0].Pending {
+				t.Fatalf("while the disk of %v is frozen, the log is %+v", other, log)
+			}
+		}
+		frozen.OnSync = sync
+		for _, ticket := range asked {
+			sync(ticket)
+		}
+		b.run(5 * time.Second)
+		if log := b.control(0).Actions(); len(log) != 1 || log[0].Pending {
+			t.Errorf("once %v has synced, the log is %+v", other, log)
+		}
+	}
+}

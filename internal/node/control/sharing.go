@@ -138,10 +138,10 @@ func (sh *sharer) takePush(p *peer, b *signedlog.Batch) {
 	case outcome.New():
 		sh.reader.enter(sub, b)
 		sh.replicator.push(sub, b)
-		sh.confirm(p, b)
+		sh.confirm(p, sub, b)
 		sh.intake.grown(sub)
 	case outcome == signedlog.Known:
-		sh.confirm(p, b)
+		sh.confirm(p, sub, b)
 	}
 }
 
@@ -159,7 +159,7 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 		sub.callInDebts() // these may be of any age
 	}
 	if added != nil && reply.Fetch.Log.Office {
-		sh.confirm(p, added[len(added)-1])
+		sh.confirm(p, sub, added[len(added)-1])
 		if !source.FarAhead() {
 			sh.replicator.pushFetched(sub, added)
 		}
@@ -168,6 +168,10 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 	sh.pull(p, source)
 }
 
-func (sh *sharer) confirm(p *peer, b *signedlog.Batch) {
-	sh.office.AfterSync(func() { sh.out.Send(p.addr, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}}) })
+func (sh *sharer) confirm(p *peer, sub *subregion, b *signedlog.Batch) {
+	sub.confirming++
+	sh.office.AfterSync(func() {
+		sub.confirming--
+		sh.out.Send(p.addr, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}})
+	})
 }

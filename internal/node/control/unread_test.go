@@ -17,7 +17,7 @@ func TestAHoldersWordThatItHasAnEnrolmentEndsWithItsDisk(t *testing.T) {
 		r, confirmed := newRig(t), false
 		r.office.Record(r.sub.view, office.Record{Order: &ledger.Order{Sensor: 21, Verb: ledger.Enroll}}, func() { confirmed = true })
 		r.office.TakeSync(r.office.Sync())
-		stored := &message.Stored{Log: r.sub.office.Log, Head: r.office.Written(r.sub.view)}
+		stored := &message.Stored{Log: r.sub.office.Log, Head: r.office.Written(r.sub.view)[0]}
 		r.office.Stored(r.primary, stored)
 		r.office.Kept(r.peers.all[0].addr, stored)
 		if r.primary.incarnation++; !wiped {

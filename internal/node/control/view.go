@@ -32,6 +32,7 @@ func (node *storageNode) KeepsRestarting(now steady.Time) bool {
 
 func (h *holder) Node() view.Node                      { return h.node }
 func (h *holder) Claimed() signedlog.Vector            { return h.data.Claimed() }
+func (h *holder) ClaimedRecords() signedlog.Vector     { return h.office.Claimed() }
 func (h *holder) LacksRecords(v signedlog.Vector) bool { return h.office.Lacks(v) }
 func (h *holder) HasMoreRecords() bool                 { return h.office.Credible() }
 func (h *holder) HasBeenRead() bool                    { return h.reading.Round() != 0 }

@@ -120,6 +120,7 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 	var last *signedlog.Batch
 	kept := func(b *signedlog.Batch, _ signedlog.Outcome) {
 		n.adopt(c, b, false)
+		n.noteRecord(b)
 		last = b
 	}
 	if c.source(from).Take(n.now, from.Role, reply, kept) {
@@ -141,6 +142,7 @@ func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 	if outcome.New() {
 		n.changed()
 		n.adopt(c, b, true)
+		n.noteRecord(b)
 	}
 	if outcome == signedlog.Orphan {
 		source.Expect(b.Head)

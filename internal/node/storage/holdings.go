@@ -21,6 +21,15 @@ type holdings struct {
 	knownAt steady.Time
 	// announced is the latest versions that have been told, oldest first.
 	announced []announcement
+	// records are the control center's that are not yet on the disk, oldest first. withheld is set once an announcement has left some out.
+	records  []unsyncedRecord
+	withheld bool
+}
+
+// unsyncedRecord is a batch of an office log, and the ticket of the Sync that covers it.
+type unsyncedRecord struct {
+	batch  *signedlog.Batch
+	ticket uint64
 }
 
 type announcement struct {
@@ -63,11 +72,34 @@ func (n *Node) changed() { n.holdings.version++ }
 
 // describe leaves out the node's newest batches while no backup has confirmed them. No receipt
 // can rest on those, and a query would otherwise wait whenever one was lost on the link.
+// It also leaves out records that are not yet on the disk, since a claim to one can end an action's wait for a second disk.
 func (n *Node) describe() (all []message.Holding) {
+	left := n.unnamed()
+	for _, r := range n.holdings.records {
+		left, n.holdings.withheld = append(left, r.batch), true
+	}
 	for _, c := range n.copies {
-		if held := catchup.HoldingBefore(c.Archive, n.unnamed()); !held.Empty() {
+		if held := catchup.HoldingBefore(c.Archive, left); !held.Empty() {
 			all = append(all, held)
 		}
 	}
 	return all
+}
+
+// noteRecord must be called for each batch that is added to a copy, before its Sync begins.
+func (n *Node) noteRecord(b *signedlog.Batch) {
+	if b.Log.Office {
+		n.holdings.records = append(n.holdings.records, unsyncedRecord{b, n.syncs + 1})
+	}
+}
+
+// claimRecords has those announced that a Sync has covered.
+func (n *Node) claimRecords(ticket uint64) {
+	h := &n.holdings
+	before := len(h.records)
+	h.records = slices.DeleteFunc(h.records, func(r unsyncedRecord) bool { return r.ticket <= ticket })
+	if h.withheld && len(h.records) < before {
+		h.withheld = false
+		n.changed()
+	}
 }

@@ -263,6 +263,7 @@ func (n *Node) stalled(of *logCopy) bool {
 // Synced tells the node that its writes up to a Sync are durable.
 func (n *Node) Synced(now roster.Time, ticket uint64) {
 	n.advance(now)
+	n.claimRecords(ticket)
 	for ; n.synced < min(ticket, n.syncs); n.synced++ {
 		if p := n.unsynced[0]; p.reply != nil {
 			p.reply()

@@ -97,6 +97,8 @@ type OfficeState struct {
 	Unbroken bool
 	// Unmet is set while its disk is new or a copy, and it has not compared this log with every replica's.
 	Unmet bool
+	// Unsynced is set while some of the records that peers have given it are not yet on its disk.
+	Unsynced bool
 }
 
 // Audited says that a primary has signed for its rows, so that no other replica need ask.
@@ -105,8 +107,8 @@ type Audited struct {
 	Subregion int
 	// To is the time that it has signed up to. Late is the oldest reading logged since it was asked, or 0.
 	To, Late roster.Time
-	// Records is the end of the sender's chain in the office log. Any lie that the audit found is on record by then.
-	Records signedlog.Head
+	// Records has the ends of the sender's chains in the office log. Any lie that the audit found is on record by then.
+	Records signedlog.Vector
 }
 
 // Denied is the outcome of a challenge: a primary and a backup have signed that they lack the slots.

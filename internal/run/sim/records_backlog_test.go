@@ -71,3 +71,37 @@ faults: [{what: cut, who: storage 0-1, from: control, at: 40s, for: 15m}]`))
 		t.Errorf("after the repair, only %v is confirmed", confirmed)
 	}
 }
+
+func TestAnAlarmsOwnEventReachesAHolderAheadOfItsBacklogOfRecords(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: calm
+layout: {subregions: 2, sensors: 40, length: 100}
+deployment: {replicas: 1, backhaul: {round_trip: 100ms, mbits: 0.064}}
+queries: {rate: 0.01, watch: 0, census: 0}
+values: {floods: [{subregions: 1, at: 299s, rise: 2s, share: 0.9}]}
+faults:
+- {what: power-loss, who: storage 0, at: 20s, for: 280s}
+- {what: wipe, who: control 0, at: 312s, for: 3s}
+- {what: wipe, who: storage 1, at: 313s, for: 1s}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := tellWith(t, sc, sim.Options{})
+	for i := range 1000 {
+		s.runUntil(30*time.Second + time.Duration(i)*250*time.Millisecond)
+		s.ActOnSensor(roster.SensorID(50+i%8), api.VerbRetire)
+	}
+	opened := func(by time.Duration) api.Time {
+		s.runUntil(by)
+		o, _ := s.Observe(0)
+		i := slices.IndexFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Danger })
+		if i < 0 {
+			t.Fatalf("at %v, the alarms are %+v", by, o.Alarms)
+		}
+		return o.Alarms[i].Opened
+	}
+	if before, after := opened(312*time.Second-time.Millisecond), opened(7*time.Minute); before != after {
+		t.Errorf("the danger opened at %v, and now at %v", before, after)
+	}
+}

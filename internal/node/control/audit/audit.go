@@ -3,6 +3,7 @@ package audit
 import (
 	"math/rand/v2"
 	"sync/atomic"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/control/clock"
@@ -55,7 +56,7 @@ type Host interface {
 // Office files what has been proven.
 type Office interface {
 	Record(sub *view.Subregion, r office.Record, confirmed func())
-	Written(*view.Subregion) signedlog.Head
+	Written(*view.Subregion) signedlog.Vector
 }
 
 // Auditor audits and challenges the storage nodes of the owned subregions.
@@ -198,7 +199,7 @@ func (a *Auditor) TakeAudited(m *message.Audited) {
 	}
 	sub := a.layout.Subregion(m.Subregion)
 	state := a.states.Of(sub)
-	if !sub.Office.Has(m.Records) {
+	if slices.ContainsFunc(m.Records, func(tip signedlog.Head) bool { return !sub.Office.Has(tip) }) {
 		return
 	}
 	state.signedTo.Store(int64(min(m.To, a.clock.Date())))

@@ -28,7 +28,7 @@ type Host interface {
 	ReadRecords(*view.Subregion, *signedlog.Batch)
 	// Replicas returns the other control processes that answer for a subregion.
 	Replicas(*view.Subregion) []message.Addr
-	// LevelWithReplica reports whether one of them has just the records that this process has.
+	// LevelWithReplica reports whether one of them has on its disk just the records that this process has.
 	LevelWithReplica(*view.Subregion) bool
 	// Numbering returns the last two arguments of alarm.Log.Number.
 	Numbering(*view.Subregion) (current bool, lostCount int)
@@ -173,11 +173,7 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 		r.Event.MarksPartly = len(o.plan.InForce().Stretches) > 0
 		o.placeSuspects(sub.Index, r.Event)
 	}
-	chain := o.incarnation
-	if confirmed != nil {
-		chain = o.clearChain(sub)
-	}
-	b := sub.Office.Append(o.signer, chain, [][]byte{codec.Encode(r)})
+	b := sub.Office.Append(o.signer, o.clearChain(sub, r, confirmed != nil), [][]byte{codec.Encode(r)})
 	tell := func(bool) { confirmed() }
 	if r.Action != nil && confirmed != nil {
 		taken := pendingAction{*r.Action, sub.Index, b.Head}
@@ -213,11 +209,6 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 // RecordEvent files an event of an alarm.
 func (o *Office) RecordEvent(sub *view.Subregion, e *alarm.Event) {
 	o.Record(sub, Record{Event: e}, nil)
-}
-
-// Written returns the last record that this start of the process has written about a subregion.
-func (o *Office) Written(sub *view.Subregion) signedlog.Head {
-	return sub.Office.Vector().Of(o.incarnation)
 }
 
 // Raise says that some trouble stands, and End that it does not. Both record

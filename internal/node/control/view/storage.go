@@ -35,6 +35,8 @@ type Holder interface {
 	Node() Node
 	// Claimed returns the tips that it claims of the log of readings.
 	Claimed() signedlog.Vector
+	// ClaimedRecords returns those that it claims of the office log.
+	ClaimedRecords() signedlog.Vector
 	// LacksRecords reports whether it claims less than a position in the office log.
 	LacksRecords(signedlog.Vector) bool
 	// HasMoreRecords reports whether it is believed to have records that the process has not read.
