@@ -94,7 +94,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [N13: one captured backup kept receipts from its neighbour's sensors](bugs/n13-backup-stops-receipts.md) | Fixed |
 | [N14: a captured sensor spoiled honest proofs, and junk swelled them](bugs/n14-captured-sensor-spoils-proofs.md) | Fixed |
 | [N15: flapping vitals filled the office log](bugs/n15-flapping-vitals.md) | Fixed |
-| [N16: a rebooted sensor took a replaced key, and a node could aim its packets at a stranger](bugs/n16-old-keys-and-false-addresses.md) | Fixed |
+| [N16: a rebooted sensor took a replaced key, and a node could aim its packets at a stranger](bugs/n16-old-keys-and-false-addresses.md) | Fixed, once the rekeyed node is back |
 
 | Other wrong answers, and dead ends | State |
 |---|---|

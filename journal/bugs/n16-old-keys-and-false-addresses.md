@@ -12,4 +12,11 @@ Until then, at most three bytes go there for each that has come, and 16 KiB more
 
 **Tests.** `TestARebootedSensorStillRefusesAReplacedKey`, `TestLittleGoesToANewAddressUntilTheNodeHasShownThatItIsThere`, `TestMovingAgainAndAgainEarnsNoMore`.
 
-**What is left.** A sensor takes the old key until it has had one receipt under the new. A restart of the sensors' process also forgot the rekeys, until [they went into flash](sensors-forgot-rekeys.md).
+A restart of the sensors' process also forgot the rekeys, until [they went into flash](sensors-forgot-rekeys.md).
+
+**A thief who answered first** kept a sensor from ever learning of the rekey, since the true receipt then found nothing to settle. A thief stores nothing, so it can always be first.
+A sensor now also checks a late receipt for the last report that it settled. That costs it one more check for each repeated receipt. `TestASensorLearnsOfARekeyThoughTheThiefAlwaysAnswersFirst`.
+
+**What is left.** A sensor takes the old key until it has had one receipt under the new: `TestKnownIssueASensorTakesAReplacedKeyUntilItHasSeenTheNewOne`. It takes the keys of two nodes.
+One that hears only the thief hears just what it would with no rekey, so nothing can tell it. A signed notice could reach the others while the node is away, and was not built.
+Sensors never go back to an earlier key, so after a restore from before the rekey, such a notice would have them refuse an honest node.

@@ -18,8 +18,19 @@ func (s *Sensor) genuine(subregion int, members report.Members, stub routing.Stu
 	return s.receipts.Joint(stub.Tag, subregion, s.plan.Backups(subregion), members.Share)
 }
 
+// lastSettled is the latest sending that a receipt has settled.
+type lastSettled struct {
+	ref       routing.Ref
+	subregion int
+	members   report.Members
+}
+
 // answered settles the entry that a stub is for, if the stub is genuine.
 func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
+	// A thief with a replaced key stores nothing, so it can always answer first. The true receipt must still show the rekey.
+	if last := &s.settled; stub.Ref == last.ref && len(last.members) > 0 {
+		s.genuine(last.subregion, last.members, stub)
+	}
 	for _, e := range slices.Backward(s.entries) {
 		for _, sent := range e.sendings {
 			switch {
@@ -28,6 +39,7 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 				if stub.Tired && !stub.Custody && sent.to == primary {
 					s.thriftUntil = now.Add(thriftFor * s.plan.Period)
 				}
+				s.settled = lastSettled{sent.ref, e.header.Subregion, append(s.settled.members[:0], sent.members...)}
 				s.settle(now, e, sent, stub.Custody)
 				return
 			case stub.Custody && s.receipts.Single(stub.Tag, []int{e.header.Subregion}, sent.members.CustodyTag):

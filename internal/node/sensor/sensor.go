@@ -36,6 +36,7 @@ type Sensor struct {
 	random      *rand.Rand
 	own         *keys.MAC
 	receipts    keys.Pairs
+	settled     lastSettled
 	stamper     keys.Stamper
 	armed       roster.Time
 
