@@ -23,14 +23,19 @@ func backlogAt(t *testing.T, path string) (*File, *Backlog) {
 	return f, Open(f.Chip(1, Size))
 }
 
+// syncInto has each sync of a file copy it to what a power cut would leave.
+func syncInto(f *File, path, durable string) {
+	f.sync = func() error {
+		data, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(durable, data, 0o600))
+	}
+}
+
 func TestAPowerCutTakesOnlyTheLastSecondsReadings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path, durable := filepath.Join(t.TempDir(), "flash"), filepath.Join(t.TempDir(), "flash")
 		f, b := backlogAt(t, path)
-		f.sync = func() error {
-			data, err := os.ReadFile(path)
-			return errors.Join(err, os.WriteFile(durable, data, 0o600))
-		}
+		syncInto(f, path, durable)
 		for period := range roster.Period(3) {
 			b.Add(Reading{Period: period})
 			time.Sleep(time.Second)
@@ -39,6 +44,19 @@ func TestAPowerCutTakesOnlyTheLastSecondsReadings(t *testing.T) {
 				t.Fatalf("%d of %d readings are on the disk", after.Len(), b.Len())
 			}
 		}
+	})
+}
+
+func TestKnownIssueAPowerCutTakesTheLastSecondsReadings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, durable := filepath.Join(t.TempDir(), "flash"), filepath.Join(t.TempDir(), "flash")
+		f, b := backlogAt(t, path)
+		syncInto(f, path, durable)
+		b.Add(Reading{Period: 1})
+		_, after := backlogAt(t, durable)
+		known.IssueIf(t, after.Len() < b.Len(), "a reading that the flash has taken is not on the disk")
+		time.Sleep(syncAfter)
+		synctest.Wait()
 	})
 }
 
