@@ -2,8 +2,8 @@ package audit
 
 import (
 	"math/rand/v2"
-	"sync/atomic"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/node/control/clock"
