@@ -166,7 +166,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [In a wide outage, the console stayed on a blind replica](bugs/x-console-stays-on-a-blind-replica.md) | Fixed |
 | [The console said "No contact" while an unfit process answered](bugs/x-console-stays-on-a-dead-process.md) | Fixed |
 | [The console's test could follow a living sensor, and wait for it to be silent](bugs/x-console-test-follows-a-living-sensor.md) | Fixed |
-| [A node that had kept restarting stayed `unavailable` for minutes](bugs/x-crash-loop-debt.md) | Fixed |
+| [A node that had kept restarting stayed `unavailable` for minutes](bugs/x-crash-loop-debt.md) | Fixed, but a very fast loop can raise a false silence alarm |
 | [In an outage the right replica dated by its slow peer, and refused acknowledgements](bugs/x-dated-by-the-slow-peer.md) | Fixed |
 | [Over a slow link the client kept a cut-off replica's reply](bugs/x-degraded-reply-over-a-slow-link.md) | Fixed |
 | [Growth added a subregion that its radio could not serve, and said nothing](bugs/x-dense-growth.md) | Fixed |

@@ -37,7 +37,7 @@ With only those faults, 8 seeds gave 8 silence alarms just before this fix, and 
 **Fix.** A node that has restarted four times in 10 s is out of earshot while a neighbour has too, or is down. That goes by the starts that the control center sees.
 One captured node cannot mute a silence that way, since its neighbours must fail with it. No silence alarm opened in 54 runs, with one to four nodes restarting 0.3 to 1.25 s apart.
 
-**Cost.** Sensors that drown behind such a loop alarm only after it, as behind two dead nodes. `node-down` is open from the tenth restart. The nodes still store little until the loop ends, and the sensors keep their readings meanwhile.
+**Cost.** Sensors that drown behind such a loop alarm late: see below. `node-down` is open from the tenth restart. The nodes still store little until the loop ends, and the sensors keep their readings meanwhile.
 
 **Tests.** `TestNeighboursThatRestartEverySecondRaiseNoSilenceAlarm`, `TestSensorsThatDrownInACrashLoopAlarm`.
 
@@ -45,3 +45,18 @@ One captured node cannot mute a silence that way, since its neighbours must fail
 
 **One loop behind a crowded detour.** A model tester of that fix had a single node loop in subregions of 1,000 m, on real processes. Its neighbours had no room for its reports, and a silence alarm opened for 154 living sensors. There a lone loop now counts as out too,
 so a silence behind it needs as many sensors as behind a dead node. `TestOneNodeThatLoopsBehindACrowdedDetourRaisesNoSilenceAlarm`.
+
+## A drowning behind such a loop waited for its end
+
+**Found** by a model that read the cost above. In simulation, half of a subregion's sensors drowned behind three looping nodes, and after 30 minutes there was no alarm.
+
+**Cause.** The loop excused every silence for as long as it lasted, though the nodes log in some of their lives. With restarts 1.5 or 2.4 s apart, no living sensor was found unheard for 5 minutes.
+
+**Fix.** Once a loop has lasted 10 minutes, a sensor that has been unheard for as long counts as lost. A node that is never seen to listen is simply out, as before.
+
+**Cost.** Lives of a second or less log too little. With restarts 0.3 to 1 s apart, 4 to 37 living sensors had been unheard for 10 minutes, so they raise an alarm, which calls them unheard. From the control center they look just like drowned ones.
+
+**Test.** `TestACrashLoopExcusesASilenceForOnlyTenMinutes`.
+
+**Open, with no fix tried.** Those runs showed an older false alarm. With no queries, a replica that follows its twin saw 9 of about 90 starts, so it knew of no loop, and raised a silence after a minute. Why it saw so few is not traced.
+`TestKnownIssueNeighboursInAFastCrashLoopRaiseASilenceAlarm` has this and the cost.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -79,6 +80,51 @@ func TestSensorsThatDrownInACrashLoopAlarm(t *testing.T) {
 			if alarms := tell(t, tc.faults+drown).asking(tc.by, api.Silence); len(alarms) != 1 {
 				t.Errorf("the alarms are %+v", alarms)
 			}
+		})
+	}
+}
+
+// longLoop keeps restarting three neighbours for a quarter of an hour.
+func longLoop(apart time.Duration) (faults string) {
+	for at := time.Minute; at < 15*time.Minute; at += apart {
+		faults += fmt.Sprintf("- {what: restart, who: storage 0-2, at: %v}\n", at)
+	}
+	return "faults:\n" + faults
+}
+
+func TestACrashLoopExcusesASilenceForOnlyTenMinutes(t *testing.T) {
+	t.Parallel()
+	for drowned, want := range map[string]int{"": 0, "- {what: kill, who: subregion 1, share: 0.2, at: 70s}\n": 1} {
+		t.Run(fmt.Sprint(want, " alarms"), func(t *testing.T) {
+			t.Parallel()
+			if alarms := tell(t, longLoop(1500*time.Millisecond)+drowned).alarmsAt(12*time.Minute, api.Silence); len(alarms) != want {
+				t.Errorf("the alarms are %+v", alarms)
+			}
+		})
+	}
+}
+
+// Lives of under a second log too little to hear everyone in ten minutes. A replica that follows another can also see too few starts to know of the loop.
+func TestKnownIssueNeighboursInAFastCrashLoopRaiseASilenceAlarm(t *testing.T) {
+	t.Parallel()
+	const idle = "extends: storm\nlayout: {subregions: 4, sensors: 50, length: 200}\nmobility: {roam: 60}\nqueries: {rate: 0, watch: 0, census: 0}\n"
+	for name, tc := range map[string]struct{ apart, by time.Duration }{
+		"after ten minutes": {300 * time.Millisecond, 12 * time.Minute},
+		"at a follower":     {700 * time.Millisecond, 3 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc, err := scenario.Parse(t.Name(), []byte(idle+longLoop(tc.apart)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			s, err := sim.New(sc, sim.Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer s.Close()
+			alarms := story{t, s}.alarmsAt(tc.by, api.Silence)
+			known.IssueIf(t, len(alarms) > 0, "living sensors have a silence alarm")
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	// Audible spells, however short, are as good as an unbroken one if they add up to brokenListening times as long.
 	// Otherwise a captured node could mute every silence around it, by failing for a moment in each minute.
 	brokenListening = 2
+	// A node in a crash loop logs in only some of its lives, but that hears each living sensor within loopExcuses.
+	// One that has not been seen to listen for loopBreak is simply out.
+	loopExcuses, loopBreak = 10 * time.Minute, time.Minute
 )
 
 // audibility is when a subregion was last inaudible.
@@ -34,7 +38,25 @@ type audibility struct {
 	deaf roster.Time
 	// listening is the latest audible spells, the oldest first. They add up to little more than enough to judge by.
 	listening []alarm.Span
+	// looping is from the first to the last look at which nothing but a crash loop kept it inaudible. It is zero once that is over.
+	looping alarm.Span
 }
+
+func (e *audibility) noteLoop(now roster.Time, looping bool) {
+	if now.Sub(e.looping.To).Abs() > loopBreak {
+		e.looping = alarm.Span{}
+	}
+	if looping {
+		e.looping = alarm.Span{From: cmp.Or(e.looping.From, now), To: now}
+	}
+}
+
+// loopedLong reports whether a crash loop has lasted for longer than it excuses a silence.
+func (e *audibility) loopedLong(plan *roster.Plan) bool {
+	return e.looping.To.Sub(e.looping.From) >= loopPatience(plan)
+}
+
+func loopPatience(plan *roster.Plan) time.Duration { return max(loopExcuses, 2*plan.Period+plan.Lag) }
 
 // listen adds the time between two looks.
 func (e *audibility) listen(from, to roster.Time, enough time.Duration) {
@@ -92,9 +114,11 @@ func (w *Watcher) neighboursListen(sub *view.Subregion) bool {
 // WatchAudible must be called once a heartbeat for each followed subregion.
 func (w *Watcher) WatchAudible(sub *view.Subregion) {
 	now, e := w.clock.Now(), &w.states.Of(sub).audibility
-	if condition := w.host.Condition(sub); !listens(condition) && condition != availability.LogUnread || w.loopsUnaided(sub) {
+	condition, loops := w.host.Condition(sub), w.loopsUnaided(sub)
+	if !listens(condition) && condition != availability.LogUnread || loops {
 		e.deaf = now
 	}
+	e.noteLoop(now, loops && listens(condition))
 	switch {
 	// Sensors resend for longer than downAfter, and a log that is soon read has lost nothing. While this process was held up, anything may have happened.
 	case e.outFor(now, view.DownAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > w.plan.Period:
@@ -222,10 +246,12 @@ func (h *hearing) inSpells(places roster.Span, since roster.Time, d time.Duratio
 	return !slices.ContainsFunc(cover(h.audibilities, h.around, places), func(e *audibility) bool { return e.listenedSince(brokenListening*d) <= since })
 }
 
-// listenedFor reports whether the subregion where a sensor was last heard has listened since for as long as worn relays take to recover.
+// listenedFor reports whether the subregion where a sensor was last heard has listened since for as long as worn relays take to recover, or a crash loop to hear it.
 func (h *hearing) listenedFor(sensor api.Sensor) bool {
 	own, heard, long := roster.Span{First: sensor.Subregion, Last: sensor.Subregion}, h.lastHeard(sensor), h.patience()
-	return sensor.LastHeard != nil && (h.now.Sub(max(h.regainedIn(own), heard)) >= long || h.inSpells(own, heard, long))
+	loopedLong := func(e *audibility) bool { return e.loopedLong(h.plan) }
+	inLoop := slices.ContainsFunc(cover(h.audibilities, h.around, own), loopedLong) && h.now.Sub(heard) >= loopPatience(h.plan)
+	return sensor.LastHeard != nil && (h.now.Sub(max(h.regainedIn(own), heard)) >= long || h.inSpells(own, heard, long) || inLoop)
 }
 
 // patience is the longest that an outage next door excuses a silence.

@@ -66,7 +66,7 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		return // what the log holds is judged once it has been read
 	}
 	path := w.passages(date, sub.Index)
-	audible := w.audible(sub) || w.detoured(sub)
+	audible := w.audible(sub) || w.detoured(sub) || w.states.Of(sub).audibility.loopedLong(w.plan)
 	// The living need two slots to be heard again. Where most are silent, too few are left to show that relays have recovered.
 	if state.clustered = now; !audible || w.crowdedOut(sub) || !path.clear() {
 		state.clearFrom = now.Add(2 * w.plan.Period)
