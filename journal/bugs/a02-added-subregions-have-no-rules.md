@@ -15,4 +15,9 @@ That errs towards an alarm. A scenario's list has no mark, and is read in this w
 
 **An independent try** read how defaults, `all` and patterns are stored and read under growth, and found nothing new. It left a pattern that an earlier release had expanded, whose text was never stored.
 A list without the mark that is all that a pattern had in its day, such as `0,2` of four, now goes on into added subregions, under a name of its own so that it displaces no rule. If it was meant as a list, the cost is a rule too many.
-`TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions`. A single subregion shows no step, and a range to the end is taken for a range. Those stay lists, and what they leave uncovered is named.
+`TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions`.
+
+That left `every 1 from 2`, which was stored as a range to the end, and a pattern that had only one subregion. An added subregion that would have no rule now gets those of an unmarked list that ran to the old end, or had only the last subregion. The same test has these cases.
+If it was meant as a range, the cost is a rule too many, until the rules are applied again.
+
+A single subregion further in stays a list. `5` and `every 10 from 5` were stored as the same bytes, so no step can be known. What has no rule is named.

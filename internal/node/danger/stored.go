@@ -44,6 +44,9 @@ func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, err
 		if meant, err = newBook(plan, append(b.generalized(had), b.continued(plan, had)...), false); err != nil {
 			return nil, err
 		}
+		if meant, err = newBook(plan, slices.Concat(meant.rules, meant.runningOn(plan, had)), false); err != nil {
+			return nil, err
+		}
 	}
 	switch all := (roster.Span{Last: plan.Subregions() - 1}); {
 	case slices.ContainsFunc(stored.List, func(r api.Rule) bool { return len(r.Name) > maxName }):
@@ -110,6 +113,23 @@ func (b *Book) continued(plan *roster.Plan, had int) (rules []api.Rule) {
 			r.Subregions = next.String()
 			suffix := " (" + r.Subregions + ")"
 			r.Name = strings.ToValidUTF8(r.Name[:min(len(r.Name), maxName-len(suffix))], "") + suffix
+			rules = append(rules, r)
+		}
+	}
+	return rules
+}
+
+// runningOn returns rules for those subregions, of the ones added to the first so many, that have none. They get each rule
+// whose list is a range to the old end, or only the last subregion, since that may be a pattern such as "every 1 from 2".
+func (b *Book) runningOn(plan *roster.Plan, had int) (rules []api.Rule) {
+	bare := api.Subregions(slices.DeleteFunc(b.Unwatched(), func(s int) bool { return s < had }))
+	if len(bare) == 0 || had == 0 {
+		return nil
+	}
+	for _, last := range b.in[had-1] {
+		r := last.Rule
+		if _, members, _ := place(plan, r.Subregions); r.Subregions == api.Span(members[0], had-1).String() { // it has been read before
+			r.Subregions = bare.String()
 			rules = append(rules, r)
 		}
 	}
