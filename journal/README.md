@@ -185,6 +185,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [After a long stop, a second flood hid under the first one's acknowledgement](bugs/x-flood-after-a-long-stop.md) | Fixed |
 | [A flood waited for a starting process to catch up](bugs/x-flood-behind-a-slow-start.md) | Fixed |
 | [An alarm about a control process was called `node-down`](bugs/alarm-kept-a-recovered-kind.md) | Fixed |
+| [A flood that ends just before its backlog arrives asks twice](bugs/flood-and-its-backlog-ask-twice.md) | No bug |
 | [A shard that could not tell the time kept its flood to itself](bugs/x-flood-behind-an-unchecked-clock.md) | Fixed |
 | [After a restore, a new flood hid under the backup's alarm](bugs/x-flood-under-the-backups-alarm.md) | Fixed |
 | [The console gave a followed sensor's old state as its present one](bugs/x-followed-sensor-shown-as-present.md) | Fixed |
