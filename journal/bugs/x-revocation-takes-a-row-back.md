@@ -27,6 +27,7 @@ A process that has a peer now syncs each batch as it comes, and a query waits fo
 At first it did so only while a peer was silent, but that takes 125 ms to notice, and a row could be shown and lost meanwhile.
 
 That costs a sync for each run of batches, and some queries wait for one, or for 0.2 s if the disk is slow.
+In two runs each of `levee bench storm --subregions 4 --rate 50 --for 40s` on three busy cores, a query's median wait stayed at 1.7 ms. Its p99 was 4.5 and 7.4 ms before, and 6.5 and 7.9 ms after. It was not timed at full size.
 What is left needs a death within one sync. A stream, an answer that is already being written and a query that has given the disk up can each show a row just before its sync ends.
 To close that, a batch would have to be on the disk before the ledger has it, so a slow disk would hold up alarms. That was not built.
 
