@@ -179,3 +179,17 @@ A process that finds the hub 100 ms late asks all 25 shards itself, and then lea
 
 I expected the first to gather the replies too. It also moved each probe to another beat, and three tests of faults failed. In turn on 4 busy cores it took 1.11, 0.79 and 1.14 idle cores, against 1.27, 1.11 and 1.13. The second, at `35ad0a37`, passed the package's tests and 36 campaign seeds. It has not been timed, and its three lines would take `control` over its limit of size, so it is left out for now.
 The words are the floor, since they set how soon a hung leader is left: 20 to the twin, and 4 to each of eight peers. A full shard has only four such peers.
+
+## A stream at each process
+
+The same command on 6 cores of a quiet virtual machine, three times for each commit in turn. Every answer was right and `complete`.
+
+| | 0.5.0 | `59ccecfd` |
+|---|---|---|
+| Of 50 whole-levee streams, those that failed | 50, 17, 50 | 0, 0, 0 |
+| Control cores meanwhile | 5.3, 4.0, 3.9 | 2.1, 2.0, 2.3 |
+| Idle control cores | 0.99, 1.13, 1.05 | 1.05, 1.05, 1.27 |
+| Identical answers a second, at one process | 1,119; 1,102; 1,227 | 1,063; 1,044; 839 |
+| Varied ones, spread | 710; 780; 708 | 752; 698; 659 |
+
+So the streams that went 2 s without a label no longer do. I did not trace which change did that. The median of identical answers at one process is 7% lower.
