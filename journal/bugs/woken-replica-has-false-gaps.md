@@ -10,4 +10,8 @@
 
 **Cost.** A part with true gaps is `unavailable` for those seconds too.
 
-**Tests.** `TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead`.
+**15 s was too short.** A model that checked its record of requests paused both replicas for 6 minutes, behind links of 256 kbit/s. A dense subregion's log took up to 55 s, and its neighbours listed false gaps meanwhile, unmarked.
+A link that keeps up with its log brings a pause's worth in less time than the pause took, so the log now has that long and 15 s. A node that an alarm names still has 15 s. If a log is later still, answers with silent slots beside it have `Levee-Degraded`.
+The cost is that a captured node can keep its neighbours' silent slots `unavailable` for that long after a pause, or a leap of the clock, and marked from then on.
+
+**Tests.** `TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead`, `TestALongPauseGivesTheLogNextDoorAsLongToCome`, `TestSilentSlotsBesideAnUnreadLogAreMarked`.

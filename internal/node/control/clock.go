@@ -104,9 +104,9 @@ func (n *Node) lock(wall roster.Time) {
 		// Callers get the lock in any order, and may wait long for it. Neither is a step of the clock.
 		wall = n.Wall()
 	}
-	if n.clock.read(wall) {
+	if before := n.clock.steadyAt; n.clock.read(wall) {
 		n.comparer.wasAway(n.probes.nextRound())
-		n.assessor.waking = waking{n.clock.Steady(), n.probes.nextRound()}
+		n.assessor.waking.woke(n.clock.Steady(), n.probes.nextRound(), wall.Sub(before))
 		for _, node := range n.layout.holding() {
 			node.answering = false // the process may have been paused, and lost its links
 			n.probes.want(node)

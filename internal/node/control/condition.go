@@ -124,7 +124,7 @@ func (a *assessor) settle(sub *subregion) {
 	}
 	found := &assessment{Standing: ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.Doubts(sub.view), Overdue: view.WatermarkAt(a.plan, a.clock.Date())}}
 	horizon, _ := sub.data.Horizon()
-	found.Deleted, found.nearUnread = horizon.Time, a.unreadNear(sub)
+	found.Deleted, found.nearUnread = horizon.Time, a.awaitsNear(sub)
 	found.lull = found.Facts.Storage == availability.RadioCut && a.condition(sub) == availability.Available
 	released, ready := 0, make([]*PendingQuery, 0, 16)
 	for _, w := range sub.waiting {

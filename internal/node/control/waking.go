@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"example.com/levee/internal/node/control/fresh"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
@@ -13,23 +15,48 @@ import (
 type waking struct {
 	at    steady.Time
 	round fresh.Round
+	// due is when the logs should have been read. A link that keeps up with its log brings what was written in a
+	// pause in less time than that took. There must be a limit, since a captured node could feed the process for ever.
+	due steady.Time
 }
 
-// unreadNear reports whether a log that bears on a subregion has not been read since the process woke. A node
-// has redialWait to call, and stragglerWait for its log, since a captured one could feed the process for ever.
+func (w *waking) woke(now steady.Time, round fresh.Round, slept time.Duration) {
+	*w = waking{at: now, round: round, due: max(w.due, now.Add(stragglerWait)).Add(max(0, slept))}
+}
+
+// awaitsNear reports whether a subregion's silent slots are to wait for a log that bears on it.
+func (a *assessor) awaitsNear(sub *subregion) bool {
+	return a.clock.Steady() < a.waking.due && a.unreadNear(sub)
+}
+
+// unreadNear reports whether a log that bears on a subregion has not been read since the process woke, and may yet be.
+// A node has redialWait to call, and only stragglerWait if an alarm names it.
 func (a *assessor) unreadNear(sub *subregion) bool {
-	since := a.clock.Steady().Sub(a.waking.at)
-	if a.waking.at == 0 || since >= stragglerWait {
+	if a.waking.at == 0 {
 		return false
 	}
+	since := a.clock.Steady().Sub(a.waking.at)
 	for s := range a.plan.LogsOf(roster.Span{First: sub.index, Last: sub.index}).All {
 		if !a.layout.followed.Contains(s) {
 			continue
 		}
-		primary := a.layout.subregion(s).holders[0]
-		if primary.reading.Round() < a.waking.round && (!primary.node.down || since < redialWait) {
+		near := a.layout.subregion(s)
+		primary := near.holders[0]
+		if primary.reading.Round() < a.waking.round && (!primary.node.down || since < redialWait) && (since < stragglerWait || !near.withholding()) {
 			return true
 		}
 	}
 	return false
+}
+
+// UnreadNear returns the owned subregions whose silent sensors may be in a log that the process has not read since it woke.
+func (n *Node) UnreadNear() (subregions []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		if n.assessor.unreadNear(sub) {
+			subregions = append(subregions, sub.index)
+		}
+	}
+	return subregions
 }

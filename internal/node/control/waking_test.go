@@ -43,6 +43,37 @@ func TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead(t *testing.T) {
 	b.expect(b.askAt(0, q), api.Complete, 0, 0)
 }
 
+func TestALongPauseGivesTheLogNextDoorAsLongToCome(t *testing.T) {
+	const pause = 5 * time.Minute
+	b := running(t)
+	b.sleep(center(0), pause)
+	q := b.above80(2)
+	q.From, q.To = b.now.Add(-time.Minute), b.now.Add(-b.plan.Lag)
+	b.kill(center(1))
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if log, ok := logIn(m); ok && to == center(0) && !log.Office && log.Subregion == 3 {
+			return nil
+		}
+		return m
+	}
+	woke := b.now
+	for ; b.now.Sub(woke) < pause; b.run(5 * time.Second) {
+		if a := b.askAt(0, q); a.Label != api.Unavailable {
+			t.Fatalf("after %v every reading has arrived, and it says %+v", b.now.Sub(woke), a.Subregions)
+		}
+	}
+	b.run(20 * time.Second)
+	if a, near := b.askAt(0, q), b.control(0).UnreadNear(); a.Label == api.Unavailable || !slices.Contains(near, 2) {
+		t.Errorf("when the log is overdue it says %+v, and would mark %v", a.Subregions, near)
+	}
+	b.heal()
+	b.run(10 * time.Second)
+	b.expect(b.askAt(0, q), api.Complete, 0, 0)
+	if near := b.control(0).UnreadNear(); len(near) > 0 {
+		t.Errorf("every log has been read, and it would mark %v", near)
+	}
+}
+
 func TestAProofHoldsAfterAPauseOfLongerThanTheRetention(t *testing.T) {
 	b := running(t, keepsOneMinute)
 	far := b.skip(11)

@@ -51,6 +51,7 @@
 //
 // A replica that is ready may still be reading sealed history, as after a new disk. It marks the answers that rest on that, and gives
 // them the status 503 while a ready replica has it all. For a minute after a start, a pause or a cut, it also marks a part whose log or audit is behind.
+// After a pause it marks silent slots until it has read the logs next door.
 //
 // # Compression
 //

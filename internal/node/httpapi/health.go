@@ -83,9 +83,10 @@ type shortcomings struct {
 	degraded bool
 	// short has the subregions of which a peer may have more readings.
 	short []int
-	// unread and justBack are the node's UnreadHistory and JustBack.
-	unread   map[int]availability.Span
-	justBack bool
+	// unread, unreadNear and justBack are the node's UnreadHistory, UnreadNear and JustBack.
+	unread     map[int]availability.Span
+	unreadNear []int
+	justBack   bool
 }
 
 // markDegraded tells the client if another replica may have a better answer, and how long to wait for one.
@@ -110,7 +111,7 @@ func (s *Server) statusOf(c *call, a *api.Answer) int {
 }
 
 func (s *Server) degraded(a *api.Answer) bool {
-	return s.worthLeaving(a) || s.trailsAfterAbsence(a) || s.restsOnOneReplica(a)
+	return s.worthLeaving(a) || s.trailsAfterAbsence(a) || s.restsOnOneReplica(a) || s.silentForUnreadLog(a)
 }
 
 // worthLeaving is degraded for a stream's label. A moment's catching up, as after any repair, does not count: the next
@@ -147,7 +148,7 @@ func (s *Server) presentHealth() shortcomings {
 			}
 		}
 		h.checked, h.degraded, h.short = now, 2*up < len(nodes) && (up == 0 || !s.Node.OthersLimp()) || s.Node.MayLimp(), s.Node.MayLackReadings()
-		h.unread, h.justBack = s.Node.UnreadHistory(), s.Node.JustBack()
+		h.unread, h.unreadNear, h.justBack = s.Node.UnreadHistory(), s.Node.UnreadNear(), s.Node.JustBack()
 	}
 	return h.shortcomings
 }

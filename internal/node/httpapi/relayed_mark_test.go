@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/proto/roster"
 )
 
 // worldWithOnlyACutOffReplicaInReach has control 0 reach only control 2 of the other shard.
@@ -65,6 +66,20 @@ func TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
 	w.servers[0].peers.check(t.Context(), 3)
 	if h := ask(0); h.Get(api.LabelHeader) == string(api.Unavailable) && h.Get(api.DegradedHeader) == "" {
 		t.Error("control 0 answers unavailable with no mark, so no client asks control 1")
+	}
+}
+
+func TestSilentSlotsBesideAnUnreadLogAreMarked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	now, s := w.now(), &Server{Options: w.servers[0].Options}
+	s.Now = func() roster.Time { return now }
+	s.health.checked, s.health.unreadNear = now, []int{1}
+	for part, want := range map[api.Part]bool{{Subregion: 1, Silent: 3}: true, {Subregion: 1}: false, {Subregion: 0, Silent: 3}: false} {
+		part.Label = api.GapsExplained
+		if got := s.degraded(&api.Answer{Label: part.Label, Subregions: []api.Part{part}}); got != want {
+			t.Errorf("the mark of %+v is %t", part, got)
+		}
 	}
 }
 

@@ -43,6 +43,13 @@ func (s *Server) trailsAfterAbsence(a *api.Answer) bool {
 	})
 }
 
+// silentForUnreadLog reports whether a part's silent slots may be in a log that is overdue since a pause.
+func (s *Server) silentForUnreadLog(a *api.Answer) bool {
+	return s.Plan.Replicas > 1 && a.Label != api.Complete && slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
+		return p.Silent > 0 && slices.Contains(s.presentHealth().unreadNear, p.Subregion)
+	})
+}
+
 // restsOnOneReplica reports whether a part of any shard is unavailable for a reason of the replica that gave it,
 // or by the word of another shard of which a replica is out of reach. That one may answer this process's twin.
 func (s *Server) restsOnOneReplica(a *api.Answer) bool {
