@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -124,5 +125,23 @@ func TestAnIsolatedProcessLeavesExpiryToAReplicaThatHasTheNodes(t *testing.T) {
 		if r.history.WatchAgreement(); r.startup.Settled() || told != (r.layout.keeper().alarms.Standing(api.Clock, expiryCause) != nil) {
 			t.Errorf("the twin reaches the nodes %05b, and an alarm is wanted: %v", nodes, told)
 		}
+	}
+}
+
+func TestAProcessThatMayBeCutOffDoesNotSpeakForItsReplica(t *testing.T) {
+	r := newRig(t, keepsFiveMinutes, func(c *roster.Config) { c.Replicas = 2 })
+	r.allReport(59)
+	r.probes.isolated.Store(true)
+	toldAfter := func(d time.Duration) *alarm.Episode {
+		r.at(r.ledger.Reported().Add(d))
+		r.startup.watchIsolation()
+		r.history.WatchAgreement()
+		return r.layout.keeper().alarms.Standing(api.Clock, expiryCause)
+	}
+	if e := toldAfter(110 * time.Second); e != nil {
+		t.Errorf("a short cut raises %q", e.LastRaise("").Reason)
+	}
+	if e := toldAfter(2 * time.Minute); e == nil || !strings.Contains(e.LastRaise("").Reason, "may be the one that is cut off") {
+		t.Errorf("a long cut raises %+v", e)
 	}
 }

@@ -125,6 +125,10 @@ func (h host) ReplicaReachesNodes() bool {
 	})
 }
 
+func (h host) HearsNoReplica() bool {
+	return h.n.Plan.Replicas > 1 && len(h.n.peers.heardWithin(view.SettleAfter)) == 0
+}
+
 func (h host) ReplicaWatched(d time.Duration) bool {
 	return slices.ContainsFunc(h.n.peers.heardWithin(view.SettleAfter), func(p *peer) bool { return p.last.Watched >= d })
 }

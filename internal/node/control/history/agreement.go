@@ -115,14 +115,25 @@ func (x *expirer) isOut(sub *view.Subregion) bool {
 // longestExcuse is for how long an outage's alarm may stand for the disks that fill because of it.
 const longestExcuse = 24 * time.Hour
 
+// ownCutPatience is for how long a process that may itself be cut off leaves the telling to its isolation alarm.
+const ownCutPatience = 2 * steady.Seldom
+
 // warnOfKeeping is told how long the cause has lasted. While no reading is due to expire, only sealing waits. That is
 // left to a wide outage's own alarm for a day, and until nodes and sensors have had time to be heard after it.
 func (x *expirer) warnOfKeeping(why string, lasted time.Duration) {
 	if at := x.agreement.outageAt; at != 0 && !x.expiryIsDue() && lasted < longestExcuse && x.clock.Steady().Sub(at) <= steady.Seldom+recentPeriods*x.plan.Period {
 		return
 	}
-	x.office.Raise(x.layout.Keeper(), alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: fmt.Sprintf(
-		"Old readings of subregions %d-%d are being kept, since most of their %s. Disks will fill.", x.layout.Owned.First, x.layout.Owned.Last, why)})
+	owned := x.layout.Owned
+	reason := fmt.Sprintf("Old readings of subregions %d-%d are being kept, since most of their %s. Disks will fill.", owned.First, owned.Last, why)
+	if x.process.Isolated() && x.host.HearsNoReplica() { // its own cut looks the same as the loss of all else
+		if lasted < ownCutPatience {
+			return
+		}
+		reason = fmt.Sprintf("A control process of subregions %d-%d is keeping old readings, since it reaches no replica and few storage nodes. "+
+			"It may be the one that is cut off. If no replica is at work, disks will fill.", owned.First, owned.Last)
+	}
+	x.office.Raise(x.layout.Keeper(), alarm.Finding{Kind: api.Clock, Cause: expiryCause, Reason: reason})
 }
 
 // confirm holds a time back until the peers, asked after it came, know of no other revision: the

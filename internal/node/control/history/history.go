@@ -41,6 +41,8 @@ type Host interface {
 	Canvassed(since steady.Time) bool
 	// ReplicaReachesNodes reports whether a replica has lately said that at least half of the storage nodes answer it.
 	ReplicaReachesNodes() bool
+	// HearsNoReplica reports whether the process has replicas, and has lately heard none.
+	HearsNoReplica() bool
 	// LivePeers returns the other control processes that follow a subregion, and are neither silent nor late.
 	LivePeers(s int) []message.Addr
 	// PassOnHorizon sends one that the process has just obeyed to the others that have the log.
