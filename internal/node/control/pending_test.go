@@ -72,6 +72,9 @@ func TestAnActionIsPendingWhileOnlyAFrozenDisksProcessHasItToo(t *testing.T) {
 			if log := b.control(0).Actions(); len(log) != 1 || !log[0].Pending {
 				t.Fatalf("while the disk of %v is frozen, the log is %+v", other, log)
 			}
+			if log := b.control(1).Actions(); other == center(1) && (len(log) != 1 || !log[0].Pending) {
+				t.Fatalf("the frozen replica's log is %+v", log)
+			}
 		}
 		frozen.OnSync = sync
 		for _, ticket := range asked {
@@ -80,6 +83,9 @@ func TestAnActionIsPendingWhileOnlyAFrozenDisksProcessHasItToo(t *testing.T) {
 		b.run(5 * time.Second)
 		if log := b.control(0).Actions(); len(log) != 1 || log[0].Pending {
 			t.Errorf("once %v has synced, the log is %+v", other, log)
+		}
+		if log := b.control(1).Actions(); other == center(1) && (len(log) != 1 || log[0].Pending) {
+			t.Errorf("once the replica has synced, its log is %+v", log)
 		}
 	}
 }

@@ -53,7 +53,13 @@ func (o *Office) Actions() (all []api.Action) {
 	all = append(all, o.book.State().Actions...)
 	slices.SortStableFunc(all, func(a, b api.Action) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject)) })
 	all = slices.Compact(all)
-	o.pending.mark(all)
+	pending := map[api.Action]bool{}
+	for _, a := range o.listPending() {
+		pending[a] = true
+	}
+	for i := range all {
+		all[i].Pending = pending[all[i]]
+	}
 	return all
 }
 

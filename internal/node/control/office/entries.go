@@ -36,10 +36,7 @@ func (o *Office) Entries() (all []Entry, pending []api.Action) {
 		}
 		e.revisions = len(actions)
 	}
-	for a := range o.pending.all {
-		pending = append(pending, a.Action)
-	}
-	return o.entries.all, pending
+	return o.entries.all, o.listPending()
 }
 
 // LatestAction returns the last date in the operator log, or 0.

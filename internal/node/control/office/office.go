@@ -65,6 +65,8 @@ type Office struct {
 	unconfirmed []*pendingRecord
 	pending     pendingActions
 	unstored    []pendingAction
+	// fromPeers has the actions that peers have sent, and that this disk has yet to sync.
+	fromPeers []pendingAction
 	// unsynced is what waits for this disk, in the order of its tickets.
 	unsynced      []unsynced
 	syncs, synced uint64

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
@@ -71,15 +72,27 @@ func (p *pendingActions) settle(copied func(pendingAction) bool) {
 	}
 }
 
-// mark sets Pending in a list of actions.
-func (p *pendingActions) mark(log []api.Action) {
-	pending := map[api.Action]bool{}
-	for a := range p.all {
-		pending[a.Action] = true
+// NoteGiven marks the actions that a peer has just taken and sent, until this process's disk has them too.
+func (o *Office) NoteGiven(sub *view.Subregion, b *signedlog.Batch) {
+	for _, r := range RecordsOf(b) {
+		if r.Action != nil {
+			o.fromPeers = append(o.fromPeers, pendingAction{*r.Action, sub.Index, b.Head})
+			o.AfterSync(func() { o.fromPeers = o.fromPeers[1:] }) // syncs end in order
+		}
 	}
-	for i := range log {
-		log[i].Pending = pending[log[i]]
+}
+
+// listPending returns the actions that may be on one disk only.
+func (o *Office) listPending() (all []api.Action) {
+	for a := range o.pending.all {
+		all = append(all, a.Action)
 	}
+	for _, a := range o.fromPeers {
+		if o.layout.Owned.Contains(a.Subregion) && !o.held(a) {
+			all = append(all, a.Action)
+		}
+	}
+	return all
 }
 
 // ReviewPending settles the actions that have reached another disk with nobody waiting for that any more.
