@@ -139,9 +139,9 @@ func TestAProcessThatMayBeCutOffDoesNotSpeakForItsReplica(t *testing.T) {
 		return r.layout.keeper().alarms.Standing(api.Clock, expiryCause)
 	}
 	if e := toldAfter(110 * time.Second); e != nil {
-		t.Errorf("a short cut raises %q", e.LastRaise("").Reason)
+		t.Errorf("a short cut raises %q", e.LastRaise(expiryCause).Reason)
 	}
-	if e := toldAfter(2 * time.Minute); e == nil || !strings.Contains(e.LastRaise("").Reason, "may be the one that is cut off") {
+	if e := toldAfter(2 * time.Minute); e == nil || !strings.Contains(e.LastRaise(expiryCause).Reason, "may be the one that is cut off") {
 		t.Errorf("a long cut raises %+v", e)
 	}
 }

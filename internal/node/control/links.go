@@ -111,7 +111,7 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 	sameStart := node.replied != 0 && (!s.Whole || s.Incarnation == node.incarnation)
 	l.takeClaims(node, s, relayed)
 	node.noteTrouble(l.plan, now, s.Trouble, sameStart)
-	node.replied = round
+	node.replied, node.askedAt = round, l.clock.Now().Add(sent.Sub(now))
 	for _, a := range served {
 		if a.Who != self {
 			l.answerAsk(node, a, s.Now)

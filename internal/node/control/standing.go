@@ -115,6 +115,10 @@ func (h host) SeenBetter(s int) bool {
 	})
 }
 
+func (h host) LostInView(sub *view.Subregion) bool {
+	return h.n.startup.lostInView(h.own(sub).holders[0].node)
+}
+
 func (h host) ReplicaReachesNodes() bool {
 	return slices.ContainsFunc(h.n.peers.heardWithin(view.SettleAfter), func(p *peer) bool {
 		reached := 0

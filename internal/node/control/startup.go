@@ -49,6 +49,8 @@ type startup struct {
 	calledAt steady.Time
 	// blindAt is when the process was last held up, and cutOffAt when it last lacked most of its storage nodes, or heard them only late.
 	blindAt, cutOffAt roster.Time
+	// readyAt is when it caught up.
+	readyAt roster.Time
 	// halfReady is when half the subregions had caught up.
 	halfReady steady.Time
 	// recordsAt is when a fetch last brought something new of an office log.
@@ -65,6 +67,13 @@ func (su *startup) Settled() bool {
 // Awake reports whether the process has been watching a running network for a while, however little of that it can reach.
 func (su *startup) Awake() bool {
 	return su.ready.Load() && min(su.Age(), su.clock.Now().Sub(su.blindAt)) >= view.SettleAfter
+}
+
+// lostInView reports whether a node has answered since the process last got a clear view, and then not for as long as makes an
+// incident. Its link was up by then, so the silence is not that of a node which has yet to call.
+func (su *startup) lostInView(node *storageNode) bool {
+	return su.ready.Load() && su.clock.Now().Sub(su.plan.Start) >= view.SettleAfter && node.askedAt >= su.readyAt && node.askedAt > max(su.blindAt, su.cutOffAt) &&
+		su.clock.Now().Sub(node.askedAt) >= view.DownAfter+heartbeat
 }
 
 // Age returns how long both the process and the network have been running.
@@ -125,6 +134,7 @@ func (su *startup) checkReady() {
 	}
 	caughtUp := behind == 0 || su.halfReady != 0 && su.clock.Steady().Sub(su.halfReady) > stragglerWait
 	if caughtUp && !su.recordsComing() && !su.witnessComing() && !su.reopening.awaitsNetwork() {
+		su.readyAt = su.clock.Now()
 		su.ready.Store(true)
 		su.log.Info("caught up", "after", su.clock.Steady().Sub(su.began))
 	}

@@ -28,6 +28,8 @@ type storageNode struct {
 	holdings           []message.Holding
 	trouble            message.Trouble
 	replied            fresh.Round
+	// askedAt is the Now at which the last probe that it has answered was sent.
+	askedAt roster.Time
 	// lullEnds is 0 unless its trouble may be only a lull.
 	lullEnds steady.Time
 	// named is the tips of its own log that it last named to this process, in their present session.

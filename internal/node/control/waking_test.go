@@ -138,3 +138,31 @@ func TestAClearOutlastsAPauseOnlyIfAReplicaWatched(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatIsLostJustAfterAStartOrPauseAlarmsInTime(t *testing.T) {
+	for name, comeBack := range map[string]func(*bench, message.Addr){
+		"start": func(b *bench, who message.Addr) { b.kill(who); b.start(who, b.disks[who]) },
+		"pause": func(b *bench, who message.Addr) { b.sleep(who, 10*time.Second) },
+	} {
+		for _, seen := range []bool{true, false} { // one that has not been seen may only be slow to call
+			b := running(t)
+			b.kill(center(1))
+			if comeBack(b, center(0)); seen {
+				for b.run(2 * time.Second); !b.control(0).Ready(); {
+					b.run(step)
+				}
+				b.run(time.Second)
+			}
+			b.kill(store(2))
+			raised := func() bool {
+				return slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return a.Kind == api.NodeDown })
+			}
+			if b.run(4 * time.Second); raised() {
+				t.Errorf("%s, seen %t: after 4 s there is %+v", name, seen, b.alarms(0))
+			}
+			if b.run(4 * time.Second); raised() != seen {
+				t.Errorf("%s, seen %t: after 8 s there is %+v", name, seen, b.alarms(0))
+			}
+		}
+	}
+}

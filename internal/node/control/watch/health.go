@@ -58,9 +58,10 @@ func (w *Watcher) WatchNode(sub *view.Subregion) {
 	if cause.State() == availability.Down {
 		level = levelDown
 	}
+	lostEarly := state == availability.Down && !w.process.Awake() && w.host.LostInView(sub)
 	switch {
 	case !w.layout.Owned.Contains(sub.Index):
-	case !w.process.Settled():
+	case !w.process.Settled() && !lostEarly:
 		if w.sees(sub) { // it has been repaired in a wide outage, whose alarm will tell of a relapse
 			w.office.End(sub, api.NodeDown, "")
 		}

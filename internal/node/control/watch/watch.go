@@ -42,6 +42,8 @@ type Host interface {
 	MayBePoor() bool
 	// SeenBetter reports whether a late replica, whose probes do better, still says that a storage node answers it.
 	SeenBetter(s int) bool
+	// LostInView reports whether a storage node has answered since the process last started, woke or was cut off, and then long not.
+	LostInView(*view.Subregion) bool
 	// SeemsLossy reports whether the process's replicas are late or silent, and it loses many probes of the nodes that answer.
 	SeemsLossy() bool
 	// LimpsAt returns where a replica stands, if it is known to be limping, and otherwise nothing.
