@@ -10,3 +10,5 @@ No `control-down` was open, in the list or in `levee_alarms_open`.
 **Cost.** Webhook ids still follow from the old kind, so that an upgrade posts nothing again. A replica that runs 0.5.0 sends such an event with that kind.
 
 **Test.** `TestAnOpenAlarmHasTheKindOfWhatStillStands`.
+
+**The checker** names an alarm by kind and place, so it took the change of kind for a forgotten alarm, in campaign seed 2 and in `TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares`. It now knows a `control-down` that has subregions as the `node-down` that it was. Each of those subregions, and the acknowledgement, must still be shown.

@@ -78,7 +78,11 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 				continue
 			}
 			places[alarm.ID] = s
-			name := fmt.Sprintf("the %s alarm in subregion %d", alarm.Kind, s)
+			kind := alarm.Kind
+			if kind == api.ControlDown { // it has subregions only as a node-down whose storage nodes have recovered
+				kind = api.NodeDown
+			}
+			name := fmt.Sprintf("the %s alarm in subregion %d", kind, s)
 			records[name] = s
 			if alarm.Acknowledged != nil && !pending(*alarm.Acknowledged) || len(alarm.Acknowledgements) > 0 && known["the acknowledgement of "+name] != nil {
 				records["the acknowledgement of "+name] = s // an alarm that has grown keeps it only in the list
