@@ -157,7 +157,7 @@ func parse(text string, spec *Spec) ([]Sample, error) {
 	if err := checkStamps(t.rows, times); err != nil {
 		return nil, err
 	}
-	cells, err := readNumbers(t, spec)
+	cells, err := readNumbers(t, times, spec)
 	if err != nil {
 		return nil, err
 	}

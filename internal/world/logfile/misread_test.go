@@ -102,6 +102,12 @@ func TestOneOddRowHidesNoMisreading(t *testing.T) {
 	for name, c := range map[string]struct{ text, want string }{
 		"a failed 0 after a code":       {"time,p,status\n@1,92.1,OK\n@2,-9999.0,ERR\n" + failed, "03:00=NaN"},
 		"a failed 0 after a repeat":     {"time,p,status\n@1,92.1,OK\n@2,92.1,ERR\n" + failed, "03:00=NaN"},
+		"a failed code on a rise":       {"time,p,status\n@2,320,OK\n@3,999,E7\n2024-01-01 04:00,1600,OK\n", "03:00=NaN"},
+		"a failed repeat":               {"time,p,message\n@1,92.1,\n@2,92.2,\n@3,92.2,probe timeout\n", "03:00=NaN"},
+		"a failure with its own code":   {"time,p,status\n@1,92.1,OK\n@2,327.67,ERR\n" + failed, "02:00=NaN 01-01 03:00=NaN"},
+		"a rise on a failing battery":   {"time,p,status\n@1,92.1,OK\n@2,99.5,battery fault\n@3,99.5,battery fault\n", "02:00=99.5 01-01 03:00=99.5"},
+		"an estimate":                   {"time,p,flag\n@1,92.1,\n@2,92.2,\n@3,92.3,e\n", "03:00=92.3"},
+		"a code in rows out of order":   {"time,p\n@2,32\n@3,888\n2024-01-01 05:00,1200\n2024-01-01 04:00,33\n", "03:00=NaN"},
 		"a failure in a message":        {"time,p,message\n@1,92.1,OK\n@2,92.2,OK\n" + failed, "03:00=NaN"},
 		"a message beside a number":     {"time,p,status,message\n@1,92.1,0,OK\n@2,92.2,0,OK\n@3,0.0,3,ERR\n", "03:00=NaN"},
 		"a message beside no status":    {"time,p,qc,message\n@1,92.1,,\n@2,92.2,,\n@3,0.0,,sensor timeout\n", "03:00=NaN"},

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.com/levee/internal/platform/lazy"
 )
@@ -50,7 +51,7 @@ func parseNumber(cell, mark string) (float64, bool) {
 }
 
 // readNumbers returns each row's value as a number, or NaN where it is missing.
-func readNumbers(t *table, spec *Spec) ([]float64, error) {
+func readNumbers(t *table, times []time.Time, spec *Spec) ([]float64, error) {
 	mark, err := decimalMark(t, spec)
 	if err != nil {
 		return nil, err
@@ -78,8 +79,25 @@ func readNumbers(t *table, spec *Spec) ([]float64, error) {
 			return nil, fmt.Errorf("line %d: %.40q is not a number with a decimal %s: correct it, or list it under missing", r.line, text, mark)
 		}
 	}
-	dropCodes(values)
+	inTimeOrder(values, times, dropCodes)
 	return values, nil
+}
+
+// inTimeOrder lets edit change the values as they follow each other in time, whatever the order of their rows.
+func inTimeOrder(values []float64, times []time.Time, edit func([]float64)) {
+	rows := make([]int, len(values))
+	for i := range rows {
+		rows[i] = i
+	}
+	slices.SortStableFunc(rows, func(a, b int) int { return times[a].Compare(times[b]) })
+	ordered := make([]float64, len(values))
+	for i, row := range rows {
+		ordered[i] = values[row]
+	}
+	edit(ordered)
+	for i, row := range rows {
+		values[row] = ordered[i]
+	}
 }
 
 func shortest(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }

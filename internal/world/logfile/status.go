@@ -7,7 +7,10 @@ import (
 	"example.com/levee/internal/platform/lazy"
 )
 
-const failureCodeForm = `(?i)^e\d*$`
+const (
+	failureCodeForm = `(?i)^e\d*$`
+	failureWordForm = `(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))`
+)
 
 var (
 	nameWord = lazy.Regexp(`\p{Lu}?\p{Ll}+|\p{Lu}+|\d+`)
@@ -16,7 +19,9 @@ var (
 	plainWords  = []string{"code", "data", "sensor", "probe", "logger", "device", "instrument", "unit", "system", "reading", "measurement", "meas", "value", "message", "msg", "text"}
 	// failureCode says as much as a failureWord in a column of status. Elsewhere it may be a name or a direction.
 	failureCode = lazy.Regexp(failureCodeForm)
-	failureWord = lazy.Regexp(failureCodeForm + `|\b(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))\b`)
+	failureWord = lazy.Regexp(failureCodeForm + `|\b` + failureWordForm + `\b`)
+	// bareFailure names nothing else that could have failed, as "battery fault" does.
+	bareFailure = lazy.Regexp(`(?i)^` + failureWordForm + `$`)
 	wellWord    = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|no[ _-]?(err(or)?s?|faults?|failures?))$`)
 )
 
@@ -91,14 +96,13 @@ func (h *header) isOthersStatus(i int) bool {
 	return i < len(h.names) && h.statusAt&(1<<(i%64)) == 0 && index(nameWord().FindAllString(h.names[i], -1), statusWords...) >= 0
 }
 
-// voidFailedZeros makes a gap of a 0 beside a failure that no other measurement has: a logger writes that for nothing.
-// It may as well write a code or repeat its last value, so neither is such a measurement.
-func voidFailedZeros(rows []row, spec *Spec) {
-	zero := func(cell string) bool { return startsNumber(cell) && strings.Trim(cell, "0.,+-") == "" }
+// voidFailedValues makes a gap of what a logger writes for nothing. That is any number beside a bare failure in the instrument's
+// own status. Beside another failure that no measurement has, it is a 0, a code, or the last measurement once more.
+func voidFailedValues(rows []row, spec *Spec) {
 	usual, count, last := map[complaint]bool{}, map[complaint]int{}, ""
 	for i := range rows {
 		cell := rows[i].cells[valueCell]
-		measured := startsNumber(cell) && !zero(cell) && !mayBeCode(cell, spec) && cell != last
+		measured := startsNumber(cell) && strings.Trim(cell, "0.,+-") != "" && !mayBeCode(cell, spec) && cell != last
 		if measured {
 			last = cell
 		}
@@ -106,12 +110,13 @@ func voidFailedZeros(rows []row, spec *Spec) {
 			usual[c], count[c] = usual[c] || measured, count[c]+1
 		}
 	}
-	// A code that stands in every row is a name.
 	voids := func(c complaint) bool {
-		return !usual[c] && (c.own || count[c] < len(rows) || !failureCode().MatchString(c.text))
+		// A code that stands in every row is a name.
+		isName := !c.own && count[c] == len(rows) && failureCode().MatchString(c.text)
+		return c.own && bareFailure().MatchString(c.text) || !usual[c] && !isName
 	}
 	for i := range rows {
-		if r := &rows[i]; zero(r.cells[valueCell]) && slices.ContainsFunc(r.status.failures, voids) {
+		if r := &rows[i]; startsNumber(r.cells[valueCell]) && slices.ContainsFunc(r.status.failures, voids) {
 			r.cells[valueCell] = ""
 		}
 	}

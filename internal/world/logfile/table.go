@@ -110,7 +110,7 @@ func readTable(text string, spec *Spec) (*table, error) {
 // end takes a section's rows.
 func (t *table) end(s *section, spec *Spec) error {
 	rows := ownRows(s.rows)
-	voidFailedZeros(rows, spec)
+	voidFailedValues(rows, spec)
 	t.rows = append(t.rows, rows...)
 	return cmp.Or(checkTorn(rows, spec), checkShifted(rows))
 }

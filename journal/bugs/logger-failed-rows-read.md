@@ -1,0 +1,13 @@
+# A logger's failed rows were read, and a code in rows out of order
+
+**How it showed.** `999,ERR` on a rise, a last value repeated beside `ERR`, and `0,ERR` in a file with one `32767,ERR` were all replayed as measurements. So was 9999 between 320 and 330 mm, if a flood's row followed it in the file. A model that tested the operator's tools found them. The first and last were new since 0.5.0.
+
+**Cause.** A failure voided only a 0, and one unknown code made that failure usual for the whole table. Codes were held against their neighbours in the file, not in time.
+
+**Fix.** A bare failure in the instrument's own status voids any number. Another failure that no measurement has voids whatever stands beside it. Codes are judged in the order of time.
+
+**Not chosen.** To void every number beside any word of failure would take a flood from a file whose status says `battery fault`, or `e` for an estimate.
+
+**Cost.** A true value beside a bare `ERR` is a gap, as is a steady one beside a passing message of failure.
+
+**Test.** `TestOneOddRowHidesNoMisreading`.
