@@ -516,6 +516,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Another shard cannot send half a million gaps](bugs/gaps-from-another-shard.md) | Fixed |
 | [One query for millions of gaps takes gigabytes](bugs/gaps-decoded-before-they-are-charged.md) | Fixed |
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
+| [A rekey of the only control process always failed](bugs/rekey-of-the-only-control-process.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |
 | [A boil that began in an outage ranked below damp ground](bugs/boil-in-an-outage-ranks-low.md) | Fixed; open for a boil that is within the scatter of its ground, or whose sensors walk out into a seep |

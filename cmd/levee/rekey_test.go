@@ -183,3 +183,17 @@ func TestADirectoryThatMissedARekeyStillLearnsEveryRevision(t *testing.T) {
 		t.Errorf("it has %d revisions of %d", got, want)
 	}
 }
+
+func TestARekeyOfEveryControlProcessIsConfirmedOnceTheyHaveTheirKeys(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small, "--set", "deployment.replicas=1")
+	r.awaitComplete()
+	old := r.info().Token
+	levee(t, 0, "rekey", "control", "0", "--dir", r.dir)
+	r.awaitComplete()
+	eventually(t, "the old token refused", func() bool {
+		_, err := r.with(0, old).Status(t.Context())
+		p, _ := errors.AsType[*api.Problem](err)
+		return p != nil && p.Status == http.StatusUnauthorized
+	})
+}

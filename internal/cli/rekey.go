@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
@@ -46,7 +49,11 @@ Rekeying a control process also replaces both built-in tokens.`,
 			return err
 		}
 		// A process with new keys carries the revision in by itself, so they are put to use in any case.
-		return errors.Join(printActions(cmd, *asJSON, r.done), err, r.restart(dir, processes[:len(r.done)]))
+		printed, restarted := printActions(cmd, *asJSON, r.done), r.restart(dir, processes[:len(r.done)])
+		if err != nil && !isPending(err) && r.controlRestarted && len(r.done) == len(processes) {
+			err = r.confirm(dir)
+		}
+		return errors.Join(printed, err, restarted)
 	}
 	return cmd
 }
@@ -57,6 +64,25 @@ type rekeying struct {
 	note    *api.Note
 	done    []api.Action
 	folders map[message.Addr]string
+	// controlRestarted is set once a control process has been restarted with its new keys.
+	controlRestarted bool
+}
+
+// restartPatience is how long a restarted control process has to confirm its rekey.
+const restartPatience = 30 * time.Second
+
+// confirm publishes again. A control process that has locked itself out gets no node's confirmation until it has its new keys.
+func (r *rekeying) confirm(dir string) error {
+	stderr := r.cmd.ErrOrStderr()
+	defer r.cmd.SetErr(stderr)
+	var warnings bytes.Buffer // of the last try
+	r.cmd.SetErr(&warnings)
+	_, err := backoff.Retry(r.cmd.Context(), func() (struct{}, error) {
+		warnings.Reset()
+		return struct{}{}, reviseAtRoot(r.cmd, dir, func(*deploy.Root) error { return nil })
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(time.Second)), backoff.WithMaxElapsedTime(restartPatience))
+	fmt.Fprint(stderr, warnings.String())
+	return err
 }
 
 func (r *rekeying) rekey(root *deploy.Root, processes []message.Addr) error {
@@ -90,6 +116,7 @@ func (r *rekeying) restart(dir string, processes []message.Addr) error {
 		case err != nil:
 			return fmt.Errorf("%s has new keys, and must be restarted to use them: %w", who, err)
 		case restarted:
+			r.controlRestarted = r.controlRestarted || who.Role == message.Control
 			fmt.Fprintf(r.cmd.ErrOrStderr(), "%s now runs with its new keys.\n", who)
 		default:
 			fmt.Fprintf(r.cmd.ErrOrStderr(), "The new keys of %s are in %s. It uses them once it is started with them.\n", who, r.folders[who])
