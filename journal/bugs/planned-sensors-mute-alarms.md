@@ -21,4 +21,8 @@ A subregion that retirements have made sparse got a sparse one's patience, which
 **Two remainders.** A process that restarted in an outage no longer knew which sensors were dead before it. A silence's records now list them, at about 3 bytes each: `TestARestartInAnOutageForgetsNoneOfTheDead`.
 And a place's rate took a period for thin by the planned number, so it left out the start of a flood among the few in service: `TestAFloodAmongTheFewThatAreNotRetiredHasItsRate`.
 
+**Sensors that had roamed.** A model that tested the core found that the dead still thinned a share at the default `roam`: "53 of about 330", for about 60 of 169. The tests had `roam: 0`.
+The dead are listed where they were last heard, and were taken from a count by home. Now those next door are taken from it too. And if more were lost in a place than it has lost of its own, dead or retired, the unheard go by the place: `TestLostSensorsThatHadRoamedThinNoShare`.
+That costs a share that is somewhat too high once the living have walked in again.
+
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

@@ -219,7 +219,7 @@ func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, fro
 		}
 	}
 	slices.Sort(logged)
-	carried, unheard, inService := 0, 0, l.headcount(s, l.plan.PeriodAt(newest), dead).Usual[kind]
+	carried, unheard, inService := 0, 0, l.headcount(s, l.plan.PeriodAt(newest), dead).expected[kind]
 	for i := range all {
 		reading := &all[i]
 		if !reading.Carried {

@@ -12,6 +12,9 @@ type Headcount struct {
 	Usual [roster.Kinds]int
 	// Present is how many were last heard there.
 	Present int
+	// expected is Usual for a share of the readings that are taken there. Sensors are lost by place and not by home,
+	// so it is less if more were lost there, visitors included, than the subregion has lost of its own.
+	expected [roster.Kinds]int
 }
 
 // All is Usual for every kind together.
@@ -33,6 +36,7 @@ func (l *Ledger) InService(s int, p roster.Period) Headcount {
 func (l *Ledger) headcount(s int, p roster.Period, dead map[roster.SensorID]bool) (h Headcount) {
 	for kind := range roster.Kind(roster.Kinds) {
 		own, present, planned := 0, 0, l.plan.SensorsOf(s, kind)
+		lostOwn, lostHere := 0, 0
 		if !l.homes.Contains(s) {
 			own, present = planned, planned
 		}
@@ -42,18 +46,16 @@ func (l *Ledger) headcount(s int, p roster.Period, dead map[roster.SensorID]bool
 			}
 			sub := l.subregion(home)
 			for _, w := range sub.index[kind] {
+				isOwn, isHere := int(flag(home == s)), int(flag(sub.Tracks[w.member].subregionNear(p, home) == s))
 				if dead[w.id] || !l.serves(sub, roster.Slot{Sensor: w.id, Period: p}) {
-					continue
-				}
-				if home == s {
-					own++
-				}
-				if sub.Tracks[w.member].subregionNear(p, home) == s {
-					present++
+					lostOwn, lostHere = lostOwn+isOwn, lostHere+isHere
+				} else {
+					own, present = own+isOwn, present+isHere
 				}
 			}
 		}
 		h.Usual[kind], h.Present = max(own, min(present, planned)), h.Present+present
+		h.expected[kind] = max(own-max(0, lostHere-lostOwn), min(present, planned))
 	}
 	return h
 }

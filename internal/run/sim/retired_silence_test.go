@@ -64,6 +64,32 @@ faults: [{what: kill, who: subregion 3, share: 0.6, at: 1m}, {what: kill, who: s
 	}
 }
 
+// By the time they are lost, many of a subregion's own are next door, and visitors have taken their place.
+func TestLostSensorsThatHadRoamedThinNoShare(t *testing.T) {
+	for name, c := range map[string]struct{ what, who, more string }{
+		"dead next door too": {"kill", "2-4", ""},
+		"dead only there":    {"kill", "3", ""},
+		"retired only there": {"retire", "3", ""},
+		"and a restart":      {"kill", "2-4", ", {what: kill, who: control 0, at: 8m, for: 5s}"},
+	} {
+		for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {
+			t.Run(fmt.Sprint(name, " ", flooded), func(t *testing.T) {
+				t.Parallel()
+				s := watch(t, fmt.Sprintf(`
+layout: {subregions: 7, sensors: 100, length: 200, width: 40}
+mobility: {roam: 160}
+deployment: {replicas: 1}
+danger: [{above: 80, share: 0.6, count: 10}]
+values: {floods: [{subregions: 3, at: 8m30s, rise: 5s, share: %v}]}
+faults: [{what: %s, who: subregion %s, share: 0.6, at: 5m}, {what: kill, who: storage 2-4, at: 7m30s}%s]`, flooded, c.what, c.who, c.more)).story
+				if alarms := s.alarmsAt(12*time.Minute, api.Danger); (len(alarms) > 0) != want {
+					t.Errorf("got %+v", alarms)
+				}
+			})
+		}
+	}
+}
+
 func TestARestartInAnOutageForgetsNoneOfTheDead(t *testing.T) {
 	t.Parallel()
 	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {

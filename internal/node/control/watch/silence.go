@@ -140,11 +140,14 @@ func recordedDead(sub *view.Subregion, silent []api.Sensor) []api.Sensor {
 	return nil
 }
 
-// deadIn returns the sensors of a subregion that are known to have taken no reading since some time.
+// deadIn returns the sensors that are known to have taken no reading since some time, wherever those of a subregion can have walked.
 func (w *Watcher) deadIn(s int, since roster.Time) map[roster.SensorID]bool {
 	dead := map[roster.SensorID]bool{}
-	if w.layout.Owned.Contains(s) {
-		for _, sensor := range w.states.Of(w.layout.Subregion(s)).silence.dead {
+	for near := range w.plan.Around(s).All {
+		if !w.layout.Owned.Contains(near) {
+			continue
+		}
+		for _, sensor := range w.states.Of(w.layout.Subregion(near)).silence.dead {
 			if sensor.LastHeard == nil || roster.TimeOf(sensor.LastHeard.UTC()) < since {
 				dead[roster.SensorID(sensor.Sensor)] = true
 			}
