@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/control/view"
 	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
@@ -61,7 +60,7 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 	s, from, until := l.subregion, o.plan.PeriodStart(first)-1, o.plan.PeriodStart(last+1)
 	o.ledger.Strike(d, s, first, last)
 	o.ledger.List(ledger.Partial, s, first, last)
-	watermark := view.WatermarkAt(o.plan, l.present)
+	latest := o.judgedUpTo(l)
 	checked := roster.Never
 	if l.inStep {
 		checked = l.date
@@ -70,13 +69,13 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 	addTrials := func(e *edition, inService [roster.Kinds]int, began, from, to roster.Time) {
 		for _, r := range gravestFirst(e.For(o.plan, s, inService)) {
 			to := min(to, until.Add(r.Window()))
-			if to > watermark {
+			if to > latest {
 				// The windows that have yet to end are judged with the next period, even if that stays empty.
-				o.ledger.List(ledger.Arrived, s, o.plan.PeriodAt(watermark), o.plan.PeriodAt(watermark))
+				o.ledger.List(ledger.Arrived, s, o.plan.PeriodAt(latest), o.plan.PeriodAt(latest))
 			}
-			if ends := (alarm.Span{From: from, To: min(to, watermark)}); ends.From < ends.To {
+			if ends := (alarm.Span{From: from, To: min(to, latest)}); ends.From < ends.To {
 				t := trial{edition: *e, rule: r, ends: ends, from: from}
-				if !o.onTime(l, from) {
+				if !o.onTime(l, from.Add(-o.headStart())) {
 					if t.from = max(from.Add(-reviewAtOnce), began); k.patient {
 						t.atLeast = int(mostlyHeard * danger.UsualOf(o.plan, o.census.in(s, until).Usual[r.Measures], r.Window()))
 					}

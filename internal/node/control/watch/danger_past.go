@@ -37,13 +37,16 @@ const (
 	settledAfter, postponeAtMost = 30 * time.Second, 5 * time.Minute
 	// mostlyHeard is the share of its usual readings with which a window need not wait.
 	mostlyHeard = 0.9
+	// longestWait is the most that a period waits for its first look. It is the default lag: a longer one keeps no flood back.
+	longestWait = 18 * time.Second
 )
 
 // review is how far the monitor has got with one subregion's backlog.
 type review struct {
 	// due is the last period whose readings are due, and justDue is set until that has had its look.
-	due                    roster.Period
-	justDue                bool
+	// With a long lag, overdue is the earlier one that the watermark has just passed. It then waits no longer for calm readings.
+	due, overdue           roster.Period
+	justDue, justOverdue   bool
 	ofArrived, ofPostponed passes
 	// waiting and postponed are since when those dockets have had old periods, or 0. arrived is when one last came.
 	waiting, postponed, arrived roster.Time
@@ -77,13 +80,23 @@ type pass struct {
 // lateAfter is how old a window must be for its alarm to be late.
 func (o *dangerMonitor) lateAfter() time.Duration { return o.plan.Lag + o.plan.Period + 10*time.Second }
 
+// judgedUpTo is where the newest window of a look at the past ends. That is the watermark, unless the lag is long.
+func (o *dangerMonitor) judgedUpTo(l evaluation) roster.Time {
+	return view.WatermarkAt(o.plan, l.present.Add(o.headStart()))
+}
+
+// headStart is how long before the watermark a period has its first look.
+func (o *dangerMonitor) headStart() time.Duration { return max(0, o.plan.Lag-longestWait) }
+
 // lookBack decides which of a subregion's dockets are ready to be judged. JudgePast does that.
 func (o *dangerMonitor) lookBack(l evaluation) {
 	o.retry(l)
 	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
-	due := o.plan.PeriodAt(view.WatermarkAt(o.plan, l.present)) - 1
+	due := o.plan.PeriodAt(o.judgedUpTo(l)) - 1
 	state.due = due
 	_, _, state.justDue = o.ledger.Listed(ledger.Arrived, s, due, due)
+	state.overdue = o.plan.PeriodAt(view.WatermarkAt(o.plan, l.present)) - 1
+	_, _, state.justOverdue = o.ledger.Listed(ledger.Postponed, s, state.overdue, min(state.overdue, due-1))
 	readFrom := o.readFrom(s)
 	o.relistPartial(s, readFrom)
 	_, _, unread := o.ledger.Listed(ledger.Postponed, s, 0, readFrom-1)
@@ -179,7 +192,7 @@ func (w *Watcher) inTurn(turn *int, has func(*review) bool, next func(evaluation
 }
 
 func (r *review) hasRecent() bool {
-	return r.justDue || r.ofArrived.recent.open || r.ofPostponed.recent.open
+	return r.justDue || r.justOverdue || r.ofArrived.recent.open || r.ofPostponed.recent.open
 }
 func (r *review) hasOlder() bool { return r.ofArrived.older.open || r.ofPostponed.older.open }
 
@@ -191,6 +204,10 @@ func (o *dangerMonitor) nextRecent(l evaluation, state *review) *look {
 	if state.justDue {
 		state.justDue = false
 		return o.beginLook(l, ledger.Arrived, state.due, state.due)
+	}
+	if state.justOverdue {
+		state.justOverdue = false
+		return o.beginLook(l, ledger.Postponed, state.overdue, state.overdue)
 	}
 	if k := o.nextOf(l, ledger.Arrived, &state.ofArrived.recent, o.firstRecent(state.due), state.due); k != nil {
 		return k
@@ -317,7 +334,11 @@ func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *da
 	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
 	if l.present.Sub(spell.Last) <= o.lateAfter() && o.rules.current().Fits(s, r.Threshold) { // it is recent enough to stand
 		fresh, then := take(&asks, func(a danger.Ask) bool { return o.onTime(l, a.At) }), l
-		if then.present = spell.Last; fresh != nil || log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
+		// A look that is ahead of the watermark can find minutes of a spell at once, and none of that is late.
+		if then.present = spell.First; o.headStart() > 0 && o.onTime(l, spell.First) && log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
+			o.raise(then, r, take(&fresh, func(a danger.Ask) bool { return a.At <= spell.First }))
+		}
+		if then.present = spell.Last; len(fresh) > 0 || log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
 			o.raise(then, r, fresh)
 		}
 	}
