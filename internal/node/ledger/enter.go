@@ -96,6 +96,7 @@ func (l *Ledger) Enter(all []Verified) (conflicts []report.Claim) {
 	for _, t := range all {
 		if t.HasReading {
 			w.deliver(&t.Header)
+			l.arrivedExpired(&t.Header)
 		}
 		if t.Trail.Dropped > 0 && !t.Revoked {
 			l.noteDropped(t.Slot, t.Trail.Dropped)

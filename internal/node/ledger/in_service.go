@@ -32,6 +32,13 @@ func (l *Ledger) InService(s int, p roster.Period) Headcount {
 	return l.headcount(s, p, nil)
 }
 
+// Expected returns how many sensors of each kind take readings in a subregion, if some are known to be dead.
+func (l *Ledger) Expected(s int, p roster.Period, dead map[roster.SensorID]bool) [roster.Kinds]int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.headcount(s, p, dead).expected
+}
+
 // headcount is InService without the sensors that are known to be dead. The caller holds a lock.
 func (l *Ledger) headcount(s int, p roster.Period, dead map[roster.SensorID]bool) (h Headcount) {
 	for kind := range roster.Kind(roster.Kinds) {

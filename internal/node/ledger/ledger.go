@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/arrivals"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -143,6 +144,8 @@ type saved struct {
 	Trails carriedTrails `cbor:",omitempty"`
 	// Dockets are the periods that have yet to be judged for danger.
 	Dockets [dockets]track
+	// Expired has the readings from before the floor that have yet to be.
+	Expired []danger.Reading `cbor:",omitempty"`
 	// Dropped has the highest count of dropped readings that each home sensor has given. DropRuns has the ends of each run in which its counts rose, oldest first.
 	Dropped  map[roster.SensorID]uint32      `cbor:",omitempty"`
 	DropRuns map[roster.SensorID][]toldDrops `cbor:",omitempty"`
@@ -283,6 +286,7 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	if floor <= l.floor {
 		return
 	}
+	l.queueUnjudged(floor)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	intervalEnded := floor/l.plan.IntervalPeriods() > l.floor/l.plan.IntervalPeriods()

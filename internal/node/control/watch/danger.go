@@ -99,6 +99,14 @@ type evaluation struct {
 
 func (l *evaluation) window() alarm.Span { return alarm.Span{From: l.present, To: l.present} }
 
+// checked is the date if the clock is in step, and otherwise never.
+func (l *evaluation) checked() roster.Time {
+	if l.inStep {
+		return l.date
+	}
+	return roster.Never
+}
+
 // WatchDanger has the monitor judge a subregion, for the turn-th time. It holds back only
 // for a moment after a start. What arrives meanwhile is judged afterwards.
 func (w *Watcher) WatchDanger(sub *view.Subregion, turn int) {
@@ -142,6 +150,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	}
 	if !l.checking {
 		o.lookBack(l)
+		o.judgeExpired(l)
 	}
 	for _, st := range o.standing(l.subregion) {
 		if !hasRule(rules, st.rule) {

@@ -82,6 +82,8 @@ type evidence struct {
 	subregion int
 	// lock is the process's while it is not held, and otherwise nil.
 	lock sync.Locker
+	// withExpired adds the readings that came later than the retention.
+	withExpired bool
 	// kept is by side, from the west, and by kind.
 	kept [3][roster.Kinds]struct {
 		during   alarm.Span
@@ -135,9 +137,9 @@ func (e *evidence) uncounted(side int, kind roster.Kind, during, ends alarm.Span
 			kept.during, kept.readings = alarm.Span{From: wanted.From, To: wanted.From}, nil
 		}
 		if wanted.From < kept.during.From {
-			kept.readings = append(o.inOrder(s, kind, wanted.From, kept.during.From), kept.readings...)
+			kept.readings = append(e.inOrder(s, kind, wanted.From, kept.during.From), kept.readings...)
 		}
-		if later := o.inOrder(s, kind, kept.during.To, wanted.To); kept.readings == nil {
+		if later := e.inOrder(s, kind, kept.during.To, wanted.To); kept.readings == nil {
 			kept.readings = later
 		} else {
 			kept.readings = append(kept.readings, later...)
@@ -169,10 +171,13 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 }
 
 // inOrder returns the readings in from < time <= to, oldest first.
-func (o *dangerMonitor) inOrder(s int, kind roster.Kind, from, to roster.Time) (readings []danger.Reading) {
+func (e *evidence) inOrder(s int, kind roster.Kind, from, to roster.Time) (readings []danger.Reading) {
 	if from < to {
-		readings = o.ledger.AppendHeard(nil, s, kind, from, to)
+		readings = e.monitor.ledger.AppendHeard(nil, s, kind, from, to)
 		slices.SortStableFunc(readings, func(a, b danger.Reading) int { return cmp.Compare(a.Taken, b.Taken) })
+	}
+	if e.withExpired {
+		return append(e.monitor.expiredInOrder(s, kind, from, to), readings...)
 	}
 	return readings
 }

@@ -61,10 +61,6 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 	o.ledger.Strike(d, s, first, last)
 	o.ledger.List(ledger.Partial, s, first, last)
 	latest := o.judgedUpTo(l)
-	checked := roster.Never
-	if l.inStep {
-		checked = l.date
-	}
 	k := &look{evaluation: l, first: first, last: last, readFrom: o.readFrom(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
 	addTrials := func(e *edition, inService [roster.Kinds]int, began, from, to roster.Time) {
 		for _, r := range gravestFirst(e.For(o.plan, s, inService)) {
@@ -88,7 +84,7 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 			}
 		}
 	}
-	o.rules.during(from, until.Add(danger.MaxOver), checked, func(e *edition, began, from, to roster.Time) {
+	o.rules.during(from, until.Add(danger.MaxOver), l.checked(), func(e *edition, began, from, to roster.Time) {
 		// Each window has the counts of its own time, whoever was enrolled or retired before or after.
 		spells := o.census.spells(s, min(from, until), min(to, until))
 		spells[len(spells)-1].until = to

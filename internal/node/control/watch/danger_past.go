@@ -56,6 +56,7 @@ type review struct {
 	askedLate [3]roster.Time
 	// margins are those of the rules with long windows.
 	margins []margin
+	expired expiredReadings
 }
 
 // passes gives a docket's recent periods one of their own, so that they wait for no backlog.

@@ -1,0 +1,48 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+func TestReadingsThatExpireUnjudgedStillAlarm(t *testing.T) {
+	flood := func(r *rig, ids ...roster.SensorID) {
+		for p := roster.Period(10); p < 16; p++ {
+			r.logReadings(p, 1000, ids...)
+		}
+	}
+	expire := func(r *rig) { r.Ledger.Expire(r.Plan.PeriodStart(30)) }
+	for name, c := range map[string]struct {
+		story func(*rig)
+		asks  int
+	}{
+		"they come afterwards":  {func(r *rig) { expire(r); flood(r, 21, 23, 25, 27) }, 1},
+		"they come just before": {func(r *rig) { flood(r, 21, 23, 25, 27); expire(r) }, 1},
+		"they come in pieces":   {func(r *rig) { expire(r); flood(r, 21, 23); r.lookFor(time.Minute); flood(r, 25, 27) }, 1},
+		"the process restarts": {func(r *rig) {
+			expire(r)
+			flood(r, 21, 23, 25, 27)
+			r.Ledger.Checkpoint(r.Now())
+			r.stopAndStart()
+		}, 1},
+		"they were told before": {func(r *rig) {
+			flood(r, 21, 23, 25, 27)
+			r.lookFor(time.Minute)
+			expire(r)
+			flood(r, 21, 23, 25, 27)
+		}, 1},
+		"one sensor is no share, however often it comes": {func(r *rig) { expire(r); flood(r, 21); flood(r, 21); flood(r, 21); flood(r, 21) }, 0},
+	} {
+		most := floodRule("most", api.LevelAction)
+		most.Share = 0.6
+		r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{most} })
+		r.At(r.Plan.PeriodStart(60))
+		c.story(r)
+		if alarms := r.lookFor(time.Minute); len(alarms) != c.asks || r.dangerAsks() != c.asks {
+			t.Errorf("%s: %d asks in %+v", name, r.dangerAsks(), alarms)
+		}
+	}
+}

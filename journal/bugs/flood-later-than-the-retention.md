@@ -1,0 +1,18 @@
+# A flood that came later than the retention was never told
+
+**Found by** a model that tested the core.
+
+**How it showed.** With `retention: 3m`, a subregion was stranded for 325 s, through a flood. Its sensors came back, and no danger was raised. And a rule whose `over` was longer than the retention never saw its whole window.
+
+**Cause.** The ledger dropped a reading from before its floor, and with it the periods that were waiting to be judged.
+
+**Fix.** Both go to a queue that is saved with the ledger. The monitor tries the rules of their time on them, and remembers them for the rest of their windows. The readings that came in time are gone, so a window is filled up with calm ones. Otherwise one stray sensor would meet any share.
+The ledger's floor also stays behind the longest window. That covers a scenario, new rules and a shortened retention alike, and refuses none of them.
+
+**Not chosen.** To hold expiry back while sensors are silent would have let one dead cluster fill the disks.
+
+**Cost.** A control process keeps readings for its longest rule, an hour at most, beyond a shorter retention. For a subregion with such a backlog it queues up to 200,000 readings and remembers about 100,000, for a day after the last.
+
+**Limits.** What is remembered is in memory, so a window whose readings come on both sides of a restart is judged in two parts. So is one whose first part was judged, and expired, before the rest came. Bands that come so late are not judged, only their readings.
+
+**Tests.** `TestReadingsThatExpireUnjudgedStillAlarm`, `TestAFloodThatComesLaterThanTheRetentionIsTold`, `TestARuleSeesItsWholeWindowThoughTheRetentionIsShorter`.
