@@ -23,6 +23,7 @@ And a place's rate took a period for thin by the planned number, so it left out 
 
 **Sensors that had roamed.** A model that tested the core found that the dead still thinned a share at the default `roam`: "53 of about 330", for about 60 of 169. The tests had `roam: 0`.
 The dead are listed where they were last heard, and were taken from a count by home. Now those next door are taken from it too. And if more were lost in a place than it has lost of its own, dead or retired, the unheard go by the place: `TestLostSensorsThatHadRoamedThinNoShare`.
-That costs a share that is somewhat too high once the living have walked in again.
+That was not enough: real processes then said "36 of about 271", for 41 of 134. With 70% dead the path does not stay clear, so few were listed as dead at all. Now all are that were lost while their node listened, until they are heard or carried: `TestTheDeadOfAThinnedLeveeKeepNoOutagesFloodFromAction`.
+That costs a share that is too high where some were only cut off, or the living have walked in again: "about 105" in three simulated seeds, for about 120.
 
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

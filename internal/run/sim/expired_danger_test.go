@@ -20,14 +20,14 @@ faults: [{what: strand, who: subregion 3, at: 15s, for: 6m}]`).story
 	}
 }
 
-// Three minutes hold about 540 of the readings.
+// Three minutes hold about 180 of the readings.
 func TestARuleSeesItsWholeWindowThoughTheRetentionIsShorter(t *testing.T) {
 	t.Parallel()
 	s := watch(t, `
 layout: {subregions: 3, sensors: 60, length: 150}
 mobility: {roam: 0}
 protocol: {retention: 3m}
-danger: [{above: 80, count: 1000, over: 10m}]
+danger: [{above: 80, count: 350, over: 10m}]
 values: {floods: [{subregions: 1, at: 30s, rise: 1s, share: 0.95}]}`).story
 	if alarms := s.alarmsAt(9*time.Minute, api.Danger); len(alarms) != 1 {
 		t.Errorf("got %+v", alarms)

@@ -90,6 +90,24 @@ faults: [{what: %s, who: subregion %s, share: 0.6, at: 5m}, {what: kill, who: st
 	}
 }
 
+// So few are left that their path is not clear, and the silence alarm calls most of the dead unheard.
+func TestTheDeadOfAThinnedLeveeKeepNoOutagesFloodFromAction(t *testing.T) {
+	t.Parallel()
+	s := watch(t, `
+seed: 1
+layout: {subregions: 7, sensors: 200, length: 500}
+mobility: {roam: 400}
+deployment: {replicas: 1}
+values: {floods: [{subregions: 3, at: 500s, rise: 1s, share: 0.3}]}
+faults:
+  - {what: kill, who: subregion 2-4, share: 0.7, at: 330s}
+  - {what: cut, from: backhaul, who: storage 3, at: 480s}
+  - {what: cut, from: backhaul, who: storage 2-4, at: 490s}`).story
+	if alarms := s.alarmsAt(680*time.Second, api.Danger); len(alarms) != 1 || alarms[0].Level != api.LevelAction {
+		t.Errorf("got %+v", alarms)
+	}
+}
+
 func TestARestartInAnOutageForgetsNoneOfTheDead(t *testing.T) {
 	t.Parallel()
 	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {

@@ -222,9 +222,9 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 	return certain
 }
 
-// certainAmong returns those of some silent sensors for which nothing else accounts.
-func (h *hearing) certainAmong(silent []api.Sensor) []api.Sensor {
-	return slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return h.judge(s) != certain })
+// deadAmong returns those of some silent sensors for which no outage accounts, or did when they were found dead earlier.
+func (h *hearing) deadAmong(silent, earlier []api.Sensor) []api.Sensor {
+	return slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return h.judge(s) != certain && !listed(s, earlier) })
 }
 
 // mayHaveLeftUnseen reports whether a sensor was about to enter a subregion that has been inaudible since, and whose reports take no detour

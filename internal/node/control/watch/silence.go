@@ -21,7 +21,8 @@ type silence struct {
 	lost []api.Sensor
 	// stopped are those of them that stayed silent while they had a clear path.
 	stopped []api.Sensor
-	// dead are those that were lost while the subregion's node listened and its path stayed clear.
+	// dead are those that were lost while the subregion's node listened. Where most die, the path does not stay clear, so some may
+	// only be cut off. They thin no share while the node listens, and so none in an outage, until they are heard or carried.
 	dead []api.Sensor
 	// clustered is when the silent ones, audible or not, last made a cluster.
 	clustered roster.Time
@@ -77,11 +78,12 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	state.lost = w.lostAmong(sub, silent, path)
 	hearing := w.hearing(sub.Index)
 	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
-	if w.audible(sub) && w.stayedClear(sub) {
-		state.dead = hearing.certainAmong(state.lost)
+	if w.audible(sub) {
+		state.dead = hearing.deadAmong(state.lost, state.dead)
 	} else if len(state.dead) == 0 {
 		state.dead = recordedDead(sub, silent)
 	}
+	state.dead = slices.DeleteFunc(state.dead, func(s api.Sensor) bool { return path.alive[roster.SensorID(s.Sensor)] })
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
 		return alarm.Clustered(w.density(), date, sub.Index, of(state), w.beside(sub.Index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
 	}
@@ -103,8 +105,8 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	}
 	f.KM = w.placeOf(sub, missedOne)
 	var dead []api.Sensor
-	if w.audible(sub) && w.stayedClear(sub) {
-		dead = hearing.certainAmong(missedOne)
+	if w.audible(sub) {
+		dead = hearing.deadAmong(missedOne, state.dead)
 	}
 	if newly := w.newlyLost(sub, path); newly != nil {
 		ev := sub.Alarms.RaiseAgain(date, f)
