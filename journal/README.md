@@ -417,7 +417,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [`levee salvage` passed over damaged revisions](bugs/salvage-passed-over-damaged-revisions.md) | Fixed |
 | [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed |
 | [With a long lag, a danger closed as its sensors drowned](bugs/long-lag-closed-a-danger.md) | Fixed |
-| [A flood that came later than the retention was never told](bugs/flood-later-than-the-retention.md) | Fixed |
+| [A flood that came later than the retention was never told](bugs/flood-later-than-the-retention.md) | Fixed in part |
 | [With a long lag, a backlog's flood waited for the watermark](bugs/long-lag-kept-a-flood-back.md) | Fixed |
 | [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed |
 | [A long flood delayed the webhook, and could not be acknowledged](bugs/long-flood-hung-the-alarms.md) | Fixed |

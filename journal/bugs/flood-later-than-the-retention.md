@@ -7,12 +7,14 @@
 **Cause.** The ledger dropped a reading from before its floor, and with it the periods that were waiting to be judged.
 
 **Fix.** Both go to a queue that is saved with the ledger. The monitor tries the rules of their time on them, and remembers them for the rest of their windows. The readings that came in time are gone, so a window is filled up with calm ones. Otherwise one stray sensor would meet any share.
-The ledger's floor also stays behind the longest window. That covers a scenario, new rules and a shortened retention alike, and refuses none of them.
+`levee rules apply` refuses a window that is longer than the retention. A scenario and a shortened retention can still give one.
+
+**What failed.** Holding the ledger's floor behind the longest window fixed those too. But it kept readings beyond a retention of one minute, and two tests of proofs after expiry failed, so it was undone.
 
 **Not chosen.** To hold expiry back while sensors are silent would have let one dead cluster fill the disks.
 
-**Cost.** A control process keeps readings for its longest rule, an hour at most, beyond a shorter retention. For a subregion with such a backlog it queues up to 200,000 readings and remembers about 100,000, for a day after the last.
+**Cost.** For a subregion with such a backlog a control process queues up to 200,000 readings and remembers about 100,000, for a day after the last.
 
 **Limits.** What is remembered is in memory, so a window whose readings come on both sides of a restart is judged in two parts. So is one whose first part was judged, and expired, before the rest came. Bands that come so late are not judged, only their readings.
 
-**Tests.** `TestReadingsThatExpireUnjudgedStillAlarm`, `TestAFloodThatComesLaterThanTheRetentionIsTold`, `TestARuleSeesItsWholeWindowThoughTheRetentionIsShorter`.
+**Tests.** `TestReadingsThatExpireUnjudgedStillAlarm`, `TestAFloodThatComesLaterThanTheRetentionIsTold`, `TestAWindowThatIsLongerThanTheRetentionIsRefused`, `TestKnownIssueAScenariosRuleSeesNoMoreThanTheRetention`.

@@ -3,6 +3,7 @@ package danger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -79,6 +80,16 @@ func (b *Book) CheckLengths(plan *roster.Plan) error {
 	for i, r := range b.rules {
 		if r.Within > plan.Length && !b.defaults {
 			return fmt.Errorf("danger rule %d: within %v is longer than a subregion: use %v at most, or leave it out to judge each subregion as a whole", i+1, r.Within, plan.Length)
+		}
+	}
+	return nil
+}
+
+// CheckWindows refuses a rule whose window would always be partly deleted.
+func (b *Book) CheckWindows(retention time.Duration) error {
+	for i, r := range b.rules {
+		if time.Duration(r.Over) > retention && !b.defaults {
+			return fmt.Errorf("danger rule %d: over %v is longer than readings are kept: use %v at most, or lengthen the retention", i+1, r.Over, api.Duration(retention))
 		}
 	}
 	return nil

@@ -33,7 +33,7 @@ func (s *Server) applyRules(c *call) error {
 	}
 	book, err := danger.NewBook(s.Plan.InForce(), change.Rules)
 	if err == nil {
-		err = cmp.Or(book.CheckNames(s.Plan), book.CheckLengths(s.Plan))
+		err = cmp.Or(book.CheckNames(s.Plan), book.CheckLengths(s.Plan), book.CheckWindows(s.Plan.InForce().Retention))
 	}
 	if err != nil {
 		return badRequest(err)

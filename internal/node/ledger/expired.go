@@ -34,8 +34,8 @@ func (l *Ledger) arrivedExpired(h *report.Header) {
 	}
 }
 
-// queueUnjudged queues the readings of the periods before a new floor that are still on a docket.
-func (l *Ledger) queueUnjudged(floor roster.Period) {
+// QueueUnjudged queues the readings of the periods before a new floor that are still on a docket. Whoever judges the ledger calls it before Expire.
+func (l *Ledger) QueueUnjudged(floor roster.Period) {
 	for s := range l.owned.All {
 		for _, d := range []Docket{Arrived, Postponed} {
 			for p, _, found := l.Listed(d, s, l.floor, floor-1); found && len(l.subregion(s).Expired) < 2*longQueue; p, _, found = l.Listed(d, s, p+1, floor-1) {

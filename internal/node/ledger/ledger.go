@@ -286,7 +286,6 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	if floor <= l.floor {
 		return
 	}
-	l.queueUnjudged(floor)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	intervalEnded := floor/l.plan.IntervalPeriods() > l.floor/l.plan.IntervalPeriods()

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/world/scenario"
 )
 
 func TestAFloodThatComesLaterThanTheRetentionIsTold(t *testing.T) {
@@ -21,15 +24,29 @@ faults: [{what: strand, who: subregion 3, at: 15s, for: 6m}]`).story
 }
 
 // Three minutes hold about 180 of the readings.
-func TestARuleSeesItsWholeWindowThoughTheRetentionIsShorter(t *testing.T) {
+func TestKnownIssueAScenariosRuleSeesNoMoreThanTheRetention(t *testing.T) {
 	t.Parallel()
-	s := watch(t, `
+	alarms := func(retention string) int {
+		sc, err := scenario.Parse(t.Name(), []byte(`
+extends: calm
+queries: {rate: 0, watch: 0, census: 0}
 layout: {subregions: 3, sensors: 60, length: 150}
 mobility: {roam: 0}
-protocol: {retention: 3m}
 danger: [{above: 80, count: 350, over: 10m}]
-values: {floods: [{subregions: 1, at: 30s, rise: 1s, share: 0.95}]}`).story
-	if alarms := s.alarmsAt(9*time.Minute, api.Danger); len(alarms) != 1 {
-		t.Errorf("got %+v", alarms)
+values: {floods: [{subregions: 1, at: 30s, rise: 1s, share: 0.95}]}
+protocol: {retention: `+retention+`}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, err := sim.New(sc, sim.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		return len(story{t, s}.alarmsAt(9*time.Minute, api.Danger))
 	}
+	if alarms("1h") == 0 {
+		t.Fatal("there is no alarm with a long retention")
+	}
+	known.IssueIf(t, alarms("3m") == 0, "the rule is met, and there is no alarm")
 }

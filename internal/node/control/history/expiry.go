@@ -70,7 +70,8 @@ func (x *expirer) expire(sub *view.Subregion, agreed roster.Time) {
 		return
 	}
 	limit := x.plan.PeriodStart(period)
-	x.ledger.Expire(min(limit, x.judgedFrom(agreed)))
+	x.ledger.QueueUnjudged(period)
+	x.ledger.Expire(limit)
 	state.expired = period
 	var moved signedlog.Vector
 	var ahead roster.Period
@@ -95,16 +96,6 @@ func (x *expirer) expire(sub *view.Subregion, agreed roster.Time) {
 		x.authorise(sub, h)
 	}
 	x.auditor.ExpireReplies(sub.Index, period)
-}
-
-// judgedFrom returns where the longest window of a danger rule begins, as of the watermark.
-// The ledger keeps that much even if the retention is shorter, for the rules alone.
-func (x *expirer) judgedFrom(agreed roster.Time) roster.Time {
-	var longest time.Duration
-	for s := range x.layout.Owned.All {
-		longest = max(longest, x.watcher.LongestWindow(s))
-	}
-	return view.WatermarkAt(x.plan, agreed).Add(-longest)
 }
 
 // ripened reports whether the ripening position has been held for long enough.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -14,7 +15,7 @@ func TestReadingsThatExpireUnjudgedStillAlarm(t *testing.T) {
 			r.logReadings(p, 1000, ids...)
 		}
 	}
-	expire := func(r *rig) { r.Ledger.Expire(r.Plan.PeriodStart(30)) }
+	expire := func(r *rig) { r.Ledger.QueueUnjudged(30); r.Ledger.Expire(r.Plan.PeriodStart(30)) }
 	for name, c := range map[string]struct {
 		story func(*rig)
 		asks  int
@@ -44,5 +45,16 @@ func TestReadingsThatExpireUnjudgedStillAlarm(t *testing.T) {
 		if alarms := r.lookFor(time.Minute); len(alarms) != c.asks || r.dangerAsks() != c.asks {
 			t.Errorf("%s: %d asks in %+v", name, r.dangerAsks(), alarms)
 		}
+	}
+}
+
+func TestAWindowThatIsLongerThanTheRetentionIsRefused(t *testing.T) {
+	r := newRig(t)
+	book, err := danger.NewBook(r.Plan, []api.Rule{floodRule("high", api.LevelAction)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if short, long := book.CheckWindows(19*time.Second), book.CheckWindows(20*time.Second); short == nil || long != nil {
+		t.Errorf("a shorter retention gives %v, and an equal one %v", short, long)
 	}
 }
