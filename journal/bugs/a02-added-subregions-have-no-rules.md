@@ -18,6 +18,7 @@ A list without the mark that is all that a pattern had in its day, such as `0,2`
 `TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions`.
 
 That left `every 1 from 2`, which was stored as a range to the end, and a pattern that had only one subregion. An added subregion that would have no rule now gets those of an unmarked list that ran to the old end, or had only the last subregion. The same test has these cases.
+A model that tested that fix had the last subregion's exception carried on in place of its range's rule. Of several with one name, the widest now goes on.
 If it was meant as a range, the cost is a rule too many, until the rules are applied again.
 
 A single subregion further in stays a list. `5` and `every 10 from 5` were stored as the same bytes, so no step can be known. What has no rule is named.

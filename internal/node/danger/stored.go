@@ -121,16 +121,19 @@ func (b *Book) continued(plan *roster.Plan, had int) (rules []api.Rule) {
 
 // runningOn returns rules for those subregions, of the ones added to the first so many, that have none. They get each rule
 // whose list is a range to the old end, or only the last subregion, since that may be a pattern such as "every 1 from 2".
+// Of several with one name they get the widest, since the others are its exceptions.
 func (b *Book) runningOn(plan *roster.Plan, had int) (rules []api.Rule) {
 	bare := api.Subregions(slices.DeleteFunc(b.Unwatched(), func(s int) bool { return s < had }))
 	if len(bare) == 0 || had == 0 {
 		return nil
 	}
-	for _, last := range b.in[had-1] {
-		r := last.Rule
-		if _, members, _ := place(plan, r.Subregions); r.Subregions == api.Span(members[0], had-1).String() { // it has been read before
-			r.Subregions = bare.String()
-			rules = append(rules, r)
+	for first := range had {
+		for _, r := range b.rules {
+			taken := slices.ContainsFunc(rules, func(wider api.Rule) bool { return wider.Name == r.Name })
+			if !taken && r.Subregions == api.Span(first, had-1).String() {
+				r.Subregions = bare.String()
+				rules = append(rules, r)
+			}
 		}
 	}
 	return rules

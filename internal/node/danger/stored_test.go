@@ -174,6 +174,7 @@ func TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions(t *testing.T) {
 		"[90][80][90][80][80 90][80]":    {above("wet", "all", 80), above("wet", "0,2", 90)},
 		"[80][60][80][60][80 80][80 60]": {above("wet", "0,2", 80), above("wet", "1,3", 60)},
 		"[1][1][2][2][2][2]":             {above("a", "0-1", 1), above("b", "2-3", 2)},
+		"[1][2][2][3][2][2]":             {above("a", "0", 1), above("b", "1-3", 2), above("b", "3", 3)},
 		"[][][][2][2][2]":                {above("b", "3", 2)},
 		"[1][1 2][1][1][1][1]":           {above("a", "0-3", 1), above("b", "1", 2)},
 		"[1][][1 2][2][1][2]":            {above("a", "0,2", 1), above("b", "2-3", 2)},
