@@ -70,7 +70,8 @@ func cancelledActionStaysCancelled(p page) {
 	eventually(p.T, "the first request", func() bool { return p.eval("posts") == "1" })
 	p.see("#act-progress", "0 of ")
 	p.click("#act-cancel")
-	p.click("#silent-4 td [aria-label^=Retire]")
+	// This one has been killed. A living sensor that has walked out of contact is listed too, and voids its retirement when it is back.
+	p.click(`#silent-4 td [aria-label="Retire sensor 48"]`)
 	p.eval("release(), setTimeout(() => window.released = true, 200)")
 	eventually(p.T, "the request's return", func() bool { return p.eval("window.released") == "true" })
 	if posts, title := p.eval("posts"), p.text("#act-title"); posts != "1" || title == "" {
@@ -188,7 +189,8 @@ func operatorActs(p page) {
 	}
 
 	p.click("#silent-4 summary")
-	p.click("#silent-4 td [aria-label^=Retire]")
+	// This one has been killed. A living sensor that has walked out of contact is listed too, and voids its retirement when it is back.
+	p.click(`#silent-4 td [aria-label="Retire sensor 48"]`)
 	subject := strings.TrimPrefix(p.text("#act-title"), "Retire ")
 	p.enter("#act-comment", "washed away")
 	p.click("#act-confirm")
