@@ -4,10 +4,12 @@
 
 **Cause.** A failure voided only a 0, and one unknown code made that failure usual for the whole table. Codes were held against their neighbours in the file, not in time.
 
-**Fix.** A bare failure in the instrument's own status voids any number. Another failure that no measurement has voids whatever stands beside it. Codes are judged in the order of time.
+**Fix.** A bare failure in the instrument's only status voids any number. Another failure that no measurement has voids a 0 or a code, and in a status also a repeated value. Codes are judged in the order of time.
+
+**A failed try.** At first any column called `Quality` or `Status` could void any number. A model that tested that fix had a thermometer's `Bad` take a whole flood out of a file, and a steady crest go beside the remark "levee failure". `ERR0` voided every row. It also had stale values read in a file whose newest row came first, and beside `NO_DATA`.
 
 **Not chosen.** To void every number beside any word of failure would take a flood from a file whose status says `battery fault`, or `e` for an estimate.
 
-**Cost.** A true value beside a bare `ERR` is a gap, as is a steady one beside a passing message of failure.
+**Cost.** A true value beside a bare `ERR` is a gap, as is a steady one beside a passing failure in its status.
 
 **Test.** `TestOneOddRowHidesNoMisreading`.

@@ -1,6 +1,8 @@
 package logfile
 
 import (
+	"iter"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -22,7 +24,7 @@ var (
 	failureWord = lazy.Regexp(failureCodeForm + `|\b` + failureWordForm + `\b`)
 	// bareFailure names nothing else that could have failed, as "battery fault" does.
 	bareFailure = lazy.Regexp(`(?i)^` + failureWordForm + `$`)
-	wellWord    = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|no[ _-]?(err(or)?s?|faults?|failures?))$`)
+	wellWord    = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
 )
 
 // status is what a row says of how this instrument fared.
@@ -44,6 +46,8 @@ type complaint struct {
 	text   string
 	// own is set in one of this instrument's columns of status.
 	own bool
+	// decisive is set for a bare failure in the only such column. Of several, one may be another instrument's.
+	decisive bool
 }
 
 func tellsOfFailure(cell string) bool {
@@ -72,7 +76,8 @@ func (h *header) statusOf(cells []string) (s status) {
 	well := false
 	for i, cell := range cells {
 		if own := h.statusAt&(1<<(i%64)) != 0; (own || !startsNumber(cell) && !h.isOthersStatus(i)) && tellsOfFailure(cell) {
-			s.failures = append(s.failures, complaint{i, cell, own})
+			decisive := own && bits.OnesCount64(h.statusAt) == 1 && bareFailure().MatchString(strings.ReplaceAll(cell, "_", " "))
+			s.failures = append(s.failures, complaint{i, cell, own, decisive})
 		}
 		switch bit := uint64(1) << (i % 64); {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
@@ -96,30 +101,45 @@ func (h *header) isOthersStatus(i int) bool {
 	return i < len(h.names) && h.statusAt&(1<<(i%64)) == 0 && index(nameWord().FindAllString(h.names[i], -1), statusWords...) >= 0
 }
 
-// voidFailedValues makes a gap of what a logger writes for nothing. That is any number beside a bare failure in the instrument's
-// own status. Beside another failure that no measurement has, it is a 0, a code, or the last measurement once more.
+// voidFailedValues makes a gap of what a logger writes for nothing. That is any number beside a decisive failure. Beside another
+// failure that no measurement has, it is a 0 or a code, or a repeated value if the failure is in the instrument's own status.
 func voidFailedValues(rows []row, spec *Spec) {
-	usual, count, last := map[complaint]bool{}, map[complaint]int{}, ""
+	filler := func(cell string) bool { return strings.Trim(cell, "0.,+-") == "" || mayBeCode(cell, spec) }
+	repeated := repeats(rows)
+	usual, count := map[complaint]bool{}, map[complaint]int{}
 	for i := range rows {
 		cell := rows[i].cells[valueCell]
-		measured := startsNumber(cell) && strings.Trim(cell, "0.,+-") != "" && !mayBeCode(cell, spec) && cell != last
-		if measured {
-			last = cell
-		}
 		for _, c := range rows[i].status.failures {
-			usual[c], count[c] = usual[c] || measured, count[c]+1
+			usual[c], count[c] = usual[c] || startsNumber(cell) && !filler(cell) && !repeated[i], count[c]+1
 		}
-	}
-	voids := func(c complaint) bool {
-		// A code that stands in every row is a name.
-		isName := !c.own && count[c] == len(rows) && failureCode().MatchString(c.text)
-		return c.own && bareFailure().MatchString(c.text) || !usual[c] && !isName
 	}
 	for i := range rows {
-		if r := &rows[i]; startsNumber(r.cells[valueCell]) && slices.ContainsFunc(r.status.failures, voids) {
-			r.cells[valueCell] = ""
+		cell := &rows[i].cells[valueCell]
+		voids := func(c complaint) bool {
+			// A code that stands in every row is a name.
+			isName := !c.own && count[c] == len(rows) && failureCode().MatchString(c.text)
+			return c.decisive || !usual[c] && !isName && (c.own || filler(*cell))
+		}
+		if startsNumber(*cell) && slices.ContainsFunc(rows[i].status.failures, voids) {
+			*cell = ""
 		}
 	}
+}
+
+// repeats marks the rows whose value is that of the nearest row with no failure, above or below, since a file may run either way.
+func repeats(rows []row) []bool {
+	repeated := make([]bool, len(rows))
+	for _, way := range []iter.Seq2[int, row]{slices.All(rows), slices.Backward(rows)} {
+		sound := ""
+		for i, r := range way {
+			if cell := r.cells[valueCell]; len(r.status.failures) > 0 {
+				repeated[i] = repeated[i] || cell == sound
+			} else if startsNumber(cell) {
+				sound = cell
+			}
+		}
+	}
+	return repeated
 }
 
 // mayBeCode reports whether a number is written like a code for a missing one.
