@@ -369,3 +369,13 @@ func streamThatBeginsInABreakHasMissedIt(p page, _ running) {
 		p.Errorf("missed: %s", got)
 	}
 }
+
+// A process that is catching up lists alarms, and answers no query.
+func dangerIsNamedWhileQueriesAreRefused(p page) {
+	p.eval(`(real => void (window.answering = real, fetch = (url, init) =>
+		url.includes('v1/overview') ? Promise.resolve(Response.json({detail: 'it is catching up'}, {status: 503})) : real(url, init)))(fetch)`)
+	p.see("#trust", "Unknown")
+	p.see("#danger", "Danger (", "More could be hidden")
+	p.eval("void (fetch = answering)")
+	p.see("#trust", "subregions are complete")
+}

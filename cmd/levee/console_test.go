@@ -24,7 +24,7 @@ func TestConsole(t *testing.T) {
 	if got := p.eval("location.href"); got != address {
 		t.Errorf("the address to share is %s", got)
 	}
-	for _, step := range []func(page){dangerAndTrustAreApart, worstIsShownWithWhatIsSilent, answerExplainsItself, plotFollowsASensor, rowsSortAndFilter, renewalsLeaveTheReaderAlone, formTakesWhatThePagePrints,
+	for _, step := range []func(page){dangerAndTrustAreApart, dangerIsNamedWhileQueriesAreRefused, worstIsShownWithWhatIsSilent, answerExplainsItself, plotFollowsASensor, rowsSortAndFilter, renewalsLeaveTheReaderAlone, formTakesWhatThePagePrints,
 		formFollowsTheAddress, missingReadingHasWitnesses, mapShowsTheField, smallScreens,
 		worseDangerIsNamedFirst, lateAlarmSaysWhenItsDangerWas, readingsAreOfTheAlarmsPlace, filterIsForOneQuery, buttonsLeadToThePlace, wideAlarmOpensItsWorstSubregion, acknowledgeIsNearByKeyboard,
 		timesAreReadAsMeant, liveRowsStandStillButAreNotStuck, mapShowsTheField, cancelledActionStaysCancelled, operatorActs, handover, errorsAreInThePagesWords} {

@@ -26,6 +26,8 @@ Rules within the alarm limits, whose readings no sensor carries, were suspected 
 **Fix.** From 15 s after its first node has called, and unless a replica is ready, it lists alarms and takes acknowledgements, for other shards too. Its whole shard is in `unreachable`, which every client shows already.
 Tokens are checked as on any route after a start: it must have been told the revisions, and an acknowledgement asks again. The gauges give a danger level that is above 0.
 
+A model that tested the fix saw the console list the flood under "Is it in danger? Unknown", since that signal waited for a query. It now names any danger that is listed, as a step of `TestConsole` shows.
+
 **Not chosen.** To serve `/v1/status` too would tell `levee upgrade`, and others' scripts, that the start is over. The console has a path of its own for that.
 A clear still waits, since it would end causes that are unread.
 

@@ -163,9 +163,11 @@ let showLatest = () => {};
 
 /** @param {string} why */
 function showUnknown(why) {
-  showLatest = () => {};
+  // A process may list alarms while it answers no query.
+  showLatest = () => (!lost && situation.dangers?.length ? nameDangers(situation.dangers, `More could be hidden: ${why}`) : signal('danger', 'unknown', '? Unknown', why));
+  showLatest();
   patch(byId('freshness'), html('p', { class: 'headline unknown' }, '? Unknown'));
-  for (const id of ['danger', 'trust']) signal(id, 'unknown', '? Unknown', why);
+  signal('trust', 'unknown', '? Unknown', why);
   byId('strip').classList.add('stale');
 }
 
