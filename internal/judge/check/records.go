@@ -79,7 +79,7 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 			}
 			places[alarm.ID] = s
 			kind := alarm.Kind
-			if kind == api.ControlDown { // it has subregions only as a node-down whose storage nodes have recovered
+			if kind == api.ControlDown && alarm.Closed == nil && len(alarm.Subregions) == 0 { // a node-down whose storage nodes have recovered
 				kind = api.NodeDown
 			}
 			name := fmt.Sprintf("the %s alarm in subregion %d", kind, s)

@@ -49,3 +49,27 @@ func TestARecordIsNotMissedWhileItsOnlyCopyIsOutOfReach(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeDownMayBecomeAControlDownOnlyWhileJustAProcessIsOut(t *testing.T) {
+	const shown, looked = start + minute, start + 2*minute
+	ack := api.Action{What: api.VerbAck, Subject: "a", At: shown}
+	for name, tc := range map[string]struct {
+		change func(*api.Alarm)
+		kept   bool
+	}{
+		"the node has recovered":    {func(*api.Alarm) {}, true},
+		"the node is still down":    {func(a *api.Alarm) { a.Subregions = []int{1} }, false},
+		"it has closed":             {func(a *api.Alarm) { a.Closed = new(looked) }, false},
+		"it has lost its subregion": {func(a *api.Alarm) { a.Affected = nil }, false},
+		"it has lost its ack":       {func(a *api.Alarm) { a.Acknowledged = nil }, false},
+	} {
+		w := new(world)
+		w.observe(shown, []api.Alarm{{ID: "a", Kind: api.NodeDown, Subregions: []int{1}, Affected: []int{1}, Acknowledged: &ack}})
+		later := api.Alarm{ID: "a", Kind: api.ControlDown, Affected: []int{1}, Acknowledged: &ack}
+		tc.change(&later)
+		w.observe(looked, []api.Alarm{later})
+		if r := w.checker(Options{}).Result(); (r.Broken[recordsAreKept] == 0) != tc.kept {
+			t.Errorf("%s: %s", name, r.Details())
+		}
+	}
+}

@@ -27,6 +27,7 @@ func TestABoilAsksAgainAfterACalmWithStrayReadings(t *testing.T) {
 		{"half met throughout", 6, 4, "", nil},
 		{"half met, and then a boil", 6, 1, "far more", nil},
 		{"another rule goes on", 10, 4, "", []*danger.Rule{rule(t, api.Threshold{Above: new(80.0), Count: 20})}},
+		{"another rule goes on, and then a boil", 10, 1, "far more", []*danger.Rule{rule(t, api.Threshold{Above: new(80.0), Count: 20})}},
 		{"one about low pressure goes on", 10, 1, "after a calm", []*danger.Rule{rule(t, api.Threshold{Below: new(60.0)})}},
 	} {
 		var readings []danger.Reading

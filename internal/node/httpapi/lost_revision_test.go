@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/revision"
 )
 
 func (w *world) storageOut(out bool) {
@@ -142,6 +143,23 @@ func TestOneFailureCostsNoNamedToken(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The rules were never confirmed, since storage was out.
+func TestAWipedReplicaMarksItsRulesUntilItHasThoseThatOnlyItsTwinHad(t *testing.T) {
+	t.Parallel()
+	w := lostWithADeadTwin(t, wipeFirst, func(w *world) {
+		rules := &revision.Rules{List: []api.Rule{{Name: "stricter", Threshold: api.Threshold{Above: new(95.0)}}}}
+		if err := w.controls[0].Revise(&api.Action{At: w.now().Stamp(), What: api.VerbRules}, revision.Change{Rules: rules}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.keepRunning()
+	if head := w.expect("/v1/rules", operatorToken, http.StatusOK); api.DoubtsIn(head.Header)&api.MayLackRecords == 0 {
+		t.Error("its rules have no mark")
+	}
+	w.bringBack(1)
+	w.eventually("it has the twin's rules", func() bool { return w.controls[0].Rules().Rules[0].Name == "stricter" })
 }
 
 func TestAReplicaThatWasAwayTakesNoNamedTokenUntilItHearsAnother(t *testing.T) {
