@@ -587,9 +587,60 @@ It failed in 2 of 12 runs of seed 1. With 30 of 40 sensors drowned, a lull made 
 
 ## Two of the checker's rules demanded what is not true
 
-Each now allows one more case, and has a test of both sides of it. Nobody else has checked them yet.
+Each now allows one more case, and has a test of both sides of it. A second reader's verdicts are [below](#since-ddf8b840).
 
 | Change | Why |
 |---|---|
 | `onlyOutOfReach`: a record is not missed while every holder that must have it is out, after a control disk is lost | [It took two holders that are up for two that have the record](bugs/campaign-misses-a-lists-mark.md) |
 | `crowdedOut`: a cut from control counts as a cut from everything does | [It took that node for dead](bugs/x-silence-behind-a-cut-off-node.md#on-a-thin-levee) |
+
+## Since `ddf8b840`
+
+A model that wrote none of these changes read every test, checker and promise that lost a line. It played no drill.
+
+| Change | Verdict |
+|---|---|
+| `recordsIn` knows a `control-down` as the `node-down` that it was | **Wrong before, and then too loose.** In campaign seed 2 at `26a4fdd9`, both replicas kept the alarm's id, its `affected` and both acknowledgements through the change of kind, and it closed as a `node-down`. But the checker also took the new kind for an alarm that had closed, or whose node was still down. It no longer does: `TestANodeDownMayBecomeAControlDownOnlyWhileJustAProcessIsOut`. Seeds 1 to 24 pass |
+| `onlyOutOfReach`, `record.readable` | Wrong before. The excuse takes faults of all three holders and a lost control disk, which is beyond the promises, and ends once a copy is back. Any control process's disk will do, though a twin that kept its own could have sent the record again. A record that a running process forgets is never excused |
+| `crowdedOut` | Wrong before. It covers only an alarm that says that the sensors' node is out, after two slots of the cut. One without those words still breaks the rule. The needless alarm keeps its known issue, whose test now demands that no rule is broken |
+| The API's `paced` worlds | As strict. No limit or assertion changed. Virtual time keeps closer to real time, in which the server's patience runs |
+| The recorder's `latest.py` | As strict. A place may rank by `silent_mean` if it has `silent_boil`, as the manual now says, and a new rule wants silent sensors there, and a mean over both the limit and the others'. No rule holds that mean against the truth, and none did |
+| P150, `charged_more_widely` | Stricter. The promise reaches further, and the excuse for a lost control disk is gone |
+| `promises.md`, a replica that wakes | Its silent slots may be `unavailable` for longer, in place of false gaps. That is [a fix's cost](bugs/woken-replica-has-false-gaps.md) |
+| `TestAnAlarmSaysWhenSilenceHoldsItOpen` | As strict. The same date is demanded, in its new place |
+| `shard_parts_test.go`, for the known issue in `many_gaps_test.go` | Stricter. At the same scale it sends a million gaps for 600,000, through a real request, and one more must be refused |
+| The known issue of a lone replica that lists no flood | Replaced by `TestAFloodIsListedAndAcknowledgedWhileItsShardCatchesUp`, which asks the API |
+| The known issue of a boil that drowns amid a seep | Stricter. It is an ordinary test where the sensors drown. Its old workload, in which they walk out, stays as a known issue |
+| `TestARowIsSyncedBeforeItIsShown` | Stricter. The row must now be kept while the twin is up too |
+| `handover`, `peers`, `unread`, `peer_shard`, `story`, `file_sync`, `beyond`, `rekeys` | As strict. They follow a changed type, or share a helper with a new test |
+| `console_test.go` retires sensor 48 | Wrong before. The first in the list could be alive, and void its retirement |
+| `TestOneOddRowHidesNoMisreading`, "a failed repeat" | **Looser.** Its column was renamed from `message` to `status`, when the fix was narrowed to save a crest beside a remark. The old file's stale value is read again, and had no test. It is now `TestKnownIssueAStaleValueBesideAMessageOfFailureIsRead` |
+
+The recorder's rules need no change for these, by reading. The words of P69, P137 and P270 now follow the manual.
+
+| What the product now does | The recorder |
+|---|---|
+| An open alarm's kind changes | It knows alarms by id, and takes either kind for a control process that failed with a node. It would not notice a kind that stayed |
+| A process lists alarms while it catches up | Such a list has `unreachable`, and claims nothing. A drill in which such a process takes an acknowledgement may break P270, whose rule has no excuse for it. Such a list can also date a restore earlier, which is stricter |
+| A twin marks an action as `pending` | P57 already allows that for 15 s |
+| `earlier_acknowledgements` | It reads acknowledgements only from `/v1/alarms`, which has all |
+
+## Earlier changes that had no second reader
+
+| Change | Verdict |
+|---|---|
+| `lost_revision_test.go` lost its known issue | Rightly. A wiped replica can still lack rules that only its dead twin has, but those got 503, and P62 binds only confirmed ones. The case had been left with no test. `TestAWipedReplicaMarksItsRulesUntilItHasThoseThatOnlyItsTwinHad` now demands the mark, and the rules once the twin is back |
+| `sim/link_test.go`: the busy minute may be any | As strict. The same minute must be available. The link must still be busy for 45 s of a minute with no `unavailable` answer in it or after it, and that only shows that the test had its load |
+| `calm_test.go`: two cases return more weakly | The rule changed on purpose, to ask more: a seep that becomes a boil asks again. One old workload had stayed, with that expectation. The other had gone, and is back |
+| `planted_test.go` | Stricter. Two edits follow the code. The plant that no seed caught is now two, and the campaign has a new rule for one. The full run of plants was not repeated |
+| `cmd/levee/kept_test.go` | Stricter. An old store's answers must now be handed over before it goes. `salvage` of them is still tested |
+| `meanwhile_test.go`, `keeper_test.go`, `control/agreement_test.go` | Stricter. Known issues became ordinary tests, with more cases. A wide outage no longer excuses the `clock` alarm |
+| `keyless_test.go` | As strict. Its growth now takes a turn, as the command's does, and growth without one has a new test |
+| `client/storm_test.go` | Wrong before: `net/http` may close its one connection. The server still has one at a time, and the limit is the same |
+| `control/rig_test.go` skips the wait for a sync | Stands, as that rig ends no sync unasked. With the wait taken out of the product, `TestARowIsSyncedBeforeItIsShown` fails in two cases |
+| The retry in `TestEveryViewAgreesWithThePlainQuery` | Wrong before. It tries again only if a node's state has changed, never because of a conflict. A view that is wrong only during such a change goes unjudged there |
+| The recorder's README and drills | Stricter. Three expected breaches are gone, and a starved machine is no excuse |
+| P69 | Weaker in words, for a replica that runs 0.5.0. The rule still demands one body for one id |
+| The campaign waits for a segment's end before expiry | Wrong before. The manual deletes a segment once all of it has expired. The rule allows two periods more |
+| The campaign gives a wiped node time to refill | Looser, and stands. It gets what a replaced node gets, less the rest of the storm, and only after a long outage |
+| `blame`, and an alarm that is raised again | Wrong before, for an alarm that kept its kind. The node must really have failed, and the reason must blame no storage. Its test has both sides |

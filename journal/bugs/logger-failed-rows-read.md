@@ -13,3 +13,5 @@
 **Cost.** A true value beside a bare `ERR` is a gap, as is a steady one beside a passing failure in its status.
 
 **Test.** `TestOneOddRowHidesNoMisreading`.
+
+**Open.** A repeated value is read if only a column of messages tells of its failure: `TestKnownIssueAStaleValueBesideAMessageOfFailureIsRead`.
