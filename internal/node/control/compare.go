@@ -109,7 +109,7 @@ func (c *comparer) tell() (all []message.OfficeState) {
 	for _, sub := range c.layout.subregions {
 		state := c.state(sub)
 		all = append(all, message.OfficeState{Digest: recordsDigest(sub), Compared: state.recovered, Stocked: state.stocked, Unbroken: c.unbroken(state), Unmet: !state.met,
-			Unsynced: sub.confirming > 0})
+			Unsynced: sub.view.AwaitedSyncs > 0})
 	}
 	return all
 }

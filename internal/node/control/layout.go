@@ -43,10 +43,8 @@ type subregion struct {
 	repeats  *catchup.Ration
 	pinning  pinning
 	unsynced unsynced
-	// confirming counts the syncs that peers' records await.
-	confirming int
-	alarms     *alarm.Log
-	view       *view.Subregion
+	alarms   *alarm.Log
+	view     *view.Subregion
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.

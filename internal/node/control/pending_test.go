@@ -89,3 +89,34 @@ func TestAnActionIsPendingWhileOnlyAFrozenDisksProcessHasItToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaMarksAnActionThatItsTakerHasYetToSync(t *testing.T) {
+	b := running(t)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from.Role == message.Control && to.Role == message.Control {
+			return m
+		}
+		return nil
+	}
+	b.run(10 * time.Second)
+	frozen, asked := b.disks[center(0)], []uint64(nil)
+	sync := frozen.OnSync
+	frozen.OnSync = func(ticket uint64) { asked = append(asked, ticket) }
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	for range 40 {
+		b.run(time.Second)
+		if log := b.control(1).Actions(); len(log) != 1 || !log[0].Pending {
+			t.Fatalf("while the taker's disk is frozen, its replica's log is %+v", log)
+		}
+	}
+	frozen.OnSync = sync
+	for _, ticket := range asked {
+		sync(ticket)
+	}
+	b.run(5 * time.Second)
+	if log := b.control(1).Actions(); len(log) != 1 || log[0].Pending {
+		t.Errorf("once the taker has synced, its replica's log is %+v", log)
+	}
+}

@@ -170,9 +170,9 @@ func (sh *sharer) takeBatches(p *peer, reply *message.Batches) {
 }
 
 func (sh *sharer) confirm(p *peer, sub *subregion, b *signedlog.Batch) {
-	sub.confirming++
+	sub.view.AwaitedSyncs++
 	sh.office.AfterSync(func() {
-		sub.confirming--
+		sub.view.AwaitedSyncs--
 		sh.out.Send(p.addr, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}})
 	})
 }

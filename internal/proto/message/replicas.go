@@ -97,7 +97,7 @@ type OfficeState struct {
 	Unbroken bool
 	// Unmet is set while its disk is new or a copy, and it has not compared this log with every replica's.
 	Unmet bool
-	// Unsynced is set while some of the records that peers have given it are not yet on its disk.
+	// Unsynced is set while an action that it has taken, or a record that a peer has given it, is not yet on its disk.
 	Unsynced bool
 }
 

@@ -65,8 +65,8 @@ type Office struct {
 	unconfirmed []*pendingRecord
 	pending     pendingActions
 	unstored    []pendingAction
-	// fromPeers has the actions that peers have sent, and that this disk has yet to sync.
-	fromPeers []pendingAction
+	// fromPeers has the actions that peers have sent, and that may be on one disk only.
+	fromPeers []*givenAction
 	// unsynced is what waits for this disk, in the order of its tickets.
 	unsynced      []unsynced
 	syncs, synced uint64
@@ -193,7 +193,11 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 		o.host.ReadRecords(sub, b)
 	} else {
 		// An operator's action has no effect until it is on this disk, so that nobody is shown one that a power cut takes back.
-		o.AfterSync(func() { o.host.ReadRecords(sub, b) })
+		sub.AwaitedSyncs++
+		o.AfterSync(func() {
+			sub.AwaitedSyncs--
+			o.host.ReadRecords(sub, b)
+		})
 	}
 	if confirmed != nil {
 		o.unconfirmed = append(o.unconfirmed, &pendingRecord{sub: sub, batch: b, ticket: o.syncs, filed: o.clock.Steady(), enrols: enrols, confirmed: tell, order: r.Order,

@@ -72,12 +72,20 @@ func (p *pendingActions) settle(copied func(pendingAction) bool) {
 	}
 }
 
-// NoteGiven marks the actions that a peer has just taken and sent, until this process's disk has them too.
+// givenAction is one that a peer has taken and sent, which it does before its own disk has it.
+type givenAction struct {
+	pendingAction
+	// synced is set once this process's disk has it.
+	synced bool
+}
+
+// NoteGiven marks the actions that a peer has just taken and sent, until storage has them, or both control disks do.
 func (o *Office) NoteGiven(sub *view.Subregion, b *signedlog.Batch) {
 	for _, r := range RecordsOf(b) {
 		if r.Action != nil {
-			o.fromPeers = append(o.fromPeers, pendingAction{*r.Action, sub.Index, b.Head})
-			o.AfterSync(func() { o.fromPeers = o.fromPeers[1:] }) // syncs end in order
+			a := &givenAction{pendingAction: pendingAction{*r.Action, sub.Index, b.Head}}
+			o.fromPeers = append(o.fromPeers, a)
+			o.AfterSync(func() { a.synced = true })
 		}
 	}
 }
@@ -88,16 +96,21 @@ func (o *Office) listPending() (all []api.Action) {
 		all = append(all, a.Action)
 	}
 	for _, a := range o.fromPeers {
-		if o.layout.Owned.Contains(a.Subregion) && !o.held(a) {
+		if o.awaitsCopy(a) {
 			all = append(all, a.Action)
 		}
 	}
 	return all
 }
 
+func (o *Office) awaitsCopy(a *givenAction) bool {
+	return o.layout.Owned.Contains(a.Subregion) && !o.held(a.pendingAction) && !(a.synced && o.host.LevelWithReplica(o.layout.Subregion(a.Subregion)))
+}
+
 // ReviewPending settles the actions that have reached another disk with nobody waiting for that any more.
 func (o *Office) ReviewPending() {
 	o.unstored = slices.DeleteFunc(o.unstored, o.held)
+	o.fromPeers = slices.DeleteFunc(o.fromPeers, func(a *givenAction) bool { return !o.awaitsCopy(a) })
 	o.pending.settle(func(a pendingAction) bool {
 		if a.Action.Revision != 0 {
 			state := o.book.State()

@@ -44,6 +44,8 @@ type Subregion struct {
 	Alarms *alarm.Log
 	// Holders are the storage nodes that keep the logs, the primary first.
 	Holders []Holder
+	// AwaitedSyncs counts those that its operators' actions, and the records that peers have sent, are waiting for.
+	AwaitedSyncs int
 }
 
 // Primary returns the subregion's own storage node.
