@@ -501,7 +501,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Proofs and series had gaps that were newer than `lag`](bugs/hasty-gaps-in-proofs-and-series.md) | Fixed |
 | [In an outage, reports vouched for a clock that was 3 s fast](bugs/reports-vouch-for-a-fast-clock.md) | Fixed |
 | [A woken replica's honest proof failed `levee verify`](bugs/woken-replicas-proof-fails.md) | Fixed |
-| [A woken replica gave a complete window false gaps](bugs/woken-replica-has-false-gaps.md) | Fixed |
+| [A woken replica gave a complete window false gaps](bugs/woken-replica-has-false-gaps.md) | Fixed; open for a moment after a cut |
 | [An outage just after all replicas had started or woken raised no alarm](bugs/outage-just-after-a-start.md) | Fixed |
 | [A new control disk charges a long-silent sensor to more subregions](bugs/new-disk-widens-a-silence.md) | Fixed |
 | [A late reading was a row, and also a silent gap next door](bugs/row-and-gap-at-once.md) | Fixed |
@@ -517,6 +517,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An answer was refused for the gaps of one shard](bugs/gaps-in-one-shard.md) | Fixed, up to a million |
 | [Another shard cannot send half a million gaps](bugs/gaps-from-another-shard.md) | Fixed |
 | [One query for millions of gaps takes gigabytes](bugs/gaps-decoded-before-they-are-charged.md) | Fixed |
+| [An answer of nearly a million gaps stalls its process](bugs/huge-answer-stalls-its-process.md) | Open |
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
 | [A rekey of the only control process always failed](bugs/rekey-of-the-only-control-process.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
@@ -553,7 +554,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Enrolled spares stayed off after a restart in an outage](bugs/spares-stay-off-in-an-outage.md) | Fixed |
 | [A command whose output was lost exited with 0](bugs/lost-output-had-status-0.md) | Fixed |
 | [Mending an export destroyed rows that only it had](bugs/mending-destroyed-rows.md) | Fixed |
-| [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed |
+| [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed; open after a restart |
 | [A long CSV answer that ended with its token could be parsed](bugs/revoked-long-answer-parsed.md) | Fixed |
 | [A replica that had just been added lacked a danger alarm](bugs/added-replica-lacked-a-danger.md) | The simulator was wrong |
 | [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Fixed |

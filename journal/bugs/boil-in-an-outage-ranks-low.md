@@ -36,3 +36,5 @@ The table has how often a subregion ranked first, of 108 looks: 6 seeds of the t
 The new rank does not help where a boil is no longer heard, and its sensors walk out alive. Two periods later their last words are the seep's, and `latest` has only last words: `TestKnownIssueAnUnheardBoilWhoseSensorsWalkOutRanksAsTheSeepAllAroundIt`.
 
 **Tests.** `TestABoilThatBeginsInAnOutageRanksAboveDampGround`, `TestABoilThatBeginsAndFallsSilentInAnOutageKeepsItsRank`, `TestAFloodIsNotLastAtTheMeanOfItsBandsAndOlderCalm`, `TestABoilThatDrownsInAnOutageKeepsItsRankAmidASeep`, `TestALowBoilInAnOutageShowsInTheBandsOfSeveralPeriods`.
+
+**A model that tested `silent_boil`** found that the CSV lacked it. It is now the last column: `TestTheCSVOfLatestMarksASilentBoil`. It also saw a living boil get the mark for 4 to 20 s at a time, with the right rank. That is open, and no fix was tried.

@@ -14,3 +14,5 @@ Such a window is now also tried as it will be once it has waited. It holds an ex
 **Cost.** A thin window is tried twice. After a restart, and while a long backlog drains, every window that is put off holds an export up, for at most five minutes after its readings have stopped coming. In simulated floods of 4 subregions with 12 and 30% of frames lost, none did in 600 looks.
 
 **Test.** `TestATrickleOfLateReadingsHoldsNoExportUp`. The two cases were run again on real processes. For windows that are put off: `TestNoExportIsWholeWhileAPutOffWindowHasAGraverDanger` and `TestAPutOffWindowThatAddsNothingHoldsNoExportUp`.
+
+**Open.** A model that tested that fix restarted one replica in a lossy flood with a fifth of the sensors dead. An export then waited 77 s and exited with 5, though the twin was sound; with both restarted that lasted 275 s. Which windows are idle is not saved, and the client does not turn to the twin for `Unjudged`. Either could be mended, and neither was tried. The fix stays, since an understated danger is worse. `TestKnownIssueARestartMakesIdlePutOffWindowsUnjudged`.

@@ -15,3 +15,5 @@ A link that keeps up with its log brings a pause's worth in less time than the p
 The cost is that a captured node can keep its neighbours' silent slots `unavailable` for that long after a pause, or a leap of the clock, and marked from then on.
 
 **Tests.** `TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead`, `TestALongPauseGivesTheLogNextDoorAsLongToCome`, `TestSilentSlotsBesideAnUnreadLogAreMarked`.
+
+**Open after a cut.** A model that tested the fix cut one replica off for 90 s. In 3 of 17 runs, one of them on 0.5.0, it then gave a complete window silent gaps for a few tenths of a second, unmarked. By reading, only a jump of the clock starts the wait for the logs next door. No fix was tried. `TestKnownIssueAReplicaBackFromACutListsFalseSilentGaps`.

@@ -73,7 +73,7 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 	out := &pieces{buf: buf, flush: flush}
 	w := newNamedCSV(out, "record", "label", "subregion", "sensor", "time", "age_seconds", "value", "km", "band_above", "band_max", "last_value", "last_value_time",
 		"km_from", "km_to", "mean", "highest", "silent_mean", "direction", "per_minute", "margin", "reporting", "over", "silent", "retired", "revoked",
-		"from", "to", "cause", "reason", "watermark", "kind", "unit", "network", "asked_sensors", "asked_km")
+		"from", "to", "cause", "reason", "watermark", "kind", "unit", "network", "asked_sensors", "asked_km", "silent_boil")
 	labels := map[int]api.Label{}
 	begin := func(record string, subregion int) {
 		w.cells[0], w.cells[1], w.cells[2] = record, string(labels[subregion]), strconv.Itoa(subregion)
@@ -99,6 +99,9 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 	for _, p := range l.Places {
 		begin("place", p.Subregion)
 		w.set("km_from", number(&p.KM.From), number(&p.KM.To), number(p.Mean), number(p.Highest), number(p.SilentMean), string(p.Direction))
+		if p.SilentBoil {
+			w.set("silent_boil", "true")
+		}
 		if p.Rate != nil {
 			w.set("per_minute", number(&p.Rate.PerMinute), number(&p.Rate.Margin))
 			w.set("from", p.Rate.From.String(), p.Rate.To.String())
