@@ -104,7 +104,7 @@ func (o *Office) listPending() (all []api.Action) {
 }
 
 func (o *Office) awaitsCopy(a *givenAction) bool {
-	return o.layout.Owned.Contains(a.Subregion) && !o.held(a.pendingAction) && !(a.synced && o.host.LevelWithReplica(o.layout.Subregion(a.Subregion)))
+	return o.layout.Owned.Contains(a.Subregion) && !o.held(a.pendingAction) && (!a.synced || !o.host.LevelWithReplica(o.layout.Subregion(a.Subregion)))
 }
 
 // ReviewPending settles the actions that have reached another disk with nobody waiting for that any more.
