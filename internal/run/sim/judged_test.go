@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -57,4 +58,30 @@ func TestAPutOffWindowThatAddsNothingHoldsNoExportUp(t *testing.T) {
 	if alone == 0 || both != alone {
 		t.Errorf("an export is whole from %v, and from %v with a lesser rule whose windows are put off", alone, both)
 	}
+}
+
+// The put-off windows outlast a restart, but not the knowledge that they add nothing. A lossy flood delays their next look.
+func TestKnownIssueARestartMakesIdlePutOffWindowsUnjudged(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: storm
+layout: {subregions: 2, sensors: 100}
+radio: {loss: 0.25, report_loss: 0.12}
+values: {floods: [{subregions: 0-1, at: 5s, rise: 30s, share: 0.8}]}
+queries: {rate: 0, watch: 0, census: 0}
+faults: [{what: kill, who: subregion 0-1, share: 0.2, at: 40s}, {what: kill, who: control 0, at: 300s, for: 1s}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := tellWith(t, sc, sim.Options{})
+	waiting := func(replica int) bool { return s.JudgedAt(replica, 0, 200*time.Second).Waiting }
+	s.runUntil(298 * time.Second)
+	if waiting(0) {
+		t.Fatal("the flood is unjudged before the restart")
+	}
+	s.runUntil(328 * time.Second)
+	if waiting(1) {
+		t.Fatal("the flood is unjudged at the replica that never stopped")
+	}
+	known.IssueIf(t, waiting(0), "27 s after its restart, a replica calls unjudged what it had judged before")
 }
