@@ -16,4 +16,4 @@ The cost is that a captured node can keep its neighbours' silent slots `unavaila
 
 **Tests.** `TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead`, `TestALongPauseGivesTheLogNextDoorAsLongToCome`, `TestSilentSlotsBesideAnUnreadLogAreMarked`.
 
-**Open after a cut.** A model that tested the fix cut one replica off for 90 s. In 3 of 17 runs, one of them on 0.5.0, it then gave a complete window silent gaps for a few tenths of a second, unmarked. By reading, only a jump of the clock starts the wait for the logs next door. No fix was tried. `TestKnownIssueAReplicaBackFromACutListsFalseSilentGaps`.
+**Open after a cut.** A model that tested the fix cut one replica off for 90 s. In 3 of 17 runs, one of them on 0.5.0, it then gave a complete window silent gaps for a few tenths of a second, unmarked. Only a jump of the clock starts the wait for the logs next door, as a simulated cut of five minutes confirms. No fix was tried. `TestKnownIssueAReplicaBackFromACutListsFalseSilentGaps`.

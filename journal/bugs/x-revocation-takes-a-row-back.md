@@ -36,3 +36,5 @@ To close that, a batch would have to be on the disk before the ledger has it, so
 **Rejected.** Waiting for every replica would let a dead one keep the subregion from ever being `complete`. Reading again whenever a primary returns would let in hours of claims after a confirmed order. Taking only the chain that the primary wrote before it died would too: one that is only cut off keeps its chain, and a captured one can add to any.
 
 **Tests.** `TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack` and `TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares`.
+
+**A lead, from reading.** The wait for a sync ends after `syncPatience`, counted until the newest batch is synced. If a batch arrives during every sync, that may run out on a healthy disk, and unsynced rows would be shown as before. Nobody has run this.
