@@ -59,6 +59,9 @@ func ReadChecked(path string, v any) error {
 	sum, err := os.ReadFile(path + ChecksumSuffix)
 	switch {
 	case err == nil && !bytes.Equal(sum, checksum(path, data)):
+		if now, err := os.ReadFile(path); err == nil && !bytes.Equal(now, data) {
+			return ReadChecked(path, v) // it was replaced between the two reads
+		}
 		return fmt.Errorf("%s does not match %s%s, so one of them is damaged: restore both from a backup", path, filepath.Base(path), ChecksumSuffix)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
