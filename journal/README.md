@@ -547,6 +547,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A report could have more readings over the limit than in all](bugs/report-counted-bands-once.md) | Fixed |
 | [Lengthening the retention condemned a sound store](bugs/longer-retention-condemned-a-store.md) | Fixed |
 | [A logger's `m3 m-3` was read 100 times too low](bugs/logger-unit-with-an-exponent.md) | Fixed |
+| [A new check of a logger's heading shut out an old network](bugs/new-checks-shut-out-an-old-network.md) | Fixed |
 | [One unreadable sector kept a node down](bugs/bad-sector-kept-a-node-down.md) | Fixed |
 | [A store on a disk of its own could be neither rebuilt nor copied](bugs/store-on-its-own-disk.md) | Fixed |
 | [`levee salvage` exited with 0 on a log that had lost its end](bugs/salvage-of-a-cut-log.md) | Fixed |

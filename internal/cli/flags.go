@@ -33,6 +33,8 @@ type scenarioFlags struct {
 	seed       uint64
 	set        []string
 	past       time.Duration
+	// established is scenario.Overrides.Established.
+	established bool
 }
 
 // addScenarioFlags adds --subregions, --seed and --set.
@@ -52,7 +54,7 @@ func (f *scenarioFlags) withPast() *scenarioFlags {
 
 // load returns the scenario that args name, or the default one, with the flags applied.
 func (f *scenarioFlags) load(args []string) (*scenario.Scenario, error) {
-	o := scenario.Overrides{Set: f.set}
+	o := scenario.Overrides{Set: f.set, Established: f.established}
 	if f.cmd.Flags().Changed("past") {
 		o.Past = &f.past
 	}

@@ -96,7 +96,7 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 	if missing {
 		name = "storm"
 	}
-	sc, err := scenario.Load(name, scenario.Overrides{Set: set})
+	sc, err := scenario.Load(name, scenario.Overrides{Set: set, Established: !missing})
 	if err != nil {
 		return nil, nil, usageError(err)
 	} else if missing {

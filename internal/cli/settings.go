@@ -12,6 +12,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/httpapi/webhook"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/roster"
@@ -74,6 +75,7 @@ func setSettingsCommand() *cobra.Command {
 		Short: "Change retention, seal_after, remind, layout.stretches or the webhook",
 		Long: `Set needs the directory that has operator.json. No process restarts.
 Shortening the retention says what it will delete, and asks first.
+It cannot be shorter than the over of a danger rule that you have given.
 
 The webhook is a URL, or none. If it is a secret, give webhook=- and set LEVEE_WEBHOOK,
 since any user can list a command line.
@@ -105,6 +107,9 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 				return a, nil, usageError(err)
 			}
 			if next.Retention < r.Plan.Retention {
+				if err := checkRulesFit(r, next); err != nil {
+					return a, nil, err
+				}
 				if err := confirmDeletion(cmd, *yes, r.Plan, next, now); err != nil {
 					return a, nil, err
 				}
@@ -162,6 +167,18 @@ func positiveDuration(text string) (time.Duration, error) {
 		err = errors.New("use a positive time, such as 60d")
 	}
 	return d, err
+}
+
+// checkRulesFit refuses a plan whose retention is too short for the danger rules in force.
+func checkRulesFit(r *deploy.Root, next *roster.Plan) error {
+	rules, err := danger.InForce(r.Plan, r.State())
+	if err != nil {
+		return err
+	}
+	if err := rules.CheckWindows(next.Retention); err != nil {
+		return usageError(fmt.Errorf("nothing was changed, since a flood could be missed: %w", err))
+	}
+	return nil
 }
 
 func confirmDeletion(cmd *cobra.Command, yes bool, before, after *roster.Plan, now roster.Time) error {

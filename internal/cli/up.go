@@ -87,6 +87,8 @@ func (f *upFlags) supervise(ctx context.Context, cmd *cobra.Command, args []stri
 	if f.duration < 0 {
 		return usagef("--for cannot be negative")
 	}
+	_, absent := os.Stat(filepath.Join(f.options.Dir, deploy.ManifestFile))
+	f.scenario.established = absent == nil || f.options.Host != "" // a service names its scenario at every start
 	named := len(args) > 0 || slices.ContainsFunc([]string{"subregions", "seed", "set", "past"}, cmd.Flags().Changed)
 	if named && !f.options.Succession.Inherited { // by then the file, or the built-in scenario, may be another
 		f.options.Scenario, err = f.scenario.load(args)
@@ -109,7 +111,6 @@ func (f *upFlags) supervise(ctx context.Context, cmd *cobra.Command, args []stri
 	}
 	watch := certificateWatch{certFile: f.certFile, keyFile: f.keyFile, notify: f.options.Notify}
 	if f.certFile != "" {
-		_, absent := os.Stat(filepath.Join(f.options.Dir, deploy.ManifestFile))
 		if f.options.Certificate, err = watch.first(time.Now(), absent == nil); err != nil {
 			f.options.Succession.FallBack(err)
 			return err

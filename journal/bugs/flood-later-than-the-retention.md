@@ -7,7 +7,7 @@
 **Cause.** The ledger dropped a reading from before its floor, and with it the periods that were waiting to be judged.
 
 **Fix.** Both go to a queue that is saved with the ledger. The monitor tries the rules of their time on them, and remembers them for the rest of their windows. The readings that came in time are gone, so a window is filled up with calm ones. Otherwise one stray sensor would meet any share.
-`levee rules apply` refuses a window that is longer than the retention. A scenario and a shortened retention can still give one.
+One check refuses a window that is longer than the retention: in `levee rules apply`, in `levee settings set` against the rules in force, and in a new network's scenario with its `changes`. A network that exists is [spared it](new-checks-shut-out-an-old-network.md).
 
 **What failed.** Holding the ledger's floor behind the longest window fixed those too. But it kept readings beyond a retention of one minute, and two tests of proofs after expiry failed, so it was undone.
 
@@ -17,4 +17,6 @@
 
 **Limits.** What is remembered is in memory, so a window whose readings come on both sides of a restart is judged in two parts. So is one whose first part was judged, and expired, before the rest came. Bands that come so late are not judged, only their readings.
 
-**Tests.** `TestReadingsThatExpireUnjudgedStillAlarm`, `TestAFloodThatComesLaterThanTheRetentionIsTold`, `TestAWindowThatIsLongerThanTheRetentionIsRefused`, `TestKnownIssueAScenariosRuleSeesNoMoreThanTheRetention`.
+**Open.** The default rules are exempt, since refusing them would forbid any retention under two minutes, and their windows grow as sensors are retired. A network that an earlier release made keeps its rule. Rules and the retention have different signers, so two operators who change them at the same moment can both pass.
+
+**Tests.** `TestReadingsThatExpireUnjudgedStillAlarm`, `TestAFloodThatComesLaterThanTheRetentionIsTold`, `TestAWindowThatIsLongerThanTheRetentionIsRefused`, `TestARuleLongerThanTheRetentionStopsOnlyANewNetwork`, `TestTheRetentionCannotFallBelowTheWindowOfARuleInForce`, `TestKnownIssueAnEarlierReleasesRuleSeesNoMoreThanTheRetention`.

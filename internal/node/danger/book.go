@@ -85,11 +85,11 @@ func (b *Book) CheckLengths(plan *roster.Plan) error {
 	return nil
 }
 
-// CheckWindows refuses a rule whose window would always be partly deleted.
+// CheckWindows refuses a rule whose window would always be partly deleted. Whatever sets rules or the retention must call it.
 func (b *Book) CheckWindows(retention time.Duration) error {
 	for i, r := range b.rules {
 		if time.Duration(r.Over) > retention && !b.defaults {
-			return fmt.Errorf("danger rule %d: over %v is longer than readings are kept: use %v at most, or lengthen the retention", i+1, r.Over, api.Duration(retention))
+			return fmt.Errorf("danger rule %d: over %v is longer than readings are kept: use %v at most, or a retention of at least %[2]v", i+1, r.Over, api.Duration(retention))
 		}
 	}
 	return nil

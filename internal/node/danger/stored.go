@@ -24,6 +24,17 @@ func First(plan *roster.Plan) (*Book, error) {
 	return Read(plan, &revision.Rules{List: plan.Danger}, plan.Start)
 }
 
+// InForce returns the last rules that were applied and can be read, or else the first.
+func InForce(plan *roster.Plan, state *revision.State) (*Book, error) {
+	last, err := First(plan)
+	for applied, rules := range state.RuleChanges() {
+		if b, unreadable := Read(plan, rules, roster.TimeOf(applied.At.UTC())); unreadable == nil {
+			last, err = b, nil
+		}
+	}
+	return last, err
+}
+
 // Read returns the rules that were stored at some time. It takes whatever Stored has given, under any edition of the plan.
 func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, error) {
 	b, err := newBook(plan, stored.List, false)

@@ -36,7 +36,7 @@ func Create(path string, sc *scenario.Scenario, o deploy.Options) (*deploy.Direc
 
 // ReadScenario reads what the simulated field does.
 func ReadScenario(d *deploy.Directory) (*scenario.Scenario, error) {
-	sc, err := scenario.Load(d.File(deploy.ScenarioFile), scenario.Overrides{})
+	sc, err := scenario.Load(d.File(deploy.ScenarioFile), scenario.Overrides{Established: true})
 	if err == nil && !slices.Equal(sc.Config(0).Sensors, d.Plan.Origin().Sensors) {
 		err = fmt.Errorf("%s has other sensors than %s: restore it from a backup", d.File(deploy.ScenarioFile), deploy.ManifestFile)
 	}

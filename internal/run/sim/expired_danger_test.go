@@ -23,8 +23,8 @@ faults: [{what: strand, who: subregion 3, at: 15s, for: 6m}]`).story
 	}
 }
 
-// Three minutes hold about 180 of the readings.
-func TestKnownIssueAScenariosRuleSeesNoMoreThanTheRetention(t *testing.T) {
+// Three minutes hold about 180 of the readings. Only an earlier release makes such a network.
+func TestKnownIssueAnEarlierReleasesRuleSeesNoMoreThanTheRetention(t *testing.T) {
 	t.Parallel()
 	alarms := func(retention string) int {
 		sc, err := scenario.Parse(t.Name(), []byte(`

@@ -238,7 +238,7 @@ func (h *header) learn(r *record, spec *Spec) error {
 
 // checkUnknownUnit must follow all that may give the unit, and comes before the first row.
 func (h *header) checkUnknownUnit(spec *Spec) error {
-	if h.hasUnit || h.unitsAt != nil {
+	if h.hasUnit || h.unitsAt != nil || spec.Established {
 		return nil
 	}
 	return checkUnit(h.unknownUnit, spec)

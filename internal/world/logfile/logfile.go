@@ -46,6 +46,10 @@ type Spec struct {
 	Decimal    string   `yaml:"decimal,omitempty"`
 	Missing    []string `yaml:"missing,omitempty,flow"`
 
+	// Established says that a network replays the file already, perhaps since a release that knew fewer ways to
+	// write a unit. A heading then has it refused only for a unit that stands there under its first name.
+	Established bool `yaml:"-"`
+
 	// measurement is the Column of the Spec whose barometer this one reads.
 	measurement string
 }

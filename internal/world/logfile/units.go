@@ -114,13 +114,18 @@ func (m mention) contradicts(spec *Spec) bool {
 	return m.written != "" && m.names[0] != stated.names[0]
 }
 
+// hasFirstName reports whether the text in which the unit was found writes it as the table does first.
+func (m mention) hasFirstName(text string) bool {
+	return strings.EqualFold(m.written, m.names[0]) && strings.Contains(text, m.written)
+}
+
 // check refuses a column whose unit contradicts the Spec. The text is where the file says so.
 func (m mention) check(text string, spec *Spec) error {
 	from := reference().FindStringSubmatch(m.written)
 	withAir := spec.Kind() == roster.Pressure && (absolute().MatchString(text) || from != nil && strings.EqualFold(from[2][:1], "a"))
 	switch {
 	case spec.Scale != 0: // a scaled column is in the file's unit no longer
-	case m.contradicts(spec):
+	case m.contradicts(spec) && (!spec.Established || m.hasFirstName(text)):
 		return fmt.Errorf("the file gives %q in %s, but the scenario says %s: correct the unit or, if the file is wrong, set scale to 1", spec.Column, m.written, spec.Unit)
 	case withAir && spec.Barometer == "" && spec.Offset == 0:
 		return fmt.Errorf("the file gives %q as absolute pressure: name a barometer, or subtract the air with offset", spec.Column)

@@ -69,6 +69,34 @@ func checkRollbacks(faults []Fault) error {
 	return nil
 }
 
+// admitNew checks a Scenario from which a network is yet to be made.
+func (s *Scenario) admitNew() error {
+	if err := s.checkFiles(); err != nil {
+		return err
+	}
+	plan, err := s.Plan(0)
+	if err != nil {
+		return err
+	}
+	rules, err := danger.NewBook(plan, plan.Danger)
+	if err != nil {
+		return err
+	}
+	shortest := plan.Retention
+	for _, c := range s.Changes {
+		shortest = min(shortest, cmp.Or(c.Retention, shortest))
+	}
+	return rules.CheckWindows(shortest)
+}
+
+// admitEstablished checks that of a network which exists, and marks its replays as that network's.
+func (s *Scenario) admitEstablished() error {
+	for i := range s.Values.Replays {
+		s.Values.Replays[i].Established = true
+	}
+	return s.checkFiles()
+}
+
 // checkFiles reads the files that the Scenario names, so that a bad one is
 // reported before any process starts.
 func (s *Scenario) checkFiles() error {

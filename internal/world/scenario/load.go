@@ -50,6 +50,9 @@ type Overrides struct {
 	Past       *time.Duration
 	// Set holds KEY=VALUE settings.
 	Set []string
+	// Established says that the scenario's network exists. An earlier release may have made it, so
+	// it is spared the checks that were added since: whatever ran must open.
+	Established bool
 }
 
 // Load returns the checked scenario of a built-in name or a YAML file. An
@@ -71,8 +74,12 @@ func Load(nameOrPath string, o Overrides) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkFiles(); err != nil {
-		return nil, blame(settings, (*Scenario).checkFiles, err)
+	admit := (*Scenario).admitNew
+	if o.Established {
+		admit = (*Scenario).admitEstablished
+	}
+	if err := admit(s); err != nil {
+		return nil, blame(settings, admit, err)
 	}
 	// A cluster's processes read the scenario from its YAML.
 	if text, err := s.YAML(); err != nil || len(text) > MaxFileSize {
@@ -82,7 +89,7 @@ func Load(nameOrPath string, o Overrides) (*Scenario, error) {
 }
 
 // Parse is Load for a file's text. Errors call it name, and the paths in it
-// are relative to the directory of name. It does not open them.
+// are relative to the directory of name. It does not open them, and takes the network to be established.
 func Parse(name string, text []byte) (*Scenario, error) {
 	settings, err := parseFile(name, text, 0)
 	if err != nil {
