@@ -15,8 +15,12 @@ The first version left another shard's confirmed action marked for good, since a
 
 **A frozen disk.** A model that read the code saw that the mark went once a replica had the same records, even if only in memory. A test showed that for a storage node's claim too.
 A replica now says when it has records that are unsynced, and a storage node claims a record only once that is on its disk. `TestAnActionIsPendingWhileOnlyAFrozenDisksProcessHasItToo`.
-A model that tested the operator's tools showed the same on real processes, and that the stalled replica listed the action unmarked. A replica now marks what it is sent until storage has it, or both control disks do. At first its own sync was enough, and the next model tester stalled the sender's disk instead: `TestAReplicaMarksAnActionThatItsTakerHasYetToSync`. A confirmed action can be marked there for a heartbeat longer, or until storage has it if its taker dies in that time. It does not mark what it fetches, which may be years old, but a stalled disk marks its whole list after 3 s.
+A model that tested the operator's tools showed the same on real processes, and that the stalled replica listed the action unmarked. A replica now marks what it is sent until storage has it, or both control disks do. At first its own sync was enough, and the next model tester stalled the sender's disk instead: `TestAReplicaMarksAnActionThatItsTakerHasYetToSync`. It does not mark what it fetches, which may be years old, but a stalled disk marks its whole list after 3 s.
 
-**Cost.** One small write for each action. An alarm does not repeat the mark: if its acknowledgement is lost, it asks again.
+**A mark that came late.** That left a confirmed action marked at the replica for up to a heartbeat, so an operator could see `pending` after the reply had said otherwise. CI found it: `TestAnAcknowledgementThroughOneControlReachesAll` failed in 21 runs of 150.
+The test was right, and is unchanged. The taker now tells its replicas before it replies, on the stream that carries its answer to a later list's look. `TestAReplicaHearsOfAConfirmationBeforeALaterLookSettles`.
+If that word is lost with the link or the taker, the look asks the holders, and the mark stays only while none of them is in reach.
+
+**Cost.** One small write for each action, and one small message to each replica. An alarm does not repeat the mark: if its acknowledgement is lost, it asks again.
 
 **Tests.** `TestAnActionThatCanGoWithItsOnlyDiskIsListedAsPending`, `TestRecordsAndRevisionsArePendingOnlyUntilASecondDiskHasThem`, `TestAPendingActionIsStillPendingAfterAPowerCut` and `TestARelayedActionIsPendingOnlyUntilAReplicaShowsItConfirmed`.

@@ -76,6 +76,12 @@ func (h host) SendRecords(sub *view.Subregion, b *signedlog.Batch) {
 	h.n.replicator.push(h.own(sub), b)
 }
 
+func (h host) TellConfirmed(sub *view.Subregion, b *signedlog.Batch) {
+	for _, replica := range h.Replicas(sub) {
+		h.n.peers.out.Send(replica, &message.Message{Stored: &message.Stored{Log: b.Log, Head: b.Head}})
+	}
+}
+
 func (h host) ReadRecords(sub *view.Subregion, b *signedlog.Batch) {
 	h.n.reader.readRecords(h.own(sub), b)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -118,5 +119,33 @@ func TestAReplicaMarksAnActionThatItsTakerHasYetToSync(t *testing.T) {
 	b.run(5 * time.Second)
 	if log := b.control(1).Actions(); len(log) != 1 || log[0].Pending {
 		t.Errorf("once the taker has synced, its replica's log is %+v", log)
+	}
+}
+
+func TestAReplicaHearsOfAConfirmationBeforeALaterLookSettles(t *testing.T) {
+	for _, storageOut := range []bool{false, true} {
+		b := running(t)
+		b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+			if storageOut && (from.Role == message.Storage || to.Role == message.Storage) {
+				return nil
+			}
+			return m
+		}
+		b.run(10 * time.Second)
+		var look *control.Look
+		confirmed := false
+		if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() { confirmed = true }); err != nil {
+			t.Fatal(err)
+		}
+		for giveUp := b.now.Add(time.Minute); look == nil || !look.Settled(b.now); b.run(time.Millisecond) {
+			if b.now > giveUp {
+				t.Fatalf("storage out: %v, confirmed: %v, and no look has settled", storageOut, confirmed)
+			} else if confirmed && look == nil {
+				look = b.control(1).BeginLook(b.now)
+			}
+		}
+		if log := b.control(1).Actions(); len(log) != 1 || log[0].Pending {
+			t.Errorf("storage out: %v, and the replica's log is %+v", storageOut, log)
+		}
 	}
 }

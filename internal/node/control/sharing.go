@@ -137,7 +137,7 @@ func (sh *sharer) takePush(p *peer, b *signedlog.Batch) {
 		sh.pull(p, source)
 	case outcome.New():
 		sh.reader.enter(sub, b)
-		sh.office.NoteGiven(sub.view, b)
+		sh.office.NoteGiven(p.addr, sub.view, b)
 		sh.replicator.push(sub, b)
 		sh.confirm(p, sub, b)
 		sh.intake.grown(sub)

@@ -10,6 +10,7 @@ import (
 )
 
 // Stored says that a batch, and so all before it, is synced to a holder's disk.
+// A control process says it of its own action once that is confirmed.
 type Stored struct {
 	_    struct{} `cbor:",toarray"`
 	Log  signedlog.Log

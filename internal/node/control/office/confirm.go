@@ -51,7 +51,9 @@ func (o *Office) Stored(node view.Node, s *message.Stored) {
 }
 
 // Kept takes the word of a peer. Another shard's does not count, since no replica compares its records with that.
+// Of an action that the peer has taken itself, the word means that it is confirmed.
 func (o *Office) Kept(p message.Addr, s *message.Stored) {
+	o.fromPeers = slices.DeleteFunc(o.fromPeers, func(a *givenAction) bool { return a.taker == p && a.Subregion == s.Log.Subregion && a.Head == s.Head })
 	for _, f := range o.unconfirmed {
 		if f.within(s) && slices.Contains(f.replicas, p) && !slices.Contains(f.keptBy, p) {
 			f.keptBy = append(f.keptBy, p)

@@ -24,6 +24,8 @@ import (
 type Host interface {
 	// SendRecords sends a new batch to the peers, and so to each holder by its leader.
 	SendRecords(*view.Subregion, *signedlog.Batch)
+	// TellConfirmed tells the replicas that a batch is confirmed. That reaches each before any later answer to a Look.
+	TellConfirmed(*view.Subregion, *signedlog.Batch)
 	// ReadRecords has every part apply a batch. The office's share of that is Apply.
 	ReadRecords(*view.Subregion, *signedlog.Batch)
 	// Replicas returns the other control processes that answer for a subregion.
@@ -185,6 +187,7 @@ func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 			if !stored {
 				o.unstored = append(o.unstored, taken)
 			}
+			o.host.TellConfirmed(sub, b)
 			confirmed()
 		}
 	}

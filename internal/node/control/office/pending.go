@@ -75,15 +75,16 @@ func (p *pendingActions) settle(copied func(pendingAction) bool) {
 // givenAction is one that a peer has taken and sent, which it does before its own disk has it.
 type givenAction struct {
 	pendingAction
+	taker message.Addr
 	// synced is set once this process's disk has it.
 	synced bool
 }
 
-// NoteGiven marks the actions that a peer has just taken and sent, until storage has them, or both control disks do.
-func (o *Office) NoteGiven(sub *view.Subregion, b *signedlog.Batch) {
+// NoteGiven marks the actions that a peer has just taken and sent, until it confirms them, storage has them, or both control disks do.
+func (o *Office) NoteGiven(taker message.Addr, sub *view.Subregion, b *signedlog.Batch) {
 	for _, r := range RecordsOf(b) {
 		if r.Action != nil {
-			a := &givenAction{pendingAction: pendingAction{*r.Action, sub.Index, b.Head}}
+			a := &givenAction{pendingAction: pendingAction{*r.Action, sub.Index, b.Head}, taker: taker}
 			o.fromPeers = append(o.fromPeers, a)
 			o.AfterSync(func() { a.synced = true })
 		}
