@@ -14,4 +14,4 @@
 
 **Test.** `TestOneOddRowHidesNoMisreading`.
 
-**Open.** A repeated value is read if only a column of messages tells of its failure: `TestKnownIssueAStaleValueBesideAMessageOfFailureIsRead`.
+**In a column of messages** a repeated value was still read beside `probe timeout`, since a steady crest beside "levee failure" must stay. The words tell them apart. In a column that has no numbers, a failure now voids a repeat if it is a bare one, is of a kind that only instruments have, or names an instrument. So a steady value beside "modem timeout" is a gap too, unless that message also stands beside a new value.

@@ -19,10 +19,3 @@ func TestKnownIssueALoggersCodeAmongValuesNearItIsRead(t *testing.T) {
 	got, err := read(t, text, Spec{Column: "P", Unit: "hPa", Zone: "UTC"})
 	known.IssueIf(t, err == nil && strings.Contains(got, "=99.99"), "the code 999.9 is read as 99.99 kPa")
 }
-
-// A steady crest beside the remark "levee failure" looks the same.
-func TestKnownIssueAStaleValueBesideAMessageOfFailureIsRead(t *testing.T) {
-	const text = "time,p,message\n2024-01-01 01:00,92.1,\n2024-01-01 02:00,92.2,\n2024-01-01 03:00,92.2,probe timeout\n"
-	got, err := read(t, text, Spec{Column: "p", Unit: "kPa", Zone: "UTC"})
-	known.IssueIf(t, err == nil && strings.Contains(got, "03:00=92.2"), "the value that a failed probe repeats is read")
-}

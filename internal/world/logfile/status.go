@@ -24,7 +24,9 @@ var (
 	failureWord = lazy.Regexp(failureCodeForm + `|\b` + failureWordForm + `\b`)
 	// bareFailure names nothing else that could have failed, as "battery fault" does.
 	bareFailure = lazy.Regexp(`(?i)^` + failureWordForm + `$`)
-	wellWord    = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
+	// failedMeasuring is in a message that can only be about an instrument, as "levee failure" and a modem's "no signal" are not.
+	failedMeasuring = lazy.Regexp(`(?i)\b(err(or)?\d*|time ?out|invalid|no (data|response)|sensor|probe|piezometer|transducer|instrument|logger|read(ing)?|measurement)\b|^(fail(ed|ure)?|fault|bad)$`)
+	wellWord        = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
 )
 
 // status is what a row says of how this instrument fared.
@@ -102,12 +104,15 @@ func (h *header) isOthersStatus(i int) bool {
 }
 
 // voidFailedValues makes a gap of what a logger writes for nothing. That is any number beside a decisive failure. Beside another
-// failure that no measurement has, it is a 0 or a code, or a repeated value if the failure is in the instrument's own status.
+// failure that no measurement has, it is a 0 or a code, or a repeated value if the failure is in the instrument's own status,
+// or is one of measuring in a column of messages. A column that has numbers is another measurement's, and so is its failure.
 func voidFailedValues(rows []row, spec *Spec) {
 	filler := func(cell string) bool { return strings.Trim(cell, "0.,+-") == "" || mayBeCode(cell, spec) }
 	repeated := repeats(rows)
 	usual, count := map[complaint]bool{}, map[complaint]int{}
+	var numbers uint64
 	for i := range rows {
+		numbers |= rows[i].status.numbers
 		cell := rows[i].cells[valueCell]
 		for _, c := range rows[i].status.failures {
 			usual[c], count[c] = usual[c] || startsNumber(cell) && !filler(cell) && !repeated[i], count[c]+1
@@ -118,7 +123,8 @@ func voidFailedValues(rows []row, spec *Spec) {
 		voids := func(c complaint) bool {
 			// A code that stands in every row is a name.
 			isName := !c.own && count[c] == len(rows) && failureCode().MatchString(c.text)
-			return c.decisive || !usual[c] && !isName && (c.own || filler(*cell))
+			inMessage := numbers&(1<<(c.column%64)) == 0 && failedMeasuring().MatchString(strings.ReplaceAll(c.text, "_", " "))
+			return c.decisive || !usual[c] && !isName && (c.own || inMessage || filler(*cell))
 		}
 		if startsNumber(*cell) && slices.ContainsFunc(rows[i].status.failures, voids) {
 			*cell = ""
