@@ -63,6 +63,23 @@ func markUnlocatedIn(places []Place, scale *roster.Scale) {
 		if p.sharesIn(last) {
 			p.lastUnlocated = last
 		}
+		if p.silentBoil() {
+			p.hearBoil()
+		}
+	}
+}
+
+// hearBoil gives a place the present mean of its boil, if any sensor still reads about as much as that last did. They are too
+// few to show a boil by themselves, so they raise it no higher than that.
+func (p *Place) hearBoil() {
+	last := *p.lastUnlocated.mean()
+	heard := tallyOf(slices.DeleteFunc(presentValues(p.chosen), func(v roster.Value) bool { return v.Float() <= last-leastStep }))
+	switch {
+	case heard.Count == 0:
+	case *heard.mean() > last:
+		p.unlocated = p.lastUnlocated
+	default:
+		p.unlocated = heard
 	}
 }
 

@@ -220,6 +220,28 @@ func TestABoilThatDrownsInAnOutageKeepsItsRankAmidASeep(t *testing.T) {
 	})
 }
 
+// Of a short boil, fewer than three sensors are heard at times.
+func TestABoilThatIsStillHeardIsNotCalledSilent(t *testing.T) {
+	const begins = outageBegins + 10
+	inBoil := map[roster.Period]int{}
+	outageOf(t, begins+40, func(metres float64, p roster.Period) float64 {
+		switch {
+		case p >= begins && math.Abs(metres-900) < 20:
+			if inBoil[p]++; p >= begins+4 && p%4 > 1 && inBoil[p] > 1 {
+				return math.NaN()
+			}
+			return 200
+		case p >= begins+4 && p%4 > 1 && math.Abs(metres-900) < 80: // so those that walk out keep their last words
+			return math.NaN()
+		}
+		return 50 + when(metres >= 500 && metres < 1000, 50) + when(metres >= 1500, 65)
+	}, func(o *outage, p roster.Period) {
+		if worst := o.before(p, true).Places[0]; p > begins+1 && (worst.Subregion != 1 || worst.SilentBoil || *worst.Mean < 135) {
+			t.Errorf("before period %d, the worst place is %+v, at %v", p, worst, *worst.Mean)
+		}
+	})
+}
+
 func TestKnownIssueAnUnheardBoilWhoseSensorsWalkOutRanksAsTheSeepAllAroundIt(t *testing.T) {
 	o := outageOf(t, boilDrowns+2, seepAndBoil(500), func(*outage, roster.Period) {})
 	known.IssueIf(t, o.before(boilDrowns+2, true).Places[0].Subregion != 1, "a lower flood ranks above it")
