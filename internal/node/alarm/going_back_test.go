@@ -92,3 +92,12 @@ func TestKnownIssueGoingBackTellsALateDangersReminderAnew(t *testing.T) {
 		return !slices.ContainsFunc(now, func(told api.Notice) bool { return sameID(n, told) })
 	}), "0.5.0 posts an old event under a new id")
 }
+
+func TestKnownIssueAnEarlierReleasePostsAnIDWithAnotherBody(t *testing.T) {
+	outage := Event{At: secondsIn(0), Step: Raise, Finding: down(""), Stretches: stretches.Holding(1), MarksPartly: true}
+	next := outage
+	next.Stretches = stretches.Holding(2)
+	now, earlier := toldBothWays(PlacedEvent{1, outage}, PlacedEvent{2, next})
+	ours, theirs := now[len(now)-1], earlier[len(earlier)-1]
+	known.IssueIf(t, sameID(ours, theirs) && ours.Text != theirs.Text, "one id has two texts")
+}

@@ -141,3 +141,9 @@ func TestOneNodeThatLoopsBehindACrowdedDetourRaisesNoSilenceAlarm(t *testing.T) 
 		t.Errorf("with nobody dead: %+v", alarms)
 	}
 }
+
+func TestKnownIssueADrowningBehindNeighboursInACrashLoopAlarmsLate(t *testing.T) {
+	t.Parallel()
+	s := tell(t, longLoop(1500*time.Millisecond)+"- {what: kill, who: subregion 1, share: 0.5, at: 70s}\n")
+	known.IssueIf(t, len(s.alarmsAt(8*time.Minute, api.Silence)) == 0, "half of the sensors have drowned, with no alarm in over six minutes")
+}

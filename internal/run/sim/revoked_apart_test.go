@@ -126,23 +126,35 @@ faults:
 	return apart, gap
 }
 
-// The dead replica may have read on from the dead node, so the slots are gaps until it is back. The node's return is too late
-// to learn what it showed, and a row that was dated ahead may be among that.
-func TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares(t *testing.T) {
-	t.Parallel()
+// excusedAfterOutage revokes a sensor while control 1 and storage 1 are dead, and reports whether it is excused once one of them is back.
+func excusedAfterOutage(t *testing.T, back string) bool {
+	t.Helper()
 	const sensor = 2 // its home is subregion 0
-	for _, back := range []string{"storage 1", "control 1"} {
-		outage := map[string]string{back: ", for: 120s"}
-		s := tell(t, fmt.Sprintf(`faults:
+	outage := map[string]string{back: ", for: 120s"}
+	s := tell(t, fmt.Sprintf(`faults:
   - {what: kill, who: control 1, at: 50s%s}
   - {what: kill, who: storage 1, at: 50s%s}
   - {what: revoke, who: sensor %d, at: 66s}`, outage["control 1"], outage["storage 1"], sensor))
-		excused := func(at time.Duration) bool {
-			s.runUntil(at)
-			return slices.ContainsFunc(s.since(s.Plan.Kind(sensor).String(), at-time.Minute).Subregions, func(p api.Part) bool { return p.Retired > 0 })
-		}
-		if during, after := excused(160*time.Second), excused(260*time.Second); during || after != (back == "control 1") {
-			t.Errorf("it is excused during the outage: %v, and once %s is back: %v", during, back, after)
-		}
+	excused := func(at time.Duration) bool {
+		s.runUntil(at)
+		return slices.ContainsFunc(s.since(s.Plan.Kind(sensor).String(), at-time.Minute).Subregions, func(p api.Part) bool { return p.Retired > 0 })
 	}
+	if excused(160 * time.Second) {
+		t.Error("it is excused during the outage")
+	}
+	return excused(260 * time.Second)
+}
+
+// The dead replica may have read on from the dead node, so the slots are gaps until it is back.
+func TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares(t *testing.T) {
+	t.Parallel()
+	if !excusedAfterOutage(t, "control 1") {
+		t.Error("it is not excused once the replica is back")
+	}
+}
+
+// The node's return is too late to learn what the dead replica showed, and a row that was dated ahead may be among that.
+func TestKnownIssueARevokedSensorsSlotsStayGapsWhileAReplicaIsDead(t *testing.T) {
+	t.Parallel()
+	known.IssueIf(t, !excusedAfterOutage(t, "storage 1"), "the node is back, and the sensor's slots are still gaps")
 }
