@@ -49,7 +49,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 |---|---|
 | [C1: a control machine that was suspended answered for an old window](bugs/c01-suspended-control.md) | Fixed |
 | [C2: in an outage, one node's wrong clock stopped every query and a flood's alarm](bugs/c02-lone-node-wrong-clock.md) | Fixed in part |
-| [C3: one node that shared its error kept a wrong control clock in step](bugs/c03-clock-tie.md) | Fixed |
+| [C3: one node that shared its error kept a wrong control clock in step](bugs/c03-clock-tie.md) | Fixed; open for servers that sleep together |
 | [C4: reports that were sent again vouched for a slow clock](bugs/c04-resent-reports-look-prompt.md) | Fixed |
 | [C5: changes were dated by a clock that nobody had checked](bugs/c05-changes-dated-by-an-unchecked-clock.md) | Fixed in part |
 | [C6: a storage node's clock hid a pause, and so a cut from the radio](bugs/c06-pause-hidden-by-clock.md) | Fixed |
@@ -69,7 +69,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A11: sensors that dated a report ahead made a live flood late](bugs/a11-sensors-dated-ahead.md) | Fixed |
 | [A12: Half of a subregion drowned behind a dead node, with no alarm](bugs/a12-drowning-behind-a-dead-node.md) | Fixed |
 | [A13: a replaced control machine had no webhook](bugs/a13-webhook-lost-with-a-replica.md) | Fixed |
-| [A14: after a withdrawn clear, the webhook's last word was `closed`](bugs/a14-webhook-after-withdrawal.md) | Fixed |
+| [A14: after a withdrawn clear, the webhook's last word was `closed`](bugs/a14-webhook-after-withdrawal.md) | Fixed; open for an alarm that only a lost disk had |
 | [A15: A late alarm for two crests could not be acknowledged or cleared](bugs/a15-late-alarm-never-closes.md) | Fixed |
 | [A16: One late finding made a whole alarm late](bugs/a16-late-finding-makes-all-late.md) | Fixed |
 | [A17: an announced alarm never ended, and an id passed to another alarm](bugs/a17-orphans-and-reused-ids.md) | Fixed |
@@ -92,7 +92,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [N11: callers with no token who never read locked the operator out](bugs/n11-unread-responses.md) | Fixed |
 | [N12: each report from a sealed hour had a whole segment decoded](bugs/n12-old-reports-decode-segments.md) | Fixed |
 | [N13: one captured backup kept receipts from its neighbour's sensors](bugs/n13-backup-stops-receipts.md) | Fixed |
-| [N14: a captured sensor spoiled honest proofs, and junk swelled them](bugs/n14-captured-sensor-spoils-proofs.md) | Fixed |
+| [N14: a captured sensor spoiled honest proofs, and junk swelled them](bugs/n14-captured-sensor-spoils-proofs.md) | Fixed; open for a slot's 33rd version |
 | [N15: flapping vitals filled the office log](bugs/n15-flapping-vitals.md) | Fixed |
 | [N16: a rebooted sensor took a replaced key, and a node could aim its packets at a stranger](bugs/n16-old-keys-and-false-addresses.md) | Fixed, once the rekeyed node is back |
 
@@ -114,7 +114,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W14: a replica on an empty disk called a good token wrong](bugs/w14-good-token-refused-after-a-start.md) | Fixed |
 | [W14: a stream over another shard's distant node was refused as overloaded](bugs/w14-stream-over-distant-shard.md) | Fixed |
 | [W15: `--watch` skipped a second silence, and `--to` could mean tomorrow](bugs/w15-watch-and-to.md) | Fixed |
-| [W16: the console showed old things as present, and went blind after growth](bugs/w16-console-shows-old-as-present.md) | Fixed |
+| [W16: the console showed old things as present, and went blind after growth](bugs/w16-console-shows-old-as-present.md) | Fixed, but the page may connect to any host |
 | [W17: carrying was measured only while the relays' budgets were fresh](bugs/w17-carrying-measured-too-briefly.md) | Fixed |
 | [W18: a replica never got the carried digests that it had missed](bugs/w18-carried-digests-missed.md) | Fixed |
 | [A digest that went into a dying link was never passed on again](bugs/digest-lost-in-a-dying-link.md) | Fixed |
@@ -166,8 +166,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [In a wide outage, the console stayed on a blind replica](bugs/x-console-stays-on-a-blind-replica.md) | Fixed |
 | [The console said "No contact" while an unfit process answered](bugs/x-console-stays-on-a-dead-process.md) | Fixed |
 | [The console's test could follow a living sensor, and wait for it to be silent](bugs/x-console-test-follows-a-living-sensor.md) | Fixed |
-| [A node that had kept restarting stayed `unavailable` for minutes](bugs/x-crash-loop-debt.md) | Fixed, but a very fast loop can raise a false silence alarm |
-| [In an outage the right replica dated by its slow peer, and refused acknowledgements](bugs/x-dated-by-the-slow-peer.md) | Fixed |
+| [A node that had kept restarting stayed `unavailable` for minutes](bugs/x-crash-loop-debt.md) | Fixed, but a loop can delay a silence alarm, and a very fast one raise a false one |
+| [In an outage the right replica dated by its slow peer, and refused acknowledgements](bugs/x-dated-by-the-slow-peer.md) | Fixed; open if a token ends between the two clocks' times |
 | [Over a slow link the client kept a cut-off replica's reply](bugs/x-degraded-reply-over-a-slow-link.md) | Fixed |
 | [Growth added a subregion that its radio could not serve, and said nothing](bugs/x-dense-growth.md) | Fixed |
 | [The doubt about a captured sensor ended where the backlog stood](bugs/x-doubt-ends-in-the-backlog.md) | Fixed |
@@ -176,7 +176,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Rules that a stalled replica had taken replaced later ones](bugs/x-earlier-rules-win-a-tie.md) | Fixed |
 | [An edit of the rules hid growth under a rule that stood unmet](bugs/x-edit-hides-unmet-growth.md) | Fixed |
 | [Void rules closed a hidden danger for good, and an edit held a calm one open](bugs/x-edits-held-to-one-rule.md) | Fixed |
-| [A failed measurement in a logger file was no gap if a status stood beside it](bugs/x-empty-cell-beside-a-status.md) | Fixed |
+| [A failed measurement in a logger file was no gap if a status stood beside it](bugs/x-empty-cell-beside-a-status.md) | Fixed; open for a time that is torn to another on the step |
 | [A retirement overrode the enrolment that came after it](bugs/x-enrolment-before-its-retirement.md) | Fixed |
 | [Every replica that was left gave 503, though none knew better](bugs/x-every-replica-sends-clients-on.md) | Fixed |
 | [Evidence was empty for a sensor that had walked into another shard](bugs/x-evidence-in-another-shard.md) | Fixed |
@@ -212,16 +212,16 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A lock was still held after it had been closed](bugs/x-lock-held-by-a-child.md) | Fixed |
 | [A storage node did not start while its killed predecessor still had the lock](bugs/x-lock-of-a-dying-process.md) | Fixed |
 | [A rotation or rekey from an older copy of the authority replaced nothing](bugs/x-lockout-replaces-nothing.md) | Fixed |
-| [A logger's -9999.9 and 9999 were read as measurements](bugs/x-logger-codes.md) | Fixed |
+| [A logger's -9999.9 and 9999 were read as measurements](bugs/x-logger-codes.md) | Fixed; open for a code among values near it |
 | [A logger's failed rows were read, and a code in rows out of order](bugs/logger-failed-rows-read.md) | Fixed |
 | [What a logger file said below its first rows was passed over](bugs/x-logger-file-changes-below-its-first-rows.md) | Fixed |
-| [After a restart in a wide outage, the one node that was left was ignored](bugs/x-lone-node-after-a-restart.md) | Fixed |
+| [After a restart in a wide outage, the one node that was left was ignored](bugs/x-lone-node-after-a-restart.md) | Fixed, but a lone rekeyed node's thief can be believed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](bugs/x-lonely-replica-preferred.md) | Fixed |
 | [A rule with a long `within` did not cross borders](bugs/x-long-within.md) | Fixed |
 | [A lost network's control folder was accepted if it had no revisions](bugs/x-lost-control-folder-without-revisions.md) | Fixed |
 | [A survivor brought back the lost network's retirements and acknowledgements](bugs/x-lost-networks-actions.md) | Fixed |
 | [The lost network's moves bound the restored one](bugs/x-lost-networks-moves.md) | Fixed |
-| [Five lost packets called a healthy node down](bugs/x-lost-probes-call-a-node-down.md) | Fixed |
+| [Five lost packets called a healthy node down](bugs/x-lost-probes-call-a-node-down.md) | Fixed; open at 10% loss |
 | [The webhook was not told that an alarm had eased](bugs/x-lowered-rule-untold.md) | Fixed |
 | [A replica was moved to a machine that part of storage could not reach](bugs/x-move-loses-a-link.md) | Fixed |
 | [A move to a machine that was cut off never ended, and could not be undone](bugs/x-move-to-a-cut-off-machine.md) | Fixed |
@@ -238,7 +238,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A moisture alarm next door hid a border boil's growth](bugs/x-other-alarm-hides-border-growth.md) | Fixed |
 | [After a second restore, floods that were over were posted again](bugs/x-past-alarms-after-a-second-restore.md) | Fixed |
 | [Three sensors drowned side by side, and no alarm opened](bugs/x-patch-with-guessed-places.md) | Fixed |
-| [One sensor's huge value kept a growing flood from asking again](bugs/x-peak-out-of-reach.md) | Fixed |
+| [One sensor's huge value kept a growing flood from asking again](bugs/x-peak-out-of-reach.md) | Fixed; open where liars claim the flood's own place |
 | [`--watch` left a label standing for 16 s](bugs/x-polling-watch.md) | Fixed |
 | [A machine that was started just after a kill failed for its own port](bugs/x-port-of-a-dying-process.md) | Fixed |
 | [A captured primary could have its honest backup disbelieved](bugs/x-primary-outruns-its-backup.md) | Fixed |
@@ -249,7 +249,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A proof verified with a zero removed, added or made null](bugs/x-proof-without-its-zeros.md) | Fixed |
 | [Proofs of an hour whose segment is lost everywhere fail the full check](bugs/x-proofs-after-a-lost-segment.md) | Fixed |
 | [Proofs failed for readings that an earlier release's horizon let go](bugs/x-proofs-after-earlier-horizons.md) | Fixed |
-| [A primary's own refusals kept its excuse alive](bugs/x-refusals-renew-their-excuse.md) | Fixed |
+| [A primary's own refusals kept its excuse alive](bugs/x-refusals-renew-their-excuse.md) | Fixed, but an honest primary could be accused |
 | [A rekey after a restore shut the survivors' readings out](bugs/x-rekey-before-the-survivors.md) | Fixed |
 | [After a repeated rekey, the runbook left the node's survivor locked out](bugs/x-rekeyed-survivor-locked-out.md) | Fixed |
 | [Another instrument's `ERR` cut hours of gaps into a logger's record](bugs/x-remark-just-before-a-measurement.md) | Fixed |
@@ -273,11 +273,11 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A retired sensor's backlog in a stream's break was neither sent nor missed](bugs/x-retired-backlog-in-a-break.md) | Fixed |
 | [A flood among retired sensors raised no alarm during an outage](bugs/x-retired-sensors-carried-readings.md) | Fixed |
 | [A place whose sensors were all retired was shown as calm](bugs/x-retired-sensors-shown-as-calm.md) | Fixed |
-| [A wiped replica took a token that only its dead twin knew to be revoked](bugs/x-revision-on-a-dead-twin.md) | Fixed in part |
+| [A wiped replica took a token that only its dead twin knew to be revoked](bugs/x-revision-on-a-dead-twin.md) | Fixed |
 | [One sensor's failure skipped the rest of the command](bugs/one-sensors-failure-skipped-the-rest.md) | Fixed |
 | [A revoked sensor's rows hung on one batch that no backup had](bugs/x-revocation-names-a-lost-batch.md) | Fixed |
 | [A revocation that one replica alone knew took a row back](bugs/x-revocation-takes-a-row-back.md) | Fixed in part |
-| [A lost network's revocation took back the rows of another sensor](bugs/x-revoked-id-given-out-again.md) | Fixed |
+| [A lost network's revocation took back the rows of another sensor](bugs/x-revoked-id-given-out-again.md) | Fixed; open if no disk knows of the revocation |
 | [A survivor brought back no unsealed reading of a revoked sensor](bugs/x-revoked-sensor-and-survivors.md) | Fixed |
 | [The simulated log rewriter left its subregion `unavailable`](bugs/x-rewriter-unavailable.md) | Fixed |
 | [A rise rule that took a warning's name made it an action](bugs/x-rise-rule-promotes-a-steady-danger.md) | Fixed |
@@ -304,7 +304,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [`hosts apply` deleted a survivor's store once a stale share had been copied over it](bugs/x-stale-share-over-a-survivor.md) | Fixed |
 | [A node whose disk had stalled still counted as a copy](bugs/x-stalled-disk-counted-as-a-copy.md) | Fixed |
 | [A stalled shard carried out actions that had been given up](bugs/x-stalled-shard-carries-out-actions.md) | Fixed |
-| [A shard that restarted in an outage raised its flood's alarm late, by the outage's age](bugs/x-stopped-shard-judges-the-past.md) | Fixed |
+| [A shard that restarted in an outage raised its flood's alarm late, by the outage's age](bugs/x-stopped-shard-judges-the-past.md) | Fixed; open for a fast clock that a captured sensor leads |
 | [After a clock stepped back by 1.7 s, a live answer stayed `unavailable`](bugs/x-stream-after-a-small-step-back.md) | Fixed |
 | [In a wide outage a stream spent half its time at a replica that heard nobody](bugs/x-stream-at-the-worse-replica.md) | Fixed |
 | [Subregions that began during a stream's break were neither sent nor missed](bugs/x-subregions-that-begin-in-a-break.md) | Fixed |
@@ -361,7 +361,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A stream's label vouched for slots beyond its window](bugs/label-beyond-its-window.md) | Fixed |
 | [A backlog had a sound clock called fast](bugs/backlog-taken-for-a-fast-clock.md) | Fixed |
 | [A node with a sensor 10 m away said that it reached none](bugs/last-neighbour-not-hailed.md) | Fixed |
-| [A rebooted relay forgot what it had sent](bugs/reboot-forgot-the-budget.md) | Fixed |
+| [A rebooted relay forgot what it had sent](bugs/reboot-forgot-the-budget.md) | Fixed; fast sensors still fall behind |
 | [A second flood in a backlog waited for the backlog's end](bugs/second-late-flood-waits.md) | Fixed |
 | [A backlog from next door was never sent to its living holder](bugs/backlog-from-next-door.md) | Fixed |
 | [A cut-off process answered by a time that it had made up](bugs/answer-by-a-made-up-time.md) | Fixed |
@@ -393,7 +393,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A move deleted the only copy of kept answers](bugs/move-deleted-kept-answers.md) | Fixed |
 | [A backup lacked kept answers](bugs/backup-lacked-kept-answers.md) | Fixed |
 | [A backup took any stray file](bugs/backup-took-stray-files.md) | Fixed |
-| [An upgrade in the middle of a restore deleted a surviving store](bugs/survivor-deleted-after-upgrade.md) | Fixed |
+| [An upgrade in the middle of a restore deleted a surviving store](bugs/survivor-deleted-after-upgrade.md) | Fixed; open for a survivor's later certificate |
 | [A restored network said that history was lost](bugs/restore-called-unfetched-history-lost.md) | Fixed |
 | [An import exited with 0 while a holder was down](bugs/import-done-with-a-holder-down.md) | Fixed |
 | [A backup's folder was not synced](bugs/backup-folder-not-synced.md) | Fixed |
@@ -419,7 +419,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [With a long lag, a danger closed as its sensors drowned](bugs/long-lag-closed-a-danger.md) | Fixed |
 | [A flood that came later than the retention was never told](bugs/flood-later-than-the-retention.md) | Fixed in part |
 | [With a long lag, a backlog's flood waited for the watermark](bugs/long-lag-kept-a-flood-back.md) | Fixed |
-| [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed |
+| [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed; open where no answer comes in time |
 | [A long flood delayed the webhook, and could not be acknowledged](bugs/long-flood-hung-the-alarms.md) | Fixed |
 | [A clear closed what nobody had seen](bugs/clear-covered-the-unseen.md) | Fixed |
 | [Old floods asked again after a refill](bugs/old-floods-asked-after-a-refill.md) | Fixed |
@@ -457,18 +457,20 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Many alarming readings stay inside a wide power cut](bugs/far-readings-stay-in-a-power-cut.md) | Partly fixed: new and worse bands go first |
 | [More ordinary readings miss the watermark in a flood](bugs/ordinary-readings-put-off-in-a-flood.md) | Open |
 | [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Two endless waits are fixed. The lateness is open |
+| [Readings come late behind a thin place](packs.md) | Open |
+| [Readings come late with the two outermost nodes dead](crowded-detours.md#what-is-left) | Open |
 | [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Open |
 | [A wrong clock that nothing could check kept every alarm from the webhook](bugs/unchecked-clock-stopped-the-webhook.md) | Fixed |
 | [In a wide outage some alarms wait for the repair](bugs/alarms-that-wait-for-the-repair.md) | Mostly fixed for a second boil as large as the first. The rest is open |
 | [A kept answer's rows are lost with every control disk](bugs/kept-rows-only-on-control-disks.md) | Open |
 | [A control process's memory grows with every past alarm](bugs/past-alarms-stay-in-memory.md) | Open |
 | [A command's own retry undid another operator's rules](bugs/retry-of-rules-undid-later-rules.md) | Fixed |
-| [Revocations and rules were confirmed that one wiped replica could forget](bugs/confirmed-on-control-disks-alone.md) | Fixed |
+| [Revocations and rules were confirmed that one wiped replica could forget](bugs/confirmed-on-control-disks-alone.md) | Fixed; open for other actions after a snapshot |
 | [A wiped control process called itself ready before a sound node could call](bugs/wiped-process-ready-too-soon.md) | Fixed |
 | [Callers with no token ran a control process out of memory](bugs/headers-filled-the-memory.md) | Fixed |
 | [One viewer's exports, reports or scrapes brought a control process down](bugs/routes-that-passed-no-gate.md) | Fixed |
 | [Calls on duty waited behind a crowd for a connection to another shard](bugs/duty-waits-for-a-connection.md) | Fixed |
-| [An acknowledgement covered an ask that its list had lacked](bugs/shown-was-one-date.md) | Fixed |
+| [An acknowledgement covered an ask that its list had lacked](bugs/shown-was-one-date.md) | Fixed; open without `asks` |
 | [Rebooted relays forgot a growth, and carried no flood out of it](bugs/rebooted-relays-forgot-a-growth.md) | Fixed |
 | [A denser growth changed the radios' schedule and the trains' timetable](bugs/growth-changed-the-schedule.md) | Fixed |
 | [One lost site left no whole operator log, export or backup](bugs/one-site-spoiled-the-log.md) | Fixed |
@@ -493,7 +495,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [In an outage a calm place ranked first, and a boil was "steady"](bugs/outage-ranks-a-calm-place-first.md) | Fixed |
 | [Dead sensors' old values hid a boil from `latest`](bugs/dead-sensors-hide-a-boil.md) | Fixed |
 | [A long `lag` refused `latest`, and kept the gauges calm](bugs/long-lag-makes-figures-old.md) | Fixed |
-| [In a refill, `latest` said that silent sensors were never heard](bugs/never-heard-in-a-refill.md) | Fixed |
+| [In a refill, `latest` said that silent sensors were never heard](bugs/never-heard-in-a-refill.md) | Fixed, but `latest` can then lack its query's label |
 | [Expired readings came back as silent gaps](bugs/expired-readings-become-gaps.md) | Fixed |
 | [A revocation erased a sensor's carried bands from the past](bugs/revocation-erases-carried-bands.md) | Fixed |
 | [A revocation could excuse a row that had been shown](bugs/revocation-excuses-a-shown-row.md) | Fixed |
@@ -509,7 +511,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A list lacked a confirmed note, and passed for whole](bugs/list-on-old-evidence.md) | Fixed |
 | [A stream's id passed readings that only the twin had](bugs/stream-id-trusts-a-prompt-twin.md) | Fixed |
 | [In a tower outage, whole-levee streams lost their labels](bugs/hub-throws-away-an-outage.md) | Fixed |
-| [One shard's silence was called overload](bugs/time-out-called-overload.md) | Fixed |
+| [One shard's silence was called overload](bugs/time-out-called-overload.md) | Fixed, but a starved shard's sound parts can be `unavailable` |
 | [A replica that refilled hid its twin's whole answers](bugs/refill-hides-the-twin.md) | Fixed |
 | [A crowd broke off the long series of whoever was on duty](bugs/crowd-breaks-a-long-series.md) | Fixed |
 | [`levee_ready` was 1 while `/readyz` failed](bugs/ready-metric-of-a-cut-off-replica.md) | Fixed |
@@ -521,7 +523,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Two drills of seed 88104 on a starved machine](bugs/two-drills-of-88104.md) | Open |
 | [A file that had just been replaced seemed damaged](bugs/replaced-file-read-as-damaged.md) | Fixed |
 | [A query that matches no sensor got 503 from a sound replica](bugs/bad-query-gets-503-by-an-unvouched-clock.md) | Open |
-| [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed |
+| [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed in part |
 | [A rekey of the only control process always failed](bugs/rekey-of-the-only-control-process.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |
@@ -532,7 +534,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A third or later replica called healthy nodes down](bugs/follower-stood-by-unprobed.md) | Fixed |
 | [A sensor that walks takes the map's ring along, and loses its rate](bugs/console-and-walking-sensors.md) | Fixed |
 | [An old alarm says "steady" while its flood falls](bugs/old-alarm-says-steady.md) | Fixed |
-| [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | The summary is fixed, and the label is right |
+| [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | The summary is fixed. The label is open, and no milder one is true |
 | [An export's operator log could be signed in advance, and swapped](bugs/export-log-signed-in-advance.md) | Fixed |
 | [`levee verify` passed over doctored answers beside an export](bugs/verify-passed-over-files.md) | Fixed |
 | [A mended export had a flood's readings and not its alarm](bugs/mended-export-lacked-the-danger.md) | Fixed |
@@ -551,10 +553,10 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [One unreadable sector kept a node down](bugs/bad-sector-kept-a-node-down.md) | Fixed |
 | [A store on a disk of its own could be neither rebuilt nor copied](bugs/store-on-its-own-disk.md) | Fixed |
 | [`levee salvage` exited with 0 on a log that had lost its end](bugs/salvage-of-a-cut-log.md) | Fixed |
-| [A power cut could take any of the readings that waited in flash](bugs/flash-was-never-synced.md) | Fixed |
+| [A power cut could take any of the readings that waited in flash](bugs/flash-was-never-synced.md) | Fixed, but for the last second |
 | [An end node could not start after growth that became void](bugs/void-growth-kept-an-end-node-down.md) | Fixed |
 | [A leftover copy that had filled the disk kept a control process from starting](bugs/leftover-copy-kept-a-store-shut.md) | Fixed |
-| [Drops went uncounted once a sensor had lost its count](bugs/drops-after-a-lost-count.md) | Fixed |
+| [Drops went uncounted once a sensor had lost its count](bugs/drops-after-a-lost-count.md) | Fixed; open for a flash that is lost |
 | [Enrolled spares stayed off after a restart in an outage](bugs/spares-stay-off-in-an-outage.md) | Fixed |
 | [A command whose output was lost exited with 0](bugs/lost-output-had-status-0.md) | Fixed |
 | [Mending an export destroyed rows that only it had](bugs/mending-destroyed-rows.md) | Fixed |

@@ -63,7 +63,7 @@ The third row was a trap of my own making. Unanswered sensors repeated their dig
 
 ## What is left
 
-With the two outermost nodes dead, the way is 1,250 m and the load twice the budget. Packs of six, retries in every other period, paths that live for 20 s, and never taking that way for closed gave 70 to 95% for the outer subregion, alone or together. None was kept.
+With the two outermost nodes dead, the way is 1,250 m and the load twice the budget. Packs of six, retries in every other period, paths that live for 20 s, and never taking that way for closed gave 70 to 95% for the outer subregion, alone or together. None was kept. `TestKnownIssueTheTwoOutermostNodesDeadLeaveReadingsLate` shows it.
 The relays' pace for resends is the limit. At a growth's border a live node stands next door, but older sensors have no key for its notes.
 
 With two dead nodes, the readings of the first five minutes reach only 97 to 98%, and less in a flood, while relays recover from everybody's first tries.

@@ -644,3 +644,37 @@ The recorder's rules need no change for these, by reading. The words of P69, P13
 | The campaign waits for a segment's end before expiry | Wrong before. The manual deletes a segment once all of it has expired. The rule allows two periods more |
 | The campaign gives a wiped node time to refill | Looser, and stands. It gets what a replaced node gets, less the rest of the storm, and only after a long outage |
 | `blame`, and an alarm that is raised again | Wrong before, for an alarm that kept its kind. The node must really have failed, and the reason must blame no storage. Its test has both sides |
+
+## The last files and promises since 0.5.0
+
+A model that wrote none of the code read each change to these since `f1603248`.
+
+| Change | Verdict |
+|---|---|
+| `httpapi/admission_test.go` | The rule changed on purpose, and the test is as strict for the new one. A slow shard is overloaded only if it or the asker says so, and all three cases are held. One that nobody calls overloaded is now `unavailable`: see load, below |
+| `revoked_apart_test.go`: the row | Stricter. The known issue's fault is now an ordinary case, with its old layout. The wider fault also demands the row once the replica is back. The dead replica returns after the old checks |
+| `revoked_apart_test.go`: the excuse | **Looser, and it hid a fix's cost.** The node's return had excused a revoked sensor, and the test had come to demand that it does not. The old demand fails in virtual time, and is now `TestKnownIssueARevokedSensorsSlotsStayGapsWhileAReplicaIsDead`. The gaps that the other cases allow until the replica is back are the same issue |
+| `clock/limits_test.go` | As strict. A helper moved, and tests were added |
+| `httpapi/harness_test.go` | As strict. It gained faults and hooks that are off by default. With `paced` off, a step is as long as before |
+| `lagging_shard_test.go` | **Tightened.** The known issue became an ordinary test, but asked about two shards where it had asked about the lagging one alone. That query passes too, and is back |
+| `run/cluster/webhook_test.go` | The rule changed on purpose: `none` at a new disk's first start [mutes nothing](bugs/webhook-reverts.md), which errs towards posting. A new `none` must still mute, in two steps for one. The rest was added |
+| `sealing_after_outage_test.go` | Stricter. Both old limits stand, from the same moment, and a third is new |
+
+It also compared the manual and the list of promises with those of 0.5.0. These had been narrowed, and the product does not keep the old words. Each now has a known issue with a test, and the list has no new *But*. No fix was tried in that reading.
+
+| Promise | Where it fails |
+|---|---|
+| P23, load changes no label | [Beside a hung node in a starved shard](bugs/time-out-called-overload.md). A machine with too little CPU has no test |
+| P25 and P81, a proven cheat is `suspect` | [After a break of all replicas](bugs/hiding-node-stays-unavailable.md) |
+| P46, however late the readings come | [Later than the retention](bugs/flood-later-than-the-retention.md). The test has the restart |
+| P50 and P138, the time to a silence alarm | [Behind a crash loop](bugs/x-crash-loop-debt.md) |
+| P54, an acknowledgement covers what was shown | [Without `asks`](bugs/shown-was-one-date.md) |
+| P63, later slots are excused | [While a replica is dead](bugs/x-revocation-takes-a-row-back.md) |
+| P69, one id has one body | [After going back](bugs/going-back-announces-old-alarms.md). The test words the event as 0.5.0 does, and runs no such program |
+| P150, a late digest widens no silence | [Beyond 290 digests](bugs/x-late-digest-widens-a-silence.md), which had its row and test |
+| P263, `latest` has its query's label | [In a refill](bugs/never-heard-in-a-refill.md) |
+| P270, each action has a signed answer | [Where none comes in time](bugs/kept-answer-was-not-what-was-known.md). That had gone from the README's limits too |
+
+The runbook had seemed to say that a move skips a copy that does not fit. The copy is refused, and it says so now.
+
+Other new exceptions stand as changed rules, with nothing lost or wrong: when `--webhook` counts, revocations and rules that are not confirmed while storage is out, no rate without recent readings, a standing flood that [asks twice](bugs/flood-and-its-backlog-ask-twice.md), and a proof's signed word for a place long before.

@@ -20,3 +20,5 @@ One check refuses a window that is longer than the retention: in `levee rules ap
 **Open.** The default rules are exempt, since refusing them would forbid any retention under two minutes, and their windows grow as sensors are retired. A network that an earlier release made keeps its rule. Rules and the retention have different signers, so two operators who change them at the same moment can both pass.
 
 **Tests.** `TestReadingsThatExpireUnjudgedStillAlarm`, `TestAFloodThatComesLaterThanTheRetentionIsTold`, `TestAWindowThatIsLongerThanTheRetentionIsRefused`, `TestARuleLongerThanTheRetentionStopsOnlyANewNetwork`, `TestTheRetentionCannotFallBelowTheWindowOfARuleInForce`, `TestKnownIssueAnEarlierReleasesRuleSeesNoMoreThanTheRetention`.
+
+A window that is judged in two parts can miss its rule: `TestKnownIssueAnExpiredFloodThatComesOnBothSidesOfARestartIsMissed`.

@@ -12,4 +12,4 @@
 
 **Still open** where the releases differ about what happened. 0.5.0 does not count the reminder of a late danger that goes on, and so tells that alarm anew from there. By the code the same holds for an alarm about a cut between two replicas, which 0.5.0 is made to close at once. No fix was tried.
 
-**Tests.** `TestWordsThatAnEarlierReleaseLacksChangeNoID`, `TestKnownIssueGoingBackTellsALateDangersReminderAnew`.
+**Tests.** `TestWordsThatAnEarlierReleaseLacksChangeNoID`, `TestKnownIssueGoingBackTellsALateDangersReminderAnew`, and for the cost `TestKnownIssueAnEarlierReleasePostsAnIDWithAnotherBody`.

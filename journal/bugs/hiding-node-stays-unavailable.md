@@ -13,3 +13,5 @@ A second holder would not help: a cheat can as well keep a batch from that one, 
 **Fix.** The console's summary speaks of misbehaviour also where an `unavailable` part's reason accuses its node.
 
 **Tests.** `TestAHidingNodeIsUnavailableAndNamedOnlyWhileItKeepsItsLogBack`, and a step of `TestConsoleShowsNothingOldAsPresent`.
+
+The promise says `suspect` until the alarm is cleared, so this is a known issue all the same: `TestKnownIssueAProvenCheatIsNotSuspectAfterABreakOfAllReplicas`.

@@ -25,3 +25,5 @@ So in such a crowd, brief answers take CPU from the actions. More of those get 5
 Its state stays `failed`, with no file, since it may not be what was known. So a stand-in's timely answer beats it, and 0.5.0 shows it as the reason for `NOT KEPT`. A stand-in now waits 10 s for its taker at most.
 
 **Tests.** `TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, `TestAStarvedProcessKeepsTheLabelAndCountsHoweverLate` and `TestAStandInsAnswerBeatsTheTakersLateOne`.
+
+**Still open** where no answer comes in time: `TestKnownIssueAnActionKeepsNoSignedAnswerIfNoneComesInTime`.

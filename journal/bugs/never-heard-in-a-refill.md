@@ -13,3 +13,5 @@ Once the last reading has expired, a new disk cannot tell whether there was one.
 **Cost.** Near a long-dead sensor that lasts until the refill has gone back to its last reading.
 
 **Tests.** `TestTheLatestReadingsAreUnavailableWhileASilentSensorsLastMayBeUnread`.
+
+The cost breaks the promise that `latest` has its query's label: `TestKnownIssueLatestLacksItsQuerysLabelInARefill`.

@@ -13,7 +13,7 @@ The second fix blanked a twin's reminder, and a model that tested it found that 
 
 **Options that were not taken.** A hash of the asks would refuse whenever a twin's word for the same trouble came a moment late. The server cannot work it out alone, since it does not know which process made the list, or when.
 
-**What is left.** A program that sends only `raised` and `affected` has said no more than a date, and is taken at its word. The changelog has the step.
+**What is left.** A program that sends only `raised` and `affected` has said no more than a date, and is taken at its word. The changelog has the step. `TestKnownIssueAnActionWithoutAsksCoversAnAskThatItsListLacked` shows it.
 
 **Cost.** About 12 bytes a subregion in each listed alarm.
 

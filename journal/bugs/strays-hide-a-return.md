@@ -11,6 +11,6 @@ That is inferred from the code and reproduced in short stories. The run's own re
 
 **The price.** A boil on a border asks again if its sensors all wander across for minutes, and nothing else stirs in the subregion.
 
-**What is left.** Like a spell, a calm is looked for up to an hour from a window. That matters only with a `remind` of over an hour.
+**What is left.** Like a spell, a calm is looked for up to an hour from a window. That matters only with a `remind` of over an hour, and was [fixed later](ask-covered-a-second-boil.md).
 
 **Tests.** `TestABoilAsksAgainAfterACalmWithStrayReadings`, and `TestRandomStoriesOfLingeringWaterAskAfterEachCalm`. The earlier stories had no strays, or took the ask rule's own word for what was covered.

@@ -22,3 +22,5 @@ While a node hangs in a starved shard, all that shard's parts are `unavailable` 
 
 **Tests.** `TestAStreamsRoundMayWaitForAnotherShardsDistantNode`, `TestAShardStaysSilentUntilItAnswers`, `TestAShardBehindASlowBackhaulIsWaitedForFromTheFirstCall`, `TestAHungNodeInALaggingShardCostsOnlyThatShardsParts`,
 `TestAShardThatIsSlowForOverloadIsNotUnavailable`, `TestAnOverloadedShardCostsOnlyItsOwnPartsWhileItIsOneOfAFew`, `TestAGreedyClientsRefusalReachesNoOtherWithTheSameQuery` and `TestAReplyThatIsCutOffForMemoryCountsAsOverload`.
+
+The last cost breaks the promise that load changes no label: `TestKnownIssueALaggingShardsSoundPartIsUnavailableBesideAHungNode`.

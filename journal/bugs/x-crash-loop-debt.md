@@ -56,7 +56,7 @@ so a silence behind it needs as many sensors as behind a dead node. `TestOneNode
 
 **Cost.** Lives of a second or less log too little. With restarts 0.3 to 1 s apart, 4 to 37 living sensors had been unheard for 10 minutes, so they raise an alarm, which calls them unheard. From the control center they look just like drowned ones.
 
-**Test.** `TestACrashLoopExcusesASilenceForOnlyTenMinutes`.
+**Tests.** `TestACrashLoopExcusesASilenceForOnlyTenMinutes`, and for the wait `TestKnownIssueADrowningBehindNeighboursInACrashLoopAlarmsLate`.
 
 **Open, with no fix tried.** Those runs showed an older false alarm. With no queries, a replica that follows its twin saw 9 of about 90 starts, so it knew of no loop, and raised a silence after a minute. Why it saw so few is not traced.
 `TestKnownIssueNeighboursInAFastCrashLoopRaiseASilenceAlarm` has this and the cost.

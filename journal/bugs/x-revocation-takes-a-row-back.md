@@ -11,7 +11,7 @@ A row that it misses is a gap until the other replica returns.
 
 Revocations of one sensor have always added up, with the earliest first slot. So the order is an ordinary one whose first slot is `MaxPeriods`, and there is no new field.
 
-**Cost.** A revocation takes two revisions, or more. With a replica out it is confirmed a few round trips later, and 5 s later if a nearby storage node is out too. In that case the sensor's slots are gaps until either is back, and stay gaps.
+**Cost.** A revocation takes two revisions, or more. With a replica out it is confirmed a few round trips later, and 5 s later if a nearby storage node is out too. In that case the sensor's slots are gaps until the replica is back, and stay gaps. In 0.5.0 the node's return was enough, but could excuse a row that the dead replica had shown: `TestKnownIssueARevokedSensorsSlotsStayGapsWhileAReplicaIsDead`.
 A slot that falls due between the two revisions is a gap.
 
 **After a restart.** The taker forgot that it was the taker, so the row became a gap; the test had allowed that. It now notes on its disk that it is taking an order, until that is known to have left it.
