@@ -22,3 +22,7 @@ A model that tested that fix had the last subregion's exception carried on in pl
 If it was meant as a range, the cost is a rule too many, until the rules are applied again.
 
 A single subregion further in stays a list. `5` and `every 10 from 5` were stored as the same bytes, so no step can be known. What has no rule is named.
+
+**One limit for each reach.** A model that tested the operator's tools gave subregion 0 a limit of 200 kPa and 1-3 one of 80, under one name. Added subregions got only the first, and a flood there raised nothing, as in 0.5.0.
+To take the first errs towards an alarm only if it is the strictest. The one that ran to the old end now goes on beside it, under a name of its own. To put it in the first's place would have loosened, at an upgrade, a limit that a grown network already goes by.
+The cost is a rule too many. `TestAddedSubregionsGetTheLastReachsLimitToo`.

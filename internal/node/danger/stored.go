@@ -52,7 +52,7 @@ func Read(plan *roster.Plan, stored *revision.Rules, at roster.Time) (*Book, err
 		return b, nil
 	}
 	if !copied {
-		if meant, err = newBook(plan, append(b.generalized(had), b.continued(plan, had)...), false); err != nil {
+		if meant, err = newBook(plan, append(b.generalized(plan, had), b.continued(plan, had)...), false); err != nil {
 			return nil, err
 		}
 		if meant, err = newBook(plan, slices.Concat(meant.rules, meant.runningOn(plan, had)), false); err != nil {
@@ -94,24 +94,32 @@ func (b *Book) expands(other *Book, had int) bool {
 
 // generalized returns the rules. Where those of one name between them cover the first so many subregions,
 // the first of them is for all. That changes nothing in those subregions, since the others take its place.
-func (b *Book) generalized(had int) []api.Rule {
+// The first may be for one reach alone, so another whose range ran to the old end goes on beside it.
+func (b *Book) generalized(plan *roster.Plan, had int) []api.Rule {
 	covered := map[string]int{}
 	for _, here := range b.in[:had] {
 		for _, r := range here {
 			covered[r.Name]++
 		}
 	}
-	rules := slices.Clone(b.rules)
-	for i := range rules {
-		if r := &rules[i]; covered[r.Name] == had {
-			r.Subregions, covered[r.Name] = "", 0
+	rules, toTheEnd := slices.Clone(b.rules), b.toTheEnd(had)
+	for i, first := range b.rules {
+		if covered[first.Name] != had {
+			continue
+		}
+		rules[i].Subregions, covered[first.Name] = "", 0
+		_, members, _ := place(plan, first.Subregions) // it has been read before
+		for _, r := range toTheEnd {
+			if r.Name == first.Name && !slices.Contains(members, had-1) && had < plan.Subregions() {
+				rules = append(rules, goingOn(r, roster.Pattern{Every: 1, First: had}))
+			}
 		}
 	}
 	return rules
 }
 
 // continued returns rules for the subregions that were added to the first so many. A list that is all that a pattern
-// such as "every 2" had in those may be that pattern. Each has a name of its own, so it takes the place of no other rule.
+// such as "every 2" had in those may be that pattern.
 func (b *Book) continued(plan *roster.Plan, had int) (rules []api.Rule) {
 	for _, r := range b.rules {
 		_, members, _ := place(plan, r.Subregions) // it has been read before
@@ -121,28 +129,41 @@ func (b *Book) continued(plan *roster.Plan, had int) (rules []api.Rule) {
 		pattern := roster.Pattern{Every: members[1] - members[0], First: members[0]}
 		next := roster.Pattern{Every: pattern.Every, First: members[len(members)-1] + pattern.Every}
 		if pattern.Every > 1 && slices.Equal(pattern.In(had), members) && next.First < plan.Subregions() {
-			r.Subregions = next.String()
-			suffix := " (" + r.Subregions + ")"
-			r.Name = strings.ToValidUTF8(r.Name[:min(len(r.Name), maxName-len(suffix))], "") + suffix
-			rules = append(rules, r)
+			rules = append(rules, goingOn(r, next))
 		}
 	}
 	return rules
 }
 
-// runningOn returns rules for those subregions, of the ones added to the first so many, that have none. They get each rule
-// whose list is a range to the old end, or only the last subregion, since that may be a pattern such as "every 1 from 2".
-// Of several with one name they get the widest, since the others are its exceptions.
-func (b *Book) runningOn(plan *roster.Plan, had int) (rules []api.Rule) {
+// goingOn returns a rule for some added subregions. It has a name of its own, so it takes the place of no other rule.
+func goingOn(r api.Rule, added roster.Pattern) api.Rule {
+	r.Subregions = added.String()
+	suffix := " (" + r.Subregions + ")"
+	r.Name = strings.ToValidUTF8(r.Name[:min(len(r.Name), maxName-len(suffix))], "") + suffix
+	return r
+}
+
+// runningOn returns rules for those subregions, of the ones added to the first so many, that have none.
+// They get each rule that ran to the old end, since that may be a pattern such as "every 1 from 2".
+func (b *Book) runningOn(plan *roster.Plan, had int) []api.Rule {
 	bare := api.Subregions(slices.DeleteFunc(b.Unwatched(), func(s int) bool { return s < had }))
-	if len(bare) == 0 || had == 0 {
+	if len(bare) == 0 {
 		return nil
 	}
+	rules := b.toTheEnd(had)
+	for i := range rules {
+		rules[i].Subregions = bare.String()
+	}
+	return rules
+}
+
+// toTheEnd returns the rules whose list is a range to the last of so many subregions, or only that one.
+// Of several with one name it returns the widest, since the others are its exceptions.
+func (b *Book) toTheEnd(had int) (rules []api.Rule) {
 	for first := range had {
 		for _, r := range b.rules {
 			taken := slices.ContainsFunc(rules, func(wider api.Rule) bool { return wider.Name == r.Name })
 			if !taken && r.Subregions == api.Span(first, had-1).String() {
-				r.Subregions = bare.String()
 				rules = append(rules, r)
 			}
 		}

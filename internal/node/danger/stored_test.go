@@ -194,6 +194,24 @@ func TestAListThatMayHaveBeenAPatternGoesOnIntoAddedSubregions(t *testing.T) {
 	}
 }
 
+func TestAddedSubregionsGetTheLastReachsLimitToo(t *testing.T) {
+	before, grown := beforeAndAfterGrowth(t, 200, 200, 200, 200)
+	for want, list := range map[string][]api.Rule{
+		"[200][80][80][80][200 80][200 80]": {above("wet", "0", 200), above("wet", "1-3", 80)},
+		"[60][80][80][90][60 80][60 80]":    {above("wet", "0", 60), above("wet", "1-3", 80), above("wet", "3", 90)},
+		"[200][80][80][80][80][80]":         {above("wet", "1-3", 80), above("wet", "0", 200)},
+		"[80][80][80][200][80][80]":         {above("wet", "0-3", 80), above("wet", "3", 200)},
+	} {
+		stored := &revision.Rules{List: checked(t, before, list...).Rules()}
+		if got := limits(grown, readBack(t, grown, stored)); got != want {
+			t.Errorf("%s, want %s", got, want)
+		}
+		if got := len(readBack(t, before, stored).Rules()); got != len(list) {
+			t.Errorf("%s: before the growth there are %d rules", want, got)
+		}
+	}
+}
+
 func TestACopyOfTheOldDefaultRulesGainsTheOneForABoil(t *testing.T) {
 	for _, sensors := range [][]int{{200, 200, 200, 200}, {12, 200, 12, 12}} {
 		plan, _ := beforeAndAfterGrowth(t, sensors...)
