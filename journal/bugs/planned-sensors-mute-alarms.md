@@ -25,5 +25,7 @@ And a place's rate took a period for thin by the planned number, so it left out 
 The dead are listed where they were last heard, and were taken from a count by home. Now those next door are taken from it too. And if more were lost in a place than it has lost of its own, dead or retired, the unheard go by the place: `TestLostSensorsThatHadRoamedThinNoShare`.
 That was not enough: real processes then said "36 of about 271", for 41 of 134. With 70% dead the path does not stay clear, so few were listed as dead at all. Now all are that were lost while their node listened, until they are heard or carried: `TestTheDeadOfAThinnedLeveeKeepNoOutagesFloodFromAction`.
 That costs a share that is too high where some were only cut off, or the living have walked in again: "about 105" in three simulated seeds, for about 120.
+The next such model had a node dead two subregions away: "23 of about 359", for about 110, and no `action` until the repair. Sensors that worn relays could account for were counted in the silence alarm, but not listed as dead.
+That second test is gone: whoever is lost while the node listens is listed. `TestTheDrownedNearADeadNodeKeepNoOutagesFloodFromAction`.
 
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

@@ -54,6 +54,8 @@ type bench struct {
 	grace func() time.Duration
 	// setAhead is how much of now came by setting the wall clocks, and so is not on the monotonic ones.
 	setAhead time.Duration
+	// timersLate is added to each step, since real timers never fire on time.
+	timersLate time.Duration
 }
 
 const (
@@ -215,7 +217,7 @@ func (b *bench) drain() {
 func (b *bench) run(d time.Duration) {
 	for end := b.now.Add(d); b.now < end; {
 		before := b.now
-		b.now = b.now.Add(step)
+		b.now = b.now.Add(step + b.timersLate)
 		for id := range roster.SensorID(b.plan.Enrolled()) {
 			if p := b.plan.LastDue(id, b.now); p > b.plan.LastDue(id, before) && !b.mute[id] {
 				b.unacknowledged = append(b.unacknowledged, &sending{b.reading(id, p, ordinary), b.now})

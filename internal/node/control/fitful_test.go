@@ -208,3 +208,20 @@ func TestSlotsAfterANodesLastReplyRaiseNoSilenceAlarm(t *testing.T) {
 		t.Errorf("with three nodes cut off and nobody drowned: %+v", alarms)
 	}
 }
+
+func TestTheShortestPeriodMutesNoDrowning(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, func(c *roster.Config) { c.Period = time.Second })
+	b.timersLate = time.Millisecond
+	b.run(time.Minute)
+	if alarms := b.alarmsOfKind(api.Silence); len(alarms) > 0 {
+		t.Fatalf("with nobody drowned: %+v", alarms)
+	}
+	for _, id := range b.plan.Members(2) {
+		b.mute[id] = true
+	}
+	b.run(3*b.plan.Period + b.plan.Lag + time.Second)
+	if alarms := b.alarmsOfKind(api.Silence); len(alarms) != 1 {
+		t.Errorf("got %+v", alarms)
+	}
+}

@@ -108,6 +108,24 @@ faults:
 	}
 }
 
+// Near a dead node, worn relays could account for a silence for five minutes.
+func TestTheDrownedNearADeadNodeKeepNoOutagesFloodFromAction(t *testing.T) {
+	t.Parallel()
+	s := watch(t, `
+seed: 1
+layout: {subregions: 8, sensors: 200, length: 500}
+mobility: {roam: 400}
+deployment: {replicas: 1}
+values: {floods: [{subregions: 3, at: 230s, rise: 1s, share: 0.3}]}
+faults:
+  - {what: kill, who: storage 5, at: 30s}
+  - {what: kill, who: subregion 2-4, share: 0.7, at: 60s}
+  - {what: cut, from: backhaul, who: storage 2-4, at: 210s}`).story
+	if alarms := s.alarmsAt(430*time.Second, api.Danger); len(alarms) != 1 || alarms[0].Level != api.LevelAction {
+		t.Errorf("got %+v", alarms)
+	}
+}
+
 func TestARestartInAnOutageForgetsNoneOfTheDead(t *testing.T) {
 	t.Parallel()
 	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {

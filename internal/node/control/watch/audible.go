@@ -119,11 +119,12 @@ func (w *Watcher) WatchAudible(sub *view.Subregion) {
 		e.deaf = now
 	}
 	e.noteLoop(now, loops && listens(condition))
+	heldUp := max(w.plan.Period, steady.Lapse) // a period can be as short as the time between two looks
 	switch {
 	// Sensors resend for longer than downAfter, and a log that is soon read has lost nothing. While this process was held up, anything may have happened.
-	case e.outFor(now, view.DownAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > w.plan.Period:
+	case e.outFor(now, view.DownAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > heldUp:
 		e.regained = now
-	case w.clock.Date().Sub(e.lookedOn) > w.plan.Period: // the date had gone back by mistake, and regained with it
+	case w.clock.Date().Sub(e.lookedOn) > heldUp: // the date had gone back by mistake, and regained with it
 		e.regained = now
 	case e.well:
 		date := w.clock.Date()
@@ -220,11 +221,6 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 		return doubtful
 	}
 	return certain
-}
-
-// deadAmong returns those of some silent sensors for which no outage accounts, or did when they were found dead earlier.
-func (h *hearing) deadAmong(silent, earlier []api.Sensor) []api.Sensor {
-	return slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return h.judge(s) != certain && !listed(s, earlier) })
 }
 
 // mayHaveLeftUnseen reports whether a sensor was about to enter a subregion that has been inaudible since, and whose reports take no detour
