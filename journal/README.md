@@ -312,6 +312,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A survivor had "all its copies" while it alone had the last readings](bugs/x-survivor-switched-off-too-soon.md) | Fixed |
 | [`hosts apply` deleted a survivor's store that had never been read](bugs/x-survivors-store-deleted.md) | Fixed |
 | [Tests of the API failed on a busy machine](bugs/x-tests-on-a-stalled-machine.md) | Fixed |
+| [Tests on real processes failed now and then on a busy machine](bugs/x-process-tests-on-a-busy-machine.md) | Fixed, short of starvation |
 | [A text watch dropped what came before its first label](bugs/x-text-watch-before-its-first-label.md) | Fixed |
 | [Torn last rows and unknown units were still read](bugs/x-torn-rows-and-unknown-units.md) | Fixed in part |
 | [Two dead shards hid a live one](bugs/x-two-dead-shards.md) | Fixed |

@@ -625,6 +625,19 @@ The recorder's rules need no change for these, by reading. The words of P69, P13
 | A twin marks an action as `pending` | P57 already allows that for 15 s |
 | `earlier_acknowledgements` | It reads acknowledgements only from `/v1/alarms`, which has all |
 
+## Tests on real processes on a busy machine
+
+These are in `cmd/levee`, and have had no second reader yet. [The causes](bugs/x-process-tests-on-a-busy-machine.md).
+
+| Change | What it still demands |
+|---|---|
+| `listed`, for `levee actions`, `alarms` and `revisions` | The same status and text, of the first list that does not say that it lacks subregions. `dead_node_test.go`, which is about that mark, is unchanged |
+| `TestANetworkGrowsUnderLoad…` | The entry in the first list after the interruption, and a whole list once the growth is done |
+| `sevenTabsAreLive` | Each tab is live from its own process. None can now escape the browser's six connections by moving |
+| `TestConsoleLeavesAProcessThatLacksAShard…` | The page stays and warns. One that moved to another shard would do so at every try, and never warn |
+| `awaitReadingsOf`: six minutes for two | Every reading. **The limit is longer.** No promise names a time, and the old one was within what a sound network takes |
+| `TestTheDrill…` | Every promise in every drill, and one drill that met a row, a lie and a dead node. **That may now be the second or third,** if the simulator lagged in those before |
+
 ## Earlier changes that had no second reader
 
 | Change | Verdict |

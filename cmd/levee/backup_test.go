@@ -75,10 +75,10 @@ func TestARestoredNetworkHasItsPastAndListsWhatItLacks(t *testing.T) {
 	if lost := r.ask(api.Query{Kind: "pressure", From: ended + 1000, To: ended + 4000}); lost.Label == api.Complete || lost.Totals.Silent == 0 {
 		t.Errorf("the time after the backup is %s, with %+v", lost.Label, lost.Totals)
 	}
-	if log := levee(t, 0, "actions", "--dir", restored); !strings.Contains(log, "washed away") {
+	if log := listed(t, 0, "actions", "--dir", restored); !strings.Contains(log, "washed away") {
 		t.Errorf("the operator log is %q", log)
 	}
-	if alarms := levee(t, 0, "alarms", "--json", "--dir", restored); strings.Contains(alarms, "misbehaviour") {
+	if alarms := listed(t, 0, "alarms", "--json", "--dir", restored); strings.Contains(alarms, "misbehaviour") {
 		t.Errorf("somebody is accused: %s", alarms)
 	}
 }

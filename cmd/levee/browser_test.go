@@ -140,6 +140,11 @@ func (p page) visit(search string) {
 	p.eval(fmt.Sprintf(`history.pushState(null, '', %q), dispatchEvent(new Event('popstate'))`, search))
 }
 
+// returnToOwnProcess undoes a move. A page rightly leaves a process that is still starting, or slow for a moment, and never comes back unasked.
+func (p page) returnToOwnProcess() {
+	p.await("const api = await import('./api.js'); if (api.server) api.useServer('')")
+}
+
 // alter passes the server's replies for a path through a JavaScript function, which may return
 // a Response. It stands in for states that would take a cluster minutes to reach.
 func (p page) alter(path, function string) (undo func()) {

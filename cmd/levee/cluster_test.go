@@ -226,7 +226,7 @@ func freePorts(t *testing.T, n int) (first int) {
 	t.Helper()
 	portsGiven.Lock()
 	defer portsGiven.Unlock()
-	first = max(10000+os.Getpid()%200*100, portsGiven.end)
+	first = max(10000+os.Getpid()%150*100, portsGiven.end) // all the tests together take thousands, and that range begins at 32768
 	for port := first; port < first+n; port++ {
 		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err != nil {
 			first = port + 1

@@ -162,10 +162,11 @@ func (r running) streams() (sum int) {
 // sevenTabsAreLive is about plain HTTP, where the browser has six connections for them all.
 func sevenTabsAreLive(p page, r running) {
 	const query = "?kind=pressure&above=80&subregions=8&last=4s&live=on"
-	// A slow machine must not make a tab give up on its server. One that gets no connection then waits for ever.
-	const patient = "window.timeout = AbortSignal.timeout, AbortSignal.timeout = () => new AbortController().signal"
+	// A slow machine must not make a tab give up on its server, or leave it for another. One that gets no connection then waits for ever.
+	const patient = `window.timeout = AbortSignal.timeout, AbortSignal.timeout = () => new AbortController().signal, window.fetchAnywhere = fetch,
+		fetch = (url, init) => new URL(url, location).origin === location.origin ? fetchAnywhere(url, init) : Promise.reject(new TypeError('elsewhere'))`
 	p.eval(patient)
-	defer p.eval("AbortSignal.timeout = timeout")
+	defer p.eval("void (AbortSignal.timeout = timeout, fetch = fetchAnywhere)")
 	p.visit(query)
 	tabs := []page{p}
 	for range 6 {
@@ -179,6 +180,7 @@ func sevenTabsAreLive(p page, r running) {
 		tab.do(chromedp.Navigate(r.info().Control[0] + "/" + query + "#token=" + r.info().ViewerToken))
 		tabs = append(tabs, tab)
 	}
+	p.returnToOwnProcess()
 	for _, tab := range tabs {
 		tab.see("#verdict", "in subregion 8.")
 		tab.require("!!window.timeout")
@@ -186,9 +188,7 @@ func sevenTabsAreLive(p page, r running) {
 	}
 	for _, tab := range tabs {
 		renewed(tab)
-		if link := tab.text("#link"); link != "● Live" {
-			p.Errorf("a tab says %q", link)
-		}
+		tab.require("document.querySelector('#link').innerText === '● Live'")
 	}
 	// The server counts a tab that has hung up until a write to it fails, which takes about as long as the tab rests.
 	// Five that poll out of step would never all be uncounted, so from here on streams begin together.

@@ -150,7 +150,7 @@ func TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers(t *testing
 	if want := p.eval("`above=10&from=${shown.from}&kind=pressure&subregions=1&to=${shown.to}`"); err != nil || kept[0].Query != want {
 		t.Errorf("the page showed %s, and this is kept: %#v, %v", want, kept, err)
 	}
-	if said := levee(t, 0, "actions", "--dir", r.dir); !strings.Contains(said, "DIFFERS from what was shown: suspect, 0 readings") {
+	if said := listed(t, 0, "actions", "--dir", r.dir); !strings.Contains(said, "DIFFERS from what was shown: suspect, 0 readings") {
 		t.Error(said)
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -52,7 +53,10 @@ func TestConsoleLeavesAProcessThatLacksAShardOnlyForItsOwnReplica(t *testing.T) 
 	p.alter("v1/status", `(s) => s.control !== 0 ? s : Response.json(
 		{...s, controls: [{...s.controls[0], state, reason: 'it cannot reach shard 1'}, {...s.controls[1], shard: twin}]},
 		{headers: {'Levee-Degraded': 'true', 'Levee-Doubts': '8'}})`)
-	p.see("#unfit", "cannot reach shard 1")
+	eventually(t, "the page stay with control 0, and warn", func() bool {
+		p.returnToOwnProcess()
+		return strings.Contains(p.text("#unfit"), "cannot reach shard 1")
+	})
 	p.eval("window.twin = 0, window.state = 'up'")
 	p.see("#link", "from control 1")
 }

@@ -11,10 +11,11 @@ import (
 	"example.com/levee/internal/judge/check"
 )
 
-func TestTheDrillKeepsEveryPromiseUnderLoad(t *testing.T) {
-	t.Parallel()
-	dir := filepath.Join(t.TempDir(), "d")
-	output := levee(t, 0, "bench", "testdata/drill.yaml", "--acknowledge", "--warmup", "0s", "--for", "20s", "--dir", dir)
+// playDrill requires that no promise is broken, and reports whether the load met a row, a lie and a dead node.
+func playDrill(t *testing.T) (dir, output string, metAll bool) {
+	t.Helper()
+	dir = filepath.Join(t.TempDir(), "d")
+	output = levee(t, 0, "bench", "testdata/drill.yaml", "--acknowledge", "--warmup", "0s", "--for", "20s", "--dir", dir)
 	if strings.Contains(output, "has stopped") || strings.Contains(output, "the scenario's") {
 		t.Errorf("a process crashed or a fault failed:\n%s", output)
 	}
@@ -22,7 +23,18 @@ func TestTheDrillKeepsEveryPromiseUnderLoad(t *testing.T) {
 	if err := json.Unmarshal([]byte(levee(t, 0, "check", dir, "--json")), &result); err != nil {
 		t.Fatal(err)
 	}
-	if result.Rows == 0 || result.Withheld == 0 || result.PartsWhileDown == 0 {
+	return dir, output, result.Rows > 0 && result.Withheld > 0 && result.PartsWhileDown > 0
+}
+
+func TestTheDrillKeepsEveryPromiseUnderLoad(t *testing.T) {
+	t.Parallel()
+	// Every drill must keep every promise. On a starved machine the faults can pass before a query has met them,
+	// and such a drill, which says so of itself, is not enough.
+	dir, output, metAll := playDrill(t)
+	for played := 1; !metAll && played < 3 && strings.Contains(output, "guard MISSED    simulator lag"); played++ {
+		dir, output, metAll = playDrill(t)
+	}
+	if !metAll {
 		t.Errorf("the load met no row, no lie or no dead node:\n%s", output)
 	}
 

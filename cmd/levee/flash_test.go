@@ -74,12 +74,20 @@ func TestAnInterruptedMoveOfSensorsGivesUpTheirOldFlashOnlyByForce(t *testing.T)
 	s.untilDone("hosts", "apply", list, "--dir", s.dir, "--force")
 }
 
-// awaitReadingsOf waits until the first seconds of an outage are complete.
+// awaitReadingsOf waits until the first seconds of an outage are complete. They leave flash last, and a sensor waits
+// up to 100 s after a pack that is lost, so a sound network can take longer than eventually allows.
 func (r running) awaitReadingsOf(from time.Time) {
 	r.Helper()
 	dark := api.Query{Kind: "pressure", From: api.TimeOf(from), To: api.TimeOf(from.Add(4 * time.Second))}
-	eventually(r.T, "the outage's readings", func() bool {
-		a, err := r.client.Query(r.Context(), dark)
+	var a *api.Answer
+	defer func() {
+		if r.Failed() {
+			r.Logf("the last answer: %+v", a)
+		}
+	}()
+	eventuallyWithin(r.T, 6*time.Minute, "the outage's readings", func() bool {
+		var err error
+		a, err = r.client.Query(r.Context(), dark)
 		return err == nil && a.Label == api.Complete && len(a.Readings) > 0
 	})
 }

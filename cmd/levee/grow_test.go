@@ -29,10 +29,13 @@ func TestANetworkGrowsUnderLoadAndItsBackupRestores(t *testing.T) {
 		plan, _ := os.ReadFile(filepath.Join(s.dir, "network.json"))
 		return bytes.Contains(plan, []byte(`"growth"`))
 	})
-	if grow.end(syscall.SIGINT); !strings.Contains(levee(t, 0, "actions", "--dir", s.dir), "subregions from 4 to 7") {
+	grow.end(syscall.SIGINT)
+	log := begin(t, "actions", "--dir", s.dir) // it may lack the added shard, which is only now starting
+	if <-log.exited; !strings.Contains(log.output.String(), "subregions from 4 to 7") {
 		t.Fatal("the network has not heard of the growth")
 	}
 	levee(t, 0, "grow", "--dir", s.dir, "--subregions", "7", "--spares", "5")
+	listed(t, 0, "actions", "--dir", s.dir)
 	levee(t, 0, "grow", "--dir", s.dir, "--replicas", "3")
 	levee(t, 2, "settings", "set", "--dir", s.dir, "period=5s")
 	levee(t, 1, "settings", "set", "--dir", s.dir, "retention=1d")

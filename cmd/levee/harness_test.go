@@ -86,10 +86,31 @@ func levee(t *testing.T, status int, args ...string) string {
 	return c.output.String()
 }
 
+// listed is levee for a command that prints a list. It asks again while the list says that it is not whole,
+// as it rightly does for a moment after a control process has started or stalled.
+func listed(t *testing.T, status int, args ...string) string {
+	t.Helper()
+	var c *command
+	eventually(t, "a whole list", func() bool {
+		c = begin(t, args...)
+		<-c.exited
+		return c.ProcessState.ExitCode() != 1 || !strings.Contains(c.output.String(), "the list lacks subregions")
+	})
+	if c.ProcessState.ExitCode() != status {
+		t.Fatalf("levee %s: %v, want status %d", strings.Join(args, " "), c.ProcessState, status)
+	}
+	return c.output.String()
+}
+
 // eventually waits for a state. Its limit only keeps a broken test from hanging.
 func eventually(t *testing.T, what string, reached func() bool) {
 	t.Helper()
-	for limit := time.Now().Add(2 * time.Minute); !reached(); time.Sleep(50 * time.Millisecond) {
+	eventuallyWithin(t, 2*time.Minute, what, reached)
+}
+
+func eventuallyWithin(t *testing.T, patience time.Duration, what string, reached func() bool) {
+	t.Helper()
+	for limit := time.Now().Add(patience); !reached(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(limit) {
 			t.Fatalf("never saw %s", what)
 		}

@@ -186,7 +186,7 @@ func TestAChangeSurvivesACrashAfterEachRevision(t *testing.T) {
 	}
 	s.requireRows(before)
 	s.awaitComplete()
-	if made := strings.Count(levee(t, 0, "revisions", "--dir", s.dir), " move "); made != 3 {
+	if made := strings.Count(listed(t, 0, "revisions", "--dir", s.dir), " move "); made != 3 {
 		t.Errorf("%d moves were made, want 3", made)
 	}
 	requirePromisesKept(t, load, s.dirs()...)

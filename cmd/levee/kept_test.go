@@ -16,7 +16,7 @@ func leaveAnAnswerBehind(t *testing.T) (s *site, list string) {
 	rest := []string{"b 2 storage,radio,sensors", "c 3 storage"}
 	s = newSite(t, append([]string{"hq 0 control", "a 1 storage"}, rest...), "--set", "deployment.replicas=1", "--set", "deployment.shard_size=2")
 	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	s.ups["hq"].end(syscall.SIGTERM)
 	list = s.list(append([]string{"hq 0 radio", "a 1 storage,control"}, rest...)...)
 	if said := s.apply(1, list); !strings.Contains(said, "kept answers") {
@@ -25,7 +25,7 @@ func leaveAnAnswerBehind(t *testing.T) (s *site, list string) {
 	levee(t, 3, "hosts", "apply", list, "--dir", s.dir, "--force")
 	s.running = open(t, s.dir)
 	s.awaitComplete()
-	levee(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	return s, list
 }
 
@@ -35,7 +35,7 @@ func TestASilentMachinesOnlyKeptAnswerIsNotGivenUpForItsTwin(t *testing.T) {
 	s := newSite(t, append([]string{"hq 0 control", "c 3 storage"}, rest...))
 	s.ups["a"].end(syscall.SIGTERM)
 	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	s.ups["hq"].end(syscall.SIGTERM)
 	s.start("a")
 	s.awaitComplete()
@@ -53,7 +53,7 @@ func TestARestoredShareStandsInForNoAnswerThatWasKeptSince(t *testing.T) {
 	s.running = open(t, s.dir)
 	s.awaitComplete()
 	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	s.ups["hq"].end(syscall.SIGTERM)
 	list := s.list(append([]string{"a 1 storage,control"}, rest...)...)
 	if said := s.apply(3, list); !strings.Contains(said, "only copy of a kept answer") {
@@ -61,7 +61,7 @@ func TestARestoredShareStandsInForNoAnswerThatWasKeptSince(t *testing.T) {
 	}
 	s.start("hq")
 	s.untilDone("hosts", "apply", list, "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 }
 
 func TestTheMachineOfAReplicaThatWasRemovedWhileSilentKeepsItsOnlyAnswer(t *testing.T) {
@@ -70,7 +70,7 @@ func TestTheMachineOfAReplicaThatWasRemovedWhileSilentKeepsItsOnlyAnswer(t *test
 	s := newSite(t, append(slices.Clone(rest), "a 1 control"))
 	s.ups["hq"].end(syscall.SIGTERM)
 	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	s.ups["a"].end(syscall.SIGTERM)
 	s.start("hq")
 	s.awaitComplete()
@@ -80,7 +80,7 @@ func TestTheMachineOfAReplicaThatWasRemovedWhileSilentKeepsItsOnlyAnswer(t *test
 	}
 	s.start("a")
 	s.untilDone("hosts", "apply", s.list(rest...), "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 }
 
 func TestASilentMachineKeepsItsOnlyAnswerThoughItsReplicaIsAddedAgainElsewhere(t *testing.T) {
@@ -89,7 +89,7 @@ func TestASilentMachineKeepsItsOnlyAnswerThoughItsReplicaIsAddedAgainElsewhere(t
 	s := newSite(t, append(slices.Clone(rest), "a 1 control"))
 	s.ups["hq"].end(syscall.SIGTERM)
 	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	s.ups["a"].end(syscall.SIGTERM)
 	s.start("hq")
 	s.awaitComplete()
@@ -102,19 +102,19 @@ func TestASilentMachineKeepsItsOnlyAnswerThoughItsReplicaIsAddedAgainElsewhere(t
 	}
 	s.start("a")
 	s.untilDone("hosts", "apply", s.list(rest...), "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 }
 
 func TestAnAnswerThatIsLostForGoodHoldsUpNoMove(t *testing.T) {
 	t.Parallel()
 	s, _ := leaveAnAnswerBehind(t)
 	levee(t, 0, "note", "return", "--keep", "pressure", "--dir", s.dir)
-	levee(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	s.untilDone("hosts", "apply", s.list("a 1 storage", "b 2 storage,radio,sensors", "c 3 storage,control"), "--dir", s.dir)
 	if left, _ := filepath.Glob(filepath.Join(s.shares["a"], "control", "*")); len(left) > 0 {
 		t.Errorf("the old machine still has %q", left)
 	}
-	levee(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 3, "actions", "--save", t.TempDir(), "--dir", s.dir)
 }
 
 func TestAnOldControlStoreIsDeletedOnlyOnceItsAnswersAreHandedOver(t *testing.T) {
@@ -153,7 +153,7 @@ func TestAnOldControlStoreIsDeletedOnlyOnceItsAnswersAreHandedOver(t *testing.T)
 	}
 	renameLogs("-away", "")
 	s.untilDone("hosts", "apply", list, "--dir", s.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", s.dir)
 	if left, _ := filepath.Glob(filepath.Join(s.shares["hq"], "control", "*")); len(left) > 0 {
 		t.Errorf("the old machine still has %q", left)
 	}
@@ -165,7 +165,7 @@ func TestAnAnswerThatOnlyAStoppedReplicaHasIsMissedByABackupAndCanBeSalvaged(t *
 	r.awaitComplete()
 	r.fault("kill control 0")
 	levee(t, 0, "note", "evacuate", "--keep", "pressure", "--dir", r.dir)
-	levee(t, 0, "actions", "--save", t.TempDir(), "--dir", r.dir)
+	listed(t, 0, "actions", "--save", t.TempDir(), "--dir", r.dir)
 	levee(t, 0, "note", "this syncs the answer too", "--dir", r.dir)
 	r.fault("kill control 1")
 	r.fault("restart control 0")

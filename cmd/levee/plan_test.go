@@ -178,7 +178,7 @@ func TestAReplicaStaysUntilStorageHasItsRecordsAndCanThenBeRekeyed(t *testing.T)
 		folders, _ := filepath.Glob(filepath.Join(r.dir, "control", "*"))
 		return len(folders) == 1
 	})
-	if log := levee(t, 0, "actions", "--dir", r.dir); !strings.Contains(log, "washed away") {
+	if log := listed(t, 0, "actions", "--dir", r.dir); !strings.Contains(log, "washed away") {
 		t.Errorf("the operator log is %s", log)
 	}
 	token := r.info().Token

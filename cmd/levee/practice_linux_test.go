@@ -71,7 +71,7 @@ func TestACopyForPracticePostsNothingAndIsImportedNowhere(t *testing.T) {
 		t.Errorf("of the copy's own backup it says: %s", said)
 	}
 	r.fault("kill storage 1")
-	eventually(t, "an alarm", func() bool { return strings.Contains(levee(t, 0, "alarms", "--dir", r.dir), "node-down") })
+	eventually(t, "an alarm", func() bool { return strings.Contains(listed(t, 0, "alarms", "--dir", r.dir), "node-down") })
 	r.fault("restart storage 1")
 	r.answerSince()
 	if supervisor.end(syscall.SIGTERM); posts.Load() != before {

@@ -73,7 +73,7 @@ func TestTokensSayWhoActedAndEndEverywhere(t *testing.T) {
 		r.requireRefused(control, first.ViewerToken)
 	}
 	r.awaitComplete() // the client finds the new token
-	if said := levee(t, 0, "revisions", "--dir", r.dir); strings.Count(said, "token dana") != 2 || !strings.Contains(said, "control 2") {
+	if said := listed(t, 0, "revisions", "--dir", r.dir); strings.Count(said, "token dana") != 2 || !strings.Contains(said, "control 2") {
 		t.Errorf("the revisions are:\n%s", said)
 	}
 

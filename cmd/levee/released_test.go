@@ -18,7 +18,7 @@ func TestAllThatRelease050StoredOpensWhole(t *testing.T) {
 				levee(t, 0, "restore", filepath.Join(path, name), "--dir", dir)
 			}
 			resumeRelease(t, dir).requireRows(answerIn(t, filepath.Join(path, "pressure.json")))
-			said := levee(t, 0, "actions", "--save", filepath.Join(path, "kept"), "--dir", dir)
+			said := listed(t, 0, "actions", "--save", filepath.Join(path, "kept"), "--dir", dir)
 			for _, action := range []string{"evacuate", "wallboard", "remind"} {
 				if !strings.Contains(said, action) {
 					t.Errorf("%q is not in the log: %s", action, said)

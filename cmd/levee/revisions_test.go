@@ -70,7 +70,7 @@ func TestARevisionIsConfirmedByTwoDisksAndOutlastsWhatALostNetworkDid(t *testing
 		t.Fatal(err)
 	}
 	r.fault("restart storage 1")
-	eventually(t, "the survivor's revisions", func() bool { return strings.Count(levee(t, 0, "revisions", "--dir", restored), "danger rules") >= 3 })
+	eventually(t, "the survivor's revisions", func() bool { return strings.Count(listed(t, 0, "revisions", "--dir", restored), "danger rules") >= 3 })
 	if said := levee(t, 0, "rules", "--dir", restored); !strings.Contains(said, "strict") {
 		t.Errorf("the rules are %q", said)
 	}

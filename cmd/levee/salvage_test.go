@@ -141,7 +141,7 @@ func TestASurvivorIsRefusedAndItsReadingsAreImported(t *testing.T) {
 	if left := s.requireBackOrLeft(confirmed, first, second); left == 0 || left > len(confirmed.Readings)/2 {
 		t.Errorf("%d of %d readings are in the CSV files", left, len(confirmed.Readings))
 	}
-	if said := levee(t, 0, "alarms", "--dir", s.dir); strings.Contains(said, string(api.Misbehaviour)) {
+	if said := listed(t, 0, "alarms", "--dir", s.dir); strings.Contains(said, string(api.Misbehaviour)) {
 		t.Errorf("somebody is accused: %s", said)
 	}
 }
@@ -272,7 +272,7 @@ func TestANodeThatWasStillJoiningLeavesASalvageFileAtTheUpgrade(t *testing.T) {
 	t.Parallel()
 	path := unpackRelease(t, "backups/ae4e430")
 	r := resumeRelease(t, filepath.Join(path, "joining"))
-	told := func() bool { return strings.Contains(levee(t, 0, "alarms", "--dir", r.dir), "levee import") }
+	told := func() bool { return strings.Contains(listed(t, 0, "alarms", "--dir", r.dir), "levee import") }
 	eventually(t, "the alarm", told)
 	r.awaitComplete()
 	file := filepath.Join(r.dir, "storage-1.salvage")
