@@ -11,14 +11,17 @@ One check refuses a window that is longer than the retention: in `levee rules ap
 
 **What failed.** Holding the ledger's floor behind the longest window fixed those too. But it kept readings beyond a retention of one minute, and two tests of proofs after expiry failed, so it was undone.
 
+**A restart lost some.** A model that read the promises showed that what was remembered was only in memory, so a flood that came on both sides of a restart met no rule. The queue had a hole too: expiry deleted pages at once, and their readings reached the disk only with the next checkpoint.
+The ledger now holds both under the key `Late/`, and writes that before it deletes the pages.
+
 **Not chosen.** To hold expiry back while sensors are silent would have let one dead cluster fill the disks.
 
-**Cost.** For a subregion with such a backlog a control process queues up to 200,000 readings and remembers about 100,000, for a day after the last.
+**Cost.** For a subregion with such a backlog a control process queues up to 200,000 readings and remembers about 100,000, for a day after the last. It writes them all again with each checkpoint in which they have changed.
 
-**Limits.** What is remembered is in memory, so a window whose readings come on both sides of a restart is judged in two parts. So is one whose first part was judged, and expired, before the rest came. Bands that come so late are not judged, only their readings.
+**Limits.** A window whose first part was judged, and expired, before the rest came is judged in two parts. To join them, a process would have to keep readings beyond the retention wherever a sensor is silent. Bands that come so late are not judged, only their readings.
 
 **Open.** The default rules are exempt, since refusing them would forbid any retention under two minutes, and their windows grow as sensors are retired. A network that an earlier release made keeps its rule. Rules and the retention have different signers, so two operators who change them at the same moment can both pass.
 
 **Tests.** `TestReadingsThatExpireUnjudgedStillAlarm`, `TestAFloodThatComesLaterThanTheRetentionIsTold`, `TestAWindowThatIsLongerThanTheRetentionIsRefused`, `TestARuleLongerThanTheRetentionStopsOnlyANewNetwork`, `TestTheRetentionCannotFallBelowTheWindowOfARuleInForce`, `TestKnownIssueAnEarlierReleasesRuleSeesNoMoreThanTheRetention`.
 
-A window that is judged in two parts can miss its rule: `TestKnownIssueAnExpiredFloodThatComesOnBothSidesOfARestartIsMissed`.
+A window that is judged in two parts can miss its rule: `TestKnownIssueAFloodIsMissedIfPartOfItExpiresBeforeTheRestComes`.

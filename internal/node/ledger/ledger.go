@@ -11,7 +11,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/arrivals"
-	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -102,6 +101,7 @@ type subregionState struct {
 	// km has Plan.KM for each X.
 	km *[256]float64
 	saved
+	expired expiredReadings
 	// index has an entry for each home sensor, by kind. It is derived from Tracks and orders,
 	// and never saved.
 	index [roster.Kinds][]sensorIndex
@@ -144,8 +144,6 @@ type saved struct {
 	Trails carriedTrails `cbor:",omitempty"`
 	// Dockets are the periods that have yet to be judged for danger.
 	Dockets [dockets]track
-	// Expired has the readings from before the floor that have yet to be.
-	Expired []danger.Reading `cbor:",omitempty"`
 	// Dropped has the highest count of dropped readings that each home sensor has given. DropRuns has the ends of each run in which its counts rose, oldest first.
 	Dropped  map[roster.SensorID]uint32      `cbor:",omitempty"`
 	DropRuns map[roster.SensorID][]toldDrops `cbor:",omitempty"`
@@ -191,6 +189,9 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 			}
 		}
 		if err := l.loadChunks(s); err != nil {
+			return nil, err
+		}
+		if err := l.loadExpired(s); err != nil {
 			return nil, err
 		}
 		sub.dirty = l.history.loadSealed(s, &sub.Sealed) || sub.dirty
@@ -263,7 +264,7 @@ func (l *Ledger) Stage(s int) (pages int) {
 func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	for s := range l.paged.All {
 		l.Stage(s)
-		l.staged = l.saveChunks(l.saveCarried(l.staged, s), s)
+		l.staged = l.saveExpired(l.saveChunks(l.saveCarried(l.staged, s), s), s)
 	}
 	l.listener.arrivals.SaveWith(append(l.staged, changes...))
 	l.staged, l.dirtyPages = nil, 0

@@ -25,6 +25,8 @@
 //   - P, Y, D, Z, C, F, N: control only: ledger pages, carried digests, the periods that have those and the end of
 //     each sensor's track, the rest of the tracks, checkpoint cursors, the first period not expired, replies to
 //     challenges.
+//   - Late/ (a subregion): control only: readings from before that period, which wait for the danger rules or have
+//     lately been judged.
 //   - H (as S): control only: the segments that the checkpoint includes.
 //   - I (after the subregion: kind and column, an interval's last period): control only: the index.
 //   - Q (after the subregion: period, sensor): control only, where there are shards: the carried digests of the last

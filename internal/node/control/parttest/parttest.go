@@ -80,6 +80,9 @@ func (p *Process) Restart() {
 	p.open()
 }
 
+// Crash is Restart with no checkpoint.
+func (p *Process) Crash() { p.open() }
+
 func (p *Process) open() {
 	var err error
 	if p.Ledger, err = ledger.Open(p.Plan.Start, p.Plan, p.Disk, p.Authority, p.Plan.Owned(0)); err != nil {

@@ -2,9 +2,7 @@ package watch
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"time"
 
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
@@ -14,40 +12,26 @@ import (
 // Readings that come later than the retention are judged as they pass. Those of their time that came
 // sooner are gone, and count as calm, like the unheard in an outage.
 
-const (
-	// A backlog brings a window's readings sensor by sensor. So they are remembered until none has come for so long.
-	rememberExpired = 24 * time.Hour
-	// mostExpired is how many are remembered of one subregion.
-	mostExpired = 100_000
-)
-
-// expiredReadings are those that the monitor has taken from a subregion's queue.
-type expiredReadings struct {
-	bySlot map[roster.Slot]danger.Reading
-	// waiting is since when the queue has had any, or 0. judged is when the last were taken.
-	waiting, judged roster.Time
-}
-
 // judgeExpired judges one stretch of a subregion's queue, once the records of other replicas have had time to come.
 func (o *dangerMonitor) judgeExpired(l evaluation) {
-	s, x := l.subregion, &o.reviews[l.subregion-o.owned.First].expired
+	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
 	next, found := o.ledger.NextExpired(s)
-	if x.waiting = sinceWhen(found, x.waiting, l.now); !found || l.now.Sub(x.waiting).Abs() < recordsLatest {
-		if x.bySlot != nil && l.now.Sub(x.judged) > rememberExpired {
-			x.bySlot = nil
-		}
+	if state.expired = sinceWhen(found, state.expired, l.now); !found || l.now.Sub(state.expired).Abs() < recordsLatest {
+		o.ledger.ForgetExpired(l.now, s)
 		return
 	}
 	half := roster.Period(reviewAtOnce / o.plan.Period / 2)
-	taken := o.ledger.TakeExpired(s, next-half, next+half)
+	taken := o.ledger.TakeExpired(l.now, s, next-half, next+half)
 	if _, more := o.ledger.NextExpired(s); !more {
-		x.waiting = 0
+		state.expired = 0
 	}
 	if len(taken) == 0 {
 		return
 	}
-	x.judged = l.now
-	during := o.remember(x, taken)
+	during := alarm.Span{From: roster.Never}
+	for _, h := range taken {
+		during = alarm.Span{From: min(during.From, h.Taken-1), To: max(during.To, h.Taken)}
+	}
 	l.seen = o.evidenceOf(s)
 	l.seen.withExpired = true
 	k := &look{evaluation: l}
@@ -67,31 +51,12 @@ func (o *dangerMonitor) judgeExpired(l evaluation) {
 	})
 }
 
-// remember returns the time in which the readings were taken. To make room, it forgets the calm ones, and all if that is not enough.
-func (o *dangerMonitor) remember(x *expiredReadings, taken []danger.Reading) alarm.Span {
-	if len(x.bySlot) > mostExpired {
-		maps.DeleteFunc(x.bySlot, func(_ roster.Slot, h danger.Reading) bool { return !o.ledger.Alarming(h) })
-		if len(x.bySlot) > mostExpired/2 {
-			x.bySlot = nil
-		}
-	}
-	if x.bySlot == nil {
-		x.bySlot = map[roster.Slot]danger.Reading{}
-	}
-	during := alarm.Span{From: roster.Never}
-	for _, h := range taken {
-		x.bySlot[roster.Slot{Sensor: h.Sensor, Period: o.plan.PeriodAt(h.Taken)}] = h
-		during = alarm.Span{From: min(during.From, h.Taken-1), To: max(during.To, h.Taken)}
-	}
-	return during
-}
-
 // expiredInOrder is inOrder for the readings that are remembered. All are older than the ledger's.
 func (o *dangerMonitor) expiredInOrder(s int, kind roster.Kind, from, to roster.Time) (readings []danger.Reading) {
 	if !o.owned.Contains(s) || from >= to {
 		return nil
 	}
-	for _, h := range o.reviews[s-o.owned.First].expired.bySlot {
+	for _, h := range o.ledger.RememberedExpired(s) {
 		if from < h.Taken && h.Taken <= to && o.plan.Kind(h.Sensor) == kind {
 			readings = append(readings, h)
 		}

@@ -9,30 +9,32 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Neither half of the flood meets the rule by itself.
-func TestKnownIssueAnExpiredFloodThatComesOnBothSidesOfARestartIsMissed(t *testing.T) {
-	alarms := func(restart bool) int {
+// Neither part of the flood meets the rule by itself.
+func TestKnownIssueAFloodIsMissedIfPartOfItExpiresBeforeTheRestComes(t *testing.T) {
+	alarms := func(expires bool) int {
 		most := floodRule("most", api.LevelAction)
 		most.Share = 0.6
 		r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{most} })
 		r.At(r.Plan.PeriodStart(60))
-		r.Ledger.QueueUnjudged(30)
-		r.Ledger.Expire(r.Plan.PeriodStart(30))
-		flood := func(ids ...roster.SensorID) int {
+		come := func(value roster.Value, ids ...roster.SensorID) {
 			for p := roster.Period(10); p < 16; p++ {
-				r.logReadings(p, 1000, ids...)
+				r.logReadings(p, value, ids...)
 			}
-			return len(r.lookFor(time.Minute))
 		}
-		flood(21, 23)
-		if restart {
-			r.Ledger.Checkpoint(r.Now())
-			r.stopAndStart()
+		come(100, 27, 29)
+		come(1000, 21)
+		if early := r.lookFor(10 * time.Minute); len(early) > 0 {
+			t.Fatalf("the first part raises %+v", early)
 		}
-		return flood(25, 27)
+		if expires {
+			r.Ledger.QueueUnjudged(30)
+			r.Ledger.Expire(r.Plan.PeriodStart(30))
+		}
+		come(1000, 23, 25)
+		return len(r.lookFor(time.Minute))
 	}
 	if alarms(false) == 0 {
-		t.Fatal("there is no alarm without the restart")
+		t.Fatal("there is no alarm though nothing has expired")
 	}
 	known.IssueIf(t, alarms(true) == 0, "the rule is met, and there is no alarm")
 }

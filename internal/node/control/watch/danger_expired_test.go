@@ -29,6 +29,29 @@ func TestReadingsThatExpireUnjudgedStillAlarm(t *testing.T) {
 			r.Ledger.Checkpoint(r.Now())
 			r.stopAndStart()
 		}, 1},
+		"the process restarts between the pieces": {func(r *rig) {
+			expire(r)
+			flood(r, 21, 23)
+			r.lookFor(time.Minute)
+			r.Ledger.Checkpoint(r.Now())
+			r.stopAndStart()
+			flood(r, 25, 27)
+		}, 1},
+		"it crashes between their expiry and a checkpoint": {func(r *rig) {
+			flood(r, 21, 23, 25, 27)
+			r.Ledger.Checkpoint(r.Now())
+			expire(r)
+			r.Crash()
+			r.open()
+		}, 1},
+		"a piece that comes again after a restart counts once": {func(r *rig) {
+			expire(r)
+			flood(r, 21, 23)
+			r.lookFor(time.Minute)
+			r.Ledger.Checkpoint(r.Now())
+			r.stopAndStart()
+			flood(r, 21, 23)
+		}, 0},
 		"they were told before": {func(r *rig) {
 			flood(r, 21, 23, 25, 27)
 			r.lookFor(time.Minute)

@@ -56,7 +56,8 @@ type review struct {
 	askedLate [3]roster.Time
 	// margins are those of the rules with long windows.
 	margins []margin
-	expired expiredReadings
+	// expired is since when the queue of expired readings has had any, or 0.
+	expired roster.Time
 }
 
 // passes gives a docket's recent periods one of their own, so that they wait for no backlog.
