@@ -24,6 +24,9 @@ So in such a crowd, brief answers take CPU from the actions. More of those get 5
 **Later still.** A process that took over 10 s even for the brief answer kept none. That answer now has no deadline, and ends only after 40 refusals. If it is late, its label and counts are signed and logged as `LATE`.
 Its state stays `failed`, with no file, since it may not be what was known. So a stand-in's timely answer beats it, and 0.5.0 shows it as the reason for `NOT KEPT`. A stand-in now waits 10 s for its taker at most.
 
-**Tests.** `TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, `TestAStarvedProcessKeepsTheLabelAndCountsHoweverLate` and `TestAStandInsAnswerBeatsTheTakersLateOne`.
+**In a slow start.** A model that read the promises showed that a process which took an acknowledgement while it caught up refused its own query, and kept nothing.
+It now answers from what it has read, whenever it would list alarms. Its own parts are `unavailable`, since it may lack an enrolment or an alarm. That costs the fuller answer that it might have had within the 10 s.
 
-**Still open** where no answer comes in time: `TestKnownIssueAnActionKeepsNoSignedAnswerIfNoneComesInTime`.
+**Tests.** `TestAnAcknowledgementKeepsAnAnswerWhileItsShardCatchesUp`, `TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, `TestAStarvedProcessKeepsTheLabelAndCountsHoweverLate` and `TestAStandInsAnswerBeatsTheTakersLateOne`.
+
+**Still open** where no answer comes in time. A starved process cannot make one sooner, and without a checked clock nothing shows that an answer is of the action's time: `TestKnownIssueAnActionKeepsNoSignedAnswerIfNoneComesInTime`.

@@ -86,7 +86,8 @@ func (h keeperHost) Peers() (indexes []int, all bool) {
 // Answer is a query like any other of a client on duty, so a crowd cannot keep it out. A brief one passes even a process that is short of CPU.
 func (h keeperHost) Answer(ctx context.Context, o kept.Order, use func(*api.Answer)) error {
 	s := h.s
-	if !s.Node.Ready() {
+	catchingUp := !s.Node.Ready()
+	if catchingUp && !s.servesSlowStart() {
 		return s.notReady()
 	}
 	checkWindow := s.watchWindow()
@@ -123,7 +124,9 @@ func (h keeperHost) Answer(ctx context.Context, o kept.Order, use func(*api.Answ
 	if err := cmp.Or(checkWindow(), ctx.Err()); err != nil { // a shard that was given up on would pass for one that is out
 		return err
 	}
-	query.Conclude(s.Plan, q.Query, a)
+	if query.Conclude(s.Plan, q.Query, a); catchingUp {
+		s.markCatchingUp(a)
+	}
 	c.permit.Rest() // packing cannot take turns, and an engineer's query must not wait for it
 	use(a)
 	return nil

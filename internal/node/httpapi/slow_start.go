@@ -1,10 +1,15 @@
 package httpapi
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+)
 
 // A start behind a backlog can take an hour, and a flood cannot wait for that. So unless a replica is ready, the process lists the alarms that
 // it has, and takes their acknowledgements. Such a list has the whole shard in `unreachable`: see ownDoubts. An acknowledgement covers only the
-// asks that it names, so unread ones still want their own. A clear ends every cause, and so has to wait.
+// asks that it names, so unread ones still want their own. Its kept answer has what has been read so far. A clear ends every cause, and so has to wait.
 
 // consoleStatusPath is /v1/status for the console, which shows nothing without it. Tools take a 200 from that one to mean that a start is over.
 const consoleStatusPath = "/console/status"
@@ -20,7 +25,19 @@ func (s *Server) tooEarlyFor(r route) bool {
 	if s.Node.Ready() {
 		return false
 	}
-	return !servedInSlowStart[r.path] || !s.Node.LongStarted() || s.replicaIsReady()
+	return !servedInSlowStart[r.path] || !s.servesSlowStart()
+}
+
+// servesSlowStart reports whether a process that has yet to catch up is the best that its shard has.
+func (s *Server) servesSlowStart() bool { return s.Node.LongStarted() && !s.replicaIsReady() }
+
+// markCatchingUp makes the process's own parts of a concluded answer unavailable. It may have yet to read an enrolment or an alarm that bears on them.
+func (s *Server) markCatchingUp(a *api.Answer) {
+	for i := range a.Subregions {
+		if p := &a.Subregions[i]; s.Plan.Owned(s.Index).Contains(p.Subregion) {
+			a.Label, p.Label, p.Reason = api.Unavailable, api.Unavailable, fmt.Sprintf("control %d is catching up after a start", s.Index)
+		}
+	}
 }
 
 func (s *Server) replicaIsReady() bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/kept"
 )
 
 const floodedInStart = 2
@@ -90,6 +91,30 @@ func TestAFloodIsListedAndAcknowledgedWhileItsShardCatchesUp(t *testing.T) {
 				t.Errorf("once it has caught up it lists %+v", flood)
 			}
 		})
+	}
+}
+
+func TestAnAcknowledgementKeepsAnAnswerWhileItsShardCatchesUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.runFor(settled)
+	w.paced.Store(true)
+	w.startInFlood(0, 1)
+	w.kill(1)
+	flood, _ := w.floodListedBy(0)
+	ack := must(w.client(0).ActOnAlarm(t.Context(), flood.ID, api.VerbAck, api.Note{}))
+	w.servers[0].keeper.Settle(t.Context())
+	// On a starved machine the answer may be late.
+	if k := (kept.Store{Disk: w.disks[0]}).Describe(ack.Kept); k.Late == nil && (!k.State.HasEntries() || k.Label != api.Unavailable) {
+		t.Errorf("it has kept %v", k)
+	}
+	err := keeperHost{w.servers[0]}.Answer(t.Context(), kept.Order{Query: "kind=pressure&subregions=0&last=2m"}, func(a *api.Answer) {
+		if p := a.Subregions[0]; a.Label != api.Unavailable || p.Label != api.Unavailable || !strings.Contains(p.Reason, "catching up after a start") || len(a.Readings) == 0 {
+			t.Errorf("the answer is %s, with %d readings and the part %+v", a.Label, len(a.Readings), p)
+		}
+	})
+	if err != nil || w.controls[0].Ready() {
+		t.Errorf("it has caught up, or gives no answer: %v", err)
 	}
 }
 

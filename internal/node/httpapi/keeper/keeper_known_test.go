@@ -9,7 +9,7 @@ import (
 	"example.com/levee/internal/platform/known"
 )
 
-// A process refuses the query while it catches up, or cannot check its clock.
+// A process refuses the query while it cannot check its clock.
 func TestKnownIssueAnActionKeepsNoSignedAnswerIfNoneComesInTime(t *testing.T) {
 	for name, hinder := range map[string]func(*process){
 		"it refuses":    func(p *process) { p.refusing.Store(true) },
