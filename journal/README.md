@@ -521,7 +521,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An answer was refused for the gaps of one shard](bugs/gaps-in-one-shard.md) | Fixed, up to a million |
 | [Another shard cannot send half a million gaps](bugs/gaps-from-another-shard.md) | Fixed |
 | [One query for millions of gaps takes gigabytes](bugs/gaps-decoded-before-they-are-charged.md) | Fixed |
-| [An answer of nearly a million gaps stalls its process](bugs/huge-answer-stalls-its-process.md) | Open |
+| [An answer of nearly a million gaps stalls its process](bugs/huge-answer-stalls-its-process.md) | Fixed |
 | [Two drills of seed 88104 on a starved machine](bugs/two-drills-of-88104.md) | Open |
 | [A file that had just been replaced seemed damaged](bugs/replaced-file-read-as-damaged.md) | Fixed |
 | [A query that matches no sensor got 503 from a sound replica](bugs/bad-query-gets-503-by-an-unvouched-clock.md) | Open |

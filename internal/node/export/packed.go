@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/piecewise"
 )
 
 // The packed form carries an answer's label and lists between control processes of one release. It is never stored.
@@ -146,8 +147,8 @@ func packStep[T ~int | ~int64](p *packer, n *T, from T) {
 
 func packList[T any](p *packer, list *[]T, each func(item, last *T)) {
 	if n := p.length(len(*list)); p.reads {
-		*list = slices.Grow((*list)[:0], n)[:n]
-		clear(*list)
+		clear((*list)[:min(n, cap(*list))]) // new room is clear already
+		*list = piecewise.Grow((*list)[:0], n)[:n]
 	}
 	var last *T
 	for i := range *list {

@@ -2,12 +2,12 @@ package httpapi
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/piecewise"
 )
 
 // gatherLong is gather for a query that is long work. It returns holding a core.
@@ -29,16 +29,16 @@ func (s *Server) gatherLong(c *call, pending *control.PendingQuery, q query.Quer
 		return part, check()
 	}
 	var parts []*api.Answer
-	var rows int
+	var rows, gaps int
 	var held int64
 	err := eachPart(s, c, len(q.Subregions), s.costOf(&q), part, func(part *api.Answer) error {
-		parts, rows, held = append(parts, part), rows+len(part.Readings), held+footprint(part)
+		parts, rows, gaps, held = append(parts, part), rows+len(part.Readings), gaps+len(part.Gaps), held+footprint(part)
 		return hold(c, held)
 	})
 	if err != nil {
 		return nil, err
 	}
-	a.Readings = slices.Grow(a.Readings, rows)
+	a.Readings, a.Gaps = piecewise.Grow(a.Readings, rows), piecewise.Grow(a.Gaps, gaps)
 	for _, part := range parts {
 		query.Append(a, part)
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/node/availability"
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/piecewise"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -374,6 +375,6 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool, kept 
 			gap.Value = new(n.Value.Float())
 		}
 		gap.Cause, gap.Reason = t.cause(n, taken)
-		t.answer.Gaps = append(t.answer.Gaps, gap)
+		t.answer.Gaps = append(piecewise.Grow(t.answer.Gaps, 1), gap)
 	}
 }
