@@ -117,7 +117,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [W16: the console showed old things as present, and went blind after growth](bugs/w16-console-shows-old-as-present.md) | Fixed, but the page may connect to any host |
 | [W17: carrying was measured only while the relays' budgets were fresh](bugs/w17-carrying-measured-too-briefly.md) | Fixed |
 | [W18: a replica never got the carried digests that it had missed](bugs/w18-carried-digests-missed.md) | Fixed |
-| [A digest that went into a dying link was never passed on again](bugs/digest-lost-in-a-dying-link.md) | Fixed |
+| [A digest that went into a dying link was never passed on again](bugs/digest-lost-in-a-dying-link.md) | Fixed, unless the node restarts |
 | [W18: a cell's distance could lie in the next cell](bugs/w18-cell-of-a-km.md) | Fixed |
 | [W19: many masking relays hide for longer among lost reports](bugs/w19-many-relays-among-lost-reports.md) | Open |
 | [W19: a radio cut showed late in a sparse network](bugs/w19-radio-cut-in-a-sparse-network.md) | Fixed in part |
@@ -397,6 +397,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An upgrade in the middle of a restore deleted a surviving store](bugs/survivor-deleted-after-upgrade.md) | Fixed; open for a survivor's later certificate |
 | [A restored network said that history was lost](bugs/restore-called-unfetched-history-lost.md) | Fixed |
 | [An import exited with 0 while a holder was down](bugs/import-done-with-a-holder-down.md) | Fixed |
+| [An import brings no bands](bugs/import-brings-no-bands.md) | Open |
 | [A backup's folder was not synced](bugs/backup-folder-not-synced.md) | Fixed |
 | [A move checked no free space](bugs/move-filled-the-disk.md) | Fixed |
 | [A backup that broke off left its snapshot](bugs/backup-left-its-snapshot.md) | Fixed |
@@ -419,6 +420,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed |
 | [With a long lag, a danger closed as its sensors drowned](bugs/long-lag-closed-a-danger.md) | Fixed |
 | [A flood that came later than the retention was never told](bugs/flood-later-than-the-retention.md) | Fixed in part |
+| [Sensors that were enrolled later thinned an expired flood's share](bugs/expired-flood-counted-at-present.md) | Fixed |
 | [With a long lag, a backlog's flood waited for the watermark](bugs/long-lag-kept-a-flood-back.md) | Fixed |
 | [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed; open where no answer comes in time |
 | [A long flood delayed the webhook, and could not be acknowledged](bugs/long-flood-hung-the-alarms.md) | Fixed |

@@ -32,4 +32,6 @@ On real processes, that model's case left out 8 of 66 in both of two runs before
 
 **Cost.** Up to 29 kB on a node's link after a break or a change of leader, if digests were carried. Trains still pass a node by once it has been cut off for two custody notes, and a restart empties its memory. Those digests wait for the sensors' repeats.
 
+**Open.** With a restart near the end of each break, 8 of 81 alarming readings were not shown at 260 s or at 385 s, and all were at 600 s, in one simulated seed. The danger alarm was open at 260 s. No fix was tried: the node would have to store what it cannot check. See `TestKnownIssueANodeThatRestartsWhileCutOffForgetsTheDigestsThatItHeld`.
+
 **Tests.** `TestAlarmingReadingsComeOutThroughALinkThatKeepsBreaking`, `TestANewLeaderGetsTheDigestsThatABreakMayHaveCost` and `TestALinkThatKeepsBreakingGetsEachHeldDigestBeforeAnyTwice`.

@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/node/salvage"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -323,6 +324,29 @@ func TestAnImportLeavesWhatIsOlderThanTheRetention(t *testing.T) {
 	if got.New > 0 || len(old) != 1 || !slices.ContainsFunc(got.Left, func(r api.LeftReading) bool { return r.Reading == old[0] }) {
 		t.Errorf("%d are new, and %+v is not among the %d that are left", got.New, old, len(got.Left))
 	}
+}
+
+func TestKnownIssueAnImportLeavesOutTheBandOfAReadingThatWasOnlyWitnessed(t *testing.T) {
+	t.Parallel()
+	lost := running(t)
+	backup, witnessed := lost.saved(), lost.skip(21)
+	lost.witness(witnessed, 22, 23)
+	lost.run(30 * time.Second)
+	q, taken := lost.above80(2), lost.plan.TimeOf(witnessed.Slot).Stamp()
+	gapOf := func(a *api.Answer) api.Gap {
+		i := slices.IndexFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor == 21 && g.From <= taken && taken <= g.To })
+		if i < 0 {
+			t.Fatalf("the slot is no gap in an answer that is %s", a.Label)
+		}
+		return a.Gaps[i]
+	}
+	if gapOf(lost.askAt(0, q)).Band == nil {
+		t.Fatal("the lost network had no band")
+	}
+	b, survivors := lost.restore(lost.plan, backup)
+	got := b.imports(nil, survivors[store(2)])
+	b.run(5 * time.Second)
+	known.IssueIf(t, gapOf(b.askAt(0, q)).Band == nil && len(got.Left) == 0, "the gap has no band, and the import does not list it")
 }
 
 func TestAnImportedFloodRaisesItsAlarm(t *testing.T) {

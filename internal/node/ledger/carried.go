@@ -48,8 +48,7 @@ func (l *Ledger) Retired(slot roster.Slot) bool {
 		return false
 	}
 	home, _ := l.plan.Home(slot.Sensor)
-	book := l.subregion(home).orders[slot.Sensor]
-	return book != nil && slices.ContainsFunc(book.retirements, func(r retirement) bool { return r.First <= slot.Period && slot.Period <= r.Last })
+	return l.subregion(home).orders[slot.Sensor].retiredIn(slot.Period)
 }
 
 // CarriedReturns returns, for Voids, the retired slots whose digests were carried, whichever was known first.

@@ -109,6 +109,11 @@ func (b *orderBook) add(o Order) {
 	slices.Reverse(b.retirements)
 }
 
+// retiredIn reports whether a period lies in a retirement that is not void. The book may be nil.
+func (b *orderBook) retiredIn(p roster.Period) bool {
+	return b != nil && slices.ContainsFunc(b.retirements, func(r retirement) bool { return r.First <= p && p <= r.Last })
+}
+
 // review works out which retirements the sensor's track leaves standing.
 func (b *orderBook) review(t track) {
 	b.excused = b.excused[:0]

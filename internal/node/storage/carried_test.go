@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -115,6 +116,25 @@ func TestANewLeaderGetsTheDigestsThatABreakMayHaveCost(t *testing.T) {
 	if got := r.passedOn(30 * time.Second); got != nil {
 		t.Errorf("after a link that lasted it sends %v again", got)
 	}
+}
+
+func TestKnownIssueANodeThatRestartsWhileCutOffForgetsTheDigestsThatItHeld(t *testing.T) {
+	passedOn := func(meanwhile func(*rig)) int {
+		r := newRig(t)
+		r.lead()
+		r.cut = true
+		r.wait(time.Minute)
+		r.node.Carry(r.now, []report.Carried{{1}})
+		r.wait(time.Minute)
+		meanwhile(r)
+		r.cut = false
+		r.node.Connected(r.now, r.leader)
+		return len(r.passedOn(30 * time.Second))
+	}
+	if passedOn(func(*rig) {}) == 0 {
+		t.Fatal("it passes nothing on without a restart")
+	}
+	known.IssueIf(t, passedOn((*rig).restart) == 0, "the digest is not passed on")
 }
 
 func TestALinkThatKeepsBreakingGetsEachHeldDigestBeforeAnyTwice(t *testing.T) {

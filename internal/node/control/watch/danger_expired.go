@@ -35,7 +35,7 @@ func (o *dangerMonitor) judgeExpired(l evaluation) {
 	l.seen = o.evidenceOf(s)
 	l.seen.withExpired = true
 	k := &look{evaluation: l}
-	inService, expected := o.census.in(s, l.present).Usual, o.ledger.Expected(s, o.plan.PeriodAt(l.present), o.dead(s, during.From))
+	inService, expected := o.fewestInService(s, during.From, during.To, l.present)
 	o.rules.during(during.From, during.To.Add(danger.MaxOver), l.checked(), func(e *edition, began, from, to roster.Time) {
 		for _, r := range gravestFirst(e.For(o.plan, s, inService)) {
 			t := &trial{edition: *e, rule: r, from: max(from.Add(-reviewAtOnce), began),
@@ -49,6 +49,20 @@ func (o *dangerMonitor) judgeExpired(l evaluation) {
 			}
 		}
 	})
+}
+
+// fewestInService returns the ledger's lowest Usual and Expected at the ends of a time that has expired, and at present.
+// Sensors that were enrolled since must not thin a share, and only the present shows which have wandered off.
+func (o *dangerMonitor) fewestInService(s int, from, to, present roster.Time) (usual, expected [roster.Kinds]int) {
+	dead := o.dead(s, from)
+	usual, expected = o.census.in(s, present).Usual, o.ledger.Expected(s, o.plan.PeriodAt(present), dead)
+	for _, p := range []roster.Period{o.plan.PeriodAt(from + 1), o.plan.PeriodAt(to)} {
+		usualThen, expectedThen := o.ledger.InService(s, p).Usual, o.ledger.Expected(s, p, dead)
+		for kind := range usual {
+			usual[kind], expected[kind] = min(usual[kind], usualThen[kind]), min(expected[kind], expectedThen[kind])
+		}
+	}
+	return usual, expected
 }
 
 // expiredInOrder is inOrder for the readings that are remembered. All are older than the ledger's.

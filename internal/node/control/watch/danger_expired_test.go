@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -68,6 +69,24 @@ func TestReadingsThatExpireUnjudgedStillAlarm(t *testing.T) {
 		if alarms := r.lookFor(time.Minute); len(alarms) != c.asks || r.dangerAsks() != c.asks {
 			t.Errorf("%s: %d asks in %+v", name, r.dangerAsks(), alarms)
 		}
+	}
+}
+
+func TestExpiredReadingsAreAShareOfTheSensorsOfTheirOwnTime(t *testing.T) {
+	most := floodRule("most", api.LevelAction)
+	most.Share = 0.6
+	r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{most} })
+	for verb, p := range map[ledger.Verb]roster.Period{ledger.Retire: 2, ledger.Enroll: 40} {
+		for _, id := range []roster.SensorID{25, 27, 29} {
+			r.Ledger.Obey(ledger.Order{Sensor: id, Verb: verb, At: r.Plan.PeriodStart(p), First: p})
+		}
+	}
+	r.Ledger.Expire(r.Plan.PeriodStart(30))
+	for p := roster.Period(10); p < 16; p++ {
+		r.logReadings(p, 1000, 21, 23)
+	}
+	if alarms := r.lookFor(time.Minute); len(alarms) != 1 {
+		t.Errorf("every sensor in service was flooded, and the alarms are %+v", alarms)
 	}
 }
 
