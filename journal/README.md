@@ -398,6 +398,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A restored network said that history was lost](bugs/restore-called-unfetched-history-lost.md) | Fixed |
 | [An import exited with 0 while a holder was down](bugs/import-done-with-a-holder-down.md) | Fixed |
 | [An import brings no bands](bugs/import-brings-no-bands.md) | Open |
+| [A move made honest sensors give two versions](bugs/moved-sensors-give-two-versions.md) | Fixed after a growth; open if a logger's file differs |
 | [A backup's folder was not synced](bugs/backup-folder-not-synced.md) | Fixed |
 | [A move checked no free space](bugs/move-filled-the-disk.md) | Fixed |
 | [A backup that broke off left its snapshot](bugs/backup-left-its-snapshot.md) | Fixed |

@@ -47,13 +47,15 @@ type Surge struct {
 	// Speed, in metres a second, makes a front that travels up from the
 	// lowest subregion. At 0 all places rise together.
 	Speed float64 `yaml:"speed,omitempty"`
-	// Crosses, in place of Speed, is how long the front takes over all the subregions, whatever their length.
+	// Crosses, in place of Speed, is how long the front takes over all its subregions, whatever their length.
+	// It goes on at that speed into any that are added.
 	Crosses time.Duration `yaml:"crosses,omitempty"`
 }
 
-// front returns where the surge begins, in metres along the levee, and its speed.
+// front returns where the surge begins, in metres along the levee, and its speed. Growth changes neither,
+// since processes that started before and after it must agree on every value.
 func (s *Surge) front(plan *roster.Plan) (origin, speed float64) {
-	where := s.Subregions.In(plan.Subregions())
+	where := s.Subregions.In(plan.Origin().Subregions())
 	origin, speed = float64(where[0])*plan.Length, s.Speed
 	if s.Crosses > 0 {
 		speed = (float64(where[len(where)-1]+1)*plan.Length - origin) / s.Crosses.Seconds()

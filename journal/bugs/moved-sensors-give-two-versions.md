@@ -1,0 +1,13 @@
+# A move made honest sensors give two versions
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** `levee hosts apply` moved a sensors process, and a `misbehaviour` alarm then listed honest sensors as proven. Before the move, either the levee had grown during a flood that `crosses` it, or a replayed logger file had been replaced by a longer one.
+
+**Cause.** A move starts the new process before it stops the old one, so both take the slots in between. That is harmless while they compute the same values. But the new one worked out the front's speed from the grown levee, and read the file anew.
+
+**Fix.** A front's speed comes from the levee as it began, so growth changes no value.
+
+**Open.** A file that differs still does it. No fix was tried. To stop the old process first would leave gaps for good after every move, and the sensors off if the command broke off there. An upgrade's handover avoids the gaps, but only within one machine.
+
+**Tests.** `TestGrowthChangesNoValueOfAFloodThatCrossesTheLevee`, and `TestKnownIssueSensorsThatMoveDisagreeWithThemselvesIfTheirLoggersFileHasGrown`, which shows the two values without processes.
