@@ -508,7 +508,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Proofs and series had gaps that were newer than `lag`](bugs/hasty-gaps-in-proofs-and-series.md) | Fixed |
 | [In an outage, reports vouched for a clock that was 3 s fast](bugs/reports-vouch-for-a-fast-clock.md) | Fixed |
 | [A woken replica's honest proof failed `levee verify`](bugs/woken-replicas-proof-fails.md) | Fixed |
-| [A woken replica gave a complete window false gaps](bugs/woken-replica-has-false-gaps.md) | Fixed; open for a moment after a cut |
+| [A woken replica gave a complete window false gaps](bugs/woken-replica-has-false-gaps.md) | Fixed |
 | [An outage just after all replicas had started or woken raised no alarm](bugs/outage-just-after-a-start.md) | Fixed |
 | [A new control disk charges a long-silent sensor to more subregions](bugs/new-disk-widens-a-silence.md) | Fixed |
 | [A late reading was a row, and also a silent gap next door](bugs/row-and-gap-at-once.md) | Fixed |

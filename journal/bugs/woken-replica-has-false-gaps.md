@@ -16,4 +16,8 @@ The cost is that a captured node can keep its neighbours' silent slots `unavaila
 
 **Tests.** `TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead`, `TestALongPauseGivesTheLogNextDoorAsLongToCome`, `TestSilentSlotsBesideAnUnreadLogAreMarked`.
 
-**Open after a cut.** A model that tested the fix cut one replica off for 90 s. In 3 of 17 runs, one of them on 0.5.0, it then gave a complete window silent gaps for a few tenths of a second, unmarked. Only a jump of the clock starts the wait for the logs next door, as a simulated cut of five minutes confirms. No fix was tried. `TestKnownIssueAReplicaBackFromACutListsFalseSilentGaps`.
+**After a cut.** A model that tested the fix cut one replica off for 90 s. In 3 of 17 runs, one of them on 0.5.0, it then gave a complete window silent gaps for a few tenths of a second, unmarked. Only a jump of the clock began the wait.
+Now it also begins when a node that was gone for 5 s answers a process that lacked most of them. It lasts 15 s at most, and the mark follows. The cut's length is not added, since to the process a wide outage is a cut, and a captured node would gain that long.
+The cost is that a part with silent slots is `unavailable` for up to 15 s after a wide outage too. Probing every node at once was tried, and made one with a full, narrow link count as down. A cut from only a few nodes begins no wait, or one node could begin it at will. `TestAReplicaBackFromACutBlamesNoSensorsForALogThatItHasYetToRead`.
+
+**The limit never shrank,** as a model saw by reading. Each pause added to it, even after the logs had been read, and a clock that leapt 40 days and was put right left 40 days for every later wait. Time is now carried over only while a log is still unread, and a step back takes its length off. `TestAPauseThatHasBeenMadeUpForLengthensNoLaterWait`.

@@ -106,7 +106,7 @@ func (n *Node) lock(wall roster.Time) {
 	}
 	if before := n.clock.steadyAt; n.clock.read(wall) {
 		n.comparer.wasAway(n.probes.nextRound())
-		n.assessor.waking.woke(n.clock.Steady(), n.probes.nextRound(), wall.Sub(before))
+		n.assessor.wake(n.probes.nextRound(), wall.Sub(before))
 		for _, node := range n.layout.holding() {
 			node.answering = false // the process may have been paused, and lost its links
 			n.probes.want(node)

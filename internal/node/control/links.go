@@ -104,7 +104,12 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 		trip += node.leader.way.Trip
 	}
 	l.compareClock(node, now.Sub(sent), s.Now)
-	if l.probes.answered(node, now.Sub(sent), trip) && slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 }) {
+	wasIsolated := l.probes.isolated.Load()
+	revived := l.probes.answered(node, now.Sub(sent), trip)
+	if revived && wasIsolated {
+		l.noteReturn(node)
+	}
+	if revived && slices.ContainsFunc(node.holders, func(h *holder) bool { return len(h.sub.waiting) > 0 }) {
 		l.probes.want(node)
 	}
 	node.answering = node.leader == nil && (node.answering || !relayed)

@@ -47,7 +47,7 @@ type assessment struct {
 	ledger.Standing
 	// lull is set if it is unavailable only for a lull of its radio.
 	lull bool
-	// nearUnread is set if the process has just woken, and has yet to read a log in which a silent sensor may have been heard.
+	// nearUnread is set if the process has just woken or come back from a cut, and has yet to read a log in which a silent sensor may have been heard.
 	nearUnread bool
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/internal/node/control/fresh"
@@ -8,10 +9,10 @@ import (
 	"example.com/levee/internal/proto/steady"
 )
 
-// A query waits only for its own subregion's log. A process that has been paused may have read that, and not yet those
-// next door. Every sensor there would then seem silent, and be charged to each subregion that it could have walked to.
+// A query waits only for its own subregion's log. A process that has been paused or cut off may have read that, and not yet
+// those next door. Every sensor there would then seem silent, and be charged to each subregion that it could have walked to.
 
-// waking says when the process last woke, and in which round of probes. It is zero if it has not slept.
+// waking says when the process last woke or came back from a cut, and in which round of probes. It is zero if it has not been away.
 type waking struct {
 	at    steady.Time
 	round fresh.Round
@@ -20,8 +21,24 @@ type waking struct {
 	due steady.Time
 }
 
-func (w *waking) woke(now steady.Time, round fresh.Round, slept time.Duration) {
-	*w = waking{at: now, round: round, due: max(w.due, now.Add(stragglerWait)).Add(max(0, slept))}
+// wake begins the wait. What is left of an earlier one counts only if that has not ended. A leap
+// of the clock looks like a pause, so slept is negative when the clock is set back, and undoes it.
+func (a *assessor) wake(round fresh.Round, slept time.Duration) {
+	now := a.clock.Steady()
+	soonest := now.Add(stragglerWait)
+	due := soonest
+	if a.waking.due > due && slices.ContainsFunc(a.layout.ownedSubregions(), a.unreadNear) {
+		due = a.waking.due
+	}
+	a.waking = waking{at: now, round: round, due: max(soonest, due.Add(slept))}
+}
+
+// noteReturn must be called when a node answers again, of which most were down. One that was gone only for a moment
+// does not count, so that it cannot keep the wait going. A cut's length adds nothing: a captured node would gain an outage's.
+func (l *links) noteReturn(node *storageNode) {
+	if l.clock.Now().Sub(node.askedAt) >= redialWait {
+		l.assessor.wake(l.probes.nextRound(), 0) // the heartbeats' probes serve it: more would crowd links that are full of backlog
+	}
 }
 
 // awaitsNear reports whether a subregion's silent slots are to wait for a log that bears on it.

@@ -26,12 +26,7 @@ func TestAWokenReplicaBlamesNoSensorsForALogThatItHasYetToRead(t *testing.T) {
 	q := b.above80(2)
 	q.From, q.To = b.now.Add(-time.Minute), b.now.Add(-b.plan.Lag)
 	b.kill(center(1))
-	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-		if log, ok := logIn(m); ok && to == center(0) && !log.Office && log.Subregion == 3 {
-			return nil
-		}
-		return m
-	}
+	b.loseLog(3)
 	for range 10 {
 		b.run(time.Second)
 		if a := b.askAt(0, q); a.Label != api.Unavailable {
@@ -50,12 +45,7 @@ func TestALongPauseGivesTheLogNextDoorAsLongToCome(t *testing.T) {
 	q := b.above80(2)
 	q.From, q.To = b.now.Add(-time.Minute), b.now.Add(-b.plan.Lag)
 	b.kill(center(1))
-	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
-		if log, ok := logIn(m); ok && to == center(0) && !log.Office && log.Subregion == 3 {
-			return nil
-		}
-		return m
-	}
+	b.loseLog(3)
 	woke := b.now
 	for ; b.now.Sub(woke) < pause; b.run(5 * time.Second) {
 		if a := b.askAt(0, q); a.Label != api.Unavailable {
@@ -71,6 +61,60 @@ func TestALongPauseGivesTheLogNextDoorAsLongToCome(t *testing.T) {
 	b.expect(b.askAt(0, q), api.Complete, 0, 0)
 	if near := b.control(0).UnreadNear(); len(near) > 0 {
 		t.Errorf("every log has been read, and it would mark %v", near)
+	}
+}
+
+// loseLog keeps a subregion's log from control 0.
+func (b *bench) loseLog(subregion int) {
+	b.tamper = func(_, to message.Addr, m *message.Message) *message.Message {
+		if log, ok := logIn(m); ok && to == center(0) && !log.Office && log.Subregion == subregion {
+			return nil
+		}
+		return m
+	}
+}
+
+func TestAReplicaBackFromACutBlamesNoSensorsForALogThatItHasYetToRead(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	b.cutOff(0, map[message.Role]bool{message.Storage: true, message.Control: true})
+	b.run(5 * time.Minute)
+	q := b.above80(2)
+	q.From, q.To = b.now.Add(-time.Minute), b.now.Add(-b.plan.Lag)
+	b.expect(b.askAt(1, q), api.Complete, 0, 0)
+	b.heal()
+	b.loseLog(3)
+	for range 10 {
+		b.run(time.Second)
+		if a := b.askAt(0, q); a.Label != api.Unavailable {
+			t.Fatalf("every reading has arrived, and it says %+v", a.Subregions)
+		}
+	}
+	b.run(10 * time.Second)
+	if a, near := b.askAt(0, q), b.control(0).UnreadNear(); a.Label == api.Unavailable || !slices.Contains(near, 2) {
+		t.Errorf("when the log is overdue it says %+v, and would mark %v", a.Subregions, near)
+	}
+	b.heal()
+	b.run(10 * time.Second)
+	b.expect(b.askAt(0, q), api.Complete, 0, 0)
+	if near := b.control(0).UnreadNear(); len(near) > 0 {
+		t.Errorf("every log has been read, and it would mark %v", near)
+	}
+}
+
+func TestAPauseThatHasBeenMadeUpForLengthensNoLaterWait(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	b.sleep(center(0), 10*time.Minute)
+	b.run(30 * time.Second)
+	b.sleep(center(0), 2*time.Minute)
+	q := b.above80(2)
+	q.From, q.To = b.now.Add(-time.Minute), b.now.Add(-b.plan.Lag)
+	b.kill(center(1))
+	b.loseLog(3)
+	b.run(2*time.Minute + 20*time.Second)
+	if a, near := b.askAt(0, q), b.control(0).UnreadNear(); a.Label == api.Unavailable || !slices.Contains(near, 2) {
+		t.Errorf("when the log is overdue it says %+v, and would mark %v", a.Subregions, near)
 	}
 }
 

@@ -43,7 +43,7 @@ func (s *Server) trailsAfterAbsence(a *api.Answer) bool {
 	})
 }
 
-// silentForUnreadLog reports whether a part's silent slots may be in a log that is overdue since a pause.
+// silentForUnreadLog reports whether a part's silent slots may be in a log that is overdue since a pause or a cut.
 func (s *Server) silentForUnreadLog(a *api.Answer) bool {
 	return s.Plan.Replicas > 1 && a.Label != api.Complete && slices.ContainsFunc(a.Subregions, func(p api.Part) bool {
 		return p.Silent > 0 && slices.Contains(s.presentHealth().unreadNear, p.Subregion)
