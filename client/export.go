@@ -98,6 +98,9 @@ func (c *Client) saveRecords(ctx context.Context, out *exportDir, scope api.Expo
 		if err != nil {
 			return nil, backoff.Permanent(err)
 		}
+		if len(fetched[0].Unjudged) > 0 {
+			fetched[0] = c.betterJudged(ctx, scope, fetched[0])
+		}
 		if len(fetched[0].Unjudged) > 0 || out.hasLater(fetched[0].ExportPiece) {
 			return fetched, errUnjudged
 		}
@@ -107,6 +110,20 @@ func (c *Client) saveRecords(ctx context.Context, out *exportDir, scope api.Expo
 		return err
 	}
 	return out.save(fetched)
+}
+
+// betterJudged returns the records of a replica that has judged all, and lacks nothing else that these have. If there is none, it
+// returns these. One that has restarted can take minutes longer. Each asks its opposite numbers first about other shards.
+func (c *Client) betterJudged(ctx context.Context, scope api.ExportPiece, these fetchedPiece) fetchedPiece {
+	worse := func(s int) bool { return !slices.Contains(these.Unreachable, s) || slices.Contains(these.Unjudged, s) }
+	servers := c.serversFor(scope)
+	for i := 1; i < len(servers) && servers[i].shard == servers[0].shard && servers[i].well(); i++ {
+		other, err := c.fetchPiece(ctx, slices.Concat(servers[i:], servers[:i]), scope)
+		if err == nil && len(other.Unjudged) == 0 && !slices.ContainsFunc(other.Unreachable, worse) {
+			return other
+		}
+	}
+	return these
 }
 
 // scopeFor returns the window, subregions and id of the export, which are those that it already has, if any.

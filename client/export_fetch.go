@@ -41,7 +41,7 @@ func retryPiece[T any](ctx context.Context, try func() (T, error)) (T, error) {
 // time is unavailable as a whole, so that is cut too: a margin after the edge, which moves on meanwhile.
 func (c *Client) fetchPieces(ctx context.Context, scope api.ExportPiece, margin api.Time) ([]fetchedPiece, error) {
 	piece, err := retryPiece(ctx, func() (fetchedPiece, error) {
-		piece, err := c.fetchPiece(ctx, scope)
+		piece, err := c.fetchPiece(ctx, c.serversFor(scope), scope)
 		if final(err) && !ofType(err, api.TooSoonProblem) {
 			err = backoff.Permanent(err)
 		}
@@ -73,7 +73,13 @@ func ofType(err error, problemType string) bool {
 	return is && p.Type == problemType
 }
 
-func (c *Client) fetchPiece(ctx context.Context, scope api.ExportPiece) (piece fetchedPiece, err error) {
+// serversFor returns those to ask for a piece, in order.
+func (c *Client) serversFor(scope api.ExportPiece) []*server {
+	subregions, _ := api.ParseSubregions(scope.Subregions) // they only say where to ask first
+	return c.balanced(subregions)
+}
+
+func (c *Client) fetchPiece(ctx context.Context, servers []*server, scope api.ExportPiece) (piece fetchedPiece, err error) {
 	path, params := "/v1/export/records?", api.Window{From: scope.From, To: scope.To}.AddTo(url.Values{"subregions": {scope.Subregions}})
 	if scope.Export != "" {
 		params.Set("export", scope.Export)
@@ -82,8 +88,7 @@ func (c *Client) fetchPiece(ctx context.Context, scope api.ExportPiece) (piece f
 		path = "/v1/export/readings?"
 		params.Set("kind", scope.Kind)
 	}
-	subregions, _ := api.ParseSubregions(scope.Subregions) // they only say where to ask first
-	reply, err := c.do(ctx, c.balanced(subregions), slowPatience, http.MethodGet, path+params.Encode(), nil)
+	reply, err := c.do(ctx, servers, slowPatience, http.MethodGet, path+params.Encode(), nil)
 	if err != nil {
 		return piece, err
 	}

@@ -565,7 +565,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Enrolled spares stayed off after a restart in an outage](bugs/spares-stay-off-in-an-outage.md) | Fixed |
 | [A command whose output was lost exited with 0](bugs/lost-output-had-status-0.md) | Fixed |
 | [Mending an export destroyed rows that only it had](bugs/mending-destroyed-rows.md) | Fixed |
-| [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed; open after a restart |
+| [Each export of a lossy flood waited a minute and exited with 5](bugs/export-waited-for-a-trickle.md) | Fixed; open after every replica has restarted |
 | [A long CSV answer that ended with its token could be parsed](bugs/revoked-long-answer-parsed.md) | Fixed |
 | [A replica that had just been added lacked a danger alarm](bugs/added-replica-lacked-a-danger.md) | The simulator was wrong |
 | [An unacknowledged silence asked again too soon](bugs/unanswered-silence-does-not-rest.md) | Fixed |

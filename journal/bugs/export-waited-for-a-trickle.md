@@ -15,4 +15,7 @@ Such a window is now also tried as it will be once it has waited. It holds an ex
 
 **Test.** `TestATrickleOfLateReadingsHoldsNoExportUp`. The two cases were run again on real processes. For windows that are put off: `TestNoExportIsWholeWhileAPutOffWindowHasAGraverDanger` and `TestAPutOffWindowThatAddsNothingHoldsNoExportUp`.
 
-**Open.** A model that tested that fix restarted one replica in a lossy flood with a fifth of the sensors dead. An export then waited 77 s and exited with 5, though the twin was sound; with both restarted that lasted 275 s. Which windows are idle is not saved, and the client does not turn to the twin for `Unjudged`. To take a window of unknown state for idle was tried, and failed: another was then recorded as not idle. Asking the twin was not tried. The fix stays, since an understated danger is worse. `TestKnownIssueARestartMakesIdlePutOffWindowsUnjudged`.
+**After a restart.** A model that tested that fix restarted one replica in a lossy flood with a fifth of the sensors dead. An export then waited 77 s and exited with 5, though the twin was sound; with both restarted that lasted 275 s. Which windows are idle is not saved.
+The client now asks the other replicas, and takes the records of one that has judged all and lacks nothing more. That costs one more request for each replica in each second of waiting. `TestAnExportTakesItsRecordsFromAReplicaThatHasJudgedAll`, `TestAnExportWaitsRatherThanTakeRecordsThatLackMore`.
+
+**Open** if no replica has run throughout. Likewise if replicas of different rank have restarted in two shards, since each asks its opposite number. To take a window of unknown state for idle was tried, and failed: another was then recorded as not idle. The fix stays, since an understated danger is worse. `TestKnownIssueARestartMakesIdlePutOffWindowsUnjudged`.
