@@ -527,8 +527,8 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An answer of nearly a million gaps stalls its process](bugs/huge-answer-stalls-its-process.md) | Fixed |
 | [Two drills of seed 88104 on a starved machine](bugs/two-drills-of-88104.md) | Open |
 | [A file that had just been replaced seemed damaged](bugs/replaced-file-read-as-damaged.md) | Fixed |
-| [A query that matches no sensor got 503 from a sound replica](bugs/bad-query-gets-503-by-an-unvouched-clock.md) | Open |
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed in part |
+| [A query that matches no sensor got 503 from a sound replica](bugs/bad-query-gets-503-by-an-unvouched-clock.md) | Fixed |
 | [A rekey of the only control process always failed](bugs/rekey-of-the-only-control-process.md) | Fixed |
 | [An answer drops the mark of another shard's reply](bugs/answer-drops-another-shards-mark.md) | Fixed |
 | [The dashboard was calm beside a dead shard](bugs/dashboard-calm-beside-a-dead-shard.md) | Fixed |

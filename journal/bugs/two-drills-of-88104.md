@@ -1,6 +1,6 @@
 # Two drills of seed 88104 on a starved machine
 
-The drills shared 32 cores with the whole test suite, at a load of about 100. Neither failure is traced, and neither has a test.
+The drills shared 32 cores with the whole test suite, at a load of about 100. Both passed when played again on idle cores. [A third](bad-query-gets-503-by-an-unvouched-clock.md), `clock-in-outage`, failed there too, and is fixed. Neither of these two is traced, and neither has a test.
 
 **`hubs`, P49.** A node that the drill had killed and restarted five times got the alarm "keeps failing for a moment", which counts ten troubles in ten minutes. It stayed open after the repair. Starvation may have added the other five.
 

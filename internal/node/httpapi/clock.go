@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -45,16 +46,21 @@ func (s *Server) refuseOnWrongClock(c *call, path string) error {
 	return err
 }
 
+// earlyRefusal is one that a later clock might not have given. No other may wait for a word about the clock, since in an outage there may be none.
+type earlyRefusal struct{ error }
+
+func (e earlyRefusal) Unwrap() error { return e.error }
+
 // checkRefusal lets a window that ends at the present be called bad only once another server has agreed with the clock. To a
 // machine that has just woken, a fair one begins in the future, and a client takes a 400 to no other replica.
 func (s *Server) checkRefusal(c *call, refusal error) error {
 	window, err := api.ParseWindow(c.URL.Query())
 	toPresent := err == nil && window.From != 0 && (window.To == 0 || window.To >= c.date.Stamp())
-	p := asProblem(refusal)
-	if !toPresent || p == nil || p.Status != http.StatusBadRequest || c.clockTrouble != nil || s.awaitAwake(c.Context()) && !s.setSince(c.date, c.arrived) {
+	_, early := errors.AsType[earlyRefusal](refusal)
+	if !toPresent || !early || c.clockTrouble != nil || s.awaitAwake(c.Context()) && !s.setSince(c.date, c.arrived) {
 		return refusal
 	}
-	return problem(http.StatusServiceUnavailable, "no other server vouches for the clock of control %d, so ask another. By that clock: %s", s.Index, p.Detail)
+	return problem(http.StatusServiceUnavailable, "no other server vouches for the clock of control %d, so ask another. By that clock: %s", s.Index, asProblem(refusal).Detail)
 }
 
 // awaitAwake reports whether another server, asked now, agrees with the clock.

@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/node/excerpt"
 	"example.com/levee/internal/node/export"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/proto/roster"
 )
 
 var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
@@ -59,10 +60,13 @@ func (s *Server) resolve(q api.Query) (query.Query, error) {
 		return query.Query{}, err
 	}
 	resolved, err := query.Resolve(s.Plan, q, now, s.Node.Watermark(now))
-	if err != nil {
-		return resolved, badRequest(err)
+	if err == nil {
+		return resolved, nil
 	}
-	return resolved, nil
+	if _, ever := query.Resolve(s.Plan, q, roster.Never, roster.Never); ever == nil {
+		return resolved, earlyRefusal{badRequest(err)}
+	}
+	return resolved, badRequest(err)
 }
 
 // queryOf is parseQuery for a request with no other parameter.

@@ -29,7 +29,7 @@ func (s *Server) report(c *call) error {
 		window.From = max(0, window.To-api.Time(reportWindow.Milliseconds()))
 	}
 	if window.From >= window.To {
-		return problem(http.StatusBadRequest, "from (%v) must be before now (%v)", window.From, now)
+		return earlyRefusal{problem(http.StatusBadRequest, "from (%v) must be before now (%v)", window.From, now)}
 	}
 	if err := s.reserveRecords(c, subregions, window); err != nil {
 		return err

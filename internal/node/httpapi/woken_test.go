@@ -159,6 +159,27 @@ func TestAWokenReplicaCallsNoFairWindowBad(t *testing.T) {
 	}
 }
 
+func TestAWokenReplicaCallsNoFairWindowShort(t *testing.T) {
+	t.Parallel()
+	w := wokenWorld(t, 0, func(o *Options) { o.Wake = func() {} })
+	resp, body := w.request("GET", fmt.Sprint("/v1/latest?kind=pressure&from=", w.clockOf(0).Add(-time.Second).Stamp()), viewerToken, "")
+	if resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("%s: %.200s", resp.Status, body)
+	}
+}
+
+func TestAQueryThatIsBadAtAnyTimeNeedsNoWordAboutTheClock(t *testing.T) {
+	t.Parallel()
+	w := wokenWorld(t, 0, func(o *Options) { o.Wake = func() {} }) // so nobody answers it
+	for _, window := range []string{fmt.Sprint("from=", start), fmt.Sprint("from=", start, "&to=", w.now().Add(time.Hour))} {
+		for _, bad := range []string{"readings?kind=pressure&sensors=240", "readings?kind=pressure&format=xml", "series?kind=pressure&subregions=99", "report?subregions=99"} {
+			if resp, body := w.request("GET", "/v1/"+bad+"&"+window, viewerToken, ""); resp.StatusCode != http.StatusBadRequest {
+				t.Errorf("%s&%s: %s: %.200s", bad, window, resp.Status, body)
+			}
+		}
+	}
+}
+
 func TestAWindowThatBeginsInTheFutureIsBad(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
