@@ -14,6 +14,9 @@ A reader who resumed at the twin would not have been sent what that log tells of
 **Carried digests** are in no log. New ones wait in the same queue as the words by which the twins time their link, so they are as prompt as those. But older ones are recalled a page at a time whenever the link comes up, and ids moved on meanwhile.
 A twin now counts as in touch only once its last page has come.
 
-**What stays.** With three replicas, two of which are cut from each other, a band can reach the third from one and not go on to the other. That one lacks it only if the storage node that took it cannot reach it either.
+**With three replicas,** two of which are cut from each other, a band reached the third from one and did not go on to the other, since none went back to the sender's shard. That one lacked it if the storage node that took it could not reach it either.
+A replica now passes a new band on to all its own but the sender, which costs two more messages with three replicas and none with two. `TestACarriedBandGoesRoundACutBetweenTwoOfThreeReplicas`.
+
+**What stays.** With one shard, a band that is recalled when a link comes up is not passed on. Such a process keeps no record of which are new to it, and would have to send every page again, unpaced. That was not tried. `TestKnownIssueARecalledBandDoesNotGoRoundACutBetweenTwoOfThreeReplicas`.
 
 **Tests.** `TestAStreamsIDDoesNotPassReadingsThatOnlyAPromptTwinHas` and `TestAStreamsIDDoesNotPassCarriedBandsThatOnlyAPromptTwinHas`.

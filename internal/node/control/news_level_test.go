@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/node/resume"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -61,4 +62,48 @@ func TestAStreamsIDDoesNotPassCarriedBandsThatOnlyAPromptTwinHas(t *testing.T) {
 	if b.run(10 * time.Second); held() {
 		t.Error("the id stands still, though the twin's bands have come")
 	}
+}
+
+// apart loses what two replicas send each other.
+func (b *bench) apart(one, other int) {
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from == center(one) && to == center(other) || from == center(other) && to == center(one) {
+			return nil
+		}
+		return m
+	}
+}
+
+// hasBand reports whether a replica knows of one reading above 80 by its band.
+func (b *bench) hasBand(c, subregion int) bool {
+	return len(b.control(c).Known(b.above80(subregion)).Pending) == 1
+}
+
+func TestACarriedBandGoesRoundACutBetweenTwoOfThreeReplicas(t *testing.T) {
+	t.Parallel()
+	b := running(t, threeReplicas)
+	b.apart(0, 1)
+	b.carryTo(4, b.skip(21))
+	b.run(time.Second)
+	for c := range 3 {
+		if !b.hasBand(c, 2) {
+			t.Errorf("control %d lacks the band", c)
+		}
+	}
+}
+
+// A stream's id at control 1 moves on meanwhile, so a reader who resumes at control 2 is not sent the band.
+func TestKnownIssueARecalledBandDoesNotGoRoundACutBetweenTwoOfThreeReplicas(t *testing.T) {
+	t.Parallel()
+	b := running(t, threeReplicas)
+	b.cutOff(0, map[message.Role]bool{message.Control: true})
+	b.carryTo(4, b.skip(21))
+	b.run(time.Minute)
+	b.apart(0, 1)
+	b.connect(center(0))
+	if b.run(time.Minute); !b.hasBand(2, 2) {
+		t.Fatal("control 2 has not recalled the band")
+	}
+	held := slices.ContainsFunc(b.control(1).Level().Apart, func(h resume.Hold) bool { return h.Control == 2 })
+	known.IssueIf(t, !b.hasBand(1, 2) && !held, "control 1 lacks a band that control 2 has had for a minute, and takes itself to be level with it")
 }

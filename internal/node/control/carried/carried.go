@@ -149,10 +149,10 @@ func (t *Receiver) VoidRetirements() {
 	}
 }
 
-// onward returns the digests that a peer is to be sent. None goes back to the sender's shard. The process's
-// own replicas are sent them, since their links to that shard may be down.
+// onward returns the digests that a peer is to be sent. None goes back to the sender, or to its shard if that is another.
+// The process's own replicas are sent them, since their links to the sender may be down.
 func (t *Receiver) onward(p, from *peer, news []report.Digest) []report.Digest {
-	if from != nil && p.owned == from.owned {
+	if p == from || from != nil && p.owned == from.owned && p.owned != t.me.owned {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(news), func(d report.Digest) bool { return !t.goesTo(p, d.Subregion) })
