@@ -207,7 +207,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A second boil that was a little late asked nobody if it met another rule](bugs/x-late-boil-of-another-rule.md) | Fixed |
 | [A part that was `complete` gained a silent gap when a late digest came](bugs/x-late-digest-widens-a-silence.md) | Fixed, but for a slow sensor with hundreds of digests and no reading |
 | [Late growth on a border boil's far side asked nobody while its rule stood unmet](bugs/x-late-growth-across-a-border-unmet.md) | Fixed |
-| [An action was listed before it was confirmed, and went with its only disk](bugs/x-listed-before-it-was-confirmed.md) | Fixed |
+| [An action was listed before it was confirmed, and went with its only disk](bugs/x-listed-before-it-was-confirmed.md) | Fixed; open for what a replica fetches |
 | [A fast clock hid recent actions and closed alarms](bugs/x-lists-by-a-fast-clock.md) | Fixed |
 | [A lock was still held after it had been closed](bugs/x-lock-held-by-a-child.md) | Fixed |
 | [A storage node did not start while its killed predecessor still had the lock](bugs/x-lock-of-a-dying-process.md) | Fixed |
@@ -514,7 +514,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A late reading was a row, and also a silent gap next door](bugs/row-and-gap-at-once.md) | Fixed |
 | [A retired sensor's late readings broke off a long answer](bugs/retired-sensor-breaks-a-long-answer.md) | Fixed |
 | [A list lacked a confirmed note, and passed for whole](bugs/list-on-old-evidence.md) | Fixed |
-| [A stream's id passed readings that only the twin had](bugs/stream-id-trusts-a-prompt-twin.md) | Fixed |
+| [A stream's id passed readings that only the twin had](bugs/stream-id-trusts-a-prompt-twin.md) | Fixed; open for recalled bands with three replicas |
 | [In a tower outage, whole-levee streams lost their labels](bugs/hub-throws-away-an-outage.md) | Fixed |
 | [One shard's silence was called overload](bugs/time-out-called-overload.md) | Fixed, but a starved shard's sound parts can be `unavailable` |
 | [A replica that refilled hid its twin's whole answers](bugs/refill-hides-the-twin.md) | Fixed |

@@ -23,6 +23,6 @@
 
 **With most nodes out** there was still no `clock` alarm, as a model that tested the fixes found on real processes. It waited for the process to be settled, which one that lacks most of its nodes never is. The test's process always was. Such a process now tells, even with no way to check its clock, unless a replica says that it reaches half of the nodes. The cost is that a site which is cut off from everything for a minute raises the alarm too, since it cannot know that its twin is at work. Where the readings still come round the outage, the alarm waits 10 minutes for the nodes to confirm the settings, as before. See `TestReadingsThatCannotExpireAlarmWithMostNodesOut` and `TestAnIsolatedProcessLeavesExpiryToAReplicaThatHasTheNodes`.
 
-**One cut-off replica** then said that disks would fill, while its twin expired readings as usual. A model that checked its record of requests found that with a cut of 80 s. Such a process hears just what it would if its twin and all storage had died, when the alarm is due, so no rule can tell the two apart. One that hears no replica now waits until two minutes have passed since the last reports, and says only what it knows: that it keeps readings itself, and may be the one that is cut off. A longer cut still raises that alarm. See `TestAProcessThatMayBeCutOffDoesNotSpeakForItsReplica`.
+**One cut-off replica** then said that disks would fill, while its twin expired readings as usual. A model that checked its record of requests found that with a cut of 80 s. Such a process hears just what it would if its twin and all storage had died, when the alarm is due, so no rule can tell the two apart. One that hears no replica now waits until two minutes have passed since the last reports, and says only what it knows: that it keeps readings itself, and may be the one that is cut off. A longer cut still raises that alarm. See `TestAProcessThatMayBeCutOffDoesNotSpeakForItsReplica` and `TestKnownIssueALongCutOfOneReplicaRaisesAClockAlarm`.
 
 **Tests.** `TestSealingThatHasStalledForADayAlarmsBesideAnOutageToo`, `TestStalledSealingIsNotExcusedForGood`, `TestNoOutageExcusesALackOfAgreementForGood`.

@@ -17,6 +17,8 @@ The first version left another shard's confirmed action marked for good, since a
 A replica now says when it has records that are unsynced, and a storage node claims a record only once that is on its disk. `TestAnActionIsPendingWhileOnlyAFrozenDisksProcessHasItToo`.
 A model that tested the operator's tools showed the same on real processes, and that the stalled replica listed the action unmarked. A replica now marks what it is sent until storage has it, or both control disks do. At first its own sync was enough, and the next model tester stalled the sender's disk instead: `TestAReplicaMarksAnActionThatItsTakerHasYetToSync`. It does not mark what it fetches, which may be years old, but a stalled disk marks its whole list after 3 s.
 
+**Open for what it fetches.** Marking that too was tried, and taken out. Nothing in a fetched record says whether it was confirmed, and the taker's word may have come before it. In a test, a replica then marked an action that had been confirmed a minute earlier, for as long as storage and the taker were out. `TestKnownIssueAReplicaDoesNotMarkAnActionThatItHasFetched`.
+
 **A mark that came late.** That left a confirmed action marked at the replica for up to a heartbeat, so an operator could see `pending` after the reply had said otherwise. CI found it: `TestAnAcknowledgementThroughOneControlReachesAll` failed in 21 runs of 150.
 The test was right, and is unchanged. The taker now tells its replicas before it replies, on the stream that carries its answer to a later list's look. `TestAReplicaHearsOfAConfirmationBeforeALaterLookSettles`.
 If that word is lost with the link or the taker, the look asks the holders, and the mark stays only while none of them is in reach.

@@ -37,4 +37,6 @@ To close that, a batch would have to be on the disk before the ledger has it, so
 
 **Tests.** `TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack` and `TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares`.
 
-**A lead, from reading.** The wait for a sync ends after `syncPatience`, counted until the newest batch is synced. If a batch arrives during every sync, that may run out on a healthy disk, and unsynced rows would be shown as before. Nobody has run this.
+**Under steady load a query does not wait,** as a model saw by reading. The wait ends after `syncPatience`, counted until the newest batch is synced. In a flood a batch can arrive during every sync, so that runs out on a sound disk. With syncs of 50 ms and a batch during each, a test lost a row that a query had shown.
+Two fixes failed in that test. With patience renewed at each finished sync, no query was answered while the batches came. With a wait only for the batches before the sync, the row was lost as before, since an answer has all that the ledger has when it is written.
+So the wait would have to follow the writing of every kind of answer, at a sync or two for each query in a flood. That was not built. `TestKnownIssueUnderSteadyLoadARowIsShownBeforeItIsSynced`.

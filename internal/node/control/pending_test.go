@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 )
 
@@ -148,4 +149,26 @@ func TestAReplicaHearsOfAConfirmationBeforeALaterLookSettles(t *testing.T) {
 			t.Errorf("storage out: %v, and the replica's log is %+v", storageOut, log)
 		}
 	}
+}
+
+func TestKnownIssueAReplicaDoesNotMarkAnActionThatItHasFetched(t *testing.T) {
+	b := running(t)
+	b.tamper = func(from, to message.Addr, m *message.Message) *message.Message {
+		if from.Role == message.Control && to.Role == message.Control && m.Push == nil {
+			return m
+		}
+		return nil
+	}
+	b.run(10 * time.Second)
+	b.disks[center(0)].OnSync = func(uint64) {}
+	if err := b.control(0).ActOnSensor(b.now, 21, api.Action{At: b.now.Stamp(), What: api.VerbRetire}, nil, func() { t.Error("it is confirmed") }); err != nil {
+		t.Fatal(err)
+	}
+	b.connect(center(1))
+	b.run(5 * time.Second)
+	log := b.control(1).Actions()
+	if len(log) != 1 {
+		t.Fatalf("the replica's log is %+v", log)
+	}
+	known.IssueIf(t, !log[0].Pending, "the taker's disk is frozen, so only the replica's has the action, and it is not marked there")
 }
