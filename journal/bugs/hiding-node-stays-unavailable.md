@@ -15,3 +15,6 @@ A second holder would not help: a cheat can as well keep a batch from that one, 
 **Tests.** `TestAHidingNodeIsUnavailableAndNamedOnlyWhileItKeepsItsLogBack`, and a step of `TestConsoleShowsNothingOldAsPresent`.
 
 The promise says `suspect` until the alarm is cleared, so this is a known issue all the same: `TestKnownIssueAProvenCheatIsNotSuspectAfterABreakOfAllReplicas`.
+
+**Tried.** With `suspect` for an accused node whose log is unread, that test's issue went. But `TestAttack/hide-batches` failed, since 0.5.0 promises `unavailable` for just that conduct, and so does the table of labels for any unread log. It was undone.
+To do so only for a proven node was not tried: being caught would earn it a milder label, and it could still switch itself off.

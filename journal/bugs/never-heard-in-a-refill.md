@@ -15,3 +15,6 @@ Once the last reading has expired, a new disk cannot tell whether there was one.
 **Tests.** `TestTheLatestReadingsAreUnavailableWhileASilentSensorsLastMayBeUnread`.
 
 The cost breaks the promise that `latest` has its query's label: `TestKnownIssueLatestLacksItsQuerysLabelInARefill`.
+
+**Tried.** Without the rule the labels agree, and the part is `gaps-explained`, which is the first bug again. It was undone.
+A new field that marks such a part was not built. A program for 0.5.0 would not read it, and takes a null time for "never heard". A refusal would keep back every other subregion's readings too.

@@ -15,6 +15,8 @@ The second fix blanked a twin's reminder, and a model that tested it found that 
 
 **What is left.** A program that sends only `raised` and `affected` has said no more than a date, and is taken at its word. The changelog has the step. `TestKnownIssueAnActionWithoutAsksCoversAnAskThatItsListLacked` shows it.
 
+No fix is possible: that test shows that a list which had the ask, and one which lacked it, give the same request. Covering only each subregion's first ask and the one at `raised` was tried. The issue went, but an alarm with an ask between those could then never be cleared: `TestAnActionWithoutAsksCoversAllThatItsListHad`.
+
 **Cost.** About 12 bytes a subregion in each listed alarm.
 
 **Tests.** `TestAnActionCoversNoEarlierAskThatItsListLacked`, `TestAnActionCoversNoBoilThatOnlyAnotherReplicaAskedAbout` and `TestAnAlarmCanAlwaysBeAnsweredAsItIsListed`.

@@ -33,6 +33,9 @@ To close that, a batch would have to be on the disk before the ledger has it, so
 
 **Not closed, by reading.** A reading that a captured sensor has dated ahead can be shown by the unaware replica, and fall among the excused slots. That needs the taker to miss its second reading of the logs as well.
 
+**Excusing at the node's return was tried again.** The known issue went, but a part was then `complete` without a row that the dead replica had, which was dated 3 minutes ahead: `TestAPrimarysReturnExcusesNoSlotOfWhichADeadReplicaHasARow`. It was undone.
+Excusing only after the last slot in the returned log was not built. It would fail in the same way if the node had lost its disk.
+
 **Rejected.** Waiting for every replica would let a dead one keep the subregion from ever being `complete`. Reading again whenever a primary returns would let in hours of claims after a confirmed order. Taking only the chain that the primary wrote before it died would too: one that is only cut off keeps its chain, and a captured one can add to any.
 
 **Tests.** `TestARevocationThatOneReplicaAloneKnowsTakesNoRowBack` and `TestARevokedSensorIsExcusedOnceNoReplicaCanReadOnUnawares`.

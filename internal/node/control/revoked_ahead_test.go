@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/node/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -44,6 +45,46 @@ func TestReadingsThatRevokedSensorsDatedAheadNeitherHideNorFakeAFlood(t *testing
 				t.Errorf("the honest sensors read %v, and the alarms are %+v", tc.measured, b.alarmsOfKind(api.Danger))
 			}
 		})
+	}
+}
+
+// Only the primary and one replica have the reading, and both are dead when the sensor is revoked. That replica may show it at any time.
+func TestAPrimarysReturnExcusesNoSlotOfWhichADeadReplicaHasARow(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	start := func(who message.Addr) { // with a book of its own, so that revisions spread only by gossip
+		b.book = b.emptyBook()
+		b.start(who, b.disks[who])
+	}
+	for _, who := range b.order {
+		start(who)
+	}
+	b.run(30 * time.Second)
+	apart := []message.Addr{store(2), center(1)}
+	b.split(apart...)
+	b.run(20 * time.Second)
+	due := b.plan.PeriodAt(b.now.Add(3 * time.Minute))
+	b.hear(2, b.reading(21, due, alarming))
+	b.run(5 * time.Second)
+	q := query.Query{Kind: b.plan.Kind(21), Values: roster.AllValues, Subregions: []int{2}, From: b.plan.PeriodStart(due) - 1, To: b.plan.PeriodStart(due+1) - 1}
+	for _, who := range apart {
+		b.kill(who)
+	}
+	b.heal()
+	_ = b.revoke(21) // it is confirmed only after the taker's turn
+	b.mute[21] = true
+	b.run(20 * time.Second)
+	start(store(2))
+	b.run(4 * time.Minute)
+	q.Watermark = b.watermark()
+	a := b.askAt(0, q)
+	if a.Label != api.GapsExplained || !slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Sensor == 21 }) {
+		t.Errorf("the part is %+v", a.Subregions[0])
+	}
+	start(center(1))
+	b.run(30 * time.Second)
+	if !slices.ContainsFunc(b.askAt(0, q).Readings, func(r api.Reading) bool { return r.Sensor == 21 }) {
+		t.Error("the row does not come back with the replica")
 	}
 }
 

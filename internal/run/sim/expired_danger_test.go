@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,23 @@ values: {floods: [{subregions: 3, at: 30s, for: 60s, rise: 1s, share: 0.9, above
 faults: [{what: strand, who: subregion 3, at: 15s, for: 6m}]`).story
 	if alarms := s.alarmsAt(9*time.Minute, api.Danger); len(alarms) != 1 || !alarms[0].Late || alarms[0].Level != api.LevelAction {
 		t.Errorf("got %+v", alarms)
+	}
+}
+
+// The second shard is down for longer than the retention, and the first follows the flooded subregion's log too.
+func TestNoShardExpiresAFloodThatItsNeighbourHasYetToJudge(t *testing.T) {
+	t.Parallel()
+	s := watch(t, `
+layout: {subregions: 6, sensors: 60, length: 150}
+mobility: {roam: 0}
+protocol: {retention: 2m}
+deployment: {shard_size: 3, replicas: 1}
+values: {floods: [{subregions: 3, at: 90s, for: 40s, rise: 1s, share: 0.9, above: 130}]}
+faults: [{what: kill, who: control 1, at: 70s, for: 5m}]`).story
+	s.runUntil(9 * time.Minute)
+	o, _ := s.Observe(1)
+	if !slices.ContainsFunc(o.Alarms, func(a api.Alarm) bool { return a.Kind == api.Danger && slices.Contains(a.Subregions, 3) }) {
+		t.Errorf("got %+v", o.Alarms)
 	}
 }
 

@@ -57,7 +57,7 @@ type expiry struct {
 	arrivals []arrival
 }
 
-// expire signs a new horizon for a log. Replicas reach the same floor on
+// expire raises the floor, and signs a new horizon for an owned log. Replicas reach the same floor on
 // their own, since it follows from the log and the time alone.
 func (x *expirer) expire(sub *view.Subregion, agreed roster.Time) {
 	state := x.states.Of(sub)
@@ -69,13 +69,22 @@ func (x *expirer) expire(sub *view.Subregion, agreed roster.Time) {
 	if period <= 0 || period == state.expired || !x.process.Ready() {
 		return
 	}
-	limit := x.plan.PeriodStart(period)
 	x.ledger.QueueUnjudged(period)
-	x.ledger.Expire(limit)
+	x.ledger.Expire(x.plan.PeriodStart(period))
 	state.expired = period
+	// Only a subregion's own shard judges its readings for danger, so no other may have them deleted.
+	if x.layout.Owned.Contains(sub.Index) {
+		state.expired = x.grantBefore(sub, period)
+	}
+	x.auditor.ExpireReplies(sub.Index, period)
+}
+
+// grantBefore signs the horizons for the batches of earlier periods. It returns the period, or 0 if there is more to do.
+func (x *expirer) grantBefore(sub *view.Subregion, period roster.Period) (done roster.Period) {
+	done = period
 	var moved signedlog.Vector
 	var ahead roster.Period
-	for _, tip := range state.ripe.Highest() {
+	for _, tip := range x.states.Of(sub).ripe.Highest() {
 		if sub.Data.Expired(tip) {
 			continue
 		}
@@ -88,14 +97,14 @@ func (x *expirer) expire(sub *view.Subregion, agreed roster.Time) {
 			moved = append(moved, floor)
 		}
 		if more {
-			state.expired = 0
+			done = 0
 		}
 	}
-	for _, h := range sub.Data.Grant(limit, moved, int(period)) {
+	for _, h := range sub.Data.Grant(x.plan.PeriodStart(period), moved, int(period)) {
 		h.Ahead = max(h.Ahead, ahead)
 		x.authorise(sub, h)
 	}
-	x.auditor.ExpireReplies(sub.Index, period)
+	return done
 }
 
 // ripened reports whether the ripening position has been held for long enough.
