@@ -421,7 +421,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [An ask covered places that nobody was shown](bugs/ask-covered-a-second-boil.md) | Fixed |
 | [With a long lag, a danger closed as its sensors drowned](bugs/long-lag-closed-a-danger.md) | Fixed |
 | [A flood that came later than the retention was never told](bugs/flood-later-than-the-retention.md) | Fixed in part |
-| [A shard deleted a flood that the shard next door had yet to judge](bugs/neighbour-expires-an-unjudged-flood.md) | Fixed |
+| [A shard deleted a flood that the shard next door had yet to judge](bugs/neighbour-expires-an-unjudged-flood.md) | Fixed; open for a boil across the border |
 | [Sensors that were enrolled later thinned an expired flood's share](bugs/expired-flood-counted-at-present.md) | Fixed |
 | [With a long lag, a backlog's flood waited for the watermark](bugs/long-lag-kept-a-flood-back.md) | Fixed |
 | [The answer kept with a decision was not what was known](bugs/kept-answer-was-not-what-was-known.md) | Fixed; open where no answer comes in time |

@@ -10,6 +10,7 @@
 
 **Cost.** While a shard is down, its border's logs are kept like its others, also on the control disks next door.
 
-**Not closed, by reading.** A shard still expires its own logs while the one next door is down. Those can hold the near half of a boil on the border, or readings that they logged for a dead node beyond it. In one simulated run with that node dead, the flood was told.
+**Open.** A shard still expires its own logs while the one next door is down, and those can hold one side of a boil on the border. Of five small simulated boils that were told with a long retention, two were missed with a short one: `TestKnownIssueABoilOnABorderExpiresWhileOneShardIsDown`.
+No fix was tried. The border's log would have to wait for the other shard, whose queue of expired readings would have to take a neighbour's too.
 
 **Test.** `TestNoShardExpiresAFloodThatItsNeighbourHasYetToJudge`.

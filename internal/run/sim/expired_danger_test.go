@@ -41,6 +41,29 @@ faults: [{what: kill, who: control 1, at: 70s, for: 5m}]`).story
 	}
 }
 
+// The boil lies across the border of two shards, and neither side meets the rule by itself.
+func TestKnownIssueABoilOnABorderExpiresWhileOneShardIsDown(t *testing.T) {
+	t.Parallel()
+	told := func(retention string) bool {
+		s := watch(t, `
+layout: {subregions: 6, sensors: 60, length: 150}
+mobility: {roam: 0}
+protocol: {retention: `+retention+`}
+deployment: {shard_size: 3, replicas: 1}
+danger: [{above: 100, count: 10, within: 60, over: 1m}]
+values: {floods: [], boils: [{km: 0.46, width: 40, lift: 150, at: 90s, for: 40s}]}
+faults: [{what: kill, who: control 1, at: 70s, for: 5m}]`).story
+		s.runUntil(9 * time.Minute)
+		west, _ := s.Observe(0)
+		east, _ := s.Observe(1)
+		return slices.ContainsFunc(slices.Concat(west.Alarms, east.Alarms), func(a api.Alarm) bool { return a.Kind == api.Danger })
+	}
+	if !told("1h") {
+		t.Fatal("there is no alarm with a long retention")
+	}
+	known.IssueIf(t, !told("2m"), "the rule is met, and there is no alarm")
+}
+
 // Three minutes hold about 180 of the readings. Only an earlier release makes such a network.
 func TestKnownIssueAnEarlierReleasesRuleSeesNoMoreThanTheRetention(t *testing.T) {
 	t.Parallel()
