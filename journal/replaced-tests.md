@@ -691,3 +691,13 @@ It also compared the manual and the list of promises with those of 0.5.0. These 
 The runbook had seemed to say that a move skips a copy that does not fit. The copy is refused, and it says so now.
 
 Other new exceptions stand as changed rules, with nothing lost or wrong: when `--webhook` counts, revocations and rules that are not confirmed while storage is out, no rate without recent readings, a standing flood that [asks twice](bugs/flood-and-its-backlog-ask-twice.md), and a proof's signed word for a place long before.
+
+## Tests of the API that failed on starved cores
+
+[The causes](bugs/x-tests-on-a-stalled-machine.md) have their own page. No limit has changed.
+
+| Change | Why it is as strict |
+|---|---|
+| `doubt_test.go` and `commit_test.go` have one more `paced` world each, and `follow` and `resume` pace theirs | No assertion changed |
+| `resume` in `stream_resume_test.go` drops a late reading that an earlier connection brought | The client promises each at least once. One that is lacking, surplus, or sent twice on one connection still fails |
+| `list_test.go` waits until no note is `pending` | The pages must still equal the whole log in every field. The mark must now also go |

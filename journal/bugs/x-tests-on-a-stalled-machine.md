@@ -18,3 +18,13 @@
 **Five more** could fail in the same way. A model that ran the tests on starved cores saw `TestAListHasWhatAReplicaBeyondACutHasJustConfirmed` do so. Just after its cut, the holders confirm a note to the twin that leads them, so the writer waits out their deadline of 2 s. With 48 copies on one core, that happened in 7, and took up to 5.2 s of real time, against the server's patience of 5 s.
 A turn every 5 ms made it fail, and also `TestAnotherShardsDiskConfirmsNoChange`, `TestAKeptAnswerStaysAsItWasAtAnyProcess` and `TestMendingKeepsWhatIsLeftOfADamagedPiece`. `TestAnExportGoesByTheNetworksTime` failed beside a real network on three cores. Their worlds are now `paced`: a step is as long as the real time since the last. No limit or check has changed.
 The other worlds are not, since a test may rely on little time passing between two requests.
+
+**Six more** were found by a model that ran the tests on starved cores, with a copy of the harness that slept at random in the servers and between the nodes' messages, or gave the nodes a turn every 16 or 41 ms. None is the product's.
+
+| Test | Why | Fix |
+|---|---|---|
+| `TestAListThatIsRelayedFromACutOffReplicaSaysSo` | The twin waits 150 ms of virtual time for a replica that is cut off, and its caller's patience is real | `paced` |
+| `TestOnlyADiskThatHasARevisionConfirmsIt` | The nodes said that their disks were full only after the server's real 5 s | `paced` |
+| `TestAReadingTooLateForTheWindowIsSentFromAnyShard`, `TestAReaderThatChangesReplicaAsAnOutageEndsGetsItsReadings` | They wait for the next readings, on a stream that ends after a real minute | A world is `paced` once a test follows or resumes a stream |
+| `TestAnyReplicaSendsWhatCameLateInABreak` | The client connected again, and was sent its late readings again. It counted them over all connections | That too, and it counts a repeat only within a connection |
+| `TestALongLogComesWholeUnlessAPageIsAskedFor` | Nobody waits for its notes to be confirmed, so the other shard's twin rightly listed them as `pending` in the whole log, and no longer in the pages | It waits until none is pending |

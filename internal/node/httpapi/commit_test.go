@@ -207,6 +207,7 @@ func TestAProcessThatCannotSaveCanStillVouchForAToken(t *testing.T) {
 func TestOnlyADiskThatHasARevisionConfirmsIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled, certified)
+	w.paced.Store(true)
 	for _, n := range w.storage { // two control processes' disks will do
 		fill(n.Revisions)
 	}

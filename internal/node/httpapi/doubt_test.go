@@ -50,6 +50,7 @@ func TestEveryListOfACutOffReplicaSaysSo(t *testing.T) {
 func TestAListThatIsRelayedFromACutOffReplicaSaysSo(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
+	w.paced.Store(true) // the twin waits for control 2's word before it asks storage
 	lacks := func() [][]int {
 		c := w.client(0)
 		return [][]int{must(c.Alarms(t.Context())).Unreachable, must(c.Actions(t.Context())).Unreachable, must(c.Maintenance(t.Context())).Unreachable}

@@ -19,9 +19,10 @@ func TestALongLogComesWholeUnlessAPageIsAskedFor(t *testing.T) {
 	})
 	c := w.client(0)
 	var whole *api.Actions
-	w.eventually("both shards' notes are listed", func() bool {
+	w.eventually("both shards' notes are listed, and none is pending", func() bool {
 		whole = must(c.Actions(t.Context()))
-		return len(whole.Actions) == notes && whole.Unreachable == nil && whole.More == nil
+		return len(whole.Actions) == notes && whole.Unreachable == nil && whole.More == nil &&
+			!slices.ContainsFunc(whole.Actions, func(a api.Action) bool { return a.Pending })
 	})
 	var paged []api.Action
 	for more := new(api.More); more != nil; {

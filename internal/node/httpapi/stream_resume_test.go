@@ -25,14 +25,19 @@ type resumed struct {
 func (w *world) resume(control int, q api.StreamQuery, id string) (r resumed, _ error) {
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	defer cancel()
+	w.paced.Store(true) // as in follow
 	q.LastEventID = id
+	var earlier []api.Reading
 	for u, err := range w.client(control).Stream(ctx, q) {
 		switch e := u.Event; {
 		case errors.Is(err, client.ErrNoLabel):
 		case err != nil:
 			return r, err
+		case e.Answer != nil: // a stall has the client connect again, and a new connection may repeat what an earlier one brought
+			earlier = slices.Clone(r.late.Readings)
 		case e.Change != nil && e.Change.Late != nil:
 			late := e.Change.Late
+			late.Readings = slices.DeleteFunc(late.Readings, func(row api.Reading) bool { return slices.Contains(earlier, row) })
 			r.late = api.Entries{Gaps: append(r.late.Gaps, late.Gaps...), Pending: append(r.late.Pending, late.Pending...), Readings: append(r.late.Readings, late.Readings...)}
 		case e.Label != nil:
 			if r.missed, r.label = r.missed.Join(e.Label.Missed), e.Label; !e.Label.Resuming {

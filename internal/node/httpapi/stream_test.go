@@ -28,6 +28,7 @@ func standing(first, last int) api.StreamQuery {
 
 // follow returns a function that reads a stream until an update is the one wanted.
 func (w *world) follow(c *client.Client, q api.StreamQuery) func(what string, wanted func(client.Update) bool) client.Update {
+	w.paced.Store(true) // the client holds a label's date against its own clock
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	next, stop := iter.Pull2(c.Stream(ctx, q))
 	w.Cleanup(func() { cancel(); stop() })
