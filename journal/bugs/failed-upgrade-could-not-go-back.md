@@ -26,8 +26,14 @@ The new program now counts its own starts in `before-upgrade`, until one has end
 
 Something must start `levee up` again, as after any crash. That start has no descriptor, so it runs the copy, which fails on a `noexec` mount or a low port. A crash after the machine was ready is no failed start.
 
+## A machine that went back while it was ordered to
+
+A model that ran the tests in loops saw this once in nine runs. The new program failed on two machines, each of which goes back by itself. The command heard of the first and ordered the rest back, and the second hung up on that order as it restarted. `net/http` reports a broken call only once its body has ended, and an order's body stays open for the word to go ahead. So the command waited for 70 s, which used up its minute, and left the other machines on the release that had failed.
+
+The body now ends with its connection, so the order fails at once and is given again. That costs nothing.
+
 ## Tests
 
-`TestAFailedUpgradeGoesBackThoughTheCopyOfTheProgramCannotRun`, `TestAProgramThatMayNotOpenThePortFailsItsTrial` and `TestASupervisorThatCrashesAfterItsTrialGoesBackWhenItsServiceRestarts`.
+`TestAFailedUpgradeGoesBackThoughTheCopyOfTheProgramCannotRun`, `TestAProgramThatMayNotOpenThePortFailsItsTrial`, `TestAnOrderFailsAsSoonAsItsMachineHangsUp` and `TestASupervisorThatCrashesAfterItsTrialGoesBackWhenItsServiceRestarts`.
 
 **Still open** with no service, or for a crash before the start is counted, as `TestKnownIssueASupervisorThatCrashesAfterItsTrialDoesNotGoBack` shows.

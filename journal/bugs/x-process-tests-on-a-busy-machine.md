@@ -10,7 +10,7 @@
 | The drill "met no row, no lie or no dead node" | Its faults last 1 to 3 s, and starved processes answered no query meanwhile | Such a drill is played up to twice more, if its own guard says that the simulator lagged. Each must keep every promise |
 | Not seen | `freePorts` began at up to 29,900 and gives out over 3,000 ports, so it could reach those that the kernel hands out | It begins below 25,000 |
 
-None was a fault of the product. The changes are listed in [the replaced tests](../replaced-tests.md#tests-on-real-processes-on-a-busy-machine).
+None of those was a fault of the product, but [an upgrade that did not go back](failed-upgrade-could-not-go-back.md#a-machine-that-went-back-while-it-was-ordered-to) was. The changes are listed in [the replaced tests](../replaced-tests.md#tests-on-real-processes-on-a-busy-machine).
 
 **Left as it is.** At 16 or more threads for each core, `TestConsole` once outlasted its browser's six minutes, and `TestOneMachineIsUpgradedAndGoesBack` once never saw every reading.
 That test needs each restart of the sensors to be shorter than their period of 5 s. Which reading it lacked was not recorded.

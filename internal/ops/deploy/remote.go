@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -39,6 +40,8 @@ type remote struct {
 	switchboards []remote
 	// token takes the place of TLS for the supervisor of a single machine, which listens on loopback.
 	token string
+	// hungUp, if set, is called when a call's connection ends.
+	hungUp func()
 }
 
 // machineName is the name in a machine's own certificate.
@@ -110,7 +113,7 @@ func (r remote) do(ctx context.Context, method, path string, body io.Reader) (*h
 		request.URL.Scheme = "http"
 		request.Header.Set("Authorization", "Bearer "+r.token)
 	}
-	response, err := (&http.Transport{DialTLSContext: r.dial, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{DialContext: r.watched(new(net.Dialer).DialContext), DialTLSContext: r.watched(r.dial), DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("%s %w: %w", r.name, errSilent, err)
 	}
@@ -119,6 +122,32 @@ func (r remote) do(ctx context.Context, method, path string, body io.Reader) (*h
 		return nil, errors.Join(fmt.Errorf("%s: %s", r.name, strings.TrimSpace(string(refusal))), response.Body.Close())
 	}
 	return response, nil
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// watched has dial's connections call hungUp.
+func (r remote) watched(dial dialFunc) dialFunc {
+	if r.hungUp == nil {
+		return dial
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn, r.hungUp}, nil
+	}
+}
+
+type watchedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c watchedConn) Close() error {
+	defer c.closed()
+	return c.Conn.Close()
 }
 
 // send gives the machine its share, and returns the processes that have left data there.

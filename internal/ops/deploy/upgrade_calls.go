@@ -113,7 +113,9 @@ func (u *Upgrade) order(ctx context.Context, hosts []Host, orderFor func(Host) U
 	err := errors.Join(u.each(hosts, func(i int, machine remote) (err error) {
 		rest, word := io.Pipe()
 		words[i] = word
-		context.AfterFunc(calls, func() { _ = word.Close() })
+		// net/http reports a broken call only once its body has ended.
+		machine.hungUp = func() { _ = word.Close() }
+		context.AfterFunc(calls, machine.hungUp)
 		replies[i], err = machine.call(calls, http.MethodPost, upgradePath, struct {
 			io.Reader
 			io.Closer
