@@ -28,4 +28,9 @@ That costs a share that is too high where some were only cut off, or the living 
 The next such model had a node dead two subregions away: "23 of about 359", for about 110, and no `action` until the repair. Sensors that worn relays could account for were counted in the silence alarm, but not listed as dead.
 That second test is gone: whoever is lost while the node listens is listed. `TestTheDrownedNearADeadNodeKeepNoOutagesFloodFromAction`.
 
+**Two more ways to count readings that nobody took,** from the same model. A sensor that died within a rule's window had its later slots counted as calm, so a rule over 10 minutes raised nothing in an outage.
+The dead are now those last heard before the newest band, and what they did read is no longer taken for the living's: `TestThoseThatDiedWithinARulesWindowThinNoShareInAnOutage`.
+And a dense subregion was counted by its own sensors, though a quarter had walked out. The unheard are now no more than were there when its `node-down` opened: `TestThoseThatHadWalkedOutOfADenseSubregionThinNoShareInAnOutage`.
+The present count will not do, since in an outage only those that walk out are heard. That costs a share that is a little too high where fewer than usual happened to be there. A dense subregion that goes on emptying in a long outage still has one that is too low.
+
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

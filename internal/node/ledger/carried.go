@@ -193,32 +193,39 @@ func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, fr
 		}
 	})
 	if len(all) > first {
-		l.countUnheard(all, s, kind, from, nil)
+		l.countUnheard(all, s, kind, from, Outage{})
 	}
 	return all
 }
 
+// Outage is what alarms tell of the sensors in a subregion that is out.
+type Outage struct {
+	// Dead were lost before it. They take no readings, and so are not among the unheard.
+	Dead map[roster.SensorID]bool
+	// Began is when its node went down, or 0.
+	Began roster.Time
+}
+
 // CountUnheard sets Among anew, in the part of what AppendHeard gave that is after some time. It must have a carried reading.
-// Sensors that are known to be dead have taken no reading, and so are not among the unheard.
-func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, from roster.Time, dead map[roster.SensorID]bool) {
+func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, from roster.Time, o Outage) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	l.countUnheard(window, s, kind, from, dead)
+	l.countUnheard(window, s, kind, from, o)
 }
 
 // countUnheard has each carried reading bring those since the one before, so any part of a long
 // window has its own. Digests are still on their way for the time after the newest.
-func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time, dead map[roster.SensorID]bool) {
+func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time, o Outage) {
 	logged, newest := make([]roster.Time, 0, 512), roster.Time(0)
 	for i := range all {
 		if all[i].Carried {
 			newest = all[i].Taken
-		} else if all[i].Taken > from {
+		} else if all[i].Taken > from && !o.Dead[all[i].Sensor] { // only the living are counted, on both sides
 			logged = append(logged, all[i].Taken)
 		}
 	}
 	slices.Sort(logged)
-	carried, unheard, inService := 0, 0, l.headcount(s, l.plan.PeriodAt(newest), dead).expected[kind]
+	carried, unheard, inService := 0, 0, l.expectedIn(o, s, l.plan.PeriodAt(newest))[kind]
 	for i := range all {
 		reading := &all[i]
 		if !reading.Carried {

@@ -15,6 +15,8 @@ type Headcount struct {
 	// expected is Usual for a share of the readings that are taken there. Sensors are lost by place and not by home,
 	// so it is less if more were lost there, visitors included, than the subregion has lost of its own.
 	expected [roster.Kinds]int
+	// present is Present for each kind.
+	present [roster.Kinds]int
 }
 
 // All is Usual for every kind together.
@@ -37,6 +39,18 @@ func (l *Ledger) Expected(s int, p roster.Period, dead map[roster.SensorID]bool)
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.headcount(s, p, dead).expected
+}
+
+// expectedIn is Expected in an outage: no more than were there as it began, since more walk out of a dense subregion than into it.
+// A later count would be too low, because those that walk out are heard, and those that walk in are not.
+func (l *Ledger) expectedIn(o Outage, s int, p roster.Period) [roster.Kinds]int {
+	expected, visitors := l.headcount(s, p, o.Dead).expected, l.plan.Around(s)
+	if o.Began > l.plan.StartOf(s) && l.homes.Contains(visitors.First) && l.homes.Contains(visitors.Last) {
+		for kind, then := range l.headcount(s, l.plan.PeriodAt(o.Began), o.Dead).present {
+			expected[kind] = min(expected[kind], then)
+		}
+	}
+	return expected
 }
 
 // headcount is InService without the sensors that are known to be dead. The caller holds a lock.
@@ -62,7 +76,7 @@ func (l *Ledger) headcount(s int, p roster.Period, dead map[roster.SensorID]bool
 			}
 		}
 		h.Usual[kind], h.Present = max(own, min(present, planned)), h.Present+present
-		h.expected[kind] = max(own-max(0, lostHere-lostOwn), min(present, planned))
+		h.expected[kind], h.present[kind] = max(own-max(0, lostHere-lostOwn), min(present, planned)), present
 	}
 	return h
 }

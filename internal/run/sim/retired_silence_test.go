@@ -126,6 +126,40 @@ faults:
 	}
 }
 
+func TestThoseThatDiedWithinARulesWindowThinNoShareInAnOutage(t *testing.T) {
+	t.Parallel()
+	for flooded, want := range map[float64]bool{0.9: true, 0.2: false} {
+		s := watch(t, fmt.Sprintf(`
+layout: {subregions: 7, sensors: 100, length: 200}
+mobility: {roam: 0}
+deployment: {replicas: 1}
+danger: [{above: 80, share: 0.2, count: 10, over: 10m}]
+values: {floods: [{subregions: 3, at: 170s, rise: 1s, share: %v}]}
+faults:
+  - {what: kill, who: subregion 2-4, share: 0.7, at: 35s}
+  - {what: cut, from: backhaul, who: storage 2-4, at: 160s}`, flooded)).story
+		if alarms := s.alarmsAt(6*time.Minute, api.Danger); (len(alarms) == 1) != want {
+			t.Errorf("with %v flooded: %+v", flooded, alarms)
+		}
+	}
+}
+
+func TestThoseThatHadWalkedOutOfADenseSubregionThinNoShareInAnOutage(t *testing.T) {
+	t.Parallel()
+	for flooded, want := range map[float64]api.Level{0.28: api.LevelAction, 0.12: api.LevelWarning} {
+		s := watch(t, fmt.Sprintf(`
+seed: 1
+layout: {subregions: 7, sensors: 100, length: 500, sizes: [{subregions: 3, sensors: 300}]}
+mobility: {roam: 1000}
+deployment: {replicas: 1}
+values: {floods: [{subregions: 3, at: 420s, rise: 1s, share: %v}]}
+faults: [{what: cut, from: backhaul, who: storage 2-4, at: 400s}]`, flooded)).story
+		if alarms := s.alarmsAt(640*time.Second, api.Danger); len(alarms) != 1 || alarms[0].Level != want {
+			t.Errorf("with %v flooded: %+v", flooded, alarms)
+		}
+	}
+}
+
 func TestARestartInAnOutageForgetsNoneOfTheDead(t *testing.T) {
 	t.Parallel()
 	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {

@@ -159,6 +159,18 @@ func (w *Watcher) undisturbed(s int, since roster.Time) bool {
 	return w.sees(sub) && w.host.Condition(sub) == availability.Available && !w.strainedSince(sub, since)
 }
 
+// downSince returns when the `node-down` opened that a subregion had at some time, or 0.
+func (w *Watcher) downSince(s int, at roster.Time) roster.Time {
+	if w.layout.Followed.Contains(s) {
+		for _, e := range slices.Backward(w.layout.Subregion(s).Alarms.OfKind(api.NodeDown)) {
+			if e.Opened <= at && (e.Open() || at <= e.Closed) {
+				return e.Opened
+			}
+		}
+	}
+	return 0
+}
+
 // certainty is how much a sensor's silence says.
 type certainty int
 

@@ -45,6 +45,8 @@ type dangerMonitor struct {
 	undisturbed func(s int, since roster.Time) bool
 	// dead is Watcher.deadIn.
 	dead func(s int, since roster.Time) map[roster.SensorID]bool
+	// downSince is Watcher.downSince.
+	downSince func(s int, at roster.Time) roster.Time
 	// restored is Office.RestoredBefore.
 	restored func(roster.Time) roster.Time
 
@@ -218,13 +220,22 @@ func (o *dangerMonitor) appendWindow(all []danger.Reading, s int, kind roster.Ki
 	if !slices.ContainsFunc(all, isCarried) {
 		return all
 	}
-	if dead := o.dead(s, from); len(dead) > 0 {
-		o.ledger.CountUnheard(all, s, kind, from, dead)
-	}
+	o.ledger.CountUnheard(all, s, kind, from, o.outageBehind(s, all))
 	if o.undisturbed(s, from) {
 		markStrays(all)
 	}
 	return all
+}
+
+// outageBehind describes a subregion as of the newest of some readings that is carried.
+func (o *dangerMonitor) outageBehind(s int, readings []danger.Reading) ledger.Outage {
+	var newest roster.Time
+	for i := range readings {
+		if readings[i].Carried {
+			newest = max(newest, readings[i].Taken)
+		}
+	}
+	return ledger.Outage{Dead: o.dead(s, newest), Began: o.downSince(s, newest)}
 }
 
 // neighbour reads the window that ends at a given time in the subregions beside s.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/node/alarm"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/node/ledger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -159,13 +160,13 @@ func (e *evidence) heard(side int, kind roster.Kind, during, ends alarm.Span) []
 	o, s, readings := e.monitor, e.subregion+side, e.uncounted(side, kind, during, ends)
 	if e.kept[side+1][kind].carried && slices.ContainsFunc(readings, isCarried) {
 		readings = slices.Clone(readings)
-		var dead map[roster.SensorID]bool
+		var outage ledger.Outage
 		e.locked(func() {
-			if dead = o.dead(s, during.From); o.undisturbed(s, during.From) {
+			if outage = o.outageBehind(s, readings); o.undisturbed(s, during.From) {
 				markStrays(readings)
 			}
 		})
-		o.ledger.CountUnheard(readings, s, kind, during.From, dead)
+		o.ledger.CountUnheard(readings, s, kind, during.From, outage)
 	}
 	return readings
 }

@@ -110,7 +110,7 @@ func New(e view.Env, detector *detect.Detector, rules *danger.Book, o Office, ho
 	w := &Watcher{plan: e.Plan, index: e.Index, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, revisions: e.Revisions, detector: detector,
 		office: o, host: host, states: view.NewTable[subregionState](e.Layout), vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}}
 	w.census = &census{plan: e.Plan, ledger: e.Ledger, counts: map[int]datedCount{}}
-	w.danger = dangerMonitor{plan: e.Plan, ledger: e.Ledger, census: w.census, dead: w.deadIn, owned: e.Layout.Owned, calmSince: map[standingRule]calm{}, reviews: make([]review, e.Layout.Owned.Len()),
+	w.danger = dangerMonitor{plan: e.Plan, ledger: e.Ledger, census: w.census, dead: w.deadIn, downSince: w.downSince, owned: e.Layout.Owned, calmSince: map[standingRule]calm{}, reviews: make([]review, e.Layout.Owned.Len()),
 		rules:    rulebook{plan: e.Plan, revisions: e.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: e.Disk, checkpoint: host.Checkpoint}},
 		readFrom: host.ReadFrom, undisturbed: w.undisturbed, restored: o.RestoredBefore,
 		logOf:  func(s int) *alarm.Log { return e.Layout.Subregion(s).Alarms },
