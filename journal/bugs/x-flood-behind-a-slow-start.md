@@ -31,6 +31,9 @@ A model that tested the fix saw the console list the flood under "Is it in dange
 **Not chosen.** To serve `/v1/status` too would tell `levee upgrade`, and others' scripts, that the start is over. The console has a path of its own for that.
 A clear still waits, since it would end causes that are unread.
 
-**Cost.** A process on an empty disk can show an old flood as open until it has read its end. It keeps no answer with an acknowledgement, since it cannot label one yet.
+**A flood that was long over.** A model that checked a record against the promises wiped two shards. The slower one served the opening of an old danger before it had read its end.
+The other shard joined that to a later one of its own, paged "has spread", and listed it as open with no mark. A process now serves nothing while a holder in reach has records that it lacks. `TestAProcessThatIsHalfwayThroughItsRecordsListsThemToNobody`.
+
+**Cost.** On an empty disk, only the webhook tells a flood until the records are read. It keeps no answer with an acknowledgement, since it cannot label one yet.
 
 **Tests.** `TestAFloodIsListedAndAcknowledgedWhileItsShardCatchesUp`, `TestAProcessThatIsCatchingUpLeavesTheListToAReplicaThatIsReady`, `TestAProcessThatIsCatchingUpRefusesATokenThatWasRevokedWhileItWasAway`.

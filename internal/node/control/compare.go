@@ -202,6 +202,15 @@ func (n *Node) RecordsInDoubt(subregions []int) []int {
 	})
 }
 
+// ReadingRecords reports whether a holder in reach may have records of an owned subregion that the process has yet to read.
+func (n *Node) ReadingRecords() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.layout.ownedSubregions(), func(sub *subregion) bool {
+		return slices.ContainsFunc(sub.holders, func(h *holder) bool { return !h.node.down && !n.comparer.recordsRead(h) }) && !n.comparer.whole(sub)
+	})
+}
+
 // RecordsOutOfReach reports whether some of its records are in doubt, and most of their holders are unread. One machine has at most one of them.
 func (n *Node) RecordsOutOfReach() bool {
 	n.mu.Lock()

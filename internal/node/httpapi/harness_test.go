@@ -94,6 +94,8 @@ type world struct {
 	twinsApart atomic.Bool
 	// unaudited loses every statement, so that a process which starts does not catch up.
 	unaudited atomic.Bool
+	// noRecords loses every batch of an office log on its way to control 0.
+	noRecords atomic.Bool
 	// noSegments loses every sealed segment on its way to control 0.
 	noSegments atomic.Bool
 	// strayed has strayingSensor report in subregion 6, and keeps that log's batches from control 3.
@@ -138,6 +140,9 @@ func (p port) Send(to message.Addr, m *message.Message) {
 		return
 	}
 	if p.twinsApart.Load() && p.from.Role == to.Role && p.plan.Serves(p.from.Index) == p.plan.Serves(to.Index) {
+		return
+	}
+	if p.noRecords.Load() && to == message.ControlAddr(0) && slices.ContainsFunc(m.SignedBatches(), func(b *signedlog.Batch) bool { return b.Log.Office }) {
 		return
 	}
 	if p.noSegments.Load() && to == message.ControlAddr(0) && m.SegmentReply != nil && len(m.SegmentReply.Bytes) > 0 {

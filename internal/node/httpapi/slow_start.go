@@ -25,7 +25,8 @@ func (s *Server) tooEarlyFor(r route) bool {
 	if s.Node.Ready() {
 		return false
 	}
-	return !servedInSlowStart[r.path] || !s.servesSlowStart()
+	// Halfway through a log, an alarm that is long over seems open, and takes in every later one nearby, in other shards too.
+	return !servedInSlowStart[r.path] || !s.servesSlowStart() || s.Node.ReadingRecords()
 }
 
 // servesSlowStart reports whether a process that has yet to catch up is the best that its shard has.

@@ -118,6 +118,36 @@ func TestAnAcknowledgementKeepsAnAnswerWhileItsShardCatchesUp(t *testing.T) {
 	}
 }
 
+func TestAProcessThatIsHalfwayThroughItsRecordsListsThemToNobody(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.runFor(settled)
+	w.noRecords.Store(true)
+	w.cut[1].Store(true)
+	w.kill(1)
+	w.wipe(0)
+	w.unaudited.Store(true)
+	w.restart(0)
+	for !w.controls[0].LongStarted() {
+		w.step(longestStep)
+	}
+	refused := func() (routes int) {
+		for path := range servedInSlowStart {
+			if w.servers[0].tooEarlyFor(route{path: path}) {
+				routes++
+			}
+		}
+		return routes
+	}
+	if got := refused(); got != len(servedInSlowStart) {
+		t.Errorf("it refuses only %d routes", got)
+	}
+	w.noRecords.Store(false)
+	if w.runFor(10 * time.Second); refused() > 0 {
+		t.Errorf("once it has its records it refuses %d routes", refused())
+	}
+}
+
 func TestAProcessThatIsCatchingUpLeavesTheListToAReplicaThatIsReady(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0)
