@@ -435,6 +435,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Asks gave wrong reasons](bugs/asks-gave-wrong-reasons.md) | Fixed |
 | [An upgrade or a new disk took the network back to an earlier webhook](bugs/webhook-reverts.md) | Fixed, but for a `none` that 0.5.0 did not record |
 | [Retirements muted alarms](bugs/planned-sensors-mute-alarms.md) | Fixed |
+| [A drowning at a node with no backup](bugs/drowning-at-a-node-with-no-backup.md) | Fixed |
 | [A period of one second muted silence alarms](bugs/shortest-period-muted-silence.md) | Fixed |
 | [Later enrolments hid a small flood in a backlog](bugs/enrolments-hid-a-late-flood.md) | Fixed |
 | [A small drowning behind a dead node waited for the repair](bugs/small-drowning-behind-a-dead-node.md) | Fixed where the detour is clear |

@@ -26,7 +26,11 @@ The dead are listed where they were last heard, and were taken from a count by h
 That was not enough: real processes then said "36 of about 271", for 41 of 134. With 70% dead the path does not stay clear, so few were listed as dead at all. Now all are that were lost while their node listened, until they are heard or carried: `TestTheDeadOfAThinnedLeveeKeepNoOutagesFloodFromAction`.
 That costs a share that is too high where some were only cut off, or the living have walked in again: "about 105" in three simulated seeds, for about 120.
 The next such model had a node dead two subregions away: "23 of about 359", for about 110, and no `action` until the repair. Sensors that worn relays could account for were counted in the silence alarm, but not listed as dead.
-That second test is gone: whoever is lost while the node listens is listed. `TestTheDrownedNearADeadNodeKeepNoOutagesFloodFromAction`.
+They are now listed too, if their own node has listened ever since they were heard: `TestTheDrownedNearADeadNodeKeepNoOutagesFloodFromAction`.
+The first try listed whoever was lost. That made the next bug come four minutes sooner.
+
+**The living, taken for dead.** The same model cut three nodes from their radios. After five minutes a seep of 12% called for action, as "48 of about 237" for about 400, since a node that hears nothing counts as listening.
+Nobody is now listed who fell silent before a cut of the radio, until it has been over for five minutes. A lull of under half a period is no cut. `TestACutOfTheRadioMakesNoSeepCallForAction`.
 
 **Two more ways to count readings that nobody took,** from the same model. A sensor that died within a rule's window had its later slots counted as calm, so a rule over 10 minutes raised nothing in an outage.
 The dead are now those last heard before the newest band, and what they did read is no longer taken for the living's: `TestThoseThatDiedWithinARulesWindowThinNoShareInAnOutage`.

@@ -160,6 +160,22 @@ faults: [{what: cut, from: backhaul, who: storage 2-4, at: 400s}]`, flooded)).st
 	}
 }
 
+func TestACutOfTheRadioMakesNoSeepCallForAction(t *testing.T) {
+	t.Parallel()
+	s := watch(t, `
+seed: 1
+layout: {subregions: 7, sensors: 200, length: 500}
+mobility: {roam: 400}
+deployment: {replicas: 1}
+values: {floods: [{subregions: 3, at: 150s, rise: 1s, share: 0.12}]}
+faults: [{what: cut, from: radio, who: storage 2-4, at: 40s, for: 8m}]`).story
+	for at := 4 * time.Minute; at <= 11*time.Minute; at += 30 * time.Second {
+		if alarms := s.alarmsAt(at, api.Danger); len(alarms) != 1 || alarms[0].Level != api.LevelWarning {
+			t.Fatalf("at %v: %+v", at, alarms)
+		}
+	}
+}
+
 func TestARestartInAnOutageForgetsNoneOfTheDead(t *testing.T) {
 	t.Parallel()
 	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {

@@ -36,6 +36,9 @@ type audibility struct {
 	regained roster.Time
 	// deaf is when the node last did not listen at all, as opposed to having a log that is not read yet.
 	deaf roster.Time
+	// quiet is the latest spell in which the node heard no sensor, and radioCut the end of the latest that was too long for a lull.
+	quiet    alarm.Span
+	radioCut roster.Time
 	// listening is the latest audible spells, the oldest first. They add up to little more than enough to judge by.
 	listening []alarm.Span
 	// looping is from the first to the last look at which nothing but a crash loop kept it inaudible. It is zero once that is over.
@@ -48,6 +51,15 @@ func (e *audibility) noteLoop(now roster.Time, looping bool) {
 	}
 	if looping {
 		e.looping = alarm.Span{From: cmp.Or(e.looping.From, now), To: now}
+	}
+}
+
+func (e *audibility) noteQuiet(plan *roster.Plan, date roster.Time) {
+	if e.quiet.To != e.lookedOn {
+		e.quiet.From = date
+	}
+	if e.quiet.To = date; date.Sub(e.quiet.From) >= plan.Period/2 {
+		e.radioCut = date
 	}
 }
 
@@ -80,9 +92,9 @@ func (e *audibility) listenedSince(enough time.Duration) roster.Time {
 }
 
 // listens reports whether what a storage node hears has been read. One that hears
-// nothing still listens, since that may be because every sensor has drowned.
+// nothing still listens, since that may be because every sensor has drowned. So does one with no backup: it only acknowledges nothing.
 func listens(r availability.Reason) bool {
-	return r == availability.Available || r == availability.RadioCut
+	return r == availability.Available || r == availability.RadioCut || r == availability.NoBackup
 }
 
 // audible reports whether a followed subregion is, as of the latest replies. Those say nothing of
@@ -119,6 +131,9 @@ func (w *Watcher) WatchAudible(sub *view.Subregion) {
 		e.deaf = now
 	}
 	e.noteLoop(now, loops && listens(condition))
+	if condition == availability.RadioCut {
+		e.noteQuiet(w.plan, w.clock.Date())
+	}
 	heldUp := max(w.plan.Period, steady.Lapse) // a period can be as short as the time between two looks
 	switch {
 	// Sensors resend for longer than downAfter, and a log that is soon read has lost nothing. While this process was held up, anything may have happened.
@@ -233,6 +248,17 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 		return doubtful
 	}
 	return certain
+}
+
+// deadAmong returns those of some lost sensors that were found dead earlier, or that no trouble of their own node can account for.
+// A cut of its radio raises a silence alarm like a drowning, but the unheard may all be taking readings.
+func (h *hearing) deadAmong(lost, earlier []api.Sensor) []api.Sensor {
+	return slices.DeleteFunc(slices.Clone(lost), func(s api.Sensor) bool {
+		own, heard, c := roster.Span{First: s.Subregion, Last: s.Subregion}, h.lastHeard(s), h.judge(s)
+		cut := slices.ContainsFunc(cover(h.audibilities, h.around, own), func(e *audibility) bool { return e.radioCut > heard && h.now.Sub(e.radioCut) < h.patience() })
+		dead := !cut && (c == certain || c == doubtful && heard > h.regainedIn(own))
+		return !dead && !listed(s, earlier)
+	})
 }
 
 // mayHaveLeftUnseen reports whether a sensor was about to enter a subregion that has been inaudible since, and whose reports take no detour

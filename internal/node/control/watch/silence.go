@@ -79,7 +79,7 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	hearing := w.hearing(sub.Index)
 	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
 	if w.audible(sub) {
-		state.dead = slices.Clone(state.lost)
+		state.dead = hearing.deadAmong(state.lost, state.dead)
 	} else if len(state.dead) == 0 {
 		state.dead = recordedDead(sub, silent)
 	}
@@ -106,7 +106,7 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	f.KM = w.placeOf(sub, missedOne)
 	var dead []api.Sensor
 	if w.audible(sub) {
-		dead = missedOne
+		dead = hearing.deadAmong(missedOne, state.dead)
 	}
 	if newly := w.newlyLost(sub, path); newly != nil {
 		ev := sub.Alarms.RaiseAgain(date, f)
