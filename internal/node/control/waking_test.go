@@ -105,15 +105,16 @@ func TestAReplicaBackFromACutBlamesNoSensorsForALogThatItHasYetToRead(t *testing
 func TestAPauseThatHasBeenMadeUpForLengthensNoLaterWait(t *testing.T) {
 	t.Parallel()
 	b := running(t)
-	b.sleep(center(0), 10*time.Minute)
+	const pause = 5 * time.Minute
+	b.sleep(center(0), pause)
 	b.run(30 * time.Second)
-	b.sleep(center(0), 2*time.Minute)
+	b.sleep(center(0), pause)
 	q := b.above80(2)
 	q.From, q.To = b.now.Add(-time.Minute), b.now.Add(-b.plan.Lag)
 	b.kill(center(1))
 	b.loseLog(3)
-	b.run(2*time.Minute + 20*time.Second)
-	if a, near := b.askAt(0, q), b.control(0).UnreadNear(); a.Label == api.Unavailable || !slices.Contains(near, 2) {
+	b.run(pause + 20*time.Second)
+	if a, near := b.askAt(0, q), b.control(0).UnreadNear(); a.Label != api.GapsExplained || !slices.Contains(near, 2) {
 		t.Errorf("when the log is overdue it says %+v, and would mark %v", a.Subregions, near)
 	}
 }
