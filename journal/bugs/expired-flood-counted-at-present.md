@@ -10,4 +10,6 @@
 
 **Cost.** Where sensors have been retired since, the others still make a share more easily than they would have at the time. That errs towards an alarm.
 
-**Test.** `TestExpiredReadingsAreAShareOfTheSensorsOfTheirOwnTime`.
+**The fix raised false alarms in a new network's first seconds.** The time before the start passed for expired, with no sensor in service, and that count was used for 5 s. So five readings met a rule that needs twelve. A model that played `cmd/levee/testdata/drill.yaml` in a loop saw its checker object in 16 of 52 runs, against none of 25 before the fix. That time now counts as it did.
+
+**Tests.** `TestExpiredReadingsAreAShareOfTheSensorsOfTheirOwnTime` and `TestAllSensorsCountAsInServiceBeforeTheNetworkStarts`.

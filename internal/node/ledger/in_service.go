@@ -83,7 +83,7 @@ func (l *Ledger) headcount(s int, p roster.Period, dead map[roster.SensorID]bool
 
 // serves reports whether a sensor, whose home is given, is in service in a slot.
 func (l *Ledger) serves(home *subregionState, slot roster.Slot) bool {
-	if slot.Period < l.floor { // only its orders tell of that time
+	if 0 <= slot.Period && slot.Period < l.floor { // only its orders tell of an expired time
 		book := home.orders[slot.Sensor]
 		return !l.inService(book, slot.Sensor, run{0, slot.Period}).empty() && !book.retiredIn(slot.Period) && !l.lockedOut(slot)
 	}
