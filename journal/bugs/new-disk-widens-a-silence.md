@@ -22,3 +22,5 @@ A recorded place accounts for no slot, so it can earn no `complete` for a readin
 
 **In the recorder.** `jammed` with seed 61207 once had such a gap, under 3 s after both control disks were wiped. Nothing expires in that drill and its window is sealed, which is the case of the unread report. That record is gone, so the match is by reading.
 The recorder had also excused these gaps once a report had expired. That excuse is removed, and `jammed` and `expiry` pass with that seed.
+
+**Honest proofs then failed** near a slow sensor that had died on digests, as a model that tested the operator's tools found. Neighbours' reports in the proof brought digests of it that had come too late for the answer's ledger. In the verifier's track they parted the last recorded digest from the reading before it, so the silence was charged next door. A recorded place now has the earlier ones whatever the track holds, and a proof lists them: `TestAVerifierGoesByTheRecordedPlacesWhateverExpiredDigestsItSees`. A digest that comes after it has expired, and is later than every recorded place, would by the code still mislead the verifier. No run has shown that.

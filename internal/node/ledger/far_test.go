@@ -94,6 +94,26 @@ func TestAVerifierCountsOnlyTheFarFixesThatAProofLists(t *testing.T) {
 	}
 }
 
+// The answer's ledger took no digest from below its floor, but the proof shows the reports that brought them.
+func TestAVerifierGoesByTheRecordedPlacesWhateverExpiredDigestsItSees(t *testing.T) {
+	for _, late := range []run{{25, 31}, {690, 699}, {700, 700}} {
+		l, wiped, verifier := fixedSensors(t), fixedSensors(t), fixedSensors(t)
+		readIn(l, 4)
+		witnessIn(l, 700, 700)
+		wiped.Expire(l.plan.PeriodStart(800))
+		wiped.RecallPlaces(l.UnrecordedPlaces(0, 750))
+		verifier.Override(Overrides{BeyondFrom: new(wiped.BeyondFrom())})
+		witnessIn(wiped, late.First, late.Last)
+		witnessIn(verifier, late.First, late.Last)
+		q, span := lateWindow(l), roster.Span{First: 1, Last: 1}
+		verifier.RecallPlaces(wiped.PlacesFor(q, span))
+		verifier.RecallFar(wiped.FarFor(q, span))
+		if chargedNextDoor(wiped) || chargedNextDoor(verifier) {
+			t.Errorf("with late digests %v, the next subregion has a gap: %t in the answer, %t to a verifier", late, chargedNextDoor(wiped), chargedNextDoor(verifier))
+		}
+	}
+}
+
 func TestANewDiskKnowsTheReadingLongBeforeALastDigest(t *testing.T) {
 	l, wiped := fixedSensors(t), fixedSensors(t)
 	readIn(l, 4)

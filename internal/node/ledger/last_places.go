@@ -100,17 +100,32 @@ func (l *Ledger) recordedIn(id roster.SensorID, silence, window run) []fix {
 	return fixes[fixesUpTo(fixes, silence.First-1):]
 }
 
+// recordedBefore returns the recorded places that can narrow the silence after one of them, and nothing for any other fix.
+// It does not go by the track, since a verifier's also has the digests that came too late for the answer's.
+func (l *Ledger) recordedBefore(id roster.SensorID, place fix) []fix {
+	places := l.recorded[id]
+	i := slices.Index(places, place)
+	if i < 0 {
+		return nil
+	}
+	return places[l.firstThatCounts(places[:i+1]):i]
+}
+
 // placedSilences is a track's silentRunsIn, with each cut in two after every recorded place in it.
 func (l *Ledger) placedSilences(id roster.SensorID, t track, window run) iter.Seq[silentRun] {
 	return func(yield func(silentRun) bool) {
 		for q := range t.silentRunsIn(window) {
+			// Kept fixes come from the reports themselves, and so may know of a later second version.
+			if q.before != nil && q.before.Period < l.beyondFrom() && len(l.kept[id]) == 0 {
+				q.earlier = l.recordedBefore(id, *q.before)
+			}
 			places := l.recordedIn(id, q.run, window)
 			for i := range places {
 				head := q
 				if head.Last = places[i].Period; !head.within(window).empty() && !yield(head) {
 					return
 				}
-				q.First, q.before, q.earlier = head.Last+1, &places[i], places[l.firstThatCounts(places[:i+1]):i]
+				q.First, q.before, q.earlier = head.Last+1, &places[i], l.recordedBefore(id, places[i])
 			}
 			if !yield(q) {
 				return
@@ -129,8 +144,14 @@ func (l *Ledger) PlacesFor(q query.Query, span roster.Span) (all []Sighting) {
 			if l.plan.Kind(id) != q.Kind {
 				continue
 			}
-			for silent := range l.subregion(home).Tracks[member].silentRunsIn(window) {
-				for _, f := range l.recordedIn(id, silent.run, window) {
+			var bearing []fix
+			for silent := range l.placedSilences(id, l.subregion(home).Tracks[member], window) {
+				if silent.before != nil {
+					bearing = append(append(bearing, *silent.before), silent.earlier...)
+				}
+			}
+			for _, f := range l.recorded[id] {
+				if slices.Contains(bearing, f) {
 					all = append(all, Sighting{id, f})
 				}
 			}
