@@ -15,3 +15,9 @@
 **Test.** `TestOneOddRowHidesNoMisreading`.
 
 **In a column of messages** a repeated value was still read beside `probe timeout`, since a steady crest beside "levee failure" must stay. The words tell them apart. In a column that has no numbers, a failure now voids a repeat if it is a bare one, is of a kind that only instruments have, or names an instrument. So a steady value beside "modem timeout" is a gap too, unless that message also stands beside a new value.
+
+**Three more,** from a model that tested the operator's tools:
+
+- Beside `E5`, or with a second column of status, one 32767 still passed for a measurement, and the failed zeros were read with it. The ends of 16-bit and 32-bit registers, with the point anywhere, now count as codes beside a failure. With no failure beside them they are read. Any other unknown code must still be listed under `missing`.
+- Where joined files overlapped, a true 888 on a ramp had its own copy for a neighbour, and became a gap. Rows of one time now count once.
+- A barometer's 0 left the whole absolute pressure, 110 kPa for 10. Air pressure of 0 or less is now a gap: `TestABarometersZeroIsAGap`.

@@ -103,6 +103,11 @@ func ReadFile(path string, spec Spec) (*Series, error) {
 		if err != nil {
 			return nil, fmt.Errorf("barometer: %w", err)
 		}
+		for i := range air {
+			if air[i].Value <= 0 { // no air has that pressure, so the barometer has failed
+				air[i].Value = math.NaN()
+			}
+		}
 		standing := seriesOf(air, 0)
 		for i := range rows {
 			rows[i].Value -= standing.At(rows[i].Time) // NaN carries a missing value through

@@ -117,6 +117,12 @@ func TestOneOddRowHidesNoMisreading(t *testing.T) {
 		"a status of no error":          {"time,p,status\n@1,92.1,ERR0\n@2,92.2,ERR0\n@3,92.3,ERR0\n", "03:00=92.3"},
 		"a failure of two words":        {"time,p,status\n@1,92.1,OK\n@2,92.2,OK\n@3,327.67,NO_DATA\n", "03:00=NaN"},
 		"a failure with its own code":   {"time,p,status\n@1,92.1,OK\n@2,327.67,ERR\n" + failed, "02:00=NaN 01-01 03:00=NaN"},
+		"a register's limit beside E5":  {"time,p,status\n@1,92.1,OK\n@2,3276.7,E5\n@3,0.0,E5\n", "02:00=NaN 01-01 03:00=NaN"},
+		"the same with two statuses":    {"time,p,status,error_code\n@1,92.1,OK,0\n@2,327.67,ERR,5\n@3,0.0,ERR,5\n", "02:00=NaN 01-01 03:00=NaN"},
+		"such a number with no failure": {"time,p,status\n@1,92.1,OK\n@2,65.535,OK\n@3,0.0,E5\n", "02:00=65.535"},
+		"a ramp in files that overlap":  {"time,p\n@1,-50\n@2,-99\n@3,-130\n@1,-50\n@2,-99\n@3,-130\n", "02:00=-99"},
+		"a ramp whose hole is filled":   {"time,p\n@1,-50\n@2,NAN\n@2,-99\n@3,-130\n", "02:00=-99"},
+		"a code in files that overlap":  {"time,p\n@1,50\n@2,-99\n@2,-99\n@3,51\n", "02:00=NaN"},
 		"a rise on a failing battery":   {"time,p,status\n@1,92.1,OK\n@2,99.5,battery fault\n@3,99.5,battery fault\n", "02:00=99.5 01-01 03:00=99.5"},
 		"an estimate":                   {"time,p,flag\n@1,92.1,\n@2,92.2,\n@3,92.3,e\n", "03:00=92.3"},
 		"a code in rows out of order":   {"time,p\n@2,32\n@3,888\n2024-01-01 05:00,1200\n2024-01-01 04:00,33\n", "03:00=NaN"},
@@ -147,5 +153,13 @@ func TestOneOddRowHidesNoMisreading(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(got, err), c.want) {
 			t.Errorf("%s: got %q, %v; want %q", name, got, err, c.want)
 		}
+	}
+}
+
+func TestABarometersZeroIsAGap(t *testing.T) {
+	const text = "time,P,B\n2024-01-01 00:00,110,100\n2024-01-01 01:00,110,0\n2024-01-01 02:00,190,100\n"
+	got, err := read(t, text, Spec{Column: "P", Unit: "kPa", Barometer: "B", BarometerUnit: "kPa", Zone: "UTC"})
+	if want := "01-01 00:00=10 01-01 01:00=NaN 01-01 02:00=90"; err != nil || got != want {
+		t.Errorf("got %q, %v; want %q", got, err, want)
 	}
 }

@@ -84,19 +84,30 @@ func readNumbers(t *table, times []time.Time, spec *Spec) ([]float64, error) {
 }
 
 // inTimeOrder lets edit change the values as they follow each other in time, whatever the order of their rows.
+// Rows that inOrder will merge are one value to it.
 func inTimeOrder(values []float64, times []time.Time, edit func([]float64)) {
 	rows := make([]int, len(values))
 	for i := range rows {
 		rows[i] = i
 	}
 	slices.SortStableFunc(rows, func(a, b int) int { return times[a].Compare(times[b]) })
-	ordered := make([]float64, len(values))
+	var ordered []float64
+	at := make([]int, len(values))
 	for i, row := range rows {
-		ordered[i] = values[row]
+		x, last := values[row], len(ordered)-1
+		switch again := i > 0 && times[row].Equal(times[rows[i-1]]); {
+		case again && math.IsNaN(ordered[last]):
+			ordered[last] = x
+		case !again || !math.IsNaN(x) && x != ordered[last]:
+			ordered = append(ordered, x)
+		}
+		at[row] = len(ordered) - 1
 	}
 	edit(ordered)
-	for i, row := range rows {
-		values[row] = ordered[i]
+	for row, x := range values {
+		if !math.IsNaN(x) {
+			values[row] = ordered[at[row]]
+		}
 	}
 }
 

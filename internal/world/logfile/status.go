@@ -27,6 +27,8 @@ var (
 	// failedMeasuring is in a message that can only be about an instrument, as "levee failure" and a modem's "no signal" are not.
 	failedMeasuring = lazy.Regexp(`(?i)\b(err(or)?\d*|time ?out|invalid|no (data|response)|sensor|probe|piezometer|transducer|instrument|logger|read(ing)?|measurement)\b|^(fail(ed|ure)?|fault|bad)$`)
 	wellWord        = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
+	// registerLimit is the digits of an end of a 16-bit or 32-bit register, which a logger may have scaled.
+	registerLimit = lazy.Regexp(`^-?(3276[78]|65535|214748364[78]|4294967295)$`)
 )
 
 // status is what a row says of how this instrument fared.
@@ -148,7 +150,7 @@ func repeats(rows []row) []bool {
 	return repeated
 }
 
-// mayBeCode reports whether a number is written like a code for a missing one.
+// mayBeCode reports whether a number is written like a code for a missing one, or is a register's limit.
 func mayBeCode(cell string, spec *Spec) bool {
 	plain := func(number string) string {
 		if number = strings.Replace(number, ",", ".", 1); strings.Contains(number, ".") {
@@ -156,5 +158,6 @@ func mayBeCode(cell string, spec *Spec) bool {
 		}
 		return number
 	}
-	return missingCode().MatchString(plain(cell)) || slices.ContainsFunc(spec.Missing, func(code string) bool { return plain(code) == plain(cell) })
+	return missingCode().MatchString(plain(cell)) || registerLimit().MatchString(strings.Replace(plain(cell), ".", "", 1)) ||
+		slices.ContainsFunc(spec.Missing, func(code string) bool { return plain(code) == plain(cell) })
 }
