@@ -84,7 +84,7 @@ func openExport(dir string, r ExportRequest) (*exportDir, error) {
 		return nil, err
 	}
 	for i, fault := range manifest.CheckFiles(dir, pieces) {
-		e.pieces[keyOf(pieces[i])] = savedPiece{ExportPiece: pieces[i], damaged: fault != nil}
+		e.pieces[keyOf(pieces[i])] = savedPiece{ExportPiece: pieces[i], damaged: fault != nil || !manifest.Intact(pieces[i])}
 	}
 	if len(pieces) > 0 {
 		return e, nil

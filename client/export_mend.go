@@ -60,13 +60,18 @@ func factsIn(p api.ExportPiece) (rows int) {
 
 // setAside keeps what is left of a piece that is to be replaced, and may be the last to have some rows.
 // A damaged file may still be partly readable, so it is kept too, under a name that no reader takes for a table's.
+// So is all of a piece whose signature no longer fits, since the export would otherwise never verify.
 func (e *exportDir) setAside(p api.ExportPiece) error {
 	folder := filepath.Join(e.path(api.SupersededDir), fmt.Sprintf("%s-%d", strings.TrimSuffix(filepath.Base(p.Files[0].Name), ".parquet"), p.Issued))
-	if err := files.WriteJSON(filepath.Join(folder, api.PieceFile), p); err != nil {
+	ending := ""
+	if !manifest.Intact(p) {
+		ending = ".unsigned"
+	}
+	if err := files.WriteJSON(filepath.Join(folder, api.PieceFile+ending), p); err != nil {
 		return err
 	}
 	for _, f := range p.Files {
-		if err := e.keepFile(f, filepath.Join(folder, filepath.Base(f.Name))); err != nil {
+		if err := e.keepFile(f, filepath.Join(folder, filepath.Base(f.Name)+ending)); err != nil {
 			return err
 		}
 	}

@@ -544,6 +544,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A node that hides stays `unavailable` after a short break of all replicas](bugs/hiding-node-stays-unavailable.md) | The summary is fixed. The label is open, and no milder one is true |
 | [An export's operator log could be signed in advance, and swapped](bugs/export-log-signed-in-advance.md) | Fixed |
 | [`levee verify` passed over doctored answers beside an export](bugs/verify-passed-over-files.md) | Fixed |
+| [An export that 0.5.0 finished never verified](bugs/export-finished-by-an-earlier-release.md) | Fixed |
 | [A mended export had a flood's readings and not its alarm](bugs/mended-export-lacked-the-danger.md) | Fixed |
 | [An export took its window from a clock that was known to be wrong](bugs/export-by-a-wrong-clock.md) | Fixed |
 | [An export gave up intact readings at the retention's edge](bugs/export-at-the-edge-of-the-retention.md) | Fixed |

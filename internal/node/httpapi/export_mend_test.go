@@ -78,6 +78,49 @@ func TestNoPieceStandsInForAnotherExports(t *testing.T) {
 	}
 }
 
+// Release 0.5.0 knows no id, so it writes the pieces that it finds without theirs.
+func TestMendingPutsRightAnExportThatAnEarlierReleaseFinished(t *testing.T) {
+	t.Parallel()
+	w, dir := newWorld(t, 4*time.Minute), t.TempDir()
+	w.kill(0)
+	w.kill(1)
+	before := must(w.client(2).SaveExport(t.Context(), dir, twoMinutes))
+	for i := range before.Pieces {
+		before.Pieces[i].Export = ""
+	}
+	if err := os.WriteFile(filepath.Join(dir, api.ManifestFile), must(json.Marshal(must(manifest.Of(before.Pieces)))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	w.killed[0].Store(false)
+	w.killed[1].Store(false)
+	w.kill(2)
+	w.kill(3)
+	must(w.client(0).SaveExport(t.Context(), dir, client.ExportRequest{}))
+	if _, err := manifest.Verify(dir, authorityKey); err != nil {
+		t.Error(err)
+	}
+	aside := filepath.Join(dir, api.SupersededDir, "*")
+	if checked := must(filepath.Glob(filepath.Join(aside, api.PieceFile))); len(checked) > 0 || len(must(filepath.Glob(filepath.Join(aside, "readings*.unsigned")))) == 0 {
+		t.Errorf("verify would refuse %v, or the readings of the shard that is now out are gone", checked)
+	}
+}
+
+func TestMendingFetchesAgainACompletePieceThatHasLostItsID(t *testing.T) {
+	t.Parallel()
+	w, dir := newWorld(t, 4*time.Minute), t.TempDir()
+	before := must(w.client(0).SaveExport(t.Context(), dir, twoMinutes))
+	for i := range before.Pieces {
+		before.Pieces[i].Export = ""
+	}
+	if err := os.WriteFile(filepath.Join(dir, api.ManifestFile), must(json.Marshal(must(manifest.Of(before.Pieces)))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	must(w.client(0).SaveExport(t.Context(), dir, client.ExportRequest{}))
+	if _, err := manifest.Verify(dir, authorityKey); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAMendedExportHasTheAlarmsOfItsLateReadings(t *testing.T) {
 	t.Parallel()
 	w, dir := newWorld(t, 4*time.Minute), t.TempDir()

@@ -54,6 +54,12 @@ func checkSignature(p api.ExportPiece, authority ed25519.PublicKey) error {
 	return nil
 }
 
+// Intact reports whether a piece is as it was signed, by whatever key it names. Release 0.5.0 drops the id
+// of the pieces in an export that it finishes, after which they are not.
+func Intact(p api.ExportPiece) bool {
+	return len(p.Authority) == ed25519.PublicKeySize && checkSignature(p, p.Authority) == nil
+}
+
 // Worst is Label.Worse, where an empty label counts for nothing.
 func Worst(a, b api.Label) api.Label { return cmp.Or(a, b).Worse(b) }
 
