@@ -91,6 +91,7 @@ func (im *importer) run(path, leftPath string) error {
 		im.cmd.Printf("Wrote %d readings to %s. Of each, %s.\n", im.reasons[reason], leftPath, plain(reason))
 	}
 	im.cmd.Println("The lost network's alarms, acknowledgements, notes, retirements and enrolments are not imported.")
+	im.cmd.Println("Nor are the bands of readings that never reached it: keep its directory if a flood came after the backup.")
 	if im.unrevoked > 0 {
 		return exitError{statusPending, fmt.Errorf("%d revocations have not been repeated: give the command again, and answer y or give --yes", im.unrevoked)}
 	}

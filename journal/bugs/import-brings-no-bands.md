@@ -6,6 +6,6 @@
 
 **Cause.** `Sift` takes only a report's own reading, and `salvage` copies no carried digest from a control disk.
 
-**Open.** No fix was tried. Imports are sealed as segments, which hold only readings, so a band needs a new stored form that 0.5.0 could not read.
+**Open.** No fix was tried. Imports are sealed as segments, which hold only readings, so a band needs a new stored form that 0.5.0 could not read. The command says that it brings no bands, but not which.
 
 **Test.** `TestKnownIssueAnImportLeavesOutTheBandOfAReadingThatWasOnlyWitnessed`.
