@@ -8,6 +8,8 @@
 
 **Fix.** A front's speed comes from the levee as it began, so growth changes no value.
 
-**Open.** A file that differs still does it. No fix was tried. To stop the old process first would leave gaps for good after every move, and the sensors off if the command broke off there. An upgrade's handover avoids the gaps, but only within one machine.
+**Open.** A file that differs still does it. An upgrade's handover would avoid the overlap, but it works only within one machine, and carrying it across was not tried.
+
+**A failed try.** The old process was stopped first. In one move of 450 sensors with a period of 3 s, nobody was accused, but the 15 s around it had 470 gaps, against 8 in a move that overlaps. Most were slots that neither process took. The sensors would also stay off if the command broke off in between.
 
 **Tests.** `TestGrowthChangesNoValueOfAFloodThatCrossesTheLevee`, and `TestKnownIssueSensorsThatMoveDisagreeWithThemselvesIfTheirLoggersFileHasGrown`, which shows the two values without processes.
