@@ -15,6 +15,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 )
@@ -172,9 +173,14 @@ func (r running) pid(role message.Role, index int) int {
 	return 0
 }
 
-func (r running) ask(q api.Query) *api.Answer {
+// ask requires an answer. It asks again only if a server is short of CPU, and says to.
+func (r running) ask(q api.Query) (answer *api.Answer) {
 	r.Helper()
-	answer, err := r.client.Query(r.Context(), q)
+	var err error
+	eventually(r.T, "a server with CPU for a query", func() bool {
+		answer, err = r.client.Query(r.Context(), q)
+		return err == nil || !strings.Contains(err.Error(), admit.ErrShort.Error())
+	})
 	if err != nil {
 		r.Fatal(err)
 	}
