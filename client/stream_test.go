@@ -110,8 +110,8 @@ func TestAStreamEndsOnARefusalOrEventsThatDoNotAddUp(t *testing.T) {
 func TestAnAnswerThatNoLabelFollowsLapsesEvenAfterALapse(t *testing.T) {
 	t.Parallel()
 	var answers atomic.Bool
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if answers.Swap(false) {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" && answers.Swap(false) { // a health check must not take the one answer
 			fmt.Fprint(w, answerEvent)
 		}
 	}))
