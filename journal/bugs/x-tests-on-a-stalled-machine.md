@@ -28,3 +28,18 @@ The other worlds are not, since a test may rely on little time passing between t
 | `TestAReadingTooLateForTheWindowIsSentFromAnyShard`, `TestAReaderThatChangesReplicaAsAnOutageEndsGetsItsReadings` | They wait for the next readings, on a stream that ends after a real minute | A world is `paced` once a test follows or resumes a stream |
 | `TestAnyReplicaSendsWhatCameLateInABreak` | The client connected again, and was sent its late readings again. It counted them over all connections | That too, and it counts a repeat only within a connection |
 | `TestALongLogComesWholeUnlessAPageIsAskedFor` | Nobody waits for its notes to be confirmed, so the other shard's twin rightly listed them as `pending` in the whole log, and no longer in the pages | It waits until none is pending |
+
+The same search went on, and also stopped the test process for 0.7 s about once a second.
+
+| Test | Why | Fix |
+|---|---|---|
+| The client's `TestAnAnswerThatNoLabelFollowsLapsesEvenAfterALapse` hung | After a stall the client checks its server's health, and that request took the one answer | Only a stream gets it |
+| `TestAnActionThatMetAStallIsRefusedHoweverLongItsTokenIsChecked` | It ends the stall when the server reads its clock, and a new reading could have it do so before the request came | The world stands still until then |
+| `TestAReplicaThatCannotReadTheActionsVouchesForNoKeptAnswers` | A process with no twin can take itself for stranded for 2 s after it gives a node up | It waits for a refusal that has no other reason |
+| `TestAnActionThatOnlyReplicasHaveSaysSo` | A retired sensor reported again, so the repeat of its retirement rightly got 409 | The sensors fall silent, also in `TestARetirementThatIsSentAgainUndoesNoLaterEnrolment` |
+| Two that add a token | Storage's word came after the server's real 5 s | A world that is not `paced` runs at a quarter of real time at least |
+| `TestAnOutageThatBothReplicasOfAnotherShardSeeMarksNoStream` | After uneven steps of up to 100 ms, a sound process had doubts about its links in 8 worlds of 40, and in none with steps of up to 50 ms. `TestAHungNodeInALaggingShardCostsOnlyThatShardsParts` failed with a stranded process too, when it was `paced` for a try | A running world catches up in steps of 50 ms |
+
+**Failed try.** Pacing every world got the suite through the stops, but gives more time between two requests, in which a sensor can report.
+
+**Left.** With those stops and a load of over 100 on six cores, the note in `TestADateThatOnlyReplicasWithOneWrongSourceVouchForIsMarked` can take longer than the client's 15 s. Without stops it has not failed.

@@ -312,17 +312,25 @@ func (w *world) kill(control int) {
 
 const longestStep = 100 * time.Millisecond
 
+// smoothStep is how often replicas speak. After uneven steps that are longer, one can take the other for silent, and itself for stranded.
+const smoothStep = 50 * time.Millisecond
+
+// mostSlowdown bounds how much slower than real time a world runs that is not paced. A test may rely on little time passing between two requests.
+const mostSlowdown = 4
+
 func (w *world) keepRunning() (stop func()) {
 	var stepping sync.WaitGroup
 	w.running.Store(true)
 	stepping.Go(func() {
 		for last := time.Now(); w.running.Load(); {
-			length := time.Millisecond
-			if w.paced.Load() {
-				length = max(length, min(time.Since(last).Truncate(time.Millisecond), longestStep))
+			due := time.Since(last)
+			if !w.paced.Load() {
+				due /= mostSlowdown
 			}
 			last = time.Now()
-			w.step(length + time.Duration(w.hurry.Load()))
+			for due = max(time.Millisecond, min(due.Truncate(time.Millisecond), longestStep)); due > 0; due -= smoothStep {
+				w.step(min(due, smoothStep) + time.Duration(w.hurry.Load()))
+			}
 			time.Sleep(time.Millisecond)
 		}
 	})
@@ -382,6 +390,17 @@ func (w *world) measureUsual(slot roster.Slot) {
 		return
 	}
 	w.storage[home].Hear(w.now(), r.Encode(w.plan, w.ring.For(slot.Sensor)))
+}
+
+// silence has some sensors of a running world report no more. A report would end a sensor's retirement.
+func (w *world) silence(sensors ...roster.SensorID) {
+	w.later(func() {
+		w.measure = func(slot roster.Slot) {
+			if !slices.Contains(sensors, slot.Sensor) {
+				w.measureUsual(slot)
+			}
+		}
+	})
 }
 
 // produced returns the rows that an answer to a query with a fixed window must have.

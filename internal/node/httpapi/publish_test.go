@@ -109,7 +109,9 @@ func TestAPeerMayVouchThatStorageHasARevision(t *testing.T) {
 
 func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
 	t.Parallel()
+	const nearSensor, farSensor = 1, 40*subregions - 1
 	w := newWorld(t, settled)
+	w.silence(nearSensor, farSensor)
 	for s := range w.dead {
 		w.dead[s].Store(true)
 	}
@@ -128,8 +130,8 @@ func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {
 		"an acknowledgement":            func() (*api.Action, error) { return c.ActOnAlarm(ctx, id, api.VerbAck, note) },
 		"a note":                        func() (*api.Action, error) { return c.Note(ctx, api.PlacedNote{Note: note}) },
 		"a note in another shard":       func() (*api.Action, error) { return c.Note(ctx, api.PlacedNote{Note: note, Subregions: far}) },
-		"a retirement":                  func() (*api.Action, error) { return c.ActOnSensor(ctx, 1, api.VerbRetire, note) },
-		"a retirement in another shard": func() (*api.Action, error) { return c.ActOnSensor(ctx, 40*subregions-1, api.VerbRetire, note) },
+		"a retirement":                  func() (*api.Action, error) { return c.ActOnSensor(ctx, nearSensor, api.VerbRetire, note) },
+		"a retirement in another shard": func() (*api.Action, error) { return c.ActOnSensor(ctx, farSensor, api.VerbRetire, note) },
 	}
 	for name, act := range actions {
 		if a, err := act(); err != nil || !a.AwaitsStorage {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,12 +91,15 @@ func TestAnActionThatAnotherShardHasGivenUpNeverReachesAStalledProcess(t *testin
 // Asking the others about the token can outlast the time in which requests count as having waited.
 func TestAnActionThatMetAStallIsRefusedHoweverLongItsTokenIsChecked(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, settled)
+	w := newWorld(t, 0)
+	w.runFor(settled)
 	w.grantAt(0, "dana", "her-secret")
 	s := w.servers[0]
 	s.stalls = &stallDetector{ran: time.Now().Add(-time.Minute)}
-	now := s.Now
+	// Each new reading has the server read its clock, so the world stands still until the request has.
+	now, run := s.Now, sync.OnceFunc(func() { w.keepRunning() })
 	s.Now = func() roster.Time {
+		run()
 		s.stalls.mu.Lock()
 		defer s.stalls.mu.Unlock()
 		s.stalls.ran, s.stalls.resumed = time.Now().Add(time.Hour), time.Time{}

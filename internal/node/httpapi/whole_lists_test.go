@@ -179,6 +179,7 @@ func TestALengthThatCouldLieInThreeSubregionsIsRefused(t *testing.T) {
 func TestARetirementThatIsSentAgainUndoesNoLaterEnrolment(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
+	w.silence(21)
 	for _, step := range []struct {
 		what, id string
 		status   int
