@@ -57,7 +57,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | Missed floods and wrong alarms | State |
 |---|---|
 | [A1: rules were confirmed, and then ignored](bugs/a01-confirmed-rules-ignored.md) | Fixed |
-| [A2: added subregions had no rules](bugs/a02-added-subregions-have-no-rules.md) | Fixed |
+| [A2: added subregions had no rules](bugs/a02-added-subregions-have-no-rules.md) | Fixed in part |
 | [A3: a rule crashed every control process](bugs/a03-rule-that-crashes.md) | Fixed |
 | [A4: `rules apply` dropped unknown keys](bugs/a04-rules-file-drops-keys.md) | Fixed |
 | [A5: a flood under the wrong rules was never judged again](bugs/a05-flood-under-void-rules.md) | Fixed |

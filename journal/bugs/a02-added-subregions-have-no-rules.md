@@ -26,3 +26,4 @@ A single subregion further in stays a list. `5` and `every 10 from 5` were store
 **One limit for each reach.** A model that tested the operator's tools gave subregion 0 a limit of 200 kPa and 1-3 one of 80, under one name. Added subregions got only the first, and a flood there raised nothing, as in 0.5.0.
 To take the first errs towards an alarm only if it is the strictest. The one that ran to the old end now goes on beside it, under a name of its own. To put it in the first's place would have loosened, at an upgrade, a limit that a grown network already goes by.
 The cost is a rule too many. `TestAddedSubregionsGetTheLastReachsLimitToo`.
+A model that tested that fix found that with nine such names, the added subregions have more rules than `rules apply` takes. To drop some could miss a flood, so that is open: `TestKnownIssueAddedSubregionsCanGetMoreRulesThanCanBeApplied`.

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -210,6 +211,16 @@ func TestAddedSubregionsGetTheLastReachsLimitToo(t *testing.T) {
 			t.Errorf("%s: before the growth there are %d rules", want, got)
 		}
 	}
+}
+
+func TestKnownIssueAddedSubregionsCanGetMoreRulesThanCanBeApplied(t *testing.T) {
+	before, grown := beforeAndAfterGrowth(t, 200, 200, 200, 200)
+	var list []api.Rule
+	for i := range 9 {
+		list = append(list, above(fmt.Sprint("wet ", i), "0-1", float64(90+i)), above(fmt.Sprint("wet ", i), "2-3", float64(80+i)))
+	}
+	_, err := danger.NewBook(grown, readBack(t, grown, &revision.Rules{List: checked(t, before, list...).Rules()}).Rules())
+	known.IssueIf(t, err != nil, "the rules in force are refused when they are applied again")
 }
 
 func TestACopyOfTheOldDefaultRulesGainsTheOneForABoil(t *testing.T) {
