@@ -30,7 +30,8 @@ They are now listed too, if their own node has listened ever since they were hea
 The first try listed whoever was lost. That made the next bug come four minutes sooner.
 
 **The living, taken for dead.** The same model cut three nodes from their radios. After five minutes a seep of 12% called for action, as "48 of about 237" for about 400, since a node that hears nothing counts as listening.
-Nobody is now listed who fell silent before a cut of the radio, until it has been over for five minutes. A lull of under half a period is no cut. `TestACutOfTheRadioMakesNoSeepCallForAction`.
+Nobody is now listed who fell silent before a cut of the radio, until it has been over for two slots and its own length, or five minutes. A lull of under half a period is no cut. `TestACutOfTheRadioMakesNoSeepCallForAction`.
+At first that was always five minutes, and a model that tested the fix hid a drowning's dead behind a cut of 35 s. It also restarted the replicas during a cut, and they read the recorded dead only where no node listened. They now always do. `TestACutOfTheRadioHidesNoneOfTheDeadFromAnOutagesFlood`.
 
 **Two more ways to count readings that nobody took,** from the same model. A sensor that died within a rule's window had its later slots counted as calm, so a rule over 10 minutes raised nothing in an outage.
 The dead are now those last heard before the newest band, and what they did read is no longer taken for the living's: `TestThoseThatDiedWithinARulesWindowThinNoShareInAnOutage`.

@@ -176,6 +176,27 @@ faults: [{what: cut, from: radio, who: storage 2-4, at: 40s, for: 8m}]`).story
 	}
 }
 
+func TestACutOfTheRadioHidesNoneOfTheDeadFromAnOutagesFlood(t *testing.T) {
+	for name, faults := range map[string]string{
+		"a short one just after the drowning": "{what: cut, from: radio, who: storage 3, at: 70s, for: 35s}, {what: cut, from: backhaul, who: storage 2-4, at: 220s}",
+		"a lasting one, and a restart":        "{what: cut, from: radio, who: storage 2-4, at: 180s}, {what: kill, who: control 0, at: 200s, for: 5s}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := watch(t, fmt.Sprintf(`
+seed: 1
+layout: {subregions: 7, sensors: 200, length: 500}
+mobility: {roam: 400}
+deployment: {replicas: 1}
+values: {floods: [{subregions: 3, at: 240s, rise: 1s, share: 0.3}]}
+faults: [{what: kill, who: subregion 2-4, share: 0.7, at: 60s}, %s]`, faults)).story
+			if alarms := s.alarmsAt(440*time.Second, api.Danger); len(alarms) != 1 || alarms[0].Level != api.LevelAction {
+				t.Errorf("got %+v", alarms)
+			}
+		})
+	}
+}
+
 func TestARestartInAnOutageForgetsNoneOfTheDead(t *testing.T) {
 	t.Parallel()
 	for flooded, want := range map[float64]bool{0.95: true, 0.25: false} {

@@ -36,9 +36,8 @@ type audibility struct {
 	regained roster.Time
 	// deaf is when the node last did not listen at all, as opposed to having a log that is not read yet.
 	deaf roster.Time
-	// quiet is the latest spell in which the node heard no sensor, and radioCut the end of the latest that was too long for a lull.
-	quiet    alarm.Span
-	radioCut roster.Time
+	// quiet is the latest spell in which the node heard no sensor, and radioCut the latest that was too long for a lull.
+	quiet, radioCut alarm.Span
 	// listening is the latest audible spells, the oldest first. They add up to little more than enough to judge by.
 	listening []alarm.Span
 	// looping is from the first to the last look at which nothing but a crash loop kept it inaudible. It is zero once that is over.
@@ -59,7 +58,7 @@ func (e *audibility) noteQuiet(plan *roster.Plan, date roster.Time) {
 		e.quiet.From = date
 	}
 	if e.quiet.To = date; date.Sub(e.quiet.From) >= plan.Period/2 {
-		e.radioCut = date
+		e.radioCut = e.quiet
 	}
 }
 
@@ -250,14 +249,26 @@ func (h *hearing) judge(sensor api.Sensor) certainty {
 	return certain
 }
 
-// deadAmong returns those of some lost sensors that were found dead earlier, or that no trouble of their own node can account for.
-// A cut of its radio raises a silence alarm like a drowning, but the unheard may all be taking readings.
-func (h *hearing) deadAmong(lost, earlier []api.Sensor) []api.Sensor {
-	return slices.DeleteFunc(slices.Clone(lost), func(s api.Sensor) bool {
-		own, heard, c := roster.Span{First: s.Subregion, Last: s.Subregion}, h.lastHeard(s), h.judge(s)
-		cut := slices.ContainsFunc(cover(h.audibilities, h.around, own), func(e *audibility) bool { return e.radioCut > heard && h.now.Sub(e.radioCut) < h.patience() })
-		dead := !cut && (c == certain || c == doubtful && heard > h.regainedIn(own))
-		return !dead && !listed(s, earlier)
+// addDead adds to the dead those of some lost sensors that no trouble of their own node can account for.
+func (h *hearing) addDead(dead, lost []api.Sensor) []api.Sensor {
+	all := slices.Clone(dead)
+	for _, s := range lost {
+		if listed(s, dead) || h.behindCutRadio(s) {
+			continue
+		}
+		if c := h.judge(s); c == certain || c == doubtful && h.lastHeard(s) > h.regainedIn(roster.Span{First: s.Subregion, Last: s.Subregion}) {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// behindCutRadio reports whether a cut of its node's radio may account for a sensor's silence. That raises an alarm like a drowning, but
+// the unheard may all be taking readings. The living are heard again within two slots, once the cut's backlog has had as long to drain as to fill.
+func (h *hearing) behindCutRadio(sensor api.Sensor) bool {
+	return slices.ContainsFunc(cover(h.audibilities, h.around, roster.Span{First: sensor.Subregion, Last: sensor.Subregion}), func(e *audibility) bool {
+		cut := e.radioCut
+		return cut.To > h.lastHeard(sensor) && h.now.Sub(cut.To) < min(h.patience(), h.twoSlots()+cut.To.Sub(cut.From))
 	})
 }
 

@@ -78,10 +78,11 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	state.lost = w.lostAmong(sub, silent, path)
 	hearing := w.hearing(sub.Index)
 	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
-	if w.audible(sub) {
-		state.dead = hearing.deadAmong(state.lost, state.dead)
-	} else if len(state.dead) == 0 {
+	if len(state.dead) == 0 {
 		state.dead = recordedDead(sub, silent)
+	}
+	if w.audible(sub) {
+		state.dead = hearing.addDead(state.dead, state.lost)
 	}
 	state.dead = slices.DeleteFunc(state.dead, func(s api.Sensor) bool { return path.alive[roster.SensorID(s.Sensor)] })
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
@@ -106,7 +107,7 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	f.KM = w.placeOf(sub, missedOne)
 	var dead []api.Sensor
 	if w.audible(sub) {
-		dead = hearing.deadAmong(missedOne, state.dead)
+		dead = hearing.addDead(state.dead, missedOne)
 	}
 	if newly := w.newlyLost(sub, path); newly != nil {
 		ev := sub.Alarms.RaiseAgain(date, f)
