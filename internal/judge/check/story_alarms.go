@@ -33,7 +33,7 @@ func (f *Flood) owed(end Took) bool {
 
 func floodsOf(t *Told) (all []Flood) {
 	for _, surge := range t.Scenario.Values.Floods {
-		for _, s := range surge.Subregions.In(t.Plan.Subregions()) {
+		for _, s := range surge.Subregions.On(t.Plan) {
 			from, until := surge.In(t.Plan, s)
 			all = append(all, Flood{Subregion: s, From: Took(from), Until: Took(min(until, t.Scenario.Lasts))})
 		}

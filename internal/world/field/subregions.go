@@ -57,6 +57,17 @@ func (s Subregions) In(n int) []int {
 	return roster.Pattern{Every: s.pattern.Every, First: min(s.pattern.First, n-1)}.In(n)
 }
 
+// On returns the members in a network that may have grown, ascending. Growth adds members only among the new
+// subregions, since processes that started before and after it must agree on every value.
+func (s Subregions) On(plan *roster.Plan) []int {
+	if s.pattern.Every == 0 {
+		return s.list
+	}
+	members := slices.Concat(s.In(plan.Origin().Subregions()), s.pattern.In(plan.Subregions()))
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
 // Check says why the set does not suit a network of n subregions.
 func (s Subregions) Check(n int) error {
 	switch {

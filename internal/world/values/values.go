@@ -60,7 +60,7 @@ func New(c Config, seed uint64, plan *roster.Plan) (*Source, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, sub := range r.where().In(n) {
+		for _, sub := range r.where().On(plan) {
 			s.ground[sub].tapes[r.Kind()] = t
 		}
 	}
@@ -77,7 +77,7 @@ func (s *Source) GivePast(length time.Duration, floods []*Surge) {
 func (s *Source) addSurges(surges []*Surge) {
 	for _, surge := range surges {
 		origin, speed := surge.front(s.plan)
-		for _, sub := range surge.Subregions.In(s.plan.Subregions()) {
+		for _, sub := range surge.Subregions.On(s.plan) {
 			g := &s.ground[sub]
 			exceeded := s.normal[roster.Pressure].Mean - s.normal[roster.Pressure].Spread*quantile(surge.Share)
 			if t := g.tapes[roster.Pressure]; t != nil && surge.At >= 0 {
