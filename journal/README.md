@@ -213,7 +213,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A storage node did not start while its killed predecessor still had the lock](bugs/x-lock-of-a-dying-process.md) | Fixed |
 | [A rotation or rekey from an older copy of the authority replaced nothing](bugs/x-lockout-replaces-nothing.md) | Fixed |
 | [A logger's -9999.9 and 9999 were read as measurements](bugs/x-logger-codes.md) | Fixed; open for a code among values near it |
-| [A logger's failed rows were read, and a code in rows out of order](bugs/logger-failed-rows-read.md) | Fixed |
+| [A logger's failed rows were read, and a code in rows out of order](bugs/logger-failed-rows-read.md) | Fixed in part |
 | [What a logger file said below its first rows was passed over](bugs/x-logger-file-changes-below-its-first-rows.md) | Fixed |
 | [After a restart in a wide outage, the one node that was left was ignored](bugs/x-lone-node-after-a-restart.md) | Fixed, but a lone rekeyed node's thief can be believed |
 | [In a wide outage, a cut-off replica's empty reply was preferred](bugs/x-lonely-replica-preferred.md) | Fixed |

@@ -10,14 +10,18 @@
 
 **Not chosen.** To void every number beside any word of failure would take a flood from a file whose status says `battery fault`, or `e` for an estimate.
 
-**Cost.** A true value beside a bare `ERR` is a gap, as is a steady one beside a passing failure in its status.
+**Cost.** A true value beside a bare `ERR` is a gap, as is a steady one beside a passing failure that blames the instrument.
 
 **Test.** `TestOneOddRowHidesNoMisreading`.
 
-**In a column of messages** a repeated value was still read beside `probe timeout`, since a steady crest beside "levee failure" must stay. The words tell them apart. In a column that has no numbers, a failure now voids a repeat if it is a bare one, is of a kind that only instruments have, or names an instrument. So a steady value beside "modem timeout" is a gap too, unless that message also stands beside a new value.
+**In a column of messages** a repeated value was still read beside `probe timeout`, since a steady crest beside "levee failure" must stay. The first try took any `error` or `timeout` for the instrument's, and a model that tested it lost a steady crest beside `modem timeout`. Now a failure voids a repeat only if it names nothing but the instrument, in a status too. A message must stand in a column that is named for messages, and in a row whose other channels have their numbers.
 
 **Three more,** from a model that tested the operator's tools:
 
 - Beside `E5`, or with a second column of status, one 32767 still passed for a measurement, and the failed zeros were read with it. The ends of 16-bit and 32-bit registers, with the point anywhere, now count as codes beside a failure. With no failure beside them they are read. Any other unknown code must still be listed under `missing`.
 - Where joined files overlapped, a true 888 on a ramp had its own copy for a neighbour, and became a gap. Rows of one time now count once.
 - A barometer's 0 left the whole absolute pressure, 110 kPa for 10. Air pressure of 0 or less is now a gap: `TestABarometersZeroIsAGap`.
+
+**Smaller ones.** `NOK` and `offline` now void a 0 or a code, `320.0` repeats `320`, and 9999 alone on a ramp is a gap again, as in 0.5.0. So is a true 999 there.
+
+**Open.** An unknown code beside `E5` is read, with the zeros that share its status. So is a stale value in the first rows, or beside `NOK` or `offline`, and any number beside an unknown status such as `KO`. A flood beside a failure of something else has the same bytes, so no fix was tried: `TestKnownIssueANumberBesideAVagueFailureIsRead`.

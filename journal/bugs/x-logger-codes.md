@@ -8,7 +8,7 @@
 
 -99, -99.99, -888.8 and the like were still read. They may be true suctions, so they too stay only beside a measurement within a tenth of them. A positive 88.8 or 99.9 always stays, since it may be a flood.
 A model tester of that fix had true values dropped from a steep ramp, and -99 read beside -9999. A value between its two neighbours now stays, and -99 is a code in any file.
-The next had twelve hours of 999 read between 320 and 2,600 mm. A true value on a ramp stands alone, so the rows right beside it must both be measurements.
+The next had twelve hours of 999 read between 320 and 2,600 mm. A true value on a ramp stands alone, so the rows right beside it must both be measurements. The commonest codes, such as 9999, are gaps even there.
 
 **Cost.** A true spike to exactly such a number becomes a gap. A positive code among true values that are near it cannot be told from them: list it under `missing`.
 

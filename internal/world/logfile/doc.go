@@ -10,7 +10,7 @@
 //   - a positive code such as 9999, unless a measurement next to it is within a tenth of it;
 //   - an empty one or a 0 beside a status such as ERR, if a measurement was due and none came within a twentieth of
 //     the logger's step;
-//   - a repeated value beside such a status, or beside a message such as "probe timeout".
+//   - a repeated value beside a status or message that blames the instrument alone, such as "probe timeout".
 //
 // Whatever could mean two things is refused, with its line and cause:
 //

@@ -29,8 +29,8 @@ type header struct {
 	// named counts the columns up to the last that has a name, and width all of them.
 	named, width int
 	names        []string
-	// statusAt has a bit for each column that holds this instrument's status, as in a row's filled.
-	statusAt uint64
+	// statusAt has a bit for each column that holds this instrument's status, as in a row's filled, and messagesAt for each of messages.
+	statusAt, messagesAt uint64
 	// zone is the time zone that the header gives, if any, and hasUnit whether it gives the unit.
 	zone    string
 	hasUnit bool
@@ -230,7 +230,7 @@ func (h *header) checkNames(r *record) error {
 func (h *header) learn(r *record, spec *Spec) error {
 	h.zone = cmp.Or(zoneIn(r.cell(h.at[dateCell])+" "+r.cell(h.at[timeCell])), h.zone)
 	heading := r.cell(h.at[valueCell])
-	found := unitIn(heading, spec.Kind())
+	found := unitIn(heading, spec)
 	h.hasUnit = h.hasUnit || found.written != ""
 	h.unknownUnit = cmp.Or(h.unknownUnit, unknownUnitIn(heading, h.names == nil || slices.Equal(r.cells, h.names)))
 	return found.check(heading, spec)
@@ -238,7 +238,7 @@ func (h *header) learn(r *record, spec *Spec) error {
 
 // checkUnknownUnit must follow all that may give the unit, and comes before the first row.
 func (h *header) checkUnknownUnit(spec *Spec) error {
-	if h.hasUnit || h.unitsAt != nil || spec.Established {
+	if h.hasUnit || h.unitsAt != nil || spec.oldSpellings {
 		return nil
 	}
 	return checkUnit(h.unknownUnit, spec)

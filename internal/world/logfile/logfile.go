@@ -47,8 +47,10 @@ type Spec struct {
 	Missing    []string `yaml:"missing,omitempty,flow"`
 
 	// Established says that a network replays the file already, perhaps since a release that knew fewer ways to
-	// write a unit. A heading then has it refused only for a unit that stands there under its first name.
+	// write a unit. The file is then refused for its unit only if 0.5.0 would refuse it too.
 	Established bool `yaml:"-"`
+	// oldSpellings has the file's units read as 0.5.0 did, which passed over a heading's unknown one.
+	oldSpellings bool
 
 	// measurement is the Column of the Spec whose barometer this one reads.
 	measurement string
@@ -145,6 +147,11 @@ func readColumn(path string, spec *Spec) ([]Sample, error) {
 		return nil, err
 	}
 	samples, err := parse(string(text), spec)
+	if err != nil && spec.Established {
+		old := *spec
+		old.oldSpellings = true
+		samples, err = parse(string(text), &old)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -114,7 +114,7 @@ func inTimeOrder(values []float64, times []time.Time, edit func([]float64)) {
 func shortest(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 
 // dropCodes makes each value that is like a code missing, unless the measurement in a row before or after it is within a
-// tenth of it, or it lies between measurements in the two rows right beside it.
+// tenth of it, or it lies between measurements in the two rows right beside it and is none of the commonest, such as 9999.
 // A file's only row stays, since nothing speaks against it.
 func dropCodes(values []float64) {
 	const near = 0.1
@@ -134,7 +134,7 @@ func dropCodes(values []float64) {
 	}
 	for i, x := range values {
 		before, after := x-beside[0][i], x-beside[1][i]
-		onRamp := before*after < 0 && beside[0][i] == values[i-1] && beside[1][i] == values[i+1]
+		onRamp := before*after < 0 && !sureCode().MatchString(shortest(-x)) && beside[0][i] == values[i-1] && beside[1][i] == values[i+1]
 		fits := math.Abs(before) <= near*math.Abs(x) || math.Abs(after) <= near*math.Abs(x) || onRamp
 		if coded[i] && !fits && len(values) > 1 {
 			values[i] = math.NaN()

@@ -54,7 +54,7 @@ func (p preamble) inform(h *header, spec *Spec) error {
 	// Lines that name no column may be about several, so one that agrees is enough.
 	var refusal error
 	for _, r := range p.about(h, spec) {
-		found := unitIn(r.text, spec.Kind())
+		found := unitIn(r.text, spec)
 		if found.written == "" || found.kind != spec.Kind() {
 			continue
 		}
@@ -75,7 +75,7 @@ func (p preamble) head(h *header, spec *Spec) error {
 		above := &record{line: r.line, cells: r.cells}
 		// "Unit, m" is a key and its value, which says nothing of the second column.
 		keyed := len(r.cells) == 2 && r.cells[0] != "" && h.named > 2
-		if !keyed && slices.ContainsFunc(phrases(above.cell(h.at[valueCell])), isUnit) {
+		if !keyed && slices.ContainsFunc(phrases(above.cell(h.at[valueCell])), spec.isUnit) {
 			if err := h.learn(above, spec); err != nil {
 				return fmt.Errorf("by line %d, %w", r.line, err)
 			}
@@ -88,7 +88,7 @@ func (p preamble) head(h *header, spec *Spec) error {
 // A note there may well speak of a depth, so only a line that is there to state a unit has one checked.
 func (p preamble) amend(h *header, spec *Spec) (*header, error) {
 	later := *h
-	later.zone, later.hasUnit = "", !slices.ContainsFunc(p, func(r remark) bool { return r.statesUnit(h) })
+	later.zone, later.hasUnit = "", !slices.ContainsFunc(p, func(r remark) bool { return r.statesUnit(h, spec) })
 	if err := p.inform(&later, spec); err != nil || later.zone == "" {
 		return h, err
 	}
@@ -96,7 +96,7 @@ func (p preamble) amend(h *header, spec *Spec) (*header, error) {
 }
 
 // statesUnit reports whether it is a line of units, or gives one after the column's name: "p in psi", "p (psi)".
-func (r remark) statesUnit(h *header) bool {
+func (r remark) statesUnit(h *header, spec *Spec) bool {
 	if unitLine().MatchString(r.text) {
 		return true
 	}
@@ -106,11 +106,11 @@ func (r remark) statesUnit(h *header) bool {
 	rest, _ := after(r.text, h.names[h.at[valueCell]])
 	all := words(rest)
 	for i := 1; i < len(all); i++ {
-		if index([]string{"in", "to", "now"}, all[i-1]) >= 0 && all[i] != "in" && isUnit(all[i]) {
+		if index([]string{"in", "to", "now"}, all[i-1]) >= 0 && all[i] != "in" && spec.isUnit(all[i]) {
 			return true
 		}
 	}
-	return isUnit(rest)
+	return spec.isUnit(rest)
 }
 
 // about returns what may state the unit of the Spec's column. That is the rest of a line that names the
@@ -137,7 +137,7 @@ func (p preamble) about(h *header, spec *Spec) preamble {
 			general = append(general, remark{line: r.line, text: m[1]})
 		}
 	}
-	if slices.ContainsFunc(own, func(r remark) bool { return unitIn(r.text, spec.Kind()).written != "" }) {
+	if slices.ContainsFunc(own, func(r remark) bool { return unitIn(r.text, spec).written != "" }) {
 		return own
 	}
 	return general

@@ -11,6 +11,7 @@ import (
 
 const (
 	failureCodeForm = `(?i)^e\d*$`
+	instrumentForm  = `(sensor|probe|piezometer|transducer|instrument|read(ing)?|measurement)`
 	failureWordForm = `(err(or)?\d*|fail(ed|ure)?|fault|time ?out|invalid|bad|no (data|response|signal))`
 )
 
@@ -19,14 +20,18 @@ var (
 	// statusWords name a column of status. plainWords may stand beside them, and name no instrument.
 	statusWords = []string{"status", "state", "flag", "flags", "err", "error", "errors", "fault", "quality", "qc"}
 	plainWords  = []string{"code", "data", "sensor", "probe", "logger", "device", "instrument", "unit", "system", "reading", "measurement", "meas", "value", "message", "msg", "text"}
+	// messageWords name a column of messages.
+	messageWords = []string{"message", "messages", "msg", "note", "notes", "remark", "remarks", "comment", "comments", "meldung", "melding"}
 	// failureCode says as much as a failureWord in a column of status. Elsewhere it may be a name or a direction.
 	failureCode = lazy.Regexp(failureCodeForm)
-	failureWord = lazy.Regexp(failureCodeForm + `|\b` + failureWordForm + `\b`)
+	failureWord = lazy.Regexp(failureCodeForm + `|\b(` + failureWordForm + `|nok|not ok|offline)\b`)
 	// bareFailure names nothing else that could have failed, as "battery fault" does.
 	bareFailure = lazy.Regexp(`(?i)^` + failureWordForm + `$`)
-	// failedMeasuring is in a message that can only be about an instrument, as "levee failure" and a modem's "no signal" are not.
-	failedMeasuring = lazy.Regexp(`(?i)\b(err(or)?\d*|time ?out|invalid|no (data|response)|sensor|probe|piezometer|transducer|instrument|logger|read(ing)?|measurement)\b|^(fail(ed|ure)?|fault|bad)$`)
-	wellWord        = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
+	// blamingStatus and blamingMessage name the instrument or nothing, as "modem timeout" and "rain sensor fault" do not.
+	// A message may be about anything, so a bare "timeout" is not enough there.
+	blamingStatus  = lazy.Regexp(`(?i)^(e\d|` + failureWordForm + `|` + instrumentForm + `|\PL)+$`)
+	blamingMessage = lazy.Regexp(`(?i)^(err(or)?\d*|` + instrumentForm + `\W+` + failureWordForm + `|` + failureWordForm + `\W+` + instrumentForm + `)\W*$`)
+	wellWord       = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
 	// registerLimit is the digits of an end of a 16-bit or 32-bit register, which a logger may have scaled.
 	registerLimit = lazy.Regexp(`^-?(3276[78]|65535|214748364[78]|4294967295)$`)
 )
@@ -52,22 +57,24 @@ type complaint struct {
 	own bool
 	// decisive is set for a bare failure in the only such column. Of several, one may be another instrument's.
 	decisive bool
+	// blames is set if it names nothing else that could have failed, and stands in such a column or one of messages.
+	blames bool
 }
 
 func tellsOfFailure(cell string) bool {
 	return !wellWord().MatchString(cell) && failureWord().MatchString(strings.ReplaceAll(cell, "_", " "))
 }
 
-// statusColumns finds those that are named as a status, and after no other instrument: "status" or "level_flag", but not "rain_flag".
-func statusColumns(names []string, value int) (columns uint64) {
+// ownColumns finds those that have one of some words in their name, and name no other instrument: "status" or "level_flag", but not "rain_flag".
+func ownColumns(names []string, value int, called []string) (columns uint64) {
 	if value >= len(names) {
 		return 0
 	}
-	allowed := slices.Concat(statusWords, plainWords, nameWord().FindAllString(names[value], -1))
+	allowed := slices.Concat(called, plainWords, nameWord().FindAllString(names[value], -1))
 	for i, name := range names {
 		words := nameWord().FindAllString(name, -1)
 		other := slices.ContainsFunc(words, func(word string) bool { return index(allowed, word) < 0 })
-		if i != value && !other && index(words, statusWords...) >= 0 {
+		if i != value && !other && index(words, called...) >= 0 {
 			columns |= 1 << (i % 64)
 		}
 	}
@@ -80,8 +87,10 @@ func (h *header) statusOf(cells []string) (s status) {
 	well := false
 	for i, cell := range cells {
 		if own := h.statusAt&(1<<(i%64)) != 0; (own || !startsNumber(cell) && !h.isOthersStatus(i)) && tellsOfFailure(cell) {
-			decisive := own && bits.OnesCount64(h.statusAt) == 1 && bareFailure().MatchString(strings.ReplaceAll(cell, "_", " "))
-			s.failures = append(s.failures, complaint{i, cell, own, decisive})
+			spaced := strings.ReplaceAll(cell, "_", " ")
+			decisive := own && bits.OnesCount64(h.statusAt) == 1 && bareFailure().MatchString(spaced)
+			blames := own && blamingStatus().MatchString(spaced) || h.messagesAt&(1<<(i%64)) != 0 && blamingMessage().MatchString(spaced)
+			s.failures = append(s.failures, complaint{i, cell, own, decisive, blames})
 		}
 		switch bit := uint64(1) << (i % 64); {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
@@ -106,8 +115,8 @@ func (h *header) isOthersStatus(i int) bool {
 }
 
 // voidFailedValues makes a gap of what a logger writes for nothing. That is any number beside a decisive failure. Beside another
-// failure that no measurement has, it is a 0 or a code, or a repeated value if the failure is in the instrument's own status,
-// or is one of measuring in a column of messages. A column that has numbers is another measurement's, and so is its failure.
+// failure that no measurement has, it is a 0 or a code, or a repeated value if the failure blames the instrument.
+// A crest may well be steady, so a message does not if another column lacks its number too, and may be what it means.
 func voidFailedValues(rows []row, spec *Spec) {
 	filler := func(cell string) bool { return strings.Trim(cell, "0.,+-") == "" || mayBeCode(cell, spec) }
 	repeated := repeats(rows)
@@ -125,8 +134,8 @@ func voidFailedValues(rows []row, spec *Spec) {
 		voids := func(c complaint) bool {
 			// A code that stands in every row is a name.
 			isName := !c.own && count[c] == len(rows) && failureCode().MatchString(c.text)
-			inMessage := numbers&(1<<(c.column%64)) == 0 && failedMeasuring().MatchString(strings.ReplaceAll(c.text, "_", " "))
-			return c.decisive || !usual[c] && !isName && (c.own || inMessage || filler(*cell))
+			lacking := numbers &^ rows[i].status.numbers &^ (1 << (c.column % 64))
+			return c.decisive || !usual[c] && !isName && (c.blames && (c.own || lacking == 0) || filler(*cell))
 		}
 		if startsNumber(*cell) && slices.ContainsFunc(rows[i].status.failures, voids) {
 			*cell = ""
@@ -140,7 +149,7 @@ func repeats(rows []row) []bool {
 	for _, way := range []iter.Seq2[int, row]{slices.All(rows), slices.Backward(rows)} {
 		sound := ""
 		for i, r := range way {
-			if cell := r.cells[valueCell]; len(r.status.failures) > 0 {
+			if cell := trimmed(r.cells[valueCell]); len(r.status.failures) > 0 {
 				repeated[i] = repeated[i] || cell == sound
 			} else if startsNumber(cell) {
 				sound = cell
@@ -150,14 +159,16 @@ func repeats(rows []row) []bool {
 	return repeated
 }
 
+// trimmed writes a number with a point, and without the zeros that end its decimals.
+func trimmed(number string) string {
+	if number = strings.Replace(number, ",", ".", 1); strings.Contains(number, ".") {
+		return strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
+	}
+	return number
+}
+
 // mayBeCode reports whether a number is written like a code for a missing one, or is a register's limit.
 func mayBeCode(cell string, spec *Spec) bool {
-	plain := func(number string) string {
-		if number = strings.Replace(number, ",", ".", 1); strings.Contains(number, ".") {
-			return strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
-		}
-		return number
-	}
-	return missingCode().MatchString(plain(cell)) || registerLimit().MatchString(strings.Replace(plain(cell), ".", "", 1)) ||
-		slices.ContainsFunc(spec.Missing, func(code string) bool { return plain(code) == plain(cell) })
+	return missingCode().MatchString(trimmed(cell)) || registerLimit().MatchString(strings.Replace(trimmed(cell), ".", "", 1)) ||
+		slices.ContainsFunc(spec.Missing, func(code string) bool { return trimmed(code) == trimmed(cell) })
 }

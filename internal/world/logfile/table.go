@@ -120,7 +120,7 @@ func (t *table) newSection(h *header, r *record, spec *Spec) (*section, error) {
 		return &section{other: r.line, apart: index(r.cells, spec.Barometer, spec.measurement) >= 0}, nil
 	}
 	h.names = slices.Clone(r.cells)
-	h.statusAt = statusColumns(h.names, h.at[valueCell])
+	h.statusAt, h.messagesAt = ownColumns(h.names, h.at[valueCell], statusWords), ownColumns(h.names, h.at[valueCell], messageWords)
 	return &section{header: h}, cmp.Or(h.checkNames(r), t.above.head(h, spec), h.learn(r, spec))
 }
 
@@ -142,7 +142,7 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 		return t.passOver(s, r, spec)
 	case inWords && len(s.rows) == 0 && !looksLikeData(r):
 		return h.learn(r, spec)
-	case inWords && stamp == "" && isUnit(value):
+	case inWords && stamp == "" && spec.isUnit(value):
 		return checkUnit(value, spec)
 	case inWords:
 		if stamp != "" && value != "" {

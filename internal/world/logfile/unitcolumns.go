@@ -67,7 +67,7 @@ func bareName(name string) string { return strings.Trim(strings.Join(words(name)
 
 // checkUnit refuses a text that is there to give the unit, unless that is the Spec's. An unknown unit is not.
 func checkUnit(text string, spec *Spec) error {
-	found := unitIn(text, spec.Kind())
+	found := unitIn(text, spec)
 	if found.written == "" && text != "" && index(missingWords, text) < 0 && spec.Scale == 0 {
 		return fmt.Errorf("the file gives %q in %.40q, which is no known unit: set scale to what turns it into %s, or to 1 if the file is wrong", spec.Column, text, spec.Unit)
 	}

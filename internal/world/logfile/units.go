@@ -41,7 +41,7 @@ var units = []unit{
 	{[]string{"ft", "feet", "foot"}, roster.Pressure, metreOfWater * 0.3048},
 	{[]string{"in", "inch", "inches"}, roster.Pressure, metreOfWater * 0.0254},
 	{[]string{"percent", "%", "vol%", "%vol", "%v/v", "%VWC"}, roster.Moisture, 1},
-	{[]string{"m3/m3", "cm3/cm3", "dm3/dm3", "mm3/mm3", "ft3/ft3", "in3/in3", "L/L", "LL-1", "LL−1", "L.L-1", "fraction"}, roster.Moisture, 100},
+	{[]string{"m3/m3", "m^3/m^3", "cm3/cm3", "dm3/dm3", "mm3/mm3", "ft3/ft3", "in3/in3", "L/L", "LL-1", "LL−1", "L.L-1", "fraction"}, roster.Moisture, 100},
 }
 
 // afterLength is what may follow a length and leave its size alone: what the
@@ -70,8 +70,23 @@ func withPlainPowers(text string) string {
 }
 
 // lookUp finds a unit however its name is spaced, raised or lowered: "mm Hg", "m³/m³", "ft H₂O", "Meters".
-func lookUp(name string) (unit, bool) {
-	name = withPlainPowers(name)
+func lookUp(name string) (unit, bool) { return lookUpPlain(withPlainPowers(name)) }
+
+// addedSpelling matches the names that 0.5.0 did not know, without their spaces. Nor did it know withPlainPowers.
+var addedSpelling = lazy.Regexp(`(?i)h20|%v/v|%vwc|(dm|mm|ft|in)3/|l/l|l\.?l[-−]1`)
+
+// fileUnit is lookUp for a name in the Spec's file.
+func (s *Spec) fileUnit(name string) (unit, bool) {
+	if !s.oldSpellings {
+		return lookUp(name)
+	}
+	if name = norm.NFKC.String(name); addedSpelling().MatchString(strings.ReplaceAll(name, " ", "")) {
+		return unit{}, false
+	}
+	return lookUpPlain(name)
+}
+
+func lookUpPlain(name string) (unit, bool) {
 	for _, bare := range []string{name, afterLength().ReplaceAllString(name, ""), reference().ReplaceAllString(name, "$1")} {
 		bare = strings.ReplaceAll(strings.TrimSuffix(bare, "."), " ", "")
 		for _, u := range units {
@@ -86,8 +101,8 @@ func lookUp(name string) (unit, bool) {
 }
 
 // isUnit reports whether a cell has a unit and nothing else, but for brackets.
-func isUnit(cell string) bool {
-	_, known := lookUp(strings.Trim(cell, "()[]{} "))
+func (s *Spec) isUnit(cell string) bool {
+	_, known := s.fileUnit(strings.Trim(cell, "()[]{} "))
 	return known
 }
 
@@ -114,18 +129,13 @@ func (m mention) contradicts(spec *Spec) bool {
 	return m.written != "" && m.names[0] != stated.names[0]
 }
 
-// hasFirstName reports whether the text in which the unit was found writes it as the table does first.
-func (m mention) hasFirstName(text string) bool {
-	return strings.EqualFold(m.written, m.names[0]) && strings.Contains(text, m.written)
-}
-
 // check refuses a column whose unit contradicts the Spec. The text is where the file says so.
 func (m mention) check(text string, spec *Spec) error {
 	from := reference().FindStringSubmatch(m.written)
 	withAir := spec.Kind() == roster.Pressure && (absolute().MatchString(text) || from != nil && strings.EqualFold(from[2][:1], "a"))
 	switch {
 	case spec.Scale != 0: // a scaled column is in the file's unit no longer
-	case m.contradicts(spec) && (!spec.Established || m.hasFirstName(text)):
+	case m.contradicts(spec):
 		return fmt.Errorf("the file gives %q in %s, but the scenario says %s: correct the unit or, if the file is wrong, set scale to 1", spec.Column, m.written, spec.Unit)
 	case withAir && spec.Barometer == "" && spec.Offset == 0:
 		return fmt.Errorf("the file gives %q as absolute pressure: name a barometer, or subtract the air with offset", spec.Column)
@@ -134,10 +144,11 @@ func (m mention) check(text string, spec *Spec) error {
 }
 
 // unitIn finds the unit in a heading such as "kPa", "Pres, psi", "Level[cm NAP]" or "stage_ft_avg".
-func unitIn(heading string, kind roster.Kind) mention {
+func unitIn(heading string, spec *Spec) mention {
+	kind := spec.Kind()
 	heading = heading[:min(len(heading), longestRemark)]
 	for _, phrase := range slices.Backward(phrases(heading)) {
-		if u, known := lookUp(phrase); known {
+		if u, known := spec.fileUnit(phrase); known {
 			return mention{phrase, u}
 		}
 	}
@@ -145,12 +156,12 @@ func unitIn(heading string, kind roster.Kind) mention {
 	// inlet, "bar_pressure" the air's, and "PZ_M" and "Sand Bar well" places.
 	all := words(heading)
 	for _, word := range words(withPlainPowers(heading)) { // a quotient is sure, though it was written as two words
-		if u, known := lookUp(word); known && u.kind == kind && strings.Contains(word, "/") {
+		if u, known := lookUp(word); known && !spec.oldSpellings && u.kind == kind && strings.Contains(word, "/") {
 			return mention{word, u}
 		}
 	}
 	for i, word := range slices.Backward(all) {
-		u, known := lookUp(word)
+		u, known := spec.fileUnit(word)
 		if !known || u.kind != kind || word == "in" || i == 0 && word == "bar" || i > 0 && startsNumber(all[i-1]) && !setOff(heading, word) {
 			continue
 		}
