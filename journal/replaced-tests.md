@@ -700,10 +700,12 @@ Other new exceptions stand as changed rules, with nothing lost or wrong: when `-
 | Change | Why it is as strict |
 |---|---|
 | `doubt_test.go` and `commit_test.go` have one more `paced` world each, and `follow` and `resume` pace theirs | No assertion changed |
-| `resume` in `stream_resume_test.go` drops a late reading that an earlier connection brought | The client promises each at least once. One that is lacking, surplus, or sent twice on one connection still fails |
+| `resume` in `stream_resume_test.go` drops a late reading that an earlier event brought | **Looser** about repeats, where it was wrong: the manual promises each reading at least once. One that is lacking or surplus still fails |
+| `TestReadersWhoWaitForARoundLeaveItASeat` asks again if it is refused as busy | If a reader keeps its seat, every try is refused |
 | `list_test.go` waits until no note is `pending` | The pages must still equal the whole log in every field. The mark must now also go |
 | `harness_test.go`: every running world keeps a quarter of real time's pace at least, in steps of up to 50 ms | No assertion changed. Nothing differs while the nodes get a turn every 8 ms |
 | `client/stream_test.go`: a health check does not take the answer | The stream must give the same three updates |
 | `stall_test.go`: the world stands still until the request has come | It still fails if the product forgets that the request met the stall |
 | `kept_handover_test.go` waits for a refusal with no other reason | It had demanded that of the first refusal, which a moment's stranding can rightly cause. It still fails without `RecordsOutOfReach` |
 | `publish_test.go` and `whole_lists_test.go` silence the sensors that they retire | No assertion changed |
+| `TestAReadingTooLateForTheWindowIsSentFromAnyShard` passes over late readings that are no older than the stream's first window | The manual has the stream send what its window has passed. Of older readings, the next must still be just the one that came late |

@@ -26,7 +26,7 @@ The other worlds are not, since a test may rely on little time passing between t
 | `TestAListThatIsRelayedFromACutOffReplicaSaysSo` | The twin waits 150 ms of virtual time for a replica that is cut off, and its caller's patience is real | `paced` |
 | `TestOnlyADiskThatHasARevisionConfirmsIt` | The nodes said that their disks were full only after the server's real 5 s | `paced` |
 | `TestAReadingTooLateForTheWindowIsSentFromAnyShard`, `TestAReaderThatChangesReplicaAsAnOutageEndsGetsItsReadings` | They wait for the next readings, on a stream that ends after a real minute | A world is `paced` once a test follows or resumes a stream |
-| `TestAnyReplicaSendsWhatCameLateInABreak` | The client connected again, and was sent its late readings again. It counted them over all connections | That too, and it counts a repeat only within a connection |
+| `TestAnyReplicaSendsWhatCameLateInABreak` | Its late readings came more than once, as they may when the client or a shard's relay connects again | That too, and it counts each once |
 | `TestALongLogComesWholeUnlessAPageIsAskedFor` | Nobody waits for its notes to be confirmed, so the other shard's twin rightly listed them as `pending` in the whole log, and no longer in the pages | It waits until none is pending |
 
 The same search went on, and also stopped the test process for 0.7 s about once a second.
@@ -37,6 +37,8 @@ The same search went on, and also stopped the test process for 0.7 s about once 
 | `TestAnActionThatMetAStallIsRefusedHoweverLongItsTokenIsChecked` | It ends the stall when the server reads its clock, and a new reading could have it do so before the request came | The world stands still until then |
 | `TestAReplicaThatCannotReadTheActionsVouchesForNoKeptAnswers` | A process with no twin can take itself for stranded for 2 s after it gives a node up | It waits for a refusal that has no other reason |
 | `TestAnActionThatOnlyReplicasHaveSaysSo` | A retired sensor reported again, so the repeat of its retirement rightly got 409 | The sensors fall silent, also in `TestARetirementThatIsSentAgainUndoesNoLaterEnrolment` |
+| `TestAReadingTooLateForTheWindowIsSentFromAnyShard` | A reading at the edge of its first window of 3 s came as late, ahead of the one that it waits for | It looks only at older ones |
+| `TestReadersWhoWaitForARoundLeaveItASeat` | The round can begin just before the reader gives up the only seat | It asks again |
 | Two that add a token | Storage's word came after the server's real 5 s | A world that is not `paced` runs at a quarter of real time at least |
 | `TestAnOutageThatBothReplicasOfAnotherShardSeeMarksNoStream` | After uneven steps of up to 100 ms, a sound process had doubts about its links in 8 worlds of 40, and in none with steps of up to 50 ms. `TestAHungNodeInALaggingShardCostsOnlyThatShardsParts` failed with a stranded process too, when it was `paced` for a try | A running world catches up in steps of 50 ms |
 

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/node/resume"
 	"example.com/levee/internal/proto/roster"
 )
@@ -27,17 +28,15 @@ func (w *world) resume(control int, q api.StreamQuery, id string) (r resumed, _ 
 	defer cancel()
 	w.paced.Store(true) // as in follow
 	q.LastEventID = id
-	var earlier []api.Reading
 	for u, err := range w.client(control).Stream(ctx, q) {
 		switch e := u.Event; {
 		case errors.Is(err, client.ErrNoLabel):
 		case err != nil:
 			return r, err
-		case e.Answer != nil: // a stall has the client connect again, and a new connection may repeat what an earlier one brought
-			earlier = slices.Clone(r.late.Readings)
 		case e.Change != nil && e.Change.Late != nil:
 			late := e.Change.Late
-			late.Readings = slices.DeleteFunc(late.Readings, func(row api.Reading) bool { return slices.Contains(earlier, row) })
+			// Each comes at least once. A stall has the client, or a shard's relay, connect again and repeat some.
+			late.Readings = slices.DeleteFunc(late.Readings, func(row api.Reading) bool { return slices.Contains(r.late.Readings, row) })
 			r.late = api.Entries{Gaps: append(r.late.Gaps, late.Gaps...), Pending: append(r.late.Pending, late.Pending...), Readings: append(r.late.Readings, late.Readings...)}
 		case e.Label != nil:
 			if r.missed, r.label = r.missed.Join(e.Label.Missed), e.Label; !e.Label.Resuming {
@@ -205,14 +204,24 @@ func TestReadersWhoWaitForARoundLeaveItASeat(t *testing.T) {
 		o.Limits = DefaultLimits()
 		o.Limits.Seats = 1
 	})
-	s, c := w.servers[0], callWith(t.Context(), plenty)
-	c.Method, c.permit = http.MethodHead, must(s.gate.Enter(c.client))
-	defer c.permit.Leave()
-	r := must(s.feeds.join(c, standing(0, 1)))
-	defer r.leave()
-	if _, _, err := r.begin(c, func() bool { return true }); err != nil {
-		t.Error(err)
-	}
+	s := w.servers[0]
+	// A round is rightly refused if it begins in the instant between the reader's joining and its waiting.
+	w.eventually("the round has the reader's seat", func() bool {
+		c := callWith(t.Context(), plenty)
+		permit, err := s.gate.Enter(c.client)
+		if err != nil {
+			return false // a round of the last try has yet to end
+		}
+		c.Method, c.permit = http.MethodHead, permit
+		defer c.permit.Leave()
+		r := must(s.feeds.join(c, standing(0, 1)))
+		defer r.leave()
+		_, _, err = r.begin(c, func() bool { return true })
+		if err != nil && !errors.Is(err, admit.ErrBusy) {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
 }
 
 func TestAReaderThatBeganByAFastClockKeepsNoFutureDate(t *testing.T) {

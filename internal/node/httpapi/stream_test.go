@@ -257,9 +257,16 @@ func TestAReadingTooLateForTheWindowIsSentFromAnyShard(t *testing.T) {
 		})
 		r := report.Report{Header: report.Header{Slot: slot, Subregion: home, X: 128, HasReading: true, Value: 912}}
 		w.later(func() { w.storage[home].Hear(w.now(), r.Encode(w.plan, w.ring.For(deadSensor))) })
-		late := until("the late reading", func(u client.Update) bool { return u.Event.Change != nil && u.Event.Change.Late != nil }).Event.Change.Late
+		var late []api.Reading
+		until("the late reading", func(u client.Update) bool {
+			if u.Event.Change != nil && u.Event.Change.Late != nil {
+				// What the window has passed since the stream began comes as late too, if a shard's news was slow to start.
+				late = slices.DeleteFunc(u.Event.Change.Late.Readings, func(r api.Reading) bool { return r.Time >= start.Add(settled-q.Last).Stamp() })
+			}
+			return len(late) > 0
+		})
 		want := api.Reading{Sensor: deadSensor, Subregion: home, Time: w.plan.TimeOf(slot).Stamp(), Value: 91.2, KM: w.plan.KM(home, 128)}
-		if !slices.Equal(late.Readings, []api.Reading{want}) {
+		if !slices.Equal(late, []api.Reading{want}) {
 			t.Errorf("control %d sent %+v", control, late)
 		}
 	}
