@@ -634,6 +634,7 @@ These are in `cmd/levee`, and have had no second reader yet. [The causes](bugs/x
 | `listed`, for `levee actions`, `alarms` and `revisions` | The same status and text, of the first list that does not say that it lacks subregions. `dead_node_test.go`, which is about that mark, is unchanged |
 | `ask` | The same of the first answer. It asks again after the refusal for want of CPU, and after no other error |
 | `TestANetworkGrowsUnderLoad…` | The entry in the first list after the interruption, and a whole list once the growth is done |
+| `plotFollowsASensor` | The map names the sensor, unless the server no longer lists it in that subregion. **Such a run does not check the name** |
 | `sevenTabsAreLive` | Each tab is live from its own process. None can now escape the browser's six connections by moving |
 | `TestConsoleLeavesAProcessThatLacksAShard…` | The page stays and warns. One that moved to another shard would do so at every try, and never warn |
 | `awaitReadingsOf`: six minutes for two | Every reading. **The limit is longer.** No promise names a time, and the old one was within what a sound network takes |

@@ -32,7 +32,10 @@ func plotFollowsASensor(p page) {
 	p.see("#followed", "Sensor "+highest+", last in this window")
 	p.see("#plot .followed circle", "drawn")
 	p.click("#to-map")
-	p.see("#map", "sensor "+highest)
+	eventually(p.T, "the sensor on the map, unless it has walked out since the answer", func() bool {
+		return strings.Contains(p.text("#map"), "sensor "+highest) ||
+			p.await("return (await (await import('./api.js')).get('v1/sensors')).sensors.some((s) => s.subregion === 1 && s.sensor === "+highest+")") == "false"
+	})
 	p.see("#map .station.alarming", "drawn")
 	p.click("#own-readings")
 	p.see("#verdict", "from sensors "+highest)
