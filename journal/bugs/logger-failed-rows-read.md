@@ -24,4 +24,6 @@
 
 **Smaller ones.** `NOK` and `offline` now void a 0 or a code, `320.0` repeats `320`, and 9999 alone on a ramp is a gap again, as in 0.5.0. So is a true 999 there.
 
+**The fix hid a flood.** A model that tested the operator's tools had a column `state` go from `good` to `bad` and `failure` as the water rose, and the rise became gaps. 0.5.0 read it. Those words may describe the levee, unless the column's name says otherwise, as `probe_state` and `quality` do. Such a file is now refused with its line, and an established network reads the number as 0.5.0 did. A 0 or a code that alone has the word is still a gap. The cost is that an established network reads a failed probe's number beside `FAIL` under `status`. Test: `TestAVerdictThatMayBeTheLeveesHidesNoFlood`.
+
 **Open.** An unknown code beside `E5` is read, with the zeros that share its status. So is a stale value in the first rows, or beside `NOK` or `offline`, and any number beside an unknown status such as `KO`. A flood beside a failure of something else has the same bytes, so no fix was tried: `TestKnownIssueANumberBesideAVagueFailureIsRead`.

@@ -17,6 +17,8 @@
 //   - Any other word in the cell: List it under missing.
 //   - A unit or zone anywhere in the file that contradicts the scenario, or an unknown unit: If the file is wrong
 //     about its unit, set scale: 1.
+//   - A measurement beside "bad" or "failure" in a column called state or status, which may describe the levee:
+//     Rename that column levee_state or probe_state.
 //   - A column that is called absolute, or is in a unit such as psia: Give a barometer or an offset.
 //   - Rows that fit no header, or a header without the column, unless they are the barometer's or another RDB
 //     site's; a short row whose cells seem to have moved left: Mend the file.

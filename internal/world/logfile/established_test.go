@@ -1,6 +1,7 @@
 package logfile
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -28,5 +29,33 @@ func TestAnEstablishedNetworkIsSparedOnlyTheRefusalsThatAreNew(t *testing.T) {
 	}
 	if !opens(beside("m3 m-3"), "m3/m3", true) {
 		t.Error("a network cannot start again with a file that only this release takes")
+	}
+}
+
+func TestAVerdictThatMayBeTheLeveesHidesNoFlood(t *testing.T) {
+	const rise, crest = "30,good 90,bad 95,failure", "30,good 95,fair 95,FAILED"
+	const risen, gaps = "01:00=90 01-01 02:00=95", "01:00=NaN 01-01 02:00=NaN"
+	for _, c := range []struct{ column, cells, fresh, established string }{
+		{"state", rise, `line 3: "bad" under "state" may describe the levee`, risen},
+		{"Status", rise, "line 3:", risen},
+		{"P_state", rise, "line 3:", risen},
+		{"state", crest, "line 4:", "02:00=95"},
+		{"state,flag", "30,good,A 95,fair,A 95,failure,A", "line 4:", "02:00=95"},
+		{"levee_state", rise, risen, risen},
+		{"probe_state", rise, gaps, gaps},
+		{"quality", rise, gaps, gaps},
+		{"state", "30,good 0,bad 32767,failure", gaps, gaps},
+		{"state", "30,OK 90,ERR 95,timeout", gaps, gaps},
+	} {
+		text := "time,P," + c.column + "\n"
+		for i, cells := range strings.Fields(c.cells) {
+			text += fmt.Sprintf("2024-01-01 0%d:00,%s\n", i, cells)
+		}
+		for established, want := range map[bool]string{false: c.fresh, true: c.established} {
+			got, err := read(t, text, Spec{Column: "P", Unit: "kPa", Zone: "UTC", Established: established})
+			if !strings.Contains(fmt.Sprint(got, err), want) {
+				t.Errorf("%s, %s, established %t: got %q, %v; want %q", c.column, c.cells, established, got, err, want)
+			}
+		}
 	}
 }

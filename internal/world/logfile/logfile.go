@@ -47,7 +47,7 @@ type Spec struct {
 	Missing    []string `yaml:"missing,omitempty,flow"`
 
 	// Established says that a network replays the file already, perhaps since a release that knew fewer ways to
-	// write a unit. The file is then refused for its unit only if 0.5.0 would refuse it too.
+	// write a unit. The file is then refused for its unit only if 0.5.0 would refuse it too, and never for an ambiguous status.
 	Established bool `yaml:"-"`
 	// oldSpellings has the file's units read as 0.5.0 did, which passed over a heading's unknown one.
 	oldSpellings bool

@@ -1,6 +1,7 @@
 package logfile
 
 import (
+	"fmt"
 	"iter"
 	"math/bits"
 	"slices"
@@ -27,6 +28,8 @@ var (
 	failureWord = lazy.Regexp(failureCodeForm + `|\b(` + failureWordForm + `|nok|not ok|offline)\b`)
 	// bareFailure names nothing else that could have failed, as "battery fault" does.
 	bareFailure = lazy.Regexp(`(?i)^` + failureWordForm + `$`)
+	// verdict may be said of a levee as well as of an instrument.
+	verdict = lazy.Regexp(`(?i)^\PL*(bad|fail(ed|ure)?)\PL*$`)
 	// blamingStatus and blamingMessage name the instrument or nothing, as "modem timeout" and "rain sensor fault" do not.
 	// A message may be about anything, so a bare "timeout" is not enough there.
 	blamingStatus  = lazy.Regexp(`(?i)^(e\d|` + failureWordForm + `|` + instrumentForm + `|\PL)+$`)
@@ -59,6 +62,8 @@ type complaint struct {
 	decisive bool
 	// blames is set if it names nothing else that could have failed, and stands in such a column or one of messages.
 	blames bool
+	// ambiguous is set for a verdict in a column whose name does not say what it judges.
+	ambiguous bool
 }
 
 func tellsOfFailure(cell string) bool {
@@ -90,7 +95,8 @@ func (h *header) statusOf(cells []string) (s status) {
 			spaced := strings.ReplaceAll(cell, "_", " ")
 			decisive := own && bits.OnesCount64(h.statusAt) == 1 && bareFailure().MatchString(spaced)
 			blames := own && blamingStatus().MatchString(spaced) || h.messagesAt&(1<<(i%64)) != 0 && blamingMessage().MatchString(spaced)
-			s.failures = append(s.failures, complaint{i, cell, own, decisive, blames})
+			ambiguous := own && verdict().MatchString(cell) && h.mayJudgeLevee(i)
+			s.failures = append(s.failures, complaint{i, cell, own, decisive, blames, ambiguous})
 		}
 		switch bit := uint64(1) << (i % 64); {
 		case cell == "" || i == h.at[dateCell] || i == h.at[timeCell]:
@@ -114,10 +120,20 @@ func (h *header) isOthersStatus(i int) bool {
 	return i < len(h.names) && h.statusAt&(1<<(i%64)) == 0 && index(nameWord().FindAllString(h.names[i], -1), statusWords...) >= 0
 }
 
+// mayJudgeLevee reports whether a column is called "state" or "level_status", and not "probe_state" or "quality".
+func (h *header) mayJudgeLevee(i int) bool {
+	if i >= len(h.names) {
+		return false
+	}
+	neutral := append(nameWord().FindAllString(h.names[h.at[valueCell]], -1), "state", "status")
+	return !slices.ContainsFunc(nameWord().FindAllString(h.names[i], -1), func(word string) bool { return index(neutral, word) < 0 })
+}
+
 // voidFailedValues makes a gap of what a logger writes for nothing. That is any number beside a decisive failure. Beside another
 // failure that no measurement has, it is a 0 or a code, or a repeated value if the failure blames the instrument.
 // A crest may well be steady, so a message does not if another column lacks its number too, and may be what it means.
-func voidFailedValues(rows []row, spec *Spec) {
+// What may be a flood is never voided by an ambiguous failure: the file is refused, or read if its network is established.
+func voidFailedValues(rows []row, spec *Spec) error {
 	filler := func(cell string) bool { return strings.Trim(cell, "0.,+-") == "" || mayBeCode(cell, spec) }
 	repeated := repeats(rows)
 	usual, count := map[complaint]bool{}, map[complaint]int{}
@@ -137,10 +153,18 @@ func voidFailedValues(rows []row, spec *Spec) {
 			lacking := numbers &^ rows[i].status.numbers &^ (1 << (c.column % 64))
 			return c.decisive || !usual[c] && !isName && (c.blames && (c.own || lacking == 0) || filler(*cell))
 		}
-		if startsNumber(*cell) && slices.ContainsFunc(rows[i].status.failures, voids) {
+		surely := func(c complaint) bool { return voids(c) && (!c.ambiguous || !usual[c] && filler(*cell)) }
+		failures := rows[i].status.failures
+		switch at := slices.IndexFunc(failures, voids); {
+		case at < 0 || !startsNumber(*cell):
+		case slices.ContainsFunc(failures, surely):
 			*cell = ""
+		case !spec.Established:
+			return fmt.Errorf("line %d: %.40q under %.40q may describe the levee or the probe: rename that column levee_state to read the value beside it, or probe_state to make it a gap",
+				rows[i].line, failures[at].text, rows[i].header.names[failures[at].column])
 		}
 	}
+	return nil
 }
 
 // repeats marks the rows whose value is that of the nearest row with no failure, above or below, since a file may run either way.

@@ -110,7 +110,9 @@ func readTable(text string, spec *Spec) (*table, error) {
 // end takes a section's rows.
 func (t *table) end(s *section, spec *Spec) error {
 	rows := ownRows(s.rows)
-	voidFailedValues(rows, spec)
+	if err := voidFailedValues(rows, spec); err != nil {
+		return err
+	}
 	t.rows = append(t.rows, rows...)
 	return cmp.Or(checkTorn(rows, spec), checkShifted(rows))
 }
