@@ -26,4 +26,6 @@
 
 **The fix hid a flood.** A model that tested the operator's tools had a column `state` go from `good` to `bad` and `failure` as the water rose, and the rise became gaps. 0.5.0 read it. Those words may describe the levee, unless the column's name says otherwise, as `probe_state` and `quality` do. Such a file is now refused with its line, and an established network reads the number as 0.5.0 did. A 0 or a code that alone has the word is still a gap. The cost is that an established network reads a failed probe's number beside `FAIL` under `status`. Test: `TestAVerdictThatMayBeTheLeveesHidesNoFlood`.
 
+**More lost floods,** from a model that compared these fixes with 0.5.0. A barometer that gives departures from a standard pressure made gaps whenever it fell to 0 or below, as it does in a storm. Now only one that somewhere shows over 50 kPa does: `TestABarometerOfDeparturesHidesNoFlood`. `Error 0` voided a steady value, and now means no error. A true value beside a modem's bare `no signal`, or like a code beside `bad weather`, is still a gap. A failed probe's has the same bytes, and no fix was tried: `TestKnownIssueATrueValueBesideAFailureOfSomethingElseIsLost`.
+
 **Open.** An unknown code beside `E5` is read, with the zeros that share its status. So is a stale value in the first rows, or beside `NOK` or `offline`, and any number beside an unknown status such as `KO`. A flood beside a failure of something else has the same bytes, so no fix was tried: `TestKnownIssueANumberBesideAVagueFailureIsRead`.

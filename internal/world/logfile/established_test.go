@@ -39,6 +39,7 @@ func TestAVerdictThatMayBeTheLeveesHidesNoFlood(t *testing.T) {
 		{"state", rise, `line 3: "bad" under "state" may describe the levee`, risen},
 		{"Status", rise, "line 3:", risen},
 		{"P_state", rise, "line 3:", risen},
+		{"Status text", rise, "line 3:", risen},
 		{"state", crest, "line 4:", "02:00=95"},
 		{"state,flag", "30,good,A 95,fair,A 95,failure,A", "line 4:", "02:00=95"},
 		{"levee_state", rise, risen, risen},

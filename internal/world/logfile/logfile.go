@@ -105,11 +105,7 @@ func ReadFile(path string, spec Spec) (*Series, error) {
 		if err != nil {
 			return nil, fmt.Errorf("barometer: %w", err)
 		}
-		for i := range air {
-			if air[i].Value <= 0 { // no air has that pressure, so the barometer has failed
-				air[i].Value = math.NaN()
-			}
-		}
+		voidFailedAir(air, spec.Established)
 		standing := seriesOf(air, 0)
 		for i := range rows {
 			rows[i].Value -= standing.At(rows[i].Time) // NaN carries a missing value through
@@ -126,6 +122,19 @@ func ReadFile(path string, spec Spec) (*Series, error) {
 		}
 	}
 	return seriesOf(rows, spec.Hold), nil
+}
+
+// voidFailedAir makes a gap of a pressure that no air has. A barometer that never shows the air's whole pressure gives
+// its departure from a standard one, which may well be negative. One that shows only 0 is dead, but 0.5.0 ran with it.
+func voidFailedAir(air []Sample, established bool) {
+	const thinnestAir = 50 // kPa
+	absolute := slices.ContainsFunc(air, func(s Sample) bool { return s.Value > thinnestAir })
+	dead := !established && !slices.ContainsFunc(air, func(s Sample) bool { return s.measured() && s.Value != 0 })
+	for i := range air {
+		if (absolute || dead) && air[i].Value <= 0 {
+			air[i].Value = math.NaN()
+		}
+	}
 }
 
 // barometer returns the Spec of the air pressure. Its file is written as the measurements' is.

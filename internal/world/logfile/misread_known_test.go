@@ -40,3 +40,18 @@ func TestKnownIssueANumberBesideAVagueFailureIsRead(t *testing.T) {
 		})
 	}
 }
+
+// Each has the bytes of a failed probe's number. 0.5.0 read them all.
+func TestKnownIssueATrueValueBesideAFailureOfSomethingElseIsLost(t *testing.T) {
+	for name, c := range map[string]struct{ column, first, second, lost string }{
+		"a modem's bare failure": {"logger_status", "30,OK", "95,no signal", "01:00=NaN"},
+		"a value like a code":    {"note", "860,", "888,bad weather", "01:00=NaN"},
+		"a failure in every row": {"logger_status", "30,no signal", "95,no signal", "holds no measurement"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			text := fmt.Sprintf("time,P,%s\n2024-01-01 00:00,%s\n2024-01-01 01:00,%s\n", c.column, c.first, c.second)
+			got, err := read(t, text, Spec{Column: "P", Unit: "hPa", Zone: "UTC", Established: true})
+			known.IssueIf(t, strings.Contains(fmt.Sprint(got, err), c.lost), "the measurement is not read")
+		})
+	}
+}

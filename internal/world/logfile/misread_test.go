@@ -127,6 +127,7 @@ func TestOneOddRowHidesNoMisreading(t *testing.T) {
 		"a crest beside a remark":       {"time,p,note\n@1,92.1,\n@2,92.2,\n@3,92.2,levee failure\n", "03:00=92.2"},
 		"a rise beside a bad channel":   {"time,p,Quality,T,Quality\n@1,9,Good,8,Good\n@2,9.1,Good,8,Good\n@3,95,Good,,Bad\n", "03:00=95"},
 		"a status of no error":          {"time,p,status\n@1,92.1,ERR0\n@2,92.2,ERR0\n@3,92.3,ERR0\n", "03:00=92.3"},
+		"the same in two words":         {"time,p,status\n@1,92.1,Error 0\n@2,92.1,OK\n", "01:00=92.1"},
 		"a failure of two words":        {"time,p,status\n@1,92.1,OK\n@2,92.2,OK\n@3,327.67,NO_DATA\n", "03:00=NaN"},
 		"a failure with its own code":   {"time,p,status\n@1,92.1,OK\n@2,327.67,ERR\n" + failed, "02:00=NaN 01-01 03:00=NaN"},
 		"a register's limit beside E5":  {"time,p,status\n@1,92.1,OK\n@2,3276.7,E5\n@3,0.0,E5\n", "02:00=NaN 01-01 03:00=NaN"},
@@ -174,5 +175,18 @@ func TestABarometersZeroIsAGap(t *testing.T) {
 	got, err := read(t, text, Spec{Column: "P", Unit: "kPa", Barometer: "B", BarometerUnit: "kPa", Zone: "UTC"})
 	if want := "01-01 00:00=10 01-01 01:00=NaN 01-01 02:00=90"; err != nil || got != want {
 		t.Errorf("got %q, %v; want %q", got, err, want)
+	}
+}
+
+func TestABarometerOfDeparturesHidesNoFlood(t *testing.T) {
+	spec := Spec{Column: "P", Unit: "kPa", Barometer: "B", BarometerUnit: "kPa", Zone: "UTC"}
+	got, err := read(t, "time,P,B\n2024-01-01 00:00,11,1\n2024-01-01 01:00,90,0\n2024-01-01 02:00,92,-3\n", spec)
+	if want := "01-01 00:00=10 01-01 01:00=90 01-01 02:00=95"; err != nil || got != want {
+		t.Errorf("got %q, %v; want %q", got, err, want)
+	}
+	for _, spec.Established = range []bool{false, true} {
+		if _, err := read(t, "time,P,B\n2024-01-01 00:00,90,0\n", spec); (err == nil) != spec.Established {
+			t.Errorf("a barometer that shows only 0 must stop a new network, and no other: established %t, %v", spec.Established, err)
+		}
 	}
 }

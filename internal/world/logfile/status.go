@@ -34,7 +34,7 @@ var (
 	// A message may be about anything, so a bare "timeout" is not enough there.
 	blamingStatus  = lazy.Regexp(`(?i)^(e\d|` + failureWordForm + `|` + instrumentForm + `|\PL)+$`)
 	blamingMessage = lazy.Regexp(`(?i)^(err(or)?\d*|` + instrumentForm + `\W+` + failureWordForm + `|` + failureWordForm + `\W+` + instrumentForm + `)\W*$`)
-	wellWord       = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
+	wellWord       = lazy.Regexp(`(?i)^(ok(ay)?|good|valid|normal|err(or)?[ _]?0+|no[ _-]?(err(or)?s?|faults?|failures?))$`)
 	// registerLimit is the digits of an end of a 16-bit or 32-bit register, which a logger may have scaled.
 	registerLimit = lazy.Regexp(`^-?(3276[78]|65535|214748364[78]|4294967295)$`)
 )
@@ -125,7 +125,7 @@ func (h *header) mayJudgeLevee(i int) bool {
 	if i >= len(h.names) {
 		return false
 	}
-	neutral := append(nameWord().FindAllString(h.names[h.at[valueCell]], -1), "state", "status")
+	neutral := append(nameWord().FindAllString(h.names[h.at[valueCell]], -1), "state", "status", "system", "code", "text", "message", "msg")
 	return !slices.ContainsFunc(nameWord().FindAllString(h.names[i], -1), func(word string) bool { return index(neutral, word) < 0 })
 }
 
