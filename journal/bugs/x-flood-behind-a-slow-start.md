@@ -32,8 +32,12 @@ A model that tested the fix saw the console list the flood under "Is it in dange
 A clear still waits, since it would end causes that are unread.
 
 **A flood that was long over.** A model that checked a record against the promises wiped two shards. The slower one served the opening of an old danger before it had read its end.
-The other shard joined that to a later one of its own, paged "has spread", and listed it as open with no mark. A process now serves nothing while a holder in reach has records that it lacks. `TestAProcessThatIsHalfwayThroughItsRecordsListsThemToNobody`.
+The other shard joined that to a later one of its own, paged "has spread", and listed it as open with no mark. A process now gives other shards nothing while a holder has records that it lacks, and its own lists are marked whichever subregions they name. `TestAProcessThatIsHalfwayThroughItsRecordsGivesThemToNoOtherShard`.
+The first try refused operators too. A model that tested it had none of 141 lists served in a refill over 32 kbit/s, against all before. It also passed over holders that were down, so a pause of storage let the half-read log out.
 
-**Cost.** On an empty disk, only the webhook tells a flood until the records are read. It keeps no answer with an acknowledgement, since it cannot label one yet.
+**Open, with no fix tried.** If the records stall, on links of 48 kbit/s or in an outage, the process gives up waiting for them, and judges and pages by what it has. An old flood was then paged again, and was still open 45 s after the refill.
+To wait for ever would let one captured holder keep a shard from starting. `TestKnownIssueAProcessWhoseRecordsStallCatchesUpWithoutThem`.
+
+**Cost.** A process on an empty disk can show an old flood as open, in a marked list, until it has read its end.
 
 **Tests.** `TestAFloodIsListedAndAcknowledgedWhileItsShardCatchesUp`, `TestAProcessThatIsCatchingUpLeavesTheListToAReplicaThatIsReady`, `TestAProcessThatIsCatchingUpRefusesATokenThatWasRevokedWhileItWasAway`.

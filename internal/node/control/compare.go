@@ -202,12 +202,13 @@ func (n *Node) RecordsInDoubt(subregions []int) []int {
 	})
 }
 
-// ReadingRecords reports whether a holder in reach may have records of an owned subregion that the process has yet to read.
+// ReadingRecords reports whether a holder has named records of an owned subregion that the process has yet to read, or is up and has yet to name any.
 func (n *Node) ReadingRecords() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.ContainsFunc(n.layout.ownedSubregions(), func(sub *subregion) bool {
-		return slices.ContainsFunc(sub.holders, func(h *holder) bool { return !h.node.down && !n.comparer.recordsRead(h) }) && !n.comparer.whole(sub)
+		unread := func(h *holder) bool { return !h.office.Matched() || !h.node.down && !n.comparer.recordsRead(h) }
+		return slices.ContainsFunc(sub.holders, unread) && !n.comparer.whole(sub)
 	})
 }
 

@@ -26,7 +26,7 @@ func (s *Server) alarms(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	return writeList(c, "alarms", found, (*alarm.Listed).Alarm, listEnd{more, api.Coverage{Unreachable: s.mayLack(c, among(unreachable, scope.subregions))}})
+	return writeList(c, "alarms", found, (*alarm.Listed).Alarm, listEnd{more, api.Coverage{Unreachable: s.mayLack(c, s.bearingOn(scope.subregions, unreachable))}})
 }
 
 // alarmsAround returns the alarms that a report needs: those that are open, and those that may bear on its window.

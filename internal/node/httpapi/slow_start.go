@@ -25,8 +25,18 @@ func (s *Server) tooEarlyFor(r route) bool {
 	if s.Node.Ready() {
 		return false
 	}
-	// Halfway through a log, an alarm that is long over seems open, and takes in every later one nearby, in other shards too.
-	return !servedInSlowStart[r.path] || !s.servesSlowStart() || s.Node.ReadingRecords()
+	// Halfway through a log, an alarm that is long over seems open, and takes in every later one nearby. This process's
+	// own list says that it may be wrong, but another shard would keep that alarm, and page it as its own.
+	return !servedInSlowStart[r.path] || !s.servesSlowStart() || r.path == shardPrefix+"records" && s.Node.ReadingRecords()
+}
+
+// bearingOn returns those of some unreachable subregions that bear on a list of the alarms of others.
+// In a slow start that is all of them, since a half-read alarm can seem to have spread anywhere.
+func (s *Server) bearingOn(asked, unreachable []int) []int {
+	if !s.Node.Ready() {
+		return unreachable
+	}
+	return among(unreachable, asked)
 }
 
 // servesSlowStart reports whether a process that has yet to catch up is the best that its shard has.

@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/platform/known"
 )
 
 const floodedInStart = 2
@@ -118,8 +119,9 @@ func TestAnAcknowledgementKeepsAnAnswerWhileItsShardCatchesUp(t *testing.T) {
 	}
 }
 
-func TestAProcessThatIsHalfwayThroughItsRecordsListsThemToNobody(t *testing.T) {
-	t.Parallel()
+// withoutItsRecords has control 0 start alone on an empty disk, and get none of the records that its holders name.
+func withoutItsRecords(t *testing.T) *world {
+	t.Helper()
 	w := newWorld(t, 0)
 	w.runFor(settled)
 	w.noRecords.Store(true)
@@ -131,21 +133,30 @@ func TestAProcessThatIsHalfwayThroughItsRecordsListsThemToNobody(t *testing.T) {
 	for !w.controls[0].LongStarted() {
 		w.step(longestStep)
 	}
-	refused := func() (routes int) {
-		for path := range servedInSlowStart {
-			if w.servers[0].tooEarlyFor(route{path: path}) {
-				routes++
-			}
-		}
-		return routes
+	return w
+}
+
+func TestAProcessThatIsHalfwayThroughItsRecordsGivesThemToNoOtherShard(t *testing.T) {
+	t.Parallel()
+	w := withoutItsRecords(t)
+	s, records := w.servers[0], route{path: shardPrefix + "records"}
+	if !s.tooEarlyFor(records) || s.tooEarlyFor(route{path: "/v1/alarms"}) {
+		t.Error("it serves another shard, or refuses an operator")
 	}
-	if got := refused(); got != len(servedInSlowStart) {
-		t.Errorf("it refuses only %d routes", got)
+	if own := api.Span(0, 3); !slices.Equal(s.bearingOn([]int{6}, own), own) {
+		t.Error("a list of another shard's alarms is not marked")
 	}
 	w.noRecords.Store(false)
-	if w.runFor(10 * time.Second); refused() > 0 {
-		t.Errorf("once it has its records it refuses %d routes", refused())
+	if w.runFor(10 * time.Second); s.tooEarlyFor(records) {
+		t.Error("it refuses another shard once it has its records")
 	}
+}
+
+func TestKnownIssueAProcessWhoseRecordsStallCatchesUpWithoutThem(t *testing.T) {
+	t.Parallel()
+	w := withoutItsRecords(t)
+	w.runFor(2 * time.Minute)
+	known.IssueIf(t, w.controls[0].Ready() && w.controls[0].ReadingRecords(), "it judges, pages and serves other shards by a log that it has not read to the end")
 }
 
 func TestAProcessThatIsCatchingUpLeavesTheListToAReplicaThatIsReady(t *testing.T) {
