@@ -183,7 +183,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A logger's failed 0 was read, if the failure stood outside its column of status](bugs/x-failed-zero-beside-a-message.md) | Fixed |
 | [A primary that feigned restarts dropped alarming readings with no alarm](bugs/x-feigned-restarts-mute-the-detector.md) | Fixed in part |
 | [After a long stop, a second flood hid under the first one's acknowledgement](bugs/x-flood-after-a-long-stop.md) | Fixed |
-| [A flood waited for a starting process to catch up](bugs/x-flood-behind-a-slow-start.md) | Fixed |
+| [A flood waited for a starting process to catch up](bugs/x-flood-behind-a-slow-start.md) | Fixed in part |
 | [An alarm about a control process was called `node-down`](bugs/alarm-kept-a-recovered-kind.md) | Fixed |
 | [A flood that ends just before its backlog arrives asks twice](bugs/flood-and-its-backlog-ask-twice.md) | No bug |
 | [A shard that could not tell the time kept its flood to itself](bugs/x-flood-behind-an-unchecked-clock.md) | Fixed |
@@ -434,7 +434,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A flood whose readings always came late never reminded](bugs/late-flood-never-reminded.md) | Fixed |
 | [Asks gave wrong reasons](bugs/asks-gave-wrong-reasons.md) | Fixed |
 | [An upgrade or a new disk took the network back to an earlier webhook](bugs/webhook-reverts.md) | Fixed, but for a `none` that 0.5.0 did not record |
-| [Retirements muted alarms](bugs/planned-sensors-mute-alarms.md) | Fixed |
+| [Retirements muted alarms](bugs/planned-sensors-mute-alarms.md) | Fixed in part |
 | [A drowning at a node with no backup](bugs/drowning-at-a-node-with-no-backup.md) | Fixed |
 | [A period of one second muted silence alarms](bugs/shortest-period-muted-silence.md) | Fixed |
 | [Later enrolments hid a small flood in a backlog](bugs/enrolments-hid-a-late-flood.md) | Fixed |

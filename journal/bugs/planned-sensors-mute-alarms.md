@@ -35,7 +35,10 @@ At first that was always five minutes, and a model that tested the fix hid a dro
 
 **Two more ways to count readings that nobody took,** from the same model. A sensor that died within a rule's window had its later slots counted as calm, so a rule over 10 minutes raised nothing in an outage.
 The dead are now those last heard before the newest band, and what they did read is no longer taken for the living's: `TestThoseThatDiedWithinARulesWindowThinNoShareInAnOutage`.
-And a dense subregion was counted by its own sensors, though a quarter had walked out. The unheard are now no more than were there when its `node-down` opened: `TestThoseThatHadWalkedOutOfADenseSubregionThinNoShareInAnOutage`.
-The present count will not do, since in an outage only those that walk out are heard. That costs a share that is a little too high where fewer than usual happened to be there. A dense subregion that goes on emptying in a long outage still has one that is too low.
+And a dense subregion was counted by its own sensors, though a quarter had walked out. The unheard are now as many as were there when its `node-down` opened, if that is fewer by more than chance: `TestThoseThatHadWalkedOutOfADenseSubregionThinNoShareInAnOutage`.
+The present count will not do, since in an outage only those that walk out are heard. At first any lower count stood, and a model that tested the fix had a seep of 14% among 70 sensors call for action.
+It also found the mirror image: a sparse subregion fills up, and 12% was "26 of about 129", for over 300. A higher count now stands, up to the densest nearby: `TestThoseThatHadWalkedIntoASparseSubregionCountInAnOutage`.
+
+**Open, with no fix tried.** A dense subregion that goes on emptying during an outage still has too low a share. Nothing is heard there but the alarming readings. `TestKnownIssueThoseThatLeaveADenseSubregionDuringAnOutageThinItsShare`.
 
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -41,13 +43,23 @@ func (l *Ledger) Expected(s int, p roster.Period, dead map[roster.SensorID]bool)
 	return l.headcount(s, p, dead).expected
 }
 
-// expectedIn is Expected in an outage: no more than were there as it began, since more walk out of a dense subregion than into it.
-// A later count would be too low, because those that walk out are heard, and those that walk in are not.
+// expectedIn is Expected in an outage. More walk out of a dense subregion than into it, so those that were there as it began
+// count instead, if they differ by more than chance. A later count would be too low: those that walk out are heard, and those that walk in are not.
+// One that has filled up counts no more than the densest nearby, since sensors that walk into an earlier outage stay last heard there.
 func (l *Ledger) expectedIn(o Outage, s int, p roster.Period) [roster.Kinds]int {
 	expected, visitors := l.headcount(s, p, o.Dead).expected, l.plan.Around(s)
-	if o.Began > l.plan.StartOf(s) && l.homes.Contains(visitors.First) && l.homes.Contains(visitors.Last) {
-		for kind, then := range l.headcount(s, l.plan.PeriodAt(o.Began), o.Dead).present {
-			expected[kind] = min(expected[kind], then)
+	if o.Began <= l.plan.StartOf(s) || !l.homes.Contains(visitors.First) || !l.homes.Contains(visitors.Last) {
+		return expected
+	}
+	for kind, then := range l.headcount(s, l.plan.PeriodAt(o.Began), o.Dead).present {
+		densest := 0
+		for home := range visitors.All {
+			densest = max(densest, l.plan.SensorsOf(home, roster.Kind(kind)))
+		}
+		usual := expected[kind]
+		chance, filled := 2*math.Sqrt(float64(usual)), min(then, densest) > l.plan.SensorsOf(s, roster.Kind(kind))
+		if float64(usual-then) > chance || filled && float64(then-usual) > chance {
+			expected[kind] = min(then, densest)
 		}
 	}
 	return expected

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/known"
 )
 
 func TestRetiredSensorsMuteNoDrowningBehindADeadNode(t *testing.T) {
@@ -147,17 +148,44 @@ faults:
 func TestThoseThatHadWalkedOutOfADenseSubregionThinNoShareInAnOutage(t *testing.T) {
 	t.Parallel()
 	for flooded, want := range map[float64]api.Level{0.28: api.LevelAction, 0.12: api.LevelWarning} {
-		s := watch(t, fmt.Sprintf(`
+		if got := levelInAnOutage(t, 300, 100, flooded, "400s"); got != want {
+			t.Errorf("with %v flooded: %s", flooded, got)
+		}
+	}
+}
+
+// levelInAnOutage returns the gravest level of a danger in subregion 3, whose sensors have roamed among denser or sparser neighbours.
+func levelInAnOutage(t *testing.T, own, others int, flooded float64, cutAt string) (gravest api.Level) {
+	t.Helper()
+	s := watch(t, fmt.Sprintf(`
 seed: 1
-layout: {subregions: 7, sensors: 100, length: 500, sizes: [{subregions: 3, sensors: 300}]}
+layout: {subregions: 7, sensors: %d, length: 500, sizes: [{subregions: 3, sensors: %d}]}
 mobility: {roam: 1000}
 deployment: {replicas: 1}
 values: {floods: [{subregions: 3, at: 420s, rise: 1s, share: %v}]}
-faults: [{what: cut, from: backhaul, who: storage 2-4, at: 400s}]`, flooded)).story
-		if alarms := s.alarmsAt(640*time.Second, api.Danger); len(alarms) != 1 || alarms[0].Level != want {
-			t.Errorf("with %v flooded: %+v", flooded, alarms)
+faults: [{what: cut, from: backhaul, who: storage 2-4, at: %s}]`, others, own, flooded, cutAt)).story
+	for at := 440 * time.Second; at <= 640*time.Second; at += 20 * time.Second {
+		for _, a := range s.alarmsAt(at, api.Danger) {
+			if gravest != api.LevelAction {
+				gravest = a.Level
+			}
 		}
 	}
+	return gravest
+}
+
+func TestThoseThatHadWalkedIntoASparseSubregionCountInAnOutage(t *testing.T) {
+	t.Parallel()
+	for flooded, want := range map[float64]api.Level{0.12: api.LevelWarning, 0.35: api.LevelAction} {
+		if got := levelInAnOutage(t, 70, 200, flooded, "400s"); got != want {
+			t.Errorf("with %v flooded: %s", flooded, got)
+		}
+	}
+}
+
+func TestKnownIssueThoseThatLeaveADenseSubregionDuringAnOutageThinItsShare(t *testing.T) {
+	t.Parallel()
+	known.IssueIf(t, levelInAnOutage(t, 300, 100, 0.28, "40s") != api.LevelAction, "a flood of 28% calls for no action")
 }
 
 func TestACutOfTheRadioMakesNoSeepCallForAction(t *testing.T) {
