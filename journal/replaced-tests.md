@@ -614,7 +614,7 @@ A model that wrote none of these changes read every test, checker and promise th
 | `TestARowIsSyncedBeforeItIsShown` | Stricter. The row must now be kept while the twin is up too |
 | `handover`, `peers`, `unread`, `peer_shard`, `story`, `file_sync`, `beyond`, `rekeys` | As strict. They follow a changed type, or share a helper with a new test |
 | `console_test.go` retires sensor 48 | Wrong before. The first in the list could be alive, and void its retirement |
-| `TestOneOddRowHidesNoMisreading`, "a failed repeat" | **Looser.** Its column was renamed from `message` to `status`, when the fix was narrowed to save a crest beside a remark. The old file's stale value is read again, and had no test. It is now `TestKnownIssueAStaleValueBesideAMessageOfFailureIsRead` |
+| `TestOneOddRowHidesNoMisreading`, "a failed repeat" | **Looser.** Its column was renamed from `message` to `status`, when the fix was narrowed to save a crest beside a remark. The old file's stale value is read again, and had no test. It became a known issue, and is now fixed: the case "a repeat beside a message" |
 
 The recorder's rules need no change for these, by reading. The words of P69, P137 and P270 now follow the manual.
 
@@ -627,7 +627,7 @@ The recorder's rules need no change for these, by reading. The words of P69, P13
 
 ## Tests on real processes on a busy machine
 
-These are in `cmd/levee`, and have had no second reader yet. [The causes](bugs/x-process-tests-on-a-busy-machine.md).
+These are in `cmd/levee`. [The causes](bugs/x-process-tests-on-a-busy-machine.md) have their own page, and the verdicts are [below](#since-9d463801).
 
 | Change | What it still demands |
 |---|---|
@@ -710,3 +710,43 @@ Other new exceptions stand as changed rules, with nothing lost or wrong: when `-
 | `kept_handover_test.go` waits for a refusal with no other reason | It had demanded that of the first refusal, which a moment's stranding can rightly cause. It still fails without `RecordsOutOfReach` |
 | `publish_test.go` and `whole_lists_test.go` silence the sensors that they retire | No assertion changed |
 | `TestAReadingTooLateForTheWindowIsSentFromAnyShard` passes over late readings that are no older than the stream's first window | The manual has the stream send what its window has passed. Of older readings, the next must still be just the one that came late |
+
+## Since 9d463801
+
+A model that wrote none of these changes read each one to an existing test, harness or checker. It found none that hides a fault of the product, or asserts less than the manual promises, and changed no test. The verdicts come from reading: it planted no fault, and starved no machine.
+
+### Looser, and they stand
+
+| File | Verdict |
+|---|---|
+| `cmd/levee/flash_test.go` | The old limit was wrong. A sensor's backlog waits up to four paces of 20 s after a lost pack, so a few lost packs can outlast two minutes. The manual names no time, and every reading is still demanded. These tests would no longer notice a backlog that had become twice as slow |
+| `cmd/levee/drill_test.go` | A broken promise, a crash or a failed fault fails the test in any drill, and is never played away. Only a drill that met too little, and whose simulator lagged, is played again. Three such drills fail |
+| `cmd/levee/console_plot_test.go` | Wrong before. The map draws those that the server lists in the subregion now, and sensors walk. One that is listed there and not named still fails |
+| `cmd/levee/console_live_test.go` | Each tab may now take a while to say "Live", where it had to say so at one instant. It must still be renewed, and can no longer get there through another process, which is stricter |
+| `cmd/levee/console_unfit_test.go`, `browser_test.go` | A page that moves once is put back. One that always left would never warn, and fails. One that left only now and then would pass |
+| `cmd/levee/grow_test.go` | The first list may exit with 1, since the added shard is starting. It must have the entry, and a whole list is demanded later |
+| `httpapi/stream_resume_test.go`: `resume` | Wrong before: the manual says "at least once". A repeat within one event is not dropped. The checks for a lacking reading, a surplus one and a start from the beginning are unchanged |
+| `httpapi/stream_resume_test.go`: the seat | Only a refusal as busy is tried again, and a reader that kept the only seat would get it every time |
+| `httpapi/stream_test.go` | Wrong before. A window of 3 s can pass a reading on its way, which must then come as late. The test passes over all that were taken from 3 s before its world began to run, so it would not notice one of those that was called late too soon. The reading that it is about is far older, and must come alone and exact |
+| `httpapi/kept_handover_test.go` | It waits for the state that it had demanded at the first refusal. A process that vouched whenever it was not stranded fails |
+
+### As strict, or stricter
+
+| File | Verdict |
+|---|---|
+| `httpapi/publish_test.go`, `whole_lists_test.go` | Wrong before. They repeated the retirement of a living sensor, which P112 refuses once that is heard. `TestARetirementThatIsSentAgainExcusesNoLaterSilence` holds that case. `api.md` had left it out, and has it now. The 409 after an enrolment can now have no other cause |
+| `httpapi/harness_test.go`, `commit_test.go`, `doubt_test.go` | No assertion or limit changed. The nodes' time still keeps behind real time, but for a test's own hurry. The stranding that uneven steps showed marks lists and sends clients elsewhere, and makes no answer wrong |
+| `httpapi/list_test.go` | Stricter: the mark `pending` must go |
+| `httpapi/stall_test.go`, `client/stream_test.go` | Wrong before. Something other than the request under test could use up the stall, or the answer |
+| `httpapi/lagging_shard_test.go` | Stricter, by one query |
+| `cmd/levee/harness_test.go`, and the callers of `listed` in `backup`, `console_record`, `hosts`, `kept`, `plan`, `practice_linux`, `rekey`, `released`, `revisions` and `salvage` | Each asks again only after one reply that the manual allows, and fails if that lasts. The status and text are demanded as before |
+| `cmd/levee/cluster_test.go` | Only the first port changed |
+| `judge/check/story_alarms.go` | The same floods on a levee that has not grown. On one that has, `On` gives all that `In` gave of the pattern itself, and the place where the sensors go on playing a pattern that began beyond the old end. The judge and the sensors shared that function before too |
+| `control/back_from_cut_known_test.go`, now in `waking_test.go` | Stricter, with the same faults. It demands `unavailable` in each of the ten seconds, and then the mark |
+| `logfile/misread_known_test.go`, `misread_test.go` | The fixed known issue's file is an ordinary case, with the same values. No old case changed |
+| `sim/revoked_apart_test.go` | The half that demanded a gap is now a known issue, with the same faults and times. Both halves still forbid an excuse during the outage |
+| `sim/expired_danger_test.go` | A known issue was renamed, since a new network now refuses that rule. Its body is unchanged |
+| `control/latest_unread_test.go`, `bench_test.go`, `parttest`, `sim/hidden_after_break_test.go` | Helpers moved, or gained something that is off by default |
+| `tools/recorder/promises.md` | No rule changed. P69, P150, P263 and P270 have lost exceptions, and say where they are broken |
+
+The other test files only gained tests. Each known issue in the README has its test or says that it has none, and each such test has its row.
