@@ -184,7 +184,7 @@ func (e *exportDir) wanted(scope api.ExportPiece, status *api.Status) (wanted []
 				if have {
 					p.To = saved.To
 				}
-				if !have || saved.damaged || saved.Label == api.Unavailable {
+				if !have || saved.damaged || saved.unsigned || saved.Label == api.Unavailable {
 					wanted = append(wanted, p)
 				}
 			}

@@ -48,6 +48,8 @@ func keyOf(p api.ExportPiece) pieceKey {
 type savedPiece struct {
 	api.ExportPiece
 	damaged bool
+	// unsigned is set if its signature no longer fits, whatever the state of its files.
+	unsigned bool
 	// fresh is set if this run has fetched it.
 	fresh bool
 }
@@ -84,7 +86,7 @@ func openExport(dir string, r ExportRequest) (*exportDir, error) {
 		return nil, err
 	}
 	for i, fault := range manifest.CheckFiles(dir, pieces) {
-		e.pieces[keyOf(pieces[i])] = savedPiece{ExportPiece: pieces[i], damaged: fault != nil || !manifest.Intact(pieces[i])}
+		e.pieces[keyOf(pieces[i])] = savedPiece{ExportPiece: pieces[i], damaged: fault != nil, unsigned: !manifest.Intact(pieces[i])}
 	}
 	if len(pieces) > 0 {
 		return e, nil
@@ -168,16 +170,17 @@ func (e *exportDir) enter(fetched []fetchedPiece) (entered bool, err error) {
 		}
 	}
 	old, have := e.pieces[keyOf(fetched[0].ExportPiece)]
-	if have && e.isBetter(old, fetched) {
-		if !old.damaged {
-			return false, nil
-		}
+	better := have && e.isBetter(old, fetched)
+	if better && !old.damaged && !old.unsigned {
+		return false, nil
+	}
+	if better && old.damaged {
 		if _, err := os.Stat(e.path(old.Files[0].Name)); err == nil {
 			return false, fmt.Errorf("the piece from %v is damaged, but the network now gives only a worse one: try later, put back a copy of its files, or move %s away to take what there is",
 				old.From, e.path(old.Files[0].Name))
 		}
 	}
-	if mayHaveMore(old, fetched) {
+	if better && old.unsigned || mayHaveMore(old, fetched) { // an unsigned piece cannot stay, or the export would never verify
 		if err := e.setAside(old.ExportPiece); err != nil {
 			return false, err
 		}

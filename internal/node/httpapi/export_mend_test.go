@@ -85,12 +85,7 @@ func TestMendingPutsRightAnExportThatAnEarlierReleaseFinished(t *testing.T) {
 	w.kill(0)
 	w.kill(1)
 	before := must(w.client(2).SaveExport(t.Context(), dir, twoMinutes))
-	for i := range before.Pieces {
-		before.Pieces[i].Export = ""
-	}
-	if err := os.WriteFile(filepath.Join(dir, api.ManifestFile), must(json.Marshal(must(manifest.Of(before.Pieces)))), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	dropIDs(t, dir, before)
 	w.killed[0].Store(false)
 	w.killed[1].Store(false)
 	w.kill(2)
@@ -109,15 +104,45 @@ func TestMendingFetchesAgainACompletePieceThatHasLostItsID(t *testing.T) {
 	t.Parallel()
 	w, dir := newWorld(t, 4*time.Minute), t.TempDir()
 	before := must(w.client(0).SaveExport(t.Context(), dir, twoMinutes))
-	for i := range before.Pieces {
-		before.Pieces[i].Export = ""
-	}
-	if err := os.WriteFile(filepath.Join(dir, api.ManifestFile), must(json.Marshal(must(manifest.Of(before.Pieces)))), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	dropIDs(t, dir, before)
 	must(w.client(0).SaveExport(t.Context(), dir, client.ExportRequest{}))
 	if _, err := manifest.Verify(dir, authorityKey); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestMendingKeepsTheExpiredReadingsOfAPieceThatHasLostItsID(t *testing.T) {
+	t.Parallel()
+	w, dir := newWorld(t, 4*time.Minute), t.TempDir()
+	before := must(w.client(0).SaveExport(t.Context(), dir, twoMinutes))
+	dropIDs(t, dir, before)
+	w.setRetention(1, time.Minute)
+	after := must(w.client(0).SaveExport(t.Context(), dir, client.ExportRequest{}))
+	if _, err := manifest.Verify(dir, authorityKey); err != nil || after.Label != api.Unavailable {
+		t.Errorf("it is %s, and verifying gives %v", after.Label, err)
+	}
+	for _, p := range before.Pieces {
+		if f := p.Files[0]; f.Table == "readings" && f.Rows > 0 {
+			kept := must(filepath.Glob(filepath.Join(dir, api.SupersededDir, "*", f.Name+".unsigned")))
+			if len(kept) != 1 {
+				t.Fatalf("%s is kept as %v", f.Name, kept)
+			}
+			f.Name += ".unsigned"
+			if err := manifest.CheckFile(filepath.Dir(kept[0]), f); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+// dropIDs rewrites an export's manifest as release 0.5.0 would.
+func dropIDs(t *testing.T, dir string, m *api.Manifest) {
+	t.Helper()
+	for i := range m.Pieces {
+		m.Pieces[i].Export = ""
+	}
+	if err := os.WriteFile(filepath.Join(dir, api.ManifestFile), must(json.Marshal(must(manifest.Of(m.Pieces)))), 0o600); err != nil {
+		t.Fatal(err)
 	}
 }
 
