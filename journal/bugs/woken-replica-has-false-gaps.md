@@ -21,3 +21,5 @@ Now it also begins when a node that was gone for 5 s answers a process that lack
 The cost is that a part with silent slots is `unavailable` for up to 15 s after a wide outage too. Probing every node at once was tried, and made one with a full, narrow link count as down. A cut from only a few nodes begins no wait, or one node could begin it at will. `TestAReplicaBackFromACutBlamesNoSensorsForALogThatItHasYetToRead`.
 
 **The limit never shrank,** as a model saw by reading. Each pause added to it, even after the logs had been read, and a clock that leapt 40 days and was put right left 40 days for every later wait. Time is now carried over only while a log is still unread, and a step back takes its length off. `TestAPauseThatHasBeenMadeUpForLengthensNoLaterWait`.
+
+**One node could keep the wait going,** as a model that tested the fix found. With 7 of 12 nodes dead, each return of a far one began it anew for every subregion, and sound ones were `unavailable` in 386 of 632 answers. Each subregion now has its own wait, which a return begins only if that subregion's own node has been gone for 5 s too. One whose node never left has listed those gaps all along. `TestANodeThatKeepsReturningInAWideOutageHoldsUpNoSoundSubregion`.

@@ -31,7 +31,6 @@ type assessor struct {
 	history    *history.History
 	wipes      *wipes
 	precaution *precaution
-	waking     waking
 }
 
 // condition returns what the latest replies say of a subregion's storage.

@@ -45,6 +45,8 @@ type subregion struct {
 	unsynced unsynced
 	alarms   *alarm.Log
 	view     *view.Subregion
+
+	waking waking
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"example.com/levee/internal/node/control/fresh"
@@ -12,7 +11,7 @@ import (
 // A query waits only for its own subregion's log. A process that has been paused or cut off may have read that, and not yet
 // those next door. Every sensor there would then seem silent, and be charged to each subregion that it could have walked to.
 
-// waking says when the process last woke or came back from a cut, and in which round of probes. It is zero if it has not been away.
+// waking says when the process last woke or came back from a cut, and in which round of probes. It is zero for a subregion from which it has not been away.
 type waking struct {
 	at    steady.Time
 	round fresh.Round
@@ -21,45 +20,59 @@ type waking struct {
 	due steady.Time
 }
 
-// wake begins the wait. What is left of an earlier one counts only if that has not ended. A leap
-// of the clock looks like a pause, so slept is negative when the clock is set back, and undoes it.
+// wake begins the wait of every subregion, after a pause.
 func (a *assessor) wake(round fresh.Round, slept time.Duration) {
+	for s := range a.layout.followed.All {
+		a.beginWait(a.layout.subregion(s), round, slept)
+	}
+}
+
+// beginWait begins one subregion's. What is left of an earlier one counts only if that has not ended. A leap
+// of the clock looks like a pause, so slept is negative when the clock is set back, and undoes it.
+func (a *assessor) beginWait(sub *subregion, round fresh.Round, slept time.Duration) {
 	now := a.clock.Steady()
 	soonest := now.Add(stragglerWait)
 	due := soonest
-	if a.waking.due > due && slices.ContainsFunc(a.layout.ownedSubregions(), a.unreadNear) {
-		due = a.waking.due
+	if sub.waking.due > due && a.unreadNear(sub) {
+		due = sub.waking.due
 	}
-	a.waking = waking{at: now, round: round, due: max(soonest, due.Add(slept))}
+	sub.waking = waking{at: now, round: round, due: max(soonest, due.Add(slept))}
 }
 
-// noteReturn must be called when a node answers again, of which most were down. One that was gone only for a moment
-// does not count, so that it cannot keep the wait going. A cut's length adds nothing: a captured node would gain an outage's.
+// noteReturn must be called when a node answers again, of which most were down, before its askedAt is moved on.
+// Only subregions whose own nodes have been gone then wait, so no other node can keep a sound one waiting.
+// A cut's length adds nothing: a captured node would gain an outage's.
 func (l *links) noteReturn(node *storageNode) {
-	if l.clock.Now().Sub(node.askedAt) >= redialWait {
-		l.assessor.wake(l.probes.nextRound(), 0) // the heartbeats' probes serve it: more would crowd links that are full of backlog
+	gone := func(n *storageNode) bool { return l.clock.Now().Sub(n.askedAt) >= redialWait }
+	if !gone(node) {
+		return
+	}
+	for s := range l.layout.followed.All {
+		if sub := l.layout.subregion(s); gone(sub.holders[0].node) {
+			l.assessor.beginWait(sub, l.probes.nextRound(), 0) // the heartbeats' probes serve it: more would crowd links that are full of backlog
+		}
 	}
 }
 
 // awaitsNear reports whether a subregion's silent slots are to wait for a log that bears on it.
 func (a *assessor) awaitsNear(sub *subregion) bool {
-	return a.clock.Steady() < a.waking.due && a.unreadNear(sub)
+	return a.clock.Steady() < sub.waking.due && a.unreadNear(sub)
 }
 
 // unreadNear reports whether a log that bears on a subregion has not been read since the process woke, and may yet be.
 // A node has redialWait to call, and only stragglerWait if an alarm names it.
 func (a *assessor) unreadNear(sub *subregion) bool {
-	if a.waking.at == 0 {
+	if sub.waking.at == 0 {
 		return false
 	}
-	since := a.clock.Steady().Sub(a.waking.at)
+	since := a.clock.Steady().Sub(sub.waking.at)
 	for s := range a.plan.LogsOf(roster.Span{First: sub.index, Last: sub.index}).All {
 		if !a.layout.followed.Contains(s) {
 			continue
 		}
 		near := a.layout.subregion(s)
 		primary := near.holders[0]
-		if primary.reading.Round() < a.waking.round && (!primary.node.down || since < redialWait) && (since < stragglerWait || !near.withholding()) {
+		if primary.reading.Round() < sub.waking.round && (!primary.node.down || since < redialWait) && (since < stragglerWait || !near.withholding()) {
 			return true
 		}
 	}

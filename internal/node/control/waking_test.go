@@ -102,6 +102,29 @@ func TestAReplicaBackFromACutBlamesNoSensorsForALogThatItHasYetToRead(t *testing
 	}
 }
 
+func TestANodeThatKeepsReturningInAWideOutageHoldsUpNoSoundSubregion(t *testing.T) {
+	t.Parallel()
+	b := running(t)
+	b.mute[11] = true
+	b.run(30 * time.Second)
+	for _, node := range []int{2, 3, 4} {
+		b.kill(store(node))
+	}
+	b.run(30 * time.Second)
+	for range 3 {
+		if !b.control(0).Isolated() {
+			t.Fatal("most nodes are down, and it is not isolated")
+		}
+		b.start(store(4), b.disks[store(4)])
+		b.run(2 * time.Second)
+		if a := b.ask(1); a.Label != api.GapsExplained {
+			t.Fatalf("its own node never left, and it says %+v", a.Subregions)
+		}
+		b.kill(store(4))
+		b.run(10 * time.Second)
+	}
+}
+
 func TestAPauseThatHasBeenMadeUpForLengthensNoLaterWait(t *testing.T) {
 	t.Parallel()
 	b := running(t)
