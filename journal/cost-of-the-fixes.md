@@ -80,3 +80,16 @@ The machine slowed from run to run, and the later commit always ran second, so t
 
 The first run of 0.5.0 refused 495 of 21,639 queries for lack of CPU. The waits cannot be told apart. The whole runs took 13% more CPU time at the median, which is above the range of 0.5.0's, and control, radio and sensors each took 10 to 15% more cores.
 Earlier, on 12 quiet cores with seed 73301, `f1603248` took 1.89 to 2.29 cores and `b61d8605` 1.92 to 2.03, with a query p99 of 90 ms for both.
+
+After the later fixes, `f1603248` and `7f6a12e6` ran the same with seed 51, on a quiet machine. No promise broke, no guard was missed, and no answer was `unavailable`.
+
+| Figure, run by run | 0.5.0 | After |
+|---|--:|--:|
+| Time to surface, p99 of 268 readings | 0.75, 0.77, 0.79 s | 0.70, 0.76, 0.79 s |
+| Query wait, p50 | 2.3, 2.2, 2.5 ms | 2.3, 2.2, 2.6 ms |
+| Query wait, p99 | 89.6 ms each time | 90.1, 90.1, 90.6 ms |
+| Cores | 1.91, 1.85, 2.07 | 2.04, 1.96, 2.22 |
+| Of those, control | 0.75, 0.71, 0.83 | 0.87, 0.81, 0.95 |
+| Memory | 2.85, 2.84, 2.84 GB | 2.85, 2.86, 2.86 GB |
+
+The whole runs took 6% more CPU time at the median. Nearly all of that is in the control processes, which take about 15% more.

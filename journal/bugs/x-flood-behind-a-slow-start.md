@@ -36,7 +36,7 @@ The other shard joined that to a later one of its own, paged "has spread", and l
 The first try refused operators too. A model that tested it had none of 141 lists served in a refill over 32 kbit/s, against all before. It also passed over holders that were down, so a pause of storage let the half-read log out.
 
 **Open, with no fix tried.** If the records stall, on links of 48 kbit/s or in an outage, the process gives up waiting for them, and judges and pages by what it has. An old flood was then paged again, and was still open 45 s after the refill.
-To wait for ever would let one captured holder keep a shard from starting. `TestKnownIssueAProcessWhoseRecordsStallCatchesUpWithoutThem`.
+The script with a pause of 20 s still shows that. To wait for ever would let one captured holder keep a shard from starting. `TestKnownIssueAProcessWhoseRecordsStallCatchesUpWithoutThem`.
 
 **Cost.** A process on an empty disk can show an old flood as open, in a marked list, until it has read its end.
 
