@@ -30,15 +30,18 @@ They are now listed too, if their own node has listened ever since they were hea
 The first try listed whoever was lost. That made the next bug come four minutes sooner.
 
 **The living, taken for dead.** The same model cut three nodes from their radios. After five minutes a seep of 12% called for action, as "48 of about 237" for about 400, since a node that hears nothing counts as listening.
-Nobody is now listed who fell silent before a cut of the radio, until it has been over for two slots and its own length, or five minutes. A lull of under half a period is no cut. `TestACutOfTheRadioMakesNoSeepCallForAction`.
-At first that was always five minutes, and a model that tested the fix hid a drowning's dead behind a cut of 35 s. It also restarted the replicas during a cut, and they read the recorded dead only where no node listened. They now always do. `TestACutOfTheRadioHidesNoneOfTheDeadFromAnOutagesFlood`.
+Nobody is now listed who fell silent before a cut of the radio, until it has been over for a period and the `lag`. A lull of under half a period is no cut. `TestACutOfTheRadioMakesNoSeepCallForAction`.
+At first that was always five minutes, and a model that tested the fix hid a drowning's dead behind a cut of 35 s. The second try waited two slots and the cut's own length, and the next such model did the same with a cut of two minutes. It also restarted the replicas during a cut, and they read the recorded dead only where no node listened. They now always do. `TestACutOfTheRadioHidesNoneOfTheDeadFromAnOutagesFlood`.
 
 **Two more ways to count readings that nobody took,** from the same model. A sensor that died within a rule's window had its later slots counted as calm, so a rule over 10 minutes raised nothing in an outage.
 The dead are now those last heard before the newest band, and what they did read is no longer taken for the living's: `TestThoseThatDiedWithinARulesWindowThinNoShareInAnOutage`.
 And a dense subregion was counted by its own sensors, though a quarter had walked out. The unheard are now as many as were there when its `node-down` opened, if that is fewer by more than chance: `TestThoseThatHadWalkedOutOfADenseSubregionThinNoShareInAnOutage`.
 The present count will not do, since in an outage only those that walk out are heard. At first any lower count stood, and a model that tested the fix had a seep of 14% among 70 sensors call for action.
 It also found the mirror image: a sparse subregion fills up, and 12% was "26 of about 129", for over 300. A higher count now stands, up to the densest nearby: `TestThoseThatHadWalkedIntoASparseSubregionCountInAnOutage`.
+That bound left out spares, and at first it also lowered the count, so a reinforced subregion's 14% called for action: `TestSparesThatReinforceASubregionCountInAnOutage`.
 
 **Open, with no fix tried.** A dense subregion that goes on emptying during an outage still has too low a share. Nothing is heard there but the alarming readings. `TestKnownIssueThoseThatLeaveADenseSubregionDuringAnOutageThinItsShare`.
+A sparse one that fills up while only its own node is out has too high a share once its neighbours follow: `TestKnownIssueThoseThatEnterASparseSubregionDuringAnOutageAreNotCounted`.
+At a repair the alarming rows come first, and the unheard are no longer counted once no reading is only carried. On real processes, a seep of 14% among 300 sensors then called for action, as "68 of 224" for 495, in 3 runs of 3. Six simulated repairs did not show it, so it has no test.
 
 **Tests.** `TestRetiredSensorsMuteNoDrowningBehindADeadNode`, `TestMostOfThoseBehindADeadNodeDrowningAlarmsAtOnce`, `TestTheDefaultRulesCountTheSensorsInService`, `TestRetiringTheDeadEndsADangerUnlessItsPlaceIsUnheard`, `TestSensorsThatDiedBeforeAnOutageThinNoShare`.

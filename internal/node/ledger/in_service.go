@@ -58,8 +58,10 @@ func (l *Ledger) expectedIn(o Outage, s int, p roster.Period) [roster.Kinds]int 
 		}
 		usual := expected[kind]
 		chance, filled := 2*math.Sqrt(float64(usual)), min(then, densest) > l.plan.SensorsOf(s, roster.Kind(kind))
-		if float64(usual-then) > chance || filled && float64(then-usual) > chance {
-			expected[kind] = min(then, densest)
+		if float64(usual-then) > chance {
+			expected[kind] = then
+		} else if filled && float64(then-usual) > chance {
+			expected[kind] = max(usual, min(then, densest))
 		}
 	}
 	return expected

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/known"
 )
 
 func TestRetiredSensorsMuteNoDrowningBehindADeadNode(t *testing.T) {
@@ -145,49 +144,6 @@ faults:
 	}
 }
 
-func TestThoseThatHadWalkedOutOfADenseSubregionThinNoShareInAnOutage(t *testing.T) {
-	t.Parallel()
-	for flooded, want := range map[float64]api.Level{0.28: api.LevelAction, 0.12: api.LevelWarning} {
-		if got := levelInAnOutage(t, 300, 100, flooded, "400s"); got != want {
-			t.Errorf("with %v flooded: %s", flooded, got)
-		}
-	}
-}
-
-// levelInAnOutage returns the gravest level of a danger in subregion 3, whose sensors have roamed among denser or sparser neighbours.
-func levelInAnOutage(t *testing.T, own, others int, flooded float64, cutAt string) (gravest api.Level) {
-	t.Helper()
-	s := watch(t, fmt.Sprintf(`
-seed: 1
-layout: {subregions: 7, sensors: %d, length: 500, sizes: [{subregions: 3, sensors: %d}]}
-mobility: {roam: 1000}
-deployment: {replicas: 1}
-values: {floods: [{subregions: 3, at: 420s, rise: 1s, share: %v}]}
-faults: [{what: cut, from: backhaul, who: storage 2-4, at: %s}]`, others, own, flooded, cutAt)).story
-	for at := 440 * time.Second; at <= 640*time.Second; at += 20 * time.Second {
-		for _, a := range s.alarmsAt(at, api.Danger) {
-			if gravest != api.LevelAction {
-				gravest = a.Level
-			}
-		}
-	}
-	return gravest
-}
-
-func TestThoseThatHadWalkedIntoASparseSubregionCountInAnOutage(t *testing.T) {
-	t.Parallel()
-	for flooded, want := range map[float64]api.Level{0.12: api.LevelWarning, 0.35: api.LevelAction} {
-		if got := levelInAnOutage(t, 70, 200, flooded, "400s"); got != want {
-			t.Errorf("with %v flooded: %s", flooded, got)
-		}
-	}
-}
-
-func TestKnownIssueThoseThatLeaveADenseSubregionDuringAnOutageThinItsShare(t *testing.T) {
-	t.Parallel()
-	known.IssueIf(t, levelInAnOutage(t, 300, 100, 0.28, "40s") != api.LevelAction, "a flood of 28% calls for no action")
-}
-
 func TestACutOfTheRadioMakesNoSeepCallForAction(t *testing.T) {
 	t.Parallel()
 	s := watch(t, `
@@ -207,6 +163,7 @@ faults: [{what: cut, from: radio, who: storage 2-4, at: 40s, for: 8m}]`).story
 func TestACutOfTheRadioHidesNoneOfTheDeadFromAnOutagesFlood(t *testing.T) {
 	for name, faults := range map[string]string{
 		"a short one just after the drowning": "{what: cut, from: radio, who: storage 3, at: 70s, for: 35s}, {what: cut, from: backhaul, who: storage 2-4, at: 220s}",
+		"a longer one":                        "{what: cut, from: radio, who: storage 3, at: 70s, for: 80s}, {what: cut, from: backhaul, who: storage 2-4, at: 220s}",
 		"a lasting one, and a restart":        "{what: cut, from: radio, who: storage 2-4, at: 180s}, {what: kill, who: control 0, at: 200s, for: 5s}",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -36,8 +36,9 @@ type audibility struct {
 	regained roster.Time
 	// deaf is when the node last did not listen at all, as opposed to having a log that is not read yet.
 	deaf roster.Time
-	// quiet is the latest spell in which the node heard no sensor, and radioCut the latest that was too long for a lull.
-	quiet, radioCut alarm.Span
+	// quiet is the latest spell in which the node heard no sensor, and radioCut the end of the latest that was too long for a lull.
+	quiet    alarm.Span
+	radioCut roster.Time
 	// listening is the latest audible spells, the oldest first. They add up to little more than enough to judge by.
 	listening []alarm.Span
 	// looping is from the first to the last look at which nothing but a crash loop kept it inaudible. It is zero once that is over.
@@ -58,7 +59,7 @@ func (e *audibility) noteQuiet(plan *roster.Plan, date roster.Time) {
 		e.quiet.From = date
 	}
 	if e.quiet.To = date; date.Sub(e.quiet.From) >= plan.Period/2 {
-		e.radioCut = e.quiet
+		e.radioCut = date
 	}
 }
 
@@ -264,11 +265,10 @@ func (h *hearing) addDead(dead, lost []api.Sensor) []api.Sensor {
 }
 
 // behindCutRadio reports whether a cut of its node's radio may account for a sensor's silence. That raises an alarm like a drowning, but
-// the unheard may all be taking readings. The living are heard again within two slots, once the cut's backlog has had as long to drain as to fill.
+// the unheard may all be taking readings. Each of the living is heard within a period of the repair.
 func (h *hearing) behindCutRadio(sensor api.Sensor) bool {
 	return slices.ContainsFunc(cover(h.audibilities, h.around, roster.Span{First: sensor.Subregion, Last: sensor.Subregion}), func(e *audibility) bool {
-		cut := e.radioCut
-		return cut.To > h.lastHeard(sensor) && h.now.Sub(cut.To) < min(h.patience(), h.twoSlots()+cut.To.Sub(cut.From))
+		return e.radioCut > h.lastHeard(sensor) && h.now.Sub(e.radioCut) < h.plan.Period+h.plan.Lag
 	})
 }
 
