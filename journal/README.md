@@ -527,6 +527,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Another shard cannot send half a million gaps](bugs/gaps-from-another-shard.md) | Fixed |
 | [One query for millions of gaps takes gigabytes](bugs/gaps-decoded-before-they-are-charged.md) | Fixed |
 | [An answer of nearly a million gaps stalls its process](bugs/huge-answer-stalls-its-process.md) | Fixed |
+| [A list lacked an added shard's note](bugs/list-lacks-an-added-shard.md) | Open |
 | [Two drills of seed 88104 on a starved machine](bugs/two-drills-of-88104.md) | Open |
 | [A file that had just been replaced seemed damaged](bugs/replaced-file-read-as-damaged.md) | Fixed |
 | [A poor site raised `node-down` about sound nodes](bugs/poor-site-blames-sound-nodes.md) | Fixed in part |

@@ -10,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -71,6 +72,18 @@ func TestGrowthIsTakenOnlyFromTheRootInItsTurnAndInGoodTime(t *testing.T) {
 	if next := newBook(); next.Add(w.canvass(next).Revisions...) != nil || len(next.State().Amendments) != 1 {
 		t.Error("the next operator is not told of it")
 	}
+}
+
+// The added shard's processes can confirm a note before this one has started again with the new plan.
+func TestKnownIssueAListLacksAnAddedShardUntilItsProcessHasStartedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, certified)
+	growth := w.proposeGrowth(newBook(), roster.Growth{Subregions: 1, Sensors: 40, From: w.plan.PeriodAt(w.now()) + 1000})
+	if status := w.postAs(rootPass(), revision.ProposePath, growth, nil); status != http.StatusOK {
+		t.Fatalf("the growth gets %d", status)
+	}
+	log := must(w.client(0).Actions(t.Context()))
+	known.IssueIf(t, !slices.Contains(log.Unreachable, subregions), "the list neither asks the added shard nor says that it lacks it")
 }
 
 func TestAVoteNamesTheNodesThatHaveTheClaimAndTheCopiesThatAreMissing(t *testing.T) {
