@@ -1,6 +1,6 @@
 # A list lacked an added shard's note
 
-**Found by** the recorder's drill `older-authority`, with seed 95107.
+**Found by** the recorder's drill `older-authority`, with seed 95107, in two runs of two.
 
 **How it showed.** During a growth, the new control 3 confirmed a note. For over a second, control 1 then listed the operator log without it, and with no mark. That breaks P57. Nothing was lost.
 
